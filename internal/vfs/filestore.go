@@ -1,0 +1,37 @@
+package vfs
+
+import (
+	"context"
+	"io"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+)
+
+// FileStore stores immutable files on three machines.
+type FileStore interface {
+	// CreateFile starts a file for the servers in replicaServerIDs. The store
+	// substitutes a live server for one that fails.
+	CreateFile(ctx context.Context, replicaServerIDs []uint64) (FileWriter, error)
+	// OpenFile pins a file until the reader is closed. It performs no I/O.
+	OpenFile(file *pb.StoredFile) FileReader
+}
+
+// FileWriter writes one immutable file.
+type FileWriter interface {
+	io.Writer
+	// Finish returns when the file is synced on three machines.
+	Finish(ctx context.Context) (*pb.StoredFile, error)
+	// Release allows garbage collection of the file unless a manifest
+	// references it. Call it exactly once: to abort, or when the outcome of
+	// the manifest commit is known.
+	Release()
+}
+
+// FileReader reads one immutable file. It is safe for concurrent use.
+type FileReader interface {
+	// ReadVerified fills buffer from offset. When a copy is unreadable or
+	// verify rejects its bytes, it reads another replica and schedules a repair.
+	ReadVerified(buffer []byte, offset int64, verify func([]byte) error) error
+	// Close unpins the file.
+	Close()
+}
