@@ -552,6 +552,62 @@ func (x *RegionReport) GetUnderReplicatedFileCount() uint64 {
 	return 0
 }
 
+// ServerReportRequest selects the regions of a report.
+type ServerReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty selects every open region. Otherwise the server waits briefly until
+	// each of these is open at that epoch or a later one, with at least
+	// min_schema_version, and reports only these.
+	Regions          []*RegionTarget `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	MinSchemaVersion uint64          `protobuf:"varint,2,opt,name=min_schema_version,json=minSchemaVersion,proto3" json:"min_schema_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ServerReportRequest) Reset() {
+	*x = ServerReportRequest{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerReportRequest) ProtoMessage() {}
+
+func (x *ServerReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerReportRequest.ProtoReflect.Descriptor instead.
+func (*ServerReportRequest) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ServerReportRequest) GetRegions() []*RegionTarget {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *ServerReportRequest) GetMinSchemaVersion() uint64 {
+	if x != nil {
+		return x.MinSchemaVersion
+	}
+	return 0
+}
+
 // ServerReport describes a server's regions and health.
 type ServerReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +626,7 @@ type ServerReport struct {
 
 func (x *ServerReport) Reset() {
 	*x = ServerReport{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[9]
+	mi := &file_regiondb_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +638,7 @@ func (x *ServerReport) String() string {
 func (*ServerReport) ProtoMessage() {}
 
 func (x *ServerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[9]
+	mi := &file_regiondb_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +651,7 @@ func (x *ServerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerReport.ProtoReflect.Descriptor instead.
 func (*ServerReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServerReport) GetIncarnation() uint64 {
@@ -658,7 +714,7 @@ type ListFileReferencesRequest struct {
 
 func (x *ListFileReferencesRequest) Reset() {
 	*x = ListFileReferencesRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[10]
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +726,7 @@ func (x *ListFileReferencesRequest) String() string {
 func (*ListFileReferencesRequest) ProtoMessage() {}
 
 func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[10]
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +739,7 @@ func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListFileReferencesRequest) GetServerId() uint64 {
@@ -702,7 +758,7 @@ type ListFileReferencesResponse struct {
 
 func (x *ListFileReferencesResponse) Reset() {
 	*x = ListFileReferencesResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +770,7 @@ func (x *ListFileReferencesResponse) String() string {
 func (*ListFileReferencesResponse) ProtoMessage() {}
 
 func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +783,7 @@ func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListFileReferencesResponse) GetFiles() []*StoredFile {
@@ -779,7 +835,10 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x11scanned_row_count\x18\b \x01(\x04R\x0fscannedRowCount\x12%\n" +
 	"\x0eschema_version\x18\t \x01(\x04R\rschemaVersion\x12=\n" +
 	"\x1bunder_replicated_file_count\x18\n" +
-	" \x01(\x04R\x18underReplicatedFileCount\"\xa7\x03\n" +
+	" \x01(\x04R\x18underReplicatedFileCount\"x\n" +
+	"\x13ServerReportRequest\x123\n" +
+	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
+	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\"\xa7\x03\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -811,7 +870,7 @@ func file_regiondb_v1_control_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_control_proto_rawDescData
 }
 
-var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_regiondb_v1_control_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: regiondb.v1.Empty
 	(*PollCatalogRequest)(nil),         // 1: regiondb.v1.PollCatalogRequest
@@ -822,28 +881,30 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	(*JoinRegionsRequest)(nil),         // 6: regiondb.v1.JoinRegionsRequest
 	(*MaintainRegionsRequest)(nil),     // 7: regiondb.v1.MaintainRegionsRequest
 	(*RegionReport)(nil),               // 8: regiondb.v1.RegionReport
-	(*ServerReport)(nil),               // 9: regiondb.v1.ServerReport
-	(*ListFileReferencesRequest)(nil),  // 10: regiondb.v1.ListFileReferencesRequest
-	(*ListFileReferencesResponse)(nil), // 11: regiondb.v1.ListFileReferencesResponse
-	nil,                                // 12: regiondb.v1.ServerReport.OpenErrorsEntry
-	(*Route)(nil),                      // 13: regiondb.v1.Route
-	(*StoredFile)(nil),                 // 14: regiondb.v1.StoredFile
+	(*ServerReportRequest)(nil),        // 9: regiondb.v1.ServerReportRequest
+	(*ServerReport)(nil),               // 10: regiondb.v1.ServerReport
+	(*ListFileReferencesRequest)(nil),  // 11: regiondb.v1.ListFileReferencesRequest
+	(*ListFileReferencesResponse)(nil), // 12: regiondb.v1.ListFileReferencesResponse
+	nil,                                // 13: regiondb.v1.ServerReport.OpenErrorsEntry
+	(*Route)(nil),                      // 14: regiondb.v1.Route
+	(*StoredFile)(nil),                 // 15: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
-	13, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
+	14, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
 	2,  // 1: regiondb.v1.TransferRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 2: regiondb.v1.DivideRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 3: regiondb.v1.JoinRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
 	2,  // 4: regiondb.v1.JoinRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
 	2,  // 5: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	8,  // 6: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	12, // 7: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	14, // 8: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 6: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
+	8,  // 7: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
+	13, // 8: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	15, // 9: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_control_proto_init() }
@@ -858,7 +919,7 @@ func file_regiondb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_control_proto_rawDesc), len(file_regiondb_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
