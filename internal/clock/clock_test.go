@@ -1,0 +1,32 @@
+package clock_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/clock"
+)
+
+func TestFileOffsetFollowsTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "offset")
+	synctest.Test(t, func(t *testing.T) {
+		fileClock := clock.NewFileOffset(path)
+		require.Equal(t, clock.System{}.GetMicroseconds(), fileClock.GetMicroseconds())
+		for _, text := range []string{"-90s\n", ""} {
+			require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+			time.Sleep(time.Second)
+			require.Equal(t, time.Now().Add(-90*time.Second).UnixMicro(), fileClock.GetMicroseconds())
+		}
+	})
+}
+
+func TestManualStepsBackwards(t *testing.T) {
+	manual := clock.NewManual(5000)
+	manual.AddDuration(-time.Millisecond)
+	require.EqualValues(t, 4000, manual.GetMicroseconds())
+}

@@ -1,0 +1,110 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the operating system's file system.
+type OS struct{}
+
+// CreateFile implements FS.
+func (OS) CreateFile(path string) (File, error) {
+	return openOSFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+// OpenFile implements FS.
+func (OS) OpenFile(path string) (File, error) {
+	return openOSFile(path, os.O_RDWR)
+}
+
+// RemoveFile implements FS.
+func (OS) RemoveFile(path string) error {
+	return os.Remove(path)
+}
+
+// RenameFile implements FS.
+func (OS) RenameFile(oldPath, newPath string) error {
+	return os.Rename(oldPath, newPath)
+}
+
+// CreateDirectory implements FS.
+func (o OS) CreateDirectory(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := o.CreateDirectory(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return o.SyncDirectory(parent)
+}
+
+// ListDirectory implements FS.
+func (OS) ListDirectory(path string) ([]string, error) {
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+// SyncDirectory implements FS.
+func (OS) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// LockDirectory implements FS.
+func (OS) LockDirectory(path string) (io.Closer, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), directory.Close())
+	}
+	return directory, nil
+}
+
+// GetFreeBytes implements FS.
+func (OS) GetFreeBytes(path string) (int64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return int64(status.Bavail * uint64(status.Bsize)), nil
+}
+
+type osFile struct{ *os.File }
+
+func openOSFile(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (f osFile) GetSize() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package vfs
+
+// DropCache does nothing: only Linux has posix_fadvise. Sync is os.File's,
+// which issues F_FULLFSYNC on macOS.
+func (osFile) DropCache(_, _ int64) {}

@@ -1,0 +1,55 @@
+// Package vfs abstracts the disk, so that tests can inject faults and crashes.
+//
+// Durability rules, which Memory enforces as strictly as a real disk may:
+//   - Written bytes survive a power loss only after File.Sync.
+//   - Creating, renaming or removing a file survives a power loss only after
+//     FS.SyncDirectory of its directory.
+package vfs
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrLocked reports that another process holds a directory's lock.
+var ErrLocked = errors.New("directory is in use by another process")
+
+// FS is a file system. Errors match fs.ErrNotExist for a missing path and
+// syscall.ENOSPC for a full disk. It is safe for concurrent use.
+type FS interface {
+	// CreateFile opens path for reading and writing, empty.
+	CreateFile(path string) (File, error)
+	// OpenFile opens an existing file for reading and writing.
+	OpenFile(path string) (File, error)
+	// RemoveFile unlinks path. Open handles stay usable.
+	RemoveFile(path string) error
+	// RenameFile atomically replaces newPath.
+	RenameFile(oldPath, newPath string) error
+	// CreateDirectory durably creates path and its missing parents.
+	CreateDirectory(path string) error
+	// ListDirectory returns the sorted names of the entries of path.
+	ListDirectory(path string) ([]string, error)
+	// SyncDirectory makes the entries of path durable.
+	SyncDirectory(path string) error
+	// LockDirectory excludes other processes until the lock is closed or the
+	// process ends. It returns ErrLocked instead of waiting.
+	LockDirectory(path string) (io.Closer, error)
+	// GetFreeBytes returns the space available on the disk that holds path.
+	GetFreeBytes(path string) (int64, error)
+}
+
+// File is an open file. Write appends after the handle's previous Write; all
+// other methods are safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.WriteCloser
+	// Sync makes the file's contents and size durable (fdatasync). After an
+	// error, the unsynced contents are undefined, even if a later Sync succeeds.
+	Sync() error
+	Truncate(sizeBytes int64) error
+	GetSize() (int64, error)
+	// DropCache advises the operating system to evict the clean cached pages
+	// of a range. A length of zero extends to the end of the file.
+	DropCache(offset, length int64)
+}
