@@ -504,9 +504,11 @@ type Server struct {
 	// Random id that the process drew at its start.
 	ProcessId uint64 `protobuf:"varint,11,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// False once the incarnation is fenced.
-	Live          bool `protobuf:"varint,12,opt,name=live,proto3" json:"live,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Live bool `protobuf:"varint,12,opt,name=live,proto3" json:"live,omitempty"`
+	// An operator declared the server's copies lost. Registration clears it.
+	DataLossAccepted bool `protobuf:"varint,13,opt,name=data_loss_accepted,json=dataLossAccepted,proto3" json:"data_loss_accepted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -619,6 +621,13 @@ func (x *Server) GetProcessId() uint64 {
 func (x *Server) GetLive() bool {
 	if x != nil {
 		return x.Live
+	}
+	return false
+}
+
+func (x *Server) GetDataLossAccepted() bool {
+	if x != nil {
+		return x.DataLossAccepted
 	}
 	return false
 }
@@ -1126,7 +1135,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02\"\xc0\x03\n" +
+	"\x0eSTATE_DROPPING\x10\x02\"\xee\x03\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1142,7 +1151,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	" \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\v \x01(\x04R\tprocessId\x12\x12\n" +
-	"\x04live\x18\f \x01(\bR\x04live\"A\n" +
+	"\x04live\x18\f \x01(\bR\x04live\x12,\n" +
+	"\x12data_loss_accepted\x18\r \x01(\bR\x10dataLossAccepted\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x12\n" +
