@@ -1,0 +1,242 @@
+package row
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// ServerTimestamp as an operation's Timestamp lets the region assign it.
+const ServerTimestamp int64 = -1
+
+// OperationKind is the type of an Operation.
+type OperationKind uint8
+
+// The operation kinds, with the fields that each one uses.
+const (
+	// SetCell uses Family, Qualifier, Timestamp and Value.
+	SetCell OperationKind = iota + 1
+	// DeleteColumn uses Family, Qualifier and TimeRange.
+	DeleteColumn
+	// DeleteFamily uses Family.
+	DeleteFamily
+	// DeleteRow uses no field.
+	DeleteRow
+	// Increment adds Amount to the 64-bit big-endian value of Family:Qualifier.
+	Increment
+	// Append appends Value to the value of Family:Qualifier.
+	Append
+)
+
+// Operation is one step of a mutation.
+type Operation struct {
+	Kind      OperationKind
+	Family    []byte
+	Qualifier []byte
+	Value     []byte
+	// Timestamp is in microseconds, or ServerTimestamp.
+	Timestamp int64
+	TimeRange TimeRange
+	Amount    int64
+}
+
+// GetColumn returns the operation's column.
+func (o *Operation) GetColumn() Column { return Column{Family: o.Family, Qualifier: o.Qualifier} }
+
+// ConditionKind is the type of a Condition.
+type ConditionKind uint8
+
+// The condition kinds.
+const (
+	// ConditionNone always holds.
+	ConditionNone ConditionKind = iota
+	// ConditionColumnExists holds if Family:Qualifier has a cell.
+	ConditionColumnExists
+	// ConditionValueEquals holds if the newest cell of Family:Qualifier is Value.
+	ConditionValueEquals
+	// ConditionDigestEquals holds if Row.GetDigest of the whole row is Value.
+	ConditionDigestEquals
+)
+
+// Condition is a predicate on the current row.
+type Condition struct {
+	Kind      ConditionKind
+	Family    []byte
+	Qualifier []byte
+	Value     []byte
+}
+
+// Mutation is an atomic change of one row. Operations apply in order if
+// Condition holds, and ElseOperations if it does not.
+type Mutation struct {
+	Condition      Condition
+	Operations     []Operation
+	ElseOperations []Operation
+}
+
+// Result is the outcome of a mutation.
+type Result struct {
+	// Matched is set if the mutation had a condition and it held.
+	Matched bool
+	// Cells has the cell that each Increment and Append wrote, in order.
+	Cells []Cell
+}
+
+// Validate checks the mutation against the limits.
+func (m *Mutation) Validate() error {
+	if err := m.validateCondition(); err != nil {
+		return err
+	}
+	size := len(m.Condition.Qualifier) + len(m.Condition.Value)
+	for _, operations := range [][]Operation{m.Operations, m.ElseOperations} {
+		if err := validateSize("operation count", len(operations), 0, MaxOperationCount); err != nil {
+			return err
+		}
+		for index := range operations {
+			operation := &operations[index]
+			if err := operation.validate(); err != nil {
+				return fmt.Errorf("operation %d: %w", index, err)
+			}
+			size += len(operation.Family) + len(operation.Qualifier) + len(operation.Value)
+		}
+	}
+	return validateSize("mutation size in bytes", size, 0, MaxMutationBytes)
+}
+
+func (m *Mutation) validateCondition() error {
+	switch condition := &m.Condition; condition.Kind {
+	case ConditionNone:
+		if len(m.ElseOperations) > 0 {
+			return fmt.Errorf("mutation has else-operations but no condition: %w", ErrInvalid)
+		}
+		return validateSize("operation count", len(m.Operations), 1, MaxOperationCount)
+	case ConditionColumnExists, ConditionValueEquals:
+		return validateColumn(condition.Family, condition.Qualifier, condition.Value)
+	case ConditionDigestEquals:
+		return nil
+	default:
+		return fmt.Errorf("unknown condition kind %d: %w", condition.Kind, ErrInvalid)
+	}
+}
+
+func (o *Operation) validate() error {
+	switch {
+	case o.Kind < SetCell || o.Kind > Append:
+		return fmt.Errorf("unknown operation kind %d: %w", o.Kind, ErrInvalid)
+	case o.Kind == DeleteRow:
+		return nil
+	case o.Timestamp < ServerTimestamp:
+		return fmt.Errorf("timestamp %d is negative: %w", o.Timestamp, ErrInvalid)
+	}
+	if err := o.TimeRange.validate(); err != nil {
+		return err
+	}
+	return validateColumn(o.Family, o.Qualifier, o.Value)
+}
+
+// Append appends the mutation's encoding.
+func (m *Mutation) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(m.Condition.Kind))
+	if m.Condition.Kind != ConditionNone {
+		buffer = AppendBytes(buffer, m.Condition.Family)
+		buffer = AppendBytes(buffer, m.Condition.Qualifier)
+		buffer = AppendBytes(buffer, m.Condition.Value)
+	}
+	return appendOperations(appendOperations(buffer, m.Operations), m.ElseOperations)
+}
+
+func appendOperations(buffer []byte, operations []Operation) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(operations)))
+	for index := range operations {
+		operation := &operations[index]
+		buffer = append(buffer, byte(operation.Kind))
+		buffer = AppendBytes(AppendBytes(buffer, operation.Family), operation.Qualifier)
+		switch operation.Kind {
+		case SetCell:
+			buffer = binary.AppendUvarint(buffer, uint64(operation.Timestamp-ServerTimestamp))
+			buffer = AppendBytes(buffer, operation.Value)
+		case DeleteColumn:
+			buffer = operation.TimeRange.append(buffer)
+		case Increment:
+			buffer = binary.AppendUvarint(buffer, uint64(operation.Amount))
+		case Append:
+			buffer = AppendBytes(buffer, operation.Value)
+		}
+	}
+	return buffer
+}
+
+// Decode reads a mutation from the start of input and returns the rest. It
+// reuses the capacity of the operation slices. It does not call Validate.
+func (m *Mutation) Decode(input []byte) ([]byte, error) {
+	decoder := NewDecoder(input)
+	m.Condition = Condition{Kind: ConditionKind(decoder.ReadUvarint())}
+	if m.Condition.Kind != ConditionNone {
+		m.Condition.Family, m.Condition.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
+		m.Condition.Value = decoder.ReadBytes()
+	}
+	var err error
+	if m.Operations, err = decoder.readOperations(m.Operations[:0]); err != nil {
+		return nil, err
+	}
+	if m.ElseOperations, err = decoder.readOperations(m.ElseOperations[:0]); err != nil {
+		return nil, err
+	}
+	return decoder.GetRest("mutation")
+}
+
+func (d *Decoder) readOperations(operations []Operation) ([]Operation, error) {
+	count := d.ReadCount()
+	if err := validateSize("operation count", count, 0, MaxOperationCount); err != nil {
+		return operations, err
+	}
+	for range count {
+		operation := Operation{Kind: OperationKind(d.ReadUvarint()), Family: d.ReadBytes(), Qualifier: d.ReadBytes()}
+		switch operation.Kind {
+		case SetCell:
+			operation.Timestamp, operation.Value = d.ReadInt64()+ServerTimestamp, d.ReadBytes()
+		case DeleteColumn:
+			operation.TimeRange = d.readTimeRange()
+		case Increment:
+			operation.Amount = d.ReadInt64()
+		case Append:
+			operation.Value = d.ReadBytes()
+		}
+		operations = append(operations, operation)
+	}
+	return operations, nil
+}
+
+func appendBool(buffer []byte, value bool) []byte {
+	if value {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
+}
+
+// Append appends the result's encoding.
+func (r *Result) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(appendBool(buffer, r.Matched), uint64(len(r.Cells)))
+	for index := range r.Cells {
+		cell := &r.Cells[index]
+		buffer = AppendBytes(AppendBytes(buffer, cell.Family), cell.Qualifier)
+		buffer = AppendBytes(binary.AppendUvarint(buffer, uint64(cell.Timestamp)), cell.Value)
+	}
+	return buffer
+}
+
+// Decode reads a result from the start of input and returns the rest.
+func (r *Result) Decode(input []byte) ([]byte, error) {
+	decoder := NewDecoder(input)
+	*r = Result{Matched: decoder.ReadUvarint() != 0}
+	count := decoder.ReadCount()
+	if err := validateSize("result cell count", count, 0, MaxOperationCount); err != nil {
+		return nil, err
+	}
+	for range count {
+		r.Cells = append(r.Cells, Cell{
+			Family: decoder.ReadBytes(), Qualifier: decoder.ReadBytes(),
+			Timestamp: decoder.ReadInt64(), Value: decoder.ReadBytes(),
+		})
+	}
+	return decoder.GetRest("result")
+}

@@ -1,0 +1,135 @@
+package row
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// A page is a sequence of row records and layout switches. A switch starts with
+// a zero byte, which no record does because keys are not empty.
+const layoutSwitchTag = 0
+
+// recentLayoutCount is the size of a PageBuilder's layout dictionary.
+const recentLayoutCount = 4
+
+// PageBuilder appends rows to a caller's buffer. The page starts at the
+// buffer's length at Reset, and an empty page has no bytes.
+type PageBuilder struct {
+	buffer   []byte
+	start    int
+	rowCount int
+	// layouts[0] is the current layout; the others follow by recency.
+	layouts     [recentLayoutCount]layoutLocation
+	layoutCount int
+}
+
+// layoutLocation holds offsets in the buffer: of the layout's length prefix,
+// and of its bytes.
+type layoutLocation struct{ prefix, start, end int }
+
+// Reset starts a page at the end of buffer.
+func (p *PageBuilder) Reset(buffer []byte) {
+	p.buffer, p.start, p.rowCount, p.layoutCount = buffer, len(buffer), 0, 0
+}
+
+// GetBuffer returns the buffer given to Reset, followed by the page.
+func (p *PageBuilder) GetBuffer() []byte { return p.buffer }
+
+// GetPage returns the page alone.
+func (p *PageBuilder) GetPage() []byte { return p.buffer[p.start:] }
+
+// GetSize returns the length of the page in bytes.
+func (p *PageBuilder) GetSize() int { return len(p.buffer) - p.start }
+
+// GetRowCount returns the number of rows in the page.
+func (p *PageBuilder) GetRowCount() int { return p.rowCount }
+
+// AppendRow appends one row.
+func (p *PageBuilder) AppendRow(source *Row) {
+	p.SetLayout(source.Layout)
+	p.buffer = source.AppendRecord(p.buffer)
+	p.rowCount++
+}
+
+// AppendRecords appends rowCount concatenated results of Row.AppendRecord, which
+// all have the layout last given to SetLayout.
+func (p *PageBuilder) AppendRecords(records []byte, rowCount int) {
+	p.buffer = append(p.buffer, records...)
+	p.rowCount += rowCount
+}
+
+// SetLayout sets the layout of the records that follow.
+func (p *PageBuilder) SetLayout(layout []byte) {
+	for index, known := range p.layouts[:p.layoutCount] {
+		if string(p.buffer[known.start:known.end]) != string(layout) {
+			continue
+		}
+		if index > 0 {
+			p.buffer = binary.AppendUvarint(append(p.buffer, layoutSwitchTag), uint64(known.prefix-p.start))
+			copy(p.layouts[1:], p.layouts[:index])
+			p.layouts[0] = known
+		}
+		return
+	}
+	p.buffer = append(p.buffer, layoutSwitchTag, 0)
+	prefix := len(p.buffer)
+	p.buffer = AppendBytes(p.buffer, layout)
+	copy(p.layouts[1:], p.layouts[:min(p.layoutCount, recentLayoutCount-1)])
+	p.layouts[0] = layoutLocation{prefix: prefix, start: len(p.buffer) - len(layout), end: len(p.buffer)}
+	p.layoutCount = min(p.layoutCount+1, recentLayoutCount)
+}
+
+// PageReader iterates the rows of a page without allocating:
+//
+//	for reader.Reset(page); reader.Next(); { use(&reader.Row) }
+type PageReader struct {
+	// Row is the current row. Its slices alias the page.
+	Row     Row
+	decoder Decoder
+}
+
+// Reset positions the reader before the first row of page.
+func (r *PageReader) Reset(page []byte) { *r = PageReader{decoder: NewDecoder(page)} }
+
+// Next advances to the next row and reports whether there is one.
+func (r *PageReader) Next() bool {
+	decoder := &r.decoder
+	for !decoder.IsEmpty() {
+		if decoder.input[decoder.offset] == layoutSwitchTag {
+			r.readLayoutSwitch()
+			continue
+		}
+		length := r.Row.DecodeRecord(decoder.input[decoder.offset:])
+		if length == 0 {
+			decoder.markTruncated()
+			return false
+		}
+		decoder.offset += length
+		return true
+	}
+	return false
+}
+
+func (r *PageReader) readLayoutSwitch() {
+	decoder := &r.decoder
+	decoder.offset++
+	reference := decoder.ReadUvarint()
+	if reference == 0 {
+		r.Row.Layout = decoder.ReadBytes()
+		return
+	}
+	start, end := locateBytes(decoder.input, int(min(reference, uint64(len(decoder.input)))))
+	if end < 0 {
+		decoder.markTruncated()
+		return
+	}
+	r.Row.Layout = decoder.input[start:end:end]
+}
+
+// Err reports a malformed page after Next has returned false.
+func (r *PageReader) Err() error {
+	if r.decoder.isTruncated {
+		return fmt.Errorf("decode page of %d bytes: truncated row or layout: %w", len(r.decoder.input), ErrMalformed)
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+// Package row defines rows, mutations, selections and their binary encodings.
+// The byte layouts are in docs/formats/rows.md.
+//
+// Invariants:
+//   - A row key is never empty, and a stored timestamp is never negative.
+//   - Cells are ordered by family, then qualifier, then descending timestamp.
+//   - Memtables, files and replies share one row encoding, so a read copies a
+//     stored row without decoding its cells.
+//   - Decoders never panic, and what they return aliases their input.
+package row
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Column names one column of a row.
+type Column struct {
+	Family    []byte
+	Qualifier []byte
+}
+
+// Compare orders columns by family, then qualifier.
+func (c Column) Compare(other Column) int {
+	if order := bytes.Compare(c.Family, other.Family); order != 0 {
+		return order
+	}
+	return bytes.Compare(c.Qualifier, other.Qualifier)
+}
+
+// Cell is one version of a column. Timestamp is in microseconds.
+type Cell struct {
+	Family    []byte
+	Qualifier []byte
+	Timestamp int64
+	Value     []byte
+}
+
+// GetColumn returns the cell's column.
+func (c *Cell) GetColumn() Column { return Column{Family: c.Family, Qualifier: c.Qualifier} }
+
+// Row is a key and its packed cells. Builder creates one.
+type Row struct {
+	Key []byte
+	// Layout encodes the column names. Blocks and pages store each distinct
+	// layout once.
+	Layout []byte
+	// MinTimestamp is the lowest timestamp of any cell.
+	MinTimestamp int64
+	// Data encodes the timestamps and values, in the order of Layout.
+	Data []byte
+}
+
+// Flags in the low bits of a cell header; the value length is above them.
+const (
+	cellHasTimestamp    = 1
+	cellHasOlderVersion = 2
+	cellFlagBits        = 2
+)
+
+// AppendCells appends the row's cells to cells.
+func (r *Row) AppendCells(cells []Cell) ([]Cell, error) {
+	var reader CellReader
+	for reader.Reset(r); reader.Next(); {
+		cells = append(cells, reader.Cell)
+	}
+	return cells, reader.Err()
+}
+
+// GetDigest hashes the row's cells, for ConditionDigestEquals. An absent row
+// has the digest of the zero Row. The encoding of a set of cells is unique.
+func (r *Row) GetDigest() []byte {
+	digest := sha256.New()
+	if len(r.Data) > 0 {
+		digest.Write(binary.AppendVarint(AppendBytes(nil, r.Layout), r.MinTimestamp))
+		digest.Write(r.Data)
+	}
+	return digest.Sum(nil)
+}
+
+// AppendRecord appends the row without its layout: the unit that blocks and
+// pages have in common.
+func (r *Row) AppendRecord(buffer []byte) []byte {
+	buffer = AppendBytes(buffer, r.Key)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.MinTimestamp))
+	return AppendBytes(buffer, r.Data)
+}
+
+// DecodeRecord sets every field but Layout from the record at the start of
+// input. It returns the record's length, or 0 if the record is truncated.
+func (r *Row) DecodeRecord(input []byte) int {
+	keyStart, keyEnd := locateBytes(input, 0)
+	if keyEnd < 0 {
+		return 0
+	}
+	dataStart, dataEnd := locateBytes(input, keyEnd+8)
+	if dataEnd < 0 {
+		return 0
+	}
+	r.Key = input[keyStart:keyEnd:keyEnd]
+	r.MinTimestamp = int64(binary.LittleEndian.Uint64(input[keyEnd:]))
+	r.Data = input[dataStart:dataEnd:dataEnd]
+	return dataEnd
+}
+
+// ColumnReader iterates the columns of a layout.
+type ColumnReader struct {
+	// Column is the current column.
+	Column Column
+	// IsNewFamily is set on the first column of each family.
+	IsNewFamily bool
+	layout      Decoder
+}
+
+// Reset positions the reader before the first column of layout.
+func (r *ColumnReader) Reset(layout []byte) { *r = ColumnReader{layout: NewDecoder(layout)} }
+
+// Next advances to the next column and reports whether there is one.
+func (r *ColumnReader) Next() bool {
+	if r.layout.IsEmpty() {
+		return false
+	}
+	header := r.layout.ReadUvarint()
+	if r.IsNewFamily = header&1 != 0; r.IsNewFamily {
+		r.Column.Family = r.layout.ReadBytes()
+	}
+	r.Column.Qualifier = r.layout.ReadFixed(header >> 1)
+	return !r.layout.isTruncated
+}
+
+// CellReader iterates the cells of a row without allocating:
+//
+//	for reader.Reset(&r); reader.Next(); { use(reader.Cell) }
+type CellReader struct {
+	// Cell is the current cell.
+	Cell Cell
+	// HasOlderVersion is set when the next cell is of the same column.
+	HasOlderVersion bool
+	columns         ColumnReader
+	data            Decoder
+	minTimestamp    int64
+}
+
+// Reset positions the reader before the first cell of source.
+func (r *CellReader) Reset(source *Row) {
+	r.columns.Reset(source.Layout)
+	r.data = NewDecoder(source.Data)
+	r.minTimestamp = source.MinTimestamp
+	r.HasOlderVersion = false
+}
+
+// Next advances to the next cell and reports whether there is one.
+func (r *CellReader) Next() bool {
+	if !r.HasOlderVersion {
+		if !r.columns.Next() {
+			return false
+		}
+		r.Cell.Family, r.Cell.Qualifier = r.columns.Column.Family, r.columns.Column.Qualifier
+	}
+	header := r.data.ReadUvarint()
+	r.HasOlderVersion = header&cellHasOlderVersion != 0
+	r.Cell.Timestamp = r.minTimestamp
+	if header&cellHasTimestamp != 0 {
+		r.Cell.Timestamp += int64(r.data.ReadUvarint())
+	}
+	r.Cell.Value = r.data.ReadFixed(header >> cellFlagBits)
+	return !r.data.isTruncated
+}
+
+// Err reports malformed input after Next has returned false.
+func (r *CellReader) Err() error {
+	if err := r.columns.layout.Finish("row layout"); err != nil {
+		return err
+	}
+	return r.data.Finish("row data")
+}
