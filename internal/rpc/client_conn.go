@@ -1,0 +1,161 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const dialTimeout = 5 * time.Second
+
+// clientConn is one connection of a Client, from its dial to its failure.
+type clientConn struct {
+	client *Client
+	ctx    context.Context // its cause is a *TransportError
+	cancel context.CancelCauseFunc
+	ready  chan struct{} // closed after the handshake
+	writer frameWriter
+
+	// client.mutex guards these fields.
+	established bool
+	lastCallID  uint32
+	pending     map[uint32]func([]byte, error)
+}
+
+func startClientConn(client *Client) *clientConn {
+	c := &clientConn{client: client, ready: make(chan struct{}), pending: map[uint32]func([]byte, error){}}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	go func() {
+		c.runConnection()
+		c.failPendingCalls()
+	}()
+	return c
+}
+
+// runConnection returns after the connection has failed.
+func (c *clientConn) runConnection() {
+	dialContext, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	conn, err := c.client.network.Dial(dialContext, c.client.address)
+	cancel()
+	if err != nil {
+		c.fail(classifyConnectError(err, FailureUnreachable), err)
+		return
+	}
+	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
+	if err := exchangeHandshake(conn); err != nil {
+		c.fail(classifyConnectError(err, FailureHandshake), err)
+		return
+	}
+	c.writer.attach(conn, c.failEstablished)
+	c.markEstablished()
+	c.writer.flush()
+	c.failEstablished(readFrames(conn, c))
+}
+
+// markEstablished drops the requests that were canceled during the dial, whose
+// callers were told that they had not been sent, and enables writing.
+func (c *clientConn) markEstablished() {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	if queue := c.writer.queue; queue != nil {
+		kept := queue.data[:0]
+		for rest := queue.data; len(rest) > 0; {
+			h := decodeHeader(rest)
+			end := headerBytes + int(h.payloadBytes)
+			if c.pending[h.callID] != nil {
+				kept = append(kept, rest[:end]...)
+			}
+			rest = rest[end:]
+		}
+		queue.data = kept
+		c.writer.unwrittenBytes.Store(int64(len(kept)))
+	}
+	c.established = true
+	close(c.ready)
+}
+
+// allocateCallID skips ids that are still pending after a wrap-around.
+func (c *clientConn) allocateCallID() uint32 {
+	for c.lastCallID++; c.pending[c.lastCallID] != nil; {
+		c.lastCallID++
+	}
+	return c.lastCallID
+}
+
+func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), established bool) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	onReply = c.pending[callID]
+	delete(c.pending, callID)
+	return onReply, c.established
+}
+
+func (c *clientConn) handleFrame(h header, payload []byte) error {
+	switch onReply, _ := c.removeCall(h.callID); {
+	case onReply == nil: // canceled
+	case Code(h.kind) == CodeOK:
+		onReply(payload, nil)
+	default:
+		onReply(nil, decodeError(Code(h.kind), payload))
+	}
+	return nil
+}
+
+func (c *clientConn) handleOversizedFrame(header, error) {}
+func (c *clientConn) finishBatch()                       {}
+
+// fail ends the connection. The first failure is the one reported.
+func (c *clientConn) fail(failure Failure, err error) {
+	// A Code inside the cause would be mistaken for the answer to every pending call.
+	if codedError, ok := errors.AsType[*Error](err); ok {
+		err = errors.New(codedError.Message)
+	}
+	c.cancel(&TransportError{Address: c.client.address, Failure: failure, Err: err})
+}
+
+func (c *clientConn) failEstablished(err error) {
+	if isTimeout(err) {
+		c.fail(FailureTimeout, err)
+	} else {
+		c.fail(FailureReset, err)
+	}
+}
+
+func (c *clientConn) newTransportError(sent bool) error {
+	cause, _ := errors.AsType[*TransportError](context.Cause(c.ctx))
+	return &TransportError{Address: cause.Address, Failure: cause.Failure, Sent: sent, Err: cause.Err}
+}
+
+func (c *clientConn) failPendingCalls() {
+	c.client.mutex.Lock()
+	pending, lastCallID, err := c.pending, c.lastCallID, c.newTransportError(c.established)
+	c.pending = nil
+	c.client.mutex.Unlock()
+	byDescendingAge := func(a, b uint32) int { return cmp.Compare(lastCallID-b, lastCallID-a) }
+	for _, callID := range slices.SortedFunc(maps.Keys(pending), byDescendingAge) {
+		pending[callID](nil, err)
+	}
+}
+
+func classifyConnectError(err error, otherwise Failure) Failure {
+	for _, refusal := range []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF} {
+		if errors.Is(err, refusal) {
+			return FailureRefused
+		}
+	}
+	if isTimeout(err) {
+		return FailureTimeout
+	}
+	return otherwise
+}
+
+func isTimeout(err error) bool {
+	netError, ok := errors.AsType[net.Error](err)
+	return ok && netError.Timeout()
+}

@@ -1,0 +1,173 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/transport"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// maxDetachedCalls bounds the unanswered calls of one connection.
+	maxDetachedCalls = 1 << 14
+	// replyBatchBytes is the size at which pipelined replies are written.
+	replyBatchBytes = 32 << 10
+	// pauseBacklogBytes is the reply backlog at which a connection's requests wait.
+	pauseBacklogBytes = 1 << 20
+)
+
+// Server dispatches requests to handlers. It is safe for concurrent use.
+type Server struct {
+	logger          *slog.Logger
+	handlers        [256]atomic.Pointer[Handler]
+	connectionCount atomic.Int64
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	closeMutex sync.Mutex // orders Serve and Close
+	goroutines sync.WaitGroup
+}
+
+// NewServer returns a server without handlers or listeners.
+func NewServer(logger *slog.Logger) *Server {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{logger: logger, ctx: ctx, cancel: cancel}
+}
+
+// Handle sets or replaces the handler of method.
+func (s *Server) Handle(method Method, handler Handler) {
+	s.handlers[method].Store(&handler)
+}
+
+// HandleAsync sets a handler that may block.
+func (s *Server) HandleAsync(method Method, handler AsyncHandler) {
+	s.Handle(method, func(call *Call) { call.RunAsync(handler) })
+}
+
+// Serve accepts connections in the background until Close, which closes listener.
+func (s *Server) Serve(listener net.Listener) {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.ctx.Err() != nil {
+		_ = listener.Close()
+		return
+	}
+	s.goroutines.Go(func() { s.acceptConnections(listener) })
+	s.goroutines.Go(func() {
+		<-s.ctx.Done()
+		_ = listener.Close()
+	})
+}
+
+// GetConnectionCount returns the number of open connections.
+func (s *Server) GetConnectionCount() int {
+	return int(s.connectionCount.Load())
+}
+
+// Close closes the listeners and connections, and waits for running handlers.
+func (s *Server) Close() {
+	s.closeMutex.Lock()
+	s.cancel()
+	s.closeMutex.Unlock()
+	s.goroutines.Wait()
+}
+
+func (s *Server) acceptConnections(listener net.Listener) {
+	for failing := false; ; {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil {
+			s.goroutines.Go(func() { s.serveConnection(conn) })
+		} else {
+			// Connections wait in the backlog while descriptors are exhausted.
+			// Closing them would tell their peers that this process is dead.
+			if !failing {
+				s.logger.Warn("accept failed; retrying", "address", listener.Addr(), "error", err)
+			}
+			time.Sleep(acceptRetryDelay)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *Server) serveConnection(conn net.Conn) {
+	s.connectionCount.Add(1)
+	defer s.connectionCount.Add(-1)
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+
+	err := exchangeHandshake(conn)
+	if err == nil {
+		c := &serverConn{server: s, identity: transport.GetIdentity(conn), cancel: cancel}
+		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
+		c.call.conn = c
+		c.writer.attach(conn, func(error) { cancel() })
+		err = readFrames(conn, c)
+	}
+	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
+}
+
+// serverConn is the server's side of a connection.
+type serverConn struct {
+	server        *Server
+	identity      transport.Identity
+	ctx           context.Context
+	cancel        context.CancelFunc
+	writer        frameWriter
+	detachedCount atomic.Int32
+
+	// Only the reader uses these fields.
+	call    Call
+	replies *buffer // inline replies of the current batch
+}
+
+func (c *serverConn) handleFrame(h header, payload []byte) error {
+	if c.replies.getLength() >= replyBatchBytes {
+		c.finishBatch()
+	}
+	if c.writer.unwrittenBytes.Load() > pauseBacklogBytes {
+		c.writer.waitForBacklog(pauseBacklogBytes, c.ctx.Done())
+		if err := c.ctx.Err(); err != nil {
+			return err
+		}
+	}
+	call := &c.call
+	call.id, call.Method, call.Payload = h.callID, Method(h.kind), payload
+	call.Timeout = time.Duration(h.timeoutMilliseconds) * time.Millisecond
+	switch handler := c.server.handlers[h.kind].Load(); {
+	case handler == nil:
+		call.ReplyError(Errorf(CodeInvalid, "method %d is not served on this port", h.kind))
+	case c.detachedCount.Load() >= maxDetachedCalls:
+		call.ReplyError(Errorf(CodeOverloaded, "connection has %d unanswered calls", maxDetachedCalls))
+	default:
+		(*handler)(call)
+	}
+	call.Payload = nil
+	return nil
+}
+
+func (c *serverConn) handleOversizedFrame(h header, err error) {
+	c.call.id = h.callID
+	c.call.ReplyError(err)
+}
+
+func (c *serverConn) finishBatch() {
+	switch {
+	case c.replies.getLength() > 0:
+		c.writer.enqueueBuffer(c.replies)
+		c.writer.flush()
+	case c.replies != nil:
+		c.replies.release()
+	}
+	c.replies = nil
+}

@@ -1,0 +1,34 @@
+package transport
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	tcpRTOMaxMilliseconds = 44 // TCP_RTO_MAX_MS, since Linux 6.15
+
+	maxRetransmissionIntervalMilliseconds = 1000
+	unacknowledgedTimeoutMilliseconds     = 3000
+)
+
+// limitRetransmission bounds the time for which a connection stays stalled
+// after a partition heals: it retransmits at least once a second, and fails
+// after three seconds without an acknowledgment, so that its user redials.
+// A kernel that lacks an option keeps its default.
+func limitRetransmission(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, maxRetransmissionIntervalMilliseconds)
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unacknowledgedTimeoutMilliseconds)
+}
+
+// writeSocket returns the number of bytes that the socket accepted. The call
+// cannot block, so it bypasses the scheduler, which would wake its monitor thread.
+func writeSocket(descriptor uintptr, data []byte) int {
+	byteCount, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(byteCount)
+}

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	// connectAttemptTimeout replaces the kernel's exponential SYN back-off.
+	connectAttemptTimeout = time.Second
+	keepAliveIdle         = 10 * time.Second
+)
+
+// TCP is the plaintext network of the operating system.
+type TCP struct{}
+
+// Listen implements Network.
+func (TCP) Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: keepAliveIdle}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tcpListener{listener}, nil
+}
+
+// Dial implements Network. While the peer is silent, it starts a new attempt
+// every connectAttemptTimeout until ctx ends.
+func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectAttemptTimeout, KeepAlive: keepAliveIdle}
+	for {
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		if err == nil {
+			return newTCPConn(conn.(*net.TCPConn))
+		}
+		if netError, ok := errors.AsType[net.Error](err); !ok || !netError.Timeout() || ctx.Err() != nil {
+			return nil, err
+		}
+	}
+}
+
+type tcpListener struct{ net.Listener }
+
+func (l tcpListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return newTCPConn(conn.(*net.TCPConn))
+}
+
+type tcpConn struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	// The state of TryWrite is kept in fields so that it allocates no closure.
+	writeOnce    func(descriptor uintptr) bool
+	writeData    []byte
+	writtenBytes int
+}
+
+func newTCPConn(conn *net.TCPConn) (net.Conn, error) {
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		err = raw.Control(limitRetransmission)
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	c := &tcpConn{TCPConn: conn, raw: raw}
+	c.writeOnce = func(descriptor uintptr) bool {
+		c.writtenBytes = writeSocket(descriptor, c.writeData)
+		return true
+	}
+	return c, nil
+}
+
+// TryWrite implements NonBlockingWriter.
+func (c *tcpConn) TryWrite(data []byte) (byteCount int, done bool) {
+	c.writeData, c.writtenBytes = data, 0
+	_ = c.raw.Write(c.writeOnce) // the following Write reports a failure
+	c.writeData = nil
+	return c.writtenBytes, c.writtenBytes == len(data)
+}
