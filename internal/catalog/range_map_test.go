@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+type testValue struct{ version, identity int64 }
+
+func (v testValue) GetVersion() int64 { return v.version }
+
+// encodeKey maps 0 to the empty key and preserves order.
+func encodeKey(number int) []byte {
+	if number == 0 {
+		return nil
+	}
+	return binary.BigEndian.AppendUint32(nil, uint32(number))
+}
+
+// buildEntries returns count adjacent entries that cover the key space.
+func buildEntries(count int) []Entry[testValue] {
+	entries := make([]Entry[testValue], count)
+	for index := range entries {
+		entries[index] = Entry[testValue]{encodeKey(index), encodeKey((index + 1) % count), testValue{1, int64(index)}}
+	}
+	return entries
+}
+
+func TestRangeMapKeepsNewestValueOfEveryKey(t *testing.T) {
+	const keyCount = 3 * maxChunkSize
+	rapid.Check(t, func(t *rapid.T) {
+		actual := &RangeMap[testValue]{}
+		var expected [keyCount]testValue
+		if rapid.Bool().Draw(t, "preloaded") {
+			actual = actual.Update(buildEntries(keyCount))
+			for key := range expected {
+				expected[key] = testValue{1, int64(key)}
+			}
+		}
+		for range rapid.IntRange(1, 6).Draw(t, "updateCount") {
+			var entries []Entry[testValue]
+			for range rapid.IntRange(0, 6).Draw(t, "entryCount") {
+				start := rapid.IntRange(0, keyCount-1).Draw(t, "start")
+				end := rapid.IntRange(start+1, keyCount).Draw(t, "end")
+				value := testValue{version: rapid.Int64Range(2, 20).Draw(t, "version")}
+				entries = append(entries, Entry[testValue]{encodeKey(start), encodeKey(end % keyCount), value})
+				for key := start; key < end; key++ {
+					if value.version > expected[key].version {
+						expected[key] = value
+					}
+				}
+			}
+			actual = actual.Update(entries)
+		}
+		for key, value := range expected {
+			entry, found := actual.Find(encodeKey(key), false)
+			require.Equal(t, value, entry.Value)
+			require.Equal(t, value.version != 0, found)
+			previous, _ := actual.Find(encodeKey((key+1)%keyCount), true)
+			require.Equal(t, entry, previous)
+		}
+		since := rapid.Int64Range(0, 20).Draw(t, "since")
+		changed := new(RangeMap[testValue]).Update(slices.Collect(actual.IterateSince(since)))
+		for key, value := range expected {
+			_, found := changed.Find(encodeKey(key), false)
+			require.Equal(t, value.version > since, found)
+		}
+	})
+}
+
+func TestMergedEntryReplacesInnerEntriesAcrossChunks(t *testing.T) {
+	merged := Entry[testValue]{encodeKey(100), encodeKey(400), testValue{version: 2}}
+	actual := new(RangeMap[testValue]).Update(buildEntries(512)).Update([]Entry[testValue]{merged})
+	require.Equal(t, []Entry[testValue]{merged}, slices.Collect(actual.IterateSince(1)))
+}
+
+func TestUpdateSharesUntouchedChunks(t *testing.T) {
+	before := new(RangeMap[testValue]).Update(buildEntries(130_000))
+	after := before.Update([]Entry[testValue]{{encodeKey(70_000), encodeKey(70_001), testValue{version: 2}}})
+	require.Len(t, after.chunks, len(before.chunks))
+	copiedCount := 0
+	for index := range after.chunks {
+		if &after.chunks[index].values[0] != &before.chunks[index].values[0] {
+			copiedCount++
+		}
+	}
+	require.Equal(t, 1, copiedCount)
+	entry, _ := before.Find(encodeKey(70_000), false)
+	require.Equal(t, testValue{1, 70_000}, entry.Value)
+}
+
+func BenchmarkFind(b *testing.B) {
+	entries := buildEntries(8000)
+	routes := new(RangeMap[testValue]).Update(slices.Clone(entries))
+	for index := 0; b.Loop(); index += 7919 {
+		routes.Find(entries[index%len(entries)].Start, false)
+	}
+}
+
+func BenchmarkUpdate(b *testing.B) {
+	routes := new(RangeMap[testValue]).Update(buildEntries(130_000))
+	b.ReportAllocs()
+	for b.Loop() {
+		routes.Update([]Entry[testValue]{{encodeKey(70_000), encodeKey(70_001), testValue{version: 2}}})
+	}
+}
