@@ -410,7 +410,11 @@ type Table struct {
 	// Rights by client name.
 	Grants map[string]Right `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=regiondb.v1.Right"`
 	// Opaque settings of API adapters.
-	Attributes    map[string][]byte `protobuf:"bytes,6,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Attributes map[string][]byte `protobuf:"bytes,6,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The latest admin requests that were applied, to recognize their retries.
+	RequestIds []uint64 `protobuf:"fixed64,7,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	// The initial regions have consecutive ids from this one, in key order.
+	FirstRegionId uint64 `protobuf:"varint,8,opt,name=first_region_id,json=firstRegionId,proto3" json:"first_region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +489,20 @@ func (x *Table) GetAttributes() map[string][]byte {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *Table) GetRequestIds() []uint64 {
+	if x != nil {
+		return x.RequestIds
+	}
+	return nil
+}
+
+func (x *Table) GetFirstRegionId() uint64 {
+	if x != nil {
+		return x.FirstRegionId
+	}
+	return 0
 }
 
 // Server is a region server and its latest incarnation. The id belongs to the
@@ -1116,7 +1134,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x10ttl_microseconds\x18\x03 \x01(\x03R\x0fttlMicroseconds\"S\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
-	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\xd4\x03\n" +
+	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\x9d\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1125,7 +1143,10 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x06grants\x18\x05 \x03(\v2\x1e.regiondb.v1.Table.GrantsEntryR\x06grants\x12B\n" +
 	"\n" +
 	"attributes\x18\x06 \x03(\v2\".regiondb.v1.Table.AttributesEntryR\n" +
-	"attributes\x1aM\n" +
+	"attributes\x12\x1f\n" +
+	"\vrequest_ids\x18\a \x03(\x06R\n" +
+	"requestIds\x12&\n" +
+	"\x0ffirst_region_id\x18\b \x01(\x04R\rfirstRegionId\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +
