@@ -160,8 +160,10 @@ func (x *RegionTarget) GetEpoch() uint64 {
 // PrepareRegionsRequest announces regions that the receiver will probably be
 // assigned, so that it can replay them during the lease wait.
 type PrepareRegionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Routes        []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Set by the owner of a region that is about to move: only warm its files.
+	WarmOnly      bool `protobuf:"varint,2,opt,name=warm_only,json=warmOnly,proto3" json:"warm_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *PrepareRegionsRequest) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *PrepareRegionsRequest) GetWarmOnly() bool {
+	if x != nil {
+		return x.WarmOnly
+	}
+	return false
 }
 
 // TransferRegionRequest asks the owner to hand a region to another server.
@@ -803,9 +812,10 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\rsince_version\x18\x01 \x01(\x03R\fsinceVersion\"A\n" +
 	"\fRegionTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"C\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"`\n" +
 	"\x15PrepareRegionsRequest\x12*\n" +
-	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\"\xa2\x01\n" +
+	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x12\x1b\n" +
+	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\"\xa2\x01\n" +
 	"\x15TransferRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
