@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
 // Snapshot is the catalog at one version. Callers must not modify the records
@@ -104,11 +105,7 @@ func (s *Snapshot) ListServers() []*pb.Server {
 
 // FindRoute returns the route that contains key, or nil.
 func (s *Snapshot) FindRoute(tableID uint64, key []byte) *pb.Route {
-	entry, found := s.getRoutes(tableID).Find(key, false)
-	if !found {
-		return nil
-	}
-	return convertToRoute(tableID, entry)
+	return s.FindTargetRoute(wire.Target{TableID: tableID, Key: key})
 }
 
 // IterateRoutes yields a table's routes in key order.

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// causeBits is the width of a pb.RouteCause in Location.stamp.
+const causeBits = 3
+
+// Location is the part of a route that a client caches, in 16 bytes.
+type Location struct {
+	ServerID uint64
+	stamp    uint64 // version, then cause
+}
+
+// NewLocation returns the location of a route with these fields.
+func NewLocation(serverID uint64, version int64, cause pb.RouteCause) Location {
+	return Location{serverID, uint64(version)<<causeBits | uint64(cause)}
+}
+
+// GetVersion returns the catalog version of the route's last change.
+func (l Location) GetVersion() int64 { return int64(l.stamp >> causeBits) }
+
+// GetCause returns the operation that made that change.
+func (l Location) GetCause() pb.RouteCause { return pb.RouteCause(l.stamp & (1<<causeBits - 1)) }
+
+// packLocations encodes ascending routes for pb.RouteUpdate. A start key that
+// equals the previous end key is omitted.
+func packLocations(entries iter.Seq[Entry[assignment]]) []byte {
+	var packed, previousEnd []byte
+	for entry := range entries {
+		if bytes.Equal(entry.Start, previousEnd) {
+			entry.Start = nil
+		}
+		location := NewLocation(entry.Value.serverID, entry.Value.version, entry.Value.cause)
+		packed = row.Range{Start: entry.Start, End: entry.End}.Append(packed)
+		packed = binary.AppendUvarint(binary.AppendUvarint(packed, location.ServerID), location.stamp)
+		previousEnd = entry.End
+	}
+	return packed
+}
+
+// UnpackLocations decodes the routes of a pb.RouteUpdate. The keys alias packed.
+func UnpackLocations(packed []byte) ([]Entry[Location], error) {
+	var entries []Entry[Location]
+	var previousEnd []byte
+	decoder := row.NewDecoder(packed)
+	for !decoder.IsEmpty() {
+		keys := decoder.ReadRange()
+		if len(keys.Start) == 0 {
+			keys.Start = previousEnd
+		}
+		location := Location{decoder.ReadUvarint(), decoder.ReadUvarint()}
+		if keys.IsEmpty() || location.GetVersion() == 0 {
+			return nil, fmt.Errorf("packed route %d has version=%d and range [%.64q, %.64q): %w",
+				len(entries), location.GetVersion(), keys.Start, keys.End, row.ErrMalformed)
+		}
+		entries, previousEnd = append(entries, Entry[Location]{keys.Start, keys.End, location}), keys.End
+	}
+	return entries, decoder.Finish("packed routes")
+}

@@ -1,0 +1,41 @@
+// Package cli implements the regiondb command. Each file holds one group of
+// subcommands.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Run executes the process's command line and returns its exit status. The
+// first SIGINT or SIGTERM ends the command's context, and a second one ends the
+// process.
+func Run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "regiondb:", err)
+		return 1
+	}
+	return 0
+}
+
+// NewRootCommand returns the command tree.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "regiondb",
+		Short:         "A wide-column store with catalog-routed, merge-on-read regions",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(
+	// One constructor per line.
+	)
+	return root
+}

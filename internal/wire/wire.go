@@ -1,0 +1,79 @@
+// Package wire defines the methods and payloads of a server's client port. The
+// byte layouts are in docs/formats/protocol.md.
+//
+// Invariants:
+//   - A request names a table and a key, never a region. The server finds the
+//     region, so a stale route cannot select the wrong one.
+//   - Decode methods validate every limit, return errors with rpc.CodeInvalid,
+//     alias the payload and reuse the receiver's slices.
+//   - CodeWrongServer, CodeUnavailable and CodeOverloaded mean that the attempt
+//     applied nothing and never will.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// The methods with binary payloads.
+const (
+	MethodGet         rpc.Method = 1 // GetRequest; a page of at most one row
+	MethodMultiGet    rpc.Method = 2 // a batch of GetRequest; outcomes
+	MethodScan        rpc.Method = 3 // ScanRequest; a page and a ScanTrailer
+	MethodMutate      rpc.Method = 4 // MutateRequest; a row.Result
+	MethodMutateBatch rpc.Method = 5 // a batch of MutateRequest; outcomes
+	MethodDeleteRange rpc.Method = 6 // DeleteRangeRequest; the end of the deleted range
+	MethodExplainGet  rpc.Method = 7 // GetRequest; an explanation and a page
+	MethodEcho        rpc.Method = 8 // see HandleEcho
+)
+
+// The methods with protobuf payloads.
+var (
+	LoadRoutes  = rpc.Procedure[*pb.LoadRoutesRequest, *pb.RouteUpdate]{Method: 16}
+	PollRoutes  = rpc.Procedure[*pb.PollRoutesRequest, *pb.RouteUpdate]{Method: 17}
+	ListTables  = rpc.Procedure[*pb.Empty, *pb.ListTablesResponse]{Method: 18}
+	Admin       = rpc.Procedure[*pb.AdminRequest, *pb.AdminResponse]{Method: 20}
+	GetCounters = rpc.Procedure[*pb.Empty, *pb.ServerCounters]{Method: 21}
+)
+
+// The catalog as a read-only table, which every server answers for.
+const (
+	SystemTableName        = "system.catalog"
+	SystemTableID   uint64 = math.MaxUint64
+)
+
+// NewRequestIDError refuses a request id below the region's floor. The region
+// accepts ids issued at acceptedMicroseconds, in Unix time.
+func NewRequestIDError(acceptedMicroseconds int64) error {
+	err := rpc.Errorf(rpc.CodeOutcomeUnknown, "request id is older than the region's retry window")
+	err.Detail = binary.BigEndian.AppendUint64(nil, uint64(acceptedMicroseconds))
+	return err
+}
+
+// ParseRequestIDError returns the argument of NewRequestIDError, if err is one.
+func ParseRequestIDError(err error) (acceptedMicroseconds int64, found bool) {
+	refusal, found := errors.AsType[*rpc.Error](err)
+	if !found || refusal.Code != rpc.CodeOutcomeUnknown || len(refusal.Detail) != 8 {
+		return 0, false
+	}
+	return int64(binary.BigEndian.Uint64(refusal.Detail)), true
+}
+
+// AppendEchoRequest appends a request of MethodEcho.
+func AppendEchoRequest(buffer []byte, replyBytes uint16) []byte {
+	return binary.BigEndian.AppendUint16(buffer, replyBytes)
+}
+
+// HandleEcho replies with as many zero bytes as the request asks for and
+// ignores any padding. It measures the cost of the transport alone.
+func HandleEcho(call *rpc.Call) {
+	if len(call.Payload) < 2 {
+		call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "echo request has %d bytes, expected at least 2", len(call.Payload)))
+		return
+	}
+	call.Reply(append(call.GetReplyBuffer(), make([]byte, binary.BigEndian.Uint16(call.Payload))...))
+}
