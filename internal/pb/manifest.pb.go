@@ -42,6 +42,10 @@ type Manifest struct {
 	// Lower bound of server-assigned timestamps and the TTL clock, in
 	// microseconds.
 	TimestampMark int64 `protobuf:"varint,8,opt,name=timestamp_mark,json=timestampMark,proto3" json:"timestamp_mark,omitempty"`
+	// The files and logs hold every request id issued at or after this time.
+	RequestFloor int64 `protobuf:"varint,9,opt,name=request_floor,json=requestFloor,proto3" json:"request_floor,omitempty"`
+	// Set while any file has precedes_schema_change.
+	SchemaChange  *SchemaChange `protobuf:"bytes,10,opt,name=schema_change,json=schemaChange,proto3" json:"schema_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +136,75 @@ func (x *Manifest) GetTimestampMark() int64 {
 	return 0
 }
 
+func (x *Manifest) GetRequestFloor() int64 {
+	if x != nil {
+		return x.RequestFloor
+	}
+	return 0
+}
+
+func (x *Manifest) GetSchemaChange() *SchemaChange {
+	if x != nil {
+		return x.SchemaChange
+	}
+	return nil
+}
+
+// SchemaChange holds the limits under which older files are read until a
+// compaction has rewritten them.
+type SchemaChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PreviousSchema *Schema                `protobuf:"bytes,1,opt,name=previous_schema,json=previousSchema,proto3" json:"previous_schema,omitempty"`
+	// TTL clock at the change, in microseconds.
+	Timestamp     int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemaChange) Reset() {
+	*x = SchemaChange{}
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemaChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemaChange) ProtoMessage() {}
+
+func (x *SchemaChange) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
+func (*SchemaChange) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SchemaChange) GetPreviousSchema() *Schema {
+	if x != nil {
+		return x.PreviousSchema
+	}
+	return nil
+}
+
+func (x *SchemaChange) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // FileReference is the part of a file in [start_key, end_key). The bounds only
 // narrow, and they clip the file's range tombstones.
 type FileReference struct {
@@ -139,14 +212,24 @@ type FileReference struct {
 	File     *StoredFile            `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	StartKey []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// Empty means unbounded.
-	EndKey        []byte `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndKey []byte `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// Such files are the oldest of the manifest.
+	PrecedesSchemaChange bool `protobuf:"varint,4,opt,name=precedes_schema_change,json=precedesSchemaChange,proto3" json:"precedes_schema_change,omitempty"`
+	// Highest issue time of the request ids in the side block; zero for none.
+	NewestRequestTime int64 `protobuf:"varint,5,opt,name=newest_request_time,json=newestRequestTime,proto3" json:"newest_request_time,omitempty"`
+	// Bytes of the file inside the bounds.
+	ReferencedBytes uint64 `protobuf:"varint,6,opt,name=referenced_bytes,json=referencedBytes,proto3" json:"referenced_bytes,omitempty"`
+	// Bytes of older files that this file's tombstones hide.
+	HiddenBytes uint64 `protobuf:"varint,7,opt,name=hidden_bytes,json=hiddenBytes,proto3" json:"hidden_bytes,omitempty"`
+	// TTL clock at which a third of the file has expired; zero for never.
+	ExpiryTimestamp int64 `protobuf:"varint,8,opt,name=expiry_timestamp,json=expiryTimestamp,proto3" json:"expiry_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +241,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +254,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{1}
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FileReference) GetFile() *StoredFile {
@@ -195,11 +278,46 @@ func (x *FileReference) GetEndKey() []byte {
 	return nil
 }
 
+func (x *FileReference) GetPrecedesSchemaChange() bool {
+	if x != nil {
+		return x.PrecedesSchemaChange
+	}
+	return false
+}
+
+func (x *FileReference) GetNewestRequestTime() int64 {
+	if x != nil {
+		return x.NewestRequestTime
+	}
+	return 0
+}
+
+func (x *FileReference) GetReferencedBytes() uint64 {
+	if x != nil {
+		return x.ReferencedBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetHiddenBytes() uint64 {
+	if x != nil {
+		return x.HiddenBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetExpiryTimestamp() int64 {
+	if x != nil {
+		return x.ExpiryTimestamp
+	}
+	return 0
+}
+
 var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xd5\x02\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xba\x03\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -208,11 +326,22 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x12replica_server_ids\x18\x05 \x03(\x04R\x10replicaServerIds\x12+\n" +
 	"\x06schema\x18\x06 \x01(\v2\x13.regiondb.v1.SchemaR\x06schema\x12!\n" +
 	"\foperation_id\x18\a \x01(\x06R\voperationId\x12%\n" +
-	"\x0etimestamp_mark\x18\b \x01(\x03R\rtimestampMark\"r\n" +
+	"\x0etimestamp_mark\x18\b \x01(\x03R\rtimestampMark\x12#\n" +
+	"\rrequest_floor\x18\t \x01(\x03R\frequestFloor\x12>\n" +
+	"\rschema_change\x18\n" +
+	" \x01(\v2\x19.regiondb.v1.SchemaChangeR\fschemaChange\"j\n" +
+	"\fSchemaChange\x12<\n" +
+	"\x0fprevious_schema\x18\x01 \x01(\v2\x13.regiondb.v1.SchemaR\x0epreviousSchema\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xd1\x02\n" +
 	"\rFileReference\x12+\n" +
 	"\x04file\x18\x01 \x01(\v2\x17.regiondb.v1.StoredFileR\x04file\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKeyB-Z+github.com/kobalt-grid/regiondb/internal/pbb\x06proto3"
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\x124\n" +
+	"\x16precedes_schema_change\x18\x04 \x01(\bR\x14precedesSchemaChange\x12.\n" +
+	"\x13newest_request_time\x18\x05 \x01(\x03R\x11newestRequestTime\x12)\n" +
+	"\x10referenced_bytes\x18\x06 \x01(\x04R\x0freferencedBytes\x12!\n" +
+	"\fhidden_bytes\x18\a \x01(\x04R\vhiddenBytes\x12)\n" +
+	"\x10expiry_timestamp\x18\b \x01(\x03R\x0fexpiryTimestampB-Z+github.com/kobalt-grid/regiondb/internal/pbb\x06proto3"
 
 var (
 	file_regiondb_v1_manifest_proto_rawDescOnce sync.Once
@@ -226,24 +355,27 @@ func file_regiondb_v1_manifest_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_manifest_proto_rawDescData
 }
 
-var file_regiondb_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_regiondb_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_regiondb_v1_manifest_proto_goTypes = []any{
 	(*Manifest)(nil),      // 0: regiondb.v1.Manifest
-	(*FileReference)(nil), // 1: regiondb.v1.FileReference
-	(*LogSource)(nil),     // 2: regiondb.v1.LogSource
-	(*Schema)(nil),        // 3: regiondb.v1.Schema
-	(*StoredFile)(nil),    // 4: regiondb.v1.StoredFile
+	(*SchemaChange)(nil),  // 1: regiondb.v1.SchemaChange
+	(*FileReference)(nil), // 2: regiondb.v1.FileReference
+	(*LogSource)(nil),     // 3: regiondb.v1.LogSource
+	(*Schema)(nil),        // 4: regiondb.v1.Schema
+	(*StoredFile)(nil),    // 5: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_manifest_proto_depIdxs = []int32{
-	1, // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
-	2, // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
-	3, // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
-	4, // 3: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
+	3, // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
+	4, // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
+	1, // 3: regiondb.v1.Manifest.schema_change:type_name -> regiondb.v1.SchemaChange
+	4, // 4: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
+	5, // 5: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_manifest_proto_init() }
@@ -258,7 +390,7 @@ func file_regiondb_v1_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_manifest_proto_rawDesc), len(file_regiondb_v1_manifest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
