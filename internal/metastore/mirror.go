@@ -1,0 +1,114 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+)
+
+// Mirror is an in-memory copy of the metadata that follows a WatchableKV. Its
+// state is always that of one revision, and the revision never decreases.
+type Mirror struct {
+	kv       WatchableKV
+	logger   *slog.Logger
+	onChange func(*State, *Changes)
+
+	mutex    sync.RWMutex
+	state    State // written only by Run, which may read it without the mutex
+	advanced chan struct{}
+}
+
+// NewMirror returns an empty mirror at revision zero. onChange, unless nil, is
+// called under the write lock whenever the revision advances, even if no
+// mirrored record changed. It must not block or call the mirror.
+func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Changes)) *Mirror {
+	return &Mirror{kv: kv, logger: logger, onChange: onChange, advanced: make(chan struct{}), state: State{
+		Settings:     &pb.Settings{},
+		Tables:       map[uint64]Table{},
+		Servers:      map[uint64]*pb.Server{},
+		Incarnations: map[uint64]*pb.Incarnation{},
+		Regions:      map[uint64]Region{},
+	}}
+}
+
+// Run follows the store until ctx ends. It returns an error only for a record
+// that it cannot decode.
+func (m *Mirror) Run(ctx context.Context) error {
+	for needsListing := true; ; {
+		if needsListing {
+			entries, revision, err := List(ctx, m.kv, "")
+			if ctx.Err() != nil {
+				return nil
+			}
+			if err == nil {
+				err = m.applyEvents(m.state.deriveEvents(entries), revision)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		var decodeErr error
+		err := m.kv.Watch(ctx, m.state.Revision, func(events []Event) error {
+			decodeErr = m.applyEvents(events, events[len(events)-1].Entry.Revision)
+			return decodeErr
+		})
+		if decodeErr != nil || !Sleep(ctx, minRetryDelay) {
+			return decodeErr
+		}
+		m.logger.Debug("metastore watch ended", "revision", m.state.Revision, "error", err)
+		needsListing = errors.Is(err, ErrCompacted)
+	}
+}
+
+func (m *Mirror) applyEvents(events []Event, revision int64) error {
+	update, err := m.state.decodeEvents(events)
+	if err != nil {
+		return fmt.Errorf("mirror revision %d: %w", revision, err)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	changes := m.state.applyUpdate(update, revision)
+	if m.onChange != nil {
+		m.onChange(&m.state, changes)
+	}
+	close(m.advanced)
+	m.advanced = make(chan struct{})
+	return nil
+}
+
+// View calls read under the read lock.
+func (m *Mirror) View(read func(*State)) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	read(&m.state)
+}
+
+// Sync waits until the mirror includes every write that completed before the call.
+func (m *Mirror) Sync(ctx context.Context) error {
+	result, err := Commit(ctx, m.kv, &Txn{Reads: []string{idKey}})
+	if err != nil {
+		return err
+	}
+	return m.WaitForRevision(ctx, result.Revision)
+}
+
+// WaitForRevision waits until the mirror has reached revision.
+func (m *Mirror) WaitForRevision(ctx context.Context, revision int64) error {
+	for {
+		m.mutex.RLock()
+		currentRevision, advanced := m.state.Revision, m.advanced
+		m.mutex.RUnlock()
+		if currentRevision >= revision {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return fmt.Errorf("mirror is at revision %d, expected %d: %w", currentRevision, revision, ctx.Err())
+		}
+	}
+}

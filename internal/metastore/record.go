@@ -1,0 +1,90 @@
+package metastore
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// The key space; docs/formats/metastore.md describes each record.
+const (
+	clusterIDKey    = "cluster/id"
+	coordinatorsKey = "cluster/coordinators"
+	settingsKey     = "cluster/settings"
+	idKey           = "counter/id"
+	regionIDKey     = "counter/region"
+
+	incarnationPrefix = "incarnation/"
+	livePrefix        = "live/"
+	manifestPrefix    = "manifest/"
+	routePrefix       = "route/"
+	serverNamePrefix  = "server-name/"
+	serverPrefix      = "server/"
+	tableNamePrefix   = "table-name/"
+	tablePrefix       = "table/"
+)
+
+// formatVersion is the first byte of every value.
+const formatVersion = 1
+
+// FormatKey appends id to prefix, so that keys sort in the order of their ids.
+func FormatKey(prefix string, id uint64) string {
+	return fmt.Sprintf("%s%016x", prefix, id)
+}
+
+// parseKey returns the prefix and id of a key from FormatKey. Other keys have
+// an empty prefix.
+func parseKey(key string) (prefix string, id uint64) {
+	prefixLength := strings.IndexByte(key, '/') + 1
+	id, err := strconv.ParseUint(key[prefixLength:], 16, 64)
+	if err != nil {
+		return "", 0
+	}
+	return key[:prefixLength], id
+}
+
+// EncodeValue returns the stored form of message. It panics if a string field
+// is not UTF-8, which decoding the message from a request rules out.
+func EncodeValue(message proto.Message) []byte {
+	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{formatVersion}, message)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return value
+}
+
+// DecodeValue decodes entry into message. An absent entry gives ErrNotFound.
+func DecodeValue(entry *Entry, message proto.Message) error {
+	if entry.Revision == 0 {
+		return fmt.Errorf("metastore key %q: %w", entry.Key, ErrNotFound)
+	}
+	if len(entry.Value) == 0 || entry.Value[0] != formatVersion {
+		return fmt.Errorf("metastore key %q: format version is %v, expected [%d]",
+			entry.Key, entry.Value[:min(1, len(entry.Value))], formatVersion)
+	}
+	if err := proto.Unmarshal(entry.Value[1:], message); err != nil {
+		return fmt.Errorf("decode metastore key %q: %w", entry.Key, err)
+	}
+	return nil
+}
+
+// NewPut returns the entry that stores message at key.
+func NewPut(key string, message proto.Message) *Entry {
+	return &Entry{Key: key, Value: EncodeValue(message)}
+}
+
+// record constrains a type parameter to a pointer to a protobuf message.
+type record[Message any] interface {
+	*Message
+	proto.Message
+}
+
+func decodeRecord[Message any, Record record[Message]](entry *Entry) (Record, error) {
+	message := Record(new(Message))
+	if err := DecodeValue(entry, message); err != nil {
+		return nil, err
+	}
+	return message, nil
+}
