@@ -1,0 +1,132 @@
+// Package replica stores copies of ranges of replicated logs. All logs share
+// one journal, so one sync makes the appends of many writers durable.
+//
+// Invariants:
+//   - The record at a position of an incarnation's log never changes. Copies
+//     are therefore interchangeable, and repeating an append is harmless.
+//   - An append succeeds only after its sync, and only in the process that it
+//     names. A restart thus seals every segment of the previous process.
+//   - A writer's append succeeds only if the log is unsealed when the sync
+//     ends. A seal therefore reports every range that its process acknowledged.
+//   - Only synced ranges are reported, and only verified records are returned.
+//     A range that became unreadable is still reported as synced.
+//   - The index is rebuilt from the journal at start. Truncation is not stored:
+//     the caller applies it again.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+)
+
+// Config holds the parameters of Open.
+type Config struct {
+	FS vfs.FS
+	// Directory belongs to the store alone, and is created if it is missing.
+	Directory string
+	ServerID  uint64
+	// ProcessID equals the process id in the server's record.
+	ProcessID uint64
+	Logger    *slog.Logger
+}
+
+// Counters describe a store's work since Open, and its current contents.
+type Counters struct {
+	AppendCount        uint64
+	AppendedBytes      uint64
+	SyncCount          uint64
+	DiskBytes          uint64
+	DamagedExtentCount uint64
+}
+
+// Store is one process's replica store. It is safe for concurrent use.
+type Store struct {
+	config  Config
+	chunks  *chunkCache
+	wake    chan struct{} // signals the journal goroutine
+	grown   chan struct{}
+	stopped chan struct{}
+
+	mutex      sync.Mutex
+	logs       map[uint64]logIndex // by incarnation
+	sealed     map[uint64]bool     // by incarnation
+	files      []*journalFile      // all but the spare files
+	spareFiles []*journalFile      // without extents, to be recycled
+	activeFile *journalFile        // the only one that can gain extents, or nil
+	// retiresActiveFile is set when the active file was found damaged.
+	retiresActiveFile bool
+	queue             appendQueue
+	counters          Counters
+	isClosed          bool
+}
+
+// Open indexes the journal in config.Directory and starts to accept appends.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		config:  config,
+		chunks:  newChunkCache(),
+		wake:    make(chan struct{}, 1),
+		grown:   make(chan struct{}, 1),
+		stopped: make(chan struct{}),
+		logs:    map[uint64]logIndex{},
+		sealed:  map[uint64]bool{},
+	}
+	if err := s.scanJournal(); err != nil {
+		return nil, fmt.Errorf("open replica store %s: %w", config.Directory, err)
+	}
+	go s.runJournal()
+	return s, nil
+}
+
+// Close finishes the queued appends and refuses further ones.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	sendSignal(s.wake)
+	<-s.stopped
+	return nil
+}
+
+// GetCounters returns the current counters.
+func (s *Store) GetCounters() Counters {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counters := s.counters
+	counters.DiskBytes = uint64(sumFileBytes(s.files) + sumFileBytes(s.spareFiles))
+	for _, log := range s.logs {
+		for _, candidate := range log {
+			if candidate.isDamaged {
+				counters.DamagedExtentCount++
+			}
+		}
+	}
+	return counters
+}
+
+// Inventory is what a store holds of one log.
+type Inventory struct {
+	ProcessID uint64
+	// Synced includes ranges that failed verification later; Intact does not.
+	Synced, Intact RangeSet
+}
+
+func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if seal {
+		s.sealed[incarnation] = true
+	}
+	log := s.logs[incarnation]
+	return Inventory{ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false)}
+}
+
+func sendSignal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
