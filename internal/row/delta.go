@@ -12,8 +12,10 @@ const (
 	Complete Flags = 1 << iota
 	// MultiVersion is set if some column has more than one cell.
 	MultiVersion
-	// Indirect marks a placeholder of which only Key and the Complete flag are
-	// meaningful outside its source, which expands it into a list of deltas.
+	// MultiTimestamp is set if some cell's timestamp is above MinTimestamp.
+	MultiTimestamp
+	// Indirect marks a placeholder of which only Key is meaningful outside its
+	// source, which expands it into a list of deltas.
 	Indirect
 )
 
@@ -46,19 +48,18 @@ func (d *Delta) Decode(input []byte) ([]byte, error) {
 // GetSize returns the sum of the lengths of the delta's fields.
 func (d *Delta) GetSize() int { return len(d.Key) + len(d.Layout) + len(d.Data) + len(d.Tombstones) }
 
-// Tombstone deletes the cells of one column in a time range, or a whole family.
+// Tombstone deletes the cells of one column, or of a whole family.
 type Tombstone struct {
 	// Column has an empty Qualifier if IsFamily is set.
-	Column    Column
-	IsFamily  bool
-	TimeRange TimeRange
+	Column   Column
+	IsFamily bool
 }
 
 // ReadTombstone reads the next element of Delta.Tombstones.
 func (d *Decoder) ReadTombstone() Tombstone {
 	return Tombstone{
 		Column:   Column{Family: d.ReadBytes(), Qualifier: d.ReadBytes()},
-		IsFamily: d.ReadUvarint() != 0, TimeRange: d.readTimeRange(),
+		IsFamily: d.ReadUvarint() != 0,
 	}
 }
 
@@ -104,7 +105,7 @@ func (b *Builder) AddCell(cell *Cell) {
 // AddTombstone adds a tombstone whose column is not below the previous one's.
 func (b *Builder) AddTombstone(tombstone *Tombstone) {
 	b.tombstones = AppendBytes(AppendBytes(b.tombstones, tombstone.Column.Family), tombstone.Column.Qualifier)
-	b.tombstones = tombstone.TimeRange.append(appendBool(b.tombstones, tombstone.IsFamily))
+	b.tombstones = appendBool(b.tombstones, tombstone.IsFamily)
 }
 
 // Build sets delta to the added cells and tombstones. It is valid until Reset.
@@ -122,11 +123,12 @@ func (b *Builder) Build(key []byte, delta *Delta) {
 		header := uint64(len(cell.value)) << cellFlagBits
 		if cell.hasOlderVersion {
 			header |= cellHasOlderVersion
-			flags = MultiVersion
+			flags |= MultiVersion
 		}
 		if cell.timestamp == minTimestamp {
 			data = binary.AppendUvarint(data, header)
 		} else {
+			flags |= MultiTimestamp
 			data = binary.AppendUvarint(data, header|cellHasTimestamp)
 			data = binary.AppendUvarint(data, uint64(cell.timestamp-minTimestamp))
 		}
@@ -136,3 +138,6 @@ func (b *Builder) Build(key []byte, delta *Delta) {
 	delta.Row = Row{Key: key, Layout: b.layout, MinTimestamp: minTimestamp, Data: data}
 	delta.Flags, delta.Tombstones = flags, b.tombstones
 }
+
+// GetLayout returns the layout of the added cells. It is valid until Reset.
+func (b *Builder) GetLayout() []byte { return b.layout }

@@ -104,6 +104,20 @@ func (r *Row) DecodeRecord(input []byte) int {
 	return dataEnd
 }
 
+// AppendProjectedData appends the Data of the columns whose element in isKept is
+// set. The row must have the same timestamp in every cell.
+func (r *Row) AppendProjectedData(buffer []byte, isKept []bool) []byte {
+	decoder := NewDecoder(r.Data)
+	for _, isColumnKept := range isKept {
+		start := decoder.offset
+		decoder.ReadFixed(decoder.ReadUvarint() >> cellFlagBits)
+		if isColumnKept {
+			buffer = append(buffer, r.Data[start:decoder.offset]...)
+		}
+	}
+	return buffer
+}
+
 // ColumnReader iterates the columns of a layout.
 type ColumnReader struct {
 	// Column is the current column.

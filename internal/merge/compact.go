@@ -1,0 +1,129 @@
+package merge
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// Output receives the result of Compact.
+type Output interface {
+	// Add receives deltas in key order. A delta is valid only during the call.
+	Add(delta *row.Delta) error
+	// SetRangeTombstones receives sorted, disjoint ranges.
+	SetRangeTombstones(tombstones []row.Range)
+}
+
+const (
+	// A row is rewritten as Complete if this many older sources may have it...
+	minHolderCount = 2
+	// ...and if it is at most this large, which bounds the write amplification.
+	maxCompletedRowBytes = 4 << 10
+	// cancelCheckInterval is the number of rows between checks of the context.
+	cancelCheckInterval = 1 << 10
+)
+
+// Compact folds inputs, which are adjacent in age, into one source that can
+// replace them. older must list every source older than inputs. Both lists are
+// ordered newest first.
+//
+// A row that no older source has is marked Complete, and its tombstones are
+// dropped. A small row that several older sources have is merged with them and
+// marked Complete, so that a get stops there however many files have the row.
+func Compact(ctx context.Context, inputs, older []Source, retention Retention, output Output) error {
+	request := Request{Selection: &row.Selection{}, MayBlock: true, Access: AccessBulk}
+	compaction := compaction{older: older, output: output, lookup: request}
+	compaction.lookup.Access = AccessScan
+	compaction.combiner.configure(retention, request.Selection)
+
+	var merger merger
+	defer merger.close()
+	if err := merger.open(inputs, &request); err != nil {
+		return err
+	}
+	if len(older) > 0 {
+		var tombstones [][]row.Range
+		for _, input := range merger.covers {
+			tombstones = append(tombstones, input.tombstones)
+		}
+		output.SetRangeTombstones(UniteRanges(tombstones...))
+	}
+	for rowCount := 0; ; rowCount++ {
+		if rowCount%cancelCheckInterval == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if hasRow, err := merger.next(); !hasRow || err != nil {
+			return err
+		}
+		if len(merger.deltas) == 0 {
+			continue
+		}
+		// The output keeps the range tombstone, but a row that it hides in the
+		// older sources must not be merged with them.
+		isCovered := merger.firstHidden <= len(merger.cursors)
+		if err := compaction.writeRow(merger.deltas, isCovered); err != nil {
+			return err
+		}
+	}
+}
+
+type compaction struct {
+	older    []Source
+	output   Output
+	lookup   Request
+	combiner Combiner
+	deltas   []row.Delta
+}
+
+func (c *compaction) writeRow(deltas []row.Delta, isCovered bool) error {
+	holderCount := 0
+	if len(c.older) > 0 && !isCovered {
+		c.lookup.Key, c.lookup.KeyHash = deltas[0].Key, HashKey(deltas[0].Key)
+		var err error
+		if holderCount, err = c.countHolders(); err != nil {
+			return err
+		}
+	}
+	isComplete := holderCount == 0
+	if holderCount == minHolderCount && !endsWithComplete(deltas) && getSize(deltas) <= maxCompletedRowBytes {
+		var err error
+		if c.deltas, _, err = getDeltas(c.older, &c.lookup, append(c.deltas[:0], deltas...), nil); err != nil {
+			return err
+		}
+		// Older deltas are mostly overwritten, so the merged size decides.
+		if result := c.combiner.combine(c.deltas, true); result.GetSize() <= maxCompletedRowBytes {
+			return c.output.Add(result)
+		}
+	}
+	result := c.combiner.combine(deltas, isComplete)
+	if len(result.Data) == 0 && len(result.Tombstones) == 0 && (isComplete || result.Flags&row.Complete == 0) {
+		return nil
+	}
+	return c.output.Add(result)
+}
+
+// countHolders counts the older sources that may have the row, up to
+// minHolderCount.
+func (c *compaction) countHolders() (int, error) {
+	holderCount := 0
+	for _, source := range c.older {
+		mayContain, err := source.MayContain(&c.lookup)
+		if err != nil {
+			return 0, err
+		}
+		if mayContain {
+			if holderCount++; holderCount == minHolderCount {
+				break
+			}
+		}
+	}
+	return holderCount, nil
+}
+
+func getSize(deltas []row.Delta) int {
+	size := 0
+	for index := range deltas {
+		size += deltas[index].GetSize()
+	}
+	return size
+}

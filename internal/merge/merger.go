@@ -1,0 +1,221 @@
+package merge
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// merger yields the deltas of each key of request.Keys, in order. It opens a
+// source only when the bound in its outline reaches the top of the tree, and it
+// moves a source past a newer source's range tombstone with one seek.
+//
+// A boundary is the start or end of a range; an empty one is never reached.
+type merger struct {
+	loserTree
+	sources []Source
+	request *Request
+	stats   Stats
+
+	// key and deltas describe the current row. deltas is newest first, and is
+	// empty if a range tombstone hides the row.
+	key    []byte
+	deltas []row.Delta
+
+	covers []cover
+	// Until the merge reaches fence, the cursors from firstHidden on are hidden by
+	// a range tombstone that extends to the boundary hiddenUntil.
+	fence       []byte
+	firstHidden int
+	hiddenUntil []byte
+}
+
+// cover is the range tombstones of one source and the first cursor older than it.
+type cover struct {
+	tombstones  []row.Range
+	firstCursor int
+}
+
+// orient returns the boundaries of keys in the order that the merge meets them.
+func (m *merger) orient(keys row.Range) (near, far []byte) {
+	if m.reverse {
+		return keys.End, keys.Start
+	}
+	return keys.Start, keys.End
+}
+
+// hasReached reports whether key lies beyond boundary in the merge's direction.
+func (m *merger) hasReached(key, boundary []byte) bool {
+	return len(boundary) > 0 && bytes.Compare(key, boundary) >= 0 != m.reverse
+}
+
+// open positions the merger before the first row. Call close even if it fails.
+func (m *merger) open(sources []Source, request *Request) error {
+	m.sources, m.request, m.reverse, m.stats = sources, request, request.Reverse, Stats{}
+	m.cursors, m.covers = slices.Grow(m.cursors[:0], len(sources)+1), m.covers[:0]
+	for index := range sources {
+		if err := m.addCursor(index); err != nil {
+			return err
+		}
+	}
+	if len(m.cursors) == 0 {
+		m.cursors = append(m.cursors, cursor{})
+	}
+	m.build()
+	m.updateFence(m.getNextKey())
+	return nil
+}
+
+func (m *merger) addCursor(sourceIndex int) error {
+	next := &m.cursors[:len(m.cursors)+1][len(m.cursors)]
+	outline := &next.outline
+	outline.RangeTombstones, outline.Bound, outline.HasNoRows = nil, outline.Bound[:0], false
+	if err := m.sources[sourceIndex].GetOutline(m.request, outline); err != nil {
+		return err
+	}
+	near, far := m.orient(m.request.Keys)
+	hasBound := len(outline.Bound) > 0
+	hasRows := !outline.HasNoRows && (!hasBound || !m.hasReached(outline.Bound, far))
+	if hasRows {
+		m.cursors = m.cursors[:len(m.cursors)+1]
+		next.key, next.sourceIndex = outline.Bound, sourceIndex
+	}
+	if len(outline.RangeTombstones) > 0 {
+		m.covers = append(m.covers, cover{tombstones: outline.RangeTombstones, firstCursor: len(m.cursors)})
+	}
+	if hasRows && (!hasBound || len(near) > 0 && !m.hasReached(outline.Bound, near)) {
+		return m.seekCursor(next, near)
+	}
+	return nil
+}
+
+func (m *merger) close() {
+	for index := range m.cursors {
+		current := &m.cursors[index]
+		if current.iterator != nil {
+			current.iterator.Close()
+			current.iterator, current.delta, current.key = nil, nil, nil
+		}
+	}
+	m.cursors = m.cursors[:0]
+}
+
+func (m *merger) seekCursor(current *cursor, boundary []byte) error {
+	if current.iterator == nil {
+		current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
+		m.stats.SourceCount++
+	}
+	return current.setDelta(current.iterator.Seek(boundary))
+}
+
+func (c *cursor) setDelta(delta *row.Delta, err error) error {
+	if c.delta, c.key = delta, nil; delta != nil {
+		c.key = delta.Key
+	}
+	return err
+}
+
+// updateFence finds the range tombstones at key and the nearest boundary ahead.
+func (m *merger) updateFence(key []byte) {
+	_, m.fence = m.orient(m.request.Keys)
+	m.firstHidden = math.MaxInt
+	for _, candidate := range m.covers {
+		index, isCovered := searchRanges(candidate.tombstones, key)
+		if m.reverse && !isCovered {
+			index--
+		}
+		if index < 0 || index == len(candidate.tombstones) {
+			continue
+		}
+		boundary, far := m.orient(candidate.tombstones[index])
+		if isCovered {
+			boundary = far
+		}
+		if len(boundary) > 0 && !m.hasReached(boundary, m.fence) {
+			m.fence = boundary
+		}
+		if isCovered {
+			// Older sources are hidden here, so their tombstones do not matter.
+			m.firstHidden, m.hiddenUntil = candidate.firstCursor, far
+			return
+		}
+	}
+}
+
+// getNextKey returns a key that no remaining row precedes, or nil at the end.
+func (m *merger) getNextKey() []byte { return m.cursors[m.winner].key }
+
+// isAtEnd reports whether no row remains. If it returns false, the fence is
+// ahead of the winner.
+func (m *merger) isAtEnd() bool {
+	key := m.getNextKey()
+	if key == nil {
+		return true
+	}
+	if !m.hasReached(key, m.fence) {
+		return false
+	}
+	if _, far := m.orient(m.request.Keys); m.hasReached(key, far) {
+		return true
+	}
+	m.updateFence(key)
+	return false
+}
+
+// next moves to the next row and reports whether there is one.
+func (m *merger) next() (bool, error) {
+	for !m.isAtEnd() {
+		winner := &m.cursors[m.winner]
+		if winner.iterator != nil || m.winner >= m.firstHidden {
+			return true, m.collectDeltas()
+		}
+		near, _ := m.orient(m.request.Keys)
+		if err := m.seekCursor(winner, near); err != nil {
+			return false, err
+		}
+		m.replay()
+	}
+	return false, nil
+}
+
+// collectDeltas moves every cursor past the winner's key.
+func (m *merger) collectDeltas() error {
+	m.key, m.deltas = m.getNextKey(), m.deltas[:0]
+	isComplete := false
+	for {
+		var err error
+		switch winner := &m.cursors[m.winner]; {
+		case m.winner >= m.firstHidden:
+			m.stats.SkippedCount++
+			if winner.key = nil; len(m.hiddenUntil) > 0 {
+				err = m.seekCursor(winner, m.hiddenUntil)
+			}
+		case winner.iterator == nil:
+			near, _ := m.orient(m.request.Keys)
+			err = m.seekCursor(winner, near)
+		case isComplete:
+			m.stats.SkippedCount++
+			err = winner.setDelta(winner.iterator.Next())
+		default:
+			if winner.delta.Flags&row.Indirect == 0 {
+				m.deltas = append(m.deltas, *winner.delta)
+			} else if m.deltas, err = winner.iterator.Expand(m.deltas); err != nil {
+				return err
+			}
+			isComplete = endsWithComplete(m.deltas)
+			err = winner.setDelta(winner.iterator.Next())
+		}
+		if err != nil {
+			return err
+		}
+		if m.replay(); string(m.getNextKey()) != string(m.key) {
+			return nil
+		}
+	}
+}
+
+func endsWithComplete(deltas []row.Delta) bool {
+	return len(deltas) > 0 && deltas[len(deltas)-1].Flags&row.Complete != 0
+}

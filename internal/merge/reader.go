@@ -1,0 +1,141 @@
+package merge
+
+import (
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// Query is one read of a set of sources.
+type Query struct {
+	// Sources are ordered newest first.
+	Sources   []Source
+	Retention Retention
+	// Selection may be nil, which selects every cell.
+	Selection *row.Selection
+	MayBlock  bool
+	// Outcomes is nil, or has one zero element per source for the read to fill.
+	Outcomes []Outcome
+}
+
+// Outcome is what a read did with one source.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// OutcomeNotReached means that the read was answered without the source.
+	OutcomeNotReached Outcome = iota
+	// OutcomeExcluded means that the source does not have the row.
+	OutcomeExcluded
+	// OutcomeMerged means that rows of the source were read.
+	OutcomeMerged
+)
+
+func (o Outcome) String() string { return [...]string{"not reached", "excluded", "merged"}[o] }
+
+// Stats is the cost of one read.
+type Stats struct {
+	// SourceCount is the number of sources that a get merged or a scan opened.
+	SourceCount int
+	// SkippedCount is the number of deltas that did not yield a row of their own.
+	SkippedCount int
+}
+
+// Reader runs one read at a time and reuses its buffers, so that reads do not
+// allocate. The zero Reader is ready for use. A read that fails leaves its page
+// unchanged.
+type Reader struct {
+	// Stats describes the last read.
+	Stats    Stats
+	request  Request
+	combiner Combiner
+	merger   merger
+	deltas   []row.Delta
+
+	run       Run
+	runBound  []byte
+	resumeKey []byte
+}
+
+func (r *Reader) configure(query *Query) {
+	selection := query.Selection
+	if selection == nil {
+		selection = &row.Selection{}
+	}
+	r.combiner.configure(query.Retention, selection)
+	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock}
+}
+
+// Get appends the row with the given key to page, if it has a selected cell.
+func (r *Reader) Get(query *Query, key []byte, page *row.PageBuilder) error {
+	result, err := r.GetRow(query, key)
+	if result == nil {
+		return err
+	}
+	return appendRow(page, result)
+}
+
+// GetRow returns the row with the given key, or nil if it has no selected cell.
+// The row is valid until the reader's next call.
+func (r *Reader) GetRow(query *Query, key []byte) (*row.Row, error) {
+	r.configure(query)
+	r.request.Key, r.request.KeyHash = key, HashKey(key)
+	var err error
+	r.deltas, r.Stats.SourceCount, err = getDeltas(query.Sources, &r.request, r.deltas[:0], query.Outcomes)
+	if err != nil {
+		return nil, err
+	}
+	result := r.resolveRow(r.deltas)
+	if r.Stats.SkippedCount = r.Stats.SourceCount; result != nil {
+		r.Stats.SkippedCount--
+	}
+	return result, nil
+}
+
+// getDeltas appends the deltas of request.Key down to the first Complete one,
+// and counts the sources that had any.
+func getDeltas(sources []Source, request *Request, deltas []row.Delta, outcomes []Outcome) (_ []row.Delta, sourceCount int, err error) {
+	for index, source := range sources {
+		previousCount := len(deltas)
+		if deltas, err = source.Get(request, deltas); err != nil {
+			return nil, sourceCount, err
+		}
+		if outcomes != nil {
+			outcomes[index] = OutcomeExcluded
+		}
+		if len(deltas) == previousCount {
+			continue
+		}
+		if sourceCount++; outcomes != nil {
+			outcomes[index] = OutcomeMerged
+		}
+		if endsWithComplete(deltas) {
+			break
+		}
+	}
+	return deltas, sourceCount, nil
+}
+
+// resolveRow returns what a reader sees of deltas, or nil if that is no cell.
+func (r *Reader) resolveRow(deltas []row.Delta) *row.Row {
+	if len(deltas) == 0 {
+		return nil
+	}
+	result := &r.combiner.combine(deltas, true).Row
+	if len(result.Data) == 0 {
+		return nil
+	}
+	if r.combiner.selection.KeysOnly {
+		*result = row.Row{Key: result.Key}
+	}
+	return result
+}
+
+func appendRow(page *row.PageBuilder, result *row.Row) error {
+	if size := len(result.Layout) + len(result.Data); size > row.MaxRowBytes {
+		return fmt.Errorf("row %q has %d selected bytes, limit %d; select fewer columns or versions: %w",
+			result.Key, size, row.MaxRowBytes, row.ErrInvalid)
+	}
+	page.AppendRow(result)
+	return nil
+}

@@ -1,0 +1,151 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// Limits end a page. A zero field selects its default.
+type Limits struct {
+	// RowCount is unlimited by default.
+	RowCount int
+	// Bytes is a threshold: the last row, or block of rows, may cross it.
+	Bytes int
+	// DeltaCount bounds the work spent on rows that are deleted or not selected.
+	DeltaCount int
+}
+
+const (
+	defaultPageBytes  = 256 << 10
+	defaultDeltaCount = 32 << 10
+	// maxPageBytes leaves room in a frame for a last row of row.MaxRowBytes.
+	maxPageBytes = 4 << 20
+	// maxShortScanRowCount is the highest limit of a scan that is cached as a get.
+	maxShortScanRowCount = 32
+)
+
+// Scan appends the rows of keys to page until a limit is reached. Unless isEnd is
+// set, the page covers [keys.Start, resumeKey), or [resumeKey, keys.End) in
+// reverse, which is never empty. resumeKey is valid until the reader's next call.
+func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits, page *row.PageBuilder) (resumeKey []byte, isEnd bool, err error) {
+	if r.Stats = (Stats{}); keys.IsEmpty() {
+		return nil, true, nil
+	}
+	limits.RowCount = cmp.Or(limits.RowCount, math.MaxInt32)
+	limits.Bytes = min(cmp.Or(limits.Bytes, defaultPageBytes), maxPageBytes)
+	limits.DeltaCount = cmp.Or(limits.DeltaCount, defaultDeltaCount)
+	r.configure(query)
+	r.request.Keys, r.request.Reverse = keys, reverse
+	if limits.RowCount > maxShortScanRowCount {
+		r.request.Access = AccessScan
+	}
+
+	merger, initialPage := &r.merger, *page
+	defer merger.close()
+	if err = merger.open(query.Sources, &r.request); err == nil {
+		err = r.fillPage(limits, page)
+	}
+	if r.Stats = merger.stats; err != nil {
+		*page = initialPage
+		return nil, false, err
+	}
+	if query.Outcomes != nil {
+		for index := range merger.cursors {
+			if current := &merger.cursors[index]; current.iterator != nil {
+				query.Outcomes[current.sourceIndex] = OutcomeMerged
+			}
+		}
+	}
+	if merger.isAtEnd() {
+		return nil, true, nil
+	}
+	if reverse {
+		r.resumeKey = append(r.resumeKey[:0], merger.key...)
+	} else {
+		r.resumeKey = row.AppendSuccessor(r.resumeKey[:0], merger.key)
+	}
+	return r.resumeKey, false, nil
+}
+
+func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
+	merger := &r.merger
+	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes
+	selection := &r.combiner.selection
+	mayCopyRuns := !selection.KeysOnly && selection.TimeRange.End == 0
+	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount < limits.DeltaCount {
+		if mayCopyRuns && merger.isInRun {
+			isCopied, err := r.copyRun(endRowCount-page.GetRowCount(), page)
+			if err != nil {
+				return err
+			}
+			if isCopied {
+				continue
+			}
+		}
+		if hasRow, err := merger.next(); !hasRow || err != nil {
+			return err
+		}
+		merger.stats.SkippedCount += len(merger.deltas)
+		if result := r.resolveRow(merger.deltas); result != nil {
+			merger.stats.SkippedCount--
+			if err := appendRow(page, result); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// copyRun lets the winner copy its rows into page as they are stored, up to the
+// runner-up's key or the fence. It reports false if the next row needs a merge.
+func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
+	merger := &r.merger
+	if merger.isAtEnd() || merger.winner >= merger.firstHidden {
+		return false, nil
+	}
+	winner := &merger.cursors[merger.winner]
+	copier, isCopier := winner.iterator.(RunCopier)
+	if !isCopier {
+		return false, nil
+	}
+	delta := winner.delta
+	if len(delta.Data) == 0 || delta.Flags&(row.MultiVersion|row.Indirect) != 0 || len(delta.Layout) > maxPlannedLayoutBytes {
+		return false, nil
+	}
+	plan, run := r.combiner.getPlan(delta.Layout), &r.run
+	run.Keys, run.MinTimestamp = r.getRunKeys(), r.combiner.getMinTimestamp(plan)
+	if !plan.keepsAllColumns() || delta.MinTimestamp < run.MinTimestamp || !run.Keys.Contains(delta.Key) {
+		return false, nil
+	}
+	run.MaxRowCount, run.Page = maxRowCount, page
+	page.SetLayout(delta.Layout)
+	if err := winner.setDelta(copier.CopyRun(run)); err != nil {
+		return false, err
+	}
+	merger.key = run.LastKey
+	merger.stats.SkippedCount += run.SkippedCount
+	merger.replay()
+	return true, nil
+}
+
+// getRunKeys returns the keys before both the fence and the runner-up.
+func (r *Reader) getRunKeys() row.Range {
+	merger := &r.merger
+	boundary := merger.fence
+	if merger.runnerUp >= 0 {
+		key := merger.cursors[merger.runnerUp].key
+		if key != nil && merger.reverse && bytes.Compare(key, boundary) >= 0 {
+			r.runBound = row.AppendSuccessor(r.runBound[:0], key)
+			boundary = r.runBound
+		} else if key != nil && !merger.hasReached(key, boundary) {
+			boundary = key
+		}
+	}
+	if merger.reverse {
+		return row.Range{Start: boundary}
+	}
+	return row.Range{End: boundary}
+}

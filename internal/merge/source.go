@@ -1,0 +1,114 @@
+// Package merge answers reads, flushes and compactions by a k-way merge of
+// sources: memtables at a fixed read point, and files.
+//
+// Invariants:
+//   - Sources are ordered newest first. That order is the only notion of age.
+//   - A source's tombstones, of any kind, hide data of older sources only.
+//   - Folding adjacent deltas or sources into one never changes an answer.
+//   - Rows are produced in strict key order, each once.
+//   - An error from any source ends the merge; it never means an absent row.
+package merge
+
+import (
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// ErrWouldBlock is returned instead of performing I/O when MayBlock is false.
+var ErrWouldBlock = errors.New("read needs a block that is not cached")
+
+// Access tells a source how to use its cache.
+type Access uint8
+
+// The access patterns.
+const (
+	// AccessPoint is a get or a short scan: its blocks are worth keeping.
+	AccessPoint Access = iota
+	// AccessScan is a long scan: its blocks must not evict those of gets.
+	AccessScan
+	// AccessBulk is a flush or compaction: its data blocks are not cached.
+	AccessBulk
+)
+
+// Request describes one read to the sources.
+type Request struct {
+	// Key and KeyHash are set for Get and MayContain.
+	Key     []byte
+	KeyHash uint64
+	// Keys and Reverse are set for GetOutline and NewIterator.
+	Keys    row.Range
+	Reverse bool
+	// Selection is never nil. A source may omit cells that it does not select.
+	Selection *row.Selection
+	MayBlock  bool
+	Access    Access
+}
+
+// HashKey returns the hash that filters use. Files depend on its value.
+func HashKey(key []byte) uint64 { return xxh3.Hash(key) }
+
+// Source is a sorted set of row deltas and range tombstones. The bytes that a
+// source returns never change afterwards, even when its iterator moves.
+type Source interface {
+	// Get appends the deltas of request.Key, newest first and none Indirect. If
+	// one of the source's range tombstones covers the key, the last is Complete.
+	Get(request *Request, deltas []row.Delta) ([]row.Delta, error)
+	// MayContain returns false only if the source has no delta for request.Key.
+	MayContain(request *Request) (bool, error)
+	// GetOutline fills outline, which arrives empty, without reading rows.
+	GetOutline(request *Request, outline *Outline) error
+	// NewIterator returns an unpositioned iterator in the request's direction.
+	// The request stays valid until the iterator is closed.
+	NewIterator(request *Request) Iterator
+}
+
+// Outline is what a scan knows about a source before it opens an iterator.
+type Outline struct {
+	// RangeTombstones are sorted, disjoint and not empty ranges.
+	RangeTombstones []row.Range
+	// Bound is optional: no key of the source in Request.Keys precedes it in the
+	// scan's direction. The source appends to it, so that its capacity is reused.
+	Bound []byte
+	// HasNoRows is set if the source has no delta in Request.Keys.
+	HasNoRows bool
+}
+
+// Iterator yields one delta per key in one direction, and nil at the end. It
+// may run past Request.Keys. The Delta struct is valid until the next call.
+type Iterator interface {
+	// Seek moves to the first key at or above key or, in reverse, to the last key
+	// below it. An empty key is unbounded.
+	Seek(key []byte) (*row.Delta, error)
+	// Next moves one key in the iterator's direction.
+	Next() (*row.Delta, error)
+	// Expand appends, newest first, the deltas that the current Indirect delta
+	// stands for.
+	Expand(deltas []row.Delta) ([]row.Delta, error)
+	// Close releases the iterator.
+	Close()
+}
+
+// RunCopier is an Iterator that can copy consecutive rows without decoding them.
+type RunCopier interface {
+	// CopyRun appends the current row, whose layout is the page's, and then any
+	// number of following rows that have the same layout and meet the conditions
+	// in run. It may pass over row tombstones. It returns as Next does.
+	CopyRun(run *Run) (*row.Delta, error)
+}
+
+// Run is a stretch of keys that only one source has.
+type Run struct {
+	// A copied row is in Keys, has one cell per column and no tombstones, and
+	// has no timestamp below MinTimestamp.
+	Keys         row.Range
+	MinTimestamp int64
+	MaxRowCount  int
+	Page         *row.PageBuilder
+	// CopyRun sets LastKey to the last key that it passed, and SkippedCount to
+	// the number of row tombstones among them.
+	LastKey      []byte
+	SkippedCount int
+}
