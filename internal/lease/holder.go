@@ -1,0 +1,190 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+)
+
+// HolderConfig configures a Holder.
+type HolderConfig struct {
+	Incarnation uint64
+	ProcessID   uint64
+	Roster      *metastore.Roster
+	// Network carries the holder's own connections, which no other traffic shares.
+	Network transport.Network
+	Timing  Timing
+	Logger  *slog.Logger
+}
+
+// Holder renews the lease of one registered incarnation. A lapsed lease becomes
+// valid again with the next grants; a fenced one never does.
+type Holder struct {
+	config HolderConfig
+	pool   *rpc.Pool
+	origin time.Time // of the durations below
+
+	expiry  atomic.Int64 // written under mutex
+	fenced  chan struct{}
+	stopped chan struct{}
+
+	mutex        sync.Mutex
+	slotExpiries map[uint32]time.Duration // nil once fenced
+	lastReplies  map[string]time.Duration // by address
+	renewed      signal
+}
+
+// StartHolder starts to send heartbeats.
+func StartHolder(config HolderConfig) *Holder {
+	config.Timing = config.Timing.applyDefaults()
+	h := &Holder{
+		config:       config,
+		pool:         rpc.NewPool(config.Network),
+		origin:       time.Now(),
+		fenced:       make(chan struct{}),
+		stopped:      make(chan struct{}),
+		slotExpiries: map[uint32]time.Duration{},
+		lastReplies:  map[string]time.Duration{},
+		renewed:      make(signal),
+	}
+	go h.sendHeartbeats()
+	return h
+}
+
+// IsValid reports whether the incarnation may serve at this instant.
+func (h *Holder) IsValid() bool {
+	return int64(time.Since(h.origin)) < h.expiry.Load()
+}
+
+// WaitUntilValid waits for a valid lease. It returns metastore.ErrFenced once
+// the holder is fenced, surrendered or closed.
+func (h *Holder) WaitUntilValid(ctx context.Context) error {
+	for !h.IsValid() {
+		h.mutex.Lock()
+		renewed := h.renewed
+		h.mutex.Unlock()
+		if h.IsValid() {
+			break
+		}
+		select {
+		case <-renewed:
+		case <-h.fenced:
+			return fmt.Errorf("lease of incarnation %d: %w", h.config.Incarnation, metastore.ErrFenced)
+		case <-ctx.Done():
+			return fmt.Errorf("lease of incarnation %d has lapsed: %w", h.config.Incarnation, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// WatchFenced returns a channel that is closed when the lease ends for ever.
+func (h *Holder) WatchFenced() <-chan struct{} {
+	return h.fenced
+}
+
+// Surrender ends the lease and tells the grantors, so that recovery need not
+// wait for its expiry. It waits at most two heartbeat intervals for them.
+func (h *Holder) Surrender(ctx context.Context) {
+	h.endLease()
+	ctx, cancel := context.WithTimeout(ctx, 2*h.config.Timing.HeartbeatInterval)
+	defer cancel()
+	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID, Surrender: true})
+	var calls sync.WaitGroup
+	for _, address := range h.config.Roster.GetAddresses() {
+		calls.Go(func() {
+			if _, err := h.pool.GetClient(address).Call(ctx, heartbeatMethod, payload); err != nil {
+				h.config.Logger.Debug("lease surrender failed", "coordinator", address, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// Close ends the lease without telling the grantors.
+func (h *Holder) Close() {
+	h.endLease()
+	<-h.stopped
+	h.pool.Close()
+}
+
+func (h *Holder) endLease() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.slotExpiries != nil {
+		h.slotExpiries = nil
+		h.expiry.Store(0)
+		close(h.fenced)
+	}
+}
+
+func (h *Holder) sendHeartbeats() {
+	defer close(h.stopped)
+	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID})
+	ticker := time.NewTicker(h.config.Timing.HeartbeatInterval)
+	defer ticker.Stop()
+	for {
+		for _, address := range h.config.Roster.GetAddresses() {
+			client, sendTime := h.pool.GetClient(address), time.Since(h.origin)
+			if h.expireConnection(address, sendTime) {
+				client.Disconnect()
+			}
+			client.Send(heartbeatMethod, payload, func(reply []byte, err error) {
+				h.handleReply(address, sendTime, reply, err)
+			})
+		}
+		select {
+		case <-ticker.C:
+		case <-h.fenced:
+			return
+		}
+	}
+}
+
+// expireConnection reports whether the connection to address was silent for so
+// long that a new one recovers sooner than its retransmissions.
+func (h *Holder) expireConnection(address string, now time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	lastReply, isKnown := h.lastReplies[address]
+	if isKnown && now-lastReply < h.config.Timing.SilenceTimeout {
+		return false
+	}
+	h.lastReplies[address] = now
+	return isKnown
+}
+
+func (h *Holder) handleReply(address string, sendTime time.Duration, reply []byte, err error) {
+	var grant pb.Grant
+	if err != nil || proto.Unmarshal(reply, &grant) != nil {
+		return
+	}
+	if grant.LeaseNanoseconds == 0 {
+		h.endLease()
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.slotExpiries == nil {
+		return
+	}
+	h.lastReplies[address] = time.Since(h.origin)
+	slot, duration := grant.Slot.GetIndex(), time.Duration(grant.LeaseNanoseconds)
+	h.slotExpiries[slot] = max(h.slotExpiries[slot], sendTime+duration-duration*driftMarginPercent/100)
+	expiries := slices.Sorted(maps.Values(h.slotExpiries))
+	if index := len(expiries) - getMajority(grant.Slot); index >= 0 {
+		h.expiry.Store(int64(expiries[index]))
+		h.renewed.notifyWaiters()
+	}
+}

@@ -1,0 +1,98 @@
+// Package lease decides when a server may serve, and when its regions may be
+// given to another.
+//
+// Each coordinator runs a Grantor for one of a fixed number of slots. A server's
+// Holder is valid while the grants of a majority of slots are unexpired. The
+// Monitor collects a majority's suspicions and confirmations of expiry. The two
+// majorities share a slot, so a confirmed incarnation no longer serves.
+//
+// Invariants:
+//   - A holder counts a grant from when it sent the heartbeat, less a drift
+//     margin; a grantor counts it from when it replied. Both use monotonic time.
+//   - A grantor grants only to incarnations that a linearizable read found live,
+//     and only within MembershipTimeout of a read that found its own slot claim.
+//   - A grantor confirms an expiry only after it stopped granting to the
+//     incarnation, found it fenced in a read that also found its own claim, and
+//     saw every grant of its slot expire, those of earlier processes included.
+//   - Suspicion never shortens a lease. Only the holder can, by surrendering.
+package lease
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// heartbeatMethod exchanges a pb.Heartbeat for a pb.Grant without a goroutine.
+const heartbeatMethod rpc.Method = 96
+
+var (
+	// pollSuspectsProcedure waits until the suspects differ from the request.
+	pollSuspectsProcedure  = rpc.Procedure[*pb.IncarnationList, *pb.SuspicionReport]{Method: 97}
+	confirmExpiryProcedure = rpc.Procedure[*pb.IncarnationList, *pb.GrantorSlot]{Method: 98}
+	probeProcedure         = rpc.Procedure[*pb.Empty, *pb.ProcessIdentity]{Method: 99}
+)
+
+const (
+	// driftMarginPercent bounds the difference between two machines' clock rates.
+	driftMarginPercent = 5
+	// pollDuration is the longest that a grantor holds a poll for suspects.
+	pollDuration = 250 * time.Millisecond
+	retryDelay   = 25 * time.Millisecond
+)
+
+// Timing holds the protocol's durations. A zero field selects its default.
+// Lease and MembershipTimeout must be equal on all coordinators.
+type Timing struct {
+	// Lease is the duration of a grant; 900 ms.
+	Lease time.Duration
+	// HeartbeatInterval is the period of renewals; 150 ms.
+	HeartbeatInterval time.Duration
+	// SilenceTimeout is how long a grantor waits for a heartbeat before it
+	// suspects the holder; 1.5 s.
+	SilenceTimeout time.Duration
+	// MembershipTimeout is how long a grantor grants without reading the
+	// metastore; 10 s.
+	MembershipTimeout time.Duration
+}
+
+func (t Timing) applyDefaults() Timing {
+	return Timing{
+		Lease:             cmp.Or(t.Lease, 900*time.Millisecond),
+		HeartbeatInterval: cmp.Or(t.HeartbeatInterval, 150*time.Millisecond),
+		SilenceTimeout:    cmp.Or(t.SilenceTimeout, 1500*time.Millisecond),
+		MembershipTimeout: cmp.Or(t.MembershipTimeout, 10*time.Second),
+	}
+}
+
+func getMajority(slot *pb.GrantorSlot) int {
+	return int(slot.GetCount())/2 + 1
+}
+
+// RegisterProbe lets grantors identify the process behind a server's peer port,
+// and so notice its death at once.
+func RegisterProbe(server *rpc.Server, processID uint64) {
+	probeProcedure.Handle(server, func(context.Context, *pb.Empty) (*pb.ProcessIdentity, error) {
+		return &pb.ProcessIdentity{ProcessId: processID}, nil
+	})
+}
+
+// signal is a channel that is closed and replaced on each change. Its owner's
+// mutex guards it.
+type signal chan struct{}
+
+func (s *signal) notifyWaiters() {
+	close(*s)
+	*s = make(signal)
+}
+
+// encodeMessage encodes a message without strings, which cannot fail.
+func encodeMessage(message proto.Message) []byte {
+	payload, _ := proto.Marshal(message)
+	return payload
+}
