@@ -19,13 +19,20 @@ type ScanTrailer struct {
 	// IsEnd is set when the requested range is complete. ResumeKey is then unused.
 	IsEnd    bool
 	RowCount int
+	// RouteVersion and RouteCause are of the region that read the page, and
+	// CatalogVersion is of its server. They let a client count the scans during
+	// which a region changed; a split on one server causes no redirect.
+	RouteVersion, CatalogVersion int64
+	RouteCause                   pb.RouteCause
 }
 
 // AppendScanTrailer appends trailer to a reply that holds a page.
 func AppendScanTrailer(reply []byte, trailer ScanTrailer) []byte {
 	pageEnd := len(reply)
 	reply = row.AppendBytes(appendBool(reply, trailer.IsEnd), trailer.ResumeKey)
-	reply = binary.AppendUvarint(reply, uint64(trailer.RowCount))
+	for _, field := range [...]int64{int64(trailer.RowCount), trailer.RouteVersion, trailer.CatalogVersion, int64(trailer.RouteCause)} {
+		reply = binary.AppendUvarint(reply, uint64(field))
+	}
 	return binary.BigEndian.AppendUint16(reply, uint16(len(reply)-pageEnd))
 }
 
@@ -37,7 +44,10 @@ func DecodeScanReply(reply []byte) (page []byte, trailer ScanTrailer, err error)
 	}
 	pageEnd := trailerEnd - int(binary.BigEndian.Uint16(reply[trailerEnd:]))
 	decoder := row.NewDecoder(reply[pageEnd:trailerEnd])
-	trailer = ScanTrailer{IsEnd: decoder.ReadUvarint() != 0, ResumeKey: decoder.ReadBytes(), RowCount: int(decoder.ReadUvarint())}
+	trailer = ScanTrailer{
+		IsEnd: decoder.ReadUvarint() != 0, ResumeKey: decoder.ReadBytes(), RowCount: int(decoder.ReadInt64()),
+		RouteVersion: decoder.ReadInt64(), CatalogVersion: decoder.ReadInt64(), RouteCause: pb.RouteCause(decoder.ReadInt64()),
+	}
 	return reply[:pageEnd], trailer, decoder.Finish("scan trailer")
 }
 

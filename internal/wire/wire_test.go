@@ -67,7 +67,7 @@ func TestRequestsBeyondLimitsAreInvalid(t *testing.T) {
 }
 
 func TestScanReplyRoundTrips(t *testing.T) {
-	expected := ScanTrailer{ResumeKey: bytes.Repeat([]byte("k"), row.MaxKeyBytes+1), RowCount: 300}
+	expected := ScanTrailer{ResumeKey: bytes.Repeat([]byte("k"), row.MaxKeyBytes+1), RowCount: 300, RouteVersion: 8, CatalogVersion: 9, RouteCause: 2}
 	page, trailer, err := DecodeScanReply(AppendScanTrailer([]byte("page"), expected))
 	require.NoError(t, err)
 	require.Equal(t, "page", string(page))
