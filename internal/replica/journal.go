@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -91,6 +92,13 @@ func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
 		sendSignal(s.wake)
 	}
 	return nil
+}
+
+// IsDiskFailure reports whether err is a store's answer that its disk is full,
+// failing or stuck.
+func IsDiskFailure(err error) bool {
+	reply, isReply := errors.AsType[*rpc.Error](err)
+	return isReply && reply.Code == rpc.CodeInternal
 }
 
 func (s *Store) checkAppend(request AppendRequest) error {

@@ -1,0 +1,205 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/placement"
+	"github.com/kobalt-grid/regiondb/internal/replica"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+const (
+	inspectTimeout = 2 * time.Second
+	// A copy may take copyTimeout plus its transfer at minCopyBytesPerSecond.
+	copyTimeout           = 3 * time.Second
+	minCopyBytesPerSecond = 4 << 20
+)
+
+// copySet is what the servers hold of one log, as far as they have answered.
+// Recovery and repair use it to bring ranges to three copies.
+type copySet struct {
+	Environment
+	incarnation uint64
+	inventories map[uint64]replica.Inventory
+	// failures holds the servers that receive no further copies.
+	failures map[uint64]error
+	// bytesPerSecond throttles the copying, unless it is zero.
+	bytesPerSecond int
+	copiedBytes    uint64
+}
+
+func newCopySet(environment Environment, incarnation uint64) *copySet {
+	return &copySet{
+		Environment: environment, incarnation: incarnation,
+		inventories: map[uint64]replica.Inventory{}, failures: map[uint64]error{},
+	}
+}
+
+type inspection struct {
+	serverID  uint64
+	inventory replica.Inventory
+	err       error
+}
+
+// startInspections asks the servers in parallel. Each sends one result.
+func (c *copySet) startInspections(ctx context.Context, serverIDs []uint64, seal bool) <-chan inspection {
+	results := make(chan inspection, len(serverIDs))
+	for _, serverID := range serverIDs {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+			defer cancel()
+			result := inspection{serverID: serverID}
+			var client *rpc.Client
+			if client, result.err = c.getClient(serverID); result.err == nil {
+				result.inventory, result.err = replica.InspectLog(ctx, client,
+					&pb.InspectLogRequest{ServerId: serverID, Incarnation: c.incarnation, Seal: seal})
+			}
+			results <- result
+		}()
+	}
+	return results
+}
+
+func (c *copySet) addInspection(result inspection) {
+	if result.err != nil {
+		c.failures[result.serverID] = result.err
+	} else {
+		c.inventories[result.serverID] = result.inventory
+	}
+}
+
+// inspectSegments collects the inventories of the segments' live servers.
+func (c *copySet) inspectSegments(ctx context.Context, segments []*pb.ClosedSegment) {
+	serverIDs := slices.DeleteFunc(listServerIDs(segments, nil), func(serverID uint64) bool {
+		return !c.Directory.GetServer(serverID).GetLive()
+	})
+	results := c.startInspections(ctx, serverIDs, false)
+	for range serverIDs {
+		c.addInspection(<-results)
+	}
+}
+
+func (c *copySet) hasAnswered(serverID uint64) bool {
+	_, found := c.inventories[serverID]
+	return found
+}
+
+// listHolders returns those of serverIDs that have an intact copy of span.
+func (c *copySet) listHolders(serverIDs []uint64, span replica.Range) []uint64 {
+	return slices.DeleteFunc(slices.Clone(serverIDs), func(serverID uint64) bool {
+		return !c.inventories[serverID].Intact.ContainsRange(span)
+	})
+}
+
+// listSources returns the servers that have synced the record at position.
+func (c *copySet) listSources(position uint64) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.inventories)), func(serverID uint64) bool {
+		return c.inventories[serverID].Synced.FindGap(position) == position
+	})
+}
+
+// findGap returns the first position at or above position that no server has synced.
+func (c *copySet) findGap(position uint64) uint64 {
+	var ranges []replica.Range
+	for _, inventory := range c.inventories {
+		ranges = append(ranges, inventory.Synced...)
+	}
+	return replica.MergeRanges(ranges).FindGap(position)
+}
+
+// selectTargets returns up to three live servers on distinct machines, those of
+// preferred first.
+func (c *copySet) selectTargets(preferred []uint64, seed uint64, isExcluded func(serverID uint64) bool) []uint64 {
+	var anchorID uint64 // substitutes come from its copysets
+	if index := slices.IndexFunc(preferred, func(serverID uint64) bool { return !c.isRemoving(serverID) }); index >= 0 {
+		anchorID = preferred[index]
+	}
+	return placement.SelectReplicas(c.Directory.ListServers(), anchorID, preferred, isExcluded, seed)
+}
+
+func (e Environment) isRemoving(serverID uint64) bool {
+	return e.Directory.GetServer(serverID).GetState() == pb.Server_STATE_REMOVING
+}
+
+// replicateRange copies span until three machines have it, or all that can, and
+// returns their servers. An *AwaitError means that a record is unreadable.
+func (c *copySet) replicateRange(ctx context.Context, span replica.Range, preferred []uint64) ([]uint64, error) {
+	for {
+		targets := c.selectTargets(preferred, span.Start, func(serverID uint64) bool { return c.failures[serverID] != nil })
+		position := span.End
+		for _, serverID := range targets {
+			position = min(position, c.inventories[serverID].Intact.FindGap(span.Start))
+		}
+		if position == span.End {
+			return targets, ctx.Err()
+		}
+		request := &pb.ReadLogRequest{Incarnation: c.incarnation, StartPosition: position, EndPosition: span.End}
+		response, _, err := c.readChunk(ctx, c.listSources(position), request)
+		if err != nil {
+			return nil, err
+		}
+		c.copyRecords(ctx, targets, position, response.Records)
+		if c.bytesPerSecond > 0 {
+			metastore.Sleep(ctx, time.Duration(len(response.Records))*time.Second/time.Duration(c.bytesPerSecond))
+		}
+	}
+}
+
+// copyRecords sends each target the records that it lacks, in parallel.
+func (c *copySet) copyRecords(ctx context.Context, targets []uint64, position uint64, records []byte) {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout+time.Duration(len(records))*time.Second/minCopyBytesPerSecond)
+	defer cancel()
+	span := replica.Range{Start: position, End: position + uint64(len(records))}
+	results := make([]inspection, len(targets))
+	var copies sync.WaitGroup
+	for index, serverID := range targets {
+		result := &results[index]
+		*result = inspection{serverID: serverID, inventory: c.inventories[serverID]}
+		gap := result.inventory.Intact.FindGap(span.Start)
+		if gap >= span.End {
+			continue
+		}
+		c.copiedBytes += span.End - gap
+		copies.Go(func() { result.err = c.sendCopy(ctx, serverID, &result.inventory, gap, records[gap-span.Start:]) })
+	}
+	copies.Wait()
+	for _, result := range results {
+		c.addInspection(result)
+	}
+}
+
+// sendCopy adds the records to inventory if it succeeds. It addresses the
+// process that reported inventory, whose other ranges the caller relies on.
+func (c *copySet) sendCopy(ctx context.Context, serverID uint64, inventory *replica.Inventory, position uint64, records []byte) error {
+	client, err := c.getClient(serverID)
+	if err != nil {
+		return err
+	}
+	if inventory.ProcessID == 0 {
+		inventory.ProcessID = c.Directory.GetServer(serverID).GetProcessId()
+	}
+	if err := replica.CallAppend(ctx, client, replica.AppendRequest{
+		Mode: replica.AppendCopy, ProcessID: inventory.ProcessID, Incarnation: c.incarnation, Position: position, Records: records,
+	}); err != nil {
+		return fmt.Errorf("copy log %d to server %d: %w", c.incarnation, serverID, err)
+	}
+	added := replica.Range{Start: position, End: position + uint64(len(records))}
+	inventory.Intact = replica.MergeRanges(append(slices.Clone(inventory.Intact), added))
+	inventory.Synced = replica.MergeRanges(append(slices.Clone(inventory.Synced), added))
+	return nil
+}
+
+func (c *copySet) joinFailures(serverIDs []uint64) (err error) {
+	for _, serverID := range serverIDs {
+		err = errors.Join(err, c.failures[serverID])
+	}
+	return err
+}

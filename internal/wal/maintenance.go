@@ -1,0 +1,73 @@
+package wal
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/replica"
+)
+
+const (
+	// A store collects garbage when its journal grows, within these bounds.
+	minCollectionInterval = 250 * time.Millisecond
+	maxCollectionInterval = 30 * time.Second
+	// scrubInterval separates the end of a scrub from the start of the next.
+	scrubInterval = 5 * time.Minute
+)
+
+// MaintainStore collects the garbage of a server's store and scrubs it, until
+// ctx ends.
+func MaintainStore(ctx context.Context, environment Environment, store *replica.Store) {
+	var scrub sync.WaitGroup
+	defer scrub.Wait()
+	scrub.Go(func() {
+		for metastore.Sleep(ctx, scrubInterval) {
+			store.ScrubExtents(ctx)
+		}
+	})
+	for {
+		if err := collectGarbage(ctx, environment, store); err != nil && ctx.Err() == nil {
+			environment.Logger.Warn("log garbage collection failed", "error", err)
+		}
+		if !metastore.Sleep(ctx, minCollectionInterval) {
+			return
+		}
+		select {
+		case <-store.WatchGrowth():
+		case <-time.After(maxCollectionInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// collectGarbage drops the records below each log's stored start. A state is
+// stored before the log's first append and is read after the store's listing,
+// so an absent state means a deleted log.
+func collectGarbage(ctx context.Context, environment Environment, store *replica.Store) error {
+	for incarnations := range slices.Chunk(store.ListIncarnations(), metastore.MaxTxnOperationCount) {
+		txn := &metastore.Txn{Background: true}
+		for _, incarnation := range incarnations {
+			txn.Reads = append(txn.Reads, formatStateKey(incarnation))
+		}
+		result, err := metastore.Commit(ctx, environment.Metastore, txn)
+		if err != nil {
+			return err
+		}
+		for index, incarnation := range incarnations {
+			state, err := decodeState(result.Entries[index])
+			if err != nil {
+				return err
+			}
+			if state.revision == 0 {
+				state.StartPosition = math.MaxUint64
+			}
+			store.TruncateLog(incarnation, state.StartPosition)
+		}
+	}
+	return store.ReclaimSpace(ctx)
+}
