@@ -1,0 +1,103 @@
+package driver
+
+import (
+	"context"
+	"time"
+)
+
+// Region is a key range of the benchmark table and its owner.
+type Region struct {
+	// StartKey and EndKey are empty where the range is unbounded.
+	StartKey, EndKey []byte
+	Server           string
+	FileCount        int
+}
+
+// Server is the state of a region server as the cluster sees it.
+type Server struct {
+	Name string
+	// Incarnation changes whenever the server rejoins the cluster.
+	Incarnation uint64
+	IsLive      bool
+	// FencedAt is the time of its latest failover; zero if unknown.
+	FencedAt time.Time
+}
+
+// Status is the membership of the cluster.
+type Status struct {
+	// Coordinators lists the coordinators' names, the leader first.
+	Coordinators []string
+	Servers      []Server
+}
+
+// Counter names a value that each node reports.
+type Counter string
+
+// The counters. All are cumulative per process, except PeakRSSBytes and
+// StoredBytes. A store omits those it does not have.
+const (
+	CPUSeconds          Counter = "process_cpu_seconds"
+	PeakRSSBytes        Counter = "peak_rss_bytes"
+	FlushCount          Counter = "flush_count"
+	CompactionCount     Counter = "compaction_count"
+	ReadCount           Counter = "read_count"
+	SourcesMergedCount  Counter = "sources_merged_count"
+	EngineReadSeconds   Counter = "engine_read_seconds"
+	CatalogRequestCount Counter = "catalog_request_count"
+	DiskReadBytes       Counter = "disk_read_bytes"
+	StoredBytes         Counter = "stored_bytes"
+)
+
+// Counters are the values of one node.
+type Counters map[Counter]float64
+
+// Cluster administers the store under test. Its region methods address the
+// region that contains key, and return when they are done.
+type Cluster interface {
+	// CreateTable creates the table that the other methods address.
+	CreateTable(ctx context.Context, table string, splitKeys [][]byte) error
+	// ListRegions returns the table's regions in key order.
+	ListRegions(ctx context.Context) ([]Region, error)
+	FlushTable(ctx context.Context) error
+	FlushRegion(ctx context.Context, key []byte) error
+	CompactRegion(ctx context.Context, key []byte) error
+	MoveRegion(ctx context.Context, key []byte) error
+	SplitRegion(ctx context.Context, key []byte) error
+	// MergeRegion merges the region with the next one.
+	MergeRegion(ctx context.Context, key []byte) error
+	SetPaused(ctx context.Context, isCompactionPaused, isBalancerPaused bool) error
+	DrainServer(ctx context.Context, name string) error
+
+	GetStatus(ctx context.Context) (Status, error)
+	// GetCounters returns, by name, the counters of the nodes that answer
+	// before ctx ends.
+	GetCounters(ctx context.Context) map[string]Counters
+	// IsPageCacheExcluded reports whether reads bypass the kernel's page cache.
+	IsPageCacheExcluded() bool
+
+	// GetNodes returns nil if the benchmark does not control the processes.
+	GetNodes() Nodes
+	// GetStore returns the store for a generator in this process.
+	GetStore() Store
+	// GetGeneratorArguments returns the command-line arguments that connect a
+	// generator process on this machine to the cluster.
+	GetGeneratorArguments() []string
+	// Close stops a cluster that the benchmark started. On any other, it drops
+	// the table and restores the settings.
+	Close() error
+}
+
+// Nodes injects faults into the processes of a cluster.
+type Nodes interface {
+	Kill(name string) error
+	// Wipe empties the data directory of a killed node.
+	Wipe(name string) error
+	// Start starts a killed node again.
+	Start(ctx context.Context, name string) error
+	Pause(name string) error
+	Resume(name string) error
+	// Isolate cuts a node off from the other nodes, but not from clients.
+	Isolate(name string) error
+	Heal(name string) error
+	AddServer(ctx context.Context) (name string, err error)
+}

@@ -1,0 +1,171 @@
+package generator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/bench/measure"
+	"github.com/kobalt-grid/regiondb/internal/bench/traffic"
+	"github.com/kobalt-grid/regiondb/internal/bench/workload"
+)
+
+const (
+	// maxWorkerCount bounds the requests in flight, and so the memory.
+	maxWorkerCount = 100_000
+	// cohortDuration is the precision of timeouts and of the oracle's horizon.
+	cohortDuration = 50 * time.Millisecond
+)
+
+var errDropped = errors.New("not sent: the generator has too many requests in flight")
+
+// cohort groups the requests that start within cohortDuration. They share one
+// deadline context, which saves a timer per request.
+type cohort struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	clients *clientSet
+	// endAt is in the schedule's time, startedAt in the oracle's.
+	endAt, startedAt time.Duration
+	inFlightCount    atomic.Int64
+}
+
+// dispatcher hands each request to an idle worker at its scheduled time. It
+// never waits for a reply, so a slow store does not slow the arrivals.
+type dispatcher struct {
+	*Generator
+	clock    traffic.Clock
+	recorder *measure.Recorder
+	samplers []*traffic.Sampler
+
+	// clientSets holds the sets that are not closed yet, and cohorts those that
+	// may have requests in flight, both oldest first.
+	clientSets   []*clientSet
+	cohorts      []*cohort
+	workers      []*worker
+	droppedCount int64
+	running      sync.WaitGroup
+
+	mutex sync.Mutex
+	// idleWorkers is a stack, so that a few workers stay in the CPU's cache.
+	idleWorkers []*worker
+}
+
+func (d *dispatcher) run(ctx context.Context, schedule *traffic.Schedule) error {
+	defer d.shutDown()
+	timer, err := newTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.close()
+	for request, hasNext := schedule.TakeNext(); hasNext; request, hasNext = schedule.TakeNext() {
+		if !d.partition.Contains(request.Meter) {
+			continue
+		}
+		// Long gaps are slept in steps, to notice a cancellation.
+		for wakeAt := d.clock.GetTime(); wakeAt < request.At && err == nil && ctx.Err() == nil; {
+			wakeAt = min(request.At, wakeAt+cohortDuration)
+			err = timer.sleepUntil(d.clock.Origin.Add(wakeAt))
+		}
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		d.dispatch(ctx, request)
+	}
+	return nil
+}
+
+func (d *dispatcher) dispatch(ctx context.Context, request traffic.Request) {
+	if len(d.cohorts) == 0 || request.At >= d.cohorts[len(d.cohorts)-1].endAt {
+		d.startCohort(ctx, request.At)
+	}
+	selected := d.acquireWorker(ctx)
+	if selected == nil {
+		now := d.clock.GetTime()
+		d.droppedCount++
+		d.recorder.Record(&request, &measure.Outcome{SentAt: now, FinishedAt: now, Failure: errDropped})
+		return
+	}
+	current := d.cohorts[len(d.cohorts)-1]
+	current.inFlightCount.Add(1)
+	selected.tasks <- task{request, current}
+}
+
+// startCohort begins a cohort and retires the finished ones.
+func (d *dispatcher) startCohort(ctx context.Context, at time.Duration) {
+	next := &cohort{endAt: at + cohortDuration, startedAt: d.oracle.GetTime()}
+	for _, set := range d.clientSets {
+		if set.startAt <= at {
+			next.clients = set
+		} else {
+			next.endAt = min(next.endAt, set.startAt)
+		}
+	}
+	next.ctx, next.cancel = context.WithDeadline(ctx, d.clock.Origin.Add(next.endAt+workload.OperationTimeout))
+	for len(d.cohorts) > 0 && d.cohorts[0].inFlightCount.Load() == 0 {
+		d.cohorts[0].cancel()
+		d.cohorts = d.cohorts[1:]
+	}
+	d.cohorts = append(d.cohorts, next)
+	d.oracle.SetHorizon(d.cohorts[0].startedAt)
+	// Clients that were reset finish their requests before they close.
+	for d.clientSets[0] != d.cohorts[0].clients {
+		d.running.Go(d.clientSets[0].close)
+		d.clientSets = d.clientSets[1:]
+	}
+}
+
+// acquireWorker returns nil if maxWorkerCount workers are busy.
+func (d *dispatcher) acquireWorker(ctx context.Context) *worker {
+	d.mutex.Lock()
+	if count := len(d.idleWorkers); count > 0 {
+		idle := d.idleWorkers[count-1]
+		d.idleWorkers = d.idleWorkers[:count-1]
+		d.mutex.Unlock()
+		return idle
+	}
+	d.mutex.Unlock()
+	if len(d.workers) == maxWorkerCount {
+		return nil
+	}
+	added := newWorker(d.Generator)
+	d.workers = append(d.workers, added)
+	d.running.Go(func() { d.serveTasks(ctx, added) })
+	return added
+}
+
+func (d *dispatcher) serveTasks(ctx context.Context, w *worker) {
+	for next := range w.tasks {
+		sentAt := d.clock.GetTime()
+		sampler := d.samplers[next.request.OperationIndex]
+		requestContext, cancel := next.cohort.ctx, func() {}
+		if sampler.Operation.RowDelayMicroseconds > 0 {
+			requestContext, cancel = context.WithDeadline(ctx, d.clock.Origin.Add(next.request.At+sampler.Operation.GetTimeout(next.request.RowCount)))
+		}
+		outcome := w.execute(requestContext, next.cohort.clients.clients, sampler, next.request)
+		outcome.SentAt, outcome.FinishedAt = sentAt, d.clock.GetTime()
+		cancel()
+		d.recorder.Record(&next.request, &outcome)
+		next.cohort.inFlightCount.Add(-1)
+
+		d.mutex.Lock()
+		d.idleWorkers = append(d.idleWorkers, w)
+		d.mutex.Unlock()
+	}
+}
+
+// shutDown waits for the requests in flight and closes the clients.
+func (d *dispatcher) shutDown() {
+	for _, w := range d.workers {
+		close(w.tasks)
+	}
+	d.running.Wait()
+	for _, c := range d.cohorts {
+		c.cancel()
+	}
+	for _, set := range d.clientSets {
+		set.close()
+	}
+}

@@ -1,0 +1,25 @@
+package traffic
+
+import (
+	"context"
+	"time"
+)
+
+// Clock converts between real time and the time of a schedule.
+type Clock struct {
+	// Origin is the end of the warm-up.
+	Origin time.Time
+}
+
+// GetTime returns the current time of the schedule.
+func (c Clock) GetTime() time.Duration { return time.Since(c.Origin) }
+
+// WaitUntil returns true at the given time, or false when ctx ends.
+func (c Clock) WaitUntil(ctx context.Context, at time.Duration) bool {
+	select {
+	case <-time.After(at - c.GetTime()):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

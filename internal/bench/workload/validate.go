@@ -1,0 +1,147 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Limits of the format.
+const (
+	maxMeterCount     = 2_000_000_000
+	maxHistorySeconds = 4_000_000_000 // keeps reading times within ten digits
+	maxRowBytes       = 16 << 20
+	maxRowCount       = 100_000_000
+	maxSeconds        = 24 * 60 * 60
+	maxRate           = 1e9
+	maxExponent       = 10
+	minPeriodSeconds  = 0.001
+)
+
+// validator collects one error per invalid field.
+type validator struct {
+	prefix string
+	errs   []error
+}
+
+func (v *validator) require(isValid bool, field string, value any, expected string) {
+	if !isValid {
+		v.errs = append(v.errs, fmt.Errorf("%s%s=%v, expected %s", v.prefix, field, value, expected))
+	}
+}
+
+func requireBetween[T int | float64 | Seconds](v *validator, field string, value, low, high T) {
+	v.require(low <= value && value <= high, field, value, fmt.Sprintf("%v to %v", low, high))
+}
+
+func requireOneOf[T ~string](v *validator, field string, value T, allowed ...T) {
+	v.require(slices.Contains(allowed, value), field, fmt.Sprintf("%q", value), fmt.Sprintf("one of %q", allowed))
+}
+
+func (w *Workload) validate() error {
+	var v validator
+	v.require(w.Name != "", "name", `""`, "a name")
+	requireBetween(&v, "cluster.servers", w.Cluster.Servers, 1, 100_000)
+	v.require(w.Cluster.Regions >= 1 && w.Cluster.Regions <= w.Data.Meters, "cluster.regions", w.Cluster.Regions, "1 to data.meters")
+	requireBetween(&v, "cluster.memory_mib_per_server", w.Cluster.MemoryMiBPerServer, 0, 1<<24)
+	requireBetween(&v, "data.meters", w.Data.Meters, 1, maxMeterCount)
+	requireBetween(&v, "data.interval_seconds", w.Data.IntervalSeconds, 1, maxSeconds*31)
+	requireBetween(&v, "data.readings_per_meter", w.Data.ReadingsPerMeter, 0, min(maxRowCount, maxHistorySeconds/max(1, w.Data.IntervalSeconds)))
+	requireBetween(&v, "data.columns", w.Data.Columns, 1, 1_000_000)
+	requireBetween(&v, "data.value_bytes", w.Data.ValueBytes, 1, maxRowBytes/max(1, w.Data.Columns))
+	requireBetween(&v, "clients", w.Clients, 1, 1_000_000)
+	requireBetween(&v, "warmup_seconds", w.WarmupSeconds, 0, maxSeconds)
+	requireBetween(&v, "duration_seconds", w.DurationSeconds, minPeriodSeconds, maxSeconds)
+	if backlog := w.Backlog; backlog != nil {
+		requireBetween(&v, "backlog.region_fraction", backlog.RegionFraction, 0, 1)
+		requireBetween(&v, "backlog.files", backlog.Files, 1, 10_000)
+		requireBetween(&v, "backlog.overwrite_fraction", backlog.OverwriteFraction, 0, 1)
+		requireBetween(&v, "backlog.delete_fraction", backlog.DeleteFraction, 0, 1)
+	}
+	v.require(len(w.Operations) > 0, "operations", "[]", "at least one operation")
+	for index := range w.Operations {
+		v.prefix = fmt.Sprintf("operations[%d].", index)
+		w.validateOperation(&v, index)
+	}
+	for index := range w.Faults {
+		v.prefix = fmt.Sprintf("faults[%d].", index)
+		w.validateFault(&v, &w.Faults[index])
+	}
+	return errors.Join(v.errs...)
+}
+
+func (w *Workload) validateOperation(v *validator, index int) {
+	o := &w.Operations[index]
+	requireOneOf(v, "type", o.Type, Get, GetStatus, GetLatest, MultiGet, Scan, Append, PutStatus, Overwrite, DeleteRow, DeleteRange)
+	isDuplicate := slices.ContainsFunc(w.Operations[:index], func(other Operation) bool { return other.Name == o.Name })
+	v.require(!isDuplicate, "name", o.Name, "a name that no other operation has")
+	requireBetween(v, "rate", o.Rate, 0, maxRate)
+	requireBetween(v, "absent_fraction", o.AbsentFraction, 0, 1)
+	requireBetween(v, "columns", o.Columns, 1, w.Data.Columns)
+	requireBetween(v, "rows.min", o.Rows.Min, 1, maxRowCount)
+	requireBetween(v, "rows.max", o.Rows.Max, o.Rows.Min, maxRowCount)
+	requireBetween(v, "row_delay_microseconds", o.RowDelayMicroseconds, 0, 10e6)
+	if burst := o.Burst; burst != nil {
+		requireBetween(v, "burst.period_seconds", burst.PeriodSeconds, minPeriodSeconds, maxSeconds)
+		requireBetween(v, "burst.duration_seconds", burst.DurationSeconds, minPeriodSeconds, burst.PeriodSeconds)
+		requireBetween(v, "burst.factor", burst.Factor, 0, 1e6)
+	}
+
+	// A field that the type ignores would misstate the traffic.
+	requireType := func(isSet bool, field string, value any, types ...OperationType) {
+		v.require(!isSet || slices.Contains(types, o.Type), field, value, fmt.Sprintf("only with type %q", types))
+	}
+	requireType(o.Rows.Max > 1, "rows.max", o.Rows.Max, Scan, MultiGet, DeleteRange, Append)
+	requireType(o.AbsentFraction > 0, "absent_fraction", o.AbsentFraction, Get, GetStatus, GetLatest, MultiGet)
+	requireType(o.Reverse, "reverse", o.Reverse, Scan)
+	requireType(o.RowDelayMicroseconds > 0, "row_delay_microseconds", o.RowDelayMicroseconds, Scan)
+
+	requireOneOf(v, "age.distribution", o.Age.Distribution, Uniform, Zipf)
+	validateExponent(v, "age.exponent", o.Age.Distribution, o.Age.Exponent)
+	validateMeters(v, &o.Meters)
+}
+
+func validateExponent(v *validator, field string, distribution Distribution, exponent float64) {
+	if distribution == Zipf {
+		v.require(exponent > 0 && exponent <= maxExponent, field, exponent, fmt.Sprintf("above 0 and at most %d", maxExponent))
+	} else {
+		v.require(exponent == 0, field, exponent, "only with distribution zipf")
+	}
+}
+
+func validateMeters(v *validator, meters *Meters) {
+	requireOneOf(v, "meters.distribution", meters.Distribution, Uniform, Zipf, Range, Server)
+	validateExponent(v, "meters.exponent", meters.Distribution, meters.Exponent)
+	if meters.ShiftSeconds != 0 {
+		requireBetween(v, "meters.shift_seconds", meters.ShiftSeconds, minPeriodSeconds, maxSeconds)
+	}
+	if meters.Distribution == Range {
+		v.require(meters.KeyFraction > 0 && meters.KeyFraction <= 1, "meters.key_fraction", meters.KeyFraction, "above 0 and at most 1")
+		requireBetween(v, "meters.traffic_fraction", meters.TrafficFraction, 0, 1)
+	} else {
+		v.require(meters.KeyFraction == 0, "meters.key_fraction", meters.KeyFraction, "only with distribution range")
+		v.require(meters.TrafficFraction == 0, "meters.traffic_fraction", meters.TrafficFraction, "only with distribution range")
+	}
+}
+
+func (w *Workload) validateFault(v *validator, f *Fault) {
+	requireOneOf(v, "action", f.Action, Kill, Restart, Wipe, Pause, Isolate, Drain, AddServer, ResetClients, MoveRegions, SplitRegions, MergeRegions)
+	v.require(f.AtSeconds >= 0 && f.AtSeconds < w.DurationSeconds, "at_seconds", f.AtSeconds, "at least 0 and below duration_seconds")
+	requireBetween(v, "duration_seconds", f.DurationSeconds, 0, maxSeconds)
+	switch {
+	case f.Action.IsRegionAction():
+		requireOneOf(v, "target", f.Target, Random, Busiest, Scanned)
+		requireBetween(v, "count", f.Count, 1, 1_000_000)
+		hasScans := slices.ContainsFunc(w.Operations, func(o Operation) bool { return o.Type == Scan && o.Rate > 0 })
+		v.require(f.Target != Scanned || hasScans, "target", f.Target, "only with a scan operation")
+	case f.Action.IsNodeFailure():
+		requireOneOf(v, "target", f.Target, Random, Busiest, CoordinatorLeader)
+		requireBetween(v, "count", f.Count, 1, w.Cluster.Servers)
+	case f.Action == Drain:
+		requireOneOf(v, "target", f.Target, Random, Busiest)
+		requireBetween(v, "count", f.Count, 1, w.Cluster.Servers-1)
+	default:
+		requireOneOf(v, "target", f.Target, Random, Busiest)
+		requireBetween(v, "count", f.Count, 1, 1_000_000)
+	}
+}
