@@ -1,0 +1,169 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// Status is the coordinator leader's view of the cluster.
+type Status struct {
+	Leader                 string `json:"leader"`
+	LiveServerCount        int    `json:"live_server_count"`
+	RegionCount            uint64 `json:"region_count"`
+	UnavailableRegionCount uint64 `json:"unavailable_region_count"`
+	// UnderReplicatedCount counts files and log segments with under three copies.
+	UnderReplicatedCount uint64 `json:"under_replicated_count"`
+	MetastoreBytes       uint64 `json:"metastore_bytes"`
+	// Awaited says what recovery waits for.
+	Awaited      []string            `json:"awaited"`
+	Settings     Settings            `json:"settings"`
+	Coordinators []CoordinatorStatus `json:"coordinators"`
+	Servers      []ServerStatus      `json:"servers"`
+	Events       []Event             `json:"events"`
+}
+
+// Settings are the cluster-wide operator switches.
+type Settings struct {
+	// CompactionPaused stops automatic compactions.
+	CompactionPaused bool `json:"compaction_paused"`
+	// BalancerPaused stops automatic moves and splits.
+	BalancerPaused bool `json:"balancer_paused"`
+}
+
+// CoordinatorStatus describes a coordinator.
+type CoordinatorStatus struct {
+	Name      string `json:"name"`
+	Address   string `json:"address"`
+	Reachable bool   `json:"reachable"`
+}
+
+// ServerStatus describes a region server.
+type ServerStatus struct {
+	Name            string `json:"name"`
+	MachineID       string `json:"machine_id"`
+	Rack            string `json:"rack"`
+	Address         string `json:"address"`
+	HTTPAddress     string `json:"http_address"`
+	BigtableAddress string `json:"bigtable_address"`
+	// State is "active", "draining" or "removing".
+	State string `json:"state"`
+	Live  bool   `json:"live"`
+	// Incarnation changes whenever the server restarts or is fenced and rejoins.
+	Incarnation uint64 `json:"incarnation"`
+	RegionCount uint64 `json:"region_count"`
+	// Impairment says why a live server cannot make progress.
+	Impairment     string `json:"impairment"`
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// RequestRate is in requests per second.
+	RequestRate float64 `json:"request_rate"`
+}
+
+// Event is a recent decision of the coordinator leader.
+type Event struct {
+	Time time.Time `json:"time"`
+	// Kind is for example "fence", "assign", "move", "split" or "merge".
+	Kind    string `json:"kind"`
+	Server  string `json:"server"`
+	Message string `json:"message"`
+}
+
+// GetStatus returns the state of the nodes, regions and replication.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	response, err := callLookup(ctx, c, wire.Admin, &pb.AdminRequest{Operation: &pb.AdminRequest_GetStatus{GetStatus: &pb.Empty{}}})
+	if err != nil {
+		return Status{}, fmt.Errorf("get status: %w", err)
+	}
+	source := response.Status
+	status := Status{
+		Leader: source.GetLeader(), RegionCount: source.GetRegionCount(), MetastoreBytes: source.GetMetastoreBytes(),
+		UnavailableRegionCount: source.GetUnavailableRegionCount(), UnderReplicatedCount: source.GetUnderReplicatedCount(),
+		Settings: Settings{source.GetSettings().GetCompactionPaused(), source.GetSettings().GetBalancerPaused()},
+		Awaited:  append([]string{}, source.GetAwaited()...), Events: []Event{},
+	}
+	for _, coordinator := range source.GetCoordinators() {
+		status.Coordinators = append(status.Coordinators, CoordinatorStatus{coordinator.Name, coordinator.PeerAddress, coordinator.Reachable})
+	}
+	for _, server := range source.GetServers() {
+		status.Servers = append(status.Servers, decodeServerStatus(server))
+		if server.Server.GetLive() {
+			status.LiveServerCount++
+		}
+	}
+	for _, event := range source.GetEvents() {
+		status.Events = append(status.Events, Event{time.UnixMicro(event.UnixMicroseconds), event.Kind, event.Server, event.Message})
+	}
+	return status, nil
+}
+
+func decodeServerStatus(status *pb.ServerStatus) ServerStatus {
+	server := status.Server
+	return ServerStatus{
+		Name: server.GetName(), MachineID: server.GetMachineId(), Rack: server.GetRack(),
+		Address: server.GetClientAddress(), HTTPAddress: server.GetHttpAddress(), BigtableAddress: server.GetBigtableAddress(),
+		State: formatEnum(server.GetState(), "STATE_"), Live: server.GetLive(), Incarnation: server.GetIncarnation(),
+		RegionCount: status.RegionCount, Impairment: status.Impairment, RequestRate: status.RequestRate,
+		DiskFreeBytes: status.DiskFreeBytes, DiskTotalBytes: status.DiskTotalBytes,
+	}
+}
+
+// SetSettings replaces all settings.
+func (c *Client) SetSettings(ctx context.Context, settings Settings) error {
+	encoded := &pb.Settings{CompactionPaused: settings.CompactionPaused, BalancerPaused: settings.BalancerPaused}
+	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_SetSettings{SetSettings: encoded}}); err != nil {
+		return fmt.Errorf("set settings: %w", err)
+	}
+	return nil
+}
+
+// DrainServer moves every region off a server and assigns it no new ones. The
+// server keeps its copies of files and logs.
+func (c *Client) DrainServer(ctx context.Context, name string) error {
+	return c.setServerState(ctx, "drain", name, pb.Server_STATE_DRAINING)
+}
+
+// UndrainServer lets a drained server own regions again.
+func (c *Client) UndrainServer(ctx context.Context, name string) error {
+	return c.setServerState(ctx, "undrain", name, pb.Server_STATE_ACTIVE)
+}
+
+// RemoveServer moves a server's regions and copies to other servers, and then
+// removes it from the cluster.
+func (c *Client) RemoveServer(ctx context.Context, name string) error {
+	return c.setServerState(ctx, "remove", name, pb.Server_STATE_REMOVING)
+}
+
+func (c *Client) setServerState(ctx context.Context, action, name string, state pb.Server_State) error {
+	operation := &pb.AdminRequest_SetServerState{SetServerState: &pb.SetServerState{Server: name, State: state}}
+	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: operation}); err != nil {
+		return fmt.Errorf("%s server %q: %w", action, name, err)
+	}
+	return nil
+}
+
+// AcceptDataLoss lets recovery proceed without the copies on a server that will
+// not return. Acknowledged writes that only it holds are lost.
+func (c *Client) AcceptDataLoss(ctx context.Context, name string) error {
+	operation := &pb.AdminRequest_AcceptDataLoss{AcceptDataLoss: &pb.AcceptDataLoss{Server: name}}
+	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: operation}); err != nil {
+		return fmt.Errorf("accept data loss of server %q: %w", name, err)
+	}
+	return nil
+}
+
+// GetServerCounters returns the cumulative counters, by metric name, of the
+// server at address. It makes one attempt.
+func (c *Client) GetServerCounters(ctx context.Context, address string) (map[string]float64, error) {
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	response, err := wire.GetCounters.Call(ctx, c.router.pool.GetClient(address), &pb.Empty{})
+	if err != nil {
+		return nil, fmt.Errorf("get counters of %s: %w", address, cmp.Or(c.router.checkRetryable(ctx, err), error(kindError{err, ErrUnavailable})))
+	}
+	return response.Values, nil
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// Family is a column family and its retention limits.
+type Family struct {
+	Name string
+	// MaxVersions is the number of versions kept per column. Zero keeps all.
+	MaxVersions int
+	// TTL is the age, by its timestamp, at which a version expires. Zero keeps it.
+	TTL time.Duration
+}
+
+// Right is a level of access to a table. Each level includes the lower ones.
+type Right string
+
+// The rights.
+const (
+	RightNone  Right = "none"
+	RightRead  Right = "read"
+	RightWrite Right = "write"
+	RightAdmin Right = "admin"
+)
+
+// listRights returns the rights, indexed by pb.Right.
+func listRights() []Right { return []Right{RightNone, RightRead, RightWrite, RightAdmin} }
+
+// TableSpec defines a new table.
+type TableSpec struct {
+	Name     string
+	Families []Family
+	// SplitKeys are the start keys of the regions after the first.
+	SplitKeys [][]byte
+	// Attributes are stored with the table and not interpreted.
+	Attributes map[string][]byte
+}
+
+// TableChange is the argument of [Table.Alter].
+type TableChange struct {
+	// SetFamilies adds families, or replaces their limits.
+	SetFamilies []Family
+	// DropFamilies deletes families with their cells.
+	DropFamilies []string
+	// SetAttributes replaces attributes. An empty value deletes one.
+	SetAttributes map[string][]byte
+}
+
+// TableInfo describes a table.
+type TableInfo struct {
+	ID       uint64
+	Name     string
+	Families []Family
+	// Grants holds the rights by client name.
+	Grants     map[string]Right
+	Attributes map[string][]byte
+}
+
+// CreateTable creates a table and returns when it serves requests.
+func (c *Client) CreateTable(ctx context.Context, spec TableSpec) error {
+	families, err := encodeFamilies(spec.Families)
+	if err != nil {
+		return fmt.Errorf("create table %q: %w", spec.Name, err)
+	}
+	create := &pb.CreateTable{Families: families, SplitKeys: spec.SplitKeys, Attributes: spec.Attributes}
+	return c.Table(spec.Name).applyChange(ctx, "create", &pb.AdminRequest{Operation: &pb.AdminRequest_CreateTable{CreateTable: create}})
+}
+
+// Alter changes the table's families and attributes.
+func (t *Table) Alter(ctx context.Context, change TableChange) error {
+	families, err := encodeFamilies(change.SetFamilies)
+	if err != nil {
+		return fmt.Errorf("alter table %q: %w", t.name, err)
+	}
+	alter := &pb.AlterTable{SetFamilies: families, DropFamilies: change.DropFamilies, SetAttributes: change.SetAttributes}
+	return t.applyChange(ctx, "alter", &pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
+}
+
+// Drop deletes the table with its rows.
+func (t *Table) Drop(ctx context.Context) error {
+	err := t.applyChange(ctx, "drop", &pb.AdminRequest{Operation: &pb.AdminRequest_DropTable{DropTable: &pb.Empty{}}})
+	return cmp.Or(err, t.client.router.updateCache(func(next *locationCache) error {
+		next.evictTable(t.name)
+		return nil
+	}))
+}
+
+// Grant sets the right of the client whose certificate has clientName.
+func (t *Table) Grant(ctx context.Context, clientName string, right Right) error {
+	level := slices.Index(listRights(), right)
+	if level < 0 {
+		return fmt.Errorf("grant on table %q: right is %q, expected one of %v: %w", t.name, right, listRights(), ErrInvalid)
+	}
+	grant := &pb.SetGrant{Client: clientName, Right: pb.Right(level)}
+	return t.applyChange(ctx, "grant on", &pb.AdminRequest{Operation: &pb.AdminRequest_SetGrant{SetGrant: grant}})
+}
+
+// ListTables returns the tables that the client may read, sorted by name.
+func (c *Client) ListTables(ctx context.Context) ([]TableInfo, error) {
+	response, err := callLookup(ctx, c, wire.ListTables, &pb.Empty{})
+	if err != nil {
+		return nil, fmt.Errorf("list tables: %w", err)
+	}
+	tables := make([]TableInfo, len(response.Tables))
+	for index, table := range response.Tables {
+		tables[index] = decodeTable(table)
+	}
+	return tables, nil
+}
+
+// Describe returns the table's definition.
+func (t *Table) Describe(ctx context.Context) (TableInfo, error) {
+	tables, err := t.client.ListTables(ctx)
+	if err != nil {
+		return TableInfo{}, err
+	}
+	index := slices.IndexFunc(tables, func(table TableInfo) bool { return table.Name == t.name })
+	if index < 0 {
+		return TableInfo{}, fmt.Errorf("describe table %q: %w", t.name, ErrTableNotFound)
+	}
+	return tables[index], nil
+}
+
+// applyChange runs request on the table. action precedes the table in an error.
+func (t *Table) applyChange(ctx context.Context, action string, request *pb.AdminRequest) error {
+	request.Table = t.name
+	if err := t.client.applyChange(ctx, request); err != nil {
+		return fmt.Errorf("%s table %q: %w", action, t.name, err)
+	}
+	return nil
+}
+
+func encodeFamilies(families []Family) ([]*pb.Family, error) {
+	encoded := make([]*pb.Family, len(families))
+	for index, family := range families {
+		if family.MaxVersions < 0 || family.MaxVersions > math.MaxInt32 || (family.TTL != 0 && family.TTL < time.Microsecond) {
+			return nil, fmt.Errorf("family %q has maxVersions=%d and ttl=%v, expected 0 to %d, and 0 or at least 1µs: %w",
+				family.Name, family.MaxVersions, family.TTL, math.MaxInt32, ErrInvalid)
+		}
+		encoded[index] = &pb.Family{Name: family.Name, MaxVersions: uint32(family.MaxVersions), TtlMicroseconds: family.TTL.Microseconds()}
+	}
+	return encoded, nil
+}
+
+func decodeTable(table *pb.Table) TableInfo {
+	info := TableInfo{ID: table.Id, Name: table.Name, Grants: map[string]Right{}, Attributes: table.Attributes}
+	for _, family := range table.Schema.GetFamilies() {
+		ttl := time.Duration(family.TtlMicroseconds) * time.Microsecond
+		info.Families = append(info.Families, Family{family.Name, int(family.MaxVersions), ttl})
+	}
+	for clientName, level := range table.Grants {
+		info.Grants[clientName] = Right(formatEnum(level, "RIGHT_"))
+	}
+	return info
+}
+
+// formatEnum returns the name of a protobuf enum value in lower case, without prefix.
+func formatEnum(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
+}

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+const (
+	// lookupAttemptTimeout is the first timeout of a request that a healthy
+	// server answers at once.
+	lookupAttemptTimeout = time.Second
+	// suspicionDuration is how long after a failure a server is chosen last.
+	suspicionDuration = 10 * time.Second
+)
+
+// listCandidates returns the connections for a request that any server can
+// answer: live servers in random order, then seeds, then recent failures.
+func (r *router) listCandidates() []*rpc.Client {
+	ranks := map[*rpc.Client]int{}
+	for _, seed := range r.seeds {
+		ranks[r.pool.GetClient(seed)] = 1
+	}
+	for _, server := range r.cache.Load().servers {
+		if server.isLive {
+			ranks[server.connection] = 0
+		} else {
+			ranks[server.connection] = 2
+		}
+	}
+	candidates := make([]*rpc.Client, 0, len(ranks))
+	r.mutex.Lock()
+	for connection := range ranks {
+		candidates = append(candidates, connection)
+		if time.Since(r.failureTimes[connection]) < suspicionDuration {
+			ranks[connection] = 3
+		}
+	}
+	r.mutex.Unlock()
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	slices.SortStableFunc(candidates, func(a, b *rpc.Client) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return candidates
+}
+
+// callAnyServer runs attempt on one server after another until it succeeds or
+// fails permanently. Each pass over the servers doubles attemptTimeout, and 0
+// disables it. A client that has never reached the cluster gives up when every
+// seed rejects the connection, because the cause is most likely its Config.
+func (r *router) callAnyServer(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, *rpc.Client) error) error {
+	start := time.Now()
+	for {
+		var lastErr error
+		isMisconfigured := len(r.cache.Load().servers) == 0
+		for _, connection := range r.listCandidates() {
+			if lastErr = runAttempt(ctx, attemptTimeout, connection, attempt); lastErr == nil {
+				return nil
+			}
+			if err := r.checkRetryable(ctx, lastErr); err != nil {
+				return err
+			}
+			failure := rpc.GetFailure(lastErr)
+			isMisconfigured = isMisconfigured &&
+				(failure == rpc.FailureRefused || failure == rpc.FailureHandshake || failure == rpc.FailureUnreachable)
+			r.mutex.Lock()
+			r.failureTimes[connection] = time.Now()
+			r.mutex.Unlock()
+		}
+		if isMisconfigured {
+			return kindError{fmt.Errorf("no seed accepted a connection: %w", lastErr), ErrUnavailable}
+		}
+		if time.Since(start) >= attemptTimeout {
+			attemptTimeout *= 2
+		}
+		select {
+		case <-time.After(computeBackoff(time.Since(start))):
+		case <-ctx.Done():
+			return newContextError(ctx, lastErr)
+		}
+	}
+}
+
+func runAttempt(ctx context.Context, timeout time.Duration, connection *rpc.Client, attempt func(context.Context, *rpc.Client) error) error {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	return attempt(ctx, connection)
+}
+
+// checkRetryable returns the error that ends an operation after an attempt
+// failed with attemptErr, or nil if it may try again.
+func (r *router) checkRetryable(ctx context.Context, attemptErr error) error {
+	if err := convertPermanentError(attemptErr); err != nil {
+		return err
+	}
+	if r.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if ctx.Err() != nil {
+		return newContextError(ctx, attemptErr)
+	}
+	return nil
+}
+
+// computeBackoff limits nominalDelay to between 1 and 250 ms and adds jitter.
+// Callers pass a share of the time for which they have been failing, so a short
+// interruption adds little latency and a long one little load.
+func computeBackoff(nominalDelay time.Duration) time.Duration {
+	delay := min(max(nominalDelay, time.Millisecond), 250*time.Millisecond)
+	return delay*3/4 + rand.N(delay/2)
+}

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+const (
+	// batchWindowSize bounds the entries that one round considers.
+	batchWindowSize = 4 * wire.MaxBatchSize
+	// batchFrameBytes is the request size after which a frame takes no more entries.
+	batchFrameBytes = 1 << 20
+)
+
+// batchEntry is one row of a MultiGet or MutateBatch.
+type batchEntry struct {
+	key   []byte
+	write *writeState // nil for a read
+	route route       // of the last attempt
+
+	isDone bool
+	reply  []byte
+	err    error
+}
+
+// batchFrame is one request to one server.
+type batchFrame struct {
+	call    *call
+	entries []*batchEntry
+}
+
+// batch completes its entries in rounds. A round sends at most one frame to each
+// server and awaits them all. Each failed entry is then routed again by itself.
+type batch struct {
+	operation
+	method  rpc.Method
+	entries []batchEntry
+	encode  func(payload []byte, index int, target wire.Target) []byte
+
+	// retryRoute and retry belong to the round's entry that is due first.
+	retryRoute *route
+	retry      retryPlan
+}
+
+// sendBatch sets the reply or the error of every entry that is not done.
+func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry,
+	encode func(payload []byte, index int, target wire.Target) []byte,
+) {
+	b := batch{operation: operation{table: t, ctx: ctx}, method: method, entries: entries, encode: encode}
+	defer b.releaseContext()
+	for first := 0; first < len(entries); {
+		if entries[first].isDone {
+			first++
+			continue
+		}
+		frames, err := b.buildFrames(first)
+		b.runRound(frames, err == nil)
+		switch {
+		case err != nil:
+			for index := range entries[first:] {
+				entries[first+index].finishEntry(nil, err)
+			}
+		case b.retryRoute != nil:
+			b.waitForRetry(b.retryRoute, b.retry)
+		default: // The default timeout bounds a stall, not a long batch.
+			b.releaseContext()
+			b.operation = operation{table: t, ctx: ctx}
+		}
+	}
+}
+
+func (e *batchEntry) finishEntry(reply []byte, err error) {
+	if !e.isDone {
+		e.isDone, e.reply, e.err = true, reply, e.write.markOutcome(err)
+	}
+}
+
+// buildFrames encodes the next attempts of the entries from index first. A write
+// is held back until the earlier writes of its row are done, to keep their order.
+func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
+	frames := map[*rpc.Client]*batchFrame{}
+	writtenKeys := map[string]bool{}
+	var id RequestID
+	for index := first; index < min(first+batchWindowSize, len(b.entries)); index++ {
+		entry := &b.entries[index]
+		if entry.isDone || writtenKeys[string(entry.key)] {
+			continue
+		}
+		if entry.write != nil {
+			writtenKeys[string(entry.key)] = true
+		}
+		var err error
+		if entry.route, err = b.findRoute(wire.Target{Key: entry.key}); err != nil {
+			return frames, err
+		}
+		frame := frames[entry.route.server.connection]
+		if frame == nil {
+			frame = &batchFrame{call: b.table.client.acquireCall()}
+			frame.call.request = frame.call.request[:0]
+			frames[entry.route.server.connection] = frame
+		}
+		if len(frame.entries) == wire.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
+			continue
+		}
+		if entry.write != nil && entry.write.id.IsZero() {
+			if id.IsZero() {
+				id = b.table.client.requestIDs.issueID()
+			}
+			entry.write.id, id = id, getNextID(id)
+		}
+		payload, mark := wire.BeginEntry(frame.call.request)
+		frame.call.request = wire.EndEntry(b.encode(payload, index, entry.route.target), mark)
+		frame.entries = append(frame.entries, entry)
+	}
+	return frames, nil
+}
+
+// runRound exchanges the frames if shouldSend is set, and releases them.
+func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
+	b.retryRoute = nil
+	if shouldSend {
+		for connection, frame := range frames {
+			frame.call.sendRequest(connection, b.method)
+		}
+		for _, frame := range frames {
+			b.receiveFrame(frame)
+		}
+	}
+	for _, frame := range frames {
+		b.table.client.releaseCall(frame.call)
+	}
+}
+
+func (b *batch) receiveFrame(frame *batchFrame) {
+	var outcomes [][]byte
+	frameErr := b.awaitReply(frame.call, &frame.entries[0].route)
+	if frameErr == nil {
+		outcomes, frameErr = decodeOutcomes(frame)
+	}
+	for index, entry := range frame.entries {
+		var reply []byte
+		err := frameErr
+		if err == nil && index >= len(outcomes) {
+			return // The reply reached its size limit.
+		} else if err == nil {
+			reply, err = wire.DecodeOutcome(outcomes[index])
+		}
+		if err == nil {
+			entry.finishEntry(reply, nil)
+		} else if plan, err := b.planRetry(&entry.route, entry.write, err); err != nil {
+			entry.finishEntry(nil, err)
+		} else if b.retryRoute == nil || plan.delay < b.retry.delay {
+			b.retryRoute, b.retry = &entry.route, plan
+		}
+	}
+}
+
+// decodeOutcomes divides a frame's reply. Only a read may lack outcomes. The
+// error has no code, because it says nothing about what was applied.
+func decodeOutcomes(frame *batchFrame) ([][]byte, error) {
+	outcomes, err := wire.DecodeBatch(make([][]byte, 0, len(frame.entries)), frame.call.reply)
+	isIncomplete := len(outcomes) == 0 || (frame.entries[0].write != nil && len(outcomes) < len(frame.entries))
+	if err != nil || isIncomplete {
+		return nil, fmt.Errorf("malformed batch reply with %d outcomes for %d entries", len(outcomes), len(frame.entries))
+	}
+	return outcomes, nil
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+const (
+	// maxIdleCallCount and maxIdleBufferBytes bound what a client keeps for reuse.
+	maxIdleCallCount   = 128
+	maxIdleBufferBytes = 8 << 10
+)
+
+// call is the reusable state of one request in flight.
+type call struct {
+	// request and reply are the payloads. The reply belongs to the operation that
+	// holds the call, which lends its buffer.
+	request, reply []byte
+	err            error
+	pending        rpc.PendingCall
+	onReply        func(payload []byte, err error)
+	done           chan struct{} // receives one value per request that is not canceled
+	timer          *time.Timer
+}
+
+func (c *Client) acquireCall() *call {
+	select {
+	case idle := <-c.idleCalls:
+		return idle
+	default:
+	}
+	created := &call{done: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
+	created.timer.Stop()
+	created.onReply = func(payload []byte, err error) {
+		created.reply, created.err = append(created.reply[:0], payload...), err
+		created.done <- struct{}{}
+	}
+	return created
+}
+
+// releaseCall keeps a call that is not in flight for reuse.
+func (c *Client) releaseCall(finished *call) {
+	finished.reply, finished.err, finished.pending = nil, nil, rpc.PendingCall{}
+	if cap(finished.request) > maxIdleBufferBytes {
+		finished.request = nil
+	}
+	select {
+	case c.idleCalls <- finished:
+	default:
+	}
+}
+
+// sendRequest starts the call on connection, which is nil if the route's owner
+// has left the cluster.
+func (c *call) sendRequest(connection *rpc.Client, method rpc.Method) {
+	if connection == nil {
+		c.onReply(nil, &rpc.TransportError{Address: "owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved})
+		return
+	}
+	c.pending = connection.Send(method, c.request, c.onReply)
+}
+
+// abandonRequest ends the call with reason, unless its reply has arrived.
+func (c *call) abandonRequest(connection *rpc.Client, reason error) error {
+	canceled, sent := c.pending.Cancel(), true
+	if !canceled {
+		<-c.done
+		return c.err
+	}
+	return &rpc.TransportError{Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: sent, Err: reason}
+}

@@ -1,0 +1,143 @@
+// Package client reads, writes and administers a regiondb cluster.
+//
+// A [Client] caches the location of regions and sends each request straight to
+// the server that owns the row. It follows moves, splits, merges and failovers,
+// so an operation fails only for a permanent cause or when its context ends.
+//
+// Invariants:
+//   - A write keeps its request id across retries and applies at most once. Its
+//     error matches [ErrOutcomeUnknown] if and only if it may have applied.
+//   - A scan's position is a key that the client holds. It advances only by what
+//     a server reports as complete.
+//   - One poll serves every request that waits for a failed server, and a client
+//     without operations sends nothing.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/clock"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+)
+
+// DefaultTimeout is the default of [Config.Timeout].
+const DefaultTimeout = time.Minute
+
+// Network opens connections. It has the methods
+//
+//	Dial(ctx context.Context, address string) (net.Conn, error)
+//	Listen(address string) (net.Listener, error) // not used by a Client
+type Network = transport.Network
+
+// Clock supplies the wall time of request ids. It need not be accurate.
+type Clock interface {
+	// GetMicroseconds returns the time since the Unix epoch.
+	GetMicroseconds() int64
+}
+
+// Config configures a [Client]. Only Seeds is required.
+type Config struct {
+	// Seeds are the host:port addresses of one or more servers.
+	Seeds []string
+	// TLS secures every connection. Nil selects plaintext.
+	TLS *tls.Config
+	// Timeout bounds an operation, or one page of a scan, whose context has no
+	// deadline. The default is DefaultTimeout.
+	Timeout time.Duration
+	// Network and Clock replace TCP and the system clock, for simulations.
+	Network Network
+	Clock   Clock
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use, and one
+// per process is enough.
+type Client struct {
+	timeout    time.Duration
+	router     *router
+	requestIDs requestIDSource
+	idleCalls  chan *call
+
+	redirectCount, retryCount atomic.Uint64
+	reroutedScanCounts        [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]atomic.Uint64
+}
+
+// Open returns a client. It connects and loads locations on first use.
+func Open(config Config) (*Client, error) {
+	if len(config.Seeds) == 0 {
+		return nil, fmt.Errorf("open client: Config.Seeds is empty: %w", ErrInvalid)
+	}
+	for _, seed := range config.Seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return nil, fmt.Errorf("open client: seed %q is not host:port: %w", seed, ErrInvalid)
+		}
+	}
+	network := cmp.Or[Network](config.Network, transport.TCP{})
+	if config.TLS != nil {
+		network = tlsNetwork{network, config.TLS}
+	}
+	return &Client{
+		timeout:    cmp.Or(config.Timeout, DefaultTimeout),
+		router:     newRouter(network, config.Seeds),
+		requestIDs: requestIDSource{clock: cmp.Or[Clock](config.Clock, clock.System{})},
+		idleCalls:  make(chan *call, maxIdleCallCount),
+	}, nil
+}
+
+// Close closes the connections. Operations in progress fail with [ErrClosed].
+func (c *Client) Close() error {
+	c.router.closeConnections()
+	return nil
+}
+
+// applyTimeout gives ctx the default timeout unless it has a deadline.
+func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, found := ctx.Deadline(); found {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.timeout)
+}
+
+// Table is a handle on the table with one name. It is safe for concurrent use.
+type Table struct {
+	client *Client
+	name   string
+}
+
+// Table returns a handle without checking that the table exists.
+func (c *Client) Table(name string) *Table {
+	return &Table{client: c, name: name}
+}
+
+// Counters are a client's cumulative counts.
+type Counters struct {
+	// CatalogRequestCount counts location loads and polls.
+	CatalogRequestCount uint64
+	// RedirectCount counts requests that reached a server without their region.
+	RedirectCount uint64
+	// RetryCount counts every repeated request, redirected ones included.
+	RetryCount uint64
+	// ReroutedScans counts the scans that continued in a region that changed
+	// after their first page. A scan counts once per cause.
+	ReroutedScans struct{ Move, Split, Merge, Failure uint64 }
+}
+
+// GetCounters returns the client's counters.
+func (c *Client) GetCounters() Counters {
+	counters := Counters{
+		CatalogRequestCount: c.router.requestCount.Load(),
+		RedirectCount:       c.redirectCount.Load(),
+		RetryCount:          c.retryCount.Load(),
+	}
+	counters.ReroutedScans.Move = c.reroutedScanCounts[pb.RouteCause_ROUTE_CAUSE_MOVE].Load()
+	counters.ReroutedScans.Split = c.reroutedScanCounts[pb.RouteCause_ROUTE_CAUSE_SPLIT].Load()
+	counters.ReroutedScans.Merge = c.reroutedScanCounts[pb.RouteCause_ROUTE_CAUSE_MERGE].Load()
+	counters.ReroutedScans.Failure = c.reroutedScanCounts[pb.RouteCause_ROUTE_CAUSE_FAILURE].Load()
+	return counters
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// The kinds of error, for [errors.Is]. An operation that its context ended also
+// matches the context's error.
+var (
+	// ErrInvalid marks a request that violates a limit or a rule.
+	ErrInvalid = row.ErrInvalid
+	// ErrNotFound marks a missing table, family or server. An absent row is not
+	// an error.
+	ErrNotFound = errors.New("not found")
+	// ErrTableNotFound is the ErrNotFound of a read or write of a missing table.
+	ErrTableNotFound = fmt.Errorf("table %w", ErrNotFound)
+	// ErrAlreadyExists marks the creation of a table whose name is in use.
+	ErrAlreadyExists = errors.New("already exists")
+	// ErrPermissionDenied marks a request beyond the client's rights.
+	ErrPermissionDenied = errors.New("permission denied")
+	// ErrUnavailable marks an operation that no server completed in time.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded marks an operation that a server kept refusing for load.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrOutcomeUnknown marks a write that may have applied, or may still apply.
+	// A write with any other error did not apply.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrCorrupt marks data of which no intact copy is readable.
+	ErrCorrupt = errors.New("corrupt data")
+	// ErrClosed marks the use of a closed client.
+	ErrClosed = errors.New("client is closed")
+)
+
+// kindError is a cause's message that also matches one of the kinds of error.
+type kindError struct{ cause, kind error }
+
+func (e kindError) Error() string   { return e.cause.Error() }
+func (e kindError) Unwrap() []error { return []error{e.cause, e.kind} }
+
+// convertPermanentError returns the public form of an error that no retry can
+// cure, and nil for any other error.
+func convertPermanentError(err error) error {
+	switch rpc.GetCode(err) {
+	case rpc.CodeInvalid:
+		return kindError{err, ErrInvalid}
+	case rpc.CodeNotFound:
+		return kindError{err, ErrNotFound}
+	case rpc.CodeAlreadyExists:
+		return kindError{err, ErrAlreadyExists}
+	case rpc.CodePermissionDenied:
+		return kindError{err, ErrPermissionDenied}
+	case rpc.CodeCorrupt:
+		return kindError{err, ErrCorrupt}
+	default:
+		return nil
+	}
+}
+
+// newContextError reports that ctx ended after the attempt that failed with
+// lastErr, which may be nil.
+func newContextError(ctx context.Context, lastErr error) error {
+	err := ctx.Err()
+	if lastErr != nil && !errors.Is(lastErr, err) {
+		err = fmt.Errorf("%w; last attempt: %s", err, lastErr.Error())
+	} else if lastErr != nil {
+		err = lastErr
+	}
+	switch {
+	case errors.Is(ctx.Err(), context.Canceled):
+		return err
+	case rpc.GetCode(lastErr) == rpc.CodeOverloaded:
+		return kindError{err, ErrOverloaded}
+	default:
+		return kindError{err, ErrUnavailable}
+	}
+}
+
+// wrapError names the operation, the table and the key of err, unless it is nil.
+func (t *Table) wrapError(operationName string, key []byte, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %.64q in table %q: %w", operationName, string(key), t.name, err)
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// Get returns the selected cells of the row with key. It sees every write that
+// was acknowledged before the call.
+func (t *Table) Get(ctx context.Context, key []byte, selection *Selection) (Row, error) {
+	return t.GetInto(ctx, key, selection, &Buffer{})
+}
+
+// GetInto is Get without allocation. The row is valid until buffer's next use.
+func (t *Table) GetInto(ctx context.Context, key []byte, selection *Selection, buffer *Buffer) (result Row, err error) {
+	if _, err = t.sendGet(ctx, wire.MethodGet, key, selection, buffer); err == nil {
+		result, err = buffer.decodeFirstRow(buffer.reply)
+	}
+	return result, t.wrapError("get row", key, err)
+}
+
+func (t *Table) sendGet(ctx context.Context, method rpc.Method, key []byte, selection *Selection, buffer *Buffer) (destination route, err error) {
+	request := wire.GetRequest{Target: wire.Target{Key: key}, Selection: getSelection(selection)}
+	if err := request.Validate(); err != nil {
+		return destination, err
+	}
+	buffer.reply, destination, err = t.sendRouted(ctx, method, request.Target, nil, buffer.reply,
+		func(payload []byte, target wire.Target) []byte {
+			request.Target = target
+			return request.Append(payload)
+		})
+	return destination, err
+}
+
+// MultiGet returns one row per key, in the order of keys, with one request per
+// server. Each row is read as by Get; together they are not a snapshot.
+func (t *Table) MultiGet(ctx context.Context, keys [][]byte, selection *Selection) ([]Row, error) {
+	request := wire.GetRequest{Selection: getSelection(selection)}
+	entries := make([]batchEntry, len(keys))
+	for index, key := range keys {
+		request.Target.Key = key
+		if err := request.Validate(); err != nil {
+			return nil, t.wrapError("get row", key, err)
+		}
+		entries[index].key = key
+	}
+	t.sendBatch(ctx, wire.MethodMultiGet, entries, func(payload []byte, _ int, target wire.Target) []byte {
+		request.Target = target
+		return request.Append(payload)
+	})
+	rows := make([]Row, len(keys))
+	for index := range entries {
+		err := entries[index].err
+		if err == nil {
+			rows[index], err = new(Buffer).decodeFirstRow(entries[index].reply)
+		}
+		if err != nil {
+			return nil, t.wrapError("get row", keys[index], err)
+		}
+	}
+	return rows, nil
+}
+
+// Explanation describes how a get was answered.
+type Explanation struct {
+	RegionID uint64 `json:"region_id"`
+	Epoch    uint64 `json:"epoch"`
+	StartKey []byte `json:"start_key"`
+	EndKey   []byte `json:"end_key"`
+	Server   string `json:"server"`
+	Address  string `json:"address"`
+	// Sources are the region's memtables and files, newest first.
+	Sources []Source `json:"sources"`
+}
+
+// Source is a memtable or a file, and whether a get merged or skipped it.
+type Source struct {
+	Name    string `json:"name"`
+	Outcome string `json:"outcome"`
+}
+
+// ExplainGet is Get that also reports the route and the sources.
+func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection) (Row, Explanation, error) {
+	var buffer Buffer
+	destination, err := t.sendGet(ctx, wire.MethodExplainGet, key, selection, &buffer)
+	if err != nil {
+		return Row{}, Explanation{}, t.wrapError("explain row", key, err)
+	}
+	trace, page, err := wire.DecodeExplanation(buffer.reply)
+	if err != nil {
+		return Row{}, Explanation{}, t.wrapError("explain row", key, err)
+	}
+	explanation := Explanation{
+		RegionID: trace.Route.GetRegionId(), Epoch: trace.Route.GetEpoch(),
+		StartKey: append([]byte{}, trace.Route.GetStartKey()...), EndKey: append([]byte{}, trace.Route.GetEndKey()...),
+		Server: destination.server.name, Address: destination.server.connection.GetAddress(), Sources: []Source{},
+	}
+	for _, source := range trace.Sources {
+		explanation.Sources = append(explanation.Sources, Source{source.Name, source.Outcome})
+	}
+	result, err := buffer.decodeFirstRow(page)
+	return result, explanation, t.wrapError("explain row", key, err)
+}
+
+// Echo exchanges about requestBytes for replyBytes with the cached owner of key,
+// which reads nothing. It measures the least latency that a Get can have.
+func (t *Table) Echo(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) (err error) {
+	buffer.reply, _, err = t.sendRouted(ctx, wire.MethodEcho, wire.Target{Key: key}, nil, buffer.reply,
+		func(payload []byte, _ wire.Target) []byte {
+			return append(wire.AppendEchoRequest(payload, replyBytes), make([]byte, max(requestBytes, 0))...)
+		})
+	return t.wrapError("echo to the owner of", key, err)
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"maps"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// locationCache is one immutable state of what a client knows of the catalog.
+// Its update methods run on an unpublished copy, and replace the maps that they
+// change.
+type locationCache struct {
+	tables  map[string]cachedTable
+	servers map[uint64]cachedServer
+	// replaced is closed when the client has a newer state.
+	replaced chan struct{}
+}
+
+type cachedTable struct {
+	id uint64
+	// version is a catalog version all of whose changes are in the loaded ranges.
+	// Redirects add newer routes without advancing it.
+	version   int64
+	locations *catalog.RangeMap[catalog.Location]
+}
+
+type cachedServer struct {
+	name       string
+	connection *rpc.Client
+	isLive     bool
+	version    int64 // of the catalog that reported the fields above
+}
+
+// route is the destination of one attempt.
+type route struct {
+	target   wire.Target
+	location catalog.Location
+	// server has no connection if the owner has left the cluster.
+	server cachedServer
+}
+
+// findRoute returns the cached route for the Key and Before of target.
+func (c *locationCache) findRoute(tableName string, target wire.Target) (result route, found bool) {
+	table, found := c.tables[tableName]
+	if !found {
+		return result, false
+	}
+	entry, found := table.locations.Find(target.Key, target.Before)
+	target.TableID, target.RouteVersion = table.id, entry.Value.GetVersion()
+	return route{target, entry.Value, c.servers[entry.Value.ServerID]}, found
+}
+
+// isRerouted reports whether the cache no longer has the route.
+func (c *locationCache) isRerouted(tableName string, previous *route) bool {
+	current, _ := c.findRoute(tableName, previous.target)
+	return current.location != previous.location
+}
+
+// addTable begins to cache the table in the reply to a load.
+func (c *locationCache) addTable(name string, update *pb.RouteUpdate) {
+	for tableID := range update.Routes {
+		if c.tables[name].id != tableID {
+			c.tables = maps.Clone(c.tables)
+			c.tables[name] = cachedTable{tableID, update.Version, &catalog.RangeMap[catalog.Location]{}}
+		}
+	}
+}
+
+func (c *locationCache) evictTable(name string) {
+	c.tables = maps.Clone(c.tables)
+	delete(c.tables, name)
+}
+
+// updateTable applies the answer to a request about the cached table with name.
+// If the sender knows no such table and its catalog is not older than the
+// cache, the table is evicted, and its next use looks the name up again.
+func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompleteDelta bool) error {
+	table := c.tables[name]
+	packed, found := update.Routes[table.id]
+	if !found {
+		if update.Version >= table.version {
+			c.evictTable(name)
+		}
+		return nil
+	}
+	entries, err := catalog.UnpackLocations(packed)
+	if err != nil {
+		return err
+	}
+	table.locations = table.locations.Update(entries)
+	if isCompleteDelta {
+		table.version = max(table.version, update.Version)
+	}
+	c.tables = maps.Clone(c.tables)
+	c.tables[name] = table
+	return nil
+}
+
+// updateServers applies the servers of update. If that list is complete, the
+// servers that it lacks have left the cluster.
+func (c *locationCache) updateServers(update *pb.RouteUpdate, isComplete bool, pool *rpc.Pool) {
+	servers := maps.Clone(c.servers)
+	for _, server := range update.Servers {
+		if servers[server.Id].version <= update.Version {
+			servers[server.Id] = cachedServer{server.Name, pool.GetClient(server.ClientAddress), server.Live, update.Version}
+		}
+	}
+	if isComplete {
+		maps.DeleteFunc(servers, func(_ uint64, server cachedServer) bool { return server.version < update.Version })
+	}
+	c.servers = servers
+}

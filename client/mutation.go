@@ -1,0 +1,124 @@
+package client
+
+import "github.com/kobalt-grid/regiondb/internal/row"
+
+// Mutation is an atomic change of one row: operations that apply in order,
+// optionally under a condition. Its methods return the mutation, for chaining.
+// It refers to the key and values without copying them.
+type Mutation struct {
+	key      []byte
+	id       RequestID
+	mutation row.Mutation
+	isInElse bool
+	names    []byte // backs the families and qualifiers of the operations
+}
+
+// NewMutation returns a mutation of the row with key, without operations.
+func NewMutation(key []byte) *Mutation { return &Mutation{key: key} }
+
+// Reset makes m a new mutation of the row with key, and keeps its memory.
+func (m *Mutation) Reset(key []byte) *Mutation {
+	*m = Mutation{key: key, names: m.names[:0], mutation: row.Mutation{Operations: m.mutation.Operations[:0]}}
+	return m
+}
+
+// Set writes a version with a timestamp that the server assigns.
+func (m *Mutation) Set(family, qualifier string, value []byte) *Mutation {
+	return m.SetAt(family, qualifier, row.ServerTimestamp, value)
+}
+
+// SetAt writes the version with timestamp, in Unix microseconds.
+func (m *Mutation) SetAt(family, qualifier string, timestamp int64, value []byte) *Mutation {
+	return m.addOperation(family, qualifier, row.Operation{Kind: row.SetCell, Timestamp: timestamp, Value: value})
+}
+
+// DeleteColumn deletes every version of a column.
+func (m *Mutation) DeleteColumn(family, qualifier string) *Mutation {
+	return m.DeleteVersions(family, qualifier, 0, 0)
+}
+
+// DeleteVersions deletes a column's versions in [startTimestamp, endTimestamp).
+// A zero endTimestamp is unbounded.
+func (m *Mutation) DeleteVersions(family, qualifier string, startTimestamp, endTimestamp int64) *Mutation {
+	timeRange := TimeRange{Start: startTimestamp, End: endTimestamp}
+	return m.addOperation(family, qualifier, row.Operation{Kind: row.DeleteColumn, TimeRange: timeRange})
+}
+
+// DeleteFamily deletes every column of a family.
+func (m *Mutation) DeleteFamily(family string) *Mutation {
+	return m.addOperation(family, "", row.Operation{Kind: row.DeleteFamily})
+}
+
+// DeleteRow deletes every column.
+func (m *Mutation) DeleteRow() *Mutation {
+	return m.addOperation("", "", row.Operation{Kind: row.DeleteRow})
+}
+
+// Increment adds delta to a column that holds a 64-bit big-endian integer. An
+// absent column counts as zero.
+func (m *Mutation) Increment(family, qualifier string, delta int64) *Mutation {
+	return m.addOperation(family, qualifier, row.Operation{Kind: row.Increment, Amount: delta})
+}
+
+// Append appends suffix to the newest value of a column.
+func (m *Mutation) Append(family, qualifier string, suffix []byte) *Mutation {
+	return m.addOperation(family, qualifier, row.Operation{Kind: row.Append, Value: suffix})
+}
+
+// If makes the mutation a check-and-mutate. The operations added before Else
+// apply only if condition holds, and those added after it only if it does not.
+func (m *Mutation) If(condition Condition) *Mutation {
+	m.mutation.Condition = condition.condition
+	return m
+}
+
+// Else begins the operations that apply if the condition does not hold.
+func (m *Mutation) Else() *Mutation {
+	m.isInElse = true
+	return m
+}
+
+// WithRequestID replaces the id that the client would choose. Mutations of one
+// row with the same id apply once, also when different clients send them. An id
+// that is older than the region's retry window gives [ErrOutcomeUnknown].
+func (m *Mutation) WithRequestID(id RequestID) *Mutation {
+	m.id = id
+	return m
+}
+
+func (m *Mutation) addOperation(family, qualifier string, operation row.Operation) *Mutation {
+	start := len(m.names)
+	m.names = append(append(m.names, family...), qualifier...)
+	operation.Family, operation.Qualifier = m.names[start:start+len(family)], m.names[start+len(family):]
+	if m.isInElse {
+		m.mutation.ElseOperations = append(m.mutation.ElseOperations, operation)
+	} else {
+		m.mutation.Operations = append(m.mutation.Operations, operation)
+	}
+	return m
+}
+
+// Condition is a predicate on the current row, for [Mutation.If].
+type Condition struct{ condition row.Condition }
+
+// ColumnExists holds if the column has a version.
+func ColumnExists(family, qualifier string) Condition {
+	return Condition{row.Condition{Kind: row.ConditionColumnExists, Family: []byte(family), Qualifier: []byte(qualifier)}}
+}
+
+// ColumnEquals holds if the column's newest version has value.
+func ColumnEquals(family, qualifier string, value []byte) Condition {
+	return Condition{row.Condition{Kind: row.ConditionValueEquals, Family: []byte(family), Qualifier: []byte(qualifier), Value: value}}
+}
+
+// RowEquals holds if the row has exactly the cells of expected, which is the
+// result of a Get without a selection. It makes any read-modify-write atomic.
+func RowEquals(expected Row) Condition {
+	var builder row.Builder
+	for index := range expected.Cells {
+		builder.AddCell(&expected.Cells[index])
+	}
+	var delta row.Delta
+	builder.Build(expected.Key, &delta)
+	return Condition{row.Condition{Kind: row.ConditionDigestEquals, Value: delta.GetDigest()}}
+}

@@ -1,0 +1,215 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+const (
+	// silenceTimeout is how long a server may be silent or unavailable before the
+	// client polls for a new owner. It is shorter than any failover.
+	silenceTimeout = 200 * time.Millisecond
+	// redialInterval paces the attempts on an unreachable server that keeps its
+	// regions, as when only this client is cut off from it.
+	redialInterval = time.Second
+	// firstReplyTimeout is the silence after which a connection is replaced. It
+	// doubles each time, so that a large reply on a slow link completes.
+	firstReplyTimeout = 5 * time.Second
+)
+
+var (
+	errRerouted     = errors.New("no reply before the region changed")
+	errSilent       = errors.New("no reply")
+	errOwnerRemoved = errors.New("server has left the cluster")
+)
+
+// operation routes and retries the requests of one API call. Until a request
+// misses the cache, fails or is slow, it allocates nothing and reads no clock.
+type operation struct {
+	table *Table
+	ctx   context.Context
+	// cancel and stallTime are set by beginStall, which gives ctx a deadline.
+	cancel    context.CancelFunc
+	stallTime time.Time
+
+	lastErr           error
+	hasRedialed       bool
+	replyTimeoutCount int
+}
+
+// retryPlan says when to repeat a failed attempt. A change of its route ends the
+// delay early.
+type retryPlan struct {
+	delay      time.Duration
+	shouldPoll bool
+}
+
+func (o *operation) beginStall() {
+	if o.cancel == nil {
+		o.ctx, o.cancel = o.table.client.applyTimeout(o.ctx)
+		o.stallTime = time.Now()
+	}
+}
+
+func (o *operation) releaseContext() {
+	if o.cancel != nil {
+		o.cancel()
+	}
+}
+
+// sendRouted sends the request that encode appends to the owner of target until
+// one answers it. It returns the reply in buffer, and the last route. write is
+// nil for a read.
+func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target wire.Target, write *writeState,
+	buffer []byte, encode func(request []byte, target wire.Target) []byte,
+) (reply []byte, destination route, err error) {
+	o := operation{table: t, ctx: ctx}
+	defer o.releaseContext()
+	current := t.client.acquireCall()
+	defer t.client.releaseCall(current)
+	current.reply = buffer
+	for err == nil {
+		if destination, err = o.findRoute(target); err != nil {
+			break
+		}
+		current.request = encode(current.request[:0], destination.target)
+		current.sendRequest(destination.server.connection, method)
+		if err = o.awaitReply(current, &destination); err == nil {
+			return current.reply, destination, nil
+		}
+		var plan retryPlan
+		if plan, err = o.planRetry(&destination, write, err); err == nil {
+			o.waitForRetry(&destination, plan)
+		}
+	}
+	return nil, destination, write.markOutcome(err)
+}
+
+// findRoute returns the route of the next attempt, or the error that ends the
+// operation.
+func (o *operation) findRoute(target wire.Target) (result route, err error) {
+	if o.ctx.Err() != nil {
+		return result, newContextError(o.ctx, o.lastErr)
+	}
+	router := o.table.client.router
+	result, found := router.cache.Load().findRoute(o.table.name, target)
+	if !found {
+		o.beginStall()
+		result, err = router.loadRoute(o.ctx, o.table.name, target)
+	}
+	if result.target.TableID == wire.SystemTableID {
+		result.server.connection = router.listCandidates()[0]
+	}
+	return result, err
+}
+
+// awaitReply returns the result of a sent call. When the server is silent, it
+// abandons the call as soon as the poll finds a new route.
+func (o *operation) awaitReply(current *call, destination *route) error {
+	defer current.timer.Stop()
+	current.timer.Reset(min(silenceTimeout, o.table.client.timeout))
+	connection := destination.server.connection
+	select {
+	case <-current.done:
+		return current.err
+	case <-o.ctx.Done():
+		return current.abandonRequest(connection, o.ctx.Err())
+	case <-current.timer.C:
+	}
+	o.beginStall()
+	current.timer.Reset(firstReplyTimeout << o.replyTimeoutCount)
+	for router := o.table.client.router; ; {
+		cache := router.cache.Load()
+		if cache.isRerouted(o.table.name, destination) {
+			return current.abandonRequest(connection, errRerouted)
+		}
+		router.startPoll(connection)
+		select {
+		case <-current.done:
+			return current.err
+		case <-o.ctx.Done():
+			return current.abandonRequest(connection, o.ctx.Err())
+		case <-current.timer.C:
+			o.replyTimeoutCount++
+			defer connection.Disconnect()
+			return current.abandonRequest(connection, errSilent)
+		case <-cache.replaced:
+		}
+	}
+}
+
+// planRetry learns from a failed attempt. It returns the plan for the next one,
+// or the error that ends the request.
+func (o *operation) planRetry(destination *route, write *writeState, attemptErr error) (retryPlan, error) {
+	client := o.table.client
+	o.beginStall()
+	if write != nil && !write.recordFailure(attemptErr, &client.requestIDs) {
+		return retryPlan{}, attemptErr
+	}
+	if err := client.router.checkRetryable(o.ctx, attemptErr); err != nil {
+		return retryPlan{}, err
+	}
+	o.lastErr = attemptErr
+	client.retryCount.Add(1)
+	if update := catalog.ParseRedirectError(attemptErr); update != nil {
+		client.redirectCount.Add(1)
+		if err := o.applyRedirect(destination, update); err != nil {
+			return retryPlan{}, err
+		}
+	}
+	stallDuration := time.Since(o.stallTime)
+	switch failure := rpc.GetFailure(attemptErr); {
+	case errors.Is(attemptErr, errSilent):
+		return retryPlan{}, nil
+	case (failure == rpc.FailureReset || failure == rpc.FailureCanceled) && !o.hasRedialed:
+		o.hasRedialed = true // Only a new connection shows whether the server is gone.
+		return retryPlan{}, nil
+	case failure != rpc.FailureNone && destination.target.TableID == wire.SystemTableID:
+		return retryPlan{computeBackoff(stallDuration), true}, nil
+	case failure != rpc.FailureNone:
+		return retryPlan{redialInterval, true}, nil
+	case rpc.GetCode(attemptErr) == rpc.CodeOverloaded:
+		return retryPlan{computeBackoff(stallDuration), false}, nil
+	default:
+		return retryPlan{computeBackoff(stallDuration / 4), stallDuration >= silenceTimeout}, nil
+	}
+}
+
+// applyRedirect updates the cache, unless an earlier redirect has already
+// replaced the route, as it has for most entries of a batch.
+func (o *operation) applyRedirect(destination *route, update *pb.RouteUpdate) error {
+	router := o.table.client.router
+	if router.cache.Load().isRerouted(o.table.name, destination) {
+		return nil
+	}
+	return router.applyRedirect(o.table.name, destination.target.TableID, update)
+}
+
+// waitForRetry returns when the route has changed, the delay has passed, or the
+// operation or the client has ended.
+func (o *operation) waitForRetry(destination *route, plan retryPlan) {
+	if plan.delay == 0 {
+		return
+	}
+	router, timeout := o.table.client.router, time.After(plan.delay)
+	for cache := router.cache.Load(); !cache.isRerouted(o.table.name, destination); cache = router.cache.Load() {
+		if plan.shouldPoll {
+			router.startPoll(destination.server.connection)
+		}
+		select {
+		case <-cache.replaced:
+		case <-timeout:
+			return
+		case <-o.ctx.Done():
+			return
+		case <-router.ctx.Done():
+			return
+		}
+	}
+}

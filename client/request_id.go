@@ -1,0 +1,98 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// RequestID identifies a write, so that a region applies it at most once.
+type RequestID = row.RequestID
+
+// NewRequestID derives an id from a caller's idempotency token and the time of
+// the token's first use. Equal arguments give equal ids.
+func NewRequestID(issueTime time.Time, token []byte) RequestID {
+	id, digest := row.NewRequestID(issueTime), sha256.Sum256(token)
+	copy(id[8:], digest[:])
+	return id
+}
+
+// requestIDSource issues ids by the client's clock plus an offset, which grows
+// when a region finds the clock too far behind.
+type requestIDSource struct {
+	clock              Clock
+	offsetMicroseconds atomic.Int64
+}
+
+func (s *requestIDSource) issueID() RequestID {
+	return row.NewRequestID(time.UnixMicro(s.clock.GetMicroseconds() + s.offsetMicroseconds.Load()))
+}
+
+func (s *requestIDSource) advanceTo(microseconds int64) {
+	required := microseconds - s.clock.GetMicroseconds()
+	for {
+		current := s.offsetMicroseconds.Load()
+		if current >= required || s.offsetMicroseconds.CompareAndSwap(current, required) {
+			return
+		}
+	}
+}
+
+// getNextID returns the successor of id. Regions store consecutive ids as one
+// bitmap.
+func getNextID(id RequestID) RequestID {
+	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])+1)
+	return id
+}
+
+// writeState follows one write across its attempts.
+type writeState struct {
+	id RequestID
+	// isCallerID is set if the caller chose id, and may have used it before.
+	isCallerID bool
+	// mayHaveApplied is set once an attempt has ended without a definite refusal.
+	mayHaveApplied bool
+}
+
+// getID returns the id of the next attempt, and issues one if there is none.
+func (w *writeState) getID(ids *requestIDSource) RequestID {
+	if w.id.IsZero() {
+		w.id = ids.issueID()
+	}
+	return w.id
+}
+
+// recordFailure notes a failed attempt and reports whether another one is safe.
+// An id that the region finds too old is replaced only if no attempt with it
+// can have applied.
+func (w *writeState) recordFailure(err error, ids *requestIDSource) (mayRetry bool) {
+	if acceptedMicroseconds, found := wire.ParseRequestIDError(err); found {
+		ids.advanceTo(acceptedMicroseconds)
+		if w.mayHaveApplied = w.mayHaveApplied || w.isCallerID; w.mayHaveApplied {
+			return false
+		}
+		w.id = RequestID{}
+		return true
+	}
+	switch rpc.GetCode(err) {
+	case rpc.CodeOutcomeUnknown, rpc.CodeFenced, rpc.CodeInternal:
+		w.mayHaveApplied = true
+	}
+	return true
+}
+
+// markOutcome adds ErrOutcomeUnknown to the final error of a write that may have
+// applied. A nil writeState is a read.
+func (w *writeState) markOutcome(err error) error {
+	if err == nil || w == nil || !w.mayHaveApplied || errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+}

@@ -1,0 +1,224 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// getConcurrently reads every key, each of which holds itself, at once.
+func getConcurrently(t *testing.T, table *Table, keys []string) {
+	var group sync.WaitGroup
+	for _, key := range keys {
+		group.Go(func() {
+			actual, err := table.Get(t.Context(), []byte(key), nil)
+			assert.NoError(t, err)
+			assert.Equal(t, key, string(actual.GetValue("f", "q")))
+		})
+	}
+	group.Wait()
+}
+
+func TestColdStartLoadsLargeTableInFewBatches(t *testing.T) {
+	runWithCluster(t, formatKeys(130_000, 1), func(t *testing.T, cluster *fakeCluster, table *Table) {
+		keys := formatKeys(500, 260)
+		cluster.putRows(keys...)
+		getConcurrently(t, table, keys)
+		require.Equal(t, Counters{CatalogRequestCount: 4}, table.client.GetCounters())
+		time.Sleep(time.Hour)
+		require.EqualValues(t, 4, table.client.GetCounters().CatalogRequestCount, "an idle client sent a request")
+	})
+}
+
+func TestFailoverCostsOnePollAndNoDelay(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakeCluster){
+		"kill":  func(cluster *fakeCluster) { cluster.fabric.CrashHost("server-2") },
+		"pause": func(cluster *fakeCluster) { cluster.fabric.Isolate("server-2") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			keys := formatKeys(400, 1)
+			runWithCluster(t, keys, func(t *testing.T, cluster *fakeCluster, table *Table) {
+				cluster.putRows(keys...)
+				getConcurrently(t, table, keys)
+				injectFault(cluster)
+				start := time.Now()
+				var recovery sync.WaitGroup
+				recovery.Go(func() {
+					time.Sleep(300 * time.Millisecond)
+					cluster.assignRange("", keys[0], 3, pb.RouteCause_ROUTE_CAUSE_MOVE) // must not end the poll
+					cluster.recoverServer(2)
+				})
+				getConcurrently(t, table, keys)
+				require.Less(t, time.Since(start), 1825*time.Millisecond, "virtual time; the last batch is published at 1820 ms")
+				recovery.Wait()
+				time.Sleep(time.Minute)
+				require.EqualValues(t, 2, table.client.GetCounters().CatalogRequestCount, "one load and one poll")
+				require.Zero(t, table.client.GetCounters().RedirectCount)
+			})
+		})
+	}
+}
+
+func TestPollReturnsFirstRegionsWhenOthersLag(t *testing.T) {
+	runWithCluster(t, formatKeys(8, 1), func(t *testing.T, cluster *fakeCluster, table *Table) {
+		requireValue(t, table, "000001", "")
+		cluster.fabric.CrashHost("server-2")
+		cluster.publishServer(2, false)
+		cluster.assignRange("000001", "000002", 3, pb.RouteCause_ROUTE_CAUSE_FAILURE)
+		start := time.Now()
+		requireValue(t, table, "000001", "")
+		require.Less(t, time.Since(start), 250*time.Millisecond)
+	})
+}
+
+func TestRedirectNeedsNoCatalogRequest(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.putRows("a")
+		requireValue(t, table, "a", "a")
+		cluster.startServer(9)
+		cluster.assignRange("", "", 9, pb.RouteCause_ROUTE_CAUSE_MOVE)
+		requireValue(t, table, "a", "a")
+		require.Equal(t, Counters{CatalogRequestCount: 1, RedirectCount: 1, RetryCount: 1}, table.client.GetCounters())
+	})
+}
+
+func TestMergedRegionReplacesCachedInnerRegions(t *testing.T) {
+	runWithCluster(t, []string{"b", "c"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		requireValue(t, table, "c1", "")
+		cluster.assignRange("", "", 1, pb.RouteCause_ROUTE_CAUSE_MERGE)
+		for range 1000 {
+			requireValue(t, table, "c1", "")
+		}
+		requireValue(t, table, "b1", "")
+		require.Equal(t, Counters{CatalogRequestCount: 1, RedirectCount: 1, RetryCount: 1}, table.client.GetCounters())
+	})
+}
+
+func TestOverloadEvictsNothingAndEndsWithTypedError(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.setIntercept(func(uint64, rpc.Method, func() ([]byte, error)) ([]byte, error) {
+			return nil, rpc.Errorf(rpc.CodeOverloaded, "queue is full")
+		})
+		_, err := table.Mutate(t.Context(), NewMutation([]byte("a")).Set("f", "q", nil))
+		require.ErrorIs(t, err, ErrOverloaded)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NotErrorIs(t, err, ErrOutcomeUnknown)
+		require.ErrorContains(t, err, "queue is full")
+		require.EqualValues(t, 1, table.client.GetCounters().CatalogRequestCount)
+		require.Less(t, cluster.getRequestCount(wire.MethodMutate), 300)
+	})
+}
+
+func TestRequestOutlastsPartitionWithoutFailover(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.putRows("a")
+		requireValue(t, table, "a", "a")
+		cluster.fabric.Isolate("client")
+		time.AfterFunc(25*time.Second, cluster.fabric.Heal)
+		requireValue(t, table, "a", "a")
+	})
+}
+
+func TestColdStartPassesSilentSeeds(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.fabric.Partition([]string{"client"}, []string{"server-2", "server-3", "server-4"})
+		requireValue(t, table, "a", "")
+	})
+}
+
+func TestRefusingSeedsFailAtOnce(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		for serverID := range uint64(testServerCount) {
+			cluster.fabric.CrashHost(getHostName(serverID + 1))
+		}
+		_, err := table.Get(t.Context(), []byte("a"), nil)
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.NotErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestHandleFollowsTableName(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.putRows("a")
+		requireValue(t, table, "a", "a")
+		cluster.createTable([]string{"a"})
+		requireValue(t, table, "a", "")
+		cluster.publishDelta(&pb.CatalogDelta{HasTables: true})
+		_, err := table.Get(t.Context(), []byte("a"), nil)
+		require.ErrorIs(t, err, ErrTableNotFound)
+		require.ErrorIs(t, err, ErrNotFound)
+	})
+}
+
+func TestCloseEndsWaitingRequests(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		requireValue(t, table, "a", "")
+		cluster.fabric.CrashHost("server-1")
+		cluster.fabric.Isolate("server-2")
+		time.AfterFunc(1500*time.Millisecond, func() { _ = table.client.Close() })
+		var group sync.WaitGroup
+		for _, key := range []string{"a", "b"} {
+			group.Go(func() {
+				_, err := table.Get(t.Context(), []byte(key), nil)
+				assert.ErrorIs(t, err, ErrClosed)
+			})
+		}
+		group.Wait()
+	})
+}
+
+func TestCatalogIsReadableAsTable(t *testing.T) {
+	runWithCluster(t, []string{"b", "c"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		system := table.client.Table(wire.SystemTableName)
+		require.Equal(t, []string{"readings,", "readings,b", "readings,c"}, scanKeys(t, system, Range{}, ScanOptions{PageRows: 1}, nil))
+		cluster.fabric.CrashHost("server-1")
+		cluster.fabric.CrashHost("server-2")
+		inner := Range{Start: []byte("readings,a"), End: []byte("z")}
+		require.Equal(t, []string{"readings,c", "readings,b"}, scanKeys(t, system, inner, ScanOptions{Reverse: true, PageRows: 1}, nil))
+		actual, err := system.Get(t.Context(), []byte("readings,b"), nil)
+		require.NoError(t, err)
+		require.Equal(t, "server-2", string(actual.GetValue("route", "server")))
+		require.Equal(t, "c", string(actual.GetValue("route", "end_key")))
+	})
+}
+
+func TestAdminChangeWaitsForLiveServerButLeavesSilentOne(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.interceptOnce(wire.Admin.Method, func(uint64, func() ([]byte, error)) ([]byte, error) {
+			time.Sleep(30 * time.Second)
+			return nil, nil
+		})
+		require.NoError(t, table.Compact(t.Context()))
+		require.Equal(t, 1, cluster.getRequestCount(wire.Admin.Method))
+
+		cluster.interceptOnce(wire.Admin.Method, func(serverID uint64, _ func() ([]byte, error)) ([]byte, error) {
+			cluster.fabric.Isolate(getHostName(serverID))
+			return nil, errors.New("never delivered")
+		})
+		require.NoError(t, table.Compact(t.Context()))
+		require.Equal(t, 3, cluster.getRequestCount(wire.Admin.Method))
+	})
+}
+
+func TestInvalidArgumentsSendNothing(t *testing.T) {
+	_, err := Open(Config{Seeds: []string{"no-port"}})
+	require.ErrorIs(t, err, ErrInvalid)
+	runWithCluster(t, nil, func(t *testing.T, _ *fakeCluster, table *Table) {
+		_, err := table.Get(t.Context(), nil, nil)
+		require.ErrorIs(t, err, ErrInvalid)
+		_, err = table.Mutate(t.Context(), NewMutation([]byte("a")))
+		require.ErrorIs(t, err, ErrInvalid)
+		require.ErrorIs(t, table.Grant(t.Context(), "billing", "all"), ErrInvalid)
+		require.ErrorIs(t, table.Alter(t.Context(), TableChange{SetFamilies: []Family{{Name: "f", MaxVersions: -1}}}), ErrInvalid)
+		require.Zero(t, table.client.GetCounters())
+	})
+}

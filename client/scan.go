@@ -1,0 +1,201 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// By default, pages double in size between these bounds: a caller that stops
+// early wastes little, and a long scan needs few round trips.
+const (
+	firstPageBytes   = 128 << 10
+	largestPageBytes = 512 << 10
+)
+
+// pageBuffers is shared by all clients, so that an idle one holds no page.
+var pageBuffers = sync.Pool{New: func() any { return &Buffer{} }}
+
+// ScanOptions configure a scan. The zero value reads every cell of every row in
+// ascending key order.
+type ScanOptions struct {
+	// Reverse returns the same rows in descending key order.
+	Reverse bool
+	// Limit bounds the number of rows, unless it is 0.
+	Limit     int
+	Selection *Selection
+	// PageRows and PageBytes bound one reply of a server. Zero selects the default.
+	PageRows, PageBytes int
+}
+
+// Scan yields the rows in keys in strict key order, each at most once. It skips
+// no row that is present throughout, whatever happens to regions and servers.
+// It is not a snapshot: each page is read when it is fetched, one page ahead of
+// the caller. An error is the last element.
+//
+// A row is valid until the next iteration. [Row.Clone] keeps it.
+func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		if options.Limit < 0 {
+			yield(Row{}, t.wrapError("scan from", keys.Start, fmt.Errorf("Limit=%d is negative: %w", options.Limit, ErrInvalid)))
+			return
+		}
+		if keys.IsEmpty() {
+			return
+		}
+		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, firstPageBytes)}
+		if first := cursor.fetchPage(ctx); first.isLast {
+			first.yieldRows(yield)
+		} else {
+			yieldWithPrefetch(ctx, cursor, first, yield)
+		}
+	}
+}
+
+// yieldWithPrefetch yields first and the pages that follow it. One goroutine
+// owns the cursor, so each page starts exactly where its predecessor ended.
+func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, yield func(Row, error) bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	pages := make(chan scanPage)
+	go func() {
+		defer close(pages)
+		for isLast := false; !isLast; {
+			page := cursor.fetchPage(ctx)
+			isLast = page.isLast
+			pages <- page
+		}
+	}()
+	defer func() {
+		cancel()
+		for page := range pages {
+			pageBuffers.Put(page.buffer)
+		}
+	}()
+	for page := first; page.yieldRows(yield) && !page.isLast; {
+		page = <-pages
+	}
+}
+
+// scanPage is a fetched page or the error that ends a scan.
+type scanPage struct {
+	buffer *Buffer
+	rows   []byte // aliases buffer
+	isLast bool
+	err    error
+}
+
+// yieldRows consumes the page and reports whether the scan may continue.
+func (p *scanPage) yieldRows(yield func(Row, error) bool) bool {
+	defer pageBuffers.Put(p.buffer)
+	var reader row.PageReader
+	err := p.err
+	for reader.Reset(p.rows); err == nil && reader.Next(); {
+		var current Row
+		if current, err = p.buffer.decodeRow(&reader.Row); err == nil && !yield(current, nil) {
+			return false
+		}
+	}
+	if err = cmp.Or(err, reader.Err()); err != nil {
+		yield(Row{}, err)
+	}
+	return err == nil
+}
+
+// scanCursor is the position of a scan.
+type scanCursor struct {
+	table   *Table
+	options ScanOptions
+	// keys is the part of the range that is not fetched yet. It is never empty.
+	keys      Range
+	rowCount  int
+	pageBytes int
+
+	// tableID and startVersion are of the first page's table and catalog.
+	tableID       uint64
+	startVersion  int64
+	countedCauses [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]bool
+}
+
+// fetchPage reads the next page and advances the cursor past it.
+func (c *scanCursor) fetchPage(ctx context.Context) scanPage {
+	page := scanPage{buffer: pageBuffers.Get().(*Buffer)}
+	position := wire.NewRangeTarget(c.keys, c.options.Reverse)
+	trailer, err := c.requestPage(ctx, position, &page)
+	if err == nil {
+		c.countReroute(&trailer)
+		page.isLast, err = c.advancePast(&trailer)
+	}
+	if err != nil {
+		page.isLast, page.err = true, c.table.wrapError("scan from", position.Key, err)
+	}
+	return page
+}
+
+func (c *scanCursor) requestPage(ctx context.Context, position wire.Target, page *scanPage) (trailer wire.ScanTrailer, err error) {
+	request := wire.ScanRequest{
+		Range: c.keys, Reverse: c.options.Reverse, Selection: getSelection(c.options.Selection),
+		MaxRows: cmp.Or(c.options.PageRows, wire.MaxPageRows), MaxBytes: c.pageBytes,
+	}
+	if c.options.Limit > 0 {
+		request.MaxRows = min(request.MaxRows, c.options.Limit-c.rowCount)
+	}
+	if err := request.Validate(); err != nil {
+		return trailer, kindError{err, ErrInvalid}
+	}
+	var destination route
+	page.buffer.reply, destination, err = c.table.sendRouted(ctx, wire.MethodScan, position, nil, page.buffer.reply,
+		func(payload []byte, target wire.Target) []byte {
+			request.Target = target
+			return request.Append(payload)
+		})
+	if err != nil {
+		return trailer, err
+	}
+	if c.tableID = cmp.Or(c.tableID, destination.target.TableID); c.tableID != destination.target.TableID {
+		return trailer, fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
+	}
+	page.rows, trailer, err = wire.DecodeScanReply(page.buffer.reply)
+	return trailer, err
+}
+
+// advancePast moves the cursor to the trailer's resume key, and reports whether
+// the scan is complete. An exhausted range or limit ends the scan here, because
+// in a request an empty bound or a zero limit would mean "unbounded".
+func (c *scanCursor) advancePast(trailer *wire.ScanTrailer) (isComplete bool, err error) {
+	c.rowCount += trailer.RowCount
+	if trailer.IsEnd || (c.options.Limit > 0 && c.rowCount >= c.options.Limit) {
+		return true, nil
+	}
+	if c.options.PageBytes == 0 {
+		c.pageBytes = min(2*c.pageBytes, largestPageBytes)
+	}
+	resumeKey := bytes.Clone(trailer.ResumeKey)
+	switch {
+	case c.options.Reverse && c.keys.EndsAfter(resumeKey):
+		c.keys.End = resumeKey
+		return bytes.Compare(resumeKey, c.keys.Start) <= 0, nil
+	case !c.options.Reverse && bytes.Compare(resumeKey, c.keys.Start) > 0:
+		c.keys.Start = resumeKey
+		return c.keys.IsEmpty(), nil
+	default:
+		return true, fmt.Errorf("resumeKey=%.64q does not advance the scan: %w", resumeKey, row.ErrMalformed)
+	}
+}
+
+// countReroute counts the scan if the page came from a region that changed after
+// the first page.
+func (c *scanCursor) countReroute(trailer *wire.ScanTrailer) {
+	c.startVersion = cmp.Or(c.startVersion, max(trailer.CatalogVersion, trailer.RouteVersion))
+	cause := uint(trailer.RouteCause)
+	if trailer.RouteVersion > c.startVersion && cause < uint(len(c.countedCauses)) && !c.countedCauses[cause] {
+		c.countedCauses[cause] = true
+		c.table.client.reroutedScanCounts[cause].Add(1)
+	}
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// Result is the outcome of a mutation:
+//
+//	struct {
+//		Matched bool   // the mutation had a condition, and it held
+//		Cells   []Cell // what each Increment and Append wrote, in order
+//	}
+type Result = row.Result
+
+// Mutate applies mutation at most once. It returns nil when the change is
+// durable on three machines.
+func (t *Table) Mutate(ctx context.Context, mutation *Mutation) (Result, error) {
+	request := wire.MutateRequest{Target: wire.Target{Key: mutation.key}, Mutation: mutation.mutation}
+	if err := request.Validate(); err != nil {
+		return Result{}, t.wrapError("mutate row", mutation.key, err)
+	}
+	write := mutation.newWriteState()
+	reply, _, err := t.sendRouted(ctx, wire.MethodMutate, request.Target, &write, nil,
+		func(payload []byte, target wire.Target) []byte {
+			request.Target, request.ID = target, write.getID(&t.client.requestIDs)
+			return request.Append(payload)
+		})
+	return t.decodeResult(mutation.key, reply, err)
+}
+
+func (m *Mutation) newWriteState() writeState {
+	return writeState{id: m.id, isCallerID: !m.id.IsZero()}
+}
+
+// decodeResult converts the reply or the error of a mutation of key.
+func (t *Table) decodeResult(key, reply []byte, err error) (Result, error) {
+	var result Result
+	if err == nil {
+		if _, err = result.Decode(reply); err != nil {
+			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+	}
+	return result, t.wrapError("mutate row", key, err)
+}
+
+// BatchResult is the outcome of one mutation of a batch.
+type BatchResult struct {
+	Result
+	Err error
+}
+
+// MutateBatch applies mutations with few requests, and returns their outcomes in
+// the same order. Each mutation is atomic and succeeds or fails by itself. Those
+// of one row apply in order. The error wraps that of the first failed mutation.
+func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]BatchResult, error) {
+	entries, writes := make([]batchEntry, len(mutations)), make([]writeState, len(mutations))
+	for index, mutation := range mutations {
+		writes[index] = mutation.newWriteState()
+		entries[index] = batchEntry{key: mutation.key, write: &writes[index]}
+		request := wire.MutateRequest{Target: wire.Target{Key: mutation.key}, Mutation: mutation.mutation}
+		if err := request.Validate(); err != nil {
+			entries[index].finishEntry(nil, err)
+		}
+	}
+	t.sendBatch(ctx, wire.MethodMutateBatch, entries, func(payload []byte, index int, target wire.Target) []byte {
+		request := wire.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation}
+		return request.Append(payload)
+	})
+	results := make([]BatchResult, len(mutations))
+	var firstErr error
+	failedCount := 0
+	for index := range entries {
+		entry, result := &entries[index], &results[index]
+		if result.Result, result.Err = t.decodeResult(entry.key, entry.reply, entry.err); result.Err != nil {
+			if failedCount++; firstErr == nil {
+				firstErr = result.Err
+			}
+		}
+	}
+	if firstErr != nil {
+		return results, fmt.Errorf("%d of %d mutations failed; the first: %w", failedCount, len(mutations), firstErr)
+	}
+	return results, nil
+}
+
+// Increment adds delta to a column that holds a 64-bit big-endian integer, and
+// returns the sum.
+func (t *Table) Increment(ctx context.Context, key []byte, family, qualifier string, delta int64) (int64, error) {
+	result, err := t.Mutate(ctx, NewMutation(key).Increment(family, qualifier, delta))
+	if err != nil {
+		return 0, err
+	}
+	if len(result.Cells) != 1 || len(result.Cells[0].Value) != 8 {
+		return 0, t.wrapError("increment row", key, fmt.Errorf("%w: the reply holds no 64-bit integer", ErrOutcomeUnknown))
+	}
+	return int64(binary.BigEndian.Uint64(result.Cells[0].Value)), nil
+}
+
+// DeleteRange deletes the rows in keys, one region after another. The zero Range
+// deletes every row. An error after the first region matches [ErrOutcomeUnknown].
+func (t *Table) DeleteRange(ctx context.Context, keys Range) error {
+	if err := keys.Validate(); err != nil {
+		return t.wrapError("delete rows from", keys.Start, err)
+	}
+	// progress.mayHaveApplied is set once a part of the range is deleted.
+	for progress := (writeState{}); !keys.IsEmpty(); progress.mayHaveApplied = true {
+		var write writeState
+		deletedEnd, _, err := t.sendRouted(ctx, wire.MethodDeleteRange, wire.Target{Key: keys.Start}, &write, nil,
+			func(payload []byte, target wire.Target) []byte {
+				request := wire.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: keys}
+				return request.Append(payload)
+			})
+		switch {
+		case err != nil:
+			return t.wrapError("delete rows from", keys.Start, progress.markOutcome(err))
+		case len(deletedEnd) == 0:
+			return nil
+		case bytes.Compare(deletedEnd, keys.Start) <= 0:
+			return t.wrapError("delete rows from", keys.Start, fmt.Errorf("%w: the reply ends at %.64q", ErrOutcomeUnknown, deletedEnd))
+		}
+		keys.Start = deletedEnd
+	}
+	return nil
+}
