@@ -57,6 +57,7 @@ func (p procedure[Request, Response]) register(s *Store, server *rpc.Server) {
 // The request must not be modified afterwards.
 func (p procedure[Request, Response]) call(ctx context.Context, s *Store, timeout time.Duration, request Request) (response Response, err error) {
 	serverID := request.GetServerId()
+	process := s.getProcessKey(serverID)
 	callContext, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
 	defer cancel()
 	type result struct {
@@ -90,7 +91,7 @@ func (p procedure[Request, Response]) call(ctx context.Context, s *Store, timeou
 	code := rpc.GetCode(err)
 	isCanceled := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errTimeout)
 	if code != rpc.CodeNotFound && code != rpc.CodeCorrupt && !isCanceled && !errors.Is(err, errNotLive) {
-		s.runLocked(func() { s.failureTimes[serverID] = time.Now() })
+		s.runLocked(func() { s.failureTimes[process] = time.Now() })
 	}
 	return response, fmt.Errorf("server %d: %w", serverID, err)
 }
@@ -110,10 +111,16 @@ func (s *Store) isLive(serverID uint64) bool {
 	return serverID == s.config.ServerID || s.config.Membership.GetServer(serverID).GetLive()
 }
 
-// isSuspected reports whether a call to the server failed recently.
+type processKey struct{ serverID, processID uint64 }
+
+func (s *Store) getProcessKey(serverID uint64) processKey {
+	return processKey{serverID, s.config.Membership.GetServer(serverID).GetProcessId()}
+}
+
+// isSuspected reports whether a call to the server's current process failed recently.
 func (s *Store) isSuspected(serverID uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	failureTime, found := s.failureTimes[serverID]
+	failureTime, found := s.failureTimes[s.getProcessKey(serverID)]
 	return found && time.Since(failureTime) < suspicionDuration
 }

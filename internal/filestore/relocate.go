@@ -24,7 +24,8 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 	if machineCount < placement.ReplicaCount {
 		return rpc.Errorf(rpc.CodeUnavailable, "relocate: servers %v are on %d live machines, need %d", replicaServerIDs, machineCount, placement.ReplicaCount)
 	}
-	r.addRelocations(region, 1)
+	regionID := region.GetManifest().RegionId
+	r.addRelocations(regionID, 1)
 	// The second pass copies the files that were committed during the first.
 	for range 2 {
 		p := &plan{region: region, manifest: region.GetManifest(), replicaServerIDs: replicaServerIDs}
@@ -34,27 +35,27 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 			p.addFile(reference.File, replicaServerIDs, func(uint64) bool { return isChanged })
 		}
 		if err := r.store.executePlan(ctx, p); err != nil {
-			r.addRelocations(region, -1)
-			return fmt.Errorf("relocate region %d to servers %v: %w", p.manifest.RegionId, replicaServerIDs, err)
+			r.addRelocations(regionID, -1)
+			return fmt.Errorf("relocate region %d to servers %v: %w", regionID, replicaServerIDs, err)
 		}
 	}
 	r.store.startGoroutine(func() {
 		sleep(r.store.ctx, handOverDuration)
-		r.addRelocations(region, -1)
+		r.addRelocations(regionID, -1)
 	})
 	return nil
 }
 
-func (r *Repairer) addRelocations(region Region, count int) {
+func (r *Repairer) addRelocations(regionID uint64, count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.relocationCounts[region] += count; r.relocationCounts[region] == 0 {
-		delete(r.relocationCounts, region)
+	if r.relocationCounts[regionID] += count; r.relocationCounts[regionID] == 0 {
+		delete(r.relocationCounts, regionID)
 	}
 }
 
-func (r *Repairer) isRelocating(region Region) bool {
+func (r *Repairer) isRelocating(regionID uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.relocationCounts[region] > 0
+	return r.relocationCounts[regionID] > 0
 }

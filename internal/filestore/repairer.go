@@ -24,6 +24,8 @@ const (
 	idleAuditInterval = 10 * time.Second
 	// repairRoundDuration is the time after which priorities are computed again.
 	repairRoundDuration = 5 * time.Second
+	// lastCopyGraceDivisor shortens the grace period of a region that has a file with one copy.
+	lastCopyGraceDivisor = 6
 )
 
 // Region is a region that this server owns.
@@ -47,7 +49,7 @@ type Repairer struct {
 
 	mutex sync.Mutex
 	// relocationCounts has the regions that are moving away, which repair would move back.
-	relocationCounts map[Region]int
+	relocationCounts map[uint64]int
 }
 
 // NewRepairer returns a repairer for the regions that listRegions returns. A
@@ -55,7 +57,7 @@ type Repairer struct {
 func NewRepairer(store *Store, listRegions func() []Region, gracePeriod time.Duration) *Repairer {
 	r := &Repairer{
 		store: store, listRegions: listRegions, gracePeriod: cmp.Or(gracePeriod, DefaultGracePeriod),
-		auditRequests: make(chan struct{}, 1), relocationCounts: map[Region]int{},
+		auditRequests: make(chan struct{}, 1), relocationCounts: map[uint64]int{},
 	}
 	r.lastAudit.Store(&audit{})
 	return r
@@ -102,7 +104,7 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 		if ctx.Err() != nil || workDuration > repairRoundDuration {
 			break
 		}
-		if r.isRelocating(p.region) {
+		if r.isRelocating(p.manifest.RegionId) {
 			continue
 		}
 		start := time.Now()
@@ -117,8 +119,8 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 }
 
 // planRepair moves a region's files to a set of available servers. While a
-// replica is in its grace period and every file has two copies, it only
-// restores missing copies and gives the owner its own.
+// replica is in its grace period, it only restores missing copies and gives
+// the owner its own.
 func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *plan {
 	manifest, ownerID := region.GetManifest(), r.store.config.ServerID
 	p := &plan{region: region, manifest: manifest, minCopyCount: placement.ReplicaCount}
@@ -128,8 +130,11 @@ func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *pl
 		p.minCopyCount = min(p.minCopyCount, r.countIntactCopies(a, reference.File))
 	}
 	targetIDs := ring.SelectReplicas(ownerID, knownIDs, a.isUnavailable, manifest.RegionId)
-	isWaiting := p.minCopyCount > 1 && slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.isInGracePeriod(a, serverID) })
-	if isWaiting {
+	gracePeriod := r.gracePeriod
+	if p.minCopyCount <= 1 {
+		gracePeriod /= lastCopyGraceDivisor
+	}
+	if slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.isAwaited(a, serverID, gracePeriod) }) {
 		targetIDs = slices.DeleteFunc(targetIDs, func(serverID uint64) bool { return serverID != ownerID })
 	}
 	if len(targetIDs) == placement.ReplicaCount {
@@ -146,8 +151,8 @@ func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *pl
 	return p
 }
 
-func (r *Repairer) isInGracePeriod(a *audit, serverID uint64) bool {
+func (r *Repairer) isAwaited(a *audit, serverID uint64, gracePeriod time.Duration) bool {
 	server, audited := r.store.config.Membership.GetServer(serverID), a.servers[serverID]
 	return server != nil && server.State != pb.Server_STATE_REMOVING && audited != nil &&
-		!audited.unavailableSince.IsZero() && time.Since(audited.unavailableSince) < r.gracePeriod
+		!audited.unavailableSince.IsZero() && time.Since(audited.unavailableSince) < gracePeriod
 }

@@ -106,8 +106,8 @@ type Store struct {
 	lastGeneration uint64
 	holdCounts     map[fileID]int // files that this process may still commit
 	entries        map[fileID]*entry
-	references     []*pb.StoredFile     // of the last collection
-	failureTimes   map[uint64]time.Time // of the last failed call, by server id
+	references     []*pb.StoredFile         // of the last collection
+	failureTimes   map[processKey]time.Time // of the last failed call
 }
 
 // Open loads the directory and starts garbage collection and scrubbing.
@@ -120,7 +120,7 @@ func Open(config Config) (*Store, error) {
 		suspectFiles: make(chan *pb.StoredFile, 64),
 		holdCounts:   map[fileID]int{},
 		entries:      map[fileID]*entry{},
-		failureTimes: map[uint64]time.Time{},
+		failureTimes: map[processKey]time.Time{},
 	}
 	if err := s.loadEntries(); err != nil {
 		return nil, fmt.Errorf("open file store %s: %w", config.Directory, err)
