@@ -19,30 +19,3 @@ type NonBlockingWriter interface {
 	// Write also reports any error. Writes must not be concurrent.
 	TryWrite(data []byte) (byteCount int, done bool)
 }
-
-// Role is the kind of a peer's credential.
-type Role uint8
-
-// The roles. The zero value has no rights.
-const (
-	RoleNone Role = iota
-	RoleClient
-	RoleAdmin
-	RoleNode
-	// RolePlaintext is any peer of a listener that runs without TLS.
-	RolePlaintext
-)
-
-// Identity is the authenticated peer of a connection.
-type Identity struct {
-	Name string
-	Role Role
-}
-
-// GetIdentity returns the peer of conn, which must have transferred data.
-func GetIdentity(conn net.Conn) Identity {
-	if authenticated, ok := conn.(interface{ GetIdentity() Identity }); ok {
-		return authenticated.GetIdentity()
-	}
-	return Identity{Role: RolePlaintext}
-}

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+)
+
+// Role is the kind of a peer's credential.
+type Role uint8
+
+// The roles. The zero value has no rights.
+const (
+	RoleNone Role = iota
+	RoleClient
+	RoleAdmin
+	RoleNode
+	// RolePlaintext is any peer of a listener that runs without TLS.
+	RolePlaintext
+)
+
+// String returns the role's name, which certificates carry as their organizational unit.
+func (r Role) String() string {
+	return [...]string{"none", "client", "admin", "node", "plaintext"}[r]
+}
+
+// Identity is the authenticated peer of a connection.
+type Identity struct {
+	Name string
+	Role Role
+}
+
+// GetIdentity returns the peer of conn, which must have transferred data.
+func GetIdentity(conn net.Conn) Identity {
+	if encrypted, ok := conn.(*tlsConn); ok {
+		return GetTLSIdentity(new(encrypted.session.ConnectionState()))
+	}
+	return GetTLSIdentity(nil)
+}
+
+// GetTLSIdentity returns the verified peer of a TLS session. A nil state means plaintext.
+func GetTLSIdentity(state *tls.ConnectionState) Identity {
+	if state == nil {
+		return Identity{Role: RolePlaintext}
+	}
+	if len(state.VerifiedChains) == 0 {
+		return Identity{}
+	}
+	return GetCertificateIdentity(state.VerifiedChains[0][0])
+}
+
+// GetCertificateIdentity returns the subject of certificate, without verifying it.
+func GetCertificateIdentity(certificate *x509.Certificate) Identity {
+	identity := Identity{Name: certificate.Subject.CommonName}
+	for _, role := range []Role{RoleClient, RoleAdmin, RoleNode} {
+		if units := certificate.Subject.OrganizationalUnit; len(units) == 1 && units[0] == role.String() {
+			identity.Role = role
+		}
+	}
+	return identity
+}

@@ -1,0 +1,178 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// recordBytes is below the protocol's 16 KiB because the receiver keeps a
+	// buffer of about twice its largest record for as long as it is connected.
+	recordBytes = 4000
+	// sealBytes is the plaintext that is encrypted for one system call.
+	sealBytes = 32 * recordBytes
+)
+
+// ciphertextPool holds *[]byte, borrowed while a connection has unwritten records.
+var ciphertextPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// TLS encrypts and authenticates the connections of Base. The TLS handshake
+// runs with a connection's first read or write.
+type TLS struct {
+	Base                     Network
+	DialConfig, ListenConfig *tls.Config
+}
+
+// Listen implements Network.
+func (n TLS) Listen(address string) (net.Listener, error) {
+	listener, err := n.Base.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return tlsListener{listener, n.ListenConfig}, nil
+}
+
+// Dial implements Network. Without a ServerName, it verifies the host of address.
+func (n TLS) Dial(ctx context.Context, address string) (net.Conn, error) {
+	config := n.DialConfig
+	if config.ServerName == "" {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		config = config.Clone()
+		config.ServerName = host
+	}
+	conn, err := n.Base.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return newTLSConn(conn, config, tls.Client), nil
+}
+
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l tlsListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return newTLSConn(conn, l.config, tls.Server), nil
+}
+
+// tlsConn encrypts into memory and writes the records itself, because
+// crypto/tls cannot resume a partial write.
+type tlsConn struct {
+	net.Conn // the base connection
+	session  *tls.Conn
+	records  recordConn
+}
+
+// recordConn is the connection that crypto/tls sees.
+type recordConn struct {
+	net.Conn
+	isEstablished atomic.Bool // before that, writes pass through
+
+	mutex     sync.Mutex // reads can write too: alerts and key updates
+	unwritten *[]byte
+}
+
+func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tls.Config) *tls.Conn) net.Conn {
+	c := &tlsConn{Conn: base, records: recordConn{Conn: base}}
+	c.session = newSession(&c.records, config)
+	return c
+}
+
+func (c *tlsConn) Read(buffer []byte) (int, error) { return c.session.Read(buffer) }
+
+func (c *tlsConn) Write(data []byte) (int, error) {
+	if err := c.session.Handshake(); err != nil {
+		if headerError, ok := errors.AsType[tls.RecordHeaderError](err); ok && headerError.Conn != nil {
+			// A plaintext peer would take a silent close for a dead process.
+			_, _ = io.WriteString(c.Conn, "TLS is required\n")
+		}
+		return 0, err
+	}
+	c.records.isEstablished.Store(true)
+	for writtenBytes := 0; ; {
+		byteCount, err := c.sealRecords(data[writtenBytes:])
+		if ciphertext := c.records.takeUnwritten(); ciphertext != nil && err == nil {
+			_, err = c.Conn.Write(*ciphertext)
+			ciphertextPool.Put(ciphertext)
+		}
+		if err != nil {
+			return writtenBytes, err
+		}
+		if writtenBytes += byteCount; writtenBytes == len(data) {
+			return writtenBytes, nil
+		}
+	}
+}
+
+// TryWrite implements NonBlockingWriter.
+func (c *tlsConn) TryWrite(data []byte) (byteCount int, done bool) {
+	base, ok := c.Conn.(NonBlockingWriter)
+	if !ok || !c.records.isEstablished.Load() {
+		return 0, false
+	}
+	byteCount, err := c.sealRecords(data)
+	return byteCount, err == nil && c.records.tryFlush(base) && byteCount == len(data)
+}
+
+// sealRecords encrypts a prefix of data and returns its length.
+func (c *tlsConn) sealRecords(data []byte) (int, error) {
+	data = data[:min(len(data), sealBytes)]
+	for record := range slices.Chunk(data, recordBytes) {
+		if _, err := c.session.Write(record); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func (r *recordConn) Write(ciphertext []byte) (int, error) {
+	if !r.isEstablished.Load() {
+		return r.Conn.Write(ciphertext)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.unwritten == nil {
+		r.unwritten = ciphertextPool.Get().(*[]byte)
+		*r.unwritten = (*r.unwritten)[:0]
+	}
+	*r.unwritten = append(*r.unwritten, ciphertext...)
+	return len(ciphertext), nil
+}
+
+func (r *recordConn) takeUnwritten() (ciphertext *[]byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	ciphertext, r.unwritten = r.unwritten, nil
+	return ciphertext
+}
+
+// tryFlush reports whether base accepted all unwritten records.
+func (r *recordConn) tryFlush(base NonBlockingWriter) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.unwritten == nil {
+		return true
+	}
+	byteCount, done := base.TryWrite(*r.unwritten)
+	if !done {
+		*r.unwritten = slices.Delete(*r.unwritten, 0, byteCount)
+		return false
+	}
+	ciphertextPool.Put(r.unwritten)
+	r.unwritten = nil
+	return true
+}
