@@ -1,0 +1,165 @@
+package memtable
+
+import (
+	"bytes"
+	"math/bits"
+	"math/rand/v2"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	maxHeight = 12
+	linkBytes = 4
+	// nodeBytes is the size of a node without its links and key.
+	nodeBytes = int(unsafe.Sizeof(node{}))
+)
+
+// node is the header of one key. In the arena it is followed by height links
+// and then the key.
+type node struct {
+	newestVersion atomic.Uint32
+	previous      atomic.Uint32
+	keyLength     uint16
+	height        uint16
+}
+
+func (n *node) getLink(level int) *atomic.Uint32 {
+	return (*atomic.Uint32)(unsafe.Add(unsafe.Pointer(n), nodeBytes+level*linkBytes))
+}
+
+// getKey must not be called on the head, which has no key.
+func (n *node) getKey() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(n.getLink(int(n.height)))), n.keyLength)
+}
+
+// skiplist is a sorted set of keys for one writer and lock-free readers. A
+// node is complete before a link to it is stored, and is never removed.
+type skiplist struct {
+	arena arena
+	// head is zero until the first insertion.
+	head   atomic.Uint32
+	height atomic.Int32
+	// path holds, for each level, the last node below the key that the writer
+	// last looked up, or the node that it then inserted.
+	path [maxHeight]address
+}
+
+func (s *skiplist) getNode(location address) *node {
+	if location == 0 {
+		return nil
+	}
+	return (*node)(s.arena.getPointer(location))
+}
+
+// getNext returns the node after current at level, or nil.
+func (s *skiplist) getNext(current *node, level int) *node {
+	return s.getNode(address(current.getLink(level).Load()))
+}
+
+// getPrevious returns the node before current, or nil.
+func (s *skiplist) getPrevious(current *node) *node {
+	return s.getNode(address(current.previous.Load()))
+}
+
+// findNeighbors returns the last node below key and the first node at or above
+// it; either may be nil. A nil key is above every key. If path is not nil, it
+// receives the last node below key at each level.
+func (s *skiplist) findNeighbors(key []byte, path *[maxHeight]address) (lower, upper *node) {
+	head := address(s.head.Load())
+	if head == 0 {
+		return nil, nil
+	}
+	lower = s.getNode(head)
+	lowerAddress := head
+	var upperAddress address
+	for level := int(s.height.Load()) - 1; level >= 0; level-- {
+		for {
+			nextAddress := address(lower.getLink(level).Load())
+			if nextAddress == upperAddress {
+				break
+			}
+			next := s.getNode(nextAddress)
+			if next == nil || key != nil && bytes.Compare(next.getKey(), key) >= 0 {
+				upper, upperAddress = next, nextAddress
+				break
+			}
+			lower, lowerAddress = next, nextAddress
+		}
+		if path != nil {
+			path[level] = lowerAddress
+		}
+	}
+	if lowerAddress == head {
+		lower = nil
+	}
+	return lower, upper
+}
+
+// findPosition returns the node of key, or nil after preparing path for insert.
+// Consecutive keys, as in a bulk load, need no search.
+func (s *skiplist) findPosition(key []byte) *node {
+	if last := s.path[0]; last != address(s.head.Load()) {
+		lower := s.getNode(last)
+		if bytes.Compare(lower.getKey(), key) < 0 {
+			if upper := s.getNext(lower, 0); upper == nil || bytes.Compare(key, upper.getKey()) < 0 {
+				return nil
+			}
+		}
+	}
+	if _, upper := s.findNeighbors(key, &s.path); upper != nil && bytes.Equal(upper.getKey(), key) {
+		return upper
+	}
+	return nil
+}
+
+// insert adds the key for which findPosition has just returned nil.
+func (s *skiplist) insert(key []byte, firstVersion address) {
+	if s.head.Load() == 0 {
+		head, _ := s.arena.allocate(nodeBytes + maxHeight*linkBytes)
+		for level := range s.path {
+			s.path[level] = head
+		}
+		s.head.Store(uint32(head))
+	}
+	// Each level holds a quarter of the nodes of the level below.
+	height := min(1+bits.TrailingZeros64(rand.Uint64())/2, maxHeight)
+	location, _ := s.arena.allocate(nodeBytes + height*linkBytes + len(key))
+	inserted := s.getNode(location)
+	inserted.keyLength, inserted.height = uint16(len(key)), uint16(height)
+	copy(inserted.getKey(), key)
+	inserted.newestVersion.Store(uint32(firstVersion))
+	if s.path[0] != address(s.head.Load()) {
+		inserted.previous.Store(uint32(s.path[0]))
+	}
+	for level := range height {
+		link := s.getNode(s.path[level]).getLink(level)
+		inserted.getLink(level).Store(link.Load())
+		link.Store(uint32(location))
+		s.path[level] = location
+	}
+	if next := s.getNext(inserted, 0); next != nil {
+		next.previous.Store(uint32(location))
+	}
+	if int32(height) > s.height.Load() {
+		s.height.Store(int32(height))
+	}
+}
+
+// findMiddleKey returns the median of the highest level that is a fair sample.
+// It returns nil if there are fewer than two keys.
+func (s *skiplist) findMiddleKey() []byte {
+	const minSampleCount = 64
+	head := s.getNode(address(s.head.Load()))
+	var sample []*node
+	for level := int(s.height.Load()) - 1; head != nil && level >= 0 && len(sample) < minSampleCount; level-- {
+		sample = sample[:0]
+		for current := s.getNext(head, level); current != nil; current = s.getNext(current, level) {
+			sample = append(sample, current)
+		}
+	}
+	if len(sample) < 2 {
+		return nil
+	}
+	return sample[len(sample)/2].getKey()
+}
