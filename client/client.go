@@ -80,7 +80,7 @@ func Open(config Config) (*Client, error) {
 	}
 	network := cmp.Or[Network](config.Network, transport.TCP{})
 	if config.TLS != nil {
-		network = tlsNetwork{network, config.TLS}
+		network = transport.TLS{Base: network, DialConfig: config.TLS}
 	}
 	return &Client{
 		timeout:    cmp.Or(config.Timeout, DefaultTimeout),

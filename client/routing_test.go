@@ -105,6 +105,7 @@ func TestMergedRegionReplacesCachedInnerRegions(t *testing.T) {
 
 func TestOverloadEvictsNothingAndEndsWithTypedError(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.fabric.SetDelay(0, 0) // No attempt is in flight at the deadline.
 		cluster.setIntercept(func(uint64, rpc.Method, func() ([]byte, error)) ([]byte, error) {
 			return nil, rpc.Errorf(rpc.CodeOverloaded, "queue is full")
 		})

@@ -44,7 +44,7 @@ type ScanOptions struct {
 func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		if options.Limit < 0 {
-			yield(Row{}, t.wrapError("scan from", keys.Start, fmt.Errorf("Limit=%d is negative: %w", options.Limit, ErrInvalid)))
+			yield(Row{}, t.wrapError("scan from", keys.Start, fmt.Errorf("limit=%d is negative: %w", options.Limit, ErrInvalid)))
 			return
 		}
 		if keys.IsEmpty() {

@@ -112,7 +112,8 @@ func TestExhaustedScanSendsNoFurtherRequest(t *testing.T) {
 func TestScanFetchesOnePageAheadAndStopsWithConsumer(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 		cluster.putRows(formatKeys(100, 1)...)
-		for range table.Scan(t.Context(), Range{}, ScanOptions{PageRows: 5}) {
+		for _, err := range table.Scan(t.Context(), Range{}, ScanOptions{PageRows: 5}) {
+			require.NoError(t, err)
 			time.Sleep(2 * DefaultTimeout)
 			break
 		}

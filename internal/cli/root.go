@@ -35,7 +35,16 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-	// One constructor per line.
+		newStatusCommand(),
+		newSettingsCommand(),
+		newTableCommand(),
+		newPutCommand(),
+		newGetCommand(),
+		newScanCommand(),
+		newDeleteCommand(),
+		newDeleteRangeCommand(),
+		newRegionCommand(),
+		newNodeCommand(),
 	)
 	return root
 }

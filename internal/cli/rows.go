@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/client"
+)
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "put TABLE ROW FAMILY:QUALIFIER=VALUE...", Short: "Write cells of one row atomically", Args: requireArguments(3, -1),
+		Example: "  regiondb put readings 0000000042#status m:state=online m:firmware=2.1",
+	}
+	notation := addNotationFlag(command)
+	timestamp := command.Flags().Int64("timestamp", 0, "version of the cells, in Unix `MICROSECONDS` (default the server's time)")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		key, err := notation.parseBytes("row key", arguments[1])
+		if err != nil {
+			return err
+		}
+		mutation := client.NewMutation(key)
+		for _, text := range arguments[2:] {
+			column, value, err := parseCell(notation, text)
+			switch {
+			case err != nil:
+				return err
+			case command.Flags().Changed("timestamp"):
+				mutation.SetAt(string(column.Family), string(column.Qualifier), *timestamp, value)
+			default:
+				mutation.Set(string(column.Family), string(column.Qualifier), value)
+			}
+		}
+		_, err = run.client.Table(arguments[0]).Mutate(run.ctx, mutation)
+		return err
+	})
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get TABLE ROW", Short: "Read one row; an absent row prints nothing", Args: requireArguments(2, 2)}
+	format, cells := addRowFormatFlags(command), addSelectionFlags(command)
+	shouldExplain := command.Flags().Bool("explain", false, "also print the route and the sources that were merged or skipped")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		key, keyErr := format.parseBytes("row key", arguments[1])
+		selection, selectionErr := cells.parseSelection(format.byteNotation)
+		if err := cmp.Or(keyErr, selectionErr); err != nil {
+			return err
+		}
+		table := run.client.Table(arguments[0])
+		if !*shouldExplain {
+			row, err := table.Get(run.ctx, key, selection)
+			if err != nil {
+				return err
+			}
+			return format.printRow(run.printer, row)
+		}
+		row, explanation, err := table.ExplainGet(run.ctx, key, selection)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(format.printRow(run.printer, row), format.printExplanation(run.printer, explanation))
+	})
+}
+
+func newScanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "scan TABLE", Short: "Read the rows of a key range in order", Args: requireArguments(1, 1),
+		Example: "  regiondb scan readings --prefix '0000000042#' --reverse --limit 10\n  regiondb scan system.catalog",
+	}
+	format, cells, bounds := addRowFormatFlags(command), addSelectionFlags(command), addRangeFlags(command)
+	var options client.ScanOptions
+	command.Flags().IntVar(&options.Limit, "limit", 0, "at most `N` rows (default all)")
+	command.Flags().BoolVar(&options.Reverse, "reverse", false, "the same range in descending key order")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		keys, rangeErr := bounds.parseRange(format.byteNotation)
+		selection, selectionErr := cells.parseSelection(format.byteNotation)
+		if err := cmp.Or(rangeErr, selectionErr); err != nil {
+			return err
+		}
+		options.Selection = selection
+		for row, err := range run.client.Table(arguments[0]).Scan(run.ctx, keys, options) {
+			if err = cmp.Or(err, format.printRow(run.printer, row)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func newDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "delete TABLE ROW [FAMILY[:QUALIFIER]...]", Short: "Delete one row, or some of its families and columns", Args: requireArguments(2, -1),
+	}
+	notation := addNotationFlag(command)
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		key, err := notation.parseBytes("row key", arguments[1])
+		if err != nil {
+			return err
+		}
+		mutation := client.NewMutation(key)
+		if len(arguments) == 2 {
+			mutation.DeleteRow()
+		}
+		for _, text := range arguments[2:] {
+			column, hasQualifier, err := parseColumn(notation, text)
+			switch {
+			case err != nil:
+				return err
+			case hasQualifier:
+				mutation.DeleteColumn(string(column.Family), string(column.Qualifier))
+			default:
+				mutation.DeleteFamily(string(column.Family))
+			}
+		}
+		_, err = run.client.Table(arguments[0]).Mutate(run.ctx, mutation)
+		return err
+	})
+}
+
+func newDeleteRangeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "delete-range TABLE", Short: "Delete the rows of a key range", Args: requireArguments(1, 1)}
+	notation, bounds := addNotationFlag(command), addRangeFlags(command)
+	shouldDeleteAll := command.Flags().Bool("all", false, "delete every row")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		keys, err := bounds.parseRange(notation)
+		if err != nil {
+			return err
+		}
+		// An empty shell variable in --prefix must not delete the whole table.
+		if keys.IsUnbounded() != *shouldDeleteAll {
+			return errors.New("expected either --all, or a non-empty --start, --end or --prefix")
+		}
+		return run.client.Table(arguments[0]).DeleteRange(run.ctx, keys)
+	})
+}
+
+// rowFormat prints rows as text or as JSON lines.
+type rowFormat struct {
+	*byteNotation
+	isJSON *bool
+}
+
+func addRowFormatFlags(command *cobra.Command) rowFormat {
+	return rowFormat{addNotationFlag(command), addJSONFlag(command)}
+}
+
+type jsonRow struct {
+	Key   []byte     `json:"key"`
+	Cells []jsonCell `json:"cells"`
+}
+
+type jsonCell struct {
+	Family    string `json:"family"`
+	Qualifier []byte `json:"qualifier"`
+	Timestamp int64  `json:"timestamp"`
+	Value     []byte `json:"value"`
+}
+
+func (f rowFormat) printRow(output printer, row client.Row) error {
+	if !row.Exists() {
+		return nil
+	}
+	if *f.isJSON {
+		// Nil slices would be encoded as null.
+		encoded := jsonRow{row.Key, []jsonCell{}}
+		for _, cell := range row.Cells {
+			encoded.Cells = append(encoded.Cells,
+				jsonCell{string(cell.Family), append([]byte{}, cell.Qualifier...), cell.Timestamp, append([]byte{}, cell.Value...)})
+		}
+		return output.printJSON(encoded)
+	}
+	_, err := output.output.WriteString(f.formatBytes(row.Key) + "\n")
+	for _, cell := range row.Cells {
+		output.printLine("  %s:%s=%s  @%s", escapeText(string(cell.Family)), f.formatBytes(cell.Qualifier), f.formatBytes(cell.Value),
+			time.UnixMicro(cell.Timestamp).UTC().Format("2006-01-02T15:04:05.000000Z"))
+	}
+	return err
+}
+
+func (f rowFormat) printExplanation(output printer, explanation client.Explanation) error {
+	if *f.isJSON {
+		return output.printJSON(map[string]client.Explanation{"explanation": explanation})
+	}
+	output.printLine("\nregion %d [%s, %s), epoch %d, on %s (%s)", explanation.RegionID, f.formatBytes(explanation.StartKey),
+		f.formatBytes(explanation.EndKey), explanation.Epoch, escapeText(explanation.Server), explanation.Address)
+	var rows [][]any
+	for _, source := range explanation.Sources {
+		rows = append(rows, []any{source.Name, source.Outcome})
+	}
+	output.printTable("SOURCE\tOUTCOME", rows)
+	return nil
+}

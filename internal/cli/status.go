@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/client"
+)
+
+// printedEventCount bounds the events in the text form of the status.
+const printedEventCount = 10
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show nodes, regions and replication health", Args: requireArguments(0, 0)}
+	isJSON := addJSONFlag(command)
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, _ []string) error {
+		status, err := run.client.GetStatus(run.ctx)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return run.printJSON(status)
+		}
+		printStatus(run.printer, &status)
+		return nil
+	})
+}
+
+func printStatus(output printer, status *client.Status) {
+	output.printLine("servers:           %d of %d live", status.LiveServerCount, len(status.Servers))
+	output.printLine("regions:           %d, %d unavailable", status.RegionCount, status.UnavailableRegionCount)
+	output.printLine("under-replicated:  %d files and log segments", status.UnderReplicatedCount)
+	printSettings(output, status.Settings)
+	for _, awaited := range status.Awaited {
+		output.printLine("waiting:           %s", escapeText(awaited))
+	}
+
+	var coordinators, servers, events [][]any
+	for _, coordinator := range status.Coordinators {
+		coordinators = append(coordinators, []any{coordinator.Name, coordinator.Address, describeCoordinator(coordinator, status.Leader)})
+	}
+	for _, server := range status.Servers {
+		servers = append(servers, []any{
+			server.Name, server.Address, server.MachineID, server.RegionCount, int(server.RequestRate),
+			humanize.IBytes(server.DiskFreeBytes), describeServer(server),
+		})
+	}
+	for _, event := range status.Events[max(len(status.Events)-printedEventCount, 0):] {
+		events = append(events, []any{event.Time.UTC().Format(time.RFC3339), event.Kind, event.Server, event.Message})
+	}
+	output.printLine("")
+	output.printTable("COORDINATOR\tADDRESS\tSTATE", coordinators)
+	output.printLine("")
+	output.printTable("SERVER\tADDRESS\tMACHINE\tREGIONS\tREQUESTS/S\tDISK FREE\tSTATE", servers)
+	if len(events) > 0 {
+		output.printLine("")
+		output.printTable("TIME\tEVENT\tSERVER\tMESSAGE", events)
+	}
+}
+
+func describeCoordinator(coordinator client.CoordinatorStatus, leader string) string {
+	switch {
+	case coordinator.Name == leader:
+		return "leader"
+	case coordinator.Reachable:
+		return "follower"
+	default:
+		return "unreachable"
+	}
+}
+
+func describeServer(server client.ServerStatus) string {
+	switch {
+	case !server.Live:
+		return "dead"
+	case server.Impairment != "":
+		return "impaired: " + server.Impairment
+	default:
+		return server.State
+	}
+}
+
+func newSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "settings", Short: "Show or change the cluster-wide switches", Args: requireArguments(0, 0),
+		Example: "  regiondb settings --balancer-paused\n  regiondb settings --balancer-paused=false",
+	}
+	isJSON, flags := addJSONFlag(command), command.Flags()
+	compactionPaused := flags.Bool("compaction-paused", false, "stop automatic compactions")
+	balancerPaused := flags.Bool("balancer-paused", false, "stop automatic moves and splits")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, _ []string) error {
+		status, err := run.client.GetStatus(run.ctx)
+		if err != nil {
+			return err
+		}
+		settings := status.Settings
+		if flags.Changed("compaction-paused") {
+			settings.CompactionPaused = *compactionPaused
+		}
+		if flags.Changed("balancer-paused") {
+			settings.BalancerPaused = *balancerPaused
+		}
+		if settings != status.Settings {
+			if err := run.client.SetSettings(run.ctx, settings); err != nil {
+				return err
+			}
+		}
+		if *isJSON {
+			return run.printJSON(settings)
+		}
+		printSettings(run.printer, settings)
+		return nil
+	})
+}
+
+func printSettings(output printer, settings client.Settings) {
+	states := map[bool]string{false: "running", true: "paused"}
+	output.printLine("compaction:        %s", states[settings.CompactionPaused])
+	output.printLine("balancer:          %s", states[settings.BalancerPaused])
+}
