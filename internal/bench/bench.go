@@ -45,6 +45,9 @@ type Options struct {
 	// UseFailoverTimes takes the times of external faults from the cluster.
 	UseFailoverTimes bool
 	Observer         Observer
+
+	// isVirtualTime is set by tests that run under testing/synctest.
+	isVirtualTime bool
 }
 
 // Observer follows a running benchmark. Its methods may be called concurrently.
@@ -109,7 +112,7 @@ func (l *leader) createTable(ctx context.Context) error {
 	if err := l.cluster.CreateTable(ctx, table, splitKeys); err != nil {
 		return fmt.Errorf("create table %s: %w", table, err)
 	}
-	return l.fleet.SetConfig(ctx, generator.Config{Workload: l.Workload, Table: table, IsEcho: l.IsEcho})
+	return l.fleet.SetConfig(ctx, generator.Config{Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime})
 }
 
 func (l *leader) verifyTable(ctx context.Context) (report.FinalScan, error) {

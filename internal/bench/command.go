@@ -27,8 +27,8 @@ type Backend interface {
 	// OpenStore connects a generator process to the cluster.
 	OpenStore(ctx context.Context) (driver.Store, error)
 	// OpenFleetNetwork returns the network between the leader and the generators
-	// on other machines.
-	OpenFleetNetwork() (transport.Network, error)
+	// on other machines. A generator passes an empty listenAddress.
+	OpenFleetNetwork(listenAddress string) (transport.Network, error)
 }
 
 type commandFlags struct {
@@ -89,7 +89,7 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	}
 	var network transport.Network = transport.TCP{}
 	if !f.isChild {
-		if network, err = backend.OpenFleetNetwork(); err != nil {
+		if network, err = backend.OpenFleetNetwork(""); err != nil {
 			return err
 		}
 	}

@@ -32,7 +32,7 @@ const (
 func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, cluster driver.Cluster) (*fleet.Fleet, error) {
 	ctx := command.Context()
 	if f.listenAddress != "" {
-		network, err := backend.OpenFleetNetwork()
+		network, err := backend.OpenFleetNetwork(f.listenAddress)
 		if err != nil {
 			return nil, err
 		}

@@ -33,19 +33,19 @@ type Status struct {
 // Counter names a value that each node reports.
 type Counter string
 
-// The counters. All are cumulative per process, except PeakRSSBytes and
-// StoredBytes. A store omits those it does not have.
+// The counters that the report interprets. A store omits those it does not have,
+// and may add its own. All but RSSBytes and StoredBytes are cumulative.
 const (
-	CPUSeconds          Counter = "process_cpu_seconds"
-	PeakRSSBytes        Counter = "peak_rss_bytes"
+	CPUSeconds          Counter = "cpu_seconds"
+	RSSBytes            Counter = "rss_bytes"
 	FlushCount          Counter = "flush_count"
 	CompactionCount     Counter = "compaction_count"
 	ReadCount           Counter = "read_count"
 	SourcesMergedCount  Counter = "sources_merged_count"
-	EngineReadSeconds   Counter = "engine_read_seconds"
 	CatalogRequestCount Counter = "catalog_request_count"
 	DiskReadBytes       Counter = "disk_read_bytes"
-	StoredBytes         Counter = "stored_bytes"
+	// StoredBytes is the size of one copy of the node's regions.
+	StoredBytes Counter = "stored_bytes"
 )
 
 // Counters are the values of one node.
@@ -77,8 +77,6 @@ type Cluster interface {
 
 	// GetNodes returns nil if the benchmark does not control the processes.
 	GetNodes() Nodes
-	// GetStore returns the store for a generator in this process.
-	GetStore() Store
 	// GetGeneratorArguments returns the command-line arguments that connect a
 	// generator process on this machine to the cluster.
 	GetGeneratorArguments() []string
@@ -97,7 +95,7 @@ type Nodes interface {
 	Pause(name string) error
 	Resume(name string) error
 	// Isolate cuts a node off from the other nodes, but not from clients.
-	Isolate(name string) error
-	Heal(name string) error
+	Isolate(ctx context.Context, name string) error
+	Heal(ctx context.Context, name string) error
 	AddServer(ctx context.Context) (name string, err error)
 }

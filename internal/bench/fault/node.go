@@ -126,7 +126,7 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	ctx, cancel := context.WithDeadline(ctx, in.Clock.Origin.Add(endAt.ToDuration()+actionTimeout))
 	defer cancel()
 
-	undo := func(name string) error { return nodes.Start(ctx, name) }
+	undo := func() error { return nodes.Start(ctx, *name) }
 	switch record.Action {
 	case workload.AddServer:
 		*name, err = nodes.AddServer(ctx)
@@ -136,9 +136,9 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	case workload.Kill:
 		return nodes.Kill(*name)
 	case workload.Pause:
-		err, undo = nodes.Pause(*name), nodes.Resume
+		err, undo = nodes.Pause(*name), func() error { return nodes.Resume(*name) }
 	case workload.Isolate:
-		err, undo = nodes.Isolate(*name), nodes.Heal
+		err, undo = nodes.Isolate(ctx, *name), func() error { return nodes.Heal(ctx, *name) }
 	default:
 		if err = nodes.Kill(*name); err == nil && record.Action == workload.Wipe {
 			err = nodes.Wipe(*name)
@@ -149,7 +149,7 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	}
 	in.Clock.WaitUntil(ctx, endAt.ToDuration())
 	in.Announce(fmt.Sprintf("end of %s %s", record.Action, *name))
-	err = undo(*name)
+	err = undo()
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
 	delete(in.faultedNodes, *name)

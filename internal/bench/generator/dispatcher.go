@@ -55,7 +55,7 @@ type dispatcher struct {
 
 func (d *dispatcher) run(ctx context.Context, schedule *traffic.Schedule) error {
 	defer d.shutDown()
-	timer, err := newTimer()
+	timer, err := newTimer(d.config.IsVirtualTime)
 	if err != nil {
 		return err
 	}

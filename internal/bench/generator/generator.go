@@ -27,6 +27,8 @@ type Config struct {
 	Index, Count int
 	// IsEcho replaces each request by an echo of the same size.
 	IsEcho bool
+	// IsVirtualTime avoids the kernel's timers, for runs under testing/synctest.
+	IsVirtualTime bool
 }
 
 // Generator runs one phase at a time; only TakeProgress may overlap another.

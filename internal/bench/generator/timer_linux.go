@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timer sleeps with microsecond precision. The runtime's timers round up to a
+// preciseTimer sleeps with microsecond precision. The runtime's timers round up to a
 // millisecond in an idle process, which would send requests in bursts. A
 // timerfd wakes the network poller on time and, unlike nanosleep, blocks no
 // thread (journal/load-generator.md).
-type timer struct {
+type preciseTimer struct {
 	file *os.File
 	conn syscall.RawConn
 	// armOnce is t.arm, bound once to avoid an allocation per sleep.
@@ -22,12 +22,12 @@ type timer struct {
 	err      error
 }
 
-func newTimer() (*timer, error) {
+func newPreciseTimer() (timer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
-	t := &timer{file: os.NewFile(uintptr(descriptor), "timerfd")}
+	t := &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd")}
 	t.armOnce = t.arm
 	t.conn, err = t.file.SyscallConn()
 	return t, err
@@ -35,7 +35,7 @@ func newTimer() (*timer, error) {
 
 // arm reports whether the deadline has passed, and otherwise sets the timer.
 // Setting it clears earlier expirations, so the descriptor is never read.
-func (t *timer) arm(descriptor uintptr) bool {
+func (t *preciseTimer) arm(descriptor uintptr) bool {
 	remaining := time.Until(t.deadline)
 	if remaining <= 0 {
 		return true
@@ -44,7 +44,7 @@ func (t *timer) arm(descriptor uintptr) bool {
 	return t.err != nil
 }
 
-func (t *timer) sleepUntil(deadline time.Time) error {
+func (t *preciseTimer) sleepUntil(deadline time.Time) error {
 	t.deadline = deadline
 	if err := t.conn.Read(t.armOnce); err != nil {
 		return err
@@ -52,4 +52,4 @@ func (t *timer) sleepUntil(deadline time.Time) error {
 	return t.err
 }
 
-func (t *timer) close() { t.file.Close() }
+func (t *preciseTimer) close() { t.file.Close() }

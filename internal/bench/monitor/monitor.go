@@ -21,12 +21,40 @@ const (
 	faultLead = 30 * time.Millisecond
 )
 
-// Sample is the state of the cluster at one time. Nodes that did not answer are
-// missing from Counters, and Status is empty while no coordinator leads.
+// Sample is the state of the cluster at one time.
 type Sample struct {
-	At       time.Duration
-	Counters map[string]driver.Counters
-	Status   driver.Status
+	At time.Duration
+	// Increases sums, over all nodes, what each cumulative counter has gained
+	// since that node's previous answer.
+	Increases                driver.Counters
+	MaxRSSBytes, StoredBytes float64
+	// Status is empty while no coordinator leads.
+	Status driver.Status
+}
+
+// addCounters fills in the sample from the nodes' answers, and stores those in
+// previous.
+func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
+	s.Increases = driver.Counters{}
+	for name, counters := range answers {
+		if previous[name] == nil {
+			previous[name] = driver.Counters{}
+		}
+		for counter, value := range counters {
+			base, isKnown := previous[name][counter]
+			previous[name][counter] = value
+			switch {
+			case counter == driver.RSSBytes:
+				s.MaxRSSBytes = max(s.MaxRSSBytes, value)
+			case counter == driver.StoredBytes:
+				s.StoredBytes += value
+			case value < base: // the process restarted
+				s.Increases[counter] += value
+			case isKnown:
+				s.Increases[counter] += value - base
+			}
+		}
+	}
 }
 
 // History is a list of samples in time order.
@@ -47,18 +75,22 @@ func Run(ctx context.Context, cluster driver.Cluster, w *workload.Workload, cloc
 	slices.Sort(times)
 	times = slices.Compact(times)
 
-	history := make(History, len(times))
-	var pending sync.WaitGroup
+	// Samples may overlap in time, but each waits for the one before it to add
+	// its counters.
+	history, previous := make(History, len(times)), map[string]driver.Counters{}
+	predecessor := new(sync.WaitGroup)
 	for index, at := range times {
 		if !clock.WaitUntil(ctx, at) {
 			break
 		}
-		sample := &history[index]
-		sample.At = at
+		sample, earlier, pending := &history[index], predecessor, new(sync.WaitGroup)
+		sample.At, predecessor = at, pending
 		pending.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 			defer cancel()
-			sample.Counters = cluster.GetCounters(ctx)
+			answers := cluster.GetCounters(ctx)
+			earlier.Wait()
+			sample.addCounters(answers, previous)
 		})
 		pending.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
@@ -68,58 +100,36 @@ func Run(ctx context.Context, cluster driver.Cluster, w *workload.Workload, cloc
 			}
 		})
 	}
-	pending.Wait()
+	predecessor.Wait()
 	return history
 }
 
-// GetIncrease sums the increase of a cumulative counter over all nodes, across
-// the sampling intervals that overlap the window from start to end.
-func (h History) GetIncrease(counter driver.Counter, start, end time.Duration) float64 {
-	var increase float64
-	previous := map[string]float64{}
-	for index, sample := range h {
-		isInWindow := index > 0 && sample.At > start && h[index-1].At < end
-		for name, counters := range sample.Counters {
-			value, isReported := counters[counter]
-			if !isReported {
-				continue
+// GetIncreases sums the increases over the sampling intervals that overlap the
+// window from start to end.
+func (h History) GetIncreases(start, end time.Duration) driver.Counters {
+	total := driver.Counters{}
+	for index := 1; index < len(h); index++ {
+		if h[index].At > start && h[index-1].At < end {
+			for counter, increase := range h[index].Increases {
+				total[counter] += increase
 			}
-			base, isKnown := previous[name]
-			if value < base {
-				base = 0 // the process restarted
-			}
-			if isInWindow && isKnown {
-				increase += value - base
-			}
-			previous[name] = value
 		}
 	}
-	return increase
+	return total
 }
 
-// GetIncreaseAfterFault is GetIncrease from the last sample before start.
-func (h History) GetIncreaseAfterFault(counter driver.Counter, start, end time.Duration) float64 {
-	return h.GetIncrease(counter, start-faultLead, end)
+// GetFaultIncreases is GetIncreases from the last sample before start.
+func (h History) GetFaultIncreases(start, end time.Duration) driver.Counters {
+	return h.GetIncreases(start-faultLead, end)
 }
 
-// GetMaximum returns the highest value of a counter on any node.
-func (h History) GetMaximum(counter driver.Counter) float64 {
-	var maximum float64
+// GetPeakRSSBytes returns the highest resident memory of any node.
+func (h History) GetPeakRSSBytes() float64 {
+	var peak float64
 	for _, sample := range h {
-		for _, counters := range sample.Counters {
-			maximum = max(maximum, counters[counter])
-		}
+		peak = max(peak, sample.MaxRSSBytes)
 	}
-	return maximum
-}
-
-// GetFinalSum sums a counter over the nodes in the last sample.
-func (h History) GetFinalSum(counter driver.Counter) float64 {
-	var sum float64
-	for _, counters := range h[len(h)-1].Counters {
-		sum += counters[counter]
-	}
-	return sum
+	return peak
 }
 
 // Failover is the fencing of one server.

@@ -32,8 +32,7 @@ type Trial struct {
 // benchmark as a whole.
 func Build(trial *Trial) *Report {
 	duration := trial.Workload.DurationSeconds.ToDuration()
-	getIncrease := func(counter driver.Counter) float64 { return trial.History.GetIncrease(counter, 0, duration) }
-	engineReadCount := max(1, getIncrease(driver.ReadCount))
+	counters := trial.History.GetIncreases(0, duration)
 	r := &Report{
 		FormatVersion:   formatVersion,
 		Workload:        trial.Workload.Name,
@@ -46,15 +45,15 @@ func Build(trial *Trial) *Report {
 		ClientCPUSeconds:              trial.Usage.CPUSeconds,
 		GeneratorLagP99Milliseconds:   trial.Summary.Lag.GetPercentiles().P99Milliseconds,
 
-		ServerCPUSeconds: getIncrease(driver.CPUSeconds),
-		ServerPeakRSSMiB: trial.History.GetMaximum(driver.PeakRSSBytes) / (1 << 20),
+		ServerCPUSeconds: counters[driver.CPUSeconds],
+		ServerPeakRSSMiB: trial.History.GetPeakRSSBytes() / (1 << 20),
+		ServerCounters:   counters,
 		Storage: Storage{
-			FlushCount:                int64(getIncrease(driver.FlushCount)),
-			CompactionCount:           int64(getIncrease(driver.CompactionCount)),
-			SourcesMergedPerRead:      getIncrease(driver.SourcesMergedCount) / engineReadCount,
-			EngineMicrosecondsPerRead: getIncrease(driver.EngineReadSeconds) * 1e6 / engineReadCount,
-			DiskReadBytes:             int64(getIncrease(driver.DiskReadBytes)),
-			StoredBytes:               int64(trial.History.GetFinalSum(driver.StoredBytes)),
+			FlushCount:           int64(counters[driver.FlushCount]),
+			CompactionCount:      int64(counters[driver.CompactionCount]),
+			SourcesMergedPerRead: counters[driver.SourcesMergedCount] / max(1, counters[driver.ReadCount]),
+			DiskReadBytes:        int64(counters[driver.DiskReadBytes]),
+			StoredBytes:          int64(trial.History[len(trial.History)-1].StoredBytes),
 		},
 	}
 	r.addOperations(trial)
@@ -116,7 +115,7 @@ func (r *Report) addFaults(trial *Trial) {
 			WriteUnavailableMilliseconds:  toMilliseconds(window.MaxWriteLatency),
 			UnaffectedReadP99Milliseconds: window.UnaffectedReads.GetPercentiles().P99Milliseconds,
 			AffectedReadRate:              float64(window.AffectedReadCount) / max(measuredSeconds, 1e-3),
-			CatalogRequestCount:           int64(trial.History.GetIncreaseAfterFault(driver.CatalogRequestCount, start, end)),
+			CatalogRequestCount:           int64(trial.History.GetFaultIncreases(start, end)[driver.CatalogRequestCount]),
 		})
 		if record.Errors.Count > 0 {
 			r.AddNote("%s at %g s completed %d of %d times: %s", record.Action, record.AtSeconds, record.CompletedCount, record.Count, record.Errors.Examples[0])

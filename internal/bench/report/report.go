@@ -39,6 +39,8 @@ type Report struct {
 	ClientCPUSeconds float64 `json:"client_cpu_seconds"`
 	ServerPeakRSSMiB float64 `json:"server_peak_rss_mib"`
 	Storage          Storage `json:"storage"`
+	// ServerCounters holds the increase of every cumulative counter.
+	ServerCounters driver.Counters `json:"server_counters"`
 
 	GeneratorCount              int     `json:"generator_count"`
 	GeneratorLagP99Milliseconds float64 `json:"generator_lag_p99_ms"`
@@ -107,11 +109,9 @@ type Storage struct {
 	FlushCount           int64   `json:"flush_count"`
 	CompactionCount      int64   `json:"compaction_count"`
 	SourcesMergedPerRead float64 `json:"sources_merged_per_read"`
-	// EngineMicrosecondsPerRead is the mean time of a read inside the engine.
-	EngineMicrosecondsPerRead float64 `json:"engine_microseconds_per_read"`
-	DiskReadBytes             int64   `json:"disk_read_bytes"`
-	IsPageCacheExcluded       bool    `json:"page_cache_excluded"`
-	// StoredBytes is summed over the servers at the end of the window.
+	DiskReadBytes        int64   `json:"disk_read_bytes"`
+	IsPageCacheExcluded  bool    `json:"page_cache_excluded"`
+	// StoredBytes is one copy of all tables at the end of the window.
 	StoredBytes int64 `json:"stored_bytes"`
 }
 
