@@ -1,0 +1,239 @@
+// Package localcluster starts, stops and faults a cluster of processes on
+// loopback. Each node is its own process and declares itself its own machine.
+// The file cluster.json in the cluster's directory holds all state, so that
+// separate commands can operate one cluster.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// Options describe a cluster. When Up restarts a cluster, it keeps the stored
+// options, except Executable and Detach.
+type Options struct {
+	Directory string `json:"-"`
+	// Executable is the regiondb binary; the default is the running program.
+	Executable string `json:"-"`
+	// Detach lets the processes outlive the caller.
+	Detach bool `json:"-"`
+
+	ServerCount int `json:"-"`
+	// CoordinatorCount defaults to 3.
+	CoordinatorCount int `json:"-"`
+	// MemoryMiB is each server's memory budget; zero selects the default.
+	MemoryMiB       int  `json:"memory_mib,omitempty"`
+	BypassPageCache bool `json:"bypass_page_cache,omitempty"`
+	// Relay routes node-to-node traffic through a process that can cut it.
+	Relay bool `json:"relay,omitempty"`
+	TLS   bool `json:"tls,omitempty"`
+	// ClockFaults enables SetClockOffset.
+	ClockFaults bool     `json:"clock_faults,omitempty"`
+	ServerFlags []string `json:"server_flags,omitempty"`
+}
+
+// Cluster operates one local cluster. It is safe for concurrent use.
+type Cluster struct {
+	directory   string
+	executable  string
+	detach      bool
+	description atomic.Pointer[description]
+	ports       portAllocator // guarded by the lock of updateDescription
+
+	mutex    sync.Mutex
+	children map[string][]*child
+}
+
+// Up creates the cluster, or restarts the one in options.Directory. It returns
+// when every server is live and every region is open.
+func Up(ctx context.Context, options Options) (*Cluster, error) {
+	cluster, err := newCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	existing, err := readDescription(cluster.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		existing, err = cluster.create(options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	cluster.description.Store(existing)
+	if err := cluster.startAll(ctx); err != nil {
+		if !existing.Bootstrapped || !options.Detach {
+			err = errors.Join(err, cluster.Kill())
+		}
+		return nil, err
+	}
+	return cluster, nil
+}
+
+// Load returns the cluster in directory. Processes that it starts are detached.
+func Load(directory string) (*Cluster, error) {
+	cluster, err := newCluster(Options{Directory: directory, Detach: true})
+	if err != nil {
+		return nil, err
+	}
+	existing, err := readDescription(cluster.directory)
+	if err != nil {
+		return nil, err
+	}
+	cluster.description.Store(existing)
+	return cluster, nil
+}
+
+func newCluster(options Options) (*Cluster, error) {
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	executable := options.Executable
+	if executable == "" {
+		if executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	return &Cluster{
+		directory: directory, executable: executable, detach: options.Detach, children: map[string][]*child{},
+	}, nil
+}
+
+func (c *Cluster) create(options Options) (*description, error) {
+	options.CoordinatorCount = cmp.Or(options.CoordinatorCount, 3)
+	if options.ServerCount < 3 {
+		return nil, fmt.Errorf("server count is %d, expected at least 3: every write is stored on three servers", options.ServerCount)
+	}
+	if !slices.Contains([]int{1, 3, 5}, options.CoordinatorCount) {
+		return nil, fmt.Errorf("coordinator count is %d, expected 1, 3 or 5", options.CoordinatorCount)
+	}
+	if err := os.MkdirAll(c.directory, 0o755); err != nil {
+		return nil, err
+	}
+	created := &description{Version: descriptionVersion, Options: options}
+	if options.Relay {
+		if err := c.ports.allocateAddresses(&created.RelayAddress); err != nil {
+			return nil, err
+		}
+	}
+	for index := range options.ServerCount + options.CoordinatorCount {
+		role := RoleServer
+		if index >= options.ServerCount {
+			role = RoleCoordinator
+		}
+		if _, err := c.declareNode(created, role); err != nil {
+			return nil, err
+		}
+	}
+	if options.TLS {
+		if err := c.createCertificates(); err != nil {
+			return nil, err
+		}
+	}
+	return created, writeDescription(c.directory, created)
+}
+
+func (c *Cluster) startAll(ctx context.Context) error {
+	if err := c.startRelay(ctx); err != nil {
+		return err
+	}
+	current := c.description.Load()
+	names := listNames(append(current.listNodes(RoleCoordinator), current.listNodes(RoleServer)...))
+	if err := c.spawnNodes(ctx, names...); err != nil {
+		return err
+	}
+	if err := c.waitUntilHealthy(ctx, names...); err != nil {
+		return err
+	}
+	err := c.updateDescription(func(current *description) error {
+		current.Bootstrapped = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.waitUntilAvailable(ctx)
+}
+
+// Down stops the cluster cleanly: the servers first, because they need the
+// coordinators to close their logs. It kills what still runs when ctx ends.
+func (c *Cluster) Down(ctx context.Context) error {
+	return c.stopAll(ctx, syscall.SIGTERM)
+}
+
+// Kill sends SIGKILL to every process of the cluster.
+func (c *Cluster) Kill() error {
+	return c.stopAll(context.Background(), syscall.SIGKILL)
+}
+
+func (c *Cluster) stopAll(ctx context.Context, signal syscall.Signal) error {
+	current := c.description.Load()
+	return errors.Join(
+		c.stopNodes(ctx, signal, listNames(current.listNodes(RoleServer))...),
+		c.stopNodes(ctx, signal, listNames(current.listNodes(RoleCoordinator))...),
+		c.updateDescription(func(current *description) error {
+			c.ports.releaseBlocks()
+			pid := current.RelayPID
+			current.RelayPID = 0
+			return stopProcess(ctx, pid, c.directory, syscall.SIGKILL)
+		}),
+	)
+}
+
+// GetSeeds returns the client addresses of the servers.
+func (c *Cluster) GetSeeds() []string {
+	return slices.Clone(c.description.Load().Seeds)
+}
+
+// ListNodes returns the servers and the coordinators.
+func (c *Cluster) ListNodes() []Node {
+	return slices.Clone(c.description.Load().Nodes)
+}
+
+// GetNode returns the node with the given name.
+func (c *Cluster) GetNode(name string) (Node, error) {
+	node, err := c.description.Load().findNode(name)
+	if err != nil {
+		return Node{}, err
+	}
+	return *node, nil
+}
+
+// GetUsage sums over the processes that this Cluster value started for the node.
+func (c *Cluster) GetUsage(name string) (Usage, error) {
+	c.mutex.Lock()
+	children := c.children[name]
+	c.mutex.Unlock()
+	if len(children) == 0 {
+		return Usage{}, fmt.Errorf("get usage of %q: this program started no process for it", name)
+	}
+	var total Usage
+	for _, started := range children {
+		usage := started.getUsage()
+		total.CPUSeconds += usage.CPUSeconds
+		total.PeakRSSBytes = max(total.PeakRSSBytes, usage.PeakRSSBytes)
+	}
+	return total, nil
+}
+
+func (c *Cluster) getLaunchOptions(current *description) Options {
+	options := current.Options
+	options.Executable, options.Detach = c.executable, c.detach
+	return options
+}
+
+func listNames(nodes []Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	return names
+}

@@ -1,0 +1,172 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// portReleaseTimeout bounds the wait for the kernel to close the sockets of a
+// killed process.
+const portReleaseTimeout = 10 * time.Second
+
+// AddServer creates a server and waits until it is healthy.
+func (c *Cluster) AddServer(ctx context.Context) (Node, error) {
+	var name string
+	err := c.updateDescription(func(current *description) (err error) {
+		name, err = c.declareNode(current, RoleServer)
+		return err
+	})
+	if err == nil {
+		err = c.StartNode(ctx, name)
+	}
+	if err != nil {
+		return Node{}, err
+	}
+	return c.GetNode(name)
+}
+
+// StartNode starts a stopped node and waits until it is healthy.
+func (c *Cluster) StartNode(ctx context.Context, name string) error {
+	if err := c.SpawnNode(ctx, name); err != nil {
+		return err
+	}
+	return c.waitUntilHealthy(ctx, name)
+}
+
+// SpawnNode starts the node's process, unless it runs already.
+func (c *Cluster) SpawnNode(ctx context.Context, name string) error {
+	if err := c.startRelay(ctx); err != nil {
+		return err
+	}
+	return c.spawnNodes(ctx, name)
+}
+
+// StopNode stops a node cleanly.
+func (c *Cluster) StopNode(ctx context.Context, name string) error {
+	return c.stopNodes(ctx, syscall.SIGTERM, name)
+}
+
+// declareNode adds a node to current and returns its name.
+func (c *Cluster) declareNode(current *description, role string) (string, error) {
+	node := Node{Name: fmt.Sprintf("%s-%d", role, len(current.listNodes(role))+1), Role: role}
+	node.DataDirectory = filepath.Join(c.directory, node.Name, "data")
+	addresses := []*string{&node.HTTPAddress}
+	endpoints := []*Endpoint{&node.Peer}
+	if role == RoleServer {
+		addresses = append(addresses, &node.Address, &node.BigtableAddress)
+	} else {
+		endpoints = append(endpoints, &node.Raft)
+	}
+	for _, endpoint := range endpoints {
+		addresses = append(addresses, &endpoint.Listen)
+		if current.Options.Relay {
+			addresses = append(addresses, &endpoint.Advertise)
+		}
+	}
+	if err := c.ports.allocateAddresses(addresses...); err != nil {
+		return "", err
+	}
+	if !current.Options.Relay {
+		node.Peer.Advertise, node.Raft.Advertise = node.Peer.Listen, node.Raft.Listen
+	}
+	if role == RoleServer {
+		current.Seeds = append(current.Seeds, node.Address)
+	} else {
+		node.Address = node.Peer.Listen
+	}
+	current.Nodes = append(current.Nodes, node)
+	return node.Name, nil
+}
+
+func (c *Cluster) spawnNodes(ctx context.Context, names ...string) error {
+	return c.updateDescription(func(current *description) error {
+		for _, name := range names {
+			node, err := current.findNode(name)
+			if err != nil {
+				return err
+			}
+			if isRunning(node.PID, node.DataDirectory) {
+				continue
+			}
+			if err := c.spawnProcess(ctx, current, node); err != nil {
+				return fmt.Errorf("start %s: %w", name, err)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) spawnProcess(ctx context.Context, current *description, node *Node) error {
+	ctx, cancel := context.WithTimeout(ctx, portReleaseTimeout)
+	defer cancel()
+	addresses := []string{node.Address, node.Peer.Listen, node.HTTPAddress}
+	if err := waitUntil(ctx, func() error { return checkAddressesFree(addresses) }); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(node.DataDirectory, 0o755); err != nil {
+		return err
+	}
+	started, err := startChild(c.getLaunchOptions(current), c.getLogPath(node.Name), c.buildArguments(current, node))
+	if err != nil {
+		return err
+	}
+	node.PID = started.pid
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.children[node.Name] = append(c.children[node.Name], started)
+	return nil
+}
+
+func (c *Cluster) stopNodes(ctx context.Context, signal syscall.Signal, names ...string) error {
+	var group errgroup.Group
+	stoppedPIDs := map[int]bool{}
+	for _, name := range names {
+		node, err := c.GetNode(name)
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		stoppedPIDs[node.PID] = true
+		group.Go(func() error {
+			err := stopProcess(ctx, node.PID, node.DataDirectory, signal)
+			if started := c.getLastChild(name); err == nil && started != nil && started.pid == node.PID {
+				<-started.exited
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.updateDescription(func(current *description) error {
+		for index := range current.Nodes {
+			if stoppedPIDs[current.Nodes[index].PID] {
+				current.Nodes[index].PID = 0
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) getLastChild(name string) *child {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if children := c.children[name]; len(children) > 0 {
+		return children[len(children)-1]
+	}
+	return nil
+}
+
+func (c *Cluster) getLogPath(name string) string {
+	return filepath.Join(c.directory, name, "node.log")
+}
+
+func (c *Cluster) getClockOffsetPath(name string) string {
+	return filepath.Join(c.directory, name, "clock-offset")
+}

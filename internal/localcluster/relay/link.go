@@ -1,0 +1,59 @@
+package relay
+
+import (
+	"net"
+	"sync"
+)
+
+const copyBufferBytes = 64 << 10
+
+// relayLink forwards one connection to target, the port of the node nodeName.
+func (r *relay) relayLink(inbound *net.TCPConn, nodeName, target string) {
+	defer inbound.Close()
+	// The dialer's name is looked up only when a cut is in force.
+	getDialerName := sync.OnceValue(func() string {
+		nodes, err := r.listNodes()
+		if err != nil {
+			return ""
+		}
+		return identifyDialer(inbound, nodes)
+	})
+	getForwardCut := func() Cut { return Cut{From: getDialerName(), To: nodeName} }
+	getBackwardCut := func() Cut { return Cut{From: nodeName, To: getDialerName()} }
+
+	// A TCP handshake, and a refusal, need both directions.
+	r.waitUntilOpen(getForwardCut)
+	r.waitUntilOpen(getBackwardCut)
+	outbound, err := net.Dial("tcp", target)
+	if err != nil {
+		_ = inbound.SetLinger(0) // A reset is the closest signal to a refusal.
+		return
+	}
+	var group sync.WaitGroup
+	group.Go(func() { r.copyStream(outbound, inbound, getForwardCut) })
+	r.copyStream(inbound, outbound, getBackwardCut)
+	group.Wait()
+}
+
+// copyStream copies until source ends, then closes destination.
+func (r *relay) copyStream(destination, source net.Conn, getCut func() Cut) {
+	defer destination.Close()
+	buffer := make([]byte, copyBufferBytes)
+	for {
+		length, readErr := source.Read(buffer)
+		r.waitUntilOpen(getCut)
+		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+func (r *relay) waitUntilOpen(getCut func() Cut) {
+	for current := r.current.Load(); len(current.cuts) > 0 && current.cuts[getCut()]; current = r.current.Load() {
+		select {
+		case <-current.replaced:
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
