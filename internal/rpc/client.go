@@ -58,7 +58,7 @@ func (c *Client) Call(ctx context.Context, method Method, payload []byte) ([]byt
 		return reply, err
 	case <-ctx.Done():
 	}
-	if canceled, sent := pending.cancel(); canceled {
+	if canceled, sent := pending.Abandon(); canceled {
 		return nil, c.newContextError(ctx.Err(), sent)
 	}
 	err := <-done
@@ -166,11 +166,12 @@ type PendingCall struct {
 // Cancel reports whether it prevented the call's callback from running. The
 // peer may still execute the request.
 func (p PendingCall) Cancel() bool {
-	canceled, _ := p.cancel()
+	canceled, _ := p.Abandon()
 	return canceled
 }
 
-func (p PendingCall) cancel() (canceled, sent bool) {
+// Abandon is Cancel that also reports whether the peer may receive the request.
+func (p PendingCall) Abandon() (canceled, sent bool) {
 	if p.conn == nil {
 		return false, false
 	}
