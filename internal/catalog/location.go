@@ -34,7 +34,9 @@ func (l Location) GetCause() pb.RouteCause { return pb.RouteCause(l.stamp & (1<<
 // equals the previous end key is omitted.
 func packLocations(entries iter.Seq[Entry[assignment]]) []byte {
 	var packed, previousEnd []byte
+	var count uint64
 	for entry := range entries {
+		count++
 		if bytes.Equal(entry.Start, previousEnd) {
 			entry.Start = nil
 		}
@@ -43,15 +45,15 @@ func packLocations(entries iter.Seq[Entry[assignment]]) []byte {
 		packed = binary.AppendUvarint(binary.AppendUvarint(packed, location.ServerID), location.stamp)
 		previousEnd = entry.End
 	}
-	return packed
+	return append(binary.AppendUvarint(nil, count), packed...)
 }
 
 // UnpackLocations decodes the routes of a pb.RouteUpdate. The keys alias packed.
 func UnpackLocations(packed []byte) ([]Entry[Location], error) {
-	var entries []Entry[Location]
 	var previousEnd []byte
 	decoder := row.NewDecoder(packed)
-	for !decoder.IsEmpty() {
+	entries := make([]Entry[Location], decoder.ReadCount())
+	for index := range entries {
 		keys := decoder.ReadRange()
 		if len(keys.Start) == 0 {
 			keys.Start = previousEnd
@@ -59,9 +61,9 @@ func UnpackLocations(packed []byte) ([]Entry[Location], error) {
 		location := Location{decoder.ReadUvarint(), decoder.ReadUvarint()}
 		if keys.IsEmpty() || location.GetVersion() == 0 {
 			return nil, fmt.Errorf("packed route %d has version=%d and range [%.64q, %.64q): %w",
-				len(entries), location.GetVersion(), keys.Start, keys.End, row.ErrMalformed)
+				index, location.GetVersion(), keys.Start, keys.End, row.ErrMalformed)
 		}
-		entries, previousEnd = append(entries, Entry[Location]{keys.Start, keys.End, location}), keys.End
+		entries[index], previousEnd = Entry[Location]{keys.Start, keys.End, location}, keys.End
 	}
 	return entries, decoder.Finish("packed routes")
 }

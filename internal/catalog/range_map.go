@@ -60,12 +60,12 @@ func (m *RangeMap[V]) IterateSince(version int64) iter.Seq[Entry[V]] {
 	return m.iterateChunks(0, len(m.chunks), version)
 }
 
-// iterateBatch yields the batch of entries that includes Find(key, before).
-// Batches are aligned, so that requests for different keys do not overlap.
-func (m *RangeMap[V]) iterateBatch(key []byte, before bool) iter.Seq[Entry[V]] {
+// findBatch returns the chunks [first, end) that a client loads for
+// Find(key, before). Batches are aligned, so that they do not overlap.
+func (m *RangeMap[V]) findBatch(key []byte, before bool) (first, end int) {
 	const batchChunkCount = 256
-	first := max(m.firstKeys.findFloor(key, before), 0) / batchChunkCount * batchChunkCount
-	return m.iterateChunks(first, min(first+batchChunkCount, len(m.chunks)), 0)
+	first = max(m.firstKeys.findFloor(key, before), 0) / batchChunkCount * batchChunkCount
+	return first, min(first+batchChunkCount, len(m.chunks))
 }
 
 func (m *RangeMap[V]) iterateChunks(first, end int, sinceVersion int64) iter.Seq[Entry[V]] {
@@ -118,6 +118,7 @@ func (m *RangeMap[V]) Update(entries []Entry[V]) *RangeMap[V] {
 // overlayEntries is Update for sorted, disjoint entries.
 func (m *RangeMap[V]) overlayEntries(entries []Entry[V]) *RangeMap[V] {
 	builder := mapBuilder[V]{result: &RangeMap[V]{chunks: make([]chunk[V], 0, len(m.chunks))}}
+	builder.values, builder.keys.ends = make([]V, 0, len(entries)+2), make([]uint32, 0, len(entries)+2)
 	if len(m.chunks) == 0 {
 		builder.overlayEntry(Entry[V]{}, entries)
 	}
@@ -196,7 +197,7 @@ func (b *mapBuilder[V]) flushBoundaries() {
 		}
 		b.appendChunk(created)
 	}
-	b.keys, b.values = keyList{}, nil
+	b.keys, b.values = keyList{b.keys.data[:0], b.keys.ends[:0]}, b.values[:0]
 }
 
 func (b *mapBuilder[V]) appendChunk(next chunk[V]) {

@@ -46,7 +46,7 @@ func (s *Snapshot) NewRedirectError(target wire.Target) error {
 func ParseRedirectError(err error) *pb.RouteUpdate {
 	refusal, found := errors.AsType[*rpc.Error](err)
 	update := &pb.RouteUpdate{}
-	if !found || refusal.Code != rpc.CodeWrongServer || proto.Unmarshal(refusal.Detail, update) != nil {
+	if !found || refusal.Code != rpc.CodeWrongServer || proto.Unmarshal(refusal.Detail, update) != nil || update.Version == 0 {
 		return nil
 	}
 	return update

@@ -20,8 +20,8 @@ const (
 	// failoverBatchTimeout bounds how long a poll withholds the first reassigned
 	// regions of a failure while others still lack an owner.
 	failoverBatchTimeout = 200 * time.Millisecond
-	// maxCachedDeltaCount bounds the encoded deltas kept for one snapshot.
-	maxCachedDeltaCount = 16
+	// maxPackedSubsetCount bounds the encoded loads and deltas kept for one snapshot.
+	maxPackedSubsetCount = 16
 )
 
 // ServiceConfig configures a Service.
@@ -93,8 +93,9 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 	if err := s.checkReadRight(ctx, table); err != nil {
 		return nil, err
 	}
-	batch := snapshot.routes[table.Id].iterateBatch(request.Key, request.Before)
-	return s.newUpdate(snapshot, map[uint64][]byte{table.Id: packLocations(batch)}), nil
+	batch := routeSubset{tableID: table.Id}
+	batch.firstChunk, batch.endChunk = snapshot.routes[table.Id].findBatch(request.Key, request.Before)
+	return s.newUpdate(snapshot, map[uint64][]byte{table.Id: s.getSharedAnswers(snapshot).packRoutes(batch)}), nil
 }
 
 func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest) (*pb.RouteUpdate, error) {
@@ -110,7 +111,8 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 	for tableID, version := range request.SinceVersions {
 		// A revoked right on one table must not stop the others from rerouting.
 		if table := snapshot.tables[tableID]; table != nil && s.checkReadRight(ctx, table) == nil {
-			routes[tableID] = s.getSharedAnswers(snapshot).packDelta(tableID, version)
+			delta := routeSubset{tableID: tableID, endChunk: len(snapshot.routes[tableID].chunks), sinceVersion: version}
+			routes[tableID] = s.getSharedAnswers(snapshot).packRoutes(delta)
 		}
 	}
 	return s.newUpdate(snapshot, routes), nil
@@ -183,7 +185,7 @@ func (s *Service) getSharedAnswers(snapshot *Snapshot) *sharedAnswers {
 	return s.shared
 }
 
-// sharedAnswers computes once what all the polls that one snapshot wakes need.
+// sharedAnswers computes once what the many requests for one snapshot need.
 type sharedAnswers struct {
 	snapshot    *Snapshot
 	listServers func() []*pb.Server
@@ -191,18 +193,20 @@ type sharedAnswers struct {
 	isFullyAssigned func() bool
 
 	mutex  sync.Mutex
-	deltas map[deltaKey][]byte
+	packed map[routeSubset][]byte
 }
 
-type deltaKey struct {
-	tableID      uint64
-	sinceVersion int64
+// routeSubset is the routes newer than sinceVersion in some chunks of a table.
+type routeSubset struct {
+	tableID              uint64
+	firstChunk, endChunk int
+	sinceVersion         int64
 }
 
 func newSharedAnswers(snapshot *Snapshot) *sharedAnswers {
 	return &sharedAnswers{
 		snapshot: snapshot,
-		deltas:   map[deltaKey][]byte{},
+		packed:   map[routeSubset][]byte{},
 		listServers: sync.OnceValue(func() []*pb.Server {
 			servers := snapshot.ListServers()
 			for index, server := range servers {
@@ -221,15 +225,14 @@ func newSharedAnswers(snapshot *Snapshot) *sharedAnswers {
 	}
 }
 
-func (a *sharedAnswers) packDelta(tableID uint64, sinceVersion int64) []byte {
+func (a *sharedAnswers) packRoutes(subset routeSubset) []byte {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	key := deltaKey{tableID, sinceVersion}
-	packed, found := a.deltas[key]
+	packed, found := a.packed[subset]
 	if !found {
-		packed = packLocations(a.snapshot.routes[tableID].IterateSince(sinceVersion))
-		if len(a.deltas) < maxCachedDeltaCount {
-			a.deltas[key] = packed
+		packed = packLocations(a.snapshot.routes[subset.tableID].iterateChunks(subset.firstChunk, subset.endChunk, subset.sinceVersion))
+		if len(a.packed) < maxPackedSubsetCount {
+			a.packed[subset] = packed
 		}
 	}
 	return packed

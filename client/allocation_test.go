@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+const constantPageRowCount = 1000
+
+// buildPage returns rowCount rows of eight columns.
+func buildPage(rowCount int) []byte {
+	var page row.PageBuilder
+	for index := range rowCount {
+		var builder row.Builder
+		var delta row.Delta
+		for column := range 8 {
+			builder.AddCell(&Cell{Family: []byte("m"), Qualifier: fmt.Append(nil, "c", column), Value: make([]byte, 16)})
+		}
+		builder.Build(fmt.Appendf(nil, "%021d", index), &delta)
+		page.AppendRow(&delta.Row)
+	}
+	return page.GetBuffer()
+}
+
+// startConstantServer returns the loopback address of a server that has 8,000
+// regions and constant replies, and does not allocate.
+func startConstantServer(t testing.TB) string {
+	listener, err := transport.TCP{}.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	delta := &pb.CatalogDelta{
+		Version: 9000, HasTables: true, Tables: []*pb.Table{{Id: 1, Name: testTableName, State: pb.Table_STATE_READY}},
+		Servers: []*pb.Server{{Id: 1, ClientAddress: listener.Addr().String(), Live: true}},
+	}
+	for index := range 8000 {
+		delta.Routes = append(delta.Routes, &pb.Route{
+			TableId: 1, ServerId: 1, Version: int64(index + 1),
+			StartKey: fmt.Appendf(nil, "%010d", index), EndKey: fmt.Appendf(nil, "%010d", index+1),
+		})
+	}
+	replica := catalog.NewReplica()
+	require.NoError(t, replica.Apply(delta))
+	server := rpc.NewServer(slog.New(slog.DiscardHandler))
+	catalog.NewService(catalog.ServiceConfig{Replica: replica}).Register(server)
+	for method, reply := range map[rpc.Method][]byte{
+		wire.MethodGet:    buildPage(1),
+		wire.MethodMutate: new(Result).Append(nil),
+		wire.MethodScan:   wire.AppendScanTrailer(buildPage(constantPageRowCount), wire.ScanTrailer{IsEnd: true}),
+	} {
+		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
+	}
+	server.Serve(listener)
+	t.Cleanup(server.Close)
+	return listener.Addr().String()
+}
+
+// openWarmOperations opens a client and returns operations that have run once.
+func openWarmOperations(t testing.TB, address string) map[string]func() {
+	client, err := Open(Config{Seeds: []string{address}})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	table, key := client.Table(testTableName), []byte("0000004000#1700000000")
+	var buffer Buffer
+	var mutation Mutation
+	failOnError := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx := context.Background()
+	operations := map[string]func(){
+		"get": func() {
+			_, err := table.GetInto(ctx, key, nil, &buffer)
+			failOnError(err)
+		},
+		"mutate": func() {
+			_, err := table.Mutate(ctx, mutation.Reset(key).Set("m", "c0", key))
+			failOnError(err)
+		},
+		"scan of 1000 rows": func() {
+			for _, err := range table.Scan(ctx, Range{Start: key}, ScanOptions{}) {
+				failOnError(err)
+			}
+		},
+	}
+	for _, operation := range operations {
+		operation()
+	}
+	return operations
+}
+
+func TestWarmOperationsAllocateNothingPerRow(t *testing.T) {
+	operations := openWarmOperations(t, startConstantServer(t))
+	// The race detector makes sync.Pool drop a quarter of the buffers.
+	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["get"]), 2.0)
+	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 rows"]), 10.0)
+}
+
+func BenchmarkOperation(b *testing.B) {
+	for name, operation := range openWarmOperations(b, startConstantServer(b)) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				operation()
+			}
+		})
+	}
+}
+
+func BenchmarkColdStart(b *testing.B) {
+	address := startConstantServer(b)
+	measureHeap := func() float64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc)
+	}
+	initialBytes := measureHeap()
+	b.ReportAllocs()
+	for b.Loop() {
+		openWarmOperations(b, address)
+	}
+	b.ReportMetric((measureHeap()-initialBytes)/float64(b.N), "retained-B/client")
+}

@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+func TestStaleReplicaDoesNotReportMissingTable(t *testing.T) {
+	replica := newTestReplica(t)
+	synchronizeErr := errors.New("no coordinator is reachable")
+	service := NewService(ServiceConfig{Replica: replica, Synchronize: func(context.Context) error {
+		if synchronizeErr != nil {
+			return synchronizeErr
+		}
+		created := &pb.Table{Id: 8, Name: "created", State: pb.Table_STATE_READY}
+		return replica.Apply(&pb.CatalogDelta{SinceVersion: 10, Version: 11, HasTables: true, Tables: []*pb.Table{created}})
+	}})
+	_, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "readings"})
+	require.NoError(t, err, "a known table needs no coordinator")
+	_, err = service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "created"})
+	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+
+	synchronizeErr = nil
+	update, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "created"})
+	require.NoError(t, err)
+	require.Contains(t, update.Routes, uint64(8))
+}
+
+func TestRoutesNeedReadRight(t *testing.T) {
+	service := NewService(ServiceConfig{Replica: newTestReplica(t), CanRead: func(transport.Identity, *pb.Table) bool { return false }})
+	_, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "readings"})
+	require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(err))
+	update, err := service.pollRoutes(t.Context(), &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 1}})
+	require.NoError(t, err)
+	require.Empty(t, update.Routes)
+	tables, err := service.listTables(t.Context(), nil)
+	require.NoError(t, err)
+	require.Empty(t, tables.Tables)
+}
+
+func TestPollEndsOnlyWithDepartureOrTimeout(t *testing.T) {
+	moved := []*pb.Route{newRoute(1, "", "b", 2, 11)}
+	for name, testCase := range map[string]struct {
+		delta              *pb.CatalogDelta
+		expectedDuration   time.Duration
+		expectedRouteCount int
+	}{
+		"move":                     {&pb.CatalogDelta{Routes: moved}, PollDuration, 1},
+		"fence before recovery":    {&pb.CatalogDelta{Servers: []*pb.Server{newServer(1, false)}}, PollDuration, 0},
+		"stop of a drained server": {&pb.CatalogDelta{Routes: moved, Servers: []*pb.Server{newServer(1, false)}}, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				replica := newTestReplica(t)
+				testCase.delta.SinceVersion, testCase.delta.Version = 10, 11
+				require.NoError(t, replica.Apply(testCase.delta))
+				start := time.Now()
+				request := &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 10}}
+				update, err := NewService(ServiceConfig{Replica: replica}).pollRoutes(t.Context(), request)
+				require.NoError(t, err)
+				require.Equal(t, testCase.expectedDuration, time.Since(start))
+				entries, err := UnpackLocations(update.Routes[testTableID])
+				require.NoError(t, err)
+				require.Len(t, entries, testCase.expectedRouteCount)
+			})
+		})
+	}
+}
+
+func TestRedirectCarriesRouteBeforeKey(t *testing.T) {
+	redirect := newTestReplica(t).GetSnapshot().NewRedirectError(wire.Target{TableID: testTableID, Key: []byte("c"), Before: true})
+	update := ParseRedirectError(redirect)
+	entries, err := UnpackLocations(update.Routes[testTableID])
+	require.NoError(t, err)
+	require.Equal(t, []Entry[Location]{{[]byte("b"), []byte("c"), NewLocation(2, 5, pb.RouteCause_ROUTE_CAUSE_CREATE)}}, entries)
+	require.EqualValues(t, 2, update.Servers[0].Id)
+}
+
+func TestRedirectWithoutVersionIsIgnored(t *testing.T) {
+	require.Nil(t, ParseRedirectError(rpc.Errorf(rpc.CodeWrongServer, "region is closed")))
+}
+
+func FuzzUnpackLocations(f *testing.F) {
+	entries := []Entry[assignment]{convertToEntry(newRoute(1, "a", "b", 1, 5)), convertToEntry(newRoute(2, "b", "", 2, 6))}
+	f.Add(packLocations(new(RangeMap[assignment]).Update(entries).IterateSince(0)))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		entries, err := UnpackLocations(packed)
+		if err != nil {
+			return
+		}
+		locations := new(RangeMap[Location]).Update(append([]Entry[Location]{}, entries...))
+		for _, entry := range entries {
+			actual, _ := locations.Find(entry.Start, false)
+			require.GreaterOrEqual(t, actual.Value.GetVersion(), entry.Value.GetVersion())
+		}
+	})
+}
