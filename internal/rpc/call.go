@@ -32,7 +32,10 @@ func (c *Call) GetIdentity() transport.Identity { return c.conn.identity }
 
 // GetConnectionContext returns the context that ends with the caller's
 // connection. All calls of one connection return the same value.
-func (c *Call) GetConnectionContext() context.Context { return c.conn.ctx }
+func (c *Call) GetConnectionContext() context.Context {
+	c.conn.isWatched = true
+	return c.conn.ctx
+}
 
 // GetReplyBuffer returns an empty slice inside the output buffer. A payload
 // that is appended to it and passed to Reply is not copied.
@@ -69,7 +72,7 @@ func (c *Call) Detach() Responder {
 // RunAsync answers the call with the result of handler.
 func (c *Call) RunAsync(handler AsyncHandler) {
 	responder, payload := c.Detach(), slices.Clone(c.Payload)
-	ctx, cancel := c.conn.ctx, func() {}
+	ctx, cancel := c.GetConnectionContext(), func() {}
 	if c.Timeout > 0 {
 		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
 	}

@@ -118,6 +118,9 @@ func (c *Client) getConnLocked() (*clientConn, error) {
 func (c *Client) Connect(ctx context.Context) (lost <-chan struct{}, err error) {
 	c.mutex.Lock()
 	conn, err := c.getConnLocked()
+	if err == nil {
+		conn.isWatched = true
+	}
 	c.mutex.Unlock()
 	if err != nil {
 		return nil, err

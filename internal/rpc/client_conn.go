@@ -24,6 +24,7 @@ type clientConn struct {
 
 	// client.mutex guards these fields.
 	established bool
+	isWatched   bool // by a caller of Connect
 	lastCallID  uint32
 	pending     map[uint32]func([]byte, error)
 }
@@ -108,7 +109,12 @@ func (c *clientConn) handleFrame(h header, payload []byte) error {
 }
 
 func (c *clientConn) handleOversizedFrame(header, error) {}
-func (c *clientConn) finishBatch()                       {}
+
+func (c *clientConn) finishBatch() (needsEnd bool) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	return len(c.pending) > 0 || c.isWatched
+}
 
 // fail ends the connection. The first failure is the one reported.
 func (c *clientConn) fail(failure Failure, err error) {

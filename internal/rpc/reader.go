@@ -1,9 +1,15 @@
 package rpc
 
-import "net"
+import (
+	"net"
+
+	"github.com/kobalt-grid/regiondb/internal/transport"
+)
 
 const (
-	idleReadBytes = 2 << 10
+	readBytes = 64 << 10
+	// blockingReadBytes is what an idle connection holds if it cannot read without blocking.
+	blockingReadBytes = 4 << 10
 	// maxReadAheadBytes bounds the memory that a header alone can claim.
 	maxReadAheadBytes = 2 << 20
 )
@@ -14,64 +20,86 @@ type frameHandler interface {
 	handleFrame(h header, payload []byte) error
 	// handleOversizedFrame precedes the failure of the connection with err.
 	handleOversizedFrame(h header, err error)
-	// finishBatch follows the frames of one read.
-	finishBatch()
+	// finishBatch follows the frames of one read. It reports whether the end
+	// of the stream must be noticed even if nothing more is written.
+	finishBatch() (needsEnd bool)
+}
+
+// frameReader splits a stream into frames.
+type frameReader struct {
+	handler frameHandler
+	partial *buffer // an incomplete frame, or nil
 }
 
 // readFrames passes frames to handler until conn or handler fails.
 func readFrames(conn net.Conn, handler frameHandler) error {
-	idle := make([]byte, idleReadBytes)
-	var partial *buffer // an incomplete frame
+	r := &frameReader{handler: handler}
+	read, capacityBytes := conn.Read, blockingReadBytes
+	readAvailable := func() (err error) {
+		for hasMore := true; hasMore && err == nil; {
+			hasMore, err = r.readBatch(read, capacityBytes)
+		}
+		return err
+	}
+	if nonBlocking, ok := conn.(transport.NonBlockingReader); ok {
+		read, capacityBytes = nonBlocking.TryRead, readBytes
+		return nonBlocking.WatchReadable(readAvailable)
+	}
 	for {
-		target := idle[:0]
-		if partial != nil {
-			target = partial.data
-		}
-		byteCount, err := conn.Read(target[len(target):cap(target)])
-		if byteCount == 0 && err != nil {
+		if err := readAvailable(); err != nil {
 			return err
-		}
-		data := target[:len(target)+byteCount]
-		rest, missingBytes, err := parseFrames(data, handler)
-		handler.finishBatch()
-		if err != nil {
-			return err
-		}
-		switch {
-		case len(rest) > 0:
-			if partial == nil {
-				partial = acquireBuffer(32 << 10)
-			}
-			if len(rest) == len(data) && len(target) > 0 {
-				partial.data = data
-			} else {
-				partial.data = append(partial.data[:0], rest...)
-			}
-			partial = partial.reserve(min(missingBytes, maxReadAheadBytes))
-		case partial != nil:
-			partial.release()
-			partial = nil
 		}
 	}
 }
 
-// parseFrames handles the complete frames in data. It returns the incomplete
-// frame that follows, and a lower bound of the bytes that it lacks.
-func parseFrames(data []byte, handler frameHandler) (rest []byte, missingBytes int, err error) {
-	for len(data) >= headerBytes {
-		h := decodeHeader(data)
+// readBatch reads once and handles the complete frames. After a short read,
+// another one could only find the end of the stream, so it is normally
+// skipped: a request then costs one system call to read, not two.
+func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes int) (hasMore bool, err error) {
+	b := r.partial
+	if b == nil {
+		b = acquireBuffer(capacityBytes)
+	}
+	space := b.data[len(b.data):cap(b.data)]
+	byteCount, err := read(space)
+	if byteCount > 0 {
+		b.data = b.data[:len(b.data)+byteCount]
+		var missingBytes int
+		var parseErr error
+		b.data, missingBytes, parseErr = parseFrames(b.data, r.handler)
+		hasMore = r.handler.finishBatch() || byteCount == len(space) || len(b.data) > 0
+		if parseErr != nil {
+			return false, parseErr
+		}
+		b = b.reserve(min(missingBytes, maxReadAheadBytes))
+	}
+	if r.partial = b; len(b.data) == 0 {
+		b.release()
+		r.partial = nil
+	}
+	return hasMore, err
+}
+
+// parseFrames handles the complete frames in data and moves the incomplete one
+// to the front. It also returns a lower bound of the bytes that this one lacks.
+func parseFrames(data []byte, handler frameHandler) (incomplete []byte, missingBytes int, err error) {
+	rest, frameBytes := data, headerBytes
+	for len(rest) >= headerBytes {
+		h := decodeHeader(rest)
 		if err := checkPayloadSize(int(h.payloadBytes)); err != nil {
 			handler.handleOversizedFrame(h, err)
 			return nil, 0, err
 		}
-		end := headerBytes + int(h.payloadBytes)
-		if len(data) < end {
-			return data, end - len(data), nil
+		if frameBytes += int(h.payloadBytes); len(rest) < frameBytes {
+			break
 		}
-		if err := handler.handleFrame(h, data[headerBytes:end:end]); err != nil {
+		if err := handler.handleFrame(h, rest[headerBytes:frameBytes:frameBytes]); err != nil {
 			return nil, 0, err
 		}
-		data = data[end:]
+		rest, frameBytes = rest[frameBytes:], headerBytes
 	}
-	return data, headerBytes - len(data), nil
+	if len(rest) < len(data) {
+		data = append(data[:0], rest...)
+	}
+	return data, frameBytes - len(data), nil
 }

@@ -127,8 +127,9 @@ type serverConn struct {
 	detachedCount atomic.Int32
 
 	// Only the reader uses these fields.
-	call    Call
-	replies *buffer // inline replies of the current batch
+	call      Call
+	replies   *buffer // inline replies of the current batch
+	isWatched bool    // a handler has received ctx
 }
 
 func (c *serverConn) handleFrame(h header, payload []byte) error {
@@ -137,9 +138,9 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	}
 	if c.writer.unwrittenBytes.Load() > pauseBacklogBytes {
 		c.writer.waitForBacklog(pauseBacklogBytes, c.ctx.Done())
-		if err := c.ctx.Err(); err != nil {
-			return err
-		}
+	}
+	if err := c.ctx.Err(); err != nil {
+		return err
 	}
 	call := &c.call
 	call.id, call.Method, call.Payload = h.callID, Method(h.kind), payload
@@ -161,7 +162,7 @@ func (c *serverConn) handleOversizedFrame(h header, err error) {
 	c.call.ReplyError(err)
 }
 
-func (c *serverConn) finishBatch() {
+func (c *serverConn) finishBatch() (needsEnd bool) {
 	switch {
 	case c.replies.getLength() > 0:
 		c.writer.enqueueBuffer(c.replies)
@@ -170,4 +171,5 @@ func (c *serverConn) finishBatch() {
 		c.replies.release()
 	}
 	c.replies = nil
+	return c.isWatched
 }

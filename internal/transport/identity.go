@@ -32,8 +32,8 @@ type Identity struct {
 
 // GetIdentity returns the peer of conn, which must have transferred data.
 func GetIdentity(conn net.Conn) Identity {
-	if encrypted, ok := conn.(*tlsConn); ok {
-		return GetTLSIdentity(new(encrypted.session.ConnectionState()))
+	if encrypted, ok := conn.(interface{ ConnectionState() tls.ConnectionState }); ok {
+		return GetTLSIdentity(new(encrypted.ConnectionState()))
 	}
 	return GetTLSIdentity(nil)
 }

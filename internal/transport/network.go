@@ -12,6 +12,17 @@ type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
+// NonBlockingReader is a connection that needs no buffer while it waits for data.
+type NonBlockingReader interface {
+	// WatchReadable calls onReadable at once and whenever data may have arrived,
+	// until that fails or the connection is closed. onReadable must call
+	// TryRead until a read is short, and must not close the connection.
+	WatchReadable(onReadable func() error) error
+	// TryRead reads the bytes that have arrived, if any. A short read may hide
+	// the end of the stream until the next TryRead, unless it returns 0 bytes.
+	TryRead(buffer []byte) (int, error)
+}
+
 // NonBlockingWriter is a connection that can write without waiting for its peer.
 type NonBlockingWriter interface {
 	// TryWrite consumes a prefix of data and returns its length. Unless done

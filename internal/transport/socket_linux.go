@@ -22,8 +22,15 @@ func limitRetransmission(descriptor uintptr) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unacknowledgedTimeoutMilliseconds)
 }
 
-// writeSocket returns the number of bytes that the socket accepted. The call
-// cannot block, so it bypasses the scheduler, which would wake its monitor thread.
+// readSocket cannot block, so it bypasses the scheduler, which would wake its
+// monitor thread. So does writeSocket.
+func readSocket(descriptor uintptr, buffer []byte) (int, unix.Errno) {
+	byteCount, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
+	return int(byteCount), errno
+}
+
+// writeSocket returns the number of bytes that the socket accepted.
 func writeSocket(descriptor uintptr, data []byte) int {
 	byteCount, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
 		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)

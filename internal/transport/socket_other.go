@@ -2,10 +2,19 @@
 
 package transport
 
-import "syscall"
+import (
+	"errors"
+	"syscall"
+)
 
 // limitRetransmission keeps the defaults: the options exist only on Linux.
 func limitRetransmission(uintptr) {}
+
+func readSocket(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	byteCount, err := syscall.Read(int(descriptor), buffer)
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return byteCount, errno
+}
 
 // writeSocket returns the number of bytes that the socket accepted.
 func writeSocket(descriptor uintptr, data []byte) int {

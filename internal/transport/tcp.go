@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
+	"os"
 	"syscall"
 	"time"
 )
@@ -56,6 +59,8 @@ func (l tcpListener) Accept() (net.Conn, error) {
 type tcpConn struct {
 	*net.TCPConn
 	raw syscall.RawConn
+	// descriptor is valid during WatchReadable, which keeps it open.
+	descriptor uintptr
 
 	// The state of TryWrite is kept in fields so that it allocates no closure.
 	writeOnce    func(descriptor uintptr) bool
@@ -77,6 +82,33 @@ func newTCPConn(conn *net.TCPConn) (net.Conn, error) {
 		return true
 	}
 	return c, nil
+}
+
+// WatchReadable implements NonBlockingReader. It stays inside one RawConn.Read,
+// because each call of that discards a readiness event that is pending.
+func (c *tcpConn) WatchReadable(onReadable func() error) (err error) {
+	watchErr := c.raw.Read(func(descriptor uintptr) bool {
+		c.descriptor = descriptor
+		err = onReadable()
+		return err != nil
+	})
+	return cmp.Or(err, watchErr)
+}
+
+// TryRead implements NonBlockingReader.
+func (c *tcpConn) TryRead(buffer []byte) (int, error) {
+	for {
+		switch byteCount, errno := readSocket(c.descriptor, buffer); {
+		case errno == 0 && byteCount == 0:
+			return 0, io.EOF
+		case errno == 0:
+			return byteCount, nil
+		case errno == syscall.EAGAIN:
+			return 0, nil
+		case errno != syscall.EINTR:
+			return 0, os.NewSyscallError("read", errno)
+		}
+	}
 }
 
 // TryWrite implements NonBlockingWriter.

@@ -82,6 +82,11 @@ type recordConn struct {
 	net.Conn
 	isEstablished atomic.Bool // before that, writes pass through
 
+	// While a connection is watched, its reads go to nonBlocking.
+	nonBlocking NonBlockingReader
+	isDrained   bool // the last of them was short
+	maySkipRead bool // after a short one
+
 	mutex     sync.Mutex // reads can write too: alerts and key updates
 	unwritten *[]byte
 }
@@ -89,8 +94,13 @@ type recordConn struct {
 func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tls.Config) *tls.Conn) net.Conn {
 	c := &tlsConn{Conn: base, records: recordConn{Conn: base}}
 	c.session = newSession(&c.records, config)
+	if reader, ok := base.(NonBlockingReader); ok {
+		return nonBlockingTLSConn{c, reader}
+	}
 	return c
 }
+
+func (c *tlsConn) ConnectionState() tls.ConnectionState { return c.session.ConnectionState() }
 
 func (c *tlsConn) Read(buffer []byte) (int, error) { return c.session.Read(buffer) }
 
