@@ -45,6 +45,8 @@ func NewRootCommand() *cobra.Command {
 		newDeleteRangeCommand(),
 		newRegionCommand(),
 		newNodeCommand(),
+		newBenchCommand(),
+		newDemoCommand(),
 	)
 	return root
 }
