@@ -598,6 +598,363 @@ func (x *CoordinatorList) GetCoordinators() []*Coordinator {
 	return nil
 }
 
+// GateRequest identifies the caller of a start gate procedure.
+type GateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's configured slots, and its own index among them.
+	Coordinators []*Coordinator `protobuf:"bytes,1,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Slot         uint32         `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Admission: the caller may take its slot from another address.
+	Replace bool `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
+	// Promotion: the learner, and whether it applied the log up to its admission.
+	MemberId      uint64 `protobuf:"fixed64,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateRequest) Reset() {
+	*x = GateRequest{}
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateRequest) ProtoMessage() {}
+
+func (x *GateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateRequest.ProtoReflect.Descriptor instead.
+func (*GateRequest) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GateRequest) GetCoordinators() []*Coordinator {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
+func (x *GateRequest) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *GateRequest) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
+}
+
+func (x *GateRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *GateRequest) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+// GateReport is one coordinator's state in the start gate.
+type GateReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slot  uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Random and constant while the member is stopped and its log unchanged.
+	// Zero while etcd may run.
+	StopId uint64 `protobuf:"fixed64,2,opt,name=stop_id,json=stopId,proto3" json:"stop_id,omitempty"`
+	// Of a stopped member. last_index is zero if it has no readable log.
+	LastTerm    uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CurrentTerm uint64 `protobuf:"varint,5,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
+	// The disk has been part of a cluster that accepted writes.
+	HasServed  bool `protobuf:"varint,6,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
+	Bootstrap  bool `protobuf:"varint,7,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	AcceptRisk bool `protobuf:"varint,8,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
+	// Of a voting member.
+	RaftClusterId uint64 `protobuf:"fixed64,9,opt,name=raft_cluster_id,json=raftClusterId,proto3" json:"raft_cluster_id,omitempty"`
+	HasLeader     bool   `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	IsLeader      bool   `protobuf:"varint,11,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	IsServing     bool   `protobuf:"varint,12,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateReport) Reset() {
+	*x = GateReport{}
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateReport) ProtoMessage() {}
+
+func (x *GateReport) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
+func (*GateReport) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GateReport) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *GateReport) GetStopId() uint64 {
+	if x != nil {
+		return x.StopId
+	}
+	return 0
+}
+
+func (x *GateReport) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *GateReport) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *GateReport) GetCurrentTerm() uint64 {
+	if x != nil {
+		return x.CurrentTerm
+	}
+	return 0
+}
+
+func (x *GateReport) GetHasServed() bool {
+	if x != nil {
+		return x.HasServed
+	}
+	return false
+}
+
+func (x *GateReport) GetBootstrap() bool {
+	if x != nil {
+		return x.Bootstrap
+	}
+	return false
+}
+
+func (x *GateReport) GetAcceptRisk() bool {
+	if x != nil {
+		return x.AcceptRisk
+	}
+	return false
+}
+
+func (x *GateReport) GetRaftClusterId() uint64 {
+	if x != nil {
+		return x.RaftClusterId
+	}
+	return 0
+}
+
+func (x *GateReport) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *GateReport) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *GateReport) GetIsServing() bool {
+	if x != nil {
+		return x.IsServing
+	}
+	return false
+}
+
+// RaftMember is a member of the metastore's Raft group.
+type RaftMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Url           string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	IsLearner     bool                   `protobuf:"varint,4,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftMember) Reset() {
+	*x = RaftMember{}
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftMember) ProtoMessage() {}
+
+func (x *RaftMember) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftMember.ProtoReflect.Descriptor instead.
+func (*RaftMember) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RaftMember) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RaftMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RaftMember) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *RaftMember) GetIsLearner() bool {
+	if x != nil {
+		return x.IsLearner
+	}
+	return false
+}
+
+// Admission lets a coordinator join the Raft group as an empty learner.
+type Admission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaftClusterId uint64                 `protobuf:"fixed64,1,opt,name=raft_cluster_id,json=raftClusterId,proto3" json:"raft_cluster_id,omitempty"`
+	MemberId      uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Members       []*RaftMember          `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// Covers every write that was acknowledged before the admission.
+	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Admission) Reset() {
+	*x = Admission{}
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Admission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Admission) ProtoMessage() {}
+
+func (x *Admission) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Admission.ProtoReflect.Descriptor instead.
+func (*Admission) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Admission) GetRaftClusterId() uint64 {
+	if x != nil {
+		return x.RaftClusterId
+	}
+	return 0
+}
+
+func (x *Admission) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Admission) GetMembers() []*RaftMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Admission) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 var File_regiondb_v1_metastore_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_metastore_proto_rawDesc = "" +
@@ -645,7 +1002,45 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x04 \x01(\tR\tmachineId\"O\n" +
 	"\x0fCoordinatorList\x12<\n" +
-	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinatorsB-Z+github.com/kobalt-grid/regiondb/internal/pbb\x06proto3"
+	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\xb3\x01\n" +
+	"\vGateRequest\x12<\n" +
+	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
+	"\areplace\x18\x03 \x01(\bR\areplace\x12\x1b\n" +
+	"\tmember_id\x18\x04 \x01(\x06R\bmemberId\x12\x1b\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xf9\x02\n" +
+	"\n" +
+	"GateReport\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
+	"\astop_id\x18\x02 \x01(\x06R\x06stopId\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
+	"\fcurrent_term\x18\x05 \x01(\x04R\vcurrentTerm\x12\x1d\n" +
+	"\n" +
+	"has_served\x18\x06 \x01(\bR\thasServed\x12\x1c\n" +
+	"\tbootstrap\x18\a \x01(\bR\tbootstrap\x12\x1f\n" +
+	"\vaccept_risk\x18\b \x01(\bR\n" +
+	"acceptRisk\x12&\n" +
+	"\x0fraft_cluster_id\x18\t \x01(\x06R\rraftClusterId\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\n" +
+	" \x01(\bR\thasLeader\x12\x1b\n" +
+	"\tis_leader\x18\v \x01(\bR\bisLeader\x12\x1d\n" +
+	"\n" +
+	"is_serving\x18\f \x01(\bR\tisServing\"a\n" +
+	"\n" +
+	"RaftMember\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1d\n" +
+	"\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xa6\x01\n" +
+	"\tAdmission\x12&\n" +
+	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1b\n" +
+	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x121\n" +
+	"\amembers\x18\x03 \x03(\v2\x17.regiondb.v1.RaftMemberR\amembers\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndexB-Z+github.com/kobalt-grid/regiondb/internal/pbb\x06proto3"
 
 var (
 	file_regiondb_v1_metastore_proto_rawDescOnce sync.Once
@@ -659,7 +1054,7 @@ func file_regiondb_v1_metastore_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_metastore_proto_rawDescData
 }
 
-var file_regiondb_v1_metastore_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_regiondb_v1_metastore_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_regiondb_v1_metastore_proto_goTypes = []any{
 	(*MetastoreEntry)(nil),       // 0: regiondb.v1.MetastoreEntry
 	(*MetastoreCondition)(nil),   // 1: regiondb.v1.MetastoreCondition
@@ -670,18 +1065,24 @@ var file_regiondb_v1_metastore_proto_goTypes = []any{
 	(*Counter)(nil),              // 6: regiondb.v1.Counter
 	(*Coordinator)(nil),          // 7: regiondb.v1.Coordinator
 	(*CoordinatorList)(nil),      // 8: regiondb.v1.CoordinatorList
+	(*GateRequest)(nil),          // 9: regiondb.v1.GateRequest
+	(*GateReport)(nil),           // 10: regiondb.v1.GateReport
+	(*RaftMember)(nil),           // 11: regiondb.v1.RaftMember
+	(*Admission)(nil),            // 12: regiondb.v1.Admission
 }
 var file_regiondb_v1_metastore_proto_depIdxs = []int32{
-	1, // 0: regiondb.v1.MetastoreTxn.conditions:type_name -> regiondb.v1.MetastoreCondition
-	0, // 1: regiondb.v1.MetastoreTxn.puts:type_name -> regiondb.v1.MetastoreEntry
-	0, // 2: regiondb.v1.MetastoreTxnResult.entries:type_name -> regiondb.v1.MetastoreEntry
-	0, // 3: regiondb.v1.MetastorePage.entries:type_name -> regiondb.v1.MetastoreEntry
-	7, // 4: regiondb.v1.CoordinatorList.coordinators:type_name -> regiondb.v1.Coordinator
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: regiondb.v1.MetastoreTxn.conditions:type_name -> regiondb.v1.MetastoreCondition
+	0,  // 1: regiondb.v1.MetastoreTxn.puts:type_name -> regiondb.v1.MetastoreEntry
+	0,  // 2: regiondb.v1.MetastoreTxnResult.entries:type_name -> regiondb.v1.MetastoreEntry
+	0,  // 3: regiondb.v1.MetastorePage.entries:type_name -> regiondb.v1.MetastoreEntry
+	7,  // 4: regiondb.v1.CoordinatorList.coordinators:type_name -> regiondb.v1.Coordinator
+	7,  // 5: regiondb.v1.GateRequest.coordinators:type_name -> regiondb.v1.Coordinator
+	11, // 6: regiondb.v1.Admission.members:type_name -> regiondb.v1.RaftMember
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metastore_proto_init() }
@@ -695,7 +1096,7 @@ func file_regiondb_v1_metastore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metastore_proto_rawDesc), len(file_regiondb_v1_metastore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
