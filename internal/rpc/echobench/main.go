@@ -57,7 +57,14 @@ func main() {
 	flag.IntVar(&o.replyBytes, "reply-bytes", 200, "size of a reply")
 	flag.DurationVar(&o.duration, "duration", 2*time.Second, "length of the measurement")
 	flag.StringVar(&o.certificateDirectory, "certs", "", "a node's certificate directory, to use TLS")
+	var epoll transport.EpollTCP
+	flag.StringVar(&epoll.Mode, "epoll", "", "serve from event loops that wait as nested, syscall or raw")
+	flag.StringVar(&epoll.LoopCount, "loops", "", "number of event loops")
 	flag.Parse()
+	var base transport.Network = transport.TCP{}
+	if epoll.Mode != "" {
+		base = epoll
+	}
 	credentials, err := security.Load(o.certificateDirectory)
 	if err != nil {
 		log.Fatal(err)
@@ -66,7 +73,7 @@ func main() {
 	if o.isServer {
 		run = runServer
 	}
-	if err := run(o, credentials.NewClientNetwork(transport.TCP{})); err != nil {
+	if err := run(o, credentials.NewClientNetwork(base)); err != nil {
 		log.Fatal(err)
 	}
 }
