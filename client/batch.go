@@ -150,11 +150,25 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 		}
 		if err == nil {
 			entry.finishEntry(reply, nil)
-		} else if plan, err := b.planRetry(&entry.route, entry.write, err); err != nil {
-			entry.finishEntry(nil, err)
-		} else if b.retryRoute == nil || plan.delay < b.retry.delay {
-			b.retryRoute, b.retry = &entry.route, plan
+		} else {
+			b.scheduleRetry(entry, err)
 		}
+	}
+}
+
+// scheduleRetry finishes entry, or makes the next round due in time for it.
+func (b *batch) scheduleRetry(entry *batchEntry, attemptErr error) {
+	plan, err := b.planRetry(&entry.route, entry.write, attemptErr)
+	if err != nil {
+		entry.finishEntry(nil, err)
+		return
+	}
+	// The round may wait for another entry, whose plan starts no poll.
+	if router := b.table.client.router; plan.shouldPoll && !router.cache.Load().isRerouted(b.table.name, &entry.route) {
+		router.startPoll(entry.route.server.connection)
+	}
+	if b.retryRoute == nil || plan.delay < b.retry.delay {
+		b.retryRoute, b.retry = &entry.route, plan
 	}
 }
 

@@ -51,19 +51,17 @@ func (c *Client) releaseCall(finished *call) {
 	}
 }
 
-// sendRequest starts the call on connection, which is nil if the route's owner
-// has left the cluster.
+// sendRequest starts the call, unless connection is nil because the route's
+// owner has left the cluster.
 func (c *call) sendRequest(connection *rpc.Client, method rpc.Method) {
-	if connection == nil {
-		c.onReply(nil, &rpc.TransportError{Address: "owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved})
-		return
+	if connection != nil {
+		c.pending = connection.Send(method, c.request, c.onReply)
 	}
-	c.pending = connection.Send(method, c.request, c.onReply)
 }
 
 // abandonRequest ends the call with reason, unless its reply has arrived.
 func (c *call) abandonRequest(connection *rpc.Client, reason error) error {
-	canceled, sent := c.pending.Cancel(), true
+	canceled, sent := c.pending.Abandon()
 	if !canceled {
 		<-c.done
 		return c.err

@@ -112,9 +112,12 @@ func (o *operation) findRoute(target wire.Target) (result route, err error) {
 // awaitReply returns the result of a sent call. When the server is silent, it
 // abandons the call as soon as the poll finds a new route.
 func (o *operation) awaitReply(current *call, destination *route) error {
+	connection := destination.server.connection
+	if connection == nil {
+		return &rpc.TransportError{Address: "the owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved}
+	}
 	defer current.timer.Stop()
 	current.timer.Reset(min(silenceTimeout, o.table.client.timeout))
-	connection := destination.server.connection
 	select {
 	case <-current.done:
 		return current.err

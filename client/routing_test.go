@@ -223,3 +223,17 @@ func TestInvalidArgumentsSendNothing(t *testing.T) {
 		require.Zero(t, table.client.GetCounters())
 	})
 }
+
+func TestRouteToRemovedServerIsReplaced(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.fabric.CrashHost("server-2")
+		cluster.publishDelta(&pb.CatalogDelta{RemovedServerIds: []uint64{2}})
+		var recovery sync.WaitGroup
+		recovery.Go(func() {
+			time.Sleep(3 * time.Second)
+			cluster.assignRange("b", "", 3, pb.RouteCause_ROUTE_CAUSE_FAILURE)
+		})
+		requireValue(t, table, "b", "")
+		recovery.Wait()
+	})
+}

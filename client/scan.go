@@ -40,7 +40,7 @@ type ScanOptions struct {
 // It is not a snapshot: each page is read when it is fetched, one page ahead of
 // the caller. An error is the last element.
 //
-// A row is valid until the next iteration. [Row.Clone] keeps it.
+// A row is valid only in the iteration that receives it. [Row.Clone] keeps it.
 func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		if options.Limit < 0 {

@@ -16,8 +16,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/security"
 )
 
-// maintenanceTimeout is the default --timeout of commands that copy or rewrite data.
-const maintenanceTimeout = time.Hour
+// The default --timeout of commands that act on every region of a table, and of
+// those that copy or rewrite data.
+const (
+	tableChangeTimeout = 5 * time.Minute
+	maintenanceTimeout = time.Hour
+)
 
 // connectionFlags are the flags with which a command reaches a cluster.
 type connectionFlags struct {

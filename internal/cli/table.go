@@ -27,7 +27,7 @@ func newTableCommand() *cobra.Command {
 		newTableCreateCommand(),
 		newTableListCommand(),
 		newTableAlterCommand(),
-		newClientCommand(drop, maintenanceTimeout, func(run *invocation, arguments []string) error {
+		newClientCommand(drop, tableChangeTimeout, func(run *invocation, arguments []string) error {
 			return run.client.Table(arguments[0]).Drop(run.ctx)
 		}),
 		newClientCommand(grant, client.DefaultTimeout, func(run *invocation, arguments []string) error {
@@ -66,7 +66,7 @@ func newTableCreateCommand() *cobra.Command {
 	}
 	families, notation := addFamilyFlags(command), addNotationFlag(command)
 	splitsPath := command.Flags().String("splits-file", "", "`FILE` with one split key per line")
-	return newClientCommand(command, maintenanceTimeout, func(run *invocation, arguments []string) (err error) {
+	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
 		spec := client.TableSpec{Name: arguments[0], Families: families.listFamilies()}
 		if len(spec.Families) == 0 {
 			return errors.New("expected at least one --family")
@@ -116,7 +116,7 @@ func newTableAlterCommand() *cobra.Command {
 	families := addFamilyFlags(command)
 	dropped := command.Flags().StringSlice("drop-family", nil, "delete the family `NAME` with its cells; repeatable")
 	command.MarkFlagsOneRequired("family", "drop-family", "max-versions", "ttl")
-	return newClientCommand(command, maintenanceTimeout, func(run *invocation, arguments []string) error {
+	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
 		table := run.client.Table(arguments[0])
 		info, err := table.Describe(run.ctx)
 		if err != nil {
