@@ -104,6 +104,15 @@ func (r *Row) DecodeRecord(input []byte) int {
 	return dataEnd
 }
 
+// GetRecordKey returns the key of a record that DecodeRecord accepts.
+func GetRecordKey(record []byte) []byte {
+	if length := int(record[0]); length < 0x80 {
+		return record[1 : 1+length]
+	}
+	start, end := locateBytes(record, 0)
+	return record[start:end]
+}
+
 // AppendProjectedData appends the Data of the columns whose element in isKept is
 // set. The row must have the same timestamp in every cell.
 func (r *Row) AppendProjectedData(buffer []byte, isKept []bool) []byte {

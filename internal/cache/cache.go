@@ -1,0 +1,140 @@
+// Package cache is the block cache of a server.
+//
+// Blocks are appended to segments of 256 KiB, and a set-associative table of
+// 64-bit slots finds them, so the garbage collector sees one pointer per
+// segment. Eviction drops the oldest segment of a queue after moving the blocks
+// that gets have used since they were written.
+//
+// Invariants:
+//   - A returned block is never modified. Segments are not reused: the collector
+//     frees an evicted one when its last reader is done, so reads pin nothing.
+//   - Get takes no lock and does not allocate.
+//   - Blocks of scans displace at most a tenth of the blocks of gets.
+//   - Segments plus reserved bytes stay within the capacity, except that blocks
+//     always keep an eighth of it and each queue keeps its newest segment.
+package cache
+
+import (
+	"math/bits"
+	"sync/atomic"
+)
+
+// Key identifies a block. A key must always name the same bytes.
+type Key [3]uint64
+
+func (k *Key) hash() uint64 {
+	high, low := bits.Mul64(k[0]^0x9e3779b97f4a7c15, k[1]^0xc2b2ae3d27d4eb4f)
+	high, low = bits.Mul64(high^low^k[2], 0xd6e8feb86659fd93)
+	high, low = bits.Mul64(high^low, 0xa0761d6478bd642f)
+	return high ^ low
+}
+
+// Priority states who reads a block.
+type Priority uint8
+
+// The priorities, which are also the indexes of a shard's queues.
+const (
+	// High is for gets, indexes and filters.
+	High Priority = iota
+	// Low is for long scans.
+	Low
+)
+
+// Counters describe a cache.
+type Counters struct {
+	HitCount, MissCount, EvictedBytes       uint64
+	UsedBytes, ReservedBytes, CapacityBytes uint64
+}
+
+const (
+	maxShardCount = 16
+	minShardBytes = 32 << 20
+	stripeCount   = 64
+)
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	shards   []shard
+	capacity int64
+	stripes  [stripeCount]counterStripe
+	reserved atomic.Int64
+}
+
+// counterStripe has a processor cache line to itself.
+type counterStripe struct {
+	_                   [48]byte
+	hitCount, missCount atomic.Uint64
+}
+
+// New returns an empty cache. Segments are allocated as blocks arrive.
+func New(capacityBytes int64) *Cache {
+	shardCount := 1
+	for shardCount < maxShardCount && capacityBytes/int64(2*shardCount) >= minShardBytes {
+		shardCount *= 2
+	}
+	cache := &Cache{shards: make([]shard, shardCount), capacity: capacityBytes}
+	for index := range cache.shards {
+		cache.shards[index].initialize(capacityBytes / int64(shardCount))
+	}
+	return cache
+}
+
+func (c *Cache) getShard(hash uint64) *shard { return &c.shards[int(hash>>16)&(len(c.shards)-1)] }
+
+// Get returns the block, or nil if it is not cached.
+func (c *Cache) Get(key Key, priority Priority) []byte {
+	hash := key.hash()
+	slot, block := c.getShard(hash).find(&key, hash)
+	stripe := &c.stripes[hash>>20%stripeCount]
+	if slot == nil {
+		stripe.missCount.Add(1)
+		return nil
+	}
+	stripe.hitCount.Add(1)
+	if value := slot.Load(); priority == High && value != 0 && value&referencedBit == 0 {
+		slot.CompareAndSwap(value, value|referencedBit)
+	}
+	return block
+}
+
+// Put returns an immutable copy of block, and caches it unless it is larger than
+// MaxBlockBytes.
+func (c *Cache) Put(key Key, block []byte, priority Priority) []byte {
+	if len(block) > MaxBlockBytes {
+		return append([]byte(nil), block...)
+	}
+	hash := key.hash()
+	return c.getShard(hash).put(&key, hash, block, priority, c.getSegmentLimit())
+}
+
+// Reserve charges memory that is held outside the cache, and evicts blocks to
+// make room for it. A negative count releases it.
+func (c *Cache) Reserve(bytes int64) {
+	if c.reserved.Add(bytes); bytes <= 0 {
+		return
+	}
+	limit := c.getSegmentLimit()
+	for index := range c.shards {
+		c.shards[index].shrink(limit)
+	}
+}
+
+// getSegmentLimit returns the number of segments that each shard may hold.
+func (c *Cache) getSegmentLimit() int64 {
+	available := min(max(c.capacity-c.reserved.Load(), c.capacity/8), c.capacity)
+	return available / int64(len(c.shards)) / segmentBytes
+}
+
+// GetCounters returns the current counters.
+func (c *Cache) GetCounters() Counters {
+	counters := Counters{CapacityBytes: uint64(c.capacity), ReservedBytes: uint64(max(c.reserved.Load(), 0))}
+	for index := range c.stripes {
+		counters.HitCount += c.stripes[index].hitCount.Load()
+		counters.MissCount += c.stripes[index].missCount.Load()
+	}
+	for index := range c.shards {
+		counters.UsedBytes += uint64(c.shards[index].segmentCount.Load()) * segmentBytes
+		counters.EvictedBytes += c.shards[index].evictedBytes.Load()
+	}
+	return counters
+}

@@ -1,0 +1,229 @@
+package sstable
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/merge"
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// maxReadAheadBytes bounds one I/O of an iterator.
+const maxReadAheadBytes = 128 << 10
+
+// iterator walks top index, partition and block in one direction.
+type iterator struct {
+	reader  *Reader
+	request *merge.Request
+	file    *metadata
+	// step is 1, or -1 in reverse.
+	step int
+
+	partitionPosition int
+	partition         index
+	blockPosition     int
+	block             block
+	position          int
+	delta             row.Delta
+
+	// window holds the stored blocks of locations. Each cache miss since the last
+	// seek doubles readAheadCount.
+	window         []byte
+	locations      []handle
+	readAheadCount int
+	scratch        []byte
+}
+
+var iteratorPool = sync.Pool{New: func() any { return new(iterator) }}
+
+// NewIterator implements merge.Source.
+func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
+	i := iteratorPool.Get().(*iterator)
+	i.reader, i.request, i.step, i.locations = r, request, 1, i.locations[:0]
+	if request.Reverse {
+		i.step = -1
+	}
+	return i
+}
+
+func (i *iterator) Close() {
+	i.reader, i.request, i.file = nil, nil, nil
+	iteratorPool.Put(i)
+}
+
+func (i *iterator) Seek(key []byte) (*row.Delta, error) {
+	var err error
+	if i.file, err = i.reader.getMetadata(i.request.MayBlock); err != nil {
+		return nil, err
+	}
+	top, reverse := &i.file.topIndex, i.request.Reverse
+	if i.file.isClipped && reverse {
+		key = row.Range{End: key}.Intersect(i.reader.bounds).End
+	} else if i.file.isClipped {
+		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
+	}
+	i.readAheadCount, i.partitionPosition = 1, top.search(key)
+	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
+		i.partitionPosition = top.count
+		return i.enterNextPartition()
+	}
+	if i.partitionPosition == top.count {
+		return nil, nil
+	}
+	if err := i.loadPartition(); err != nil {
+		return nil, err
+	}
+	i.blockPosition = min(i.partition.search(key), i.partition.count-1)
+	if err := i.loadBlock(); err != nil {
+		return nil, err
+	}
+	if i.position = i.block.search(key); reverse {
+		i.position--
+	}
+	return i.decodeCurrent()
+}
+
+func (i *iterator) Next() (*row.Delta, error) {
+	i.position += i.step
+	return i.decodeCurrent()
+}
+
+// decodeCurrent returns the entry at position, which may be just off the block.
+func (i *iterator) decodeCurrent() (*row.Delta, error) {
+	if uint(i.position) >= uint(i.block.count) {
+		i.blockPosition += i.step
+		return i.enterBlock()
+	}
+	i.block.decodeDelta(i.position, &i.delta)
+	if i.file.isClipped && !i.reader.bounds.Contains(i.delta.Key) {
+		return nil, nil
+	}
+	return &i.delta, nil
+}
+
+// getFirstPosition returns where the iterator enters a list of count elements.
+func (i *iterator) getFirstPosition(count int) int {
+	if i.step < 0 {
+		return count - 1
+	}
+	return 0
+}
+
+func (i *iterator) enterBlock() (*row.Delta, error) {
+	if uint(i.blockPosition) >= uint(i.partition.count) {
+		return i.enterNextPartition()
+	}
+	if err := i.loadBlock(); err != nil {
+		return nil, err
+	}
+	i.position = i.getFirstPosition(i.block.count)
+	return i.decodeCurrent()
+}
+
+func (i *iterator) enterNextPartition() (*row.Delta, error) {
+	if i.partitionPosition += i.step; uint(i.partitionPosition) >= uint(i.file.topIndex.count) {
+		return nil, nil
+	}
+	if err := i.loadPartition(); err != nil {
+		return nil, err
+	}
+	i.blockPosition = i.getFirstPosition(i.partition.count)
+	return i.enterBlock()
+}
+
+func (i *iterator) loadPartition() error {
+	return i.reader.loadPartition(i.file, i.partitionPosition, i.request.Access, i.request.MayBlock, &i.partition)
+}
+
+func (i *iterator) loadBlock() error {
+	location := i.partition.getHandle(i.blockPosition)
+	payload := i.reader.getCachedBlock(location, i.request.Access)
+	if payload == nil {
+		var err error
+		if !slices.Contains(i.locations, location) {
+			if err = i.readAhead(); err != nil {
+				return err
+			}
+		}
+		stored := i.window[location.offset-i.locations[0].offset:][:location.length]
+		if payload, err = i.reader.decodeBlock(&i.scratch, stored, location, i.request.Access, validateBlock); err != nil {
+			return err
+		}
+	}
+	i.block.reset(payload)
+	return nil
+}
+
+// readAhead fills the window with the current block and some that follow it.
+func (i *iterator) readAhead() error {
+	if !i.request.MayBlock {
+		return merge.ErrWouldBlock
+	}
+	current := i.partition.getHandle(i.blockPosition)
+	i.locations = append(i.locations[:0], current)
+	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(i.locations) < i.readAheadCount; position += i.step {
+		next := i.partition.getHandle(position)
+		if max(next.getEnd(), current.getEnd())-min(next.offset, current.offset) > maxReadAheadBytes {
+			break
+		}
+		i.locations = append(i.locations, next)
+	}
+	if i.step < 0 {
+		slices.Reverse(i.locations)
+	}
+	i.readAheadCount = min(2*i.readAheadCount, indexEntriesPerPartition)
+	var err error
+	if i.window, err = i.reader.readStoredBlocks(i.window, i.locations...); err != nil {
+		i.locations = i.locations[:0]
+	}
+	return err
+}
+
+func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
+	return i.reader.expandWideRow(i.request, i.delta, deltas)
+}
+
+// CopyRun implements merge.RunCopier. It stops at the end of the block.
+func (i *iterator) CopyRun(run *merge.Run) (*row.Delta, error) {
+	const notCopyable = byte(row.MultiVersion|row.Indirect) | entryHasTombstones
+	rows, keys := &i.block, run.Keys
+	if run.SkippedCount = 0; rows.flags[i.position]&notCopyable != 0 || rows.minTimestamp < run.MinTimestamp {
+		run.Page.AppendRow(&i.delta.Row)
+		run.LastKey = i.delta.Key
+		return i.Next()
+	}
+	if i.file.isClipped {
+		keys = keys.Intersect(i.reader.bounds)
+	}
+	isBlockInRange := keys.Contains(rows.getKey(rows.count - 1 - i.getFirstPosition(rows.count)))
+	layoutIndex := rows.layoutIndexes[i.position]
+	// Going forward, the rows from pending up to position are copied together.
+	pending, position := i.position, i.position
+	for rowCount := 0; uint(position) < uint(rows.count) && rowCount < run.MaxRowCount; position += i.step {
+		flags := rows.flags[position]
+		hasCells := flags&entryHasNoCells == 0
+		if hasCells && (flags&notCopyable != 0 || rows.layoutIndexes[position] != layoutIndex) ||
+			!isBlockInRange && !keys.Contains(rows.getKey(position)) {
+			break
+		}
+		switch {
+		case !hasCells:
+			i.copyForward(run, pending, position)
+			pending = position + 1
+			run.SkippedCount++
+			continue
+		case i.step < 0:
+			run.Page.AppendRecords(rows.getEntries(position, position+1), 1)
+		}
+		rowCount++
+	}
+	i.copyForward(run, pending, position)
+	run.LastKey, i.position = rows.getKey(position-i.step), position
+	return i.decodeCurrent()
+}
+
+func (i *iterator) copyForward(run *merge.Run, start, end int) {
+	if i.step > 0 {
+		run.Page.AppendRecords(i.block.getEntries(start, end), end-start)
+	}
+}

@@ -1,0 +1,156 @@
+package sstable
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/cache"
+	"github.com/kobalt-grid/regiondb/internal/merge"
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// loadBuffers is the scratch memory of one block read.
+type loadBuffers struct{ stored, payload []byte }
+
+var loadBufferPool = sync.Pool{New: func() any { return new(loadBuffers) }}
+
+func (r *Reader) wrapError(err error) error {
+	if err != nil {
+		return fmt.Errorf("read file %d-%d: %w", r.incarnation, r.number, err)
+	}
+	return nil
+}
+
+func getPriority(access merge.Access) cache.Priority {
+	if access == merge.AccessPoint {
+		return cache.High
+	}
+	return cache.Low
+}
+
+func (r *Reader) getCacheKey(location handle) cache.Key {
+	return cache.Key{r.incarnation, r.number, location.offset}
+}
+
+// getCachedBlock returns the payload of a block, or nil.
+func (r *Reader) getCachedBlock(location handle, access merge.Access) []byte {
+	if access == merge.AccessBulk {
+		return nil
+	}
+	return r.cache.Get(r.getCacheKey(location), getPriority(access))
+}
+
+// loadBlock returns the immutable payload of a block. validate, which may be nil,
+// runs once, before the payload is cached.
+func (r *Reader) loadBlock(location handle, access merge.Access, mayBlock bool, validate func([]byte) error) ([]byte, error) {
+	if payload := r.getCachedBlock(location, access); payload != nil {
+		return payload, nil
+	}
+	if !mayBlock {
+		return nil, merge.ErrWouldBlock
+	}
+	buffers := loadBufferPool.Get().(*loadBuffers)
+	defer loadBufferPool.Put(buffers)
+	var err error
+	if buffers.stored, err = r.readStoredBlocks(buffers.stored, location); err != nil {
+		return nil, err
+	}
+	return r.decodeBlock(&buffers.payload, buffers.stored, location, access, validate)
+}
+
+// readStoredBlocks reads, with one I/O, from the first of the ascending locations
+// to the end of the last, and verifies each.
+func (r *Reader) readStoredBlocks(buffer []byte, locations ...handle) ([]byte, error) {
+	start, end := locations[0].offset, locations[len(locations)-1].getEnd()
+	for _, location := range locations {
+		if location.length < trailerBytes || location.offset < start || location.offset > r.size || location.getEnd() > min(end, r.size) {
+			return buffer, r.wrapError(fmt.Errorf("block at offset %d, length %d, in a file of %d bytes: %w",
+				location.offset, location.length, r.size, ErrCorrupt))
+		}
+	}
+	buffer = slices.Grow(buffer[:0], int(end-start))[:end-start]
+	return buffer, r.wrapError(r.file.ReadVerified(buffer, int64(start), func(stored []byte) error {
+		for _, location := range locations {
+			if err := verifyStoredBlock(stored[location.offset-start:location.getEnd()-start], location.offset); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+}
+
+// decodeBlock returns the immutable payload of a verified block, and caches it
+// unless access is AccessBulk.
+func (r *Reader) decodeBlock(scratch *[]byte, stored []byte, location handle, access merge.Access, validate func([]byte) error) ([]byte, error) {
+	if access == merge.AccessBulk {
+		scratch = new([]byte)
+	}
+	payload, err := decodeStoredBlock(*scratch, stored)
+	if *scratch = payload; err == nil && validate != nil {
+		err = validate(payload)
+	}
+	if err != nil {
+		return nil, r.wrapError(fmt.Errorf("offset %d: %w", location.offset, err))
+	}
+	if access == merge.AccessBulk {
+		return payload, nil
+	}
+	return r.cache.Put(r.getCacheKey(location), payload, getPriority(access)), nil
+}
+
+// loadPartition points partition at the entry of the top index at position.
+func (r *Reader) loadPartition(file *metadata, position int, access merge.Access, mayBlock bool, partition *index) error {
+	payload, err := r.loadBlock(file.topIndex.getHandle(position), access, mayBlock, validateIndex)
+	if err != nil {
+		return err
+	}
+	if partition.reset(payload); partition.count == 0 {
+		return r.wrapError(errMalformedIndex)
+	}
+	return nil
+}
+
+func (r *Reader) getMetadata(mayBlock bool) (*metadata, error) {
+	if file := r.metadata.Load(); file != nil {
+		return file, nil
+	}
+	return r.loadMetadata(mayBlock)
+}
+
+// loadMetadata holds no lock during I/O; of concurrent loads the first one wins.
+func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
+	if !mayBlock {
+		return nil, merge.ErrWouldBlock
+	}
+	footer, err := r.loadBlock(handle{offset: r.size - uint64(footerBytes), length: uint32(footerBytes)}, merge.AccessBulk, true, validateFooter)
+	if err != nil {
+		return nil, err
+	}
+	file := new(metadata)
+	payload, err := r.loadBlock(decodeHandle(footer), merge.AccessBulk, true, file.decode)
+	if err != nil {
+		return nil, err
+	}
+	for index, tombstone := range file.rangeTombstones {
+		file.rangeTombstones[index] = tombstone.Intersect(r.bounds)
+	}
+	file.rangeTombstones = slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty)
+	file.isClipped = !r.bounds.Contains(file.FirstKey) || !r.bounds.Contains(file.LastKey)
+	if r.metadata.CompareAndSwap(nil, file) {
+		r.reservedBytes.Store(int64(cap(payload)))
+		r.cache.Reserve(int64(cap(payload)))
+	}
+	return r.metadata.Load(), nil
+}
+
+func validateFooter(footer []byte) error {
+	if len(footer) != footerBytes-trailerBytes || string(footer[handleBytes+4:]) != magic {
+		return fmt.Errorf("footer lacks the magic %q: %w", magic, ErrCorrupt)
+	}
+	if version := binary.LittleEndian.Uint32(footer[handleBytes:]); version != formatVersion {
+		return fmt.Errorf("file format version is %d, expected %d", version, formatVersion)
+	}
+	return nil
+}

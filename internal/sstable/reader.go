@@ -1,0 +1,155 @@
+package sstable
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/cache"
+	"github.com/kobalt-grid/regiondb/internal/merge"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+)
+
+// Reader is the part of a file within key bounds, as a merge.Source. It is safe
+// for concurrent use.
+type Reader struct {
+	metadata atomic.Pointer[metadata]
+	cache    *cache.Cache
+	// incarnation and number identify the file, so readers of one file share blocks.
+	incarnation, number uint64
+	bounds              row.Range
+	file                vfs.FileReader
+	size                uint64
+	reservedBytes       atomic.Int64
+}
+
+// Open returns a reader that owns file. It performs no I/O.
+func Open(file vfs.FileReader, reference *pb.FileReference, blocks *cache.Cache) *Reader {
+	stored := reference.GetFile()
+	return &Reader{
+		file: file, cache: blocks, bounds: row.Range{Start: reference.GetStartKey(), End: reference.GetEndKey()},
+		incarnation: stored.GetIncarnation(), number: stored.GetNumber(), size: stored.GetSizeBytes(),
+	}
+}
+
+// Close releases the file and its resident memory. No read may be in progress.
+func (r *Reader) Close() {
+	r.cache.Reserve(-r.reservedBytes.Swap(0))
+	r.file.Close()
+}
+
+// MayContain implements merge.Source.
+func (r *Reader) MayContain(request *merge.Request) (bool, error) {
+	file, err := r.getMetadata(request.MayBlock)
+	if err != nil {
+		return false, err
+	}
+	return r.probeFilter(file, request)
+}
+
+func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, error) {
+	key, filter := request.Key, file.filter
+	lineOffset := getFilterLineOffset(request.KeyHash, file.filterLineCount)
+	if len(filter) == 0 {
+		if !r.bounds.Contains(key) || bytes.Compare(key, file.FirstKey) < 0 || bytes.Compare(key, file.LastKey) > 0 {
+			return false, nil
+		}
+		var err error
+		location := file.getFilterPartition(lineOffset / filterPartitionBytes)
+		if filter, err = r.loadBlock(location, request.Access, request.MayBlock, nil); err != nil {
+			return false, err
+		}
+		lineOffset %= filterPartitionBytes
+	}
+	if lineOffset+filterLineBytes > uint64(len(filter)) {
+		return false, r.wrapError(fmt.Errorf("filter of %d bytes has no line at %d: %w", len(filter), lineOffset, ErrCorrupt))
+	}
+	return probeFilterLine((*[filterLineBytes]byte)(filter[lineOffset:]), request.KeyHash) &&
+		(!file.isClipped || r.bounds.Contains(key)), nil
+}
+
+func (m *metadata) getFilterPartition(number uint64) handle {
+	length := min(m.filterLineCount*filterLineBytes-number*filterPartitionBytes, filterPartitionBytes)
+	return handle{offset: m.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
+}
+
+// Get implements merge.Source.
+func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
+	file, err := r.getMetadata(request.MayBlock)
+	if err != nil {
+		return deltas, err
+	}
+	mayContain, err := r.probeFilter(file, request)
+	if mayContain {
+		deltas, err = r.appendStoredDeltas(file, request, deltas)
+	}
+	if len(file.rangeTombstones) > 0 && merge.IsCovered(file.rangeTombstones, request.Key) {
+		deltas = append(deltas, row.Delta{Row: row.Row{Key: request.Key}, Flags: row.Complete})
+	}
+	return deltas, err
+}
+
+// locateBlock returns the first data block whose last key is not below key. The
+// handle is zero if there is none.
+func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, mayBlock bool) (handle, error) {
+	position := file.topIndex.search(key)
+	if position == file.topIndex.count {
+		return handle{}, nil
+	}
+	var partition index
+	if err := r.loadPartition(file, position, access, mayBlock, &partition); err != nil {
+		return handle{}, err
+	}
+	return partition.getHandle(min(partition.search(key), partition.count-1)), nil
+}
+
+func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
+	location, err := r.locateBlock(file, request.Key, request.Access, request.MayBlock)
+	if location.length == 0 {
+		return deltas, err
+	}
+	payload, err := r.loadBlock(location, request.Access, request.MayBlock, validateBlock)
+	if err != nil {
+		return deltas, err
+	}
+	var rows block
+	rows.reset(payload)
+	position := rows.find(request.Key, request.KeyHash)
+	if position < 0 {
+		return deltas, nil
+	}
+	deltas = append(deltas, row.Delta{})
+	last := len(deltas) - 1
+	if rows.decodeDelta(position, &deltas[last]); deltas[last].Flags&row.Indirect != 0 {
+		return r.expandWideRow(request, deltas[last], deltas[:last])
+	}
+	return deltas, nil
+}
+
+// GetOutline implements merge.Source.
+func (r *Reader) GetOutline(request *merge.Request, outline *merge.Outline) error {
+	file, err := r.getMetadata(request.MayBlock)
+	if err != nil {
+		return err
+	}
+	outline.RangeTombstones = file.rangeTombstones
+	keys := request.Keys
+	if file.isClipped {
+		keys = keys.Intersect(r.bounds)
+	}
+	switch {
+	case file.RowCount == 0 || file.isClipped && keys.IsEmpty():
+		outline.HasNoRows = true
+	case request.Reverse && keys.EndsAfter(file.LastKey):
+		outline.Bound = append(outline.Bound, file.LastKey...)
+	case request.Reverse:
+		outline.Bound = file.suffixes.appendUpperBound(outline.Bound, keys.End)
+	case bytes.Compare(keys.Start, file.FirstKey) <= 0:
+		outline.Bound = append(outline.Bound, file.FirstKey...)
+	default:
+		outline.Bound = file.suffixes.appendLowerBound(outline.Bound, keys.Start)
+	}
+	return nil
+}
