@@ -1,0 +1,86 @@
+package region
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+)
+
+// Compact flushes, and then merges all files into one.
+func (r *Region) Compact(ctx context.Context) error {
+	if err := r.Flush(ctx); err != nil {
+		return err
+	}
+	return r.compact(ctx, selectAllFiles)
+}
+
+// compact replaces the files that selectFiles returns by their merge. Only the
+// holder of compactionToken removes files, so their indexes stay valid.
+func (r *Region) compact(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval) error {
+	if selectFiles(r.GetManifest()).isEmpty() {
+		return nil
+	}
+	if err := r.acquireToken(ctx, r.compactionToken); err != nil {
+		return err
+	}
+	defer r.compactionToken.release()
+	jobContext, cancel := r.bindContext(ctx)
+	defer cancel()
+	r.mutex.Lock()
+	r.cancelCompaction = cancel
+	requestFloor, err := r.requests.floor, r.checkWritable()
+	r.mutex.Unlock()
+	if err == nil {
+		err = r.replaceFiles(jobContext, selectFiles, requestFloor)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case jobContext.Err() != nil && ctx.Err() == nil:
+		return fmt.Errorf("compact region %d: interrupted by a pause or a close: %w", r.id, ErrUnavailable)
+	default:
+		return fmt.Errorf("compact region %d: %w", r.id, err)
+	}
+}
+
+func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, requestFloor int64) error {
+	set, readPoint := r.acquireSources()
+	if set == nil {
+		return ErrClosed
+	}
+	defer set.release()
+	inputs := selectFiles(set.manifest)
+	if inputs.isEmpty() {
+		return nil
+	}
+	job := fileJob{
+		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
+	}
+	for _, input := range set.files[inputs.start:inputs.end] {
+		if err := input.readRequests(requestFloor, job.requests.add); err != nil {
+			return err
+		}
+	}
+	output, err := r.writeFile(ctx, &job)
+	if err != nil {
+		return err
+	}
+	defer output.release()
+	err = r.commitChange(ctx, change{output: output, update: func(manifest *pb.Manifest) {
+		manifest.Files = slices.Replace(manifest.Files, inputs.start, inputs.end, output.listReferences()...)
+		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)
+		manifest.RequestFloor = max(manifest.RequestFloor, requestFloor)
+		clearFinishedSchemaChange(manifest)
+	}})
+	if err != nil {
+		return err
+	}
+	if inputs == selectAllFiles(set.manifest) {
+		r.counters.avoidableReadCost.Store(0)
+	}
+	r.engine.counters.compactionCount.Add(1)
+	r.engine.counters.compactedBytes.Add(sumReferencedBytes(output.listReferences()))
+	return nil
+}

@@ -1,0 +1,188 @@
+package region
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/cache"
+	"github.com/kobalt-grid/regiondb/internal/clock"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+)
+
+// The shares of Config.MemoryBytes, in percent. The block cache takes whatever
+// memtables and request ids do not use.
+const (
+	// Above flushPercent the largest memtables are flushed. From refusalPercent
+	// to memtablePercent the share of refused writes rises from none to all.
+	flushPercent    = 20
+	refusalPercent  = 30
+	memtablePercent = 40
+	// Above requestPercent, request ids are forgotten sooner.
+	requestPercent = 10
+
+	maxDefaultFlushBytes = 64 << 20
+)
+
+// Config configures an Engine.
+type Config struct {
+	// MemoryBytes bounds the block cache, the memtables and the request ids.
+	MemoryBytes int64
+	Files       vfs.FileStore
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	// FlushBytes is the memtable size that triggers a flush, and BlockBytes the
+	// block size of new files. Zero selects the default.
+	FlushBytes int64
+	BlockBytes int
+}
+
+// Engine holds what the regions of one server share: the block cache, the
+// memory budget and the scheduler of flushes and compactions.
+type Engine struct {
+	config      Config
+	cache       *cache.Cache
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	workers     sync.WaitGroup
+	wakeups     chan struct{}
+
+	readScratches, writeScratches sync.Pool
+
+	memtableBytes, requestBytes atomic.Int64
+	flushPosition               atomic.Uint64
+	isCompactionPaused          atomic.Bool
+	// hasReads is set by reads and cleared by paced jobs.
+	hasReads   atomic.Bool
+	impairment atomic.Pointer[string]
+	counters   engineCounters
+
+	mutex sync.Mutex
+	// regions is replaced, never modified.
+	regions []*Region
+	// closedTotals holds the counts of the regions that have closed.
+	closedTotals Counters
+	// schemas holds the distinct schemas seen most recently.
+	schemas []*pb.Schema
+}
+
+// NewEngine starts an engine without regions.
+func NewEngine(config Config) *Engine {
+	config.FlushBytes = cmp.Or(config.FlushBytes, min(config.MemoryBytes*flushPercent/100/2, maxDefaultFlushBytes))
+	e := &Engine{config: config, cache: cache.New(config.MemoryBytes), wakeups: make(chan struct{}, 1)}
+	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
+	e.readScratches.New = func() any { return &readScratch{} }
+	e.writeScratches.New = func() any { return &writeScratch{} }
+	e.workers.Go((&scheduler{engine: e, results: make(chan jobResult)}).run)
+	return e
+}
+
+// Close closes the remaining regions and waits for the background jobs.
+func (e *Engine) Close() {
+	e.endLifetime()
+	for _, r := range e.listRegions() {
+		r.Close()
+	}
+	e.workers.Wait()
+}
+
+// SetCompactionPaused stops or resumes the start of automatic compactions.
+func (e *Engine) SetCompactionPaused(isPaused bool) {
+	e.isCompactionPaused.Store(isPaused)
+	e.wakeScheduler()
+}
+
+// GetOldestUnflushedPosition returns the lowest log position that an open
+// region needs, or nextPosition if that is lower. Read nextPosition from the
+// log before the call.
+func (e *Engine) GetOldestUnflushedPosition(nextPosition uint64) uint64 {
+	for _, r := range e.listRegions() {
+		nextPosition = min(nextPosition, r.getBufferState().firstPosition)
+	}
+	return nextPosition
+}
+
+// FlushBefore starts to flush the regions that need the log below position. It
+// replaces the previous position, which may be of an earlier log.
+func (e *Engine) FlushBefore(position uint64) {
+	if e.flushPosition.Swap(position) != position {
+		e.wakeScheduler()
+	}
+}
+
+// GetImpairment returns why flushes keep failing, or "" if they do not.
+func (e *Engine) GetImpairment() string {
+	if impairment := e.impairment.Load(); impairment != nil {
+		return *impairment
+	}
+	return ""
+}
+
+func (e *Engine) listRegions() []*Region {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.regions
+}
+
+func (e *Engine) addRegion(r *Region) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	e.regions = append(e.regions, r)
+	return nil
+}
+
+func (e *Engine) removeRegion(r *Region) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if index := slices.Index(e.regions, r); index >= 0 {
+		e.regions = slices.Concat(e.regions[:index], e.regions[index+1:])
+		r.counters.addTo(&e.closedTotals)
+	}
+}
+
+func (e *Engine) wakeScheduler() {
+	select {
+	case e.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (e *Engine) getBudget(percent int64) int64 { return e.config.MemoryBytes * percent / 100 }
+
+// chargeBuffer accounts for the growth of buffer, and wakes the scheduler when
+// the buffer or the total crosses its flush threshold.
+func (e *Engine) chargeBuffer(buffer *writeBuffer) {
+	growth := buffer.table.GetSize() + int64(cap(buffer.requests.data)) - buffer.chargedBytes
+	if growth == 0 {
+		return
+	}
+	buffer.chargedBytes += growth
+	hasCrossed := func(size, threshold int64) bool { return size >= threshold && size-growth < threshold }
+	if hasCrossed(e.memtableBytes.Add(growth), e.getBudget(flushPercent)) || hasCrossed(buffer.chargedBytes, e.config.FlushBytes) {
+		e.wakeScheduler()
+	}
+}
+
+func (e *Engine) releaseBuffer(buffer *writeBuffer) {
+	if buffer != nil {
+		e.memtableBytes.Add(-buffer.chargedBytes)
+	}
+}
+
+// shouldRefuseWrite applies back-pressure, at random so that it rises smoothly.
+func (e *Engine) shouldRefuseWrite() bool {
+	usedBytes := e.memtableBytes.Load() + max(e.requestBytes.Load()-e.getBudget(requestPercent), 0)
+	excessBytes := usedBytes - e.getBudget(refusalPercent)
+	return excessBytes > 0 && rand.Int64N(e.getBudget(memtablePercent-refusalPercent)+1) < excessBytes
+}
+
+// shouldPaceJobs reports whether reads have arrived since the last call.
+func (e *Engine) shouldPaceJobs() bool { return e.hasReads.Swap(false) }

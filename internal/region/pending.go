@@ -1,0 +1,113 @@
+package region
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// pendingReply is a reply that waits for the log.
+type pendingReply struct {
+	// recordTimestamp is zero if the reply has no record of its own and waits
+	// only for the earlier ones, as a duplicate waits for its original.
+	recordTimestamp int64
+	done            func(row.Result, error)
+	// result is an encoded row.Result, or empty for the zero Result.
+	result    []byte
+	rejection error
+}
+
+func (p pendingReply) reply(err error) {
+	if p.done == nil {
+		return
+	}
+	if err == nil {
+		err = p.rejection
+	}
+	var result row.Result
+	if err == nil && len(p.result) > 0 {
+		_, err = result.Decode(p.result)
+	}
+	p.done(result, err)
+}
+
+// pendingQueue is a ring of replies in log order. The first one has a record.
+type pendingQueue struct {
+	// replies has a length that is zero or a power of two.
+	replies      []pendingReply
+	first, count int
+}
+
+func (q *pendingQueue) isEmpty() bool { return q.count == 0 }
+
+func (q *pendingQueue) peek() *pendingReply { return &q.replies[q.first] }
+
+func (q *pendingQueue) push(pushed pendingReply) {
+	if q.count == len(q.replies) {
+		grown := make([]pendingReply, max(2*q.count, 2))
+		copy(grown[copy(grown, q.replies[q.first:]):], q.replies[:q.first])
+		q.replies, q.first = grown, 0
+	}
+	q.replies[(q.first+q.count)&(len(q.replies)-1)] = pushed
+	q.count++
+}
+
+func (q *pendingQueue) pop() pendingReply {
+	popped := q.replies[q.first]
+	q.replies[q.first] = pendingReply{}
+	q.first, q.count = (q.first+1)&(len(q.replies)-1), q.count-1
+	return popped
+}
+
+// replyInOrderAndUnlock delivers reply once its own record and every earlier
+// one is durable. The caller holds the mutex.
+func (r *Region) replyInOrderAndUnlock(reply pendingReply) {
+	if reply.recordTimestamp == 0 && r.pending.isEmpty() {
+		r.mutex.Unlock()
+		reply.reply(nil)
+		return
+	}
+	r.pending.push(reply)
+	r.mutex.Unlock()
+}
+
+// completeRecord is the log's callback for the oldest pending record.
+func (r *Region) completeRecord(err error) {
+	r.mutex.Lock()
+	if err != nil {
+		r.failAndUnlock(err)
+		return
+	}
+	if r.pending.isEmpty() { // The region has closed or failed.
+		r.mutex.Unlock()
+		return
+	}
+	completed := r.pending.pop()
+	r.readPoint.Store(completed.recordTimestamp)
+	var dependents []pendingReply
+	for !r.pending.isEmpty() && r.pending.peek().recordTimestamp == 0 {
+		dependents = append(dependents, r.pending.pop())
+	}
+	r.mutex.Unlock()
+	completed.reply(nil)
+	for _, dependent := range dependents {
+		dependent.reply(nil)
+	}
+}
+
+// waitUntilDurable returns when every record logged so far is durable.
+func (r *Region) waitUntilDurable(ctx context.Context) error {
+	outcome := make(chan error, 1)
+	r.mutex.Lock()
+	if err := r.closeCause; err != nil {
+		r.mutex.Unlock()
+		return err
+	}
+	r.replyInOrderAndUnlock(pendingReply{done: func(_ row.Result, err error) { outcome <- err }})
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

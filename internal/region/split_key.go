@@ -1,0 +1,96 @@
+package region
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+const (
+	keySampleInterval = 64
+	keySampleCount    = 64
+)
+
+// keySample holds the keys of some recent requests.
+type keySample struct {
+	mutex     sync.Mutex
+	keys      [][]byte
+	nextIndex int
+}
+
+// offer keeps the key of every keySampleInterval-th request. It never waits.
+func (s *keySample) offer(requestNumber uint64, key []byte) {
+	if requestNumber%keySampleInterval != 0 || !s.mutex.TryLock() {
+		return
+	}
+	if s.nextIndex == len(s.keys) {
+		s.keys = append(s.keys, nil)
+	}
+	s.keys[s.nextIndex] = append(s.keys[s.nextIndex][:0], key...)
+	s.nextIndex = (s.nextIndex + 1) % keySampleCount
+	s.mutex.Unlock()
+}
+
+type weightedKey struct {
+	key    []byte
+	weight uint64
+}
+
+// FindSplitKey returns an inner key that about halves the region's data or, if
+// byLoad is set, its recent requests. It returns nil if there is none, as when
+// one row takes all the load. It may read indexes.
+func (r *Region) FindSplitKey(byLoad bool) ([]byte, error) {
+	if byLoad {
+		return r.findMedianKey(r.listRequestedKeys()), nil
+	}
+	set, _ := r.acquireSources()
+	if set == nil {
+		return nil, ErrClosed
+	}
+	defer set.release()
+	// A memtable is about this many times larger than its file.
+	const memtableExpansion = 4
+	candidates := []weightedKey{{set.active.table.FindMiddleKey(), uint64(r.getBufferState().activeBytes) / memtableExpansion}}
+	for _, listed := range set.files {
+		key, err := listed.reader.FindMiddleKey()
+		if err != nil {
+			return nil, fmt.Errorf("find the split key of region %d: %w", r.id, err)
+		}
+		candidates = append(candidates, weightedKey{key, listed.reference.ReferencedBytes})
+	}
+	return r.findMedianKey(candidates), nil
+}
+
+// listRequestedKeys returns nil unless the sample has two different keys. The
+// lowest key counts as its successor, so that the lower half gets its load.
+func (r *Region) listRequestedKeys() (candidates []weightedKey) {
+	r.keySample.mutex.Lock()
+	defer r.keySample.mutex.Unlock()
+	keys := slices.SortedFunc(slices.Values(r.keySample.keys), bytes.Compare)
+	second := slices.IndexFunc(keys, func(key []byte) bool { return !bytes.Equal(key, keys[0]) })
+	if second < 0 {
+		return nil
+	}
+	for index := range keys {
+		candidates = append(candidates, weightedKey{bytes.Clone(keys[max(index, second)]), 1})
+	}
+	return candidates
+}
+
+func (r *Region) findMedianKey(candidates []weightedKey) []byte {
+	candidates = slices.DeleteFunc(candidates, func(candidate weightedKey) bool {
+		return !r.keys.Contains(candidate.key) || bytes.Equal(candidate.key, r.keys.Start)
+	})
+	slices.SortFunc(candidates, func(left, right weightedKey) int { return bytes.Compare(left.key, right.key) })
+	var totalWeight, lowerWeight uint64
+	for _, candidate := range candidates {
+		totalWeight += candidate.weight
+	}
+	for _, candidate := range candidates {
+		if lowerWeight += candidate.weight; 2*lowerWeight >= totalWeight {
+			return bytes.Clone(candidate.key)
+		}
+	}
+	return nil
+}

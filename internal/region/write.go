@@ -1,0 +1,240 @@
+package region
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/memtable"
+	"github.com/kobalt-grid/regiondb/internal/merge"
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// maxRecordBytes is the largest payload that the log accepts.
+const maxRecordBytes = 48 << 20
+
+// write is a row mutation or, if mutation is nil, the deletion of keys.
+type write struct {
+	id       row.RequestID
+	key      []byte
+	mutation *row.Mutation
+	keys     row.Range
+	done     func(row.Result, error)
+	// resolution is set once a mutation that reads its row has been evaluated.
+	resolution *resolution
+	sizeBytes  int
+}
+
+// writeScratch is the reusable state of one write.
+type writeScratch struct {
+	builder, folder merge.Combiner
+	record          record
+	payload         []byte
+}
+
+// Mutate applies mutation to one row. It never blocks, and reads its arguments
+// only during the call. Writes to a region apply in call order. done runs once,
+// with no lock held, inside the call or later; it must not block.
+func (r *Region) Mutate(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) {
+	err := r.checkKey(key)
+	if err == nil {
+		err = mutation.Validate()
+	}
+	if err != nil {
+		done(row.Result{}, err)
+		return
+	}
+	r.submitWrite(&write{id: id, key: key, mutation: mutation, done: done})
+}
+
+// DeleteRange deletes the part of keys in the region, which must contain
+// keys.Start. done runs as for Mutate, with the end of the deleted range. For a
+// duplicate that is the original's end, which may predate a split or merge.
+func (r *Region) DeleteRange(id row.RequestID, keys row.Range, done func(endKey []byte, err error)) {
+	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
+		done(nil, err)
+		return
+	}
+	r.submitWrite(&write{id: id, keys: keys.Intersect(r.keys).Clone(), done: func(result row.Result, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(result.Cells) != 1:
+			done(nil, fmt.Errorf("request id %x was used for a row mutation: %w", id, ErrInvalid))
+		default:
+			done(result.Cells[0].Value, nil)
+		}
+	}})
+}
+
+func (r *Region) submitWrite(submitted *write) {
+	r.mutex.Lock()
+	reply, err := pendingReply{}, ErrWouldBlock
+	if len(r.deferred) == 0 {
+		reply, err = r.executeWrite(submitted)
+	}
+	if err != nil && errors.Is(err, ErrWouldBlock) {
+		err = r.deferWrite(submitted)
+	}
+	r.finishWriteAndUnlock(submitted, reply, err)
+}
+
+// finishWriteAndUnlock delivers a refusal at once, and reply when every earlier
+// record is durable. The zero reply means that the write is deferred.
+func (r *Region) finishWriteAndUnlock(finished *write, reply pendingReply, refusal error) {
+	switch {
+	case refusal != nil:
+		r.mutex.Unlock()
+		r.counters.refusedWriteCount.Add(1)
+		finished.done(row.Result{}, refusal)
+	case reply.done == nil:
+		r.mutex.Unlock()
+	default:
+		r.replyInOrderAndUnlock(reply)
+	}
+}
+
+// executeWrite logs and applies a write, or finds that it is a duplicate. It
+// returns ErrWouldBlock if it needs a file. The caller holds the mutex.
+func (r *Region) executeWrite(executed *write) (pendingReply, error) {
+	if err := r.checkWritable(); err != nil {
+		return pendingReply{}, err
+	}
+	if !executed.id.IsZero() {
+		result, isApplied, err := r.requests.find(executed.id)
+		if err != nil {
+			return pendingReply{}, err
+		}
+		if isApplied {
+			r.counters.duplicateWriteCount.Add(1)
+			return pendingReply{done: executed.done, result: bytes.Clone(result)}, nil
+		}
+	}
+	set := r.sources.Load()
+	if set.active.chargedBytes >= memtable.MaxBytes || r.engine.shouldRefuseWrite() {
+		return pendingReply{}, fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", r.id, ErrOverloaded)
+	}
+	scratch := r.engine.writeScratches.Get().(*writeScratch)
+	defer r.engine.writeScratches.Put(scratch)
+	built := &scratch.record
+	*built = record{id: executed.id, timestamp: r.getNextTimestamp()}
+	if executed.mutation == nil {
+		buildRangeRecord(built, executed.keys)
+	} else if rejection, err := r.buildRowRecord(scratch, set, executed); err != nil {
+		return pendingReply{}, err
+	} else if rejection != nil {
+		return pendingReply{done: executed.done, rejection: rejection}, nil
+	}
+	if err := r.appendRecord(scratch); err != nil {
+		return pendingReply{}, err
+	}
+	if writeCount := r.counters.writeCount.Add(1); executed.mutation != nil {
+		r.keySample.offer(writeCount, executed.key)
+	}
+	return pendingReply{done: executed.done, result: built.result, recordTimestamp: built.timestamp}, nil
+}
+
+func (r *Region) checkWritable() error {
+	if r.closeCause != nil {
+		return r.closeCause
+	}
+	if r.isPaused {
+		return ErrUnavailable
+	}
+	return nil
+}
+
+func (r *Region) getNextTimestamp() int64 {
+	return max(r.timestamp+1, r.engine.config.Clock.GetMicroseconds())
+}
+
+func buildRangeRecord(built *record, keys row.Range) {
+	built.result = (&row.Result{Cells: []row.Cell{{Value: keys.End}}}).Append(nil)
+	if !keys.IsEmpty() {
+		built.kind, built.keys = recordDeleteRange, keys
+	}
+}
+
+// buildRowRecord completes scratch.record. A rejection, unlike err, depends on
+// the row's content, so its reply must wait for the pending writes.
+func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed *write) (rejection, err error) {
+	built, operations := &scratch.record, executed.mutation.Operations
+	if err := checkMutatedFamilies(set.schema, executed.mutation); err != nil {
+		return nil, err
+	}
+	if needsRead(executed.mutation) {
+		resolved := executed.resolution
+		if resolved == nil {
+			if resolved, err = r.engine.resolveMutation(set, built.timestamp, executed.key, executed.mutation, false); err != nil {
+				return nil, err
+			}
+		}
+		if resolved.rejection != nil {
+			return resolved.rejection, nil
+		}
+		operations, built.result, built.timestamp = resolved.operations, resolved.result, resolved.timestamp
+	}
+	if len(operations) > 0 {
+		retention := merge.Retention{Schema: set.schema, Now: built.timestamp}
+		built.kind, built.delta = recordDelta, *scratch.builder.BuildDelta(executed.key, operations, built.timestamp, retention)
+	}
+	return nil, nil
+}
+
+// appendRecord logs and applies scratch.record. The caller holds the mutex, and
+// queues a reply with the record's timestamp before it unlocks.
+func (r *Region) appendRecord(scratch *writeScratch) error {
+	scratch.payload = scratch.record.append(scratch.payload[:0])
+	if len(scratch.payload) > maxRecordBytes {
+		return fmt.Errorf("mutation and its result need a log record of %d bytes, limit %d: %w", len(scratch.payload), maxRecordBytes, ErrInvalid)
+	}
+	position, err := r.log.Append(r.id, r.epoch, r.sequence+1, scratch.payload, r.onDurable)
+	if err != nil {
+		return fmt.Errorf("append to the log of region %d: %w: %w", r.id, ErrUnavailable, err)
+	}
+	active := r.sources.Load().active
+	active.firstPosition = min(active.firstPosition, position)
+	r.applyRecord(r.sequence+1, &scratch.record, &scratch.folder)
+	return nil
+}
+
+// applyRecord is the one way in which a write or a replay changes the region.
+func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.Combiner) {
+	set := r.sources.Load()
+	active := set.active
+	switch applied.kind {
+	case recordDelta:
+		active.table.Put(&applied.delta, merge.Retention{Schema: set.schema, Now: applied.timestamp}, combiner)
+	case recordDeleteRange:
+		active.table.DeleteRange(applied.keys, applied.timestamp)
+	}
+	if !applied.id.IsZero() {
+		entry := newRequestEntry(applied.id, applied.result)
+		r.requests.add(entry)
+		active.requests.add(entry)
+	}
+	r.sequence, r.timestamp = sequence, max(r.timestamp, applied.timestamp)
+	active.lastSequence, active.lastTimestamp = r.sequence, r.timestamp
+	r.engine.chargeBuffer(active)
+}
+
+// advanceClock logs the time if the region has cells that can expire and no
+// recent write has done so.
+func (r *Region) advanceClock() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.checkWritable() != nil || len(r.deferred) > 0 || !r.pending.isEmpty() || getShortestTTL(r.manifest.Schema) == 0 {
+		return
+	}
+	set, timestamp := r.sources.Load(), r.getNextTimestamp()
+	isEmpty := len(set.files) == 0 && set.frozen == nil && set.active.table.GetSize() == 0
+	if isEmpty || timestamp-r.timestamp < tickInterval.Microseconds()/2 {
+		return
+	}
+	scratch := r.engine.writeScratches.Get().(*writeScratch)
+	defer r.engine.writeScratches.Put(scratch)
+	scratch.record = record{timestamp: timestamp}
+	if r.appendRecord(scratch) == nil {
+		r.pending.push(pendingReply{recordTimestamp: timestamp})
+	}
+}
