@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
@@ -33,7 +34,7 @@ const (
 func Compact(ctx context.Context, inputs, older []Source, retention Retention, output Output) error {
 	request := Request{Selection: &row.Selection{}, MayBlock: true, Access: AccessBulk}
 	compaction := compaction{older: older, output: output, lookup: request}
-	compaction.lookup.Access = AccessScan
+	compaction.lookup.Access, compaction.lookup.RefusesWideRow = AccessScan, true
 	compaction.combiner.configure(retention, request.Selection)
 
 	var merger merger
@@ -73,43 +74,40 @@ type compaction struct {
 	lookup   Request
 	combiner Combiner
 	deltas   []row.Delta
+	// hasLookupFailed ends the use of the older sources. They only make the output
+	// cheaper to read, so an unreadable one must not fail a flush.
+	hasLookupFailed bool
 }
 
 func (c *compaction) writeRow(deltas []row.Delta, isCovered bool) error {
 	holderCount := 0
 	if len(c.older) > 0 && !isCovered {
-		c.lookup.Key, c.lookup.KeyHash = deltas[0].Key, HashKey(deltas[0].Key)
-		var err error
-		if holderCount, err = c.countHolders(); err != nil {
-			return err
-		}
+		holderCount = c.countHolders(deltas[0].Key)
 	}
-	isComplete := holderCount == 0
-	if holderCount == minHolderCount && !endsWithComplete(deltas) && getSize(deltas) <= maxCompletedRowBytes {
-		var err error
-		if c.deltas, _, err = getDeltas(c.older, &c.lookup, append(c.deltas[:0], deltas...), nil); err != nil {
-			return err
-		}
-		// Older deltas are mostly overwritten, so the merged size decides.
-		if result := c.combiner.combine(c.deltas, true); result.GetSize() <= maxCompletedRowBytes {
+	if holderCount == minHolderCount && !endsWithComplete(deltas) {
+		if result := c.completeRow(deltas); result != nil {
 			return c.output.Add(result)
 		}
 	}
-	result := c.combiner.combine(deltas, isComplete)
-	if len(result.Data) == 0 && len(result.Tombstones) == 0 && (isComplete || result.Flags&row.Complete == 0) {
+	result := c.combiner.combine(deltas, holderCount == 0)
+	if len(result.Data) == 0 && len(result.Tombstones) == 0 && (holderCount == 0 || result.Flags&row.Complete == 0) {
 		return nil
 	}
 	return c.output.Add(result)
 }
 
-// countHolders counts the older sources that may have the row, up to
-// minHolderCount.
-func (c *compaction) countHolders() (int, error) {
+// countHolders counts the older sources that may have key, up to minHolderCount.
+// It returns 1 if that is unknown.
+func (c *compaction) countHolders(key []byte) int {
+	if c.hasLookupFailed {
+		return 1
+	}
+	c.lookup.Key, c.lookup.KeyHash = key, HashKey(key)
 	holderCount := 0
 	for _, source := range c.older {
 		mayContain, err := source.MayContain(&c.lookup)
-		if err != nil {
-			return 0, err
+		if c.hasLookupFailed = err != nil; c.hasLookupFailed {
+			return 1
 		}
 		if mayContain {
 			if holderCount++; holderCount == minHolderCount {
@@ -117,13 +115,22 @@ func (c *compaction) countHolders() (int, error) {
 			}
 		}
 	}
-	return holderCount, nil
+	return holderCount
 }
 
-func getSize(deltas []row.Delta) int {
-	size := 0
-	for index := range deltas {
-		size += deltas[index].GetSize()
+// completeRow merges deltas with those of the older sources. It returns nil if
+// the row is large or unreadable.
+func (c *compaction) completeRow(deltas []row.Delta) *row.Delta {
+	if len(deltas[0].Data) > maxCompletedRowBytes {
+		return nil
 	}
-	return size
+	var err error
+	if c.deltas, _, err = getDeltas(c.older, &c.lookup, append(c.deltas[:0], deltas...), nil); err != nil {
+		c.hasLookupFailed = !errors.Is(err, ErrWideRow)
+		return nil
+	}
+	if result := c.combiner.combine(c.deltas, true); result.GetSize() <= maxCompletedRowBytes {
+		return result
+	}
+	return nil
 }

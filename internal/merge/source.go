@@ -20,6 +20,10 @@ import (
 // ErrWouldBlock is returned instead of performing I/O when MayBlock is false.
 var ErrWouldBlock = errors.New("read needs a block that is not cached")
 
+// ErrWideRow is returned by Get instead of reading a row of many blocks when
+// RefusesWideRow is set.
+var ErrWideRow = errors.New("row is too wide for this lookup")
+
 // Access tells a source how to use its cache.
 type Access uint8
 
@@ -38,6 +42,8 @@ type Request struct {
 	// Key and KeyHash are set for Get and MayContain.
 	Key     []byte
 	KeyHash uint64
+	// RefusesWideRow permits Get to return ErrWideRow.
+	RefusesWideRow bool
 	// Keys and Reverse are set for GetOutline and NewIterator.
 	Keys    row.Range
 	Reverse bool

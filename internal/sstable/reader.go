@@ -123,6 +123,9 @@ func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, delt
 	deltas = append(deltas, row.Delta{})
 	last := len(deltas) - 1
 	if rows.decodeDelta(position, &deltas[last]); deltas[last].Flags&row.Indirect != 0 {
+		if request.RefusesWideRow {
+			return deltas[:last], merge.ErrWideRow
+		}
 		return r.expandWideRow(request, deltas[last], deltas[:last])
 	}
 	return deltas, nil
