@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,9 @@ import (
 
 func TestMain(m *testing.M) {
 	wal.SegmentSizeBytes = 1 << 20 // makes copies of a disk cheap
+	if config := os.Getenv(memberVariable); config != "" {
+		log.Fatal(runMemberProcess(config))
+	}
 	m.Run()
 }
 
