@@ -86,23 +86,18 @@ type Buffer struct {
 	cells []Cell
 }
 
-// decodeRow unpacks source into the buffer's cells.
-func (b *Buffer) decodeRow(source *row.Row) (Row, error) {
-	if b.cells == nil {
-		b.cells = make([]Cell, 0, 8)
-	}
-	var err error
-	b.cells, err = source.AppendCells(b.cells[:0])
-	return Row{Key: source.Key, Cells: b.cells}, err
-}
-
 // decodeFirstRow returns the row of a get's page, which may be empty.
 func (b *Buffer) decodeFirstRow(page []byte) (Row, error) {
 	var reader row.PageReader
 	if reader.Reset(page); !reader.Next() {
 		return Row{}, reader.Err()
 	}
-	return b.decodeRow(&reader.Row)
+	if b.cells == nil {
+		b.cells = make([]Cell, 0, 8)
+	}
+	var err error
+	b.cells, err = reader.Row.AppendCells(b.cells[:0])
+	return Row{Key: reader.Row.Key, Cells: b.cells}, err
 }
 
 func getSelection(selection *Selection) Selection {

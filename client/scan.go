@@ -20,8 +20,14 @@ const (
 	largestPageBytes = 512 << 10
 )
 
+// pageBuffer is the reusable memory of a page and of its current row.
+type pageBuffer struct {
+	Buffer
+	unpacker row.Unpacker
+}
+
 // pageBuffers is shared by all clients, so that an idle one holds no page.
-var pageBuffers = sync.Pool{New: func() any { return &Buffer{} }}
+var pageBuffers = sync.Pool{New: func() any { return &pageBuffer{} }}
 
 // ScanOptions configure a scan. The zero value reads every cell of every row in
 // ascending key order.
@@ -85,7 +91,7 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 
 // scanPage is a fetched page or the error that ends a scan.
 type scanPage struct {
-	buffer *Buffer
+	buffer *pageBuffer
 	rows   []byte // aliases buffer
 	isLast bool
 	err    error
@@ -95,10 +101,11 @@ type scanPage struct {
 func (p *scanPage) yieldRows(yield func(Row, error) bool) bool {
 	defer pageBuffers.Put(p.buffer)
 	var reader row.PageReader
-	err := p.err
+	buffer, err := p.buffer, p.err
+	buffer.unpacker.Reset()
 	for reader.Reset(p.rows); err == nil && reader.Next(); {
-		var current Row
-		if current, err = p.buffer.decodeRow(&reader.Row); err == nil && !yield(current, nil) {
+		buffer.cells, err = buffer.unpacker.UnpackCells(&reader.Row, buffer.cells)
+		if err == nil && !yield(Row{Key: reader.Row.Key, Cells: buffer.cells}, nil) {
 			return false
 		}
 	}
@@ -125,7 +132,7 @@ type scanCursor struct {
 
 // fetchPage reads the next page and advances the cursor past it.
 func (c *scanCursor) fetchPage(ctx context.Context) scanPage {
-	page := scanPage{buffer: pageBuffers.Get().(*Buffer)}
+	page := scanPage{buffer: pageBuffers.Get().(*pageBuffer)}
 	position := wire.NewRangeTarget(c.keys, c.options.Reverse)
 	trailer, err := c.requestPage(ctx, position, &page)
 	if err == nil {
