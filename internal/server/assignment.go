@@ -1,0 +1,206 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/region"
+)
+
+const (
+	// openConcurrency bounds the replays of one batch of regions.
+	openConcurrency = 32
+	// manifestBatchSize bounds the regions in one metastore read.
+	manifestBatchSize = 256
+)
+
+// followAssignments reconciles the open regions with each catalog version.
+// There is no command to open a region: the catalog says which manifests to
+// read, and the manifests say what the incarnation owns.
+func (n *incarnation) followAssignments() {
+	for version := int64(0); ; {
+		snapshot, err := n.server.catalog.WaitForVersion(n.ctx, version+1)
+		if err != nil {
+			return
+		}
+		version = snapshot.GetVersion()
+		n.openAssignedRegions(snapshot)
+		for _, owned := range n.index.Load().sorted {
+			n.applyTable(owned, snapshot)
+		}
+	}
+}
+
+func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot) {
+	routes := snapshot.ListRoutesOf(n.id)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var regionIDs []uint64
+	for _, route := range routes {
+		owned := n.index.Load().byID[route.RegionId]
+		_, isOpening := n.opening[route.RegionId]
+		if !isOpening && (owned == nil || owned.route.Epoch < route.Epoch) {
+			n.opening[route.RegionId] = nil
+			regionIDs = append(regionIDs, route.RegionId)
+		}
+	}
+	for batch := range slices.Chunk(regionIDs, manifestBatchSize) {
+		n.startTask(func() {
+			n.openRegions(batch)
+			// A route may have changed while its region counted as opening.
+			n.openAssignedRegions(n.server.catalog.GetSnapshot())
+		})
+	}
+}
+
+// openRegions returns when each region is open, or is known to belong to
+// another owner and the catalog replica knows that too.
+func (n *incarnation) openRegions(regionIDs []uint64) {
+	for len(regionIDs) > 0 {
+		stored, err := n.server.metastore.GetRegions(n.ctx, regionIDs)
+		if err == nil {
+			regionIDs = n.attemptToOpenRegions(regionIDs, stored)
+		}
+		if len(regionIDs) > 0 && !sleep(n.ctx, retryInterval) {
+			return
+		}
+	}
+}
+
+// attemptToOpenRegions returns the ids of the regions that failed to open.
+func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastore.Region) (failedIDs []uint64) {
+	var group errgroup.Group
+	group.SetLimit(openConcurrency)
+	for index, regionID := range regionIDs {
+		group.Go(func() error {
+			err := errNotAssigned
+			if stored[index].Route.GetIncarnation() == n.id {
+				err = n.openRegion(stored[index])
+			}
+			if err == nil {
+				return nil
+			}
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			if err == errNotAssigned && !n.isListedInCatalog(regionID) { //nolint:errorlint // Never wrapped.
+				delete(n.opening, regionID)
+				return nil
+			}
+			if n.opening[regionID] == nil && n.ctx.Err() == nil {
+				n.server.logger.Warn("open region", "region", regionID, "error", err)
+			}
+			n.opening[regionID] = err
+			failedIDs = append(failedIDs, regionID)
+			return nil
+		})
+	}
+	_ = group.Wait() // The functions return no error.
+	return failedIDs
+}
+
+var errNotAssigned = errors.New("the catalog replica is behind: the region has another owner")
+
+func (n *incarnation) isListedInCatalog(regionID uint64) bool {
+	return slices.ContainsFunc(n.server.catalog.GetSnapshot().ListRoutesOf(n.id),
+		func(route *pb.Route) bool { return route.RegionId == regionID })
+}
+
+func (n *incarnation) openRegion(stored metastore.Region) error {
+	owned := &ownedRegion{owner: n, route: stored.Route}
+	owned.manifestRevision.Store(stored.ManifestRevision)
+	start := func(opened *region.Region) error {
+		owned.Region = opened
+		err := opened.Start(stored.Route.Epoch, stored.Manifest, n.log, owned.commitManifest)
+		if err != nil {
+			opened.Close()
+		}
+		return err
+	}
+	// Start refuses a prepared region whose manifest has changed since.
+	if prepared := n.takePreparedRegion(stored.Route.RegionId); prepared == nil || start(prepared) != nil {
+		opened, err := n.replayRegion(n.ctx, stored.Route, stored.Manifest)
+		if err != nil {
+			return err
+		}
+		if err := start(opened); err != nil {
+			return err
+		}
+	}
+	n.publishRegion(owned)
+	n.applyTable(owned, n.server.catalog.GetSnapshot())
+	return nil
+}
+
+// replayRegion replays every log of manifest except the one of route's owner.
+func (n *incarnation) replayRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest) (*region.Region, error) {
+	return n.server.engine.Open(ctx, route, manifest, n.server.logReader)
+}
+
+// applyTable closes a region whose table was dropped, and brings the schema of
+// any other up to the catalog's.
+func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot) {
+	if snapshot.GetVersion() < owned.route.Version {
+		return
+	}
+	table := snapshot.GetTable(owned.route.TableId)
+	if table == nil {
+		n.removeRegion(owned)
+		return
+	}
+	if !owned.isBehindSchema(table) || !owned.isChangingSchema.CompareAndSwap(false, true) {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.startTask(func() {
+		err := owned.SetSchema(n.ctx, table.Schema)
+		if err != nil && !sleep(n.ctx, retryInterval) {
+			return
+		}
+		owned.isChangingSchema.Store(false)
+		n.server.changed.notifyAll()
+		if n.index.Load().byID[owned.route.RegionId] == owned {
+			n.applyTable(owned, n.server.catalog.GetSnapshot())
+		}
+	})
+}
+
+func (o *ownedRegion) isBehindSchema(table *pb.Table) bool {
+	return o.GetManifest().Schema.GetVersion() < table.Schema.GetVersion()
+}
+
+// commitManifest is the region's region.ManifestCommitter.
+func (o *ownedRegion) commitManifest(ctx context.Context, manifest *pb.Manifest) error {
+	n := o.owner
+	revision, err := n.server.metastore.CommitManifest(ctx, n.id, manifest, o.manifestRevision.Load())
+	if err == nil {
+		o.manifestRevision.Store(revision)
+	} else if ctx.Err() == nil {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.startTask(func() { o.resolveLoss(err) })
+	}
+	return err
+}
+
+// resolveLoss reacts to a metastore write that says that the region is lost.
+// If the metastore still names this incarnation, the only way to reopen the
+// region is to end the incarnation, so that its log can be replayed.
+func (o *ownedRegion) resolveLoss(cause error) {
+	n := o.owner
+	if errors.Is(cause, metastore.ErrConflict) {
+		stored, err := n.server.metastore.GetRegions(n.ctx, []uint64{o.route.RegionId})
+		if err == nil && stored[0].Route.GetEpoch() != o.route.Epoch {
+			n.removeRegion(o)
+			return
+		}
+	}
+	n.abort(fmt.Errorf("update region %d: %w", o.route.RegionId, cause))
+}

@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"net"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/security"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// serveClients registers every method of the client port.
+func (s *Server) serveClients(listener net.Listener) {
+	port := rpc.NewServer(s.logger)
+	port.Handle(wire.MethodGet, s.handleGet)
+	port.Handle(wire.MethodMultiGet, s.handleMultiGet)
+	port.Handle(wire.MethodScan, s.handleScan)
+	port.Handle(wire.MethodExplainGet, s.handleExplainGet)
+	port.Handle(wire.MethodMutate, s.handleMutate)
+	port.Handle(wire.MethodMutateBatch, s.handleMutateBatch)
+	port.Handle(wire.MethodDeleteRange, s.handleDeleteRange)
+	port.Handle(wire.MethodEcho, wire.HandleEcho)
+	wire.Admin.Handle(port, s.forwardAdmin)
+	wire.GetCounters.Handle(port, s.getCounters)
+	s.catalogService = catalog.NewService(catalog.ServiceConfig{
+		Replica:     s.catalog,
+		Synchronize: s.synchronizeCatalog,
+		CanRead: func(identity transport.Identity, table *pb.Table) bool {
+			return security.Authorize(identity, pb.Right_RIGHT_READ, table) == nil
+		},
+	})
+	s.catalogService.Register(port)
+	s.clientServer = port
+	s.addCleanup(func() {
+		port.Close()
+		s.queue.goroutines.Wait()
+	})
+	port.Serve(listener)
+}
+
+// synchronizeCatalog waits until the replica has every committed change.
+func (s *Server) synchronizeCatalog(ctx context.Context) error {
+	version, err := s.coordinators.GetCatalogVersion(ctx)
+	if err == nil {
+		_, err = s.catalog.WaitForVersion(ctx, version)
+	}
+	if err != nil {
+		return rpc.Errorf(rpc.CodeUnavailable, "synchronize the catalog with the coordinators: %w", err)
+	}
+	return nil
+}
+
+// forwardAdmin passes a client's administrative request to the coordinator
+// leader, and replies when this server's catalog shows the effect.
+func (s *Server) forwardAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	if err := s.authorizeAdmin(rpc.GetIdentity(ctx), request); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go s.cancelWhenIsolated(ctx, cancel)
+	response, err := s.coordinators.CallAdmin(ctx, request)
+	if err == nil {
+		_, err = s.catalog.WaitForVersion(ctx, response.CatalogVersion)
+	}
+	if err != nil && ctx.Err() != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "reach the coordinator leader: %w", context.Cause(ctx))
+	}
+	return response, err
+}
+
+// cancelWhenIsolated lets the client try another server when this one has no
+// contact with a majority of the coordinators.
+func (s *Server) cancelWhenIsolated(ctx context.Context, cancel context.CancelCauseFunc) {
+	for sleep(ctx, holdTimeout) {
+		if !s.current.Load().holder.IsValid() {
+			cancel(errLeaseLapsed)
+		}
+	}
+}
+
+// authorizeAdmin checks a right on the request's table. Cluster operations and
+// the creation of a table have no table, and so need an admin certificate.
+func (s *Server) authorizeAdmin(identity transport.Identity, request *pb.AdminRequest) error {
+	var table *pb.Table
+	right := pb.Right_RIGHT_ADMIN
+	switch request.Operation.(type) {
+	case *pb.AdminRequest_ListRegions:
+		table, right = s.catalog.GetSnapshot().GetTableByName(request.Table), pb.Right_RIGHT_READ
+	case *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
+		*pb.AdminRequest_MoveRegion, *pb.AdminRequest_SplitRegion, *pb.AdminRequest_MergeRegion,
+		*pb.AdminRequest_MaintainRegions:
+		table = s.catalog.GetSnapshot().GetTableByName(request.Table)
+	}
+	return security.Authorize(identity, right, table)
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+)
+
+const (
+	identityFileName  = "identity.json"
+	identityVersion   = 1
+	freeSpaceInterval = 5 * time.Second
+)
+
+// identity ties a data directory to one server of one cluster. Without it, a
+// server started on the wrong directory would collect its files as garbage.
+type identity struct {
+	Version    int    `json:"version"`
+	ClusterID  uint64 `json:"cluster_id,string"`
+	ServerName string `json:"server_name"`
+}
+
+// measureFreeSpace samples the disk in the background, so that a stuck disk
+// cannot block the report that would reveal it.
+func (s *Server) measureFreeSpace(ctx context.Context) {
+	for ok := true; ok; ok = sleep(ctx, freeSpaceInterval) {
+		if freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory); err == nil {
+			s.diskFreeBytes.Store(freeBytes)
+		}
+	}
+}
+
+func lockDataDirectory(disk vfs.FS, directory string) (io.Closer, error) {
+	if err := disk.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
+	return disk.LockDirectory(directory)
+}
+
+// claimDataDirectory writes the identity into a new directory, and checks it
+// in a used one.
+func claimDataDirectory(disk vfs.FS, directory string, clusterID uint64, serverName string) error {
+	expected := identity{Version: identityVersion, ClusterID: clusterID, ServerName: serverName}
+	path := filepath.Join(directory, identityFileName)
+	file, err := disk.OpenFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return writeIdentity(disk, path, expected)
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var actual identity
+	if err := json.NewDecoder(io.NewSectionReader(file, 0, math.MaxInt64)).Decode(&actual); err != nil {
+		return fmt.Errorf("parse %s: %w; delete the file if the directory does belong to server %q of this cluster",
+			path, err, serverName)
+	}
+	if actual != expected {
+		return fmt.Errorf("data directory %s holds format %d of server %q in cluster %d, expected format %d of server %q in cluster %d",
+			directory, actual.Version, actual.ServerName, actual.ClusterID, identityVersion, serverName, clusterID)
+	}
+	return nil
+}
+
+func writeIdentity(disk vfs.FS, path string, content identity) error {
+	temporaryPath := path + ".tmp"
+	file, err := disk.CreateFile(temporaryPath)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(content), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.RenameFile(temporaryPath, path); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(filepath.Dir(path))
+}

@@ -1,0 +1,21 @@
+// Package server is the region server: it opens the regions that the catalog
+// assigns to it and answers clients' requests for them.
+//
+// A process (Server) outlives its incarnations. An incarnation holds one lease
+// and one log, and owns regions until it is fenced.
+//
+// Invariants:
+//   - A read pins its view first and checks the lease and the ownership of that
+//     exact region afterwards, so no newer owner existed when the view was taken.
+//   - A region is served only after its manifest was read from the metastore and
+//     all its logs were replayed. The local disk and the catalog replica never
+//     decide ownership.
+//   - A region stops answering before the transaction that hands it over is sent,
+//     and resumes only when that transaction can no longer commit.
+//   - An incarnation opens a region at most once per epoch, because its own live
+//     log cannot be replayed.
+//   - Handlers never block a connection. A request that must wait takes a slot of
+//     a bounded queue, or is refused.
+//
+// To follow a request, start at handleGet in read.go or handleMutate in write.go.
+package server

@@ -1,0 +1,153 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/filestore"
+	"github.com/kobalt-grid/regiondb/internal/lease"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/wal"
+)
+
+const (
+	logTrimInterval = 250 * time.Millisecond
+	// shutdownTimeout bounds each step of a clean stop. After it, the
+	// coordinators recover the server as after a crash.
+	shutdownTimeout = 3 * time.Second
+)
+
+// incarnation is one lease holder's lifetime, with its log and its regions.
+type incarnation struct {
+	server   *Server
+	record   *pb.Server
+	id       uint64
+	holder   *lease.Holder
+	log      *wal.Writer
+	repairer *filestore.Repairer
+
+	// ctx ends with the incarnation; its cause says why.
+	ctx   context.Context
+	abort context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	// index holds the open regions. Readers take no lock; writers hold mutex.
+	index atomic.Pointer[regionIndex]
+
+	mutex sync.Mutex
+	// opening holds each region that is assigned and not open yet, with the
+	// error of the last attempt.
+	opening  map[uint64]error
+	prepared map[uint64]*preparedRegion
+}
+
+// newIncarnation starts to heartbeat for a registered incarnation.
+func (s *Server) newIncarnation(record *pb.Server) *incarnation {
+	n := &incarnation{
+		server: s, record: record, id: record.Incarnation,
+		opening: map[uint64]error{}, prepared: map[uint64]*preparedRegion{},
+		holder: lease.StartHolder(lease.HolderConfig{
+			Incarnation: record.Incarnation, ProcessID: s.processID,
+			Roster: s.roster, Network: s.config.PeerNetwork, Logger: s.logger,
+		}),
+	}
+	n.ctx, n.abort = context.WithCancelCause(context.Background())
+	n.index.Store(&regionIndex{})
+	s.logger.Info("started incarnation", "incarnation", n.id)
+	return n
+}
+
+func (n *incarnation) openLog() {
+	s := n.server
+	s.files.SetIncarnation(n.id)
+	n.log = wal.NewWriter(wal.Config{
+		Environment: s.logEnvironment, Incarnation: n.id, ServerID: s.serverID, Store: s.segments,
+	})
+	n.repairer = filestore.NewRepairer(s.files, func() (regions []filestore.Region) {
+		for _, owned := range n.index.Load().sorted {
+			regions = append(regions, owned.Region)
+		}
+		return regions
+	}, filestore.DefaultGracePeriod)
+}
+
+// runIncarnations takes a new incarnation whenever the current one is fenced,
+// until ctx ends or the metastore refuses.
+func (s *Server) runIncarnations(ctx context.Context, current *incarnation) error {
+	for {
+		current.run(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		record, err := s.metastore.RegisterServer(ctx, current.record)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		current = s.newIncarnation(record)
+		current.openLog()
+		s.current.Store(current)
+		s.changed.notifyAll()
+	}
+}
+
+// run serves until the incarnation is fenced or stop ends.
+func (n *incarnation) run(stop context.Context) {
+	n.tasks.Go(n.followAssignments)
+	n.tasks.Go(n.trimLog)
+	n.tasks.Go(func() { n.repairer.Run(n.ctx) })
+	select {
+	case <-n.holder.WatchFenced():
+		n.abort(metastore.ErrFenced)
+	case <-stop.Done():
+		n.abort(errors.New("the server is stopping"))
+	case <-n.ctx.Done():
+	}
+	cause := context.Cause(n.ctx)
+	n.server.logger.Warn("ending incarnation", "incarnation", n.id, "cause", cause)
+	n.closeRegions()
+	n.tasks.Wait()
+
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if errors.Is(cause, metastore.ErrFenced) {
+		cancel() // The coordinators decide the end of a fenced log.
+	}
+	if err := n.log.Close(ctx); err != nil && !errors.Is(cause, metastore.ErrFenced) {
+		n.server.logger.Warn("close log", "incarnation", n.id, "error", err)
+	}
+	ctx, cancel = context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	n.holder.Surrender(ctx)
+	n.holder.Close()
+}
+
+// startTask runs task in a goroutine that the incarnation awaits, unless the
+// incarnation has ended. The caller holds n.mutex.
+func (n *incarnation) startTask(task func()) {
+	if n.ctx.Err() == nil {
+		n.tasks.Go(task)
+	}
+}
+
+// trimLog releases flushed records, and flushes the regions that keep the log
+// above its cap.
+func (n *incarnation) trimLog() {
+	engine := n.server.engine
+	for sleep(n.ctx, logTrimInterval) {
+		position := engine.GetOldestUnflushedPosition(n.log.GetNextPosition())
+		// Regions that were closed unflushed no longer count in position, but
+		// their records must stay. They are closed only after ctx has ended.
+		if n.ctx.Err() != nil {
+			return
+		}
+		n.log.Truncate(position)
+		engine.FlushBefore(n.log.GetFlushPosition(n.server.config.MaxLogBytes))
+	}
+}

@@ -1,0 +1,143 @@
+package server
+
+import (
+	"context"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/security"
+)
+
+const metricPrefix = "regiondb_"
+
+// metrics exports the request path's own measurements, and samples the counters
+// of the server's components.
+type metrics struct {
+	server   *Server
+	registry *prometheus.Registry
+
+	getLatency, shortScanLatency, scanLatency, writeLatency prometheus.Observer
+	redirects, refusals                                     prometheus.Counter
+}
+
+func newMetrics(server *Server) *metrics {
+	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    metricPrefix + "request_duration_seconds",
+		Help:    "Time in the engine for a read, and until durability for a write.",
+		Buckets: prometheus.ExponentialBuckets(1e-6, 2, 24),
+	}, []string{"operation"})
+	m := &metrics{
+		server:           server,
+		registry:         prometheus.NewRegistry(),
+		getLatency:       latency.WithLabelValues("get"),
+		shortScanLatency: latency.WithLabelValues("short_scan"),
+		scanLatency:      latency.WithLabelValues("scan"),
+		writeLatency:     latency.WithLabelValues("write"),
+		redirects: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "redirects_total", Help: "Requests for a region of another server.",
+		}),
+		refusals: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "queue_refusals_total", Help: "Requests refused because the request queue was full.",
+		}),
+	}
+	m.registry.MustRegister(latency, m.redirects, m.refusals, m,
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+// GetMetrics returns the server's Prometheus metrics.
+func (s *Server) GetMetrics() prometheus.Gatherer {
+	return s.metrics.registry
+}
+
+// Describe sends nothing, which makes the collector unchecked.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect samples the components. A name that ends in _total is a counter.
+func (m *metrics) Collect(samples chan<- prometheus.Metric) {
+	emit := func(name string, value uint64, help string) {
+		valueType := prometheus.GaugeValue
+		if strings.HasSuffix(name, "_total") {
+			valueType = prometheus.CounterValue
+		}
+		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), valueType, float64(value))
+	}
+	s := m.server
+	n := s.current.Load()
+	engine, files, segments, log := s.engine.GetCounters(), s.files.GetCounters(), s.segments.GetCounters(), n.log.GetCounters()
+	catalog := s.catalogService.GetCounters()
+	var underReplicatedFileCount uint64
+	for _, owned := range n.index.Load().sorted {
+		underReplicatedFileCount += n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
+	}
+
+	emit("incarnation", n.id, "Id of the current incarnation.")
+	emit("regions", uint64(len(n.index.Load().sorted)), "Open regions.")
+	emit("client_connections", uint64(s.clientServer.GetConnectionCount()), "Open connections on the client port.")
+	emit("catalog_version", uint64(s.catalog.GetSnapshot().GetVersion()), "Version of the catalog replica.")
+	emit("catalog_requests_total", catalog.LoadCount+catalog.PollCount, "Location loads and polls from clients.")
+	emit("reads_total", engine.ReadCount, "Gets and scan pages.")
+	emit("merged_sources_total", engine.MergedSourceCount, "Memtables and files that reads merged.")
+	emit("skipped_entries_total", engine.SkippedEntryCount, "Deleted and overwritten entries that reads passed.")
+	emit("writes_total", engine.WriteCount, "Row mutations and range deletes.")
+	emit("duplicate_writes_total", engine.DuplicateWriteCount, "Retried writes answered from their first outcome.")
+	emit("refused_writes_total", engine.RefusedWriteCount, "Writes refused with a retryable error.")
+	emit("flushes_total", engine.FlushCount, "Completed flushes.")
+	emit("flush_failures_total", engine.FlushFailureCount, "Failed flushes.")
+	emit("flushed_bytes_total", engine.FlushedBytes, "File bytes written by flushes.")
+	emit("compactions_total", engine.CompactionCount, "Completed compactions.")
+	emit("compaction_failures_total", engine.CompactionFailureCount, "Failed compactions.")
+	emit("compacted_bytes_total", engine.CompactedBytes, "File bytes written by compactions.")
+	emit("compaction_debt_bytes", engine.CompactionDebtBytes, "File bytes that await compaction.")
+	emit("memtable_bytes", engine.MemtableBytes, "Memory held by memtables.")
+	emit("files", engine.FileCount, "Files of the open regions.")
+	emit("file_bytes", engine.FileBytes, "Size of one copy of the open regions' files.")
+	emit("cache_hits_total", engine.Cache.HitCount, "Block cache hits.")
+	emit("cache_misses_total", engine.Cache.MissCount, "Block cache misses.")
+	emit("file_reads_total", files.DiskReadCount, "Reads of local files.")
+	emit("file_read_bytes_total", files.DiskReadBytes, "Bytes read from local files.")
+	emit("file_written_bytes_total", files.DiskWrittenBytes, "Bytes written to local files, peers' copies included.")
+	emit("remote_file_reads_total", files.RemoteReadCount, "Reads of a peer's copy of a file.")
+	emit("damaged_copies_total", files.DamagedCopyCount+segments.DamagedExtentCount, "Corrupt files and log extents found.")
+	emit("under_replicated_files", underReplicatedFileCount, "Files of the open regions with under three copies.")
+	emit("under_replicated_segments", uint64(n.log.GetHealth().UnderReplicatedCount), "Log segments with under three copies.")
+	emit("log_bytes", log.RetainedBytes, "Log that is not flushed yet.")
+	emit("log_appended_bytes_total", log.AppendedBytes, "Bytes appended to the current incarnation's log.")
+	emit("log_batches_total", log.BatchCount, "Group commits of the current incarnation's log.")
+	emit("log_switches_total", log.SwitchCount, "Switches of the current incarnation's log to a standby segment.")
+	emit("journal_syncs_total", segments.SyncCount, "Syncs of the journal that holds the local log replicas.")
+	emit("journal_bytes", segments.DiskBytes, "Size of the journal.")
+	emit("disk_free_bytes", uint64(s.diskFreeBytes.Load()), "Free space on the data directory's disk.")
+}
+
+// getCounters gives benchmarks the metrics over the client port, by Prometheus
+// name. A histogram yields NAME_sum:LABEL and NAME_count:LABEL.
+func (s *Server) getCounters(ctx context.Context, _ *pb.Empty) (*pb.ServerCounters, error) {
+	if err := security.Authorize(rpc.GetIdentity(ctx), pb.Right_RIGHT_READ, nil); err != nil {
+		return nil, err
+	}
+	families, err := s.metrics.registry.Gather()
+	if err != nil {
+		return nil, err
+	}
+	values := map[string]float64{}
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			var suffix string
+			for _, label := range metric.Label {
+				suffix += ":" + label.GetValue()
+			}
+			if histogram := metric.Histogram; histogram != nil {
+				values[family.GetName()+"_sum"+suffix] = histogram.GetSampleSum()
+				values[family.GetName()+"_count"+suffix] = float64(histogram.GetSampleCount())
+			} else {
+				values[family.GetName()+suffix] = metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			}
+		}
+	}
+	return &pb.ServerCounters{Values: values}, nil
+}

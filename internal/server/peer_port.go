@@ -1,0 +1,124 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// maintenanceConcurrency bounds the flushes or compactions of one request.
+const maintenanceConcurrency = 8
+
+// registerControlHandlers registers the coordinators' calls on the peer port.
+func (s *Server) registerControlHandlers(port *rpc.Server) {
+	control.GetServerReport.Handle(port, s.getReport)
+	control.PrepareRegions.Handle(port, s.prepareRegions)
+	control.TransferRegion.Handle(port, s.transferRegion)
+	control.DivideRegion.Handle(port, s.divideRegion)
+	control.JoinRegions.Handle(port, s.joinRegions)
+	control.MaintainRegions.Handle(port, s.maintainRegions)
+}
+
+func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, error) {
+	regions := make([]*ownedRegion, len(targets))
+	for index, target := range targets {
+		owned := n.index.Load().byID[target.GetRegionId()]
+		if owned == nil || owned.route.Epoch != target.Epoch || owned.isRetired.Load() {
+			return nil, rpc.Errorf(rpc.CodeWrongServer, "region %d is not open here at epoch %d",
+				target.GetRegionId(), target.GetEpoch())
+		}
+		regions[index] = owned
+	}
+	return regions, nil
+}
+
+func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
+	regions := s.current.Load().index.Load().sorted
+	if len(request.Regions) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, control.ReportWaitDuration)
+		defer cancel()
+		s.changed.waitUntil(ctx, func() bool {
+			regions = nil
+			isComplete := true
+			for _, target := range request.Regions {
+				owned := s.current.Load().index.Load().byID[target.RegionId]
+				if owned != nil {
+					regions = append(regions, owned)
+				}
+				isComplete = isComplete && owned != nil && owned.route.Epoch >= target.Epoch &&
+					owned.GetManifest().Schema.GetVersion() >= request.MinSchemaVersion
+			}
+			return isComplete
+		})
+	}
+	n := s.current.Load()
+	report := &pb.ServerReport{
+		Incarnation:                 n.id,
+		Impairment:                  s.getImpairment(n),
+		OpenErrors:                  n.listOpenErrors(),
+		UnderReplicatedSegmentCount: uint64(n.log.GetHealth().UnderReplicatedCount),
+		DiskFreeBytes:               uint64(s.diskFreeBytes.Load()),
+	}
+	for _, owned := range regions {
+		regionReport := owned.GetReport()
+		regionReport.UnderReplicatedFileCount = n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
+		report.Regions = append(report.Regions, regionReport)
+	}
+	return report, nil
+}
+
+// getImpairment says why the server cannot make progress, or returns "".
+func (s *Server) getImpairment(n *incarnation) string {
+	return cmp.Or(n.log.GetHealth().Impairment, s.engine.GetImpairment(), s.files.GetImpairment())
+}
+
+func (n *incarnation) listOpenErrors() map[uint64]string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	messages := map[uint64]string{}
+	for regionID, err := range n.opening {
+		if err != nil {
+			messages[regionID] = err.Error()
+		}
+	}
+	return messages
+}
+
+func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsRequest) (*pb.Empty, error) {
+	regionIDs := make([]uint64, len(request.Routes))
+	for index, route := range request.Routes {
+		regionIDs[index] = route.RegionId
+	}
+	stored, err := s.metastore.GetRegions(ctx, regionIDs)
+	if err != nil {
+		return nil, err
+	}
+	if request.WarmOnly {
+		return &pb.Empty{}, s.current.Load().warmRegions(ctx, stored)
+	}
+	s.current.Load().prepareRegions(stored)
+	return &pb.Empty{}, nil
+}
+
+func (s *Server) maintainRegions(ctx context.Context, request *pb.MaintainRegionsRequest) (*pb.Empty, error) {
+	regions, err := s.current.Load().getRegions(request.Regions)
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maintenanceConcurrency)
+	for _, owned := range regions {
+		group.Go(func() error {
+			if request.Compact {
+				return owned.Compact(ctx)
+			}
+			return owned.Flush(ctx)
+		})
+	}
+	return &pb.Empty{}, translateError(group.Wait())
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/region"
+)
+
+// preparedLifetime is how long a speculative replay waits for its assignment.
+const preparedLifetime = 5 * time.Second
+
+// preparedRegion is a replay that started before the region was assigned.
+type preparedRegion struct {
+	// result receives the region, or nil when the replay failed.
+	result chan *region.Region
+}
+
+// prepareRegions replays a fenced server's regions during its lease wait.
+func (n *incarnation) prepareRegions(stored []metastore.Region) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	slots := make(chan struct{}, openConcurrency)
+	for _, candidate := range stored {
+		if candidate.Route == nil || candidate.Route.Incarnation == n.id || n.prepared[candidate.Route.RegionId] != nil {
+			continue
+		}
+		prepared := &preparedRegion{result: make(chan *region.Region, 1)}
+		n.startTask(func() { n.holdPreparedRegion(prepared, candidate, slots) })
+		if n.ctx.Err() == nil {
+			n.prepared[candidate.Route.RegionId] = prepared
+		}
+	}
+}
+
+func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metastore.Region, slots chan struct{}) {
+	ownerless := proto.CloneOf(stored.Route)
+	ownerless.Incarnation = 0
+	slots <- struct{}{}
+	opened, err := n.replayRegion(n.ctx, ownerless, stored.Manifest)
+	<-slots
+	prepared.result <- opened
+	if err == nil {
+		_ = opened.Warm(n.ctx) // Reads load what is missing.
+		sleep(n.ctx, preparedLifetime)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.prepared[stored.Route.RegionId] == prepared {
+		delete(n.prepared, stored.Route.RegionId)
+		if err == nil {
+			opened.Close()
+		}
+	}
+}
+
+// takePreparedRegion waits for the region's speculative replay, if it has one.
+func (n *incarnation) takePreparedRegion(regionID uint64) *region.Region {
+	n.mutex.Lock()
+	prepared := n.prepared[regionID]
+	delete(n.prepared, regionID)
+	n.mutex.Unlock()
+	if prepared == nil {
+		return nil
+	}
+	return <-prepared.result
+}
+
+// warmRegions loads the indexes and filters of regions that are about to move
+// here into the block cache.
+func (n *incarnation) warmRegions(ctx context.Context, stored []metastore.Region) error {
+	for _, candidate := range stored {
+		if candidate.Route == nil {
+			continue
+		}
+		opened, err := n.replayRegion(ctx, candidate.Route, candidate.Manifest)
+		if err != nil {
+			return err
+		}
+		err = opened.Warm(ctx)
+		opened.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+const (
+	// maxQueuedBytes bounds the requests that have left their connection.
+	maxQueuedBytes = 128 << 20
+	// queuedRequestOverhead accounts for a goroutine, and bounds their number.
+	queuedRequestOverhead = 8 << 10
+)
+
+var errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "the server's request queue is full (%d bytes)", maxQueuedBytes)
+
+// requestQueue runs the requests that cannot complete on their connection:
+// those that read the disk, wait for a region, or do much work.
+type requestQueue struct {
+	goroutines  sync.WaitGroup
+	queuedBytes atomic.Int64
+	// bulkSlots keeps half of the processors free of scans, for gets.
+	bulkSlots chan struct{}
+}
+
+func (q *requestQueue) initialize() {
+	q.bulkSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+}
+
+// queuedHandler answers through responder, then or later.
+type queuedHandler func(from caller, payload []byte, responder rpc.Responder)
+
+// enqueueCall runs handler in its own goroutine, or refuses the call.
+func (s *Server) enqueueCall(call *rpc.Call, handler queuedHandler) {
+	cost := int64(len(call.Payload) + queuedRequestOverhead)
+	if s.queue.queuedBytes.Add(cost) > maxQueuedBytes {
+		s.queue.queuedBytes.Add(-cost)
+		s.metrics.refusals.Inc()
+		call.ReplyError(errQueueFull)
+		return
+	}
+	from := caller{identity: call.GetIdentity(), ctx: call.GetConnectionContext(), holdDeadline: time.Now().Add(holdTimeout)}
+	payload, responder := slices.Clone(call.Payload), call.Detach()
+	s.queue.goroutines.Go(func() {
+		defer s.queue.queuedBytes.Add(-cost)
+		handler(from, payload, responder)
+	})
+}

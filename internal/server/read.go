@@ -1,0 +1,196 @@
+package server
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/region"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+const (
+	// maxInlineRows is the most rows that a read returns on its connection.
+	maxInlineRows = 32
+	// maxPooledBytes is the largest buffer that a pooled object keeps.
+	maxPooledBytes = 8 << 20
+)
+
+// reader holds the reusable state of one read, so that a read allocates nothing.
+type reader struct {
+	server *Server
+	from   caller
+	get    wire.GetRequest
+	scan   wire.ScanRequest
+	page   row.PageBuilder
+	trace  *region.Trace
+	// entries and buffer are scratch space for a batch and a queued reply.
+	entries [][]byte
+	buffer  []byte
+}
+
+var readerPool = sync.Pool{New: func() any { return new(reader) }}
+
+// readMethod appends the answer to payload to reply.
+type readMethod func(r *reader, reply, payload []byte) ([]byte, error)
+
+func (s *Server) handleGet(call *rpc.Call)        { s.serveRead(call, (*reader).appendGet) }
+func (s *Server) handleMultiGet(call *rpc.Call)   { s.serveRead(call, (*reader).appendMultiGet) }
+func (s *Server) handleScan(call *rpc.Call)       { s.serveRead(call, (*reader).appendScan) }
+func (s *Server) handleExplainGet(call *rpc.Call) { s.serveRead(call, (*reader).appendExplainedGet) }
+
+// serveRead answers from memory, straight into the connection's buffer. A read
+// that would block starts again from the queue.
+func (s *Server) serveRead(call *rpc.Call, method readMethod) {
+	r := readerPool.Get().(*reader)
+	r.server, r.from = s, caller{identity: call.GetIdentity()}
+	reply, err := method(r, call.GetReplyBuffer(), call.Payload)
+	readerPool.Put(r)
+	switch {
+	case err == nil:
+		call.Reply(reply)
+	case errors.Is(err, region.ErrWouldBlock):
+		s.enqueueCall(call, func(from caller, payload []byte, responder rpc.Responder) {
+			s.serveQueuedRead(from, payload, responder, method)
+		})
+	default:
+		call.ReplyError(err)
+	}
+}
+
+func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Responder, method readMethod) {
+	r := readerPool.Get().(*reader)
+	defer readerPool.Put(r)
+	r.server, r.from = s, from
+	reply, err := method(r, r.buffer[:0], payload)
+	if err != nil {
+		responder.ReplyError(err)
+		return
+	}
+	responder.Reply(reply)
+	if cap(reply) <= maxPooledBytes {
+		r.buffer = reply
+	}
+}
+
+// pinView returns a view of target's region that was current while this server
+// owned the region. The order matters: the view first, then the lease.
+func (r *reader) pinView(target *wire.Target) (view region.View, route *pb.Route, err error) {
+	_, err = r.server.admitRequest(&r.from, target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool {
+		view, route = owned.AcquireView(), owned.route
+		if owned.isServing() {
+			return true
+		}
+		view.Release()
+		return false
+	})
+	return view, route, err
+}
+
+func (r *reader) appendGet(reply, payload []byte) ([]byte, error) {
+	request := &r.get
+	if err := request.Decode(payload); err != nil {
+		return reply, err
+	}
+	if request.Target.TableID == wire.SystemTableID {
+		if err := r.server.authorizeData(r.from.identity, wire.SystemTableID, pb.Right_RIGHT_READ); err != nil {
+			return reply, err
+		}
+		return r.server.catalog.GetSnapshot().AppendSystemGet(reply, request), nil
+	}
+	view, _, err := r.pinView(&request.Target)
+	if err != nil {
+		return reply, err
+	}
+	defer view.Release()
+	start := time.Now()
+	view.Trace = r.trace
+	r.page.Reset(reply)
+	if err := view.Get(request.Target.Key, &request.Selection, &r.page, r.from.mayBlock()); err != nil {
+		return reply, translateError(err)
+	}
+	r.server.metrics.getLatency.Observe(time.Since(start).Seconds())
+	return r.page.GetBuffer(), nil
+}
+
+func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
+	var err error
+	if r.entries, err = wire.DecodeBatch(r.entries[:0], payload); err != nil {
+		return reply, err
+	}
+	if len(r.entries) > maxInlineRows && !r.from.mayBlock() {
+		return reply, region.ErrWouldBlock
+	}
+	for _, entry := range r.entries {
+		if len(reply) > wire.MaxBatchReplyBytes {
+			break // The client sends the unanswered entries again.
+		}
+		var mark int
+		reply, mark = wire.BeginOutcome(reply)
+		if reply, err = r.appendGet(reply, entry); errors.Is(err, region.ErrWouldBlock) {
+			return reply, err
+		}
+		reply = wire.EndOutcome(reply, mark, err)
+	}
+	return reply, nil
+}
+
+func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
+	request := &r.scan
+	if err := request.Decode(payload); err != nil {
+		return reply, err
+	}
+	if request.Target.TableID == wire.SystemTableID {
+		if err := r.server.authorizeData(r.from.identity, wire.SystemTableID, pb.Right_RIGHT_READ); err != nil {
+			return reply, err
+		}
+		return r.server.catalog.GetSnapshot().AppendSystemScan(reply, request), nil
+	}
+	isBulk := request.MaxRows > maxInlineRows
+	if isBulk && !r.from.mayBlock() {
+		return reply, region.ErrWouldBlock
+	}
+	view, route, err := r.pinView(&request.Target)
+	if err != nil {
+		return reply, err
+	}
+	defer view.Release()
+	latency := r.server.metrics.shortScanLatency
+	if isBulk {
+		latency = r.server.metrics.scanLatency
+		r.server.queue.bulkSlots <- struct{}{}
+		defer func() { <-r.server.queue.bulkSlots }()
+	}
+	start := time.Now()
+	r.page.Reset(reply)
+	limits := region.ScanLimits{RowCount: request.MaxRows, Bytes: request.MaxBytes}
+	resumeKey, isEnd, err := view.Scan(request.Range, request.Reverse, limits, &request.Selection, &r.page, r.from.mayBlock())
+	if err != nil {
+		return reply, translateError(err)
+	}
+	latency.Observe(time.Since(start).Seconds())
+	return wire.AppendScanTrailer(r.page.GetBuffer(), wire.ScanTrailer{
+		ResumeKey: resumeKey, IsEnd: isEnd, RowCount: r.page.GetRowCount(),
+		RouteVersion: route.Version, RouteCause: route.Cause, CatalogVersion: r.server.catalog.GetSnapshot().GetVersion(),
+	}), nil
+}
+
+// appendExplainedGet reports the route and what each source contributed.
+func (r *reader) appendExplainedGet(reply, payload []byte) ([]byte, error) {
+	trace := &region.Trace{}
+	r.trace = trace
+	page, err := r.appendGet(nil, payload)
+	r.trace = nil
+	if err != nil {
+		return reply, err
+	}
+	explanation := &pb.Explanation{Route: r.server.catalog.GetSnapshot().FindTargetRoute(r.get.Target)}
+	for _, source := range trace.Sources {
+		explanation.Sources = append(explanation.Sources, &pb.SourceTrace{Name: source.Name, Outcome: source.Outcome})
+	}
+	reply, err = wire.AppendExplanation(reply, explanation)
+	return append(reply, page...), err
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/region"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// ownedRegion is an open region of one incarnation at one epoch.
+type ownedRegion struct {
+	*region.Region
+	owner *incarnation
+	route *pb.Route
+	// manifestRevision is the metastore revision of the committed manifest.
+	manifestRevision atomic.Int64
+	// isRetired is set from before the region is handed over. It then answers
+	// no request.
+	isRetired atomic.Bool
+	// isInTransition excludes a second move, split or merge.
+	isInTransition atomic.Bool
+	// isChangingSchema excludes a second schema change.
+	isChangingSchema atomic.Bool
+}
+
+// regionIndex is an immutable set of regions that do not overlap.
+type regionIndex struct {
+	sorted []*ownedRegion // by table id, then start key
+	byID   map[uint64]*ownedRegion
+}
+
+func newRegionIndex(regions []*ownedRegion) *regionIndex {
+	slices.SortFunc(regions, func(a, b *ownedRegion) int {
+		return cmp.Or(cmp.Compare(a.route.TableId, b.route.TableId), bytes.Compare(a.route.StartKey, b.route.StartKey))
+	})
+	index := &regionIndex{sorted: regions, byID: make(map[uint64]*ownedRegion, len(regions))}
+	for _, owned := range regions {
+		index.byID[owned.route.RegionId] = owned
+	}
+	return index
+}
+
+// findRegion returns the region that holds target, or nil.
+func (x *regionIndex) findRegion(target *wire.Target) *ownedRegion {
+	index := sort.Search(len(x.sorted), func(index int) bool {
+		route := x.sorted[index].route
+		if route.TableId != target.TableID {
+			return route.TableId > target.TableID
+		}
+		return !endsBefore(route, target)
+	})
+	if index == len(x.sorted) {
+		return nil
+	}
+	if owned := x.sorted[index]; owned.route.TableId == target.TableID && !startsAfter(owned.route, target) {
+		return owned
+	}
+	return nil
+}
+
+func endsBefore(route *pb.Route, target *wire.Target) bool {
+	if len(route.EndKey) == 0 {
+		return false
+	}
+	if target.Before {
+		return len(target.Key) == 0 || bytes.Compare(route.EndKey, target.Key) < 0
+	}
+	return bytes.Compare(route.EndKey, target.Key) <= 0
+}
+
+func startsAfter(route *pb.Route, target *wire.Target) bool {
+	if target.Before {
+		return len(target.Key) > 0 && bytes.Compare(route.StartKey, target.Key) >= 0
+	}
+	return bytes.Compare(route.StartKey, target.Key) > 0
+}
+
+// publishRegion makes an opened region serve. It closes the region instead if
+// the incarnation has ended.
+func (n *incarnation) publishRegion(owned *ownedRegion) {
+	defer n.server.changed.notifyAll()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.opening, owned.route.RegionId)
+	if n.ctx.Err() != nil {
+		owned.Close()
+		return
+	}
+	// A retired parent or an earlier epoch may still await its removal.
+	regions := slices.DeleteFunc(slices.Clone(n.index.Load().sorted), func(other *ownedRegion) bool {
+		if overlaps(other.route, owned.route) {
+			other.Close()
+			return true
+		}
+		return false
+	})
+	n.index.Store(newRegionIndex(append(regions, owned)))
+}
+
+func overlaps(a, b *pb.Route) bool {
+	return a.TableId == b.TableId && !getRange(a).Intersect(getRange(b)).IsEmpty()
+}
+
+func getRange(route *pb.Route) row.Range {
+	return row.Range{Start: route.StartKey, End: route.EndKey}
+}
+
+// removeRegion closes a region that the metastore no longer assigns to this
+// incarnation at that epoch.
+func (n *incarnation) removeRegion(owned *ownedRegion) {
+	defer n.server.changed.notifyAll()
+	owned.isRetired.Store(true)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.index.Store(newRegionIndex(slices.DeleteFunc(slices.Clone(n.index.Load().sorted),
+		func(other *ownedRegion) bool { return other == owned })))
+	owned.Close()
+}
+
+// closeRegions discards every region of an incarnation that has ended.
+func (n *incarnation) closeRegions() {
+	defer n.server.changed.notifyAll()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, owned := range n.index.Swap(&regionIndex{}).sorted {
+		owned.isRetired.Store(true)
+		owned.Close()
+	}
+}

@@ -1,0 +1,132 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/region"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/security"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// holdTimeout is how long a request waits for its region before the client is
+// told to retry. Holding spares the client a back-off during a handover.
+const holdTimeout = time.Second
+
+var (
+	errLeaseLapsed = rpc.Errorf(rpc.CodeUnavailable, "the server's lease has lapsed")
+	errNotOpen     = rpc.Errorf(rpc.CodeUnavailable, "the region is being opened or handed over")
+)
+
+// caller is the origin of one request.
+type caller struct {
+	identity transport.Identity
+	// ctx is nil while the request runs on its connection and must not block.
+	ctx context.Context
+	// holdDeadline is shared by the entries of a batch.
+	holdDeadline time.Time
+}
+
+func (c *caller) mayBlock() bool { return c.ctx != nil }
+
+// isServing reports whether no other owner of the region's keys can exist.
+func (o *ownedRegion) isServing() bool {
+	return o.owner.holder.IsValid() && !o.isRetired.Load()
+}
+
+// admitRequest returns the region of target once admit has accepted it. admit
+// must call isServing. While the region is expected here, the request waits, or
+// fails with region.ErrWouldBlock if it must not.
+func (s *Server) admitRequest(
+	from *caller, target *wire.Target, right pb.Right, admit func(*ownedRegion) bool,
+) (*ownedRegion, error) {
+	for {
+		if owned := s.findRegion(target); owned != nil {
+			if err := s.authorizeData(from.identity, target.TableID, right); err != nil {
+				return nil, err
+			}
+			if admit(owned) {
+				return owned, nil
+			}
+		}
+		if err := s.awaitRegion(from, target); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Server) findRegion(target *wire.Target) *ownedRegion {
+	return s.current.Load().index.Load().findRegion(target)
+}
+
+func (s *Server) authorizeData(identity transport.Identity, tableID uint64, right pb.Right) error {
+	return security.Authorize(identity, right, s.catalog.GetSnapshot().GetTable(tableID))
+}
+
+// awaitRegion returns nil when the state has changed and the request should be
+// tried again, and a redirect when the region is elsewhere.
+func (s *Server) awaitRegion(from *caller, target *wire.Target) error {
+	changed := s.changed.watchNext()
+	owned := s.findRegion(target)
+	if snapshot := s.catalog.GetSnapshot(); owned == nil && snapshot.GetVersion() >= max(1, target.RouteVersion) &&
+		snapshot.FindTargetRoute(*target).GetServerId() != s.serverID {
+		if err := s.authorizeData(from.identity, target.TableID, pb.Right_RIGHT_READ); err != nil &&
+			snapshot.GetTable(target.TableID) != nil {
+			return err
+		}
+		s.metrics.redirects.Inc()
+		return snapshot.NewRedirectError(*target)
+	}
+	if !from.mayBlock() {
+		return region.ErrWouldBlock
+	}
+	ctx, cancel := context.WithDeadline(from.ctx, from.holdDeadline)
+	defer cancel()
+	if owned != nil && !owned.isRetired.Load() {
+		if owned.owner.holder.WaitUntilValid(ctx) != nil {
+			return errLeaseLapsed
+		}
+		return nil
+	}
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return errNotOpen
+	}
+}
+
+// translateError gives an error of the region engine its wire code.
+func translateError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if stale, ok := errors.AsType[*region.StaleRequestError](err); ok {
+		return wire.NewRequestIDError(stale.RegionTime)
+	}
+	for _, mapping := range []struct {
+		sentinel error
+		code     rpc.Code
+	}{
+		{region.ErrOutcomeUnknown, rpc.CodeOutcomeUnknown},
+		{region.ErrOverloaded, rpc.CodeOverloaded},
+		{region.ErrUnavailable, rpc.CodeUnavailable},
+		{region.ErrClosed, rpc.CodeUnavailable},
+		{region.ErrUnknownFamily, rpc.CodeNotFound},
+		{row.ErrInvalid, rpc.CodeInvalid},
+	} {
+		if errors.Is(err, mapping.sentinel) {
+			return rpc.Errorf(mapping.code, "%w", err)
+		}
+	}
+	if errors.Is(err, region.ErrWouldBlock) {
+		return err
+	}
+	// What remains is an unreadable file. Another attempt may find a replica.
+	return rpc.Errorf(rpc.CodeUnavailable, "%w", err)
+}

@@ -1,0 +1,315 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/clock"
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/filestore"
+	"github.com/kobalt-grid/regiondb/internal/lease"
+	"github.com/kobalt-grid/regiondb/internal/membership"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/region"
+	"github.com/kobalt-grid/regiondb/internal/replica"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+	"github.com/kobalt-grid/regiondb/internal/wal"
+)
+
+const (
+	defaultEngineBytes = 512 << 20
+	defaultMaxLogBytes = 256 << 20
+)
+
+// Config describes a server process.
+type Config struct {
+	// Record holds the name, machine id, rack and advertised addresses.
+	Record *pb.Server
+	// Coordinators are the coordinators' peer addresses.
+	Coordinators        []string
+	ClientListenAddress string
+	PeerListenAddress   string
+	DataDirectory       string
+	// EngineBytes bounds the block cache and the memtables together.
+	EngineBytes int64
+	// MaxLogBytes bounds the unflushed log, and so the time to recover it.
+	MaxLogBytes uint64
+	// FlushBytes is the memtable size that triggers a flush; zero is the default.
+	FlushBytes      int64
+	BypassPageCache bool
+
+	ClientNetwork transport.Network
+	PeerNetwork   transport.Network
+	FS            vfs.FS
+	Clock         clock.Clock
+	Logger        *slog.Logger
+}
+
+// Server is one region server process.
+type Server struct {
+	config    Config
+	logger    *slog.Logger
+	processID uint64
+	serverID  uint64
+
+	roster       *metastore.Roster
+	metastore    *metastore.Store
+	coordinators *control.Client
+	controlPool  *rpc.Pool
+	catalog      *catalog.Replica
+	directory    *membership.Directory
+
+	logEnvironment wal.Environment
+	logReader      *wal.Reader
+	segments       *replica.Store
+	files          *filestore.Store
+	engine         *region.Engine
+
+	clientServer   *rpc.Server
+	catalogService *catalog.Service
+	queue          requestQueue
+	metrics        *metrics
+	diskFreeBytes  atomic.Int64
+
+	current atomic.Pointer[incarnation]
+	// changed fires when the catalog, the incarnation or its regions change.
+	changed broadcast
+
+	stopIncarnations context.CancelFunc
+	stopped          chan struct{}
+	stopErr          error // valid once stopped is closed
+	tasks            sync.WaitGroup
+	cleanups         []func()
+}
+
+// Start joins the cluster and returns a server that accepts requests. It waits
+// for the coordinators until ctx ends; ctx does not affect the running server.
+func Start(ctx context.Context, config Config) (*Server, error) {
+	config.EngineBytes = cmp.Or(config.EngineBytes, defaultEngineBytes)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	s := &Server{
+		config:    config,
+		logger:    config.Logger,
+		processID: rand.Uint64(),
+		roster:    metastore.NewRoster(config.Coordinators),
+		catalog:   catalog.NewReplica(),
+		directory: membership.NewDirectory(),
+		stopped:   make(chan struct{}),
+	}
+	s.queue.initialize()
+	if err := s.start(ctx); err != nil {
+		s.runCleanups()
+		return nil, fmt.Errorf("start server %s: %w", config.Record.Name, err)
+	}
+	return s, nil
+}
+
+func (s *Server) start(ctx context.Context) error {
+	// Everything that can fail locally comes before the registration, which
+	// fences a running server of the same name.
+	lock, err := lockDataDirectory(s.config.FS, s.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { lock.Close() })
+	clientListener, err := s.config.ClientNetwork.Listen(s.config.ClientListenAddress)
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { clientListener.Close() })
+	peerListener, err := s.config.PeerNetwork.Listen(s.config.PeerListenAddress)
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { peerListener.Close() })
+	peerServer := rpc.NewServer(s.logger)
+	s.addCleanup(peerServer.Close)
+	lease.RegisterProbe(peerServer, s.processID)
+	peerServer.Serve(peerListener)
+
+	s.connectToCoordinators()
+	record, err := s.joinCluster(ctx)
+	if err != nil {
+		return err
+	}
+	first := s.newIncarnation(record)
+	s.addCleanup(first.holder.Close)
+	if err := s.openStorage(peerServer); err != nil {
+		return err
+	}
+	first.openLog()
+	s.current.Store(first)
+	s.metrics = newMetrics(s)
+	s.registerControlHandlers(peerServer)
+	s.serveClients(clientListener)
+	s.startTasks(first)
+	return nil
+}
+
+func (s *Server) connectToCoordinators() {
+	remote := metastore.NewRemote(s.config.PeerNetwork, s.roster)
+	s.addCleanup(remote.Close)
+	s.metastore = metastore.NewStore(remote)
+	s.controlPool = rpc.NewPool(s.config.PeerNetwork)
+	s.addCleanup(s.controlPool.Close)
+	s.coordinators = control.NewClient(s.controlPool, s.roster.GetAddresses)
+}
+
+// joinCluster registers the process's first incarnation.
+func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
+	s.logger.Info("joining the cluster", "coordinators", s.config.Coordinators)
+	clusterID, err := s.metastore.GetClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := claimDataDirectory(s.config.FS, s.config.DataDirectory, clusterID, s.config.Record.Name); err != nil {
+		return nil, err
+	}
+	record := proto.CloneOf(s.config.Record)
+	record.ProcessId = s.processID
+	if record, err = s.metastore.RegisterServer(ctx, record); err != nil {
+		return nil, err
+	}
+	s.serverID = record.Id
+	return record, nil
+}
+
+func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
+	logPool := rpc.NewPool(s.config.PeerNetwork)
+	s.addCleanup(logPool.Close)
+	s.logEnvironment = wal.Environment{
+		Metastore: s.metastore.GetKV(), Directory: s.directory, Pool: logPool, Logger: s.logger,
+	}
+	s.logReader = wal.NewReader(s.logEnvironment)
+	s.segments, err = replica.Open(replica.Config{
+		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "log"),
+		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger,
+	})
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { s.segments.Close() })
+	s.segments.Register(peerServer)
+
+	s.files, err = filestore.Open(filestore.Config{
+		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "files"),
+		ServerID: s.serverID, Membership: s.directory, Network: s.config.PeerNetwork, Logger: s.logger,
+		ListReferences: s.coordinators.ListFileReferences, IsFenced: s.isFenced,
+		BypassPageCache: s.config.BypassPageCache,
+	})
+	if err != nil {
+		return err
+	}
+	s.addCleanup(s.files.Close)
+	s.files.Register(peerServer)
+
+	s.engine = region.NewEngine(region.Config{
+		MemoryBytes: s.config.EngineBytes, FlushBytes: s.config.FlushBytes,
+		Files: s.files, Clock: s.config.Clock, Logger: s.logger,
+	})
+	s.addCleanup(s.engine.Close)
+	s.addCleanup(peerServer.Close) // Its handlers must end before the stores close.
+	return nil
+}
+
+func (s *Server) startTasks(first *incarnation) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.addCleanup(func() {
+		cancel()
+		s.tasks.Wait()
+	})
+	s.tasks.Go(func() { s.roster.Follow(ctx, s.metastore.GetKV()) })
+	s.tasks.Go(func() { s.followCatalog(ctx) })
+	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
+	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })
+
+	incarnationContext, stopIncarnations := context.WithCancel(ctx)
+	s.stopIncarnations = stopIncarnations
+	s.tasks.Go(func() {
+		defer close(s.stopped)
+		s.stopErr = s.runIncarnations(incarnationContext, first)
+	})
+}
+
+func (s *Server) isFenced(ctx context.Context, incarnation uint64) (bool, error) {
+	record, err := s.metastore.GetIncarnation(ctx, incarnation)
+	if errors.Is(err, metastore.ErrNotFound) {
+		return true, nil
+	}
+	return err == nil && record.State != pb.Incarnation_STATE_LIVE, err
+}
+
+// followCatalog keeps the catalog replica and the directory current.
+func (s *Server) followCatalog(ctx context.Context) {
+	for {
+		delta, err := s.coordinators.PollCatalog(ctx, s.catalog.GetSnapshot().GetVersion())
+		if err != nil {
+			return // ctx ended
+		}
+		if err := s.catalog.Apply(delta); err != nil {
+			s.logger.Error("apply catalog delta", "error", err)
+			sleep(ctx, retryInterval)
+			continue
+		}
+		snapshot := s.catalog.GetSnapshot()
+		if delta.SinceVersion == 0 || len(delta.Servers)+len(delta.RemovedServerIds) > 0 {
+			s.directory.SetServers(snapshot.ListServers())
+		}
+		s.engine.SetCompactionPaused(snapshot.GetSettings().CompactionPaused)
+		s.changed.notifyAll()
+	}
+}
+
+// CheckHealth returns nil when the server holds a lease and can write.
+func (s *Server) CheckHealth() error {
+	current := s.current.Load()
+	switch health := current.log.GetHealth(); {
+	case !current.holder.IsValid():
+		return errLeaseLapsed
+	case !health.IsWritable:
+		return errors.New("the log has no segment on three machines")
+	case s.getImpairment(current) != "":
+		return errors.New(s.getImpairment(current))
+	}
+	return nil
+}
+
+// WatchStopped returns a channel that is closed when the server can serve no
+// more: it was closed, removed from the cluster, or superseded by another
+// process of the same name. Close returns the cause.
+func (s *Server) WatchStopped() <-chan struct{} {
+	return s.stopped
+}
+
+// Close makes the log final and surrenders the lease, so that other servers
+// take the regions over without waiting for a timeout. Call it once.
+func (s *Server) Close() error {
+	s.stopIncarnations()
+	<-s.stopped
+	s.runCleanups()
+	return s.stopErr
+}
+
+func (s *Server) addCleanup(cleanup func()) {
+	s.cleanups = append(s.cleanups, cleanup)
+}
+
+func (s *Server) runCleanups() {
+	for _, cleanup := range slices.Backward(s.cleanups) {
+		cleanup()
+	}
+}

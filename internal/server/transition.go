@@ -1,0 +1,187 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/region"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+const (
+	// warmTimeout bounds the optional warming of a move's target.
+	warmTimeout = 2 * time.Second
+	// quiesceTimeout bounds the time for which a transition refuses writes.
+	quiesceTimeout = 10 * time.Second
+)
+
+// transferRegion moves a region: it copies the files and warms the target while
+// it serves, and then hands the region over.
+func (s *Server) transferRegion(ctx context.Context, request *pb.TransferRegionRequest) (*pb.Empty, error) {
+	target := s.directory.GetServer(request.TargetServerId)
+	if !target.GetLive() {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "move to server %d: it is not live", request.TargetServerId)
+	}
+	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) error {
+		owned := regions[0]
+		if err := owned.owner.repairer.Relocate(ctx, owned.Region, request.ReplicaServerIds); err != nil {
+			return err
+		}
+		s.warmTarget(ctx, target, owned.route)
+		return owned.owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
+			route := deriveRoute(owned.route, owned.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
+			route.ServerId, route.Incarnation = target.Id, target.Incarnation
+			return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
+		})
+	})
+}
+
+func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Route) {
+	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	defer cancel()
+	request := &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true}
+	if _, err := control.PrepareRegions.Call(ctx, s.controlPool.GetClient(target.PeerAddress), request); err != nil {
+		s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
+	}
+}
+
+// divideRegion splits a region into two that share its files.
+func (s *Server) divideRegion(ctx context.Context, request *pb.DivideRegionRequest) (*pb.Empty, error) {
+	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) (err error) {
+		parent, key := regions[0], request.SplitKey
+		if len(key) == 0 {
+			if key, err = parent.FindSplitKey(request.ByLoad); err != nil {
+				return translateError(err)
+			}
+		}
+		if !getRange(parent.route).Contains(key) || bytes.Equal(key, parent.route.StartKey) {
+			return rpc.Errorf(rpc.CodeInvalid, "split region %d: key %q is not inside (%q, %q)",
+				parent.route.RegionId, key, parent.route.StartKey, parent.route.EndKey)
+		}
+		firstID, err := s.metastore.AllocateRegionIDs(ctx, 2)
+		if err != nil {
+			return err
+		}
+		return parent.owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
+			left := metastore.Region{Route: deriveRoute(parent.route, firstID, pb.RouteCause_ROUTE_CAUSE_SPLIT)}
+			right := metastore.Region{Route: deriveRoute(parent.route, firstID+1, pb.RouteCause_ROUTE_CAUSE_SPLIT)}
+			left.Route.EndKey, right.Route.StartKey = key, key
+			left.Manifest, right.Manifest = region.SplitManifest(manifests[0], key)
+			return []metastore.Region{left, right}, nil
+		})
+	})
+}
+
+// joinRegions merges two adjacent regions of this server.
+func (s *Server) joinRegions(ctx context.Context, request *pb.JoinRegionsRequest) (*pb.Empty, error) {
+	return s.runTransition([]*pb.RegionTarget{request.Left, request.Right}, func(regions []*ownedRegion) error {
+		left, right := regions[0].route, regions[1].route
+		if left.TableId != right.TableId || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey) {
+			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: they are not adjacent", left.RegionId, right.RegionId)
+		}
+		mergedID, err := s.metastore.AllocateRegionIDs(ctx, 1)
+		if err != nil {
+			return err
+		}
+		return regions[0].owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
+			route := deriveRoute(left, mergedID, pb.RouteCause_ROUTE_CAUSE_MERGE)
+			route.EndKey, route.Epoch = right.EndKey, max(left.Epoch, right.Epoch)+1
+			manifest, err := region.MergeManifests(manifests[0], manifests[1])
+			return []metastore.Region{{Route: route, Manifest: manifest}}, err
+		})
+	})
+}
+
+func deriveRoute(parent *pb.Route, regionID uint64, cause pb.RouteCause) *pb.Route {
+	route := proto.CloneOf(parent)
+	route.RegionId, route.Epoch, route.Cause = regionID, parent.Epoch+1, cause
+	return route
+}
+
+// runTransition runs transition while the regions are in no other one.
+func (s *Server) runTransition(targets []*pb.RegionTarget, transition func([]*ownedRegion) error) (*pb.Empty, error) {
+	regions, err := s.current.Load().getRegions(targets)
+	if err != nil {
+		return nil, err
+	}
+	for _, owned := range regions {
+		if !owned.isInTransition.CompareAndSwap(false, true) {
+			return nil, rpc.Errorf(rpc.CodeConflict, "region %d is in another move, split or merge", owned.route.RegionId)
+		}
+		defer owned.isInTransition.Store(false)
+	}
+	return &pb.Empty{}, transition(regions)
+}
+
+// replaceRegions is the common end of a move, a split and a merge. It flushes
+// the regions, stops serving them, and swaps them for their successors in one
+// transaction. The successors' owners open them from the catalog.
+func (n *incarnation) replaceRegions(
+	ctx context.Context, regions []*ownedRegion, deriveSuccessors func([]*pb.Manifest) ([]metastore.Region, error),
+) error {
+	replacement := metastore.Replacement{Caller: n.id}
+	manifests, err := quiesceRegions(ctx, regions)
+	if err == nil {
+		replacement.New, err = deriveSuccessors(manifests)
+	}
+	if err != nil {
+		n.resumeRegions(regions)
+		return translateError(err)
+	}
+	for _, successor := range replacement.New {
+		successor.Manifest.RegionId = successor.Route.RegionId
+	}
+	for _, owned := range regions {
+		owned.isRetired.Store(true)
+		replacement.Old = append(replacement.Old,
+			metastore.Region{Route: owned.route, ManifestRevision: owned.manifestRevision.Load()})
+	}
+	// Only the end of the incarnation may leave the outcome unknown.
+	_, err = n.server.metastore.ReplaceRegions(n.ctx, replacement)
+	if errors.Is(err, metastore.ErrRejected) || errors.Is(err, metastore.ErrInvalid) {
+		n.resumeRegions(regions)
+		return rpc.Errorf(rpc.CodeUnavailable, "%w", err)
+	}
+	for _, owned := range regions {
+		if err == nil {
+			n.removeRegion(owned)
+		} else {
+			owned.resolveLoss(err)
+		}
+	}
+	return err
+}
+
+func quiesceRegions(ctx context.Context, regions []*ownedRegion) ([]*pb.Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, quiesceTimeout)
+	defer cancel()
+	manifests := make([]*pb.Manifest, len(regions))
+	var group errgroup.Group
+	for index, owned := range regions {
+		group.Go(func() (err error) {
+			manifests[index], err = owned.Quiesce(ctx)
+			return err
+		})
+	}
+	return manifests, group.Wait()
+}
+
+func (n *incarnation) resumeRegions(regions []*ownedRegion) {
+	n.mutex.Lock()
+	for _, owned := range regions {
+		if n.index.Load().byID[owned.route.RegionId] == owned {
+			owned.isRetired.Store(false)
+			owned.Resume()
+		}
+	}
+	n.mutex.Unlock()
+	n.server.changed.notifyAll()
+}

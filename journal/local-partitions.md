@@ -1,0 +1,22 @@
+# Cutting a local node off without privileges
+
+## Problem
+
+`cluster isolate` must cut a node off from other nodes while clients still reach it. The cut has to be made outside the node, or the test would exercise a test switch instead of timeouts. The tests run without root.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| nftables or network namespaces | Real packet loss, but needs root. |
+| A drop filter attached to the node's sockets through `pidfd_getfd` | No relay in the data path, but it needs ptrace rights, which many distributions deny between unrelated processes. |
+| Nodes dial through a SOCKS proxy and identify themselves | etcd's transport bypasses proxies for loopback addresses, so coordinators could not be cut. |
+| Nodes advertise a relay's port, and the relay identifies the dialer by its socket's inode | Chosen. It works for etcd and under TLS, and nodes need no code for it. |
+
+None of the rejected options was built; the outcomes are from their documented requirements.
+
+The relay withholds bytes instead of closing connections, because a reset is the easy case for failure detection. It looks a dialer up only while a cut is in force.
+
+The relay adds a hop to each replicated write. `bench` therefore uses it only when the workload has an `isolate` fault, and `cluster up --direct` leaves it out.
+
+A full disk is injected the same way, from outside: the node's file size limit is set to zero.
