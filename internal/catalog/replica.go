@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -94,7 +95,15 @@ func (s *Snapshot) applyTables(delta *pb.CatalogDelta) {
 }
 
 func (s *Snapshot) applyServers(delta *pb.CatalogDelta) {
-	if len(delta.Servers)+len(delta.RemovedServerIds) == 0 {
+	removedIDs := slices.Clone(delta.RemovedServerIds)
+	if delta.HasAllServers {
+		unlisted := maps.Clone(s.servers)
+		for _, server := range delta.Servers {
+			delete(unlisted, server.Id)
+		}
+		removedIDs = slices.AppendSeq(removedIDs, maps.Keys(unlisted))
+	}
+	if len(delta.Servers)+len(removedIDs) == 0 {
 		return
 	}
 	s.servers, s.serverVersions = maps.Clone(s.servers), maps.Clone(s.serverVersions)
@@ -104,7 +113,7 @@ func (s *Snapshot) applyServers(delta *pb.CatalogDelta) {
 		}
 		s.servers[server.Id], s.serverVersions[server.Id] = server, s.version
 	}
-	for _, serverID := range delta.RemovedServerIds {
+	for _, serverID := range removedIDs {
 		delete(s.servers, serverID)
 		s.serverVersions[serverID], s.departureVersion = s.version, s.version
 	}

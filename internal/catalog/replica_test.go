@@ -58,10 +58,19 @@ func TestDeltasBringFollowerToSameState(t *testing.T) {
 	require.True(t, snapshot.GetSettings().BalancerPaused)
 }
 
-func TestDeltaOlderThanBaseIsFullSnapshot(t *testing.T) {
-	delta := newTestReplica(t).GetSnapshot().GetDeltaSince(9)
-	require.Zero(t, delta.SinceVersion)
-	require.Len(t, delta.Routes, 3)
+func TestRestartedReplicaSendsOnlyChangedRoutes(t *testing.T) {
+	follower, restarted := newTestReplica(t), NewReplica()
+	full := follower.GetSnapshot().GetDeltaSince(0)
+	full.Version, full.Servers = 20, []*pb.Server{newServer(2, true)}
+	full.Routes[0] = newRoute(1, "", "b", 2, 15)
+	require.NoError(t, restarted.Apply(full))
+
+	delta := restarted.GetSnapshot().GetDeltaSince(10)
+	require.Len(t, delta.Routes, 1)
+	require.NoError(t, follower.Apply(delta))
+	require.Len(t, follower.GetSnapshot().ListRoutesOf(20), 3)
+	require.Nil(t, follower.GetSnapshot().GetServer(1))
+	require.Equal(t, []uint64{1}, follower.GetSnapshot().GetDeltaSince(10).RemovedServerIds)
 }
 
 func TestDroppedTableLosesRoutesOnlyInNewSnapshot(t *testing.T) {

@@ -130,13 +130,10 @@ func (s *Snapshot) ListRoutesOf(incarnation uint64) []*pb.Route {
 	return routes
 }
 
-// GetDeltaSince returns the changes after sinceVersion. The result is a full
-// snapshot when the replica does not know the removals since then.
+// GetDeltaSince returns the changes after sinceVersion. It lists every server
+// when the replica does not know the removals since then.
 func (s *Snapshot) GetDeltaSince(sinceVersion int64) *pb.CatalogDelta {
-	if sinceVersion < s.baseVersion {
-		sinceVersion = 0
-	}
-	delta := &pb.CatalogDelta{SinceVersion: sinceVersion, Version: s.version}
+	delta := &pb.CatalogDelta{SinceVersion: sinceVersion, Version: s.version, HasAllServers: sinceVersion < s.baseVersion}
 	for tableID, entry := range s.iterateAllSince(sinceVersion) {
 		delta.Routes = append(delta.Routes, convertToRoute(tableID, entry))
 	}

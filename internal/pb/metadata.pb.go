@@ -900,7 +900,9 @@ type CatalogDelta struct {
 	Servers          []*Server `protobuf:"bytes,6,rep,name=servers,proto3" json:"servers,omitempty"`
 	RemovedServerIds []uint64  `protobuf:"varint,7,rep,packed,name=removed_server_ids,json=removedServerIds,proto3" json:"removed_server_ids,omitempty"`
 	// Absent when unchanged.
-	Settings      *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *Settings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	// When set, servers is the complete list.
+	HasAllServers bool `protobuf:"varint,9,opt,name=has_all_servers,json=hasAllServers,proto3" json:"has_all_servers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +991,13 @@ func (x *CatalogDelta) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *CatalogDelta) GetHasAllServers() bool {
+	if x != nil {
+		return x.HasAllServers
+	}
+	return false
 }
 
 // StoredFile is an immutable file and the servers that hold a synced copy.
@@ -1201,7 +1210,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x05cause\x18\t \x01(\x0e2\x17.regiondb.v1.RouteCauseR\x05cause\"`\n" +
 	"\bSettings\x12+\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bR\x10compactionPaused\x12'\n" +
-	"\x0fbalancer_paused\x18\x02 \x01(\bR\x0ebalancerPaused\"\xd4\x02\n" +
+	"\x0fbalancer_paused\x18\x02 \x01(\bR\x0ebalancerPaused\"\xfc\x02\n" +
 	"\fCatalogDelta\x12#\n" +
 	"\rsince_version\x18\x01 \x01(\x03R\fsinceVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12*\n" +
@@ -1211,7 +1220,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x06tables\x18\x05 \x03(\v2\x12.regiondb.v1.TableR\x06tables\x12-\n" +
 	"\aservers\x18\x06 \x03(\v2\x13.regiondb.v1.ServerR\aservers\x12,\n" +
 	"\x12removed_server_ids\x18\a \x03(\x04R\x10removedServerIds\x121\n" +
-	"\bsettings\x18\b \x01(\v2\x15.regiondb.v1.SettingsR\bsettings\"\xaf\x01\n" +
+	"\bsettings\x18\b \x01(\v2\x15.regiondb.v1.SettingsR\bsettings\x12&\n" +
+	"\x0fhas_all_servers\x18\t \x01(\bR\rhasAllServers\"\xaf\x01\n" +
 	"\n" +
 	"StoredFile\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
