@@ -30,9 +30,12 @@ import (
 // ReplicaCount is the number of copies of every file and log segment.
 const ReplicaCount = 3
 
+// CopysetCount is the number of copysets that contain one server.
+const CopysetCount = 6
+
 // copysetOffsets holds, for each copyset of a server, the ring offsets of the
 // two other members.
-var copysetOffsets = [...][2]int{{1, 4}, {2, 7}, {-1, 3}, {-2, 5}, {-4, -3}, {-7, -5}}
+var copysetOffsets = [CopysetCount][2]int{{1, 4}, {2, 7}, {-1, 3}, {-2, 5}, {-4, -3}, {-7, -5}}
 
 // Ring is an immutable ordering of servers. Build one to select many replica
 // sets from the same membership.
@@ -100,7 +103,7 @@ func (r *Ring) getServer(serverID uint64) *pb.Server {
 // ownerIndex. The number wraps around.
 func (r *Ring) getCopyset(ownerIndex int, number uint64) (members [2]*pb.Server) {
 	count := len(r.servers)
-	for index, offset := range copysetOffsets[number%uint64(len(copysetOffsets))] {
+	for index, offset := range copysetOffsets[number%CopysetCount] {
 		members[index] = r.servers[((ownerIndex+offset)%count+count)%count]
 	}
 	return members
@@ -110,7 +113,7 @@ func (r *Ring) getCopyset(ownerIndex int, number uint64) (members [2]*pb.Server)
 // completes set, then the owner's other peers, then the rest of the ring.
 func (r *Ring) iterateCandidates(ownerIndex int, set replicaSet, rule constraint, seed uint64) iter.Seq[*pb.Server] {
 	var complete [][2]*pb.Server
-	for number := range uint64(len(copysetOffsets)) {
+	for number := range uint64(CopysetCount) {
 		if members := r.getCopyset(ownerIndex, number); set.isCompletedBy(members, rule) {
 			complete = append(complete, members)
 		}
@@ -121,7 +124,7 @@ func (r *Ring) iterateCandidates(ownerIndex int, set replicaSet, rule constraint
 				return
 			}
 		}
-		for number := range uint64(len(copysetOffsets)) {
+		for number := range uint64(CopysetCount) {
 			if members := r.getCopyset(ownerIndex, seed+number); !yield(members[0]) || !yield(members[1]) {
 				return
 			}

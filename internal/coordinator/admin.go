@@ -1,0 +1,115 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+const (
+	// requestKeyPrefix holds, by request id, the route that a request addressed
+	// at its first attempt.
+	requestKeyPrefix = "admin/"
+	// requestRetention is the least time for which such a record is kept.
+	requestRetention = time.Hour
+)
+
+// executeAdmin returns when the operation of request is complete. A repeated
+// request continues the operation and does not apply it again.
+func (l *leader) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	if request.RequestId == 0 {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "admin request has request_id=0")
+	}
+	err := l.tracker.mirror.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.AdminResponse{}
+	switch operation := request.Operation.(type) {
+	case *pb.AdminRequest_CreateTable:
+		err = l.createTable(ctx, request, operation.CreateTable)
+	case *pb.AdminRequest_AlterTable:
+		err = l.alterTable(ctx, request, operation.AlterTable)
+	case *pb.AdminRequest_DropTable:
+		err = l.dropTable(ctx, request)
+	case *pb.AdminRequest_SetGrant:
+		err = l.setGrant(ctx, request, operation.SetGrant)
+	case *pb.AdminRequest_ListRegions:
+		response.Regions, err = l.listRegions(ctx, request.Table)
+	case *pb.AdminRequest_MoveRegion:
+		err = l.executeMove(ctx, request, operation.MoveRegion)
+	case *pb.AdminRequest_SplitRegion:
+		err = l.executeSplit(ctx, request, operation.SplitRegion.GetKey())
+	case *pb.AdminRequest_MergeRegion:
+		err = l.executeMerge(ctx, request, operation.MergeRegion.GetKey())
+	case *pb.AdminRequest_MaintainRegions:
+		err = l.maintainRegions(ctx, request.Table, operation.MaintainRegions)
+	case *pb.AdminRequest_GetStatus:
+		response.Status = l.buildStatus(ctx)
+	case *pb.AdminRequest_SetSettings:
+		err = l.store.UpdateSettings(ctx, func(settings *pb.Settings) {
+			proto.Reset(settings)
+			proto.Merge(settings, operation.SetSettings)
+		})
+	case *pb.AdminRequest_SetServerState:
+		err = l.setServerState(ctx, request, operation.SetServerState)
+	case *pb.AdminRequest_AcceptDataLoss:
+		err = l.acceptDataLoss(ctx, operation.AcceptDataLoss.GetServer())
+	default:
+		err = rpc.Errorf(rpc.CodeInvalid, "admin request has no known operation")
+	}
+	if err == nil {
+		err = l.tracker.mirror.Sync(ctx)
+	}
+	response.CatalogVersion = l.GetCatalog().GetVersion()
+	return response, err
+}
+
+// resolveOnce returns what resolve returned at the first attempt of requestID,
+// on any leader. It turns a relative request, such as "merge with the next
+// region", into a goal that can be pursued repeatedly.
+func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func() (*pb.Route, error)) (*pb.Route, error) {
+	key := metastore.FormatKey(requestKeyPrefix, requestID)
+	entry, err := metastore.Get(ctx, l.config.Metastore, key)
+	if err != nil {
+		return nil, err
+	}
+	if entry.Revision == 0 {
+		route, err := resolve()
+		if err != nil {
+			return nil, err
+		}
+		result, err := metastore.Commit(ctx, l.config.Metastore, &metastore.Txn{
+			Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
+			Puts:       []*metastore.Entry{{Key: key, Value: metastore.EncodeValue(route)}},
+			Reads:      []string{key},
+		})
+		if err != nil {
+			return nil, err
+		}
+		entry = result.Entries[0]
+	}
+	route := &pb.Route{}
+	return route, metastore.DecodeValue(entry, route)
+}
+
+// expireRequests deletes the records of resolveOnce after requestRetention.
+func (l *leader) expireRequests() {
+	for {
+		entries, _, err := metastore.List(l.ctx, l.config.Metastore, requestKeyPrefix)
+		if !sleep(l.ctx, requestRetention) {
+			return
+		}
+		for index := 0; err == nil && index < len(entries); index++ {
+			_, err = metastore.Commit(l.ctx, l.config.Metastore, &metastore.Txn{Deletes: []string{entries[index].Key}, Background: true})
+		}
+		if err != nil && l.ctx.Err() == nil {
+			l.config.Logger.Warn("old admin request records were not deleted", "error", err)
+		}
+	}
+}

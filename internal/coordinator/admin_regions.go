@@ -1,0 +1,250 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// operatorExemption is how long the balancer leaves a region where an operator
+// moved it.
+const operatorExemption = 10 * time.Minute
+
+func newTableDroppedError(tableID uint64) error {
+	return rpc.Errorf(rpc.CodeNotFound, "the table with id %d was dropped", tableID)
+}
+
+// findRegion returns the region of tableID that contains key.
+func (l *leader) findRegion(tableID uint64, key []byte) (metastore.Region, error) {
+	region := query(l.tracker, func(c cluster) metastore.Region { return c.Regions[c.catalog.FindRoute(tableID, key).GetRegionId()] })
+	if region.Route == nil {
+		return region, newTableDroppedError(tableID)
+	}
+	return region, nil
+}
+
+// resolveRegion returns the route that contained key at the first attempt of
+// request, when check accepted it.
+func (l *leader) resolveRegion(ctx context.Context, request *pb.AdminRequest, key []byte, check func(*pb.Route) error) (*pb.Route, error) {
+	if len(key) > row.MaxKeyBytes {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "key has %d bytes, the limit is %d", len(key), row.MaxKeyBytes)
+	}
+	return l.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
+		table, err := l.findTable(request.Table)
+		if err != nil {
+			return nil, err
+		}
+		region, err := l.findRegion(table.Id, key)
+		if err != nil {
+			return nil, err
+		}
+		return region.Route, check(region.Route)
+	})
+}
+
+func (l *leader) executeMove(ctx context.Context, request *pb.AdminRequest, move *pb.MoveRegion) error {
+	original, err := l.resolveRegion(ctx, request, move.GetKey(), func(*pb.Route) error { return nil })
+	if err != nil {
+		return err
+	}
+	err = retry(ctx, func() error {
+		region, err := l.findRegion(original.TableId, move.GetKey())
+		if err != nil {
+			return err
+		}
+		l.update(func() { l.exemptions[region.Route.RegionId] = time.Now().Add(operatorExemption) })
+		ownerID := region.Route.ServerId
+		if l.getServerName(ownerID) == move.GetTargetServer() || (move.GetTargetServer() == "" && ownerID != original.ServerId) {
+			return nil
+		}
+		planner := l.newPlanner()
+		target, err := l.selectMoveTarget(planner, region, move.GetTargetServer())
+		if err != nil {
+			return err
+		}
+		return l.moveRegion(ctx, planner, region, target, "requested by an operator")
+	})
+	if err != nil {
+		return err
+	}
+	return l.waitUntilOpen(ctx, original.TableId, 0, move.GetKey())
+}
+
+// selectMoveTarget returns the server with name, or chooses one if it is empty.
+func (l *leader) selectMoveTarget(planner *planner, region metastore.Region, name string) (*pb.Server, error) {
+	if name == "" {
+		if target := planner.selectOwner(region.Manifest, region.Route.ServerId); target != nil {
+			return target.Server, nil
+		}
+		return nil, rpc.Errorf(rpc.CodeInvalid, "no other active server can take region %d", region.Route.RegionId)
+	}
+	server, err := l.findServer(name)
+	switch {
+	case err != nil:
+		return nil, err
+	case planner.isUnreachable(server.Id):
+		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is not live", name)
+	case server.State != pb.Server_STATE_ACTIVE:
+		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is draining or being removed", name)
+	}
+	return server, nil
+}
+
+func (l *leader) executeSplit(ctx context.Context, request *pb.AdminRequest, key []byte) error {
+	original, err := l.resolveRegion(ctx, request, key, func(route *pb.Route) error {
+		if bytes.Equal(route.StartKey, key) {
+			return rpc.Errorf(rpc.CodeInvalid, "split key %q is already the start of region %d", key, route.RegionId)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = retry(ctx, func() error {
+		region, err := l.findRegion(original.TableId, key)
+		if err != nil || bytes.Equal(region.Route.StartKey, key) {
+			return err
+		}
+		return l.splitRegion(ctx, region.Route, &pb.DivideRegionRequest{SplitKey: key}, "requested by an operator")
+	})
+	if err != nil {
+		return err
+	}
+	return l.waitUntilOpen(ctx, original.TableId, 0, original.StartKey, key)
+}
+
+// executeMerge removes the boundary at the end of the region that contains key.
+func (l *leader) executeMerge(ctx context.Context, request *pb.AdminRequest, key []byte) error {
+	original, err := l.resolveRegion(ctx, request, key, func(route *pb.Route) error {
+		if len(route.EndKey) == 0 {
+			return rpc.Errorf(rpc.CodeInvalid, "key %q is in the last region of table %q, which has no next region to merge with", key, request.Table)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = retry(ctx, func() error {
+		// The left region may have been split since the request was resolved.
+		left, err := l.findRegion(original.TableId, original.StartKey)
+		for err == nil && len(left.Route.EndKey) > 0 && bytes.Compare(left.Route.EndKey, original.EndKey) < 0 {
+			left, err = l.findRegion(original.TableId, left.Route.EndKey)
+		}
+		if err != nil || !bytes.Equal(left.Route.EndKey, original.EndKey) {
+			return err
+		}
+		right, err := l.findRegion(original.TableId, original.EndKey)
+		if err != nil || !bytes.Equal(right.Route.StartKey, original.EndKey) {
+			return err
+		}
+		if left.Route.Incarnation == right.Route.Incarnation {
+			return l.mergeRegions(ctx, left.Route, right.Route)
+		}
+		if err := l.colocateRegions(ctx, left, right); err != nil {
+			return err
+		}
+		return errRepeat
+	})
+	if err != nil {
+		return err
+	}
+	return l.waitUntilOpen(ctx, original.TableId, 0, original.EndKey)
+}
+
+// colocateRegions moves one region to the owner of the other.
+func (l *leader) colocateRegions(ctx context.Context, left, right metastore.Region) error {
+	planner := l.newPlanner()
+	for _, pair := range [...][2]metastore.Region{{left, right}, {right, left}} {
+		staying, moving := pair[0], pair[1]
+		if target := planner.candidates[staying.Route.ServerId]; target != nil && target.isPreferred && target.Incarnation == staying.Route.Incarnation {
+			return l.moveRegion(ctx, planner, moving, target.Server, "to be merged")
+		}
+	}
+	return rpc.Errorf(rpc.CodeUnavailable, "neither owner of regions %d and %d is active", left.Route.RegionId, right.Route.RegionId)
+}
+
+// maintainRegions flushes or compacts one region, or all regions of a table.
+func (l *leader) maintainRegions(ctx context.Context, tableName string, maintain *pb.MaintainRegions) error {
+	table, err := l.findTable(tableName)
+	if err != nil {
+		return err
+	}
+	var keys [][]byte
+	if maintain != nil && maintain.Key != nil {
+		keys = [][]byte{maintain.Key}
+	}
+	return l.visitOwners(ctx, table.Id, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
+		request := &pb.MaintainRegionsRequest{Regions: targets, Compact: maintain.GetCompact()}
+		_, err := callServer(ctx, l, incarnation, control.MaintainRegions.Call, request)
+		return err
+	})
+}
+
+// waitUntilOpen returns when the regions that contain keys, or without keys all
+// regions of the table, have been open with at least schemaVersion.
+func (l *leader) waitUntilOpen(ctx context.Context, tableID, schemaVersion uint64, keys ...[]byte) error {
+	return l.visitOwners(ctx, tableID, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
+		return l.checkOpen(ctx, incarnation, targets, schemaVersion)
+	})
+}
+
+// visitOwners calls visit concurrently for each owner of the regions that
+// contain keys, or without keys of all regions of the table. It repeats failed
+// visits with the current routes, until each region was visited successfully.
+func (l *leader) visitOwners(ctx context.Context, tableID uint64, keys [][]byte, visit func(incarnation uint64, targets []*pb.RegionTarget) error) error {
+	isVisited := map[uint64]bool{}
+	return retry(ctx, func() error {
+		snapshot := l.GetCatalog()
+		if snapshot.GetTable(tableID) == nil {
+			return newTableDroppedError(tableID)
+		}
+		targetsByOwner := map[uint64][]*pb.RegionTarget{}
+		addRoute := func(route *pb.Route) {
+			if !isVisited[route.RegionId] {
+				targetsByOwner[route.Incarnation] = append(targetsByOwner[route.Incarnation], newTarget(route))
+			}
+		}
+		for _, key := range keys {
+			addRoute(snapshot.FindRoute(tableID, key))
+		}
+		if len(keys) == 0 {
+			for route := range snapshot.IterateRoutes(tableID) {
+				addRoute(route)
+			}
+		}
+		var mutex sync.Mutex
+		var group errgroup.Group
+		for incarnation, targets := range targetsByOwner {
+			group.Go(func() error {
+				if err := visit(incarnation, targets); err != nil {
+					return err
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, target := range targets {
+					isVisited[target.RegionId] = true
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	})
+}
+
+// convertNotFound reports a table that vanished during an operation.
+func convertNotFound(err error, tableID uint64) error {
+	if errors.Is(err, metastore.ErrNotFound) {
+		return newTableDroppedError(tableID)
+	}
+	return err
+}

@@ -1,0 +1,290 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// creationTimeout is how long a partly created table waits for a retry of its
+// request, which carries the split keys, before it is dropped.
+const creationTimeout = 30 * time.Second
+
+// findTable returns the complete table with name.
+func (l *leader) findTable(name string) (*pb.Table, error) {
+	if table := l.GetCatalog().GetTableByName(name); table.GetState() == pb.Table_STATE_READY {
+		return table, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeNotFound, "table %.200q does not exist", name)
+}
+
+// createTable stores the table as CREATING, adds its regions in batches, and
+// then makes it visible.
+func (l *leader) createTable(ctx context.Context, request *pb.AdminRequest, create *pb.CreateTable) error {
+	definition, startKeys, err := defineTable(request.Table, request.RequestId, create)
+	if err != nil {
+		return err
+	}
+	var tableID uint64
+	err = retry(ctx, func() error {
+		table, err := l.claimTableName(ctx, definition, len(startKeys))
+		if tableID = table.GetId(); err != nil || table.State == pb.Table_STATE_READY {
+			return err
+		}
+		if err := l.createRegions(ctx, table, startKeys); err != nil {
+			return err
+		}
+		_, err = l.store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+			if table.State == pb.Table_STATE_DROPPING {
+				return fmt.Errorf("the creation of table %q expired", table.Name)
+			}
+			table.State = pb.Table_STATE_READY
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		l.recordEvent("create", "", "created table %s with %d regions", table.Name, len(startKeys))
+		return l.tracker.mirror.Sync(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return l.waitUntilOpen(ctx, tableID, 0)
+}
+
+// claimTableName returns the stored table that the request of definition
+// created, and stores it first if necessary.
+func (l *leader) claimTableName(ctx context.Context, definition *pb.Table, regionCount int) (table metastore.Table, err error) {
+	if err := l.tracker.mirror.Sync(ctx); err != nil {
+		return table, err
+	}
+	l.tracker.view(func(c cluster) {
+		for _, stored := range c.Tables {
+			if stored.Name == definition.Name {
+				table = stored
+			}
+		}
+	})
+	switch {
+	case table.Table == nil:
+		if definition.FirstRegionId, err = l.store.AllocateRegionIDs(ctx, regionCount); err != nil {
+			return table, err
+		}
+		if _, err = l.store.CreateTable(ctx, definition); err != nil && !errors.Is(err, metastore.ErrAlreadyExists) {
+			return table, err
+		}
+		return table, errRepeat
+	case table.State != pb.Table_STATE_DROPPING && slices.Contains(table.RequestIds, definition.RequestIds[0]):
+		return table, nil
+	case table.State == pb.Table_STATE_READY:
+		return table, rpc.Errorf(rpc.CodeAlreadyExists, "table %q already exists", table.Name)
+	default:
+		return table, fmt.Errorf("another request is creating or dropping table %q", table.Name)
+	}
+}
+
+// createRegions adds the regions that do not exist yet. Their ids follow from
+// their indexes, so two leaders cannot both add one.
+func (l *leader) createRegions(ctx context.Context, table metastore.Table, startKeys [][]byte) error {
+	existing := query(l.tracker, func(c cluster) map[uint64]struct{} { return maps.Clone(c.regionsByTable[table.Id]) })
+	var routes []*pb.Route
+	for index, startKey := range startKeys {
+		route := &pb.Route{RegionId: table.FirstRegionId + uint64(index), TableId: table.Id, StartKey: startKey, Epoch: 1}
+		if index+1 < len(startKeys) {
+			route.EndKey = startKeys[index+1]
+		}
+		if _, exists := existing[route.RegionId]; !exists {
+			routes = append(routes, route)
+		}
+	}
+	planner := l.newPlanner()
+	if len(planner.preferred) == 0 {
+		return rpc.Errorf(rpc.CodeUnavailable, "no active server can take the regions of table %q", table.Name)
+	}
+	regions := planner.planCreation(routes, table.Schema)
+	// One batch at a time leaves the metastore free for fences and flushes.
+	for _, batch := range divideIntoBatches(regions) {
+		l.update(func() { l.creationTimes[table.Id] = time.Now() })
+		replacement := metastore.Replacement{New: regions[batch.start:batch.end], Conditions: []*metastore.Condition{metastore.RequireTable(table)}}
+		if _, err := l.store.ReplaceRegions(ctx, replacement); err != nil {
+			return fmt.Errorf("create regions of table %q: %v", table.Name, err)
+		}
+	}
+	return nil
+}
+
+// expireCreation drops a table whose creation stopped making progress.
+func (l *leader) expireCreation(ctx context.Context, tableID uint64) error {
+	defer l.update(func() { delete(l.creationTimes, tableID) })
+	isCreating := func(c cluster) bool {
+		return c.Tables[tableID].Table != nil && c.Tables[tableID].State == pb.Table_STATE_CREATING
+	}
+	for lastProgress := time.Now(); time.Since(lastProgress) < creationTimeout; {
+		if !sleep(ctx, reconcileInterval) || !query(l.tracker, isCreating) {
+			return nil
+		}
+		l.update(func() {
+			if l.creationTimes[tableID].After(lastProgress) {
+				lastProgress = l.creationTimes[tableID]
+			}
+		})
+	}
+	_, err := l.store.UpdateTable(ctx, tableID, func(table *pb.Table) error {
+		if table.State == pb.Table_STATE_CREATING {
+			table.State = pb.Table_STATE_DROPPING
+		}
+		return nil
+	})
+	return err
+}
+
+// alterTable returns when every region has the new schema.
+func (l *leader) alterTable(ctx context.Context, request *pb.AdminRequest, alter *pb.AlterTable) error {
+	table, err := l.findTable(request.Table)
+	if err != nil {
+		return err
+	}
+	var altered metastore.Table
+	err = retry(ctx, func() error {
+		// Regions apply versions one by one, so the previous change completes first.
+		appliedVersion, err := l.waitForSchema(ctx, table.Id)
+		if err != nil {
+			return err
+		}
+		altered, err = l.store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+			if slices.Contains(table.RequestIds, request.RequestId) {
+				return nil
+			}
+			if table.Schema.Version != appliedVersion {
+				return fmt.Errorf("table %q has another schema change in progress", table.Name)
+			}
+			return applyAlteration(table, request.RequestId, alter)
+		})
+		return convertNotFound(err, table.Id)
+	})
+	if err != nil {
+		return err
+	}
+	return l.waitUntilOpen(ctx, table.Id, altered.Schema.Version)
+}
+
+// waitForSchema returns the table's schema version once every manifest has it.
+func (l *leader) waitForSchema(ctx context.Context, tableID uint64) (version uint64, err error) {
+	var table *pb.Table
+	err = l.tracker.waitUntil(ctx, func(c cluster) bool {
+		table = c.catalog.GetTable(tableID)
+		return table == nil || c.isSchemaApplied(table)
+	})
+	if table == nil {
+		return 0, newTableDroppedError(tableID)
+	}
+	return table.Schema.Version, err
+}
+
+func (l *leader) setGrant(ctx context.Context, request *pb.AdminRequest, grant *pb.SetGrant) error {
+	if _, isKnown := pb.Right_name[int32(grant.GetRight())]; !isKnown || grant.GetClient() == "" {
+		return rpc.Errorf(rpc.CodeInvalid, "grant has client=%.200q and right=%d, expected a name and a known right", grant.GetClient(), grant.GetRight())
+	}
+	table, err := l.findTable(request.Table)
+	if err != nil {
+		return err
+	}
+	_, err = l.store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+		if slices.Contains(table.RequestIds, request.RequestId) {
+			return nil
+		}
+		table.Grants = setEntry(table.Grants, grant.Client, grant.Right, grant.Right != pb.Right_RIGHT_NONE)
+		return recordRequest(table, request.RequestId)
+	})
+	return convertNotFound(err, table.Id)
+}
+
+// dropTable marks the table, and returns when deleteTable has finished.
+func (l *leader) dropTable(ctx context.Context, request *pb.AdminRequest) error {
+	resolved, err := l.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
+		table, err := l.findTable(request.Table)
+		return &pb.Route{TableId: table.GetId()}, err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = l.store.UpdateTable(ctx, resolved.TableId, func(table *pb.Table) error {
+		table.State = pb.Table_STATE_DROPPING
+		return nil
+	})
+	if err != nil && !errors.Is(err, metastore.ErrNotFound) {
+		return err
+	}
+	return l.tracker.waitUntil(ctx, func(c cluster) bool { return c.Tables[resolved.TableId].Table == nil })
+}
+
+// deleteTable deletes the regions of a DROPPING table, and then the table. It
+// first waits until their owners have closed them, so that no write to the old
+// table is acknowledged after its name is free.
+func (l *leader) deleteTable(ctx context.Context, tableID uint64) error {
+	err := retry(ctx, func() error {
+		if err := l.tracker.mirror.Sync(ctx); err != nil {
+			return err
+		}
+		var regions []metastore.Region
+		l.tracker.view(func(c cluster) {
+			for regionID := range c.regionsByTable[tableID] {
+				regions = append(regions, c.Regions[regionID])
+			}
+		})
+		if len(regions) == 0 {
+			return nil
+		}
+		if err := l.checkClosed(ctx, regions); err != nil {
+			return err
+		}
+		for _, batch := range divideIntoBatches(regions) {
+			if _, err := l.store.ReplaceRegions(ctx, metastore.Replacement{Old: regions[batch.start:batch.end]}); err != nil {
+				return err
+			}
+		}
+		return errRepeat
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.store.DeleteTable(ctx, tableID); err != nil {
+		return err
+	}
+	return l.tracker.mirror.Sync(ctx)
+}
+
+// checkClosed succeeds if no owner can still serve one of regions.
+func (l *leader) checkClosed(ctx context.Context, regions []metastore.Region) error {
+	routesByOwner := map[uint64][]*pb.Route{}
+	for _, region := range regions {
+		routesByOwner[region.Route.Incarnation] = append(routesByOwner[region.Route.Incarnation], region.Route)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCallCount)
+	for incarnation, routes := range routesByOwner {
+		if query(l.tracker, func(c cluster) bool { return c.isExpired(incarnation) }) {
+			continue
+		}
+		group.Go(func() error {
+			sample, err := l.fetchSample(ctx, incarnation)
+			for _, route := range routes {
+				if sample.getRegion(route.RegionId, route.Epoch).RegionReport != nil {
+					return fmt.Errorf("region %d is still open", route.RegionId)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,264 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/placement"
+)
+
+// This file decides which server receives a region. It performs no I/O.
+
+// load is an amount of work on a server.
+type load struct {
+	regionCount int
+	requestRate float64
+}
+
+func (l *load) addRegions(regionCount int, requestRate float64) {
+	l.regionCount += regionCount
+	l.requestRate += requestRate
+}
+
+// candidate is a live, unsuspected server.
+type candidate struct {
+	*pb.Server
+	load
+	// isPreferred is false for a server that is draining or was recently
+	// impaired. Such a server receives a region only in a recovery that has no
+	// alternative.
+	isPreferred bool
+}
+
+// planner chooses owners and replica sets from a snapshot of the servers. Each
+// choice adds to the load of the chosen server.
+type planner struct {
+	servers    map[uint64]*pb.Server
+	ring       *placement.Ring
+	candidates map[uint64]*candidate
+	// preferred holds the preferred candidates, sorted by id.
+	preferred []*candidate
+	// total is the load of all candidates.
+	total load
+}
+
+// newPlanner takes all servers and the candidates among them, sorted by id.
+func newPlanner(servers []*pb.Server, candidates []*candidate) *planner {
+	p := &planner{servers: map[uint64]*pb.Server{}, ring: placement.NewRing(servers), candidates: map[uint64]*candidate{}}
+	for _, server := range servers {
+		p.servers[server.Id] = server
+	}
+	for _, candidate := range candidates {
+		p.candidates[candidate.Id] = candidate
+		p.total.addRegions(candidate.regionCount, candidate.requestRate)
+		if candidate.isPreferred {
+			p.preferred = append(p.preferred, candidate)
+		}
+	}
+	return p
+}
+
+// compareLoads orders candidates by the sum of their shares of all regions and
+// of all requests. The added request rate keeps noise in a nearly idle cluster
+// from deciding.
+func (p *planner) compareLoads(a, b *candidate) int {
+	getShare := func(c *candidate) float64 {
+		return float64(c.regionCount)/float64(p.total.regionCount+1) + c.requestRate/(p.total.requestRate+minExcessRate)
+	}
+	return cmp.Compare(getShare(a), getShare(b))
+}
+
+// selectOwner returns the least loaded candidate other than the excluded
+// server, or nil. Its preferences, in order, are a preferred server that has
+// most of the region's data on its disk, and any preferred server.
+func (p *planner) selectOwner(manifest *pb.Manifest, excludedID uint64) *candidate {
+	isExcluded := func(c *candidate) bool { return c == nil || !c.isPreferred || c.Id == excludedID }
+	var choices []*candidate
+	for _, serverID := range listHolders(manifest) {
+		if holder := p.candidates[serverID]; !isExcluded(holder) {
+			choices = append(choices, holder)
+		}
+	}
+	if len(choices) == 0 {
+		choices = slices.DeleteFunc(slices.Clone(p.preferred), isExcluded)
+	}
+	if len(choices) == 0 {
+		return nil
+	}
+	return slices.MinFunc(choices, p.compareLoads)
+}
+
+// listHolders returns the servers that have at least half of the bytes of the
+// manifest's files, or the replica set when there are no files.
+func listHolders(manifest *pb.Manifest) (holderIDs []uint64) {
+	if len(manifest.Files) == 0 {
+		return manifest.ReplicaServerIds
+	}
+	var totalBytes uint64
+	localBytes := map[uint64]uint64{}
+	for _, reference := range manifest.Files {
+		totalBytes += reference.File.SizeBytes
+		for _, serverID := range reference.File.ReplicaServerIds {
+			localBytes[serverID] += reference.File.SizeBytes
+		}
+	}
+	for serverID, byteCount := range localBytes {
+		if 2*byteCount >= totalBytes {
+			holderIDs = append(holderIDs, serverID)
+		}
+	}
+	slices.Sort(holderIDs)
+	return holderIDs
+}
+
+// selectCopyset returns the copyset of ownerID that has the most servers in
+// common with currentIDs, so that a move copies as little as possible.
+func (p *planner) selectCopyset(ownerID uint64, currentIDs []uint64, seed uint64) (best []uint64) {
+	if slices.Contains(currentIDs, ownerID) {
+		return p.ring.SelectReplicas(ownerID, currentIDs, p.isUnreachable, seed)
+	}
+	for offset := range uint64(placement.CopysetCount) {
+		replicaIDs := p.ring.SelectReplicas(ownerID, nil, p.isUnreachable, seed+offset)
+		if best == nil || countCommon(replicaIDs, currentIDs) > countCommon(best, currentIDs) {
+			best = replicaIDs
+		}
+	}
+	return best
+}
+
+func (p *planner) isUnreachable(serverID uint64) bool { return p.candidates[serverID] == nil }
+
+func countCommon(first, second []uint64) (count int) {
+	for _, id := range first {
+		if slices.Contains(second, id) {
+			count++
+		}
+	}
+	return count
+}
+
+// planCreation gives each route an owner and returns the new regions.
+// Consecutive routes go to different servers, so that a hot key range spans
+// servers, and the servers with the fewest regions take the remainder.
+func (p *planner) planCreation(routes []*pb.Route, schema *pb.Schema) []metastore.Region {
+	owners := slices.Clone(p.preferred)
+	slices.SortStableFunc(owners, func(a, b *candidate) int { return cmp.Compare(a.regionCount, b.regionCount) })
+	regions := make([]metastore.Region, len(routes))
+	for index, route := range routes {
+		owner := owners[index%len(owners)]
+		route.ServerId, route.Incarnation = owner.Id, owner.Incarnation
+		regions[index] = metastore.Region{Route: route, Manifest: &pb.Manifest{
+			RegionId:         route.RegionId,
+			Schema:           schema,
+			ReplicaServerIds: p.ring.SelectReplicas(owner.Id, nil, p.isUnreachable, uint64(owner.regionCount)),
+		}}
+		owner.addRegions(1, 0)
+	}
+	return regions
+}
+
+// ratedRegion is a region and its recent request rate.
+type ratedRegion struct {
+	metastore.Region
+	requestRate float64
+}
+
+// recoveryPlan is the outcome of planning the recovery of one incarnation.
+type recoveryPlan struct {
+	// assigned and replacements correspond by index.
+	assigned, replacements []metastore.Region
+	// addedLoads holds the load that each server receives.
+	addedLoads map[uint64]load
+	// awaitedIDs lists the servers whose files the other regions wait for.
+	awaitedIDs []uint64
+}
+
+// planRecovery chooses new owners for the regions of a dead incarnation, busiest
+// first. A region keeps its owner of the previous plan, which may have replayed
+// it already. A server that has restarted takes its own regions back.
+func (p *planner) planRecovery(regions []ratedRegion, previous recoveryPlan) recoveryPlan {
+	previousOwners := map[uint64]*pb.Route{}
+	for _, region := range previous.replacements {
+		previousOwners[region.Route.RegionId] = region.Route
+	}
+	slices.SortStableFunc(regions, func(a, b ratedRegion) int { return cmp.Compare(b.requestRate, a.requestRate) })
+	plan := recoveryPlan{addedLoads: map[uint64]load{}}
+	for _, region := range regions {
+		manifest, awaitedIDs := removeLostFiles(region.Manifest, p.servers)
+		if len(awaitedIDs) > 0 {
+			plan.awaitedIDs = append(plan.awaitedIDs, awaitedIDs...)
+			continue
+		}
+		owner := p.selectSuccessor(region.Route, manifest, previousOwners[region.Route.RegionId])
+		if owner == nil {
+			continue
+		}
+		owner.addRegions(1, region.requestRate)
+		p.total.addRegions(1, region.requestRate)
+		added := plan.addedLoads[owner.Id]
+		added.addRegions(1, region.requestRate)
+		plan.addedLoads[owner.Id] = added
+
+		route := proto.CloneOf(region.Route)
+		route.ServerId, route.Incarnation, route.Epoch, route.Cause = owner.Id, owner.Incarnation, route.Epoch+1, pb.RouteCause_ROUTE_CAUSE_FAILURE
+		if !slices.Contains(manifest.ReplicaServerIds, owner.Id) {
+			manifest.ReplicaServerIds = p.ring.SelectReplicas(owner.Id, manifest.ReplicaServerIds, p.isUnreachable, route.RegionId)
+		}
+		plan.assigned = append(plan.assigned, region.Region)
+		plan.replacements = append(plan.replacements, metastore.Region{Route: route, Manifest: manifest})
+	}
+	slices.Sort(plan.awaitedIDs)
+	plan.awaitedIDs = slices.Compact(plan.awaitedIDs)
+	return plan
+}
+
+// selectSuccessor returns the next owner of a dead incarnation's region, or nil
+// when no server is live. planned may be nil.
+func (p *planner) selectSuccessor(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *candidate {
+	if owner := p.candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
+		return owner
+	}
+	if owner := p.candidates[route.ServerId]; owner != nil && owner.isPreferred {
+		return owner
+	}
+	owner := p.selectOwner(manifest, 0)
+	if owner != nil {
+		return owner
+	}
+	for _, candidate := range p.candidates {
+		if owner == nil || cmp.Or(p.compareLoads(candidate, owner), cmp.Compare(candidate.Id, owner.Id)) < 0 {
+			owner = candidate
+		}
+	}
+	return owner
+}
+
+// removeLostFiles returns a copy of manifest without the files whose loss an
+// operator accepted, and the servers that must return before the other files
+// can be read.
+func removeLostFiles(manifest *pb.Manifest, servers map[uint64]*pb.Server) (remaining *pb.Manifest, awaitedIDs []uint64) {
+	remaining = proto.CloneOf(manifest)
+	remaining.Files = slices.DeleteFunc(remaining.Files, func(reference *pb.FileReference) bool {
+		isReadable, holderIDs := inspectCopies(reference.File, servers)
+		awaitedIDs = append(awaitedIDs, holderIDs...)
+		return !isReadable && len(holderIDs) == 0
+	})
+	return remaining, awaitedIDs
+}
+
+// inspectCopies reports whether a live server holds file. If none does, it also
+// returns the holders that may still return.
+func inspectCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (isReadable bool, awaitedIDs []uint64) {
+	for _, serverID := range file.ReplicaServerIds {
+		if server := servers[serverID]; server.GetLive() {
+			return true, nil
+		} else if server != nil && !server.DataLossAccepted {
+			awaitedIDs = append(awaitedIDs, serverID)
+		}
+	}
+	return false, awaitedIDs
+}

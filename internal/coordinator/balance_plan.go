@@ -1,0 +1,215 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// This file decides the balancer's splits and moves. It performs no I/O.
+//
+// Each kind of imbalance has a threshold that starts the work and a stricter
+// goal that ends it, and no move makes its target cross a threshold. So a
+// balanced cluster stays as it is.
+
+const (
+	// A server is hot when its request rate exceeds the mean by this factor and
+	// by minExcessRate. Below that rate a move costs more than it gains.
+	hotRateFactor = 1.5
+	minExcessRate = 2000
+	// A hot server gives up regions until it is within this factor of the mean.
+	goalRateFactor = 1.1
+	// Region counts are evened out when one deviates from the mean by more than
+	// this fraction, and by more than one region.
+	countTolerance = 0.15
+	// In one pass a server splits, and sends or receives, at most this many
+	// regions, and receives no more after maxMoveBytes must be copied to it.
+	maxSplitsPerServer = 2
+	maxMovesPerServer  = 8
+	maxMoveBytes       = 1 << 30
+)
+
+// balanceRegion is a region that the balancer may split or move.
+type balanceRegion struct {
+	ratedRegion
+	sizeBytes uint64
+	// canSplit is false after its owner found no split key.
+	canSplit bool
+}
+
+type plannedSplit struct {
+	region *balanceRegion
+	byLoad bool
+}
+
+type plannedMove struct {
+	region *balanceRegion
+	target *candidate
+	reason string
+}
+
+// balancePlan is the work of one pass. Each region appears at most once.
+type balancePlan struct {
+	splits []plannedSplit
+	moves  []plannedMove
+	// isEvening is true while region counts are being evened out.
+	isEvening bool
+}
+
+// balanceServer is a preferred server during planning.
+type balanceServer struct {
+	*candidate
+	// owned holds its movable regions, busiest first, and held the movable
+	// regions of other owners whose replica set includes it.
+	owned, held []*balanceRegion
+	moveCount   int
+	copiedBytes uint64
+}
+
+func (s *balanceServer) hasBudget() bool {
+	return s.moveCount < maxMovesPerServer && s.copiedBytes < maxMoveBytes
+}
+
+type balancer struct {
+	balancePlan
+	servers     []*balanceServer
+	serversByID map[uint64]*balanceServer
+	isPlanned   map[*balanceRegion]bool
+	meanCount   float64
+	meanRate    float64
+}
+
+// planBalance plans one pass over servers and their movable regions. wasEvening
+// is isEvening of the previous pass.
+func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint64, wasEvening bool) balancePlan {
+	b := &balancer{serversByID: map[uint64]*balanceServer{}, isPlanned: map[*balanceRegion]bool{}}
+	for _, candidate := range servers {
+		server := &balanceServer{candidate: candidate}
+		b.servers, b.serversByID[server.Id] = append(b.servers, server), server
+		b.meanCount += float64(server.regionCount) / float64(len(servers))
+		b.meanRate += server.requestRate / float64(len(servers))
+	}
+	for _, region := range regions {
+		owner := b.serversByID[region.Route.ServerId]
+		owner.owned = append(owner.owned, region)
+		for _, serverID := range region.Manifest.ReplicaServerIds {
+			if holder := b.serversByID[serverID]; holder != nil && holder != owner {
+				holder.held = append(holder.held, region)
+			}
+		}
+	}
+	for _, server := range b.servers {
+		slices.SortStableFunc(server.owned, func(a, b *balanceRegion) int { return cmp.Compare(b.requestRate, a.requestRate) })
+		b.planSplits(server, splitBytes)
+		if b.isHot(server.requestRate) {
+			b.planLoadMoves(server)
+		}
+	}
+	if wasEvening || slices.ContainsFunc(b.servers, b.isCountUneven) {
+		b.planCountMoves()
+	}
+	return b.balancePlan
+}
+
+func (b *balancer) isHot(requestRate float64) bool {
+	return requestRate > max(hotRateFactor*b.meanRate, b.meanRate+minExcessRate)
+}
+
+func (b *balancer) isCountUneven(server *balanceServer) bool {
+	return math.Abs(float64(server.regionCount)-b.meanCount) > max(1, countTolerance*b.meanCount)
+}
+
+// planSplits splits large regions, and on a hot server the regions that are too
+// busy for any server to receive.
+func (b *balancer) planSplits(server *balanceServer, splitBytes uint64) {
+	splitCount := 0
+	for _, region := range server.owned {
+		byLoad := b.isHot(server.requestRate) && region.requestRate > max(b.meanRate, minExcessRate/2)
+		if region.canSplit && splitCount < maxSplitsPerServer && (byLoad || region.sizeBytes > splitBytes) {
+			b.splits = append(b.splits, plannedSplit{region, byLoad})
+			b.isPlanned[region] = true
+			splitCount++
+		}
+	}
+}
+
+// planLoadMoves moves busy regions of a hot server to the least busy servers.
+func (b *balancer) planLoadMoves(source *balanceServer) {
+	for _, region := range source.owned {
+		excessRate := source.requestRate - goalRateFactor*b.meanRate
+		// The small regions that remain could not remove the excess.
+		if excessRate <= 0 || !source.hasBudget() || region.requestRate < excessRate/(4*maxMovesPerServer) {
+			return
+		}
+		if b.isPlanned[region] {
+			continue
+		}
+		var target *balanceServer
+		for _, server := range b.servers {
+			if server.hasBudget() && (target == nil || server.requestRate < target.requestRate) {
+				target = server
+			}
+		}
+		if resultRate := target.requestRate + region.requestRate; !b.isHot(resultRate) && resultRate < source.requestRate {
+			b.addMove(region, target, "its owner is hot")
+		}
+	}
+}
+
+// planCountMoves moves regions from servers above the mean count to servers
+// below it, until no two counts differ by more than one.
+func (b *balancer) planCountMoves() {
+	servers := slices.SortedStableFunc(slices.Values(b.servers), func(a, b *balanceServer) int { return cmp.Compare(a.regionCount, b.regionCount) })
+	for _, target := range servers {
+		for target.hasBudget() && float64(target.regionCount) < b.meanCount {
+			// A region whose files the target holds moves without a copy.
+			region := b.selectCountMove(target, target.held)
+			for index := len(servers) - 1; region == nil && index >= 0; index-- {
+				if b.canDonate(servers[index], target) {
+					region = b.selectCountMove(target, servers[index].owned)
+				}
+			}
+			if region == nil {
+				break
+			}
+			b.addMove(region, target, "region counts are uneven")
+			b.isEvening = true
+		}
+	}
+}
+
+func (b *balancer) canDonate(source, target *balanceServer) bool {
+	return source.hasBudget() && float64(source.regionCount) > b.meanCount && source.regionCount > target.regionCount+1
+}
+
+// selectCountMove returns the region of the fullest donor that best evens out
+// the request rates as well, or nil.
+func (b *balancer) selectCountMove(target *balanceServer, regions []*balanceRegion) (best *balanceRegion) {
+	var bestCount int
+	var bestError float64
+	for _, region := range regions {
+		source := b.serversByID[region.Route.ServerId]
+		if b.isPlanned[region] || !b.canDonate(source, target) || b.isHot(target.requestRate+region.requestRate) {
+			continue
+		}
+		idealRate := (source.requestRate - target.requestRate) / float64(source.regionCount-target.regionCount)
+		rateError := math.Abs(region.requestRate - idealRate)
+		if best == nil || cmp.Or(cmp.Compare(bestCount, source.regionCount), cmp.Compare(rateError, bestError)) < 0 {
+			best, bestCount, bestError = region, source.regionCount, rateError
+		}
+	}
+	return best
+}
+
+func (b *balancer) addMove(region *balanceRegion, target *balanceServer, reason string) {
+	source := b.serversByID[region.Route.ServerId]
+	source.addRegions(-1, -region.requestRate)
+	target.addRegions(1, region.requestRate)
+	source.moveCount++
+	target.moveCount++
+	if !slices.Contains(region.Manifest.ReplicaServerIds, target.Id) {
+		target.copiedBytes += region.sizeBytes
+	}
+	b.isPlanned[region] = true
+	b.moves = append(b.moves, plannedMove{region, target.candidate, reason})
+}

@@ -1,0 +1,184 @@
+// Package coordinator assigns regions to servers, recovers the regions of dead
+// servers, balances load and executes administrative requests.
+//
+// Every coordinator grants leases and serves the metastore and the catalog from
+// an in-memory mirror. The leader also reconciles: it compares the mirror with
+// the expected state and starts a task for each difference.
+//
+// Invariants:
+//   - Every decision takes effect in a guarded metastore transaction, so a stale
+//     mirror or a second leader costs only time.
+//   - Every task is idempotent and follows from stored state, so any leader can
+//     continue it.
+//   - Recovery assigns a region only after its owner is fenced, the owner's log
+//     is final, and a majority confirmed that the owner's lease expired.
+//   - A log is deleted only when no manifest references it.
+//   - Data is abandoned only on a server whose record has DataLossAccepted.
+//   - No event causes a pass over all regions.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/clock"
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/lease"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/internal/wal"
+)
+
+const (
+	defaultSplitBytes = 1 << 30
+	// leadershipPollInterval bounds the delay between an election and the start
+	// of the new leader's work.
+	leadershipPollInterval = 50 * time.Millisecond
+)
+
+// Metastore is this coordinator's member of the metastore.
+type Metastore interface {
+	metastore.WatchableKV
+	// IsLeader reports whether this member believes that it leads.
+	IsLeader() bool
+}
+
+// Config holds a coordinator's identity and dependencies.
+type Config struct {
+	Name      string
+	MachineID string
+	// Coordinators lists every slot, in the same order on every coordinator.
+	Coordinators []*pb.Coordinator
+	// Roster follows replacements of coordinators. Nil means Coordinators.
+	Roster    *metastore.Roster
+	Metastore Metastore
+	// PeerServer receives the handlers. The caller serves and closes it.
+	PeerServer *rpc.Server
+	Network    transport.Network
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	// SplitBytes is the size above which a region is split. Zero means 1 GiB.
+	SplitBytes uint64
+}
+
+// Coordinator is one running coordinator.
+type Coordinator struct {
+	config   Config
+	store    *metastore.Store
+	tracker  *tracker
+	monitor  *lease.Monitor
+	pool     *rpc.Pool
+	control  *control.Client
+	logs     wal.Environment
+	counters counters
+	// leader is nil on a follower.
+	leader atomic.Pointer[leader]
+
+	remote *metastore.Remote
+	cancel context.CancelFunc
+	loops  sync.WaitGroup
+}
+
+// Start registers the handlers and starts the background loops, which run until
+// ctx ends or Close is called. It does not wait for the metastore.
+func Start(ctx context.Context, config Config) (*Coordinator, error) {
+	slot := slices.IndexFunc(config.Coordinators, func(c *pb.Coordinator) bool { return c.Name == config.Name })
+	if slot < 0 {
+		return nil, fmt.Errorf("start coordinator: name %q is not among the %d coordinators", config.Name, len(config.Coordinators))
+	}
+	config.SplitBytes = cmp.Or(config.SplitBytes, defaultSplitBytes)
+	if config.Roster == nil {
+		var addresses []string
+		for _, coordinator := range config.Coordinators {
+			addresses = append(addresses, coordinator.PeerAddress)
+		}
+		config.Roster = metastore.NewRoster(addresses)
+	}
+	c := &Coordinator{
+		config:  config,
+		store:   metastore.NewStore(config.Metastore),
+		tracker: newTracker(config.Metastore, config.Logger),
+		monitor: lease.NewMonitor(lease.MonitorConfig{Roster: config.Roster, Network: config.Network, Logger: config.Logger}),
+		pool:    rpc.NewPool(config.Network),
+		remote:  metastore.NewRemote(config.Network, config.Roster),
+	}
+	c.control = control.NewClient(c.pool, config.Roster.GetAddresses)
+	c.logs = wal.Environment{
+		Metastore: config.Metastore, Directory: c.tracker.directory, Pool: rpc.NewPool(config.Network), Logger: config.Logger,
+	}
+	grantor := lease.NewGrantor(lease.GrantorConfig{
+		Slot:        slot,
+		SlotCount:   len(config.Coordinators),
+		Coordinator: &pb.Coordinator{Name: config.Name, PeerAddress: config.Coordinators[slot].PeerAddress, MachineId: config.MachineID},
+		Metastore:   c.remote,
+		Network:     config.Network,
+		Logger:      config.Logger,
+	})
+	grantor.Register(config.PeerServer)
+	metastore.RegisterHandlers(config.PeerServer, config.Metastore)
+	c.registerHandlers(config.PeerServer)
+
+	ctx, c.cancel = context.WithCancel(ctx)
+	for _, run := range []func(context.Context){grantor.Run, c.monitor.Run, c.tracker.run, c.followLeadership} {
+		c.loops.Go(func() { run(ctx) })
+	}
+	return c, nil
+}
+
+// Close stops the background loops and closes the outgoing connections.
+func (c *Coordinator) Close() {
+	c.cancel()
+	c.loops.Wait()
+	c.remote.Close()
+	c.pool.Close()
+	c.logs.Pool.Close()
+}
+
+// GetCatalog returns this coordinator's copy of the catalog.
+func (c *Coordinator) GetCatalog() *catalog.Snapshot { return c.tracker.catalog.GetSnapshot() }
+
+// CallAdmin executes request on the current leader.
+func (c *Coordinator) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	return c.control.CallAdmin(ctx, request)
+}
+
+// GetStatus returns the current leader's view of the cluster.
+func (c *Coordinator) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	response, err := c.CallAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_GetStatus{GetStatus: &pb.Empty{}}})
+	return response.GetStatus(), err
+}
+
+// followLeadership runs a leader whenever the metastore member leads.
+func (c *Coordinator) followLeadership(ctx context.Context) {
+	for c.waitForLeadership(ctx, true) {
+		term, cancel := context.WithCancel(ctx)
+		c.loops.Go(func() {
+			c.waitForLeadership(term, false)
+			cancel()
+		})
+		if c.tracker.mirror.Sync(term) == nil {
+			leader := newLeader(term, c)
+			c.leader.Store(leader)
+			leader.run()
+			c.leader.Store(nil)
+		}
+		cancel()
+	}
+}
+
+// waitForLeadership returns true when IsLeader equals expected, and false when
+// ctx ends.
+func (c *Coordinator) waitForLeadership(ctx context.Context, expected bool) bool {
+	for c.config.Metastore.IsLeader() != expected && sleep(ctx, leadershipPollInterval) {
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/wal"
+)
+
+const (
+	// logRepairDelay is how long a dead incarnation's log is left alone. The new
+	// owners usually flush its regions sooner, which makes repair unnecessary.
+	logRepairDelay = 15 * time.Second
+	// logRepairInterval is the time between checks of a log that is still needed.
+	logRepairInterval = 5 * time.Second
+)
+
+// logHealth is the result of the last repair of a dead incarnation's log.
+type logHealth struct {
+	underReplicatedCount int
+	// awaited names the machines that an unreadable segment waits for.
+	awaited string
+}
+
+// maintainDeadLog repairs the log of an expired incarnation that owns no regions
+// while manifests reference it, and then deletes the log and the incarnation.
+func (l *leader) maintainDeadLog(ctx context.Context, incarnation uint64) error {
+	defer l.update(func() { delete(l.deadLogs, incarnation) })
+	nextRepair := time.Now().Add(logRepairDelay)
+	// Only live incarnations gain references, so an unreferenced log stays so.
+	for query(l.tracker, func(c cluster) bool { return len(c.regionsByLog[incarnation]) > 0 }) {
+		if !time.Now().Before(nextRepair) {
+			health := l.repairDeadLog(ctx, incarnation)
+			l.update(func() { l.deadLogs[incarnation] = health })
+			nextRepair = time.Now().Add(logRepairInterval)
+		}
+		if !sleep(ctx, reconcileInterval) {
+			return ctx.Err()
+		}
+	}
+	if err := wal.DeleteLog(ctx, l.logs, incarnation); err != nil {
+		return err
+	}
+	if err := l.store.DeleteIncarnation(ctx, incarnation); err != nil {
+		return err
+	}
+	l.reports.samples.Delete(incarnation)
+	return l.tracker.mirror.Sync(ctx)
+}
+
+func (l *leader) repairDeadLog(ctx context.Context, incarnation uint64) (health logHealth) {
+	// Recovering a final log drops the segments whose loss was accepted since.
+	err := wal.Recover(ctx, l.logs, incarnation)
+	if err == nil {
+		health.underReplicatedCount, err = wal.RepairLog(ctx, l.logs, incarnation)
+	}
+	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
+		health.awaited = fmt.Sprintf("the log of incarnation %d awaits %s", incarnation, l.describeServers(awaitError.ServerIDs))
+	} else if err != nil && ctx.Err() == nil {
+		l.config.Logger.Warn("log repair failed and will be repeated", "incarnation", incarnation, "error", err)
+	}
+	return health
+}

@@ -1,0 +1,118 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// maxCachedDeltaCount bounds the encoded deltas that are kept for one catalog
+// version. Nearly all servers ask for the same one.
+const maxCachedDeltaCount = 16
+
+func (c *Coordinator) registerHandlers(server *rpc.Server) {
+	feed := &catalogFeed{replica: c.tracker.catalog, counters: &c.counters}
+	server.HandleAsync(control.PollCatalog.Method, feed.handlePoll)
+	control.GetCatalogVersion.Handle(server, c.handleGetCatalogVersion)
+	control.ListFileReferences.Handle(server, c.handleListFileReferences)
+	control.CheckLeader.Handle(server, func(context.Context, *pb.Empty) (*pb.Empty, error) {
+		_, err := c.getLeader()
+		return &pb.Empty{}, err
+	})
+	control.Admin.Handle(server, c.handleAdmin)
+	// The methods of the client port precede those of package control.
+	for method := rpc.Method(1); method < control.PollCatalog.Method; method++ {
+		server.Handle(method, func(call *rpc.Call) {
+			c.counters.clientRequests.Add(1)
+			call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "%s is a coordinator; clients connect to region servers", c.config.Name))
+		})
+	}
+}
+
+func (c *Coordinator) getLeader() (*leader, error) {
+	if leader := c.leader.Load(); leader != nil && leader.ctx.Err() == nil {
+		return leader, nil
+	}
+	return nil, c.newNotLeaderError()
+}
+
+func (c *Coordinator) newNotLeaderError() error {
+	return rpc.Errorf(rpc.CodeNotLeader, "coordinator %s is not the leader", c.config.Name)
+}
+
+func (c *Coordinator) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	c.counters.adminRequests.Add(1)
+	leader, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := mergeContexts(ctx, leader.ctx)
+	defer cancel()
+	response, err := leader.executeAdmin(ctx, request)
+	if err != nil && leader.ctx.Err() != nil {
+		return nil, c.newNotLeaderError()
+	}
+	return response, err
+}
+
+func (c *Coordinator) handleGetCatalogVersion(ctx context.Context, _ *pb.Empty) (*pb.CatalogDelta, error) {
+	if err := c.tracker.mirror.Sync(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.CatalogDelta{Version: c.GetCatalog().GetVersion()}, nil
+}
+
+func (c *Coordinator) handleListFileReferences(ctx context.Context, request *pb.ListFileReferencesRequest) (*pb.ListFileReferencesResponse, error) {
+	if err := c.tracker.mirror.Sync(ctx); err != nil {
+		return nil, err
+	}
+	files := query(c.tracker, func(c cluster) []*pb.StoredFile { return c.listFiles(request.ServerId) })
+	return &pb.ListFileReferencesResponse{Files: files}, nil
+}
+
+// catalogFeed answers the servers' long polls, and encodes each delta once.
+type catalogFeed struct {
+	replica  *catalog.Replica
+	counters *counters
+
+	mutex sync.Mutex
+	// encoders holds the deltas that end at version, by their start version.
+	version  int64
+	encoders map[int64]func() ([]byte, error)
+}
+
+func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, error) {
+	f.counters.catalogPolls.Add(1)
+	request := &pb.PollCatalogRequest{}
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "decode catalog poll: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.PollDuration)
+	defer cancel()
+	if _, err := f.replica.WaitForVersion(ctx, request.SinceVersion+1); err != nil {
+		return proto.Marshal(&pb.CatalogDelta{SinceVersion: request.SinceVersion, Version: request.SinceVersion})
+	}
+	return f.getEncoder(request.SinceVersion)()
+}
+
+func (f *catalogFeed) getEncoder(sinceVersion int64) func() ([]byte, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	snapshot := f.replica.GetSnapshot()
+	if snapshot.GetVersion() != f.version || len(f.encoders) > maxCachedDeltaCount {
+		f.version, f.encoders = snapshot.GetVersion(), map[int64]func() ([]byte, error){}
+	}
+	if f.encoders[sinceVersion] == nil {
+		f.encoders[sinceVersion] = sync.OnceValues(func() ([]byte, error) {
+			f.counters.catalogEncodes.Add(1)
+			return proto.Marshal(snapshot.GetDeltaSince(sinceVersion))
+		})
+	}
+	return f.encoders[sinceVersion]
+}

@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/placement"
+)
+
+const (
+	// impairmentPollInterval is the time between reports of an impaired server.
+	// The leader acts on the second one.
+	impairmentPollInterval = time.Second
+	// impairedMoveTimeout is how long an impaired server has for one move.
+	impairedMoveTimeout = 3 * time.Second
+	// maxEvacuationDuration is how long it has for all moves. Its regions may be
+	// unavailable meanwhile, and a recovery needs about a second.
+	maxEvacuationDuration = 5 * time.Second
+	// impairmentFenceInterval is the least time between two fences for impairment.
+	impairmentFenceInterval = 5 * time.Second
+	// quarantineDuration is how long after its last impairment a server receives
+	// no regions.
+	quarantineDuration = time.Minute
+)
+
+// relieveImpairedServer takes the regions from a server that reported an
+// impairment: by moves if it can complete them, and otherwise by a fence. It
+// returns when the impairment or the incarnation ends.
+func (l *leader) relieveImpairedServer(ctx context.Context, server *pb.Server) {
+	for sleep(ctx, impairmentPollInterval) {
+		sample, err := l.fetchSample(ctx, server.Incarnation)
+		if err != nil {
+			continue
+		}
+		impairment := sample.report.Impairment
+		if impairment == "" {
+			return
+		}
+		l.update(func() { l.impairmentTimes[server.Id] = time.Now() })
+		if len(l.tracker.listOwnedRegions(server.Incarnation)) == 0 || !l.checkRelief(ctx) {
+			continue
+		}
+		err = errRepeat
+		for deadline := time.Now().Add(maxEvacuationDuration); errors.Is(err, errRepeat) && time.Now().Before(deadline); {
+			err = l.evacuateRegions(ctx, server, "its owner is impaired: "+impairment, impairedMoveTimeout)
+		}
+		if err != nil && l.checkRelief(ctx) && l.reserveImpairmentFence() {
+			// The fence ends ctx, so it runs in the context of the term.
+			if err := l.fenceIncarnation(l.ctx, server.Incarnation, "it is impaired: "+impairment); err != nil && l.ctx.Err() == nil {
+				l.config.Logger.Warn("an impaired server was not fenced", "server", server.Name, "error", err)
+			}
+		}
+	}
+}
+
+// checkRelief evaluates canRelieve on recent reports of all servers.
+func (l *leader) checkRelief(ctx context.Context) bool {
+	samples := l.collectSamples(ctx, l.getReportInterval()/2)
+	return ctx.Err() == nil && canRelieve(l.tracker.directory.ListServers(), func(server *pb.Server) bool {
+		sample := samples[server.Incarnation]
+		return sample != nil && sample.report.Impairment == ""
+	})
+}
+
+// canRelieve reports whether other servers can do better than an impaired one:
+// the healthy machines are enough for a replica set, and are the majority.
+// Otherwise the cause is likely to be shared, and fences would spread it.
+func canRelieve(servers []*pb.Server, isHealthy func(*pb.Server) bool) bool {
+	healthyCount := placement.CountMachines(servers, isHealthy)
+	liveCount := placement.CountMachines(servers, func(*pb.Server) bool { return true })
+	return healthyCount >= placement.ReplicaCount && 2*healthyCount > liveCount
+}
+
+func (l *leader) reserveImpairmentFence() (isReserved bool) {
+	l.update(func() {
+		if isReserved = time.Since(l.lastImpairmentFence) >= impairmentFenceInterval; isReserved {
+			l.lastImpairmentFence = time.Now()
+		}
+	})
+	return isReserved
+}

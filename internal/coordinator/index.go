@@ -1,0 +1,126 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+)
+
+// index answers the questions that would otherwise need a pass over all
+// regions. The cost of an update follows the size of the change.
+type index struct {
+	// regionsByOwner holds the regions whose route names an incarnation.
+	regionsByOwner regionSets
+	// regionsByHolder holds the regions that have a file on a server.
+	regionsByHolder regionSets
+	// regionsByLog holds the regions whose manifest names an incarnation's log.
+	regionsByLog regionSets
+	// regionsByTable holds the regions of a table.
+	regionsByTable regionSets
+	// schemaCounts counts the manifests at each version of a table's schema.
+	schemaCounts map[schemaID]int
+	// lifetimes has an entry for each live incarnation.
+	lifetimes map[uint64]*lifetime
+	// restartTimes holds, by server id, when it last replaced an incarnation.
+	restartTimes map[uint64]time.Time
+	// lastMembershipChange is when a server record last changed.
+	lastMembershipChange time.Time
+}
+
+type schemaID struct{ tableID, version uint64 }
+
+// lifetime is the part of an incarnation's existence before its fence.
+type lifetime struct {
+	// ctx ends at the fence.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// routeRevision is the last revision at which it gained or lost a region.
+	routeRevision int64
+}
+
+// regionSets maps a key to a non-empty set of region ids.
+type regionSets map[uint64]map[uint64]struct{}
+
+func (s regionSets) setMembership(key, regionID uint64, isMember bool) {
+	if !isMember {
+		if delete(s[key], regionID); len(s[key]) == 0 {
+			delete(s, key)
+		}
+		return
+	}
+	if s[key] == nil {
+		s[key] = map[uint64]struct{}{}
+	}
+	s[key][regionID] = struct{}{}
+}
+
+func newIndex() *index {
+	return &index{
+		regionsByOwner: regionSets{}, regionsByHolder: regionSets{}, regionsByLog: regionSets{}, regionsByTable: regionSets{},
+		schemaCounts: map[schemaID]int{}, lifetimes: map[uint64]*lifetime{}, restartTimes: map[uint64]time.Time{},
+	}
+}
+
+func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes, now time.Time) {
+	for _, change := range changes.Incarnations {
+		isLive := change.New != nil && change.New.State == pb.Incarnation_STATE_LIVE
+		if current := x.lifetimes[change.ID]; current == nil && isLive {
+			ctx, cancel := context.WithCancel(context.Background())
+			x.lifetimes[change.ID] = &lifetime{ctx: ctx, cancel: cancel}
+		} else if current != nil && !isLive {
+			current.cancel()
+			delete(x.lifetimes, change.ID)
+		}
+	}
+	for _, change := range changes.Servers {
+		x.lastMembershipChange = now
+		if change.New == nil {
+			delete(x.restartTimes, change.ID)
+		} else if change.Old != nil && change.Old.Incarnation != change.New.Incarnation {
+			x.restartTimes[change.ID] = now
+		}
+	}
+	for _, change := range changes.Regions {
+		x.setRegion(change.Old, false)
+		x.setRegion(change.New, true)
+		if change.Old.Route == change.New.Route {
+			continue
+		}
+		for _, route := range [...]*pb.Route{change.Old.Route, change.New.Route} {
+			if owner := x.lifetimes[route.GetIncarnation()]; owner != nil {
+				owner.routeRevision = state.Revision
+			}
+		}
+	}
+}
+
+// setRegion adds region to every index, or removes it.
+func (x *index) setRegion(region metastore.Region, isPresent bool) {
+	route := region.Route
+	if route == nil {
+		return
+	}
+	x.regionsByOwner.setMembership(route.Incarnation, route.RegionId, isPresent)
+	x.regionsByTable.setMembership(route.TableId, route.RegionId, isPresent)
+	for _, source := range region.Manifest.Logs {
+		x.regionsByLog.setMembership(source.Incarnation, route.RegionId, isPresent)
+	}
+	for _, reference := range region.Manifest.Files {
+		for _, serverID := range reference.File.ReplicaServerIds {
+			x.regionsByHolder.setMembership(serverID, route.RegionId, isPresent)
+		}
+	}
+	schema := schemaID{route.TableId, region.Manifest.Schema.GetVersion()}
+	if isPresent {
+		x.schemaCounts[schema]++
+	} else if x.schemaCounts[schema]--; x.schemaCounts[schema] == 0 {
+		delete(x.schemaCounts, schema)
+	}
+}
+
+// isSchemaApplied reports whether every manifest of table has its schema.
+func (x *index) isSchemaApplied(table *pb.Table) bool {
+	return x.schemaCounts[schemaID{table.Id, table.Schema.Version}] == len(x.regionsByTable[table.Id])
+}

@@ -1,0 +1,312 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/placement"
+	"github.com/kobalt-grid/regiondb/internal/wal"
+)
+
+const (
+	// A transaction replaces at most this many regions, or manifests and routes
+	// of about this size.
+	maxBatchRegionCount = 400
+	maxBatchBytes       = 512 << 10
+	// While several servers have restarted within restartWindow, the regions of
+	// the others wait for their own server, for at most maxRestartWait.
+	restartWindow  = 2 * time.Second
+	maxRestartWait = 10 * time.Second
+	// prepareTimeout bounds the replay that PrepareRegions starts.
+	prepareTimeout = 30 * time.Second
+	// recoveryRetryInterval is the longest wait between attempts of a blocked
+	// recovery. A change of membership ends the wait.
+	recoveryRetryInterval = 200 * time.Millisecond
+)
+
+// recoveryProgress is what other recoveries and the status know of a recovery.
+type recoveryProgress struct {
+	startTime  time.Time
+	addedLoads map[uint64]load
+	// awaited names the machines that the recovery waits for; it may be empty.
+	awaited string
+}
+
+// recoverIncarnation gives the regions of a suspected or fenced incarnation to
+// live servers:
+//
+//	fence ─┬─ wait for lease expiry ───────────────────┬─ assign
+//	       └─ recover log ─ plan ─ new owners replay ──┘
+func (l *leader) recoverIncarnation(ctx context.Context, incarnation uint64) error {
+	progress := recoveryProgress{startTime: time.Now()}
+	defer l.update(func() { delete(l.recoveries, incarnation) })
+	if err := l.fenceIncarnation(ctx, incarnation, "a majority of coordinators suspects it"); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	expired := make(chan struct{})
+	group.Go(func() error {
+		if err := l.expireIncarnation(ctx, incarnation); err != nil {
+			return err
+		}
+		close(expired)
+		return nil
+	})
+	// The mirror includes the fence, so these regions and manifests are final.
+	if regions := l.tracker.listOwnedRegions(incarnation); len(regions) > 0 {
+		recovery := &recovery{
+			leader: l, incarnation: incarnation, serverName: l.getServerName(regions[0].Route.ServerId), progress: progress,
+		}
+		group.Go(func() error { return recovery.run(ctx, expired) })
+	}
+	return group.Wait()
+}
+
+// fenceIncarnation returns when the mirror shows incarnation as fenced.
+func (l *leader) fenceIncarnation(ctx context.Context, incarnation uint64, reason string) error {
+	server, _, err := l.getLiveServer(incarnation)
+	if err != nil {
+		return nil // Already fenced.
+	}
+	if err := l.store.FenceIncarnation(ctx, incarnation); err != nil {
+		return err
+	}
+	l.counters.fences.Add(1)
+	l.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
+	return l.tracker.waitUntil(ctx, func(c cluster) bool { return c.lifetimes[incarnation] == nil })
+}
+
+// expireIncarnation returns when a fenced incarnation is marked as expired.
+func (l *leader) expireIncarnation(ctx context.Context, incarnation uint64) error {
+	if query(l.tracker, func(c cluster) bool { return c.isExpired(incarnation) }) {
+		return nil
+	}
+	if err := l.monitor.ConfirmExpiry(ctx, []uint64{incarnation}); err != nil {
+		return err
+	}
+	return l.store.MarkExpired(ctx, incarnation)
+}
+
+// isExpired reports whether incarnation can no longer serve any region.
+func (c cluster) isExpired(incarnation uint64) bool {
+	record := c.Incarnations[incarnation]
+	return record == nil || record.State == pb.Incarnation_STATE_EXPIRED
+}
+
+// recovery reassigns the regions of one fenced incarnation.
+type recovery struct {
+	*leader
+	incarnation uint64
+	serverName  string
+	progress    recoveryProgress
+	plan        recoveryPlan
+}
+
+func (r *recovery) run(ctx context.Context, expired <-chan struct{}) error {
+	r.publishProgress()
+	if err := r.repeatUntilDone(ctx, r.finalizeLog); err != nil {
+		return err
+	}
+	r.updatePlan()
+	r.prepareOwners()
+	select {
+	case <-expired:
+		return r.repeatUntilDone(ctx, r.assignRegions)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *recovery) publishProgress() {
+	r.update(func() { r.recoveries[r.incarnation] = r.progress })
+}
+
+// setAwaited records what blocks the recovery; empty means nothing.
+func (r *recovery) setAwaited(awaited string) {
+	if awaited != r.progress.awaited && awaited != "" {
+		r.recordEvent("await", r.serverName, "%s", awaited)
+	}
+	r.progress.awaited = awaited
+	r.publishProgress()
+}
+
+// repeatUntilDone repeats attempt until it returns true or no region remains,
+// which happens when their table is dropped.
+func (r *recovery) repeatUntilDone(ctx context.Context, attempt func(context.Context) bool) error {
+	for {
+		changed := r.tracker.membershipChanged.watch()
+		if query(r.tracker, func(c cluster) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
+			return nil
+		}
+		if !waitForSignal(ctx, changed, recoveryRetryInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *recovery) finalizeLog(ctx context.Context) bool {
+	err := wal.Recover(ctx, r.logs, r.incarnation)
+	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
+		r.setAwaited(fmt.Sprintf("the log of %s awaits %s", r.serverName, r.describeServers(awaitError.ServerIDs)))
+	} else if err != nil && ctx.Err() == nil {
+		r.config.Logger.Warn("log recovery failed and will be repeated", "server", r.serverName, "error", err)
+	}
+	return err == nil
+}
+
+// updatePlan plans for the current servers, keeping earlier choices.
+func (r *recovery) updatePlan() {
+	r.planMutex.Lock()
+	defer r.planMutex.Unlock()
+	r.progress.addedLoads = nil
+	r.publishProgress()
+	regions := r.listRatedRegions(r.incarnation)
+	planner := r.newPlanner()
+	if time.Since(r.progress.startTime) < maxRestartWait && query(r.tracker, cluster.isRestarting) {
+		regions = slices.DeleteFunc(regions, func(region ratedRegion) bool { return planner.isUnreachable(region.Route.ServerId) })
+	}
+	r.plan = planner.planRecovery(regions, r.plan)
+	r.progress.addedLoads = r.plan.addedLoads
+	switch {
+	case len(planner.candidates) == 0:
+		r.setAwaited(fmt.Sprintf("the regions of %s await a live server", r.serverName))
+	case len(r.plan.awaitedIDs) > 0:
+		r.setAwaited(fmt.Sprintf("files of the regions of %s await %s", r.serverName, r.describeServers(r.plan.awaitedIDs)))
+	default:
+		r.setAwaited("")
+	}
+}
+
+// isRestarting reports whether the cluster appears to be starting again after
+// an outage. The first servers to return would otherwise receive all regions.
+func (c cluster) isRestarting() bool {
+	restartCount := 0
+	for _, restartTime := range c.restartTimes {
+		if time.Since(restartTime) < restartWindow {
+			restartCount++
+		}
+	}
+	return restartCount >= min(placement.ReplicaCount, len(c.lifetimes))
+}
+
+// prepareOwners lets the planned owners replay during the lease wait.
+func (r *recovery) prepareOwners() {
+	requests := map[uint64]*pb.PrepareRegionsRequest{}
+	for index, region := range r.plan.replacements {
+		owner := region.Route.Incarnation
+		if requests[owner] == nil {
+			requests[owner] = &pb.PrepareRegionsRequest{}
+		}
+		requests[owner].Routes = append(requests[owner].Routes, r.plan.assigned[index].Route)
+	}
+	for owner, request := range requests {
+		r.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(r.ctx, prepareTimeout)
+			defer cancel()
+			if _, err := callServer(ctx, r.leader, owner, control.PrepareRegions.Call, request); err != nil {
+				r.config.Logger.Debug("the owner will replay after the assignment instead", "error", err)
+			}
+		})
+	}
+}
+
+// assignRegions commits the plan, and reports whether no region remains.
+func (r *recovery) assignRegions(ctx context.Context) bool {
+	r.updatePlan()
+	if len(r.plan.assigned) == 0 {
+		return false
+	}
+	var group errgroup.Group
+	for _, batch := range divideIntoBatches(r.plan.assigned) {
+		replacement := metastore.Replacement{Old: r.plan.assigned[batch.start:batch.end], New: r.plan.replacements[batch.start:batch.end]}
+		group.Go(func() error {
+			if _, err := r.store.ReplaceRegions(ctx, replacement); err != nil {
+				return err
+			}
+			r.counters.recoveredRegions.Add(uint64(len(replacement.New)))
+			r.recordEvent("assign", r.serverName, "reassigned %d regions %d ms after the start of recovery",
+				len(replacement.New), time.Since(r.progress.startTime).Milliseconds())
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
+		r.config.Logger.Info("assignment will be planned again", "server", r.serverName, "error", err)
+	}
+	return r.tracker.mirror.Sync(ctx) == nil && len(r.tracker.listOwnedRegions(r.incarnation)) == 0
+}
+
+// batch is a range of indexes.
+type batch struct{ start, end int }
+
+// divideIntoBatches cuts regions into runs that each fit one transaction.
+func divideIntoBatches(regions []metastore.Region) (batches []batch) {
+	byteCount := 0
+	for index, region := range regions {
+		size := proto.Size(region.Route) + proto.Size(region.Manifest)
+		if index == 0 || index-batches[len(batches)-1].start == maxBatchRegionCount || byteCount+size > maxBatchBytes {
+			batches, byteCount = append(batches, batch{start: index}), 0
+		}
+		batches[len(batches)-1].end = index + 1
+		byteCount += size
+	}
+	return batches
+}
+
+// listRatedRegions returns the regions of incarnation with their last rates.
+func (l *leader) listRatedRegions(incarnation uint64) (rated []ratedRegion) {
+	sample := l.reports.getSample(incarnation)
+	for _, region := range l.tracker.listOwnedRegions(incarnation) {
+		rated = append(rated, ratedRegion{region, sample.getRegion(region.Route.RegionId, region.Route.Epoch).requestRate})
+	}
+	return rated
+}
+
+// newPlanner returns a planner over the current servers. Their loads include
+// what the recoveries and moves in progress will add.
+func (l *leader) newPlanner() *planner {
+	suspects, _ := l.monitor.GetSuspects()
+	var servers []*pb.Server
+	var candidates []*candidate
+	l.tracker.view(func(c cluster) {
+		servers = l.tracker.directory.ListServers()
+		for _, server := range servers {
+			if server.Live && !slices.Contains(suspects, server.Incarnation) {
+				candidates = append(candidates, &candidate{Server: server, load: load{regionCount: len(c.regionsByOwner[server.Incarnation])}})
+			}
+		}
+	})
+	addedLoads := map[uint64]load{}
+	addLoad := func(serverID uint64, added load) {
+		added.addRegions(addedLoads[serverID].regionCount, addedLoads[serverID].requestRate)
+		addedLoads[serverID] = added
+	}
+	l.update(func() {
+		for _, progress := range l.recoveries {
+			for serverID, added := range progress.addedLoads {
+				addLoad(serverID, added)
+			}
+		}
+		for _, transition := range l.transitions {
+			addLoad(transition.targetID, load{regionCount: 1})
+		}
+		for _, candidate := range candidates {
+			candidate.isPreferred = candidate.State == pb.Server_STATE_ACTIVE && time.Since(l.impairmentTimes[candidate.Id]) > quarantineDuration
+		}
+	})
+	for _, candidate := range candidates {
+		candidate.addRegions(addedLoads[candidate.Id].regionCount, addedLoads[candidate.Id].requestRate)
+		if sample := l.reports.getSample(candidate.Incarnation); sample != nil {
+			candidate.addRegions(0, sample.requestRate)
+		}
+	}
+	return newPlanner(servers, candidates)
+}

@@ -1,0 +1,192 @@
+package coordinator
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+const (
+	// A server is polled every minReportInterval, or less often so that the
+	// leader fetches at most one report per reportSpacing.
+	minReportInterval = 2 * time.Second
+	reportSpacing     = 10 * time.Millisecond
+	reportTimeout     = time.Second
+	// rateTimeConstant is the time constant of the smoothed request rates.
+	rateTimeConstant = 10 * time.Second
+	// scannedRowsPerRequest is the number of scanned rows that cost about as
+	// much as one single-row request.
+	scannedRowsPerRequest = 100
+	// maxConcurrentCallCount bounds one operation's calls to all servers.
+	maxConcurrentCallCount = 256
+)
+
+// serverSample is an immutable digest of a server's latest report.
+type serverSample struct {
+	// report has no regions; they are in the map.
+	report  *pb.ServerReport
+	regions map[uint64]regionSample
+	time    time.Time
+	// revision is the mirror's revision before the report was requested.
+	revision    int64
+	requestRate float64
+	// closedRegionCount counts the assigned regions that were not open.
+	closedRegionCount        int
+	underReplicatedFileCount uint64
+}
+
+type regionSample struct {
+	*pb.RegionReport
+	requestRate float64
+	// firstSeen is the time of the first report at this epoch.
+	firstSeen time.Time
+}
+
+// buildSample digests report. owned lists the server's regions before the
+// report was requested, and previous, which may be nil, is its last sample.
+func buildSample(report *pb.ServerReport, owned []metastore.Region, previous *serverSample, now time.Time) *serverSample {
+	sample := &serverSample{report: report, regions: make(map[uint64]regionSample, len(report.Regions)), time: now}
+	for _, region := range report.Regions {
+		current := regionSample{RegionReport: region, firstSeen: now}
+		if last := previous.getRegion(region.RegionId, region.Epoch); last.RegionReport != nil {
+			current.firstSeen, current.requestRate = last.firstSeen, last.requestRate
+			if elapsed := now.Sub(previous.time).Seconds(); elapsed > 0 {
+				rate := max(0, countRequests(region)-countRequests(last.RegionReport)) / elapsed
+				// The plain average applies until the history spans the time constant.
+				weight := max(1-math.Exp(-elapsed/rateTimeConstant.Seconds()), elapsed/now.Sub(last.firstSeen).Seconds())
+				current.requestRate += weight * (rate - last.requestRate)
+			}
+		}
+		sample.regions[region.RegionId] = current
+		sample.requestRate += current.requestRate
+		sample.underReplicatedFileCount += region.UnderReplicatedFileCount
+	}
+	report.Regions = nil
+	for _, region := range owned {
+		if sample.getRegion(region.Route.RegionId, region.Route.Epoch).RegionReport == nil {
+			sample.closedRegionCount++
+		}
+	}
+	return sample
+}
+
+func countRequests(report *pb.RegionReport) float64 {
+	return float64(report.ReadCount+report.WriteCount) + float64(report.ScannedRowCount)/scannedRowsPerRequest
+}
+
+// getRegion returns the zero value unless the region was open at epoch. The
+// receiver may be nil.
+func (s *serverSample) getRegion(regionID, epoch uint64) regionSample {
+	if s == nil || s.regions[regionID].GetEpoch() != epoch {
+		return regionSample{}
+	}
+	return s.regions[regionID]
+}
+
+func (s *serverSample) getReport() *pb.ServerReport {
+	if s == nil {
+		return nil
+	}
+	return s.report
+}
+
+// reportCache holds the latest sample of each incarnation that has a record.
+// A fenced incarnation's sample supplies the request rates for its recovery.
+type reportCache struct {
+	samples sync.Map
+}
+
+// getSample returns the sample of incarnation, or nil.
+func (r *reportCache) getSample(incarnation uint64) *serverSample {
+	value, _ := r.samples.Load(incarnation)
+	sample, _ := value.(*serverSample)
+	return sample
+}
+
+func (l *leader) getReportInterval() time.Duration {
+	return max(minReportInterval, time.Duration(len(l.tracker.directory.ListServers()))*reportSpacing)
+}
+
+// monitorIncarnation polls the reports of a live incarnation until its fence.
+func (l *leader) monitorIncarnation(ctx context.Context, incarnation uint64) error {
+	server, unfenced, err := l.getLiveServer(incarnation)
+	if err != nil {
+		return nil // Fenced since the reconcile pass.
+	}
+	ctx, cancel := mergeContexts(ctx, unfenced)
+	defer cancel()
+	// The random first delay spreads the polls of all servers over the interval.
+	for delay := rand.N(l.getReportInterval()); sleep(ctx, delay); delay = l.getReportInterval() {
+		if sample, err := l.fetchSample(ctx, incarnation); err == nil && sample.report.Impairment != "" {
+			l.relieveImpairedServer(ctx, server)
+		}
+	}
+	return nil
+}
+
+// fetchSample requests a full report and caches its digest.
+func (l *leader) fetchSample(ctx context.Context, incarnation uint64) (*serverSample, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	revision := query(l.tracker, func(c cluster) int64 { return c.Revision })
+	owned := l.tracker.listOwnedRegions(incarnation)
+	report, err := l.fetchReport(ctx, incarnation, &pb.ServerReportRequest{})
+	if err != nil {
+		return nil, err
+	}
+	sample := buildSample(report, owned, l.reports.getSample(incarnation), time.Now())
+	sample.revision = revision
+	l.reports.samples.Store(incarnation, sample)
+	return sample, nil
+}
+
+func (l *leader) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
+	l.counters.reports.Add(1)
+	report, err := callServer(ctx, l, incarnation, control.GetServerReport.Call, request)
+	if err == nil && report.Incarnation != incarnation {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "report has incarnation=%d, expected %d", report.Incarnation, incarnation)
+	}
+	return report, err
+}
+
+// collectSamples returns a sample of each live incarnation that answers. It
+// reuses a sample younger than maxAge that shows all current regions open.
+func (l *leader) collectSamples(ctx context.Context, maxAge time.Duration) map[uint64]*serverSample {
+	samples := map[uint64]*serverSample{}
+	var outdated []uint64
+	l.tracker.view(func(c cluster) {
+		for incarnation, current := range c.lifetimes {
+			sample := l.reports.getSample(incarnation)
+			if sample != nil && time.Since(sample.time) < maxAge && sample.revision >= current.routeRevision && sample.closedRegionCount == 0 {
+				samples[incarnation] = sample
+			} else {
+				outdated = append(outdated, incarnation)
+			}
+		}
+	})
+	fetched := make([]*serverSample, len(outdated))
+	group := errgroup.Group{}
+	group.SetLimit(maxConcurrentCallCount)
+	for index, incarnation := range outdated {
+		group.Go(func() error {
+			fetched[index], _ = l.fetchSample(ctx, incarnation) // A server that fails has no sample.
+			return nil
+		})
+	}
+	_ = group.Wait()
+	for index, sample := range fetched {
+		if sample != nil {
+			samples[outdated[index]] = sample
+		}
+	}
+	return samples
+}

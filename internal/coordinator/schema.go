@@ -1,0 +1,130 @@
+package coordinator
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// This file validates and edits table definitions. It performs no I/O.
+
+const (
+	maxInitialRegionCount = 200_000
+	maxFamilyCount        = 256
+	// maxTableBytes bounds a table's record, which every server holds.
+	maxTableBytes = 256 << 10
+	// rememberedRequestCount is the number of request ids in a table's record.
+	rememberedRequestCount = 16
+	systemTablePrefix      = "system."
+)
+
+var tableNamePattern = regexp.MustCompile(`^[_a-zA-Z0-9][-_.a-zA-Z0-9]{0,127}$`)
+
+// defineTable validates create, and returns the table at schema version 1 and
+// the sorted start keys of its regions.
+func defineTable(name string, requestID uint64, create *pb.CreateTable) (table *pb.Table, startKeys [][]byte, err error) {
+	switch {
+	case !tableNamePattern.MatchString(name):
+		return nil, nil, rpc.Errorf(rpc.CodeInvalid,
+			"table name %.200q must have 1 to 128 letters, digits, '_', '-' or '.', and not start with '-' or '.'", name)
+	case strings.HasPrefix(name, systemTablePrefix):
+		return nil, nil, rpc.Errorf(rpc.CodeInvalid, "table name %q has the reserved prefix %q", name, systemTablePrefix)
+	case len(create.GetSplitKeys()) >= maxInitialRegionCount:
+		return nil, nil, rpc.Errorf(rpc.CodeInvalid, "%d split keys exceed the limit of %d", len(create.SplitKeys), maxInitialRegionCount-1)
+	}
+	for index, key := range create.GetSplitKeys() {
+		if err := row.ValidateKey(key); err != nil {
+			return nil, nil, rpc.Errorf(rpc.CodeInvalid, "split key %d: %w", index+1, err)
+		}
+	}
+	startKeys = append([][]byte{nil}, create.GetSplitKeys()...)
+	slices.SortFunc(startKeys, bytes.Compare)
+	startKeys = slices.CompactFunc(startKeys, bytes.Equal)
+
+	table = &pb.Table{Name: name, Schema: &pb.Schema{}, State: pb.Table_STATE_CREATING}
+	err = applyAlteration(table, requestID, &pb.AlterTable{SetFamilies: create.GetFamilies(), SetAttributes: create.GetAttributes()})
+	table.Schema.Version = 1
+	return table, startKeys, err
+}
+
+// applyAlteration edits table. The schema version increases only when the
+// families change.
+func applyAlteration(table *pb.Table, requestID uint64, alter *pb.AlterTable) error {
+	schema := proto.CloneOf(table.Schema)
+	findFamily := func(name string) int {
+		return slices.IndexFunc(schema.Families, func(family *pb.Family) bool { return family.Name == name })
+	}
+	isNamed := map[string]bool{}
+	for _, name := range alter.GetDropFamilies() {
+		index := findFamily(name)
+		if index < 0 {
+			return rpc.Errorf(rpc.CodeNotFound, "table %q has no family %.200q", table.Name, name)
+		}
+		isNamed[name] = true
+		schema.Families = slices.Delete(schema.Families, index, index+1)
+	}
+	for _, family := range alter.GetSetFamilies() {
+		if err := validateFamily(family); err != nil {
+			return err
+		}
+		if isNamed[family.Name] {
+			return rpc.Errorf(rpc.CodeInvalid, "family %q is named more than once", family.Name)
+		}
+		isNamed[family.Name] = true
+		if index := findFamily(family.Name); index >= 0 {
+			schema.Families[index] = family
+		} else if schema.Families = append(schema.Families, family); len(schema.Families) > maxFamilyCount {
+			return rpc.Errorf(rpc.CodeInvalid, "table %q would exceed the limit of %d families", table.Name, maxFamilyCount)
+		}
+	}
+	slices.SortFunc(schema.Families, func(a, b *pb.Family) int { return strings.Compare(a.Name, b.Name) })
+	if !proto.Equal(schema, table.Schema) {
+		schema.Version++
+	}
+	table.Schema = schema
+
+	for name, value := range alter.GetSetAttributes() {
+		table.Attributes = setEntry(table.Attributes, name, value, len(value) > 0)
+	}
+	return recordRequest(table, requestID)
+}
+
+func validateFamily(family *pb.Family) error {
+	if err := row.ValidateFamily([]byte(family.GetName())); err != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "%w", err)
+	}
+	if family.TtlMicroseconds < 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "family %q has a negative TTL of %d microseconds", family.Name, family.TtlMicroseconds)
+	}
+	return nil
+}
+
+// recordRequest completes an edit of table: it remembers requestID and checks
+// the size of the result.
+func recordRequest(table *pb.Table, requestID uint64) error {
+	table.RequestIds = append(table.RequestIds[max(0, len(table.RequestIds)+1-rememberedRequestCount):], requestID)
+	if size := proto.Size(table); size > maxTableBytes {
+		return rpc.Errorf(rpc.CodeInvalid, "the definition of table %q would have %d bytes, the limit is %d", table.Name, size, maxTableBytes)
+	}
+	return nil
+}
+
+// setEntry stores or deletes a key in entries, which may be nil.
+func setEntry[Value any](entries map[string]Value, key string, value Value, isPresent bool) map[string]Value {
+	if !isPresent {
+		delete(entries, key)
+		return entries
+	}
+	if entries == nil {
+		entries = map[string]Value{}
+	}
+	entries[key] = value
+	return entries
+}

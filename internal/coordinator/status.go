@@ -1,0 +1,143 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/placement"
+)
+
+// statusAgePerServer times the number of servers is the oldest report that the
+// status uses, which bounds the reports that frequent status requests cause.
+const statusAgePerServer = 5 * time.Millisecond
+
+func (l *leader) buildStatus(ctx context.Context) *pb.ClusterStatus {
+	samples := l.collectSamples(ctx, time.Duration(len(l.tracker.directory.ListServers()))*statusAgePerServer)
+	status := &pb.ClusterStatus{Leader: l.config.Name}
+	for slot, address := range l.config.Roster.GetAddresses() {
+		status.Coordinators = append(status.Coordinators,
+			&pb.CoordinatorStatus{Name: l.config.Coordinators[slot].Name, PeerAddress: address, Reachable: l.monitor.IsReachable(slot)})
+	}
+	if sizer, ok := l.config.Metastore.(interface{ GetSizeBytes() int64 }); ok {
+		status.MetastoreBytes = uint64(sizer.GetSizeBytes())
+	}
+	var awaitedIDs []uint64
+	l.tracker.view(func(c cluster) {
+		status.Settings = c.Settings
+		awaitedIDs = addServerStatus(status, c, samples)
+	})
+	if len(awaitedIDs) > 0 {
+		status.Awaited = append(status.Awaited, "files without a live copy await "+l.describeServers(awaitedIDs))
+	}
+	l.update(func() {
+		status.Events = slices.Clone(l.events)
+		for _, progress := range l.recoveries {
+			status.Awaited = append(status.Awaited, progress.awaited)
+		}
+		for _, health := range l.deadLogs {
+			status.Awaited = append(status.Awaited, health.awaited)
+			status.UnderReplicatedCount += uint64(health.underReplicatedCount)
+		}
+	})
+	status.Awaited = slices.DeleteFunc(status.Awaited, func(awaited string) bool { return awaited == "" })
+	slices.Sort(status.Awaited)
+	return status
+}
+
+// addServerStatus fills in the servers and the counts, and returns the servers
+// that the files of live owners' regions wait for. The regions of a server
+// without a sample count as unavailable.
+func addServerStatus(status *pb.ClusterStatus, c cluster, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
+	status.RegionCount = uint64(len(c.Regions))
+	for incarnation, regionIDs := range c.regionsByOwner {
+		closedCount := len(regionIDs)
+		if sample := samples[incarnation]; sample != nil && c.lifetimes[incarnation] != nil {
+			closedCount = sample.closedRegionCount
+		}
+		status.UnavailableRegionCount += uint64(closedCount)
+	}
+	var reportedFileCount uint64
+	for _, server := range c.catalog.ListServers() {
+		serverStatus := &pb.ServerStatus{Server: server, RegionCount: uint64(len(c.regionsByOwner[server.Incarnation]))}
+		if sample := samples[server.Incarnation]; sample != nil {
+			serverStatus.Impairment, serverStatus.RequestRate = sample.report.Impairment, sample.requestRate
+			serverStatus.DiskFreeBytes, serverStatus.DiskTotalBytes = sample.report.DiskFreeBytes, sample.report.DiskTotalBytes
+			status.UnderReplicatedCount += sample.report.UnderReplicatedSegmentCount
+			reportedFileCount += sample.underReplicatedFileCount
+		}
+		status.Servers = append(status.Servers, serverStatus)
+	}
+	// Owners notice a lost copy with a delay; the manifests show it at once.
+	degradedFiles := map[fileID]bool{}
+	for serverID := range c.regionsByHolder {
+		if c.Servers[serverID].GetLive() {
+			continue
+		}
+		for _, file := range c.listFiles(serverID) {
+			degradedFiles[getFileID(file)] = countLiveCopies(file, c.Servers) < placement.ReplicaCount
+			_, holderIDs := inspectCopies(file, c.Servers)
+			awaitedIDs = append(awaitedIDs, holderIDs...)
+		}
+	}
+	maps.DeleteFunc(degradedFiles, func(_ fileID, isDegraded bool) bool { return !isDegraded })
+	status.UnderReplicatedCount += max(reportedFileCount, uint64(len(degradedFiles)))
+	slices.Sort(awaitedIDs)
+	return slices.Compact(awaitedIDs)
+}
+
+func countLiveCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (count int) {
+	for _, serverID := range file.ReplicaServerIds {
+		if servers[serverID].GetLive() {
+			count++
+		}
+	}
+	return count
+}
+
+// describeServers names servers and their machines for an operator.
+func (l *leader) describeServers(serverIDs []uint64) string {
+	descriptions := make([]string, len(serverIDs))
+	for index, serverID := range serverIDs {
+		descriptions[index] = l.getServerName(serverID)
+		if server := l.tracker.directory.GetServer(serverID); server != nil {
+			descriptions[index] += fmt.Sprintf(" (machine %s)", server.MachineId)
+		}
+	}
+	slices.Sort(descriptions)
+	return strings.Join(descriptions, ", ")
+}
+
+// listRegions describes the regions of a table, in key order, from new reports.
+func (l *leader) listRegions(ctx context.Context, tableName string) (regions []*pb.RegionStatus, err error) {
+	table, err := l.findTable(tableName)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := l.GetCatalog()
+	samples := l.collectSamples(ctx, 0)
+	var transitions map[uint64]transition
+	var recoveries map[uint64]recoveryProgress
+	l.update(func() { transitions, recoveries = maps.Clone(l.transitions), maps.Clone(l.recoveries) })
+	for route := range snapshot.IterateRoutes(table.Id) {
+		sample := samples[route.Incarnation]
+		open := sample.getRegion(route.RegionId, route.Epoch)
+		region := &pb.RegionStatus{Route: route, Server: l.getServerName(route.ServerId), Report: open.RegionReport, RequestRate: open.requestRate}
+		if progress, isRecovering := recoveries[route.Incarnation]; isRecovering {
+			region.Transition, region.TransitionMilliseconds = cmp.Or(progress.awaited, "recovering"), time.Since(progress.startTime).Milliseconds()
+		} else if current, exists := transitions[route.RegionId]; exists {
+			region.Transition, region.TransitionMilliseconds = current.description, time.Since(current.startTime).Milliseconds()
+		} else if sample == nil {
+			region.Transition = "owner does not answer"
+		} else if open.RegionReport == nil {
+			region.Transition = cmp.Or(sample.report.OpenErrors[route.RegionId], "opening")
+		}
+		regions = append(regions, region)
+	}
+	return regions, nil
+}

@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/membership"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+)
+
+// tracker derives the catalog, the server directory and the indexes from the
+// metastore mirror. All of them change under the mirror's lock.
+type tracker struct {
+	mirror    *metastore.Mirror
+	catalog   *catalog.Replica
+	directory *membership.Directory
+	index     *index
+	logger    *slog.Logger
+	// recordChanged signals any change, and membershipChanged a change of a
+	// server, an incarnation or a table.
+	recordChanged, membershipChanged signal
+}
+
+// cluster is a consistent view of the stored state. It is valid only during the
+// call that received it; the records in it are immutable and may be kept.
+type cluster struct {
+	*metastore.State
+	*index
+	catalog *catalog.Snapshot
+}
+
+func newTracker(kv metastore.WatchableKV, logger *slog.Logger) *tracker {
+	t := &tracker{catalog: catalog.NewReplica(), directory: membership.NewDirectory(), index: newIndex(), logger: logger}
+	t.mirror = metastore.NewMirror(kv, logger, t.applyChanges)
+	return t
+}
+
+func (t *tracker) run(ctx context.Context) {
+	if err := t.mirror.Run(ctx); ctx.Err() == nil {
+		t.logger.Error("the metastore mirror stopped", "error", err)
+	}
+}
+
+func (t *tracker) applyChanges(state *metastore.State, changes *metastore.Changes) {
+	t.index.applyChanges(state, changes, time.Now())
+	if len(changes.Servers) > 0 {
+		t.directory.SetServers(slices.Collect(maps.Values(state.Servers)))
+	}
+	if delta := buildDelta(state, changes, t.catalog.GetSnapshot().GetVersion()); delta != nil {
+		if err := t.catalog.Apply(delta); err != nil {
+			t.logger.Error("the stored routes are invalid", "revision", state.Revision, "error", err)
+		}
+	}
+	t.recordChanged.notify()
+	if len(changes.Servers)+len(changes.Incarnations)+len(changes.Tables) > 0 {
+		t.membershipChanged.notify()
+	}
+}
+
+// buildDelta returns the part of changes that concerns the catalog, or nil. A
+// table leaves the catalog as soon as it is marked for dropping.
+func buildDelta(state *metastore.State, changes *metastore.Changes, sinceVersion int64) *pb.CatalogDelta {
+	delta := &pb.CatalogDelta{SinceVersion: sinceVersion, Version: state.Revision, HasTables: len(changes.Tables) > 0}
+	if delta.HasTables {
+		for _, table := range state.Tables {
+			if table.State != pb.Table_STATE_DROPPING {
+				delta.Tables = append(delta.Tables, table.Table)
+			}
+		}
+	}
+	for _, change := range changes.Regions {
+		if route := change.New.Route; route != nil && route != change.Old.Route {
+			delta.Routes = append(delta.Routes, route)
+		}
+	}
+	for _, change := range changes.Servers {
+		if change.New != nil {
+			delta.Servers = append(delta.Servers, change.New)
+		} else {
+			delta.RemovedServerIds = append(delta.RemovedServerIds, change.ID)
+		}
+	}
+	if changes.SettingsChanged {
+		delta.Settings = state.Settings
+	}
+	if sinceVersion > 0 && !delta.HasTables && !changes.SettingsChanged && len(delta.Routes)+len(changes.Servers) == 0 {
+		return nil
+	}
+	return delta
+}
+
+// view calls read under the mirror's lock. read must not block or call view.
+func (t *tracker) view(read func(cluster)) {
+	t.mirror.View(func(state *metastore.State) { read(cluster{state, t.index, t.catalog.GetSnapshot()}) })
+}
+
+// query returns the result of read on the current view.
+func query[Result any](t *tracker, read func(cluster) Result) (result Result) {
+	t.view(func(c cluster) { result = read(c) })
+	return result
+}
+
+// waitUntil returns when isDone holds. isDone runs after every manifest commit,
+// so it must be cheap.
+func (t *tracker) waitUntil(ctx context.Context, isDone func(cluster) bool) error {
+	for {
+		changed := t.recordChanged.watch()
+		if query(t, isDone) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// listOwnedRegions returns the regions that name incarnation, sorted by id.
+func (t *tracker) listOwnedRegions(incarnation uint64) (regions []metastore.Region) {
+	t.view(func(c cluster) {
+		for _, regionID := range slices.Sorted(maps.Keys(c.regionsByOwner[incarnation])) {
+			regions = append(regions, c.Regions[regionID])
+		}
+	})
+	return regions
+}
+
+// listFiles returns each distinct file that the manifests place on serverID.
+func (c cluster) listFiles(serverID uint64) (files []*pb.StoredFile) {
+	isListed := map[fileID]bool{}
+	for regionID := range c.regionsByHolder[serverID] {
+		for _, reference := range c.Regions[regionID].Manifest.Files {
+			if file := reference.File; slices.Contains(file.ReplicaServerIds, serverID) && !isListed[getFileID(file)] {
+				isListed[getFileID(file)] = true
+				files = append(files, file)
+			}
+		}
+	}
+	return files
+}
+
+type fileID struct{ incarnation, number uint64 }
+
+func getFileID(file *pb.StoredFile) fileID { return fileID{file.Incarnation, file.Number} }

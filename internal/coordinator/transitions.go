@@ -1,0 +1,124 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// transitionTimeout bounds one attempt to move, split or merge, including the
+// copy of the region's files.
+const transitionTimeout = 10 * time.Minute
+
+// transition is a move, split or merge that a region's owner is executing.
+type transition struct {
+	description string
+	startTime   time.Time
+	// targetID is the receiving server of a move, and otherwise zero.
+	targetID uint64
+}
+
+func newTarget(route *pb.Route) *pb.RegionTarget {
+	return &pb.RegionTarget{RegionId: route.RegionId, Epoch: route.Epoch}
+}
+
+// runTransition calls execute while routes are marked as in transition, and
+// returns when the mirror shows its outcome.
+func (l *leader) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) (err error) {
+	started.startTime = time.Now()
+	l.update(func() {
+		for _, route := range routes {
+			if other, exists := l.transitions[route.RegionId]; exists {
+				err = rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
+				return
+			}
+		}
+		for _, route := range routes {
+			l.transitions[route.RegionId] = started
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer l.update(func() {
+		for _, route := range routes {
+			delete(l.transitions, route.RegionId)
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
+	defer cancel()
+	if err := execute(ctx); err != nil {
+		return err
+	}
+	return l.tracker.mirror.Sync(ctx)
+}
+
+// moveRegion makes one attempt to move region to target.
+func (l *leader) moveRegion(ctx context.Context, planner *planner, region metastore.Region, target *pb.Server, reason string) error {
+	route := region.Route
+	request := &pb.TransferRegionRequest{
+		Region:           newTarget(route),
+		TargetServerId:   target.Id,
+		ReplicaServerIds: planner.selectCopyset(target.Id, region.Manifest.ReplicaServerIds, route.RegionId),
+	}
+	started := transition{description: "moving to " + target.Name, targetID: target.Id}
+	return l.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, l, route.Incarnation, control.TransferRegion.Call, request); err != nil {
+			return err
+		}
+		l.counters.moves.Add(1)
+		l.recordEvent("move", l.getServerName(route.ServerId), "moved region %d to %s: %s", route.RegionId, target.Name, reason)
+		return nil
+	})
+}
+
+// splitRegion makes one attempt to split a region. It sets request.Region.
+func (l *leader) splitRegion(ctx context.Context, route *pb.Route, request *pb.DivideRegionRequest, reason string) error {
+	request.Region = newTarget(route)
+	return l.runTransition(ctx, transition{description: "splitting"}, []*pb.Route{route}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, l, route.Incarnation, control.DivideRegion.Call, request); err != nil {
+			return err
+		}
+		l.counters.splits.Add(1)
+		l.recordEvent("split", l.getServerName(route.ServerId), "split region %d: %s", route.RegionId, reason)
+		return nil
+	})
+}
+
+// mergeRegions makes one attempt to merge two adjacent regions of one owner.
+func (l *leader) mergeRegions(ctx context.Context, left, right *pb.Route) error {
+	request := &pb.JoinRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
+	return l.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, l, left.Incarnation, control.JoinRegions.Call, request); err != nil {
+			return err
+		}
+		l.counters.merges.Add(1)
+		l.recordEvent("merge", l.getServerName(left.ServerId), "merged regions %d and %d", left.RegionId, right.RegionId)
+		return nil
+	})
+}
+
+// checkOpen succeeds if incarnation has the routes open with at least
+// schemaVersion, or opens them within control.ReportWaitDuration.
+func (l *leader) checkOpen(ctx context.Context, incarnation uint64, targets []*pb.RegionTarget, schemaVersion uint64) error {
+	report, err := l.fetchReport(ctx, incarnation, &pb.ServerReportRequest{Regions: targets, MinSchemaVersion: schemaVersion})
+	if err != nil {
+		return err
+	}
+	open := map[uint64]*pb.RegionReport{}
+	for _, region := range report.Regions {
+		open[region.RegionId] = region
+	}
+	for _, target := range targets {
+		if region := open[target.RegionId]; region.GetEpoch() < target.Epoch || region.GetSchemaVersion() < schemaVersion {
+			return fmt.Errorf("region %d is not open at epoch=%d with schemaVersion=%d: %s",
+				target.RegionId, target.Epoch, schemaVersion, report.OpenErrors[target.RegionId])
+		}
+	}
+	return nil
+}
