@@ -45,6 +45,10 @@ func NewRootCommand() *cobra.Command {
 		newDeleteRangeCommand(),
 		newRegionCommand(),
 		newNodeCommand(),
+		newServerCommand(),
+		newCoordinatorCommand(),
+		newClusterCommand(),
+		newCertificatesCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
 	)
