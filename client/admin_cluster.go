@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
@@ -95,6 +96,10 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 			status.LiveServerCount++
 		}
 	}
+	// Comparing lengths first puts server-2 before server-10.
+	slices.SortFunc(status.Servers, func(a, b ServerStatus) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
 	for _, event := range source.GetEvents() {
 		status.Events = append(status.Events, Event{time.UnixMicro(event.UnixMicroseconds), event.Kind, event.Server, event.Message})
 	}

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -159,6 +160,17 @@ type jsonFamily struct {
 	TTLSeconds  float64 `json:"ttl_seconds"`
 }
 
+func describeFamily(family client.Family) string {
+	maxVersions, ttl := "all", "none"
+	if family.MaxVersions > 0 {
+		maxVersions = strconv.Itoa(family.MaxVersions)
+	}
+	if family.TTL > 0 {
+		ttl = family.TTL.String()
+	}
+	return fmt.Sprintf("%s (versions: %s, ttl: %s)", family.Name, maxVersions, ttl)
+}
+
 func newTableListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the tables and their families", Args: requireArguments(0, 0)}
 	isJSON := addJSONFlag(command)
@@ -174,7 +186,7 @@ func newTableListCommand() *cobra.Command {
 			var descriptions, grants []string
 			for _, family := range table.Families {
 				families = append(families, jsonFamily{family.Name, family.MaxVersions, family.TTL.Seconds()})
-				descriptions = append(descriptions, fmt.Sprintf("%s (max versions %d, ttl %v)", family.Name, family.MaxVersions, family.TTL))
+				descriptions = append(descriptions, describeFamily(family))
 			}
 			for _, name := range slices.Sorted(maps.Keys(table.Grants)) {
 				grants = append(grants, name+"="+string(table.Grants[name]))
