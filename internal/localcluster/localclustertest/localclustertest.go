@@ -16,10 +16,28 @@ import (
 
 const startTimeout = 2 * time.Minute
 
+// sharedDirectory is set by RunTests.
+var sharedDirectory string
+
+// RunTests is the body of a TestMain whose tests share one build of regiondb.
+func RunTests(m *testing.M) {
+	directory, err := os.MkdirTemp("", "regiondb-test-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(directory)
+	sharedDirectory = directory
+	m.Run()
+}
+
 // BuildExecutable builds regiondb and returns its path.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "regiondb")
+	directory := sharedDirectory
+	if directory == "" {
+		directory = t.TempDir()
+	}
+	path := filepath.Join(directory, "regiondb")
 	output, err := exec.Command("go", "build", "-ldflags=-s -w", "-o", path,
 		"github.com/kobalt-grid/regiondb/cmd/regiondb").CombinedOutput()
 	require.NoError(t, err, "%s", output)
