@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
@@ -139,12 +141,13 @@ func (s *Store) runJournal() {
 	defer close(s.stopped)
 	writer := journalWriter{store: s, timer: time.NewTimer(0)}
 	defer writer.closeFile()
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for writer.takeGroup() {
 		offset, err := writer.writeGroup()
 		if err != nil {
 			// After a failed sync the page cache no longer reflects the disk.
 			writer.closeFile()
-			s.config.Logger.Warn("journal write failed", "error", err)
+			warnings.Do(func() { s.config.Logger.Warn("journal write failed", "error", err) })
 			err = rpc.Errorf(rpc.CodeInternal, "append on server %d: %w", s.config.ServerID, err)
 		}
 		writer.finishGroup(offset, err)

@@ -92,6 +92,8 @@ func (c *copySet) hasAnswered(serverID uint64) bool {
 	return found
 }
 
+func (c *copySet) listAnswered() []uint64 { return slices.Sorted(maps.Keys(c.inventories)) }
+
 // listHolders returns those of serverIDs that have an intact copy of span.
 func (c *copySet) listHolders(serverIDs []uint64, span replica.Range) []uint64 {
 	return slices.DeleteFunc(slices.Clone(serverIDs), func(serverID uint64) bool {
@@ -101,18 +103,22 @@ func (c *copySet) listHolders(serverIDs []uint64, span replica.Range) []uint64 {
 
 // listSources returns the servers that have synced the record at position.
 func (c *copySet) listSources(position uint64) []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.inventories)), func(serverID uint64) bool {
+	return slices.DeleteFunc(c.listAnswered(), func(serverID uint64) bool {
 		return c.inventories[serverID].Synced.FindGap(position) == position
 	})
 }
 
+func (c *copySet) mergeSyncedRanges(serverIDs []uint64) replica.RangeSet {
+	var ranges []replica.Range
+	for _, serverID := range serverIDs {
+		ranges = append(ranges, c.inventories[serverID].Synced...)
+	}
+	return replica.MergeRanges(ranges)
+}
+
 // findGap returns the first position at or above position that no server has synced.
 func (c *copySet) findGap(position uint64) uint64 {
-	var ranges []replica.Range
-	for _, inventory := range c.inventories {
-		ranges = append(ranges, inventory.Synced...)
-	}
-	return replica.MergeRanges(ranges).FindGap(position)
+	return c.mergeSyncedRanges(c.listAnswered()).FindGap(position)
 }
 
 // selectTargets returns up to three live servers on distinct machines, those of
@@ -151,6 +157,21 @@ func (c *copySet) replicateRange(ctx context.Context, span replica.Range, prefer
 			metastore.Sleep(ctx, time.Duration(len(response.Records))*time.Second/time.Duration(c.bytesPerSecond))
 		}
 	}
+}
+
+// mergeServerIDs returns a segment's servers after a replication to holders.
+// Until three have it, the previous servers stay listed: they may return with
+// their copies. An unchanged set keeps its order.
+func mergeServerIDs(holders, previous []uint64) []uint64 {
+	merged := slices.DeleteFunc(slices.Clone(previous), func(serverID uint64) bool {
+		return len(holders) == placement.ReplicaCount && !slices.Contains(holders, serverID)
+	})
+	for _, serverID := range holders {
+		if !slices.Contains(merged, serverID) {
+			merged = append(merged, serverID)
+		}
+	}
+	return merged
 }
 
 // copyRecords sends each target the records that it lacks, in parallel.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/placement"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 )
 
@@ -24,7 +25,7 @@ const sealGracePeriod = 20 * time.Millisecond
 // *AwaitError names the servers that it needs.
 //
 // A server whose loss an operator accepted, or that left the cluster, counts as
-// having nothing. Closed segments that only such servers could supply are
+// having nothing. Closed records that only such servers could supply are
 // dropped, also from a log that is already final.
 func Recover(ctx context.Context, environment Environment, incarnation uint64) error {
 	// The state is read after the fence, so the writer can no longer add a segment.
@@ -57,7 +58,7 @@ func Recover(ctx context.Context, environment Environment, incarnation uint64) e
 			return err
 		}
 	}
-	return environment.dropLostSegments(ctx, incarnation, state, lost)
+	return environment.dropLostRecords(ctx, incarnation, state, lost)
 }
 
 // findLostServers returns those of serverIDs whose data is given up. The
@@ -80,27 +81,39 @@ func (e Environment) findLostServers(ctx context.Context, serverIDs []uint64) (m
 	return lost, nil
 }
 
-// dropLostSegments drops each closed segment that has a lost server, and that
-// its other servers have all answered without covering.
-func (e Environment) dropLostSegments(ctx context.Context, incarnation uint64, state storedState, lost map[uint64]bool) error {
-	isLost := func(serverID uint64) bool { return lost[serverID] }
+// dropLostRecords cuts the ranges that no server has out of each closed segment
+// whose servers have all answered or are lost, one at least.
+func (e Environment) dropLostRecords(ctx context.Context, incarnation uint64, state storedState, lost map[uint64]bool) error {
 	affected := slices.DeleteFunc(slices.Clone(state.ClosedSegments), func(segment *pb.ClosedSegment) bool {
-		return !slices.ContainsFunc(segment.ServerIds, isLost)
+		return !slices.ContainsFunc(segment.ServerIds, func(serverID uint64) bool { return lost[serverID] })
 	})
 	copies := newCopySet(e, incarnation)
 	copies.inspectSegments(ctx, affected)
-	segmentCount := len(state.ClosedSegments)
-	state.ClosedSegments = slices.DeleteFunc(state.ClosedSegments, func(segment *pb.ClosedSegment) bool {
-		return slices.Contains(affected, segment) && copies.findGap(segment.StartPosition) < segment.EndPosition &&
-			!slices.ContainsFunc(segment.ServerIds, func(serverID uint64) bool { return !lost[serverID] && !copies.hasAnswered(serverID) })
-	})
-	if len(state.ClosedSegments) == segmentCount {
+	isAwaited := func(serverID uint64) bool { return !lost[serverID] && !copies.hasAnswered(serverID) }
+
+	var kept []*pb.ClosedSegment
+	var lostBytes uint64
+	for _, segment := range state.ClosedSegments {
+		if !slices.Contains(affected, segment) || slices.ContainsFunc(segment.ServerIds, isAwaited) {
+			kept = append(kept, segment)
+			continue
+		}
+		lostBytes += getSpan(segment).GetSize()
+		for _, span := range copies.mergeSyncedRanges(segment.ServerIds) {
+			if start, end := max(span.Start, segment.StartPosition), min(span.End, segment.EndPosition); start < end {
+				kept = append(kept, &pb.ClosedSegment{StartPosition: start, EndPosition: end, ServerIds: segment.ServerIds})
+				lostBytes -= end - start
+			}
+		}
+	}
+	if lostBytes == 0 {
 		return nil
 	}
-	e.Logger.Warn("dropping lost log segments", "log", incarnation, "count", segmentCount-len(state.ClosedSegments))
+	e.Logger.Warn("dropping lost log records", "log", incarnation, "bytes", lostBytes)
+	state.ClosedSegments = kept
 	_, isCommitted, err := e.swapState(ctx, incarnation, state)
 	if err == nil && !isCommitted {
-		return fmt.Errorf("drop lost segments of log %d: %w", incarnation, metastore.ErrConflict)
+		return fmt.Errorf("drop lost records of log %d: %w", incarnation, metastore.ErrConflict)
 	}
 	return err
 }
@@ -129,11 +142,11 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.ClosedSegment, erro
 		if tail.EndPosition == tail.StartPosition {
 			return tail, nil
 		}
-		var err error
-		tail.ServerIds, err = r.replicateRange(ctx, getSpan(tail), r.listByProgress(tail.StartPosition))
+		holders, err := r.replicateRange(ctx, getSpan(tail), r.listByProgress(tail.StartPosition))
 		unreadable, isUnreadable := errors.AsType[*AwaitError](err)
 		if !isUnreadable {
-			return tail, cmp.Or(err, r.checkCopyCount(tail.ServerIds))
+			tail.ServerIds = mergeServerIDs(holders, listServerIDs(nil, r.state.OpenSegments))
+			return tail, cmp.Or(err, r.checkCopyCount(holders))
 		}
 		// The record may be unacknowledged. Decide again without the servers that claim it.
 		for _, serverID := range unreadable.ServerIDs {
@@ -192,7 +205,7 @@ func (r *tailRecovery) listAwaitedServers() (awaited []uint64) {
 
 // listByProgress returns the servers that answered, longest copy first.
 func (r *tailRecovery) listByProgress(position uint64) []uint64 {
-	return slices.SortedStableFunc(slices.Values(slices.Sorted(maps.Keys(r.inventories))), func(a, b uint64) int {
+	return slices.SortedStableFunc(slices.Values(r.listAnswered()), func(a, b uint64) int {
 		return cmp.Compare(r.inventories[b].Intact.FindGap(position), r.inventories[a].Intact.FindGap(position))
 	})
 }
@@ -201,9 +214,12 @@ func (r *tailRecovery) listByProgress(position uint64) []uint64 {
 // live with a working disk. A silent server may be alive, or soon not live.
 func (r *tailRecovery) checkCopyCount(holders []uint64) error {
 	possible := r.selectTargets(holders, 0, func(serverID uint64) bool { return replica.IsDiskFailure(r.failures[serverID]) })
-	if len(holders) > 0 && len(holders) >= len(possible) {
-		return nil
+	if len(holders) == 0 || len(holders) < len(possible) {
+		awaited := slices.DeleteFunc(possible, func(serverID uint64) bool { return slices.Contains(holders, serverID) })
+		return &AwaitError{r.incarnation, awaited, r.joinFailures(slices.Sorted(maps.Keys(r.failures)))}
 	}
-	awaited := slices.DeleteFunc(possible, func(serverID uint64) bool { return slices.Contains(holders, serverID) })
-	return &AwaitError{r.incarnation, awaited, r.joinFailures(slices.Sorted(maps.Keys(r.failures)))}
+	if len(holders) < placement.ReplicaCount {
+		r.Logger.Warn("log tail has too few copies", "log", r.incarnation, "servers", holders)
+	}
+	return nil
 }

@@ -52,8 +52,7 @@ func (c *copySet) sortByUrgency(segments []*pb.ClosedSegment) []*pb.ClosedSegmen
 	})
 }
 
-// repairSegment copies segment where needed and updates its servers. A server
-// that is down stays listed until another one replaces it.
+// repairSegment copies segment where needed and updates its servers.
 func (c *copySet) repairSegment(ctx context.Context, segment *pb.ClosedSegment) error {
 	c.bytesPerSecond = repairBytesPerSecond
 	span := getSpan(segment)
@@ -64,15 +63,6 @@ func (c *copySet) repairSegment(ctx context.Context, segment *pb.ClosedSegment) 
 	if err != nil {
 		return err
 	}
-	isAdded := func(serverID uint64) bool { return !slices.Contains(segment.ServerIds, serverID) }
-	if !slices.ContainsFunc(targets, isAdded) {
-		return nil
-	}
-	for _, serverID := range slices.Concat(c.listHolders(segment.ServerIds, span), segment.ServerIds) {
-		if len(targets) < placement.ReplicaCount && !slices.Contains(targets, serverID) {
-			targets = append(targets, serverID)
-		}
-	}
-	segment.ServerIds = targets
+	segment.ServerIds = mergeServerIDs(targets, segment.ServerIds)
 	return nil
 }

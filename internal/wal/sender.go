@@ -5,60 +5,34 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/placement"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 )
 
 const (
-	// fullBatchBytes is the size at which a batch accepts no more records.
-	fullBatchBytes = 512 << 10
 	// maxWindowBytes and maxWindowBatches bound what is sent and unacknowledged.
 	maxWindowBytes   = 16 << 20
 	maxWindowBatches = 64
 	// pollInterval is how often the sender looks for lag while records are pending.
 	pollInterval = 10 * time.Millisecond
-	// resendDelay separates a failed attempt from the next one on the same segment.
+	// resendDelay separates a failed send from the next one to the same replica.
 	resendDelay = 50 * time.Millisecond
 )
 
-// batch is consecutive records that travel in one frame.
-type batch struct {
-	position  uint64
-	frame     []byte // append header, then the records
-	callbacks []func(error)
-	createdAt time.Time
-	// isFrozen is set by the first send; only the sender writes to frame after it.
-	isFrozen bool
-	// attempt is nil when the batch needs a send. Earlier attempts no longer count.
-	attempt *attempt
-}
-
-func (b *batch) getRecords() []byte { return b.frame[replica.AppendHeaderBytes:] }
-func (b *batch) isAccepting() bool  { return !b.isFrozen && len(b.frame) < fullBatchBytes }
-func (b *batch) isDurable() bool    { return b.attempt != nil && b.attempt.isSynced == allReplicas }
-
-// replicaFlags has one flag for each replica of a segment.
-type replicaFlags [placement.ReplicaCount]bool
-
-var allReplicas = replicaFlags{true, true, true}
-
-// attempt is one send of a batch to the replicas of a segment.
-type attempt struct {
-	position uint64
-	frame    []byte
-	segment  *openSegment
-	mode     replica.AppendMode
-	isSynced replicaFlags
-
-	sentAt, firstSyncedAt, failedAt time.Time
+// send is one frame for one replica.
+type send struct {
+	attempt      *attempt
+	replicaIndex int
+	mode         replica.AppendMode
+	position     uint64
+	frame        []byte
 }
 
 // runSender sends the batches, and leaves a segment that fails or lags.
 func (w *Writer) runSender(ctx context.Context) {
 	paceTimer, pollTimer := time.NewTimer(0), time.NewTimer(0)
 	isPollArmed := true
-	var attempts []*attempt
+	var sends []send
 	for {
 		select {
 		case <-w.wakeSender:
@@ -76,14 +50,14 @@ func (w *Writer) runSender(ctx context.Context) {
 		}
 		w.selectSegment()
 		var delay time.Duration
-		attempts, delay = w.startAttempts(attempts[:0], now)
+		sends, delay = w.collectSends(sends[:0], now)
 		needsPoll := len(w.queue) > 0 && w.open.active != nil
 		w.mutex.Unlock()
 
-		for _, started := range attempts {
-			w.sendAttempt(started)
+		for _, due := range sends {
+			w.sendBatch(due)
 		}
-		clear(attempts)
+		clear(sends)
 		if delay > 0 {
 			paceTimer.Reset(delay)
 		}
@@ -101,9 +75,9 @@ func (w *Writer) checkProgress(now time.Time) {
 		return
 	}
 	oldest := w.queue[0].attempt
-	if w.lag.detectLag(oldest, min(w.nextPosition-w.closed.endPosition, maxWindowBytes+uint64(len(oldest.frame))), now) {
-		for index, isSynced := range oldest.isSynced {
-			if !isSynced {
+	if w.lag.detectLag(oldest, min(w.nextPosition-w.closed.endPosition, maxWindowBytes+w.queue[0].getSize()), now) {
+		for index, state := range oldest.states {
+			if state != replicaSynced {
 				w.suspectReplica(oldest.segment, index, errLagging)
 			}
 		}
@@ -132,68 +106,56 @@ func (w *Writer) selectSegment() {
 	}
 }
 
-// startAttempts appends the attempts that are due. A positive delay is the
-// time until the last batch is due.
-func (w *Writer) startAttempts(attempts []*attempt, now time.Time) (_ []*attempt, delay time.Duration) {
+// collectSends appends the sends that are due. A positive delay is the time
+// until the last batch is due.
+func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time.Duration) {
 	active := w.open.active
 	if active == nil || w.err != nil {
-		return attempts, 0
+		return sends, 0
 	}
 	w.isWindowFull = false
-	for index, candidate := range w.queue {
-		if index >= maxWindowBatches || candidate.position-w.closed.endPosition >= maxWindowBytes {
+	for index, pending := range w.queue {
+		if index >= maxWindowBatches || pending.position-w.closed.endPosition >= maxWindowBytes {
 			w.isWindowFull = true
 			break
 		}
-		if !w.needsSend(candidate, now) {
-			continue
-		}
-		mode := replica.AppendImmediate
-		if candidate.isAccepting() {
+		mode, last := replica.AppendImmediate, pending.attempt
+		if pending.isAccepting() {
 			if delay = w.pacer.getDelay(now); delay > 0 {
 				break
 			}
 			mode = w.pacer.startBatch(now)
 		}
-		candidate.isFrozen = true
-		candidate.attempt = &attempt{position: candidate.position, frame: candidate.frame, segment: active, mode: mode, sentAt: now}
-		attempts = append(attempts, candidate.attempt)
-		active.sentBytes += uint64(len(candidate.getRecords()))
-		w.counters.BatchCount++
-	}
-	return attempts, delay
-}
-
-func (w *Writer) needsSend(candidate *batch, now time.Time) bool {
-	last := candidate.attempt
-	switch {
-	case last == nil:
-		return true
-	case candidate.isDurable():
-		return false
-	case last.segment != w.open.active && w.open.hasSuspect(last.segment):
-		return true
-	default:
-		return !last.failedAt.IsZero() && now.Sub(last.failedAt) >= resendDelay
-	}
-}
-
-// sendAttempt runs without the mutex. The batch cannot be recycled meanwhile,
-// because that needs the last replica's reply, which follows the last copy.
-func (w *Writer) sendAttempt(started *attempt) {
-	frame := started.frame
-	request := replica.AppendRequest{
-		Mode: started.mode, Incarnation: w.config.Incarnation, Position: started.position, Records: frame[replica.AppendHeaderBytes:],
-	}
-	// The owner is the first replica, and goes last: the peers are further away.
-	for index, client := range slices.Backward(started.segment.clients) {
-		request.ProcessID = started.segment.replicas[index].ProcessId
-		if client != nil {
-			request.PutHeader(frame)
-			replica.SendAppend(client, frame, func(_ []byte, err error) { w.handleReply(started, index, err) })
-		} else if err := w.config.Store.Append(request, func(err error) { w.handleReply(started, index, err) }); err != nil {
-			w.handleReply(started, index, err)
+		if last == nil || last.segment != active && !pending.isDurable() && w.open.hasSuspect(last.segment) {
+			pending.startAttempt(active, now)
+			w.counters.BatchCount++
+		} else if now.Sub(last.failedAt) < resendDelay {
+			continue
 		}
+		// The owner is the first replica, and goes last: the peers are further away.
+		for replicaIndex, state := range slices.Backward(pending.attempt.states[:]) {
+			if state == replicaUnsent {
+				pending.attempt.states[replicaIndex] = replicaSent
+				sends = append(sends, send{pending.attempt, replicaIndex, mode, pending.position, pending.frame})
+			}
+		}
+	}
+	return sends, delay
+}
+
+// sendBatch runs without the mutex. The frame cannot be recycled meanwhile,
+// because that needs the reply to this send, which follows its copy.
+func (w *Writer) sendBatch(due send) {
+	sent, index := due.attempt, due.replicaIndex
+	request := replica.AppendRequest{
+		Mode: due.mode, ProcessID: sent.segment.replicas[index].ProcessId, Incarnation: w.config.Incarnation,
+		Position: due.position, Records: due.frame[replica.AppendHeaderBytes:],
+	}
+	if client := sent.segment.clients[index]; client != nil {
+		request.PutHeader(due.frame)
+		replica.SendAppend(client, due.frame, func(_ []byte, err error) { w.handleReply(sent, index, err) })
+	} else if err := w.config.Store.Append(request, func(err error) { w.handleReply(sent, index, err) }); err != nil {
+		w.handleReply(sent, index, err)
 	}
 }
 
@@ -204,13 +166,10 @@ func (w *Writer) handleReply(replied *attempt, index int, err error) {
 	}
 	w.mutex.Lock()
 	if err != nil {
-		replied.failedAt = time.Now()
+		replied.states[index], replied.failedAt = replicaUnsent, time.Now()
 		w.suspectReplica(replied.segment, index, err)
 	} else {
-		if replied.isSynced == (replicaFlags{}) {
-			replied.firstSyncedAt = time.Now()
-		}
-		replied.isSynced[index] = true
+		replied.markSynced(index, time.Now())
 	}
 	isDue := len(w.queue) > 0 && w.queue[0].isDurable()
 	isBulk := w.nextPosition-w.closed.endPosition >= fullBatchBytes
@@ -257,7 +216,7 @@ func (w *Writer) deliverResults() {
 
 // closeBatch moves a durable batch into the closed segments.
 func (w *Writer) closeBatch(durable *batch) {
-	w.closed.addRecords(uint64(len(durable.getRecords())), durable.attempt.segment.replicas)
+	w.closed.addRecords(durable.getSize(), durable.attempt.segment.replicas)
 	w.isStalled = false
 	if w.isWindowFull {
 		sendSignal(w.wakeSender)

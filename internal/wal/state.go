@@ -28,6 +28,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
@@ -106,7 +108,8 @@ func (e Environment) swapState(
 		return storedState{}, false, fmt.Errorf("commit the state of log %d: %w", incarnation, err)
 	}
 	current, err = decodeState(result.Entries[0])
-	return current, result.Committed, err
+	// An earlier attempt with an unknown outcome may have committed.
+	return current, current.revision != state.revision && proto.Equal(current.LogState, state.LogState), err
 }
 
 // getClient returns the client for a server's current address.

@@ -67,9 +67,9 @@ type lagDetector struct {
 func (d *lagDetector) detectLag(oldest *attempt, inFlightBytes uint64, now time.Time) bool {
 	doublingCount := max(d.doublingCount-int(now.Sub(d.lastDetectedAt)/lagDecayInterval), 0)
 	timeout := minLagTimeout<<doublingCount + time.Duration(inFlightBytes)*time.Second/minBytesPerSecond
-	deadline := oldest.sentAt.Add(silenceTimeout + timeout)
+	deadline := oldest.startedAt.Add(silenceTimeout + timeout)
 	if !oldest.firstSyncedAt.IsZero() {
-		deadline = oldest.firstSyncedAt.Add(max(timeout, 2*oldest.firstSyncedAt.Sub(oldest.sentAt)))
+		deadline = oldest.firstSyncedAt.Add(max(timeout, 2*oldest.firstSyncedAt.Sub(oldest.startedAt)))
 	}
 	if now.Before(deadline) || now.Sub(d.lastDetectedAt) < timeout {
 		return false
