@@ -1,6 +1,7 @@
 package region_test
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -58,7 +59,7 @@ func newMeterLoader(b testing.TB, fixture *regiontest.Fixture) *meterLoader {
 	var err error
 	loader.Region, err = fixture.Engine.Open(b.Context(), &pb.Route{}, manifest, nil)
 	require.NoError(b, err)
-	require.NoError(b, loader.Start(0, manifest, &loader.log, regiontest.AcceptManifest))
+	require.NoError(b, loader.Start(0, manifest, &loader.log, func(context.Context, *pb.Manifest) error { return nil }))
 	return loader
 }
 

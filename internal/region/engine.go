@@ -47,6 +47,7 @@ type Config struct {
 type Engine struct {
 	config      Config
 	cache       *cache.Cache
+	pacer       *pacer
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	workers     sync.WaitGroup
@@ -57,10 +58,8 @@ type Engine struct {
 	memtableBytes, requestBytes atomic.Int64
 	flushPosition               atomic.Uint64
 	isCompactionPaused          atomic.Bool
-	// hasReads is set by reads and cleared by paced jobs.
-	hasReads   atomic.Bool
-	impairment atomic.Pointer[string]
-	counters   engineCounters
+	impairment                  atomic.Pointer[string]
+	counters                    engineCounters
 
 	mutex sync.Mutex
 	// regions is replaced, never modified.
@@ -74,7 +73,7 @@ type Engine struct {
 // NewEngine starts an engine without regions.
 func NewEngine(config Config) *Engine {
 	config.FlushBytes = cmp.Or(config.FlushBytes, min(config.MemoryBytes*flushPercent/100/2, maxDefaultFlushBytes))
-	e := &Engine{config: config, cache: cache.New(config.MemoryBytes), wakeups: make(chan struct{}, 1)}
+	e := &Engine{config: config, cache: cache.New(config.MemoryBytes), pacer: newPacer(), wakeups: make(chan struct{}, 1)}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	e.readScratches.New = func() any { return &readScratch{} }
 	e.writeScratches.New = func() any { return &writeScratch{} }
@@ -183,6 +182,3 @@ func (e *Engine) shouldRefuseWrite() bool {
 	excessBytes := usedBytes - e.getBudget(refusalPercent)
 	return excessBytes > 0 && rand.Int64N(e.getBudget(memtablePercent-refusalPercent)+1) < excessBytes
 }
-
-// shouldPaceJobs reports whether reads have arrived since the last call.
-func (e *Engine) shouldPaceJobs() bool { return e.hasReads.Swap(false) }

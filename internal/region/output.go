@@ -11,13 +11,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
-const (
-	// While the server has reads, a paced job sleeps for paceDelay after every
-	// paceBytes. Only a sleep makes its thread poll the network; a yield does not.
-	paceBytes = 128 << 10
-	paceDelay = 100 * time.Microsecond
-)
-
 // fileJob describes the file that a flush or compaction writes.
 type fileJob struct {
 	set    *sourceSet
@@ -65,7 +58,9 @@ func (r *Region) writeFile(ctx context.Context, job *fileJob) (output *outputFil
 			destination.writer.Release()
 		}
 	}()
-	sink := &rowSink{Writer: sstable.NewWriter(destination, r.engine.config.BlockBytes), engine: r.engine, isPaced: job.isPaced}
+	sink := &rowSink{
+		Writer: sstable.NewWriter(destination, r.engine.config.BlockBytes), pacer: r.engine.pacer, isPaced: job.isPaced, sliceStartTime: time.Now(),
+	}
 	retention := merge.Retention{Schema: job.set.schema, Now: job.timestamp}
 	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), retention, sink); err != nil {
 		return nil, err
@@ -117,20 +112,18 @@ func (f *lazyFile) Write(data []byte) (int, error) {
 // rowSink is a merge.Output that observes and paces what goes into a file.
 type rowSink struct {
 	*sstable.Writer
-	engine          *Engine
+	pacer           *pacer
 	isPaced         bool
-	unpacedBytes    int
+	sliceStartTime  time.Time
+	slicedBytes     int
 	hasRows         bool
 	rangeTombstones []row.Range
 }
 
 func (s *rowSink) Add(delta *row.Delta) error {
 	s.hasRows = true
-	if s.unpacedBytes += delta.GetSize(); s.unpacedBytes >= paceBytes {
-		s.unpacedBytes = 0
-		if s.isPaced && s.engine.shouldPaceJobs() {
-			time.Sleep(paceDelay)
-		}
+	if s.slicedBytes += delta.GetSize(); s.isPaced && s.slicedBytes >= sliceBytes {
+		s.slicedBytes, s.sliceStartTime = 0, s.pacer.finishSlice(s.sliceStartTime)
 	}
 	return s.Writer.Add(delta)
 }

@@ -12,23 +12,17 @@ type pendingReply struct {
 	// only for the earlier ones, as a duplicate waits for its original.
 	recordTimestamp int64
 	done            func(row.Result, error)
-	// result is an encoded row.Result, or empty for the zero Result.
-	result    []byte
-	rejection error
+	result          encodedResult
 }
 
 func (p pendingReply) reply(err error) {
-	if p.done == nil {
-		return
+	switch {
+	case p.done == nil:
+	case err != nil:
+		p.done(row.Result{}, err)
+	default:
+		p.done(p.result.decode())
 	}
-	if err == nil {
-		err = p.rejection
-	}
-	var result row.Result
-	if err == nil && len(p.result) > 0 {
-		_, err = result.Decode(p.result)
-	}
-	p.done(result, err)
 }
 
 // pendingQueue is a ring of replies in log order. The first one has a record.
@@ -57,6 +51,14 @@ func (q *pendingQueue) pop() pendingReply {
 	q.replies[q.first] = pendingReply{}
 	q.first, q.count = (q.first+1)&(len(q.replies)-1), q.count-1
 	return popped
+}
+
+// shrink frees the ring that a burst of writes has left.
+func (q *pendingQueue) shrink() {
+	const maxIdleLength = 64
+	if q.isEmpty() && len(q.replies) > maxIdleLength {
+		*q = pendingQueue{}
+	}
 }
 
 // replyInOrderAndUnlock delivers reply once its own record and every earlier

@@ -146,9 +146,7 @@ func (c *comparison) applyToModel(applied *request) {
 	} else {
 		applied.result = formatReply(c.model.Mutate(string(applied.key), applied.mutation))
 	}
-	if applied.result != "rejected" {
-		c.applied = append(c.applied, applied)
-	}
+	c.applied = append(c.applied, applied)
 }
 
 func (c *comparison) drawRowRequest() *request {

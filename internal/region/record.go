@@ -26,10 +26,9 @@ type record struct {
 	kind      recordKind
 	timestamp int64
 	id        row.RequestID
-	// result is an encoded row.Result, or empty for the zero Result.
-	result []byte
-	delta  row.Delta
-	keys   row.Range
+	result    encodedResult
+	delta     row.Delta
+	keys      row.Range
 }
 
 func (r *record) append(buffer []byte) []byte {
@@ -72,4 +71,35 @@ func (r *record) decode(payload []byte) error {
 		return fmt.Errorf("log record has %d trailing bytes: %w", len(rest), row.ErrMalformed)
 	}
 	return err
+}
+
+// encodedResult is the reply to a write and to its duplicates. It is empty for
+// the zero row.Result; otherwise its first byte says what follows.
+type encodedResult []byte
+
+const (
+	resultValue byte = iota
+	resultRejection
+)
+
+func encodeResult(result *row.Result) encodedResult {
+	if !result.Matched && len(result.Cells) == 0 {
+		return nil
+	}
+	return result.Append([]byte{resultValue})
+}
+
+func encodeRejection(reason error) encodedResult {
+	return append([]byte{resultRejection}, reason.Error()...)
+}
+
+func (e encodedResult) decode() (result row.Result, err error) {
+	switch {
+	case len(e) == 0:
+	case e[0] == resultRejection:
+		err = fmt.Errorf("%s: %w", e[1:], ErrInvalid)
+	default:
+		_, err = result.Decode(e[1:])
+	}
+	return result, err
 }

@@ -19,12 +19,12 @@ const (
 )
 
 // resolution is a mutation evaluated against its row: operations that depend
-// on nothing, and the encoded result, or else a rejection.
+// on nothing, and the result. A mutation that the row's content rejects has no
+// operations, but is logged too, so that a late duplicate cannot succeed.
 type resolution struct {
 	timestamp  int64
 	operations []row.Operation
-	result     []byte
-	rejection  error
+	result     encodedResult
 }
 
 // needsRead reports whether the effect of mutation depends on the row.
@@ -67,14 +67,10 @@ func (e *Engine) resolveMutation(set *sourceSet, timestamp int64, key []byte, mu
 	}
 	for index := range operations {
 		if rejection := state.applyOperation(&operations[index]); rejection != nil {
-			return &resolution{rejection: rejection}, nil
+			return &resolution{timestamp: timestamp, result: encodeRejection(rejection)}, nil
 		}
 	}
-	resolved := &resolution{timestamp: timestamp, operations: state.operations}
-	if state.result.Matched || len(state.result.Cells) > 0 {
-		resolved.result = state.result.Append(nil)
-	}
-	return resolved, nil
+	return &resolution{timestamp: timestamp, operations: state.operations, result: encodeResult(&state.result)}, nil
 }
 
 // selectDependencies returns the cells that the effect of mutation depends on.
@@ -197,12 +193,12 @@ func (r *resolver) modifyCell(operation *row.Operation) error {
 	cell.Timestamp = max(cell.Timestamp, r.timestamp)
 	switch length := len(cell.Value); {
 	case operation.Kind == row.Increment && length != 8:
-		return fmt.Errorf("increment column %s:%q: its value has %d bytes, expected 8: %w", cell.Family, cell.Qualifier, length, ErrInvalid)
+		return fmt.Errorf("increment column %s:%q: its value has %d bytes, expected 8", cell.Family, cell.Qualifier, length)
 	case operation.Kind == row.Increment:
 		cell.Value = binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(cell.Value)+uint64(operation.Amount))
 	case length+len(operation.Value) > row.MaxValueBytes:
-		return fmt.Errorf("append %d bytes to column %s:%q of %d bytes: the limit is %d: %w",
-			len(operation.Value), cell.Family, cell.Qualifier, length, row.MaxValueBytes, ErrInvalid)
+		return fmt.Errorf("append %d bytes to column %s:%q of %d bytes: the limit is %d",
+			len(operation.Value), cell.Family, cell.Qualifier, length, row.MaxValueBytes)
 	default:
 		cell.Value = slices.Concat(cell.Value, operation.Value)
 	}
@@ -238,7 +234,7 @@ func (r *resolver) emitCell(cell *row.Cell) error {
 	})
 	r.derivedBytes += len(cell.Family) + len(cell.Qualifier) + len(cell.Value) + cellOverheadBytes
 	if r.derivedBytes > maxDerivedBytes {
-		return fmt.Errorf("mutation rewrites over %d bytes of existing cells, at column %s:%q: %w", maxDerivedBytes, cell.Family, cell.Qualifier, ErrInvalid)
+		return fmt.Errorf("mutation rewrites over %d bytes of existing cells, at column %s:%q", maxDerivedBytes, cell.Family, cell.Qualifier)
 	}
 	return nil
 }

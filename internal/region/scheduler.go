@@ -99,6 +99,7 @@ func (s *scheduler) run() {
 // advanceTime ages request ids and TTL clocks. It counts ticks, not elapsed
 // time, so a paused process forgets no request id.
 func (s *scheduler) advanceTime() {
+	s.engine.pacer.advanceTick()
 	window := requestWindow
 	if s.engine.requestBytes.Load() > s.engine.getBudget(requestPercent) {
 		window = minRequestWindow
@@ -108,6 +109,7 @@ func (s *scheduler) advanceTime() {
 		r.advanceClock()
 		r.mutex.Lock()
 		requestBytes += r.requests.expire(tickInterval, window)
+		r.pending.shrink()
 		r.mutex.Unlock()
 	}
 	s.engine.requestBytes.Store(requestBytes)

@@ -120,10 +120,8 @@ func (r *Region) executeWrite(executed *write) (pendingReply, error) {
 	*built = record{id: executed.id, timestamp: r.getNextTimestamp()}
 	if executed.mutation == nil {
 		buildRangeRecord(built, executed.keys)
-	} else if rejection, err := r.buildRowRecord(scratch, set, executed); err != nil {
+	} else if err := r.buildRowRecord(scratch, set, executed); err != nil {
 		return pendingReply{}, err
-	} else if rejection != nil {
-		return pendingReply{done: executed.done, rejection: rejection}, nil
 	}
 	if err := r.appendRecord(scratch); err != nil {
 		return pendingReply{}, err
@@ -149,28 +147,24 @@ func (r *Region) getNextTimestamp() int64 {
 }
 
 func buildRangeRecord(built *record, keys row.Range) {
-	built.result = (&row.Result{Cells: []row.Cell{{Value: keys.End}}}).Append(nil)
+	built.result = encodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
 	if !keys.IsEmpty() {
 		built.kind, built.keys = recordDeleteRange, keys
 	}
 }
 
-// buildRowRecord completes scratch.record. A rejection, unlike err, depends on
-// the row's content, so its reply must wait for the pending writes.
-func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed *write) (rejection, err error) {
+// buildRowRecord completes scratch.record.
+func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed *write) (err error) {
 	built, operations := &scratch.record, executed.mutation.Operations
 	if err := checkMutatedFamilies(set.schema, executed.mutation); err != nil {
-		return nil, err
+		return err
 	}
 	if needsRead(executed.mutation) {
 		resolved := executed.resolution
 		if resolved == nil {
 			if resolved, err = r.engine.resolveMutation(set, built.timestamp, executed.key, executed.mutation, false); err != nil {
-				return nil, err
+				return err
 			}
-		}
-		if resolved.rejection != nil {
-			return resolved.rejection, nil
 		}
 		operations, built.result, built.timestamp = resolved.operations, resolved.result, resolved.timestamp
 	}
@@ -178,7 +172,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 		retention := merge.Retention{Schema: set.schema, Now: built.timestamp}
 		built.kind, built.delta = recordDelta, *scratch.builder.BuildDelta(executed.key, operations, built.timestamp, retention)
 	}
-	return nil, nil
+	return nil
 }
 
 // appendRecord logs and applies scratch.record. The caller holds the mutex, and

@@ -216,6 +216,3 @@ func (r *Region) ApplyDeleteRange(id row.RequestID, keys row.Range) (endKey []by
 	<-replied
 	return endKey, err
 }
-
-// AcceptManifest is a region.ManifestCommitter that stores nothing.
-func AcceptManifest(context.Context, *pb.Manifest) error { return nil }
