@@ -1,0 +1,265 @@
+package coordinator_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+)
+
+// runPartialCreation runs test when request has created only its first batch.
+// The other batches block until test calls unblock.
+func runPartialCreation(t *testing.T, test func(t *testing.T, f *fixture, result <-chan error, cancel, unblock func())) {
+	var batchCount atomic.Int32
+	var isUnblocked atomic.Bool
+	blockLaterBatches := func(ctx context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+		if len(txn.Puts) > 100 && batchCount.Add(1) > 1 && !isUnblocked.Load() {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return next()
+	}
+	runCluster(t, memcluster.Options{ServerCount: 3, Interceptor: blockLaterBatches}, 0, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		result := make(chan error, 1)
+		go func() {
+			_, err := f.getCoordinator().CallAdmin(ctx, newCreateRequest(900))
+			result <- err
+		}()
+		f.waitUntil("a batch is stored", func() bool { return f.countKeys("route/") > 0 })
+		test(t, f, result, cancel, func() { isUnblocked.Store(true) })
+	})
+}
+
+func TestNextLeaderCompletesInvisibleTable(t *testing.T) {
+	runPartialCreation(t, func(t *testing.T, f *fixture, result <-chan error, _, unblock func()) {
+		_, err := f.table.Get(t.Context(), formatKey(0), nil)
+		require.ErrorIs(t, err, client.ErrTableNotFound)
+		f.KillCoordinator("coordinator-1")
+		unblock()
+		f.SetLeader("coordinator-2")
+		require.NoError(t, <-result)
+		require.Len(t, f.requireAllOpen(), 900)
+		require.Equal(t, map[string]int{"server-1": 300, "server-2": 300, "server-3": 300}, f.countRegionsByServer())
+	})
+}
+
+func TestAbandonedCreationFreesItsName(t *testing.T) {
+	runPartialCreation(t, func(t *testing.T, f *fixture, result <-chan error, cancel, _ func()) {
+		cancel()
+		require.Error(t, <-result)
+		_, err := f.callAdmin(newCreateRequest(2))
+		require.NoError(t, err)
+		require.Equal(t, 2, f.countKeys("route/"))
+	})
+}
+
+func TestRepeatedRequestsApplyOnce(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 0, func(t *testing.T, f *fixture) {
+		// Each repetition reaches another leader, which has no memory of the first.
+		callTwice := func(request *pb.AdminRequest, between func()) {
+			request.Table = tableName
+			for _, leaderName := range []string{"coordinator-1", "coordinator-2"} {
+				f.SetLeader(leaderName)
+				time.Sleep(time.Second)
+				_, err := f.callAdmin(request)
+				require.NoError(t, err, "%v", request)
+				between()
+			}
+		}
+		requireRegionCount := func(expected int) func() { return func() { require.Len(t, f.requireAllOpen(), expected) } }
+		callTwice(newCreateRequest(4), requireRegionCount(4))
+		callTwice(&pb.AdminRequest{Operation: &pb.AdminRequest_MergeRegion{MergeRegion: &pb.RegionKey{}}}, requireRegionCount(3))
+		callTwice(&pb.AdminRequest{Operation: &pb.AdminRequest_SplitRegion{SplitRegion: &pb.RegionKey{Key: formatKey(5)}}}, requireRegionCount(4))
+
+		epoch := f.listRegions()[0].Route.Epoch
+		callTwice(&pb.AdminRequest{Operation: &pb.AdminRequest_MoveRegion{MoveRegion: &pb.MoveRegion{}}}, func() {
+			require.Equal(t, epoch+1, f.requireAllOpen()[0].Route.Epoch)
+		})
+		callTwice(&pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: &pb.AlterTable{DropFamilies: []string{family}}}}, func() {
+			require.Equal(t, uint64(2), f.requireAllOpen()[0].Report.SchemaVersion)
+		})
+		recreate := sync.OnceFunc(func() {
+			require.Zero(t, f.countKeys("manifest/"))
+			_, err := f.callAdmin(newCreateRequest(2))
+			require.NoError(t, err)
+		})
+		callTwice(&pb.AdminRequest{Operation: &pb.AdminRequest_DropTable{}}, recreate)
+		requireRegionCount(2)()
+
+		require.Equal(t, 4, f.countKeys("admin/"))
+	})
+}
+
+func TestInvalidRequestsNameTheCause(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 2, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		create := func(name string, families ...client.Family) error {
+			return f.client.CreateTable(ctx, client.TableSpec{Name: name, Families: families})
+		}
+		_, unknownError := f.callAdmin(&pb.AdminRequest{})
+		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(unknownError))
+		testCases := []struct {
+			err             error
+			expectedError   error
+			expectedMessage string
+		}{
+			{create(tableName), client.ErrAlreadyExists, `"meters" already exists`},
+			{create("a b"), client.ErrInvalid, `table name "a b"`},
+			{create("system.x"), client.ErrInvalid, "reserved prefix"},
+			{create("t", client.Family{Name: "f"}, client.Family{Name: "f"}), client.ErrInvalid, "more than once"},
+			{create("t", client.Family{Name: strings.Repeat("f", 65)}), client.ErrInvalid, "family"},
+			{f.client.CreateTable(ctx, client.TableSpec{Name: "t", SplitKeys: [][]byte{make([]byte, 5000)}}), client.ErrInvalid, "split key 1"},
+			{f.client.Table("absent").Drop(ctx), client.ErrNotFound, "absent"},
+			{f.table.Alter(ctx, client.TableChange{DropFamilies: []string{"x"}}), client.ErrNotFound, `no family "x"`},
+			{f.table.SplitRegion(ctx, formatKey(keysPerRegion)), client.ErrInvalid, "already the start"},
+			{f.table.MergeRegion(ctx, formatKey(keysPerRegion)), client.ErrInvalid, "last region"},
+			{f.table.MoveRegion(ctx, formatKey(0), "server-9"), client.ErrNotFound, "server-9"},
+			{f.client.RemoveServer(ctx, "server-1"), client.ErrInvalid, "would leave 2 live machines"},
+		}
+		for _, testCase := range testCases {
+			require.ErrorIs(t, testCase.err, testCase.expectedError)
+			require.ErrorContains(t, testCase.err, testCase.expectedMessage)
+		}
+	})
+}
+
+func TestConcurrentAlterationsReachEveryRegion(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.KillServer("server-1")
+		f.waitUntilFenced("server-1")
+		errs := make(chan error)
+		for index := range 3 {
+			go func() {
+				errs <- f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: fmt.Sprint("f", index)}}})
+			}()
+		}
+		for range 3 {
+			require.NoError(t, <-errs)
+		}
+		for _, region := range f.requireAllOpen() {
+			require.Equal(t, uint64(4), region.Report.SchemaVersion)
+		}
+		f.requireRows()
+	})
+}
+
+func TestGrantsAreSetAndRevoked(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Grant(t.Context(), "billing", client.RightWrite))
+		require.NoError(t, f.table.Grant(t.Context(), "dashboard", client.RightRead))
+		require.NoError(t, f.table.Grant(t.Context(), "billing", client.RightNone))
+		info, err := f.table.Describe(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, map[string]client.Right{"dashboard": client.RightRead}, info.Grants)
+	})
+}
+
+func TestDroppedTableRefusesWritesOfStaleClients(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.KillServer("server-1")
+		_, err := f.callAdmin(&pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_DropTable{}})
+		require.NoError(t, err)
+		for index := 0; index < f.keyCount; index += keysPerRegion {
+			_, err := f.table.Mutate(t.Context(), client.NewMutation(formatKey(index)).Set(family, "q", nil))
+			require.ErrorIs(t, err, client.ErrTableNotFound)
+		}
+		f.waitUntil("the dead incarnation is deleted", func() bool { return f.countKeys("incarnation/") == 3 })
+	})
+}
+
+func TestRegionOperationsSurviveTheirOwner(t *testing.T) {
+	operations := map[string]struct {
+		execute             func(*fixture) error
+		expectedRegionCount int
+	}{
+		"move":    {func(f *fixture) error { return f.table.MoveRegion(f.t.Context(), formatKey(0), "server-5") }, 4},
+		"split":   {func(f *fixture) error { return f.table.SplitRegion(f.t.Context(), formatKey(5)) }, 5},
+		"merge":   {func(f *fixture) error { return f.table.MergeRegion(f.t.Context(), formatKey(0)) }, 3},
+		"compact": {func(f *fixture) error { return f.table.Compact(f.t.Context()) }, 4},
+	}
+	for name, operation := range operations {
+		for _, delay := range []time.Duration{2, 5, 8, 11, 15, 20, 30} {
+			t.Run(fmt.Sprint(name, " ", delay*time.Millisecond), func(t *testing.T) {
+				runCluster(t, memcluster.Options{ServerCount: 5}, 4, func(t *testing.T, f *fixture) {
+					f.writeFilesAndLog()
+					owner := f.listRegions()[0].Server
+					result := make(chan error, 1)
+					go func() { result <- operation.execute(f) }()
+					time.Sleep(delay * time.Millisecond)
+					f.KillServer(owner)
+					require.NoError(t, <-result)
+					f.requireRows()
+					require.Len(t, f.listRegions(), operation.expectedRegionCount)
+				})
+			})
+		}
+	}
+}
+
+func TestDrainedServerStaysEmptyUntilActivated(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 48, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		require.NoError(t, f.client.DrainServer(t.Context(), "server-1"))
+		f.requireAllOpen()
+		require.Equal(t, map[string]int{"server-2": 16, "server-3": 16, "server-4": 16}, f.countRegionsByServer())
+		require.ErrorContains(t, f.table.MoveRegion(t.Context(), formatKey(0), "server-1"), "draining")
+
+		require.NoError(t, f.StopServer("server-1"))
+		f.StartServer("server-1")
+		time.Sleep(15 * time.Second)
+		require.Zero(t, f.countRegionsByServer()["server-1"])
+		require.NoError(t, f.client.UndrainServer(t.Context(), "server-1"))
+		f.waitUntil("it is refilled", func() bool { return f.countRegionsByServer()["server-1"] == 12 })
+		f.requireRows()
+	})
+}
+
+func TestRemovedServersLeaveThreeCopies(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		remove := func(name string) {
+			change := &pb.SetServerState{Server: name, State: pb.Server_STATE_REMOVING}
+			_, err := f.callAdmin(&pb.AdminRequest{Operation: &pb.AdminRequest_SetServerState{SetServerState: change}})
+			require.NoError(t, err)
+		}
+		remove("server-1")
+		<-f.Servers["server-1"].WatchStopped()
+		require.ErrorIs(t, f.StopServer("server-1"), metastore.ErrSuperseded)
+		f.KillServer("server-2")
+		remove("server-2")
+
+		require.Len(t, f.getStatus().Servers, 3)
+		for _, region := range f.requireAllOpen() {
+			require.ElementsMatch(t, []string{"server-3", "server-4", "server-5"}, f.listFileHolders(region))
+		}
+		f.requireRows()
+	})
+}
+
+func TestCoordinatorCountsAndRefusesClients(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		f.writeRows("value")
+		require.Zero(t, f.getLeaderCounters().ClientRequestCount)
+		misdirected, err := client.Open(client.Config{Seeds: []string{"coordinator-1:1"}, Network: f.Fabric.GetHost("client")})
+		require.NoError(t, err)
+		defer misdirected.Close()
+		_, err = misdirected.ListTables(t.Context())
+		require.ErrorContains(t, err, "is a coordinator")
+		require.NotZero(t, f.getLeaderCounters().ClientRequestCount)
+	})
+}

@@ -1,0 +1,68 @@
+package coordinator_test
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/memcluster"
+)
+
+func TestBalancerFillsNewServerAndThenRests(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 48, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.pauseBalancer()
+		f.StartServer("server-4")
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.getLeaderCounters().MoveCount)
+
+		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{}))
+		time.Sleep(time.Minute)
+		require.Equal(t, map[string]int{"server-1": 12, "server-2": 12, "server-3": 12, "server-4": 12}, f.countRegionsByServer())
+		require.Equal(t, uint64(12), f.getLeaderCounters().MoveCount)
+		f.requireRows()
+	})
+}
+
+func TestBalancerSplitsLargeRegion(t *testing.T) {
+	const splitBytes = 256 << 10
+	runCluster(t, memcluster.Options{ServerCount: 3, SplitBytes: splitBytes}, 1, func(t *testing.T, f *fixture) {
+		value := make([]byte, 3000)
+		for index := range 300 {
+			rand.Read(value)
+			_, err := f.table.Mutate(t.Context(), client.NewMutation(formatKey(index)).Set(family, "q", value))
+			require.NoError(t, err)
+		}
+		require.NoError(t, f.table.Flush(t.Context()))
+		time.Sleep(time.Minute)
+		regions := f.requireAllOpen()
+		require.Len(t, regions, 4)
+		for _, region := range regions {
+			require.Less(t, region.Report.FileBytes, uint64(splitBytes))
+		}
+		require.Len(t, f.countRegionsByServer(), 3)
+	})
+}
+
+func TestBalancerSpreadsHotRange(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		var hotKeys [][]byte
+		for index := range 600 {
+			hotKeys = append(hotKeys, formatKey(index%keysPerRegion))
+		}
+		for range 600 {
+			_, err := f.table.MultiGet(t.Context(), hotKeys, nil)
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, server := range f.getStatus().Servers {
+			require.Less(t, server.RequestRate, 3600.0, "%s of 6,000 requests per second", server.Server.Name)
+		}
+		require.NotZero(t, f.getLeaderCounters().SplitCount)
+		f.requireRows()
+	})
+}

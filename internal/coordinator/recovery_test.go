@@ -1,0 +1,255 @@
+package coordinator_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+)
+
+func TestKilledServersRegionsMoveTogetherAfterItsLease(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 72, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		time.Sleep(3 * time.Second)
+		before := f.listRegions()
+		killTime := time.Now()
+		f.KillServer("server-2")
+		f.requireRows()
+		outage := time.Since(killTime)
+		t.Log("simulated outage:", outage)
+		require.Greater(t, outage, 700*time.Millisecond, "the last grant lasts a lease less one heartbeat interval")
+		require.Less(t, outage, time.Second)
+
+		versions, owners := map[int64]bool{}, map[string]bool{}
+		for index, region := range f.listRegions() {
+			if before[index].Server != "server-2" {
+				require.Equal(t, before[index].Route.Epoch, region.Route.Epoch)
+				continue
+			}
+			versions[region.Route.Version], owners[region.Server] = true, true
+			require.Equal(t, pb.RouteCause_ROUTE_CAUSE_FAILURE, region.Route.Cause)
+			require.Contains(t, f.listFileHolders(region), region.Server)
+		}
+		require.Len(t, versions, 1)
+		require.GreaterOrEqual(t, len(owners), 4)
+		require.NotZero(t, f.getStatus().UnderReplicatedCount)
+
+		f.waitUntilHealthy()
+		f.waitUntil("the dead incarnation is deleted", func() bool { return f.countKeys("incarnation/") == 5 })
+		f.requireRows()
+		require.Equal(t, uint64(1), f.getLeaderCounters().FenceCount)
+	})
+}
+
+func TestIsolatedServerIsRecoveredAndRejoins(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.Fabric.Isolate("server-1")
+		f.writeRows("during the cut")
+		require.Zero(t, f.countRegionsByServer()["server-1"])
+		f.Fabric.Heal()
+		f.waitUntil("it has regions again", func() bool { return f.countRegionsByServer()["server-1"] == 2 })
+		f.requireRows()
+	})
+}
+
+func TestIsolatedLeaderFencesNobody(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+		f.Fabric.Isolate("coordinator-1")
+		time.Sleep(10 * time.Second)
+		f.writeRows("value")
+		f.Fabric.Heal()
+		time.Sleep(3 * time.Second)
+		require.Zero(t, f.getLeaderCounters().FenceCount)
+	})
+}
+
+func TestSecondFailureDuringRecovery(t *testing.T) {
+	for _, delay := range []time.Duration{0, 3 * time.Millisecond, 400 * time.Millisecond, 850 * time.Millisecond, 905 * time.Millisecond} {
+		t.Run(fmt.Sprint("server after ", delay), func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 5}, 20, func(_ *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				f.KillServer("server-1")
+				time.Sleep(delay)
+				f.KillServer("server-2")
+				f.requireRows()
+				f.writeRows("after")
+			})
+		})
+		t.Run(fmt.Sprint("leader after ", delay), func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 5}, 20, func(_ *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				f.KillServer("server-1")
+				time.Sleep(delay)
+				f.KillCoordinator("coordinator-1")
+				f.SetLeader("coordinator-2")
+				f.requireRows()
+			})
+		})
+	}
+}
+
+// loseReplies gives a third of the writing transactions an unknown outcome.
+func loseReplies(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+	result, err := next()
+	if len(txn.Puts)+len(txn.Deletes) > 0 && rand.IntN(3) == 0 {
+		return nil, errors.New("the reply was lost")
+	}
+	return result, err
+}
+
+func TestUnknownMetastoreOutcomes(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5, Interceptor: loseReplies}, 20, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		for index := range 5 {
+			require.NoError(t, f.table.MergeRegion(t.Context(), formatKey(0)))
+			name := fmt.Sprint("server-", index+1)
+			f.KillServer(name)
+			f.requireRows()
+			f.StartServer(name)
+		}
+		f.waitUntilHealthy()
+		require.Len(t, f.requireAllOpen(), 15)
+	})
+}
+
+func TestRestartedClusterKeepsItsAssignment(t *testing.T) {
+	stops := map[string]func(*fixture, string){
+		"kill": (*fixture).KillServer,
+		"stop": func(f *fixture, name string) { require.NoError(f.t, f.StopServer(name)) },
+	}
+	for description, stop := range stops {
+		t.Run(description, func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 6}, 24, func(t *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				expectedCounts, names := f.countRegionsByServer(), slices.Sorted(maps.Keys(f.Servers))
+				f.SetLeader("")
+				time.Sleep(time.Second)
+				for _, name := range names {
+					stop(f, name)
+				}
+				f.SetLeader("coordinator-1")
+				time.Sleep(5 * time.Second)
+				require.Equal(t, uint64(24), f.getStatus().UnavailableRegionCount)
+				for _, name := range names {
+					f.StartServer(name)
+					time.Sleep(500 * time.Millisecond)
+				}
+				f.requireRows()
+				require.Equal(t, expectedCounts, f.countRegionsByServer())
+			})
+		})
+	}
+}
+
+// killFirstRegionsHolders kills the three servers with the first region's file,
+// and waits until the status names them.
+func killFirstRegionsHolders(f *fixture) []string {
+	names := f.listFileHolders(f.listRegions()[0])
+	for _, name := range names {
+		f.KillServer(name)
+	}
+	f.waitUntil("the status names the machines", func() bool {
+		awaited := strings.Join(f.getStatus().Awaited, "\n")
+		return !slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(awaited, "machine "+name) })
+	})
+	return names
+}
+
+func TestAwaitedRegionsDoNotDelayOthers(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 8}, 48, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		names := killFirstRegionsHolders(f)
+		time.Sleep(5 * time.Second)
+		first := f.listRegions()[0]
+		require.Nil(t, first.Report)
+		require.Contains(t, first.Transition, "await")
+		require.NotZero(t, f.getLeaderCounters().RecoveredRegionCount)
+		require.Equal(t, 18-f.getLeaderCounters().RecoveredRegionCount, f.getStatus().UnavailableRegionCount)
+
+		for _, name := range names {
+			f.StartServer(name)
+		}
+		f.requireRows()
+		f.waitUntilHealthy()
+	})
+}
+
+func TestAcceptedDataLossNeedsEveryHolderAndSurvivesTheLeader(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		require.ErrorContains(t, f.client.AcceptDataLoss(t.Context(), "server-1"), "is live")
+		names := killFirstRegionsHolders(f)
+		for _, name := range names[:2] {
+			require.NoError(t, f.client.AcceptDataLoss(t.Context(), name))
+		}
+		f.SetLeader("coordinator-2")
+		time.Sleep(5 * time.Second)
+		require.Nil(t, f.listRegions()[0].Report)
+
+		require.NoError(t, f.client.AcceptDataLoss(t.Context(), names[2]))
+		f.waitUntilHealthy()
+		f.writeRows("after the loss")
+		f.requireRows()
+	})
+}
+
+func failWrites(operation vfs.Operation, _ string) error {
+	if operation == vfs.OperationWrite || operation == vfs.OperationSync {
+		return errors.New("input/output error")
+	}
+	return nil
+}
+
+func TestServerWithoutRouteToPeersGivesUpItsRegions(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.Fabric.Partition([]string{"server-1"}, []string{"server-2", "server-3", "server-4", "server-5"})
+		f.writeRows("during the partition")
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.countRegionsByServer()["server-1"])
+		require.LessOrEqual(t, f.getLeaderCounters().FenceCount, uint64(1))
+		f.requireRows()
+	})
+}
+
+func TestServerWithFailingDiskGivesUpItsRegions(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.Disks["server-1"].SetFault(failWrites)
+		f.waitUntil("it has no regions", func() bool {
+			f.writeFilesAndLog()
+			time.Sleep(time.Second)
+			return f.countRegionsByServer()["server-1"] == 0
+		})
+		f.requireRows()
+	})
+}
+
+func TestSharedImpairmentFencesNobody(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.writeRows("value")
+		for _, disk := range f.Disks {
+			disk.SetFault(failWrites)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		require.Error(t, f.table.Flush(ctx))
+		for _, server := range f.getStatus().Servers {
+			require.NotEmpty(t, server.Impairment)
+		}
+		require.Zero(t, f.getLeaderCounters().FenceCount)
+		f.requireRows()
+	})
+}
