@@ -21,6 +21,8 @@ var (
 	ErrTableNotFound = fmt.Errorf("table %w", ErrNotFound)
 	// ErrAlreadyExists marks the creation of a table whose name is in use.
 	ErrAlreadyExists = errors.New("already exists")
+	// ErrConflict marks an administrative request that another one overrode.
+	ErrConflict = errors.New("conflict")
 	// ErrPermissionDenied marks a request beyond the client's rights.
 	ErrPermissionDenied = errors.New("permission denied")
 	// ErrUnavailable marks an operation that no server completed in time.
@@ -52,6 +54,8 @@ func convertPermanentError(err error) error {
 		return kindError{err, ErrNotFound}
 	case rpc.CodeAlreadyExists:
 		return kindError{err, ErrAlreadyExists}
+	case rpc.CodeConflict:
+		return kindError{err, ErrConflict}
 	case rpc.CodePermissionDenied:
 		return kindError{err, ErrPermissionDenied}
 	case rpc.CodeCorrupt:

@@ -17,6 +17,8 @@ The first three were rejected by counting requests; they were not built.
 
 The chosen request holds only versions. All clients wait for the same event, so a server checks the condition and encodes the delta once per snapshot. With 400 concurrent gets, one unrelated move, a fence and two batches, the test counts one poll after a kill and one after a pause.
 
+One run with real processes (6 servers, 800 regions, 400 clients, a tenth of the rates of `herd.json`, on a shared and heavily loaded machine) counted 412 catalog requests after a kill, 403 after a pause and 400 after a cold start of all clients.
+
 Costs that were accepted:
 
 - The first batch waits for the last one, for at most 200 ms. Without that bound one region that awaits a lost machine would hold back the rest.
