@@ -53,7 +53,10 @@ type layoutReference struct {
 // Memtable is a sorted set of row deltas and range tombstones. The zero
 // Memtable is empty and has allocated nothing.
 type Memtable struct {
-	rows            skiplist
+	rows  skiplist
+	index hashIndex
+	// versions is apart from the keys, so that a search touches less memory.
+	versions        arena
 	rangeTombstones atomic.Pointer[rangeTombstones]
 
 	// The remaining fields belong to the writer.
@@ -66,7 +69,9 @@ type Memtable struct {
 }
 
 // GetSize returns the allocated bytes. Only the writer may call it.
-func (m *Memtable) GetSize() int64 { return m.rows.arena.sizeBytes + m.rangeTombstoneBytes }
+func (m *Memtable) GetSize() int64 {
+	return m.rows.arena.sizeBytes + m.index.sizeBytes + m.versions.sizeBytes + m.rangeTombstoneBytes
+}
 
 // FindMiddleKey returns a key that about halves the keys, or nil if none does.
 func (m *Memtable) FindMiddleKey() []byte { return m.rows.findMiddleKey() }
@@ -74,9 +79,10 @@ func (m *Memtable) FindMiddleKey() []byte { return m.rows.findMiddleKey() }
 // Put copies delta into the memtable as the write at retention.Now. delta must
 // not be a result of combiner.
 func (m *Memtable) Put(delta *row.Delta, retention merge.Retention, combiner *merge.Combiner) {
-	existing := m.rows.findPosition(delta.Key)
+	keyHash := merge.HashKey(delta.Key)
+	existing := m.index.find(&m.rows, delta.Key, keyHash)
 	if existing == nil {
-		m.rows.insert(delta.Key, m.addVersion(delta, retention.Now, 0, 0))
+		m.index.add(keyHash, m.rows.insert(delta.Key, m.addVersion(delta, retention.Now, 0, 0)))
 		return
 	}
 	previous := address(existing.newestVersion.Load())
@@ -111,7 +117,7 @@ func (m *Memtable) DeleteRange(keys row.Range, timestamp int64) {
 
 func (m *Memtable) addVersion(delta *row.Delta, timestamp int64, previous, base address) address {
 	layout := m.internLayout(delta.Layout)
-	location, memory := m.rows.arena.allocate(versionBytes + len(delta.Data) + len(delta.Tombstones))
+	location, memory := m.versions.allocate(versionBytes + len(delta.Data) + len(delta.Tombstones))
 	*m.getVersion(location) = version{
 		timestamp: timestamp, minTimestamp: delta.MinTimestamp, previous: previous, base: base, layout: layout,
 		dataLength: uint32(len(delta.Data)), tombstonesLength: uint32(len(delta.Tombstones)), flags: delta.Flags,
@@ -125,7 +131,7 @@ func (m *Memtable) getVersion(location address) *version {
 	if location == 0 {
 		return nil
 	}
-	return (*version)(m.rows.arena.getPointer(location))
+	return (*version)(m.versions.getPointer(location))
 }
 
 func (m *Memtable) decodeVersion(source *version, key []byte, delta *row.Delta) {
@@ -144,7 +150,7 @@ func (m *Memtable) internLayout(layout []byte) layoutReference {
 	if len(layout) == 0 {
 		return layoutReference{}
 	}
-	location, memory := m.rows.arena.allocate(len(layout))
+	location, memory := m.versions.allocate(len(layout))
 	copy(memory, layout)
 	added := layoutReference{location, uint32(len(layout))}
 	m.layouts[m.nextLayoutIndex] = added
@@ -156,5 +162,5 @@ func (m *Memtable) getLayout(layout layoutReference) []byte {
 	if layout.length == 0 {
 		return nil
 	}
-	return m.rows.arena.getBytes(layout.location)[:layout.length:layout.length]
+	return m.versions.getBytes(layout.location)[:layout.length:layout.length]
 }

@@ -122,5 +122,5 @@ func TestSmallMemtableAllocatesLittle(t *testing.T) {
 	table := newTestTable()
 	require.Zero(t, table.GetSize())
 	table.putCell("key", "q", "value")
-	require.LessOrEqual(t, table.GetSize(), int64(1024))
+	require.LessOrEqual(t, table.GetSize(), int64(1200))
 }

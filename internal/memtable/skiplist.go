@@ -40,8 +40,8 @@ type skiplist struct {
 	// head is zero until the first insertion.
 	head   atomic.Uint32
 	height atomic.Int32
-	// path holds, for each level, the last node below the key that the writer
-	// last looked up, or the node that it then inserted.
+	// path holds, for each level, the last node at or below the key that was
+	// inserted last.
 	path [maxHeight]address
 }
 
@@ -96,25 +96,22 @@ func (s *skiplist) findNeighbors(key []byte, path *[maxHeight]address) (lower, u
 	return lower, upper
 }
 
-// findPosition returns the node of key, or nil after preparing path for insert.
-// Consecutive keys, as in a bulk load, need no search.
-func (s *skiplist) findPosition(key []byte) *node {
-	if last := s.path[0]; last != address(s.head.Load()) {
-		lower := s.getNode(last)
-		if bytes.Compare(lower.getKey(), key) < 0 {
-			if upper := s.getNext(lower, 0); upper == nil || bytes.Compare(key, upper.getKey()) < 0 {
-				return nil
-			}
-		}
+// followsPath reports whether key belongs directly after the last inserted key,
+// as in a bulk load.
+func (s *skiplist) followsPath(key []byte) bool {
+	if s.path[0] == address(s.head.Load()) {
+		return false
 	}
-	if _, upper := s.findNeighbors(key, &s.path); upper != nil && bytes.Equal(upper.getKey(), key) {
-		return upper
-	}
-	return nil
+	lower := s.getNode(s.path[0])
+	upper := s.getNext(lower, 0)
+	return bytes.Compare(lower.getKey(), key) < 0 && (upper == nil || bytes.Compare(key, upper.getKey()) < 0)
 }
 
-// insert adds the key for which findPosition has just returned nil.
-func (s *skiplist) insert(key []byte, firstVersion address) {
+// insert adds a key that is absent.
+func (s *skiplist) insert(key []byte, firstVersion address) address {
+	if !s.followsPath(key) {
+		s.findNeighbors(key, &s.path)
+	}
 	if s.head.Load() == 0 {
 		head, _ := s.arena.allocate(nodeBytes + maxHeight*linkBytes)
 		for level := range s.path {
@@ -144,6 +141,7 @@ func (s *skiplist) insert(key []byte, firstVersion address) {
 	if int32(height) > s.height.Load() {
 		s.height.Store(int32(height))
 	}
+	return location
 }
 
 // findMiddleKey returns the median of the highest level that is a fair sample.

@@ -1,7 +1,6 @@
 package memtable
 
 import (
-	"bytes"
 	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/merge"
@@ -27,7 +26,7 @@ func (s *Snapshot) Release() { s.table, s.rangeTombstones = nil, nil }
 
 // Get implements merge.Source.
 func (s *Snapshot) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
-	if visible := s.findVersion(s.findNode(request.Key)); visible != nil && !s.rangeTombstones.isHidden(request.Key, visible.timestamp) {
+	if visible := s.findVersion(s.findNode(request)); visible != nil && !s.rangeTombstones.isHidden(request.Key, visible.timestamp) {
 		deltas = s.appendChain(deltas, request.Key, visible)
 	}
 	if s.rangeTombstones.isHidden(request.Key, math.MinInt64) {
@@ -38,7 +37,7 @@ func (s *Snapshot) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta,
 
 // MayContain implements merge.Source.
 func (s *Snapshot) MayContain(request *merge.Request) (bool, error) {
-	return s.findNode(request.Key) != nil, nil
+	return s.findNode(request) != nil, nil
 }
 
 // GetOutline implements merge.Source.
@@ -53,11 +52,8 @@ func (s *Snapshot) NewIterator(request *merge.Request) merge.Iterator {
 	return &s.iterator
 }
 
-func (s *Snapshot) findNode(key []byte) *node {
-	if _, upper := s.table.rows.findNeighbors(key, nil); upper != nil && bytes.Equal(upper.getKey(), key) {
-		return upper
-	}
-	return nil
+func (s *Snapshot) findNode(request *merge.Request) *node {
+	return s.table.index.find(&s.table.rows, request.Key, request.KeyHash)
 }
 
 // findVersion returns the version of owner at the read point, or nil.

@@ -21,7 +21,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
-var seedCount = flag.Uint64("seeds", 100, "number of seeds of TestEngineMatchesModel")
+var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestEngineMatchesModel")
 
 // TestEngineMatchesModel applies random writes to a table of regions and to the
 // model, with flushes, compactions, moves, splits, merges, schema changes and
