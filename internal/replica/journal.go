@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -87,6 +88,9 @@ func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
 		mode: request.Mode, incarnation: added.incarnation, span: added.getRange(), offset: len(queue.data), onSynced: onSynced,
 	})
 	if len(added.records) > 0 {
+		if entryBytes := entryHeaderBytes + len(added.records); len(queue.data)+entryBytes > cap(queue.data) {
+			queue.data = slices.Grow(queue.data, len(queue.data)+entryBytes) // append would grow by only a quarter
+		}
 		queue.data = appendEntry(queue.data, added)
 	}
 	queue.isUrgent = queue.isUrgent || request.Mode != AppendPaced || len(queue.data) >= largeGroupBytes
