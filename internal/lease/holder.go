@@ -166,6 +166,11 @@ func (h *Holder) expireConnection(address string, now time.Duration) bool {
 }
 
 func (h *Holder) handleReply(address string, sendTime time.Duration, reply []byte, err error) {
+	if rpc.GetFailure(err) == rpc.FailureNone {
+		h.mutex.Lock()
+		h.lastReplies[address] = time.Since(h.origin)
+		h.mutex.Unlock()
+	}
 	var grant pb.Grant
 	if err != nil || proto.Unmarshal(reply, &grant) != nil {
 		return
@@ -179,7 +184,6 @@ func (h *Holder) handleReply(address string, sendTime time.Duration, reply []byt
 	if h.slotExpiries == nil {
 		return
 	}
-	h.lastReplies[address] = time.Since(h.origin)
 	slot, duration := grant.Slot.GetIndex(), time.Duration(grant.LeaseNanoseconds)
 	h.slotExpiries[slot] = max(h.slotExpiries[slot], sendTime+duration-duration*driftMarginPercent/100)
 	expiries := slices.Sorted(maps.Values(h.slotExpiries))

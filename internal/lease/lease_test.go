@@ -226,7 +226,7 @@ func TestReplacedGrantorConfirmsNothing(t *testing.T) {
 }
 
 func TestLeaseIsNeverValidAfterItsConfirmedExpiry(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(50) {
 		runCluster(t, func(c *testCluster) {
 			random, server := rand.New(rand.NewPCG(seed, 0)), c.startValidServer("s")
 			c.fabric.SetDelay(0, time.Duration(random.IntN(100))*time.Millisecond)

@@ -60,7 +60,7 @@ const (
 
 	pageEntryCount = 4096
 	minRetryDelay  = 5 * time.Millisecond
-	maxRetryDelay  = 100 * time.Millisecond
+	maxRetryDelay  = 500 * time.Millisecond
 )
 
 // KV is a linearizable key-value store. Each call is one attempt, and any error
@@ -136,7 +136,7 @@ func List(ctx context.Context, kv KV, prefix string) (entries []*Entry, revision
 }
 
 func retryCall[Result any](ctx context.Context, call func() (*Result, error)) (*Result, error) {
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	for delay := minRetryDelay; ; delay = min(delay+delay/4, maxRetryDelay) {
 		result, err := call()
 		if err == nil || errors.Is(err, ErrInvalid) || errors.Is(err, ErrCompacted) {
 			return result, err

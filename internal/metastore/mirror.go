@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
+
+const watchRetryDelay = 50 * time.Millisecond
 
 // Mirror is an in-memory copy of the metadata that follows a WatchableKV. Its
 // state is always that of one revision, and the revision never decreases.
@@ -56,7 +59,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 			decodeErr = m.applyEvents(events, events[len(events)-1].Entry.Revision)
 			return decodeErr
 		})
-		if decodeErr != nil || !Sleep(ctx, minRetryDelay) {
+		if decodeErr != nil || !Sleep(ctx, watchRetryDelay) {
 			return decodeErr
 		}
 		m.logger.Debug("metastore watch ended", "revision", m.state.Revision, "error", err)

@@ -26,6 +26,9 @@ var (
 const (
 	minAttemptTimeout = 400 * time.Millisecond
 	maxAttemptTimeout = 16 * minAttemptTimeout
+	// reconnectTimeout is the silence after which a new connection recovers
+	// sooner than the retransmissions of the old one.
+	reconnectTimeout = 4 * minAttemptTimeout
 )
 
 // wireErrors maps the definite errors of a KV to their codes.
@@ -118,7 +121,9 @@ func callCoordinator[Request, Response proto.Message](
 		r.cursor++
 		if attemptCtx.Err() != nil {
 			r.attemptTimeout = min(2*timeout, maxAttemptTimeout)
-			client.Disconnect() // after a partition, a new connection recovers sooner than retransmission
+			if timeout >= reconnectTimeout {
+				client.Disconnect()
+			}
 		}
 	}
 	return response, err

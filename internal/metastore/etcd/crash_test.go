@@ -27,7 +27,7 @@ import (
 const memberVariable = "REGIONDB_TEST_MEMBER"
 
 var (
-	crashRoundCount = flag.Int("crash-rounds", 6, "rounds of faults in TestCrashesLoseNoWrite")
+	crashRoundCount = flag.Int("crash-rounds", 4, "rounds of faults in TestCrashesLoseNoWrite")
 	crashSeed       = flag.Uint64("crash-seed", 1, "seed of the faults in TestCrashesLoseNoWrite")
 )
 

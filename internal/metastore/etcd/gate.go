@@ -1,10 +1,10 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/metastore"
@@ -17,9 +17,9 @@ const (
 	maxPollInterval = 50 * time.Millisecond
 	// awaitedLogInterval is also how long a start waits before its first message.
 	awaitedLogInterval = 5 * time.Second
-	// leaderlessTimeout is how long a voter leaves Raft to elect a leader before
-	// it considers stopping.
-	leaderlessTimeout = 2 * electionTimeout
+	// stalledGroupTimeout is how long members wait for a group that could still
+	// elect a leader.
+	stalledGroupTimeout = 10 * time.Second
 	// seedTermIncrement puts a new group's log above that of any member left out.
 	seedTermIncrement = 1 << 20
 )
@@ -48,10 +48,10 @@ func (m *Member) passGate(ctx context.Context) (*instance, error) {
 		case errors.Is(err, errDamagedDatabase) && log.lastIndex != 0:
 			m.config.Logger.Warn("ignoring a damaged metastore database", "directory", log.directory, "error", err)
 			damagedDirectory = log.directory
-		case !errors.Is(err, errRetry):
+		case !errors.Is(err, errRetry) || ctx.Err() != nil:
 			return voter, err
 		}
-		m.config.Logger.Debug("metastore start failed", "error", err)
+		m.config.Logger.Info("metastore start was interrupted", "error", err)
 		if !metastore.Sleep(ctx, minPollInterval) {
 			return nil, ctx.Err()
 		}
@@ -64,7 +64,6 @@ func (m *Member) startVoter(ctx context.Context, log raftLog) (*instance, error)
 		StopId: drawID(), LastTerm: log.lastTerm, LastIndex: log.lastIndex, CurrentTerm: log.currentTerm,
 		HasServed: m.disk.hasServed(), Bootstrap: m.config.Bootstrap,
 	})
-	logTime := time.Now()
 	for interval := minPollInterval; ; interval = min(interval+time.Millisecond, maxPollInterval) {
 		answers := m.takeSurvey(ctx)
 		seedSlot, awaited := answers.selectSeed()
@@ -87,17 +86,17 @@ func (m *Member) startVoter(ctx context.Context, log raftLog) (*instance, error)
 			}
 			return m.seedGroup(ctx, log, answers)
 		}
-		m.setAwaited(awaited, &logTime)
+		m.setAwaited(awaited)
 		if !metastore.Sleep(ctx, interval) {
 			return nil, ctx.Err()
 		}
 	}
 }
 
-func (m *Member) setAwaited(awaited []string, logTime *time.Time) {
+func (m *Member) setAwaited(awaited []string) {
 	m.awaited.Store(&awaited)
-	if len(awaited) > 0 && time.Since(*logTime) > awaitedLogInterval {
-		*logTime = time.Now()
+	if len(awaited) > 0 && time.Since(m.logTime) > awaitedLogInterval {
+		m.logTime = time.Now()
 		m.config.Logger.Warn("metastore is waiting for other coordinators", "awaited", awaited)
 	}
 }
@@ -143,71 +142,38 @@ func (m *Member) joinGroup(ctx context.Context, admission *pb.Admission, leader 
 	if err != nil {
 		return nil, err
 	}
-	request, logTime := m.newRequest(), time.Now()
+	if err := m.waitForPromotion(ctx, learner, admission, leader); err != nil {
+		learner.stopServer()
+		return nil, fmt.Errorf("%w: %w", err, errRetry)
+	}
+	return learner, nil
+}
+
+// waitForPromotion outlasts elections and slow peers, since a new attempt would
+// load them with another snapshot.
+func (m *Member) waitForPromotion(ctx context.Context, learner *instance, admission *pb.Admission, leader *pb.Coordinator) error {
+	request, contactTime := m.newRequest(), time.Now()
 	request.MemberId = admission.MemberId
-	for interval := minPollInterval; ; interval = min(interval+time.Millisecond, maxPollInterval) {
+	for interval := minPollInterval; metastore.Sleep(learner.ctx, interval) && ctx.Err() == nil; interval = min(interval+time.Millisecond, maxPollInterval) {
 		request.CaughtUp = learner.server.AppliedIndex() >= admission.CommitIndex
 		if self := learner.server.Cluster().Member(learner.server.MemberID()); request.CaughtUp && self != nil && !self.IsLearner {
-			return learner, nil
+			return nil
 		}
-		m.setAwaited([]string{answer{coordinator: leader}.describeSlot("has not sent its log to the Raft port")}, &logTime)
+		m.setAwaited([]string{answer{coordinator: leader}.describeSlot("has not yet sent the database to the Raft port")})
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		_, err := promoteProcedure.Call(callCtx, m.pool.GetClient(leader.PeerAddress), request)
 		cancel()
-		if err != nil {
-			leader = m.takeSurvey(ctx).findLeader()
+		if err == nil {
+			contactTime = time.Now()
+			continue
 		}
-		if leader == nil || rpc.GetCode(err) == rpc.CodeNotFound || !metastore.Sleep(learner.ctx, interval) || ctx.Err() != nil {
-			learner.stopServer()
-			return nil, errors.Join(err, errRetry)
-		}
-	}
-}
-
-// superviseVoter lets voter serve once its group is large enough. It returns
-// when voter has to stop: ctx ended, it was removed, a newer group serves, or
-// the other slots need its log to seed one.
-func (m *Member) superviseVoter(ctx context.Context, voter *instance) error {
-	readyTime, logTime := time.Now(), time.Now()
-	for interval := minPollInterval; voter.ctx.Err() == nil; {
-		if m.serving.Load() == nil && voter.countVoters() >= m.config.getMajority() {
-			if err := m.disk.markServed(); err != nil {
-				return err
-			}
-			m.awaited.Store(nil)
-			m.serving.Store(voter)
-			m.config.Logger.Info("metastore member is serving")
-			if err := m.disk.removeMembersExcept(voter.directory); err != nil {
-				return err
-			}
-			interval = maxPollInterval
-		}
-		if m.IsReady() {
-			readyTime, logTime = time.Now(), time.Now()
-			m.acceptRisk.Store(false)
-		} else if time.Since(readyTime) > leaderlessTimeout {
-			answers := m.takeSurvey(ctx)
-			if answers.requiresStop(uint64(voter.server.Cluster().ID())) {
-				break
-			}
-			m.setAwaited(answers.listSilent(), &logTime)
-			interval = maxPollInterval
-		}
-		if !metastore.Sleep(ctx, interval) {
-			return nil
+		answers := m.takeSurvey(ctx)
+		leader = cmp.Or(answers.findLeader(), leader)
+		isGroupGone := len(answers.listSilent()) == 0 &&
+			answers.countReports(func(report *pb.GateReport) bool { return report.RaftClusterId == admission.RaftClusterId }) == 0
+		if isGroupGone || rpc.GetCode(err) == rpc.CodeNotFound || time.Since(contactTime) > stalledGroupTimeout {
+			return err
 		}
 	}
-	m.config.Logger.Info("metastore member returns to the start gate")
-	return nil
-}
-
-// requiresStop reports whether a voter of the group raftClusterID, which does
-// not serve, has to return to the gate.
-func (s survey) requiresStop(raftClusterID uint64) bool {
-	isSuperseded := slices.ContainsFunc(s, func(a answer) bool {
-		return a.report.GetIsServing() && a.report.RaftClusterId != raftClusterID
-	})
-	needsSeed := s.countReports((*pb.GateReport).GetHasLeader) == 0 &&
-		s.countReports(func(report *pb.GateReport) bool { return report.StopId != 0 }) > 0
-	return isSuperseded || needsSeed && (len(s.listSilent()) == 0 || s.isRiskAccepted())
+	return errors.New("the learner stopped")
 }

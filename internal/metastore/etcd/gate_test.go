@@ -3,6 +3,7 @@ package etcd
 import (
 	"fmt"
 	"log"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/security"
 )
 
 func TestMain(m *testing.M) {
@@ -151,6 +153,22 @@ func TestRunningMemberStopsForTheComparisonOfLogs(t *testing.T) {
 	c.requireAllKeys(0, 1, 2)
 }
 
+func TestVotersThatCanElectALeaderStayOutOfTheGate(t *testing.T) {
+	c := startCluster(t, 3)
+	voter := c.nodes[0].serving.Load()
+	electing, stopped := &pb.GateReport{RaftClusterId: uint64(voter.server.Cluster().ID())}, &pb.GateReport{StopId: 1}
+	newSurvey := func(reports ...*pb.GateReport) (answers survey) {
+		for slot, report := range reports {
+			answers = append(answers, answer{coordinator: c.coordinators[slot], report: report})
+		}
+		return answers
+	}
+	require.False(t, newSurvey(electing, electing, stopped).requiresStop(voter, false))
+	require.True(t, newSurvey(electing, electing, stopped).requiresStop(voter, true))
+	require.True(t, newSurvey(electing, stopped, stopped).requiresStop(voter, false))
+	require.True(t, newSurvey(electing, electing, &pb.GateReport{RaftClusterId: 2, IsServing: true}).requiresStop(voter, false))
+}
+
 func TestTwoEmptyDisksNeedTheOperator(t *testing.T) {
 	c := startCluster(t, 3)
 	c.writeKeys(0, 5)
@@ -215,6 +233,33 @@ func TestReplacementTakesTheSlotAtAnotherAddress(t *testing.T) {
 			c.startNodes(2)
 			require.ErrorContains(t, <-c.nodes[2].result, "coordinator-2 is at new-machine:1")
 		})
+	}
+}
+
+func TestRaftPortAcceptsOnlyNodeCertificates(t *testing.T) {
+	c, directory := newCluster(t, 3), t.TempDir()
+	_, err := security.CreateCertificates(directory, nil, nil)
+	require.NoError(t, err)
+	loadCredentials := func(name string) *security.Credentials {
+		credentials, err := security.Load(filepath.Join(directory, name))
+		require.NoError(t, err)
+		return credentials
+	}
+	files := loadCredentials("node").GetFiles()
+	for slot := range c.nodes {
+		c.startNode(slot, func(config *Config) {
+			config.Bootstrap, config.TLS = true, &TLSFiles{files.Certificate, files.Key, files.Authority, security.NodeServerName}
+		})
+	}
+	c.writeKeys(0, 1)
+	c.requireAllKeys(0, 1, 2)
+	for name, isAccepted := range map[string]bool{"node": true, "admin": false} {
+		client := http.Client{Transport: &http.Transport{TLSClientConfig: loadCredentials(name).NewDialConfig(), DisableKeepAlives: true}}
+		response, err := client.Get("https://" + c.coordinators[0].RaftAddress + "/version")
+		require.Equal(t, isAccepted, err == nil, "%s: %v", name, err)
+		if err == nil {
+			response.Body.Close()
+		}
 	}
 }
 

@@ -165,8 +165,11 @@ func (i *instance) reclaimSpace(minFreeBytes int64) error {
 // stopServer hands over the leadership if a follower takes it promptly.
 func (i *instance) stopServer() {
 	if i.ctx.Err() == nil && i.isLeader() {
-		handedOver := make(chan error, 1)
-		i.workers.Go(func() { handedOver <- i.server.TryTransferLeadershipOnShutdown() })
+		handedOver := make(chan struct{})
+		i.workers.Go(func() {
+			_ = i.server.TryTransferLeadershipOnShutdown() // an election follows a failure
+			close(handedOver)
+		})
 		select {
 		case <-handedOver:
 		case <-time.After(electionTimeout / 2):

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,14 +108,20 @@ func convertEntry(stored *mvccpb.KeyValue) *metastore.Entry {
 
 // ListPage implements metastore.KV.
 func (i *instance) ListPage(ctx context.Context, request *metastore.PageRequest) (*metastore.Page, error) {
-	var response *etcdserverpb.RangeResponse
+	start, end := max(request.Prefix, request.AfterKey+"\x00"), []byte{}
+	if request.Prefix != "" {
+		end = []byte(clientv3.GetPrefixRangeEnd(request.Prefix))
+	}
+	options := mvcc.RangeOptions{Rev: request.Revision}
+	if request.Limit != 0 {
+		options.Limit = int64(request.Limit) + 1
+	}
+	var result *mvcc.RangeResult
+	// The server's own Range would count all remaining keys for every page.
 	err := i.callServer(ctx, callTimeout, func(ctx context.Context) (err error) {
-		response, err = i.server.Range(ctx, &etcdserverpb.RangeRequest{
-			Key:      []byte(max(request.Prefix, request.AfterKey+"\x00")),
-			RangeEnd: []byte(clientv3.GetPrefixRangeEnd(request.Prefix)),
-			Revision: request.Revision,
-			Limit:    int64(request.Limit),
-		})
+		if err = i.server.LinearizableReadNotify(ctx); err == nil {
+			result, err = i.server.KV().Range(ctx, []byte(start), end, options)
+		}
 		return err
 	})
 	if errors.Is(err, mvcc.ErrCompacted) {
@@ -123,13 +130,10 @@ func (i *instance) ListPage(ctx context.Context, request *metastore.PageRequest)
 	if err != nil {
 		return nil, err
 	}
-	page := &metastore.Page{Revision: request.Revision, HasMore: response.More}
-	if page.Revision == 0 {
-		page.Revision = response.Header.Revision
-	}
+	page := &metastore.Page{Revision: cmp.Or(request.Revision, result.Rev)}
 	byteCount := 0
-	for _, stored := range response.Kvs {
-		if byteCount > metastore.MaxTxnBytes {
+	for index, stored := range result.KVs {
+		if byteCount > metastore.MaxTxnBytes || int64(index+1) == options.Limit {
 			page.HasMore = true
 			break
 		}

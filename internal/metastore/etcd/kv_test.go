@@ -40,7 +40,7 @@ func readEvents(t *testing.T, kv metastore.WatchableKV, afterRevision, lastRevis
 	defer cancel()
 	err := kv.Watch(ctx, afterRevision, func(events []metastore.Event) error {
 		for _, event := range events {
-			descriptions = append(descriptions, fmt.Sprint(event.Entry.Key, event.Entry.Value, event.Entry.Revision, event.Deleted))
+			descriptions = append(descriptions, fmt.Sprint(event.Entry.Key, string(event.Entry.Value), event.Entry.Revision, event.Deleted))
 			if event.Entry.Revision == lastRevision {
 				cancel()
 			}

@@ -24,6 +24,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
@@ -50,6 +51,8 @@ type Member struct {
 	// stopped is the member's report while it waits in the gate.
 	stopped atomic.Pointer[pb.GateReport]
 	awaited atomic.Pointer[[]string]
+	// logTime is when Run last found the member ready or logged what it awaits.
+	logTime time.Time
 	// callerAddresses holds the peer address that each slot last called from.
 	callerAddresses []atomic.Pointer[string]
 }
@@ -72,6 +75,7 @@ func NewMember(config Config) (*Member, error) {
 		membershipLock:  make(chan struct{}, 1),
 		callerAddresses: make([]atomic.Pointer[string], len(config.Coordinators)),
 	}
+	m.logTime = time.Now()
 	m.roster.SetCoordinators(config.Coordinators)
 	m.acceptRisk.Store(config.AcceptRisk)
 	return m, nil
