@@ -117,7 +117,7 @@ func (l *leader) createRegions(ctx context.Context, table metastore.Table, start
 		l.update(func() { l.creationTimes[table.Id] = time.Now() })
 		replacement := metastore.Replacement{New: regions[batch.start:batch.end], Conditions: []*metastore.Condition{metastore.RequireTable(table)}}
 		if _, err := l.store.ReplaceRegions(ctx, replacement); err != nil {
-			return fmt.Errorf("create regions of table %q: %v", table.Name, err)
+			return fmt.Errorf("create regions of table %q: %w", table.Name, err)
 		}
 	}
 	return nil

@@ -216,7 +216,7 @@ func TestDrainedServerStaysEmptyUntilActivated(t *testing.T) {
 		f.writeFilesAndLog()
 		require.NoError(t, f.client.DrainServer(t.Context(), "server-1"))
 		f.requireAllOpen()
-		require.Equal(t, map[string]int{"server-2": 16, "server-3": 16, "server-4": 16}, f.countRegionsByServer())
+		require.InDeltaMapValues(t, map[string]int{"server-2": 16, "server-3": 16, "server-4": 16}, f.countRegionsByServer(), 2)
 		require.ErrorContains(t, f.table.MoveRegion(t.Context(), formatKey(0), "server-1"), "draining")
 
 		require.NoError(t, f.StopServer("server-1"))

@@ -82,13 +82,17 @@ type balancer struct {
 // planBalance plans one pass over servers and their movable regions. wasEvening
 // is isEvening of the previous pass.
 func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint64, wasEvening bool) balancePlan {
+	if len(servers) == 0 {
+		return balancePlan{}
+	}
+	var total load
 	b := &balancer{serversByID: map[uint64]*balanceServer{}, isPlanned: map[*balanceRegion]bool{}}
 	for _, candidate := range servers {
 		server := &balanceServer{candidate: candidate}
 		b.servers, b.serversByID[server.Id] = append(b.servers, server), server
-		b.meanCount += float64(server.regionCount) / float64(len(servers))
-		b.meanRate += server.requestRate / float64(len(servers))
+		total.addRegions(server.regionCount, server.requestRate)
 	}
+	b.meanCount, b.meanRate = float64(total.regionCount)/float64(len(servers)), total.requestRate/float64(len(servers))
 	for _, region := range regions {
 		owner := b.serversByID[region.Route.ServerId]
 		owner.owned = append(owner.owned, region)
@@ -160,8 +164,14 @@ func (b *balancer) planLoadMoves(source *balanceServer) {
 // below it, until no two counts differ by more than one.
 func (b *balancer) planCountMoves() {
 	servers := slices.SortedStableFunc(slices.Values(b.servers), func(a, b *balanceServer) int { return cmp.Compare(a.regionCount, b.regionCount) })
+	// The emptiest servers fill first. Otherwise the others would copy regions
+	// that a returned server still holds.
+	goalCount := int(b.meanCount)
+	if servers[0].regionCount == goalCount {
+		goalCount++
+	}
 	for _, target := range servers {
-		for target.hasBudget() && float64(target.regionCount) < b.meanCount {
+		for target.hasBudget() && target.regionCount < goalCount {
 			// A region whose files the target holds moves without a copy.
 			region := b.selectCountMove(target, target.held)
 			for index := len(servers) - 1; region == nil && index >= 0; index-- {

@@ -178,7 +178,8 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 // waitForLeadership returns true when IsLeader equals expected, and false when
 // ctx ends.
 func (c *Coordinator) waitForLeadership(ctx context.Context, expected bool) bool {
-	for c.config.Metastore.IsLeader() != expected && sleep(ctx, leadershipPollInterval) {
+	for c.config.Metastore.IsLeader() != expected && ctx.Err() == nil {
+		sleep(ctx, leadershipPollInterval)
 	}
 	return ctx.Err() == nil
 }

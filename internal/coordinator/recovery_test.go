@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -226,7 +227,7 @@ func TestServerWithoutRouteToPeersGivesUpItsRegions(t *testing.T) {
 }
 
 func TestServerWithFailingDiskGivesUpItsRegions(t *testing.T) {
-	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(_ *testing.T, f *fixture) {
 		f.Disks["server-1"].SetFault(failWrites)
 		f.waitUntil("it has no regions", func() bool {
 			f.writeFilesAndLog()
@@ -250,6 +251,33 @@ func TestSharedImpairmentFencesNobody(t *testing.T) {
 			require.NotEmpty(t, server.Impairment)
 		}
 		require.Zero(t, f.getLeaderCounters().FenceCount)
+		f.requireRows()
+	})
+}
+
+func TestDeadLogIsRepairedWhileManifestsNeedIt(t *testing.T) {
+	var isFlushBlocked atomic.Bool
+	blockFlushes := func(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+		isFlush := len(txn.Puts) == 1 && strings.HasPrefix(txn.Puts[0].Key, "manifest/")
+		if isFlush && isFlushBlocked.Load() {
+			return nil, errors.New("manifest commits are blocked")
+		}
+		return next()
+	}
+	runCluster(t, memcluster.Options{ServerCount: 8, Interceptor: blockFlushes}, 1, func(t *testing.T, f *fixture) {
+		isFlushBlocked.Store(true)
+		f.writeRows("only in the first log")
+		// Without repair, five failures would destroy at least its first three copies.
+		f.KillServer(f.listRegions()[0].Server)
+		for range 4 {
+			time.Sleep(30 * time.Second)
+			f.KillServer(f.listRegions()[0].Server)
+		}
+		f.requireRows()
+		require.Equal(t, 8, f.countKeys("incarnation/"))
+
+		isFlushBlocked.Store(false)
+		f.waitUntil("the dead incarnations are deleted", func() bool { return f.countKeys("incarnation/") == 3 })
 		f.requireRows()
 	})
 }

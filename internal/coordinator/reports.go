@@ -92,13 +92,6 @@ func (s *serverSample) getRegion(regionID, epoch uint64) regionSample {
 	return s.regions[regionID]
 }
 
-func (s *serverSample) getReport() *pb.ServerReport {
-	if s == nil {
-		return nil
-	}
-	return s.report
-}
-
 // reportCache holds the latest sample of each incarnation that has a record.
 // A fenced incarnation's sample supplies the request rates for its recovery.
 type reportCache struct {
