@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -56,7 +57,7 @@ func main() {
 	flag.IntVar(&o.serverProcs, "procs", 2, "GOMAXPROCS of the server")
 	flag.IntVar(&o.replyBytes, "reply-bytes", 200, "size of a reply")
 	flag.DurationVar(&o.duration, "duration", 2*time.Second, "length of the measurement")
-	flag.StringVar(&o.certificateDirectory, "certs", "", "a node's certificate directory, to use TLS")
+	flag.StringVar(&o.certificateDirectory, "certs", "", "use TLS, with certificates that are created in this directory")
 	var epoll transport.EpollTCP
 	flag.StringVar(&epoll.Mode, "epoll", "", "serve from event loops that wait as nested, syscall or raw")
 	flag.StringVar(&epoll.LoopCount, "loops", "", "number of event loops")
@@ -65,7 +66,7 @@ func main() {
 	if epoll.Mode != "" {
 		base = epoll
 	}
-	credentials, err := security.Load(o.certificateDirectory)
+	credentials, err := createCredentials(o.certificateDirectory)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -76,6 +77,16 @@ func main() {
 	if err := run(o, credentials.NewClientNetwork(base)); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func createCredentials(directory string) (*security.Credentials, error) {
+	if directory == "" {
+		return nil, nil
+	}
+	if _, err := security.CreateCertificates(directory, nil, nil); err != nil {
+		return nil, err
+	}
+	return security.Load(filepath.Join(directory, "node"))
 }
 
 // usage is cumulative for one process.
