@@ -104,6 +104,7 @@ func (h *harness) restart() {
 	h.CollectGarbage()
 	h.Crash(0)
 	h.Engine.SetCompactionPaused(true)
+	synctest.Wait() // The scheduler then sees the region only at its next tick.
 	h.setRegion(h.Recover(h.region))
 }
 

@@ -1,0 +1,17 @@
+package region
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/internal/pb"
+)
+
+// CompactNewerFiles compacts up to count files, leaving out the oldest
+// skippedCount and any that precede a schema change. Tiering would not choose
+// such an interval among files as small as a test's.
+func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int) error {
+	return r.compact(ctx, func(manifest *pb.Manifest) fileInterval {
+		start := min(max(skippedCount, selectPrecedingFiles(manifest).end), len(manifest.Files))
+		return fileInterval{start, min(start+count, len(manifest.Files))}
+	})
+}

@@ -1,0 +1,41 @@
+# Choosing compactions
+
+## Problem
+
+Keys are meter plus time, so every flush overlaps every file. Leveled compaction would rewrite the region for each few
+flushes. The log's cap makes flushes small, about 2 MiB of log for a region that grows to 500 MB. Filters keep gets
+cheap with many files, but scans and deleted rows still pay.
+
+## Decision
+
+Size tiers bound the write amplification, and three more triggers handle what tiers ignore. Only the tier rule was
+simulated; the alternatives were set aside by reasoning.
+
+| Trigger | Compacts |
+| --- | --- |
+| At least 4 adjacent files whose sum is at least 3 times the largest | Those files |
+| Reads have paid as much for extra sources and skipped rows as a full compaction costs | The memtable and all files |
+| Tombstones hide a quarter of the stored bytes | All files |
+| A file is shared with the other half of a split, or a third of it has expired | Up to the newest shared file; that file |
+
+`TestTieringBoundsWriteAmplificationAndFileCount` grows a region by 1,000 equal flushes: each byte is written 5.3 times,
+and the region has 6.4 files on average and 13 at most.
+
+The read trigger needs no threshold per workload: it waits until the waste equals the price, which is never worse than
+twice the best choice in hindsight. Its cost constants are estimates, not fitted values. The same ratio orders the
+regions of a server, so the one whose reads pay most goes first.
+
+Expiry is predicted when a file is written, from its timestamp range, and always lies in the future. An estimate from
+the current clock alone would rewrite a file forever when its old cells belong to a family without a TTL.
+
+A flush wrote 0.38-0.44 µs per row and a compaction of 8 files 0.45-0.59 µs per row (`BenchmarkFlush`,
+`BenchmarkCompaction`; local timings on a shared machine, in-memory files).
+
+## Do the tests notice a broken rule?
+
+Each of these was removed in turn, and at least one test of the package failed each time: the duplicate check, the
+duplicate's wait, carrying request ids through a compaction, keeping tombstones in a partial compaction, the group after
+a schema change, the flush's wait for the log, the frozen memtable's hold on the log, a split's bounds, and the read point.
+
+The model comparison at first missed the dropped tombstones. Its files are so small that every tier began at the oldest
+file. It now also compacts random intervals, and catches that.
