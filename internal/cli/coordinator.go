@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-grid/regiondb/internal/console"
 	"github.com/kobalt-grid/regiondb/internal/coordinator"
 	"github.com/kobalt-grid/regiondb/internal/metastore/etcd"
+	"github.com/kobalt-grid/regiondb/internal/metrics"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/security"
@@ -89,18 +89,19 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 	defer node.Close()
 	peerServer.Serve(listener)
 
-	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	httpServer, err := process.serveHTTP(func() error {
+	checkHealth := func() error {
 		if member.IsReady() {
 			return nil
 		}
 		return fmt.Errorf("joining the metastore; awaited: %s", cmp.Or(strings.Join(member.GetAwaited(), ", "), "nobody"))
-	}, metrics)
+	}
+	stopHTTP, err := process.serveHTTP(console.Config{
+		Cluster: node, CheckHealth: checkHealth, Metrics: metrics.NewRegistry(node.SampleMetrics),
+	})
 	if err != nil {
 		return err
 	}
-	defer httpServer.Close()
+	defer stopHTTP()
 	return member.Run(ctx)
 }
 

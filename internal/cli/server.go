@@ -10,6 +10,7 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-grid/regiondb/internal/console"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/transport"
@@ -84,11 +85,13 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 
 // serveAdapters serves the ports that sit on top of the node until it stops.
 func serveAdapters(ctx context.Context, process *nodeProcess, node *server.Server) error {
-	httpServer, err := process.serveHTTP(node.CheckHealth, node.GetMetrics())
+	stopHTTP, err := process.serveHTTP(console.Config{
+		Cluster: node, CheckHealth: node.CheckHealth, Metrics: node.GetMetrics(), Latencies: node.GetLatencyMetrics(),
+	})
 	if err != nil {
 		return err
 	}
-	defer httpServer.Close()
+	defer stopHTTP()
 	select {
 	case <-ctx.Done():
 	case <-node.WatchStopped():

@@ -23,7 +23,7 @@ func (s *Server) serveClients(listener net.Listener) {
 	port.Handle(wire.MethodMutateBatch, s.handleMutateBatch)
 	port.Handle(wire.MethodDeleteRange, s.handleDeleteRange)
 	port.Handle(wire.MethodEcho, wire.HandleEcho)
-	wire.Admin.Handle(port, s.forwardAdmin)
+	wire.Admin.Handle(port, s.handleAdmin)
 	wire.GetCounters.Handle(port, s.getCounters)
 	s.catalogService = catalog.NewService(catalog.ServiceConfig{
 		Replica:     s.catalog,
@@ -53,12 +53,16 @@ func (s *Server) synchronizeCatalog(ctx context.Context) error {
 	return nil
 }
 
-// forwardAdmin passes a client's administrative request to the coordinator
-// leader, and replies when this server's catalog shows the effect.
-func (s *Server) forwardAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
-	if err := s.authorizeAdmin(rpc.GetIdentity(ctx), request); err != nil {
+func (s *Server) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	if err := security.AuthorizeAdmin(rpc.GetIdentity(ctx), request, s.GetCatalog().GetTableByName(request.Table)); err != nil {
 		return nil, err
 	}
+	return s.CallAdmin(ctx, request)
+}
+
+// CallAdmin passes an authorized request to the coordinator leader, and returns
+// when this server's catalog shows the effect.
+func (s *Server) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go s.cancelWhenIsolated(ctx, cancel)
@@ -80,20 +84,4 @@ func (s *Server) cancelWhenIsolated(ctx context.Context, cancel context.CancelCa
 			cancel(errLeaseLapsed)
 		}
 	}
-}
-
-// authorizeAdmin checks a right on the request's table. Cluster operations and
-// the creation of a table have no table, and so need an admin certificate.
-func (s *Server) authorizeAdmin(identity transport.Identity, request *pb.AdminRequest) error {
-	var table *pb.Table
-	right := pb.Right_RIGHT_ADMIN
-	switch request.Operation.(type) {
-	case *pb.AdminRequest_ListRegions:
-		table, right = s.catalog.GetSnapshot().GetTableByName(request.Table), pb.Right_RIGHT_READ
-	case *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
-		*pb.AdminRequest_MoveRegion, *pb.AdminRequest_SplitRegion, *pb.AdminRequest_MergeRegion,
-		*pb.AdminRequest_MaintainRegions:
-		table = s.catalog.GetSnapshot().GetTableByName(request.Table)
-	}
-	return security.Authorize(identity, right, table)
 }

@@ -2,50 +2,45 @@ package server
 
 import (
 	"context"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/kobalt-grid/regiondb/internal/metrics"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/security"
 )
 
-const metricPrefix = "regiondb_"
-
-// metrics exports the request path's own measurements, and samples the counters
-// of the server's components.
-type metrics struct {
-	server   *Server
-	registry *prometheus.Registry
+// requestMetrics are the request path's own measurements.
+type requestMetrics struct {
+	registry, latencyRegistry *prometheus.Registry
 
 	getLatency, shortScanLatency, scanLatency, writeLatency prometheus.Observer
 	redirects, refusals                                     prometheus.Counter
 }
 
-func newMetrics(server *Server) *metrics {
+func newMetrics(server *Server) *requestMetrics {
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    metricPrefix + "request_duration_seconds",
+		Name:    metrics.Prefix + "request_duration_seconds",
 		Help:    "Time in the engine for a read, and until durability for a write.",
 		Buckets: prometheus.ExponentialBuckets(1e-6, 2, 24),
 	}, []string{"operation"})
-	m := &metrics{
-		server:           server,
-		registry:         prometheus.NewRegistry(),
+	m := &requestMetrics{
+		registry:         metrics.NewRegistry(server.sampleComponents),
+		latencyRegistry:  prometheus.NewRegistry(),
 		getLatency:       latency.WithLabelValues("get"),
 		shortScanLatency: latency.WithLabelValues("short_scan"),
 		scanLatency:      latency.WithLabelValues("scan"),
 		writeLatency:     latency.WithLabelValues("write"),
 		redirects: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: metricPrefix + "redirects_total", Help: "Requests for a region of another server.",
+			Name: metrics.Prefix + "redirects_total", Help: "Requests for a region of another server.",
 		}),
 		refusals: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: metricPrefix + "queue_refusals_total", Help: "Requests refused because the request queue was full.",
+			Name: metrics.Prefix + "queue_refusals_total", Help: "Requests refused because the request queue was full.",
 		}),
 	}
-	m.registry.MustRegister(latency, m.redirects, m.refusals, m,
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(latency, m.redirects, m.refusals)
+	m.latencyRegistry.MustRegister(latency)
 	return m
 }
 
@@ -54,19 +49,12 @@ func (s *Server) GetMetrics() prometheus.Gatherer {
 	return s.metrics.registry
 }
 
-// Describe sends nothing, which makes the collector unchecked.
-func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+// GetLatencyMetrics returns the request duration histograms alone.
+func (s *Server) GetLatencyMetrics() prometheus.Gatherer {
+	return s.metrics.latencyRegistry
+}
 
-// Collect samples the components. A name that ends in _total is a counter.
-func (m *metrics) Collect(samples chan<- prometheus.Metric) {
-	emit := func(name string, value uint64, help string) {
-		valueType := prometheus.GaugeValue
-		if strings.HasSuffix(name, "_total") {
-			valueType = prometheus.CounterValue
-		}
-		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), valueType, float64(value))
-	}
-	s := m.server
+func (s *Server) sampleComponents(emit metrics.Emit) {
 	n := s.current.Load()
 	engine, files, segments, log := s.engine.GetCounters(), s.files.GetCounters(), s.segments.GetCounters(), n.log.GetCounters()
 	catalog := s.catalogService.GetCounters()

@@ -82,7 +82,7 @@ type Server struct {
 	clientServer   *rpc.Server
 	catalogService *catalog.Service
 	queue          requestQueue
-	metrics        *metrics
+	metrics        *requestMetrics
 	diskFreeBytes  atomic.Int64
 
 	current atomic.Pointer[incarnation]
@@ -286,6 +286,11 @@ func (s *Server) CheckHealth() error {
 		return errors.New(s.getImpairment(current))
 	}
 	return nil
+}
+
+// GetCatalog returns the server's catalog replica.
+func (s *Server) GetCatalog() *catalog.Snapshot {
+	return s.catalog.GetSnapshot()
 }
 
 // WatchStopped returns a channel that is closed when the server can serve no

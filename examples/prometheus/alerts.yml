@@ -1,0 +1,49 @@
+# Alerts for a Prometheus job named regiondb that scrapes /metrics of every node.
+# docs/operations.md says what to do about each one.
+groups:
+  - name: regiondb
+    rules:
+      - alert: RegionsUnavailable
+        expr: regiondb_cluster_unavailable_regions > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} regions have no server"}
+      - alert: NoCoordinatorLeader
+        expr: absent(regiondb_cluster_servers)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No coordinator leads, so a failed server cannot be replaced"}
+      - alert: UnderReplicated
+        expr: regiondb_cluster_under_replicated > 0
+        for: 30m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} files or log segments have under three copies"}
+      - alert: NodeDown
+        expr: up{job="regiondb"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: ServerImpaired
+        expr: regiondb_cluster_impaired_servers > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} servers cannot write"}
+      - alert: DiskFillingUp
+        expr: predict_linear(regiondb_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within a day"}
+      - alert: ReadsMergeManySources
+        expr: rate(regiondb_merged_sources_total[5m]) / rate(regiondb_reads_total[5m]) > 4
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Compaction is behind on {{ $labels.instance }}"}
+      - alert: Overloaded
+        expr: rate(regiondb_queue_refusals_total[5m]) + rate(regiondb_refused_writes_total[5m]) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} refuses requests"}
+      - alert: DamagedCopies
+        expr: increase(regiondb_damaged_copies_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} returned corrupt data"}

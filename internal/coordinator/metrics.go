@@ -1,0 +1,49 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/metrics"
+)
+
+const scrapeTimeout = 2 * time.Second
+
+// SampleMetrics reports the coordinator's counters. The leader also reports the
+// state of the cluster.
+func (c *Coordinator) SampleMetrics(emit metrics.Emit) {
+	counters := c.GetCounters()
+	emit("coordinator_client_requests_total", counters.ClientRequestCount, "Data and location requests sent here by mistake.")
+	emit("coordinator_admin_requests_total", counters.AdminRequestCount, "Administrative requests.")
+	emit("coordinator_catalog_polls_total", counters.CatalogPollCount, "Catalog polls from servers.")
+	emit("fences_total", counters.FenceCount, "Incarnations fenced by this coordinator.")
+	emit("recovered_regions_total", counters.RecoveredRegionCount, "Regions reassigned after a failure.")
+	emit("moves_total", counters.MoveCount, "Completed region moves.")
+	emit("splits_total", counters.SplitCount, "Completed region splits.")
+	emit("merges_total", counters.MergeCount, "Completed region merges.")
+	emit("catalog_version", uint64(c.GetCatalog().GetVersion()), "Version of the catalog replica.")
+	if _, err := c.getLeader(); err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return // The absence of the gauges is itself an alert.
+	}
+	var downCount, impairedCount uint64
+	for _, server := range status.Servers {
+		if !server.Server.Live {
+			downCount++
+		} else if server.Impairment != "" {
+			impairedCount++
+		}
+	}
+	emit("cluster_servers", uint64(len(status.Servers)), "Registered servers.")
+	emit("cluster_down_servers", downCount, "Servers without a live incarnation.")
+	emit("cluster_impaired_servers", impairedCount, "Live servers that cannot make progress.")
+	emit("cluster_regions", status.RegionCount, "Regions of all tables.")
+	emit("cluster_unavailable_regions", status.UnavailableRegionCount, "Regions that no server has open.")
+	emit("cluster_under_replicated", status.UnderReplicatedCount, "Files and log segments with under three copies.")
+	emit("cluster_metastore_bytes", status.MetastoreBytes, "Size of the etcd database.")
+}
