@@ -227,6 +227,7 @@ func (c *Cluster) GetUsage(name string) (Usage, error) {
 func (c *Cluster) getLaunchOptions(current *description) Options {
 	options := current.Options
 	options.Executable, options.Detach = c.executable, c.detach
+	options.ServerCount = len(current.Seeds)
 	return options
 }
 
