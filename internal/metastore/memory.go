@@ -50,11 +50,7 @@ func (m *Memory) Txn(ctx context.Context, txn *Txn) (*TxnResult, error) {
 
 func (m *Memory) applyWrites(txn *Txn) {
 	revision, eventCount := m.revision+1, len(m.events)
-	deletes := slices.Clone(txn.Deletes)
-	for _, prefix := range txn.DeletePrefixes {
-		deletes = append(deletes, m.selectKeys(prefix, "")...)
-	}
-	for _, key := range deletes {
+	for _, key := range txn.Deletes {
 		if m.getEntry(key, revision).Revision != 0 {
 			m.appendEvent(Event{Entry: &Entry{Key: key, Revision: revision}, Deleted: true})
 		}

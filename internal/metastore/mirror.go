@@ -96,22 +96,17 @@ func (m *Mirror) Sync(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.WaitForRevision(ctx, result.Revision)
-}
-
-// WaitForRevision waits until the mirror has reached revision.
-func (m *Mirror) WaitForRevision(ctx context.Context, revision int64) error {
 	for {
 		m.mutex.RLock()
 		currentRevision, advanced := m.state.Revision, m.advanced
 		m.mutex.RUnlock()
-		if currentRevision >= revision {
+		if currentRevision >= result.Revision {
 			return nil
 		}
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			return fmt.Errorf("mirror is at revision %d, expected %d: %w", currentRevision, revision, ctx.Err())
+			return fmt.Errorf("mirror is at revision %d, expected %d: %w", currentRevision, result.Revision, ctx.Err())
 		}
 	}
 }

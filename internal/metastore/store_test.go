@@ -184,8 +184,7 @@ func TestValidateTxnNamesTheCause(t *testing.T) {
 	}{
 		{&Txn{Puts: []*Entry{put, put}}, "written twice"},
 		{&Txn{Puts: []*Entry{put}, Deletes: []string{"a/1"}}, "written twice"},
-		{&Txn{Puts: []*Entry{put}, DeletePrefixes: []string{"a/"}}, "written twice"},
-		{&Txn{DeletePrefixes: []string{""}}, "empty"},
+		{&Txn{Deletes: []string{""}}, "empty"},
 		{&Txn{Reads: []string{"\xff"}}, "not UTF-8"},
 		{&Txn{Puts: []*Entry{{Key: "a", Value: make([]byte, MaxTxnBytes)}}}, "bytes, limit"},
 		{tooMany, "operationCount=4097"},

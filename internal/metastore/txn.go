@@ -3,7 +3,6 @@ package metastore
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +10,7 @@ import (
 
 // ValidateTxn returns ErrInvalid for a transaction that no KV accepts.
 func ValidateTxn(txn *Txn) error {
-	keys := slices.Concat(txn.Deletes, txn.DeletePrefixes, txn.Reads)
+	keys := slices.Concat(txn.Deletes, txn.Reads)
 	for _, condition := range txn.Conditions {
 		keys = append(keys, condition.Key)
 	}
@@ -20,8 +19,7 @@ func ValidateTxn(txn *Txn) error {
 		written[key] = true
 	}
 	for _, put := range txn.Puts {
-		hasPrefix := func(prefix string) bool { return strings.HasPrefix(put.Key, prefix) }
-		if written[put.Key] || slices.ContainsFunc(txn.DeletePrefixes, hasPrefix) {
+		if written[put.Key] {
 			return fmt.Errorf("key %q is written twice: %w", put.Key, ErrInvalid)
 		}
 		written[put.Key] = true

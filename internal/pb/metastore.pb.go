@@ -150,15 +150,14 @@ func (x *MetastoreCondition) GetAnyRevision() bool {
 
 // MetastoreTxn is an atomic conditional write. It writes a key at most once.
 type MetastoreTxn struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Conditions     []*MetastoreCondition  `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	Puts           []*MetastoreEntry      `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
-	Deletes        []string               `protobuf:"bytes,3,rep,name=deletes,proto3" json:"deletes,omitempty"`
-	DeletePrefixes []string               `protobuf:"bytes,4,rep,name=delete_prefixes,json=deletePrefixes,proto3" json:"delete_prefixes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Conditions []*MetastoreCondition  `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Puts       []*MetastoreEntry      `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
+	Deletes    []string               `protobuf:"bytes,3,rep,name=deletes,proto3" json:"deletes,omitempty"`
 	// Keys to read after the writes, and also when a condition fails.
-	Reads []string `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"`
+	Reads []string `protobuf:"bytes,4,rep,name=reads,proto3" json:"reads,omitempty"`
 	// Yields to other transactions.
-	Background    bool `protobuf:"varint,6,opt,name=background,proto3" json:"background,omitempty"`
+	Background    bool `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,13 +209,6 @@ func (x *MetastoreTxn) GetPuts() []*MetastoreEntry {
 func (x *MetastoreTxn) GetDeletes() []string {
 	if x != nil {
 		return x.Deletes
-	}
-	return nil
-}
-
-func (x *MetastoreTxn) GetDeletePrefixes() []string {
-	if x != nil {
-		return x.DeletePrefixes
 	}
 	return nil
 }
@@ -967,17 +959,16 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\x12MetastoreCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12!\n" +
-	"\fany_revision\x18\x03 \x01(\bR\vanyRevision\"\xf9\x01\n" +
+	"\fany_revision\x18\x03 \x01(\bR\vanyRevision\"\xd0\x01\n" +
 	"\fMetastoreTxn\x12?\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x1f.regiondb.v1.MetastoreConditionR\n" +
 	"conditions\x12/\n" +
 	"\x04puts\x18\x02 \x03(\v2\x1b.regiondb.v1.MetastoreEntryR\x04puts\x12\x18\n" +
-	"\adeletes\x18\x03 \x03(\tR\adeletes\x12'\n" +
-	"\x0fdelete_prefixes\x18\x04 \x03(\tR\x0edeletePrefixes\x12\x14\n" +
-	"\x05reads\x18\x05 \x03(\tR\x05reads\x12\x1e\n" +
+	"\adeletes\x18\x03 \x03(\tR\adeletes\x12\x14\n" +
+	"\x05reads\x18\x04 \x03(\tR\x05reads\x12\x1e\n" +
 	"\n" +
-	"background\x18\x06 \x01(\bR\n" +
+	"background\x18\x05 \x01(\bR\n" +
 	"background\"\x85\x01\n" +
 	"\x12MetastoreTxnResult\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x1a\n" +

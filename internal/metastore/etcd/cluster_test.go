@@ -2,13 +2,17 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,18 +58,28 @@ func newCluster(t *testing.T, slotCount int) *testCluster {
 func startCluster(t *testing.T, slotCount int) *testCluster {
 	c := newCluster(t, slotCount)
 	for slot := range c.nodes {
-		c.startNode(slot, func(config *Config) { config.Bootstrap = true })
+		c.startNode(slot, allowBootstrap)
 	}
 	c.waitUntilReady(c.listSlots()...)
 	return c
 }
 
-// reserveAddress returns a free port below the range that the kernel assigns to
-// outgoing connections, so that it stays free while its member is stopped.
+func allowBootstrap(config *Config) { config.Bootstrap = true }
+
+func acceptRisk(config *Config) { config.AcceptRisk = true }
+
+// reserveAddress returns a free address that should stay free while its member
+// is stopped: the port is below the range of outgoing connections, and on Linux
+// the loopback address is the member's own.
 func reserveAddress(t *testing.T) string {
 	for {
-		listener, err := transport.TCP{}.Listen(fmt.Sprint("127.0.0.1:", 20000+drawID()/2%12000))
-		if err == nil {
+		host := "127.0.0.1"
+		if runtime.GOOS == "linux" {
+			host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+		}
+		listener, err := transport.TCP{}.Listen(fmt.Sprintf("%s:%d", host, 20000+rand.IntN(12000)))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
 			require.NoError(t, listener.Close())
 			return listener.Addr().String()
 		}

@@ -28,7 +28,9 @@ type Config struct {
 	Bootstrap bool
 	// Replace permits taking the slot from an occupant at other addresses.
 	Replace bool
-	// AcceptRisk calls Member.AcceptRisk at the start.
+	// AcceptRisk, on any one coordinator, lets the metastore restart from the
+	// logs of a majority, however many disks are empty. Writes that only the
+	// other coordinators have are lost. It lapses once the member serves.
 	AcceptRisk bool
 	Logger     *slog.Logger
 }

@@ -46,21 +46,20 @@ func TestRestartOfAllCoordinatorsKeepsWrites(t *testing.T) {
 
 func TestBootstrapIsExplicit(t *testing.T) {
 	c := newCluster(t, 3)
-	bootstrap := func(config *Config) { config.Bootstrap = true }
-	c.startNode(0, bootstrap)
-	c.startNode(1, bootstrap)
+	c.startNode(0, allowBootstrap)
+	c.startNode(1, allowBootstrap)
 	c.waitUntilAwaiting(0, "coordinator-2 at coordinator-2:1 does not answer")
 	c.startNode(2)
 	c.waitUntilAwaiting(0, "coordinator-2:1 is empty and was started without the bootstrap option")
 	c.stopNodes(2)
-	c.startNode(2, bootstrap)
+	c.startNode(2, allowBootstrap)
 	c.writeKeys(0, 5)
 
 	c.waitUntilReady(0, 1, 2)
 	c.stopNodes(0, 1, 2)
 	c.emptyDisk(0)
 	for slot := range c.nodes {
-		c.startNode(slot, bootstrap)
+		c.startNode(slot, allowBootstrap)
 	}
 	c.requireAllKeys(0, 1, 2)
 }
@@ -127,8 +126,7 @@ func TestOldDiskWaitsForTheMissingCoordinator(t *testing.T) {
 
 func TestAcceptRiskStartsFromAMajority(t *testing.T) {
 	c := prepareOldDisk(t)
-	c.startNodes(1)
-	c.nodes[1].AcceptRisk()
+	c.startNode(1, acceptRisk)
 	c.waitUntilAwaiting(1, "coordinator-2")
 	c.startNodes(2)
 	require.Equal(t, 1, c.countKeys(2))
@@ -176,10 +174,11 @@ func TestTwoEmptyDisksNeedTheOperator(t *testing.T) {
 	c.emptyDisk(1)
 	c.emptyDisk(2)
 	for slot := range c.nodes {
-		c.startNode(slot, func(config *Config) { config.Bootstrap = true })
+		c.startNode(slot, allowBootstrap)
 	}
 	c.waitUntilAwaiting(0, "coordinator-1:1 has no metastore log")
-	c.nodes[2].AcceptRisk()
+	c.stopNodes(2)
+	c.startNode(2, acceptRisk)
 	c.requireAllKeys(0, 1, 2)
 }
 

@@ -80,15 +80,9 @@ func convertTxn(txn *metastore.Txn) *etcdserverpb.TxnRequest {
 		}
 		request.Compare = append(request.Compare, compare)
 	}
-	appendDelete := func(start, end string) {
-		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{
-			RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(start), RangeEnd: []byte(end)}}})
-	}
 	for _, key := range txn.Deletes {
-		appendDelete(key, "")
-	}
-	for _, prefix := range txn.DeletePrefixes {
-		appendDelete(prefix, clientv3.GetPrefixRangeEnd(prefix))
+		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{
+			RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(key)}}})
 	}
 	for _, put := range txn.Puts {
 		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{

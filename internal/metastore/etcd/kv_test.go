@@ -24,10 +24,8 @@ func drawTxn(random *rand.Rand, revision int64) *metastore.Txn {
 		txn.Conditions = append(txn.Conditions, metastore.RequirePresent(drawKey()))
 	case 1:
 		txn.Conditions = append(txn.Conditions, metastore.RequireRevision(drawKey(), revision*random.Int64N(2)))
-	case 2:
-		txn.Deletes = []string{drawKey()}
-	case 3:
-		txn.DeletePrefixes = []string{fmt.Sprintf("test/%d/", random.IntN(3))}
+	case 2, 3:
+		txn.Deletes = []string{drawKey(), drawKey()}
 	}
 	for range random.IntN(3) {
 		txn.Puts = append(txn.Puts, &metastore.Entry{Key: drawKey(), Value: fmt.Append(nil, random.Int())})

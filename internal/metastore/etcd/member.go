@@ -132,29 +132,12 @@ func (m *Member) IsLeader() bool {
 	return serving != nil && serving.isLeader()
 }
 
-// GetLeaderName returns the name of the leader, or "" if none is known.
-func (m *Member) GetLeaderName() string {
-	if serving := m.serving.Load(); serving != nil {
-		if leader := serving.server.Cluster().Member(serving.server.Leader()); leader != nil {
-			return leader.Name
-		}
-	}
-	return ""
-}
-
 // GetAwaited says what keeps the member from serving, naming the machines.
 func (m *Member) GetAwaited() []string {
 	if awaited := m.awaited.Load(); awaited != nil && !m.IsReady() {
 		return *awaited
 	}
 	return nil
-}
-
-// AcceptRisk lets the metastore restart from the logs of a majority of the
-// coordinators, however many of their disks are empty. Writes are lost if only
-// the other coordinators have them. The permission ends once the member serves.
-func (m *Member) AcceptRisk() {
-	m.acceptRisk.Store(!m.IsReady())
 }
 
 func (m *Member) getServing() (*instance, error) {
