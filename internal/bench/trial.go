@@ -83,11 +83,20 @@ func (l *leader) measureTrial(ctx context.Context, trial generator.Trial, clock 
 	return maintenanceErrors, err
 }
 
+// followProgress reports once a second, or less often while the generators are
+// slow to answer.
 func (l *leader) followProgress(ctx context.Context, w *workload.Workload, clock traffic.Clock) {
-	for at := time.Second - w.WarmupSeconds.ToDuration(); at <= w.DurationSeconds.ToDuration() && clock.WaitUntil(ctx, at); at += time.Second {
-		// A generator that fails here also fails the trial, which reports it.
-		if progress, err := l.fleet.TakeProgress(ctx); err == nil {
-			l.Observer.ShowProgress(at, progress)
+	previousAt := -w.WarmupSeconds.ToDuration()
+	for at := previousAt + time.Second; at <= w.DurationSeconds.ToDuration() && clock.WaitUntil(ctx, at); at += time.Second {
+		progress, err := l.fleet.TakeProgress(ctx)
+		if err != nil {
+			return // the trial fails too, and reports it
 		}
+		at += (clock.GetTime() - at).Truncate(time.Second)
+		secondCount := int64((at - previousAt) / time.Second)
+		progress.ReadCount /= secondCount
+		progress.WriteCount /= secondCount
+		l.Observer.ShowProgress(at, progress)
+		previousAt = at
 	}
 }

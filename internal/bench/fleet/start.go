@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/bench/driver"
@@ -53,6 +54,9 @@ func StartProcesses(ctx context.Context, count int, environment []string, getArg
 	for index := 0; index < count && err == nil; index++ {
 		command := exec.Command(executable, getArguments(listener.Addr().String(), Identity{index, count})...)
 		command.Env, command.Stderr = slices.Concat(environment, os.Environ()), os.Stderr
+		// Linux divides the CPU between sessions first. In the leader's session, all
+		// generators together would get the share of a single server.
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		if err = command.Start(); err == nil {
 			children = append(children, command.Process)
 			f.running.Go(func() { abortJoin(fmt.Errorf("generator %d exited: %w", index, command.Wait())) })

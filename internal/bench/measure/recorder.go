@@ -154,8 +154,8 @@ func (r *Recorder) Record(request *traffic.Request, outcome *Outcome) {
 // Progress describes a running trial.
 type Progress struct {
 	// These cover the requests that finished since the previous call.
-	ReadCount, WriteCount, OtherCount int64
-	ReadLatency                       Histogram
+	ReadCount, WriteCount int64
+	ReadLatency           Histogram
 	// These cover the whole trial.
 	FailedCount, WrongCount int64
 }
@@ -164,7 +164,6 @@ type Progress struct {
 func (p *Progress) Merge(other *Progress) {
 	p.ReadCount += other.ReadCount
 	p.WriteCount += other.WriteCount
-	p.OtherCount += other.OtherCount
 	p.ReadLatency.Merge(other.ReadLatency)
 	p.FailedCount += other.FailedCount
 	p.WrongCount += other.WrongCount
@@ -192,8 +191,6 @@ func (r *Recorder) TakeProgress() Progress {
 			}
 		case log.operation.Type.IsWrite():
 			progress.WriteCount += count
-		default:
-			progress.OtherCount += count
 		}
 	}
 	progress.ReadLatency = readLatency.export()
