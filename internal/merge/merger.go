@@ -167,17 +167,29 @@ func (m *merger) isAtEnd() bool {
 // next moves to the next row and reports whether there is one.
 func (m *merger) next() (bool, error) {
 	for !m.isAtEnd() {
-		winner := &m.cursors[m.winner]
-		if winner.iterator != nil || m.winner >= m.firstHidden {
+		// A bound is not a row: a page that ended at one might barely advance.
+		if m.cursors[m.winner].iterator != nil {
 			return true, m.collectDeltas()
 		}
-		near, _ := m.orient(m.request.Keys)
-		if err := m.seekCursor(winner, near); err != nil {
+		if err := m.seekWinner(); err != nil {
 			return false, err
 		}
 		m.replay()
 	}
 	return false, nil
+}
+
+// seekWinner moves the winner past the range tombstone that hides it, or else
+// opens it.
+func (m *merger) seekWinner() error {
+	winner := &m.cursors[m.winner]
+	boundary, _ := m.orient(m.request.Keys)
+	if m.winner >= m.firstHidden {
+		if boundary = m.hiddenUntil; len(boundary) == 0 {
+			return winner.setDelta(nil, nil)
+		}
+	}
+	return m.seekCursor(winner, boundary)
 }
 
 // collectDeltas moves every cursor past the winner's key.
@@ -187,14 +199,11 @@ func (m *merger) collectDeltas() error {
 	for {
 		var err error
 		switch winner := &m.cursors[m.winner]; {
+		case winner.iterator == nil:
+			err = m.seekWinner()
 		case m.winner >= m.firstHidden:
 			m.stats.SkippedCount++
-			if winner.key = nil; len(m.hiddenUntil) > 0 {
-				err = m.seekCursor(winner, m.hiddenUntil)
-			}
-		case winner.iterator == nil:
-			near, _ := m.orient(m.request.Keys)
-			err = m.seekCursor(winner, near)
+			err = m.seekWinner()
 		case isComplete:
 			m.stats.SkippedCount++
 			err = winner.setDelta(winner.iterator.Next())

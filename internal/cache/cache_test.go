@@ -1,0 +1,115 @@
+package cache_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cache"
+)
+
+const (
+	capacityBytes = 16 << 20
+	// blockCapacity is about the number of test blocks that fill the cache.
+	blockCapacity = capacityBytes / 4400
+)
+
+func newBlock(number int) []byte {
+	return bytes.Repeat(binary.LittleEndian.AppendUint64(nil, uint64(number)), 512+number%64)
+}
+
+func newKey(number int) cache.Key { return cache.Key{1, uint64(number % 7), uint64(number) * 2048} }
+
+// readBlocks reads the blocks [start, end) through the cache and returns the
+// fraction of hits.
+func readBlocks(blocks *cache.Cache, start, end int, priority cache.Priority) float64 {
+	hitCount := 0
+	for number := start; number < end; number++ {
+		if blocks.Get(newKey(number), priority) != nil {
+			hitCount++
+		} else {
+			blocks.Put(newKey(number), newBlock(number), priority)
+		}
+	}
+	return float64(hitCount) / float64(end-start)
+}
+
+func TestHitReturnsCopyWithoutAllocating(t *testing.T) {
+	blocks := cache.New(capacityBytes)
+	require.Zero(t, blocks.GetCounters().UsedBytes)
+	require.Nil(t, blocks.Get(newKey(1), cache.High))
+	block := newBlock(1)
+	blocks.Put(newKey(1), block, cache.High)
+	clear(block)
+	require.Equal(t, newBlock(1), blocks.Get(newKey(1), cache.High))
+	counters := blocks.GetCounters()
+	require.Equal(t, [2]uint64{1, 1}, [2]uint64{counters.HitCount, counters.MissCount})
+	require.Zero(t, testing.AllocsPerRun(100, func() { blocks.Get(newKey(1), cache.High) }))
+}
+
+func TestOversizedBlockIsReturnedUncached(t *testing.T) {
+	blocks, block := cache.New(capacityBytes), make([]byte, cache.MaxBlockBytes+1)
+	require.Equal(t, block, blocks.Put(newKey(1), block, cache.High))
+	require.Nil(t, blocks.Get(newKey(1), cache.High))
+}
+
+func TestScanDoesNotEvictBlocksOfGets(t *testing.T) {
+	blocks, hotCount := cache.New(capacityBytes), blockCapacity*8/10
+	readBlocks(blocks, 0, hotCount, cache.High)
+	readBlocks(blocks, hotCount, 10*blockCapacity, cache.Low)
+	require.Greater(t, readBlocks(blocks, 0, hotCount, cache.High), 0.99)
+	require.LessOrEqual(t, blocks.GetCounters().UsedBytes, uint64(capacityBytes))
+}
+
+func TestScanUsesFreeMemory(t *testing.T) {
+	blocks := cache.New(capacityBytes)
+	readBlocks(blocks, 0, blockCapacity*8/10, cache.Low)
+	require.Greater(t, readBlocks(blocks, 0, blockCapacity*8/10, cache.Low), 0.99)
+}
+
+func TestReferencedBlocksOutliveColdOnes(t *testing.T) {
+	blocks, hotCount := cache.New(capacityBytes), 100
+	readBlocks(blocks, 0, hotCount, cache.High)
+	for start := hotCount; start < 10*blockCapacity; start += blockCapacity / 2 {
+		require.Greater(t, readBlocks(blocks, 0, hotCount, cache.High), 0.99)
+		readBlocks(blocks, start, start+blockCapacity/2, cache.High)
+	}
+}
+
+func TestReserveEvicts(t *testing.T) {
+	blocks := cache.New(capacityBytes)
+	readBlocks(blocks, 0, 2*blockCapacity, cache.High)
+	blocks.Reserve(capacityBytes / 2)
+	require.EqualValues(t, capacityBytes/2, blocks.GetCounters().UsedBytes)
+	blocks.Reserve(-capacityBytes / 2)
+	readBlocks(blocks, 0, 2*blockCapacity, cache.High)
+	require.EqualValues(t, capacityBytes, blocks.GetCounters().UsedBytes)
+}
+
+func TestConcurrentEvictionNeverReturnsWrongBlock(t *testing.T) {
+	for _, capacity := range []int64{0, 1 << 20, 64 << 20} {
+		blocks := cache.New(capacity)
+		var group sync.WaitGroup
+		for range 4 {
+			group.Go(func() {
+				for range 15_000 {
+					number, priority := rand.IntN(int(capacity/2048)+200), cache.Priority(rand.IntN(2))
+					block := blocks.Get(newKey(number), priority)
+					if block == nil {
+						block = blocks.Put(newKey(number), newBlock(number), priority)
+					}
+					if !assert.True(t, bytes.Equal(newBlock(number), block), "block %d", number) {
+						return
+					}
+				}
+			})
+		}
+		group.Wait()
+		require.NotZero(t, blocks.GetCounters().EvictedBytes)
+	}
+}
