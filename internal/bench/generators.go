@@ -18,14 +18,13 @@ import (
 const (
 	// generatorGCPercent trades memory for rarer collections, which delay sends.
 	generatorGCPercent = 400
-	// ratePerGenerator is the rate above which one dispatcher falls behind.
-	ratePerGenerator = 60_000
+	// A generator has maxThreadCount threads for up to ratePerGenerator requests a
+	// second. More threads spin in the scheduler (journal/load-generator.md).
+	maxThreadCount   = 4
+	ratePerGenerator = 45_000
 	// connectionFraction of a process's descriptors may be connections to
 	// servers. The rest covers the overlap of old and new clients at a reset.
 	connectionFraction = 0.75
-	// coresPerSearchGenerator sizes the fleet of a search, whose rate is unknown.
-	coresPerSearchGenerator = 5
-	minGeneratorThreadCount = 4
 )
 
 // startGenerators starts the generators, or waits for the operator's.
@@ -47,8 +46,7 @@ func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, 
 	if err != nil {
 		return nil, err
 	}
-	// Together the generators get one thread per core; more would only spin.
-	threadCount := max(min(minGeneratorThreadCount, runtime.NumCPU()), runtime.NumCPU()/count)
+	threadCount := min(max(2, runtime.NumCPU()/count), maxThreadCount)
 	environment := []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
 	subcommand := strings.Fields(command.CommandPath())[1:]
 	return fleet.StartProcesses(ctx, count, environment, func(leaderAddress string, identity fleet.Identity) []string {
@@ -70,7 +68,8 @@ func (f *commandFlags) chooseGeneratorCount() (int, error) {
 	countByDescriptors := float64(w.Clients) * float64(w.Cluster.Servers) / (connectionFraction * float64(descriptors.Cur))
 	countByRate := min(w.GetTotalRate()*f.RateScale/ratePerGenerator, float64(runtime.NumCPU()))
 	if f.ReadP99Limit > 0 {
-		countByRate = max(countByRate, float64(runtime.NumCPU()/coresPerSearchGenerator))
+		// The rates of a search are not known in advance.
+		countByRate = max(countByRate, float64(runtime.NumCPU()/maxThreadCount))
 	}
 	return min(int(math.Ceil(max(1, countByDescriptors, countByRate))), w.Clients), nil
 }

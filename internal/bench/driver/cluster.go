@@ -34,16 +34,18 @@ type Status struct {
 type Counter string
 
 // The counters that the report interprets. A store omits those it does not have,
-// and may add its own. All but RSSBytes and StoredBytes are cumulative.
+// and may add its own. All but the last three are cumulative.
 const (
 	CPUSeconds          Counter = "cpu_seconds"
-	RSSBytes            Counter = "rss_bytes"
 	FlushCount          Counter = "flush_count"
 	CompactionCount     Counter = "compaction_count"
 	ReadCount           Counter = "read_count"
 	SourcesMergedCount  Counter = "sources_merged_count"
 	CatalogRequestCount Counter = "catalog_request_count"
 	DiskReadBytes       Counter = "disk_read_bytes"
+	RSSBytes            Counter = "rss_bytes"
+	// StartTime is any value that changes when the process restarts.
+	StartTime Counter = "start_time"
 	// StoredBytes is the size of one copy of the node's regions.
 	StoredBytes Counter = "stored_bytes"
 )

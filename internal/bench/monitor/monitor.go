@@ -40,19 +40,23 @@ func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
 		if previous[name] == nil {
 			previous[name] = driver.Counters{}
 		}
+		isRestarted := counters[driver.StartTime] != 0 && counters[driver.StartTime] != previous[name][driver.StartTime]
 		for counter, value := range counters {
 			base, isKnown := previous[name][counter]
-			previous[name][counter] = value
 			switch {
+			case counter == driver.StartTime:
 			case counter == driver.RSSBytes:
 				s.MaxRSSBytes = max(s.MaxRSSBytes, value)
 			case counter == driver.StoredBytes:
 				s.StoredBytes += value
-			case value < base: // the process restarted
+			case value < base && isRestarted:
 				s.Increases[counter] += value
+			case value < base:
+				continue // two overlapping samples were answered in reverse order
 			case isKnown:
 				s.Increases[counter] += value - base
 			}
+			previous[name][counter] = value
 		}
 	}
 }

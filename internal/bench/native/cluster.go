@@ -179,6 +179,7 @@ func convertMetrics(values map[string]float64) driver.Counters {
 	counters := driver.Counters{
 		driver.CPUSeconds:          values["process_cpu_seconds_total"],
 		driver.RSSBytes:            values["process_resident_memory_bytes"],
+		driver.StartTime:           values["process_start_time_seconds"],
 		driver.FlushCount:          values["regiondb_flushes_total"],
 		driver.CompactionCount:     values["regiondb_compactions_total"],
 		driver.ReadCount:           values["regiondb_reads_total"],
