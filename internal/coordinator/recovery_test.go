@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
+	"github.com/kobalt-grid/regiondb/internal/wal"
 )
 
 func TestKilledServersRegionsMoveTogetherAfterItsLease(t *testing.T) {
@@ -264,17 +265,22 @@ func TestDeadLogIsRepairedWhileManifestsNeedIt(t *testing.T) {
 		}
 		return next()
 	}
-	runCluster(t, memcluster.Options{ServerCount: 8, Interceptor: blockFlushes}, 1, func(t *testing.T, f *fixture) {
+	runCluster(t, memcluster.Options{ServerCount: 8, Interceptor: blockFlushes}, 8, func(t *testing.T, f *fixture) {
 		isFlushBlocked.Store(true)
-		f.writeRows("only in the first log")
-		// Without repair, five failures would destroy at least its first three copies.
-		f.KillServer(f.listRegions()[0].Server)
-		for range 4 {
-			time.Sleep(30 * time.Second)
-			f.KillServer(f.listRegions()[0].Server)
+		f.writeRows("only in a log")
+		// Later failures take copies of the logs that earlier ones left behind.
+		names := slices.Sorted(maps.Keys(f.Servers))
+		for _, name := range names[:5] {
+			f.KillServer(name)
+			f.requireRows()
+			f.waitUntil("no log has a copy on "+name, func() bool {
+				index := slices.IndexFunc(f.getStatus().Servers, func(s *pb.ServerStatus) bool { return s.Server.Name == name })
+				isReferenced, err := wal.IsServerReferenced(t.Context(), wal.Environment{Metastore: f.Metastore}, f.getStatus().Servers[index].Server.Id)
+				require.NoError(t, err)
+				return !isReferenced
+			})
 		}
-		f.requireRows()
-		require.Equal(t, 8, f.countKeys("incarnation/"))
+		require.Greater(t, f.countKeys("incarnation/"), 3)
 
 		isFlushBlocked.Store(false)
 		f.waitUntil("the dead incarnations are deleted", func() bool { return f.countKeys("incarnation/") == 3 })
