@@ -58,14 +58,7 @@ func main() {
 	flag.IntVar(&o.replyBytes, "reply-bytes", 200, "size of a reply")
 	flag.DurationVar(&o.duration, "duration", 2*time.Second, "length of the measurement")
 	flag.StringVar(&o.certificateDirectory, "certs", "", "use TLS, with certificates that are created in this directory")
-	var epoll transport.EpollTCP
-	flag.StringVar(&epoll.Mode, "epoll", "", "serve from event loops that wait as nested, syscall or raw")
-	flag.StringVar(&epoll.LoopCount, "loops", "", "number of event loops")
 	flag.Parse()
-	var base transport.Network = transport.TCP{}
-	if epoll.Mode != "" {
-		base = epoll
-	}
 	credentials, err := createCredentials(o.certificateDirectory)
 	if err != nil {
 		log.Fatal(err)
@@ -74,7 +67,7 @@ func main() {
 	if o.isServer {
 		run = runServer
 	}
-	if err := run(o, credentials.NewClientNetwork(base)); err != nil {
+	if err := run(o, credentials.NewClientNetwork(transport.TCP{})); err != nil {
 		log.Fatal(err)
 	}
 }
