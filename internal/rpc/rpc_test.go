@@ -339,3 +339,44 @@ func TestAcceptSurvivesDescriptorExhaustion(t *testing.T) {
 	newEchoServer(t).Serve(&exhaustedListener{listener, 3})
 	requireEcho(t, newTestClient(t, transport.TCP{}, listener))
 }
+
+// The end of the stream raises no event of its own when it arrives together with data.
+func TestEndOfStreamBehindAReplyFailsTheOtherCalls(t *testing.T) {
+	listener := openListener(t, transport.TCP{}, "127.0.0.1:0")
+	client := newTestClient(t, transport.TCP{}, listener)
+	isReading, isClosed, result := make(chan struct{}), make(chan struct{}), make(chan error)
+	client.Send(methodEcho, nil, func([]byte, error) {
+		close(isReading)
+		<-isClosed
+	})
+	client.Send(methodEcho, nil, func([]byte, error) {})
+	client.Send(methodEcho, nil, func(_ []byte, err error) { result <- err })
+
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	require.NoError(t, exchangeHandshake(conn))
+	_, err = io.CopyN(io.Discard, conn, 3*headerBytes)
+	require.NoError(t, err)
+	_, err = conn.Write(appendFrame(nil, header{callID: 1}, nil))
+	require.NoError(t, err)
+	<-isReading
+	_, err = conn.Write(appendFrame(nil, header{callID: 2}, nil))
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+	close(isClosed)
+	requireFailure(t, <-result, FailureReset, true)
+}
+
+func TestPoolSharesClientsAndClosesThem(t *testing.T) {
+	_, client := startTCPPair(t)
+	pool := NewPool(transport.TCP{})
+	pooled := pool.GetClient(client.GetAddress())
+	require.Same(t, pooled, pool.GetClient(client.GetAddress()))
+	lost, err := pooled.Connect(t.Context())
+	require.NoError(t, err)
+	pooled.Disconnect()
+	<-lost
+	requireEcho(t, pooled)
+	pool.Close()
+	requireFailure(t, callWithTimeout(t, pooled, methodEcho), FailureCanceled, false)
+}
