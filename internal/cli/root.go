@@ -50,6 +50,7 @@ func NewRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newCertificatesCommand(),
 		newBenchCommand(),
+		newVerifyCommand(),
 		newDemoCommand(),
 	)
 	return root

@@ -150,7 +150,7 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	if err := c.spawnNodes(ctx, names...); err != nil {
 		return err
 	}
-	if err := c.waitUntilHealthy(ctx, names...); err != nil {
+	if err := c.WaitUntilHealthy(ctx, names...); err != nil {
 		return err
 	}
 	err := c.updateDescription(func(current *description) error {

@@ -10,9 +10,9 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// KillNode sends SIGKILL to the node and returns when its process is gone.
-func (c *Cluster) KillNode(name string) error {
-	return c.stopNodes(context.Background(), syscall.SIGKILL, name)
+// KillNode sends SIGKILL to each named node and returns when they are gone.
+func (c *Cluster) KillNode(names ...string) error {
+	return c.stopNodes(context.Background(), syscall.SIGKILL, names...)
 }
 
 // PauseNode freezes the node's process.

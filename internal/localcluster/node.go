@@ -37,7 +37,7 @@ func (c *Cluster) StartNode(ctx context.Context, name string) error {
 	if err := c.SpawnNode(ctx, name); err != nil {
 		return err
 	}
-	return c.waitUntilHealthy(ctx, name)
+	return c.WaitUntilHealthy(ctx, name)
 }
 
 // SpawnNode starts the node's process, unless it runs already.
@@ -51,6 +51,12 @@ func (c *Cluster) SpawnNode(ctx context.Context, name string) error {
 // StopNode stops a node cleanly.
 func (c *Cluster) StopNode(ctx context.Context, name string) error {
 	return c.stopNodes(ctx, syscall.SIGTERM, name)
+}
+
+// IsNodeRunning reports whether the node has a process, paused or not.
+func (c *Cluster) IsNodeRunning(name string) bool {
+	node, err := c.GetNode(name)
+	return err == nil && isRunning(node.PID, node.DataDirectory)
 }
 
 // declareNode adds a node to current and returns its name.
@@ -113,7 +119,7 @@ func (c *Cluster) spawnProcess(ctx context.Context, current *description, node *
 	if err := os.MkdirAll(node.DataDirectory, 0o755); err != nil {
 		return err
 	}
-	started, err := startChild(c.getLaunchOptions(current), c.getLogPath(node.Name), c.buildArguments(current, node))
+	started, err := startChild(c.getLaunchOptions(current), c.GetLogPath(node.Name), c.buildArguments(current, node))
 	if err != nil {
 		return err
 	}
@@ -163,7 +169,8 @@ func (c *Cluster) getLastChild(name string) *child {
 	return nil
 }
 
-func (c *Cluster) getLogPath(name string) string {
+// GetLogPath returns the file with the output of all processes of the node.
+func (c *Cluster) GetLogPath(name string) string {
 	return filepath.Join(c.directory, name, "node.log")
 }
 

@@ -27,9 +27,9 @@ func (c *Cluster) OpenClient() (*client.Client, error) {
 	return client.Open(client.Config{Seeds: c.GetSeeds(), TLS: credentials.NewDialConfig()})
 }
 
-// waitUntilHealthy polls the /healthz of each node. It fails at once when one
+// WaitUntilHealthy polls the /healthz of each node. It fails at once when one
 // of their processes exits.
-func (c *Cluster) waitUntilHealthy(ctx context.Context, names ...string) error {
+func (c *Cluster) WaitUntilHealthy(ctx context.Context, names ...string) error {
 	credentials, err := security.Load(c.GetCertificateDirectory())
 	if err != nil {
 		return err
@@ -45,7 +45,7 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, names ...string) error {
 	return waitUntil(ctx, func() error {
 		for _, name := range names {
 			if started := c.getLastChild(name); started != nil && started.hasExited() {
-				return permanentError{fmt.Errorf("%s exited; the end of %s:\n%s", name, c.getLogPath(name), c.readLogTail(name))}
+				return permanentError{fmt.Errorf("%s exited; the end of %s:\n%s", name, c.GetLogPath(name), c.readLogTail(name))}
 			}
 		}
 		for ; len(names) > 0; names = names[1:] {
@@ -54,7 +54,7 @@ func (c *Cluster) waitUntilHealthy(ctx context.Context, names ...string) error {
 				err = probeHealth(prober, scheme+"://"+node.HTTPAddress+"/healthz")
 			}
 			if err != nil {
-				return fmt.Errorf("%s is not healthy (see %s): %w", names[0], c.getLogPath(names[0]), err)
+				return fmt.Errorf("%s is not healthy (see %s): %w", names[0], c.GetLogPath(names[0]), err)
 			}
 		}
 		return nil
@@ -75,7 +75,7 @@ func probeHealth(prober *http.Client, url string) error {
 }
 
 func (c *Cluster) readLogTail(name string) []byte {
-	content, err := os.ReadFile(c.getLogPath(name))
+	content, err := os.ReadFile(c.GetLogPath(name))
 	if err != nil {
 		return []byte(err.Error())
 	}
