@@ -253,12 +253,32 @@ func (l *testLog) appendRecord(payloadBytes int) error {
 		}
 		if err == nil {
 			l.acknowledgedCount++
+			l.checkRecoverable(l.positions[sequence-1])
 		}
 	})
 	if err == nil {
 		l.payloadSizes, l.positions = append(l.payloadSizes, payloadBytes), append(l.positions, position)
 	}
 	return err
+}
+
+// checkRecoverable checks, as a record is acknowledged, that a recovery from the
+// stored state would look where it is.
+func (l *testLog) checkRecoverable(position uint64) {
+	state, err := Environment{Metastore: l.cluster.metadata.GetKV()}.getState(context.Background(), l.incarnation)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil {
+		l.cluster.Error(err)
+		return
+	}
+	if position < max(state.ClosedPosition, l.closed.startPosition) {
+		return
+	}
+	holders := l.closed.segments[len(l.closed.segments)-1].holders
+	if !slices.ContainsFunc(state.OpenSegments, func(open *pb.OpenSegment) bool { return slices.EqualFunc(open.Replicas, holders, isSameProcess) }) {
+		l.cluster.Errorf("position %d is acknowledged by %v, but the stored state is %v", position, holders, state)
+	}
 }
 
 func (l *testLog) getAcknowledgedCount() int {

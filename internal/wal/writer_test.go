@@ -205,6 +205,21 @@ func TestRotationSpreadsSegmentsAndTruncationFreesSpace(t *testing.T) {
 	})
 }
 
+func TestRotatedSegmentStaysRegisteredWhileItHasPendingRecords(t *testing.T) {
+	runCluster(t, 14, 1, func(c *testCluster) {
+		c.fabric.SetDelay(10*time.Millisecond, 10*time.Millisecond)
+		log := c.startLog(c.nodes[0])
+		first := log.listActiveNodes()
+		for range 12 {
+			require.NoError(c, log.appendRecord(1<<20))
+			time.Sleep(time.Millisecond)
+		}
+		require.NotEqual(c, first, log.listActiveNodes())
+		require.Zero(c, log.getAcknowledgedCount())
+		log.waitUntilAcknowledged() // each acknowledgment runs checkRecoverable
+	})
+}
+
 func TestWriterRepairsLostCopies(t *testing.T) {
 	faults := map[string]func(c *testCluster, peer *testNode){
 		"destroyed machine":             func(c *testCluster, peer *testNode) { c.killNode(peer); c.fenceNode(peer) },
