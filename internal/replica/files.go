@@ -106,7 +106,10 @@ func (s *Store) startFile() (*journalFile, vfs.File, error) {
 	}
 	s.files, s.activeFile = append(s.files, file), file
 	s.mutex.Unlock()
-	sendSignal(s.grown)
+	select {
+	case s.grown <- struct{}{}:
+	default:
+	}
 
 	openFile := s.config.FS.CreateFile
 	if spare != nil {

@@ -16,9 +16,6 @@ const (
 	maxQueuedBytes = 96 << 20
 	// maxIdleBufferBytes is the largest queue buffer that outlives a small group.
 	maxIdleBufferBytes = 2 << 20
-	// syncInterval is how long after the start of a sync a paced append waits
-	// for appends of other writers.
-	syncInterval = time.Millisecond
 	// largeGroupBytes is the size at which the cost of a sync no longer matters.
 	largeGroupBytes = 128 << 10
 	// zeroedStepBytes is how far a file grows at once for small groups. The
@@ -29,14 +26,12 @@ const (
 	stuckDiskTimeout = 2 * time.Second
 )
 
-// AppendMode says who appends and how soon the sync must start.
+// AppendMode says who appends.
 type AppendMode uint8
 
 const (
-	// AppendImmediate is a writer's append that is synced at once.
-	AppendImmediate AppendMode = iota
-	// AppendPaced is a busy writer's append, which may wait briefly to share a sync.
-	AppendPaced
+	// AppendWrite is the append of a log's writer.
+	AppendWrite AppendMode = iota
 	// AppendCopy restores a lost copy, and is accepted for a sealed log too.
 	AppendCopy
 )
@@ -63,14 +58,8 @@ type pendingAppend struct {
 
 // appendGroup is the appends that share one write and one sync.
 type appendGroup struct {
-	data     []byte
-	appends  []pendingAppend
-	isUrgent bool
-}
-
-type appendQueue struct {
-	appendGroup
-	syncStart time.Time // of the group being synced, or zero
+	data    []byte
+	appends []pendingAppend
 }
 
 // Append copies request.Records and returns without blocking. Unless it returns
@@ -93,10 +82,7 @@ func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
 		}
 		queue.data = appendEntry(queue.data, added)
 	}
-	queue.isUrgent = queue.isUrgent || request.Mode != AppendPaced || len(queue.data) >= largeGroupBytes
-	if queue.isUrgent || len(queue.appends) == 1 {
-		sendSignal(s.wake)
-	}
+	s.queueChanged.Signal()
 	return nil
 }
 
@@ -115,7 +101,7 @@ func (s *Store) checkAppend(request AppendRequest) error {
 		return rpc.Errorf(rpc.CodeWrongServer, "append on server %d: processID=%x, expected %x", serverID, request.ProcessID, s.config.ProcessID)
 	case len(s.queue.data) >= maxQueuedBytes:
 		return rpc.Errorf(rpc.CodeOverloaded, "append on server %d: %d bytes are queued", serverID, len(s.queue.data))
-	case request.Mode == AppendCopy && !s.queue.syncStart.IsZero() && time.Since(s.queue.syncStart) > stuckDiskTimeout:
+	case request.Mode == AppendCopy && !s.syncStart.IsZero() && time.Since(s.syncStart) > stuckDiskTimeout:
 		return rpc.Errorf(rpc.CodeInternal, "append on server %d: a sync has taken over %v", serverID, stuckDiskTimeout)
 	}
 	return s.checkSeal(request.Mode, request.Incarnation)
@@ -130,10 +116,8 @@ func (s *Store) checkSeal(mode AppendMode, incarnation uint64) error {
 
 // journalWriter is the state of the journal goroutine.
 type journalWriter struct {
-	store         *Store
-	group         appendGroup
-	timer         *time.Timer
-	lastSyncStart time.Time
+	store *Store
+	group appendGroup
 
 	file      *journalFile // nil before the first write and after an error
 	handle    vfs.File
@@ -143,7 +127,7 @@ type journalWriter struct {
 
 func (s *Store) runJournal() {
 	defer close(s.stopped)
-	writer := journalWriter{store: s, timer: time.NewTimer(0)}
+	writer := journalWriter{store: s}
 	defer writer.closeFile()
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for writer.takeGroup() {
@@ -158,39 +142,23 @@ func (s *Store) runJournal() {
 	}
 }
 
-// takeGroup waits until the queued appends are due and moves them to w.group.
-// It returns false when the store is closed and the queue is empty.
+// takeGroup waits for queued appends and moves them to w.group. It returns
+// false when the store is closed and the queue is empty.
 func (w *journalWriter) takeGroup() bool {
 	s := w.store
-	for {
-		s.mutex.Lock()
-		isEmpty, isClosed := len(s.queue.appends) == 0, s.isClosed
-		now := time.Now()
-		delay := syncInterval - now.Sub(w.lastSyncStart)
-		if !isEmpty && (s.queue.isUrgent || delay <= 0) {
-			w.group, s.queue.appendGroup = s.queue.appendGroup, w.group
-			w.lastSyncStart, s.queue.syncStart = now, now
-			if s.retiresActiveFile || w.offset >= targetFileBytes {
-				w.file, s.retiresActiveFile = nil, false
-			}
-			s.mutex.Unlock()
-			return true
-		}
-		s.mutex.Unlock()
-		switch {
-		case !isEmpty:
-			w.timer.Reset(delay)
-			select {
-			case <-w.timer.C:
-			case <-s.wake:
-				w.timer.Stop()
-			}
-		case isClosed:
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.queue.appends) == 0 {
+		if s.isClosed {
 			return false
-		default:
-			<-s.wake
 		}
+		s.queueChanged.Wait()
 	}
+	w.group, s.queue, s.syncStart = s.queue, w.group, time.Now()
+	if s.retiresActiveFile || w.offset >= targetFileBytes {
+		w.file, s.retiresActiveFile = nil, false
+	}
+	return true
 }
 
 // writeGroup writes and syncs the group, and returns its offset in w.file.
@@ -230,7 +198,7 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 func (w *journalWriter) finishGroup(offset int64, err error) {
 	s, appends := w.store, w.group.appends
 	s.mutex.Lock()
-	s.queue.syncStart = time.Time{}
+	s.syncStart = time.Time{}
 	if err == nil && len(w.group.data) > 0 {
 		w.file.sizeBytes = w.sizeBytes
 		s.counters.SyncCount++

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
@@ -46,7 +47,6 @@ type Counters struct {
 type Store struct {
 	config  Config
 	chunks  *chunkCache
-	wake    chan struct{} // signals the journal goroutine
 	grown   chan struct{}
 	stopped chan struct{}
 
@@ -58,7 +58,9 @@ type Store struct {
 	activeFile *journalFile        // the only one that can gain extents, or nil
 	// retiresActiveFile is set when the active file was found damaged.
 	retiresActiveFile bool
-	queue             appendQueue
+	queue             appendGroup
+	queueChanged      sync.Cond // wakes the journal goroutine
+	syncStart         time.Time // of the group being synced, or zero
 	counters          Counters
 	isClosed          bool
 }
@@ -68,12 +70,12 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config:  config,
 		chunks:  newChunkCache(),
-		wake:    make(chan struct{}, 1),
 		grown:   make(chan struct{}, 1),
 		stopped: make(chan struct{}),
 		logs:    map[uint64]logIndex{},
 		sealed:  map[uint64]bool{},
 	}
+	s.queueChanged.L = &s.mutex
 	if err := s.scanJournal(); err != nil {
 		return nil, fmt.Errorf("open replica store %s: %w", config.Directory, err)
 	}
@@ -86,7 +88,7 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
-	sendSignal(s.wake)
+	s.queueChanged.Signal()
 	<-s.stopped
 	return nil
 }
@@ -122,11 +124,4 @@ func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
 	}
 	log := s.logs[incarnation]
 	return Inventory{ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false)}
-}
-
-func sendSignal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

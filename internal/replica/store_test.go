@@ -167,21 +167,20 @@ func TestSealFailsPendingAndLaterAppendsButNotCopies(t *testing.T) {
 	})
 }
 
-func TestPacedAppendsOfManyLogsShareOneSync(t *testing.T) {
+func TestAppendsOfManyLogsShareOneSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newTestStore(t)
 		s.appendRecords(0, 1, 10)
+		s.disk.SetFault(func(vfs.Operation, string) error { time.Sleep(time.Millisecond); return nil })
 		var results []<-chan error
 		for incarnation := range uint64(10) {
-			request := s.newRequest(incarnation, 10)
-			request.Mode = AppendPaced
-			results = append(results, s.startAppend(request))
-			time.Sleep(syncInterval / 20)
+			results = append(results, s.startAppend(s.newRequest(incarnation, 10)))
+			synctest.Wait()
 		}
 		for _, result := range results {
 			require.NoError(t, <-result)
 		}
-		require.EqualValues(t, 2, s.GetCounters().SyncCount)
+		require.EqualValues(t, 3, s.GetCounters().SyncCount, "two lone appends, then one group")
 	})
 }
 

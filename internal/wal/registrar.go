@@ -162,7 +162,7 @@ func (w *Writer) probeSegment(ctx context.Context, segment *openSegment) {
 	results := make([]error, len(segment.replicas))
 	var probes sync.WaitGroup
 	for index, member := range segment.replicas {
-		request := replica.AppendRequest{Mode: replica.AppendPaced, ProcessID: member.ProcessId, Incarnation: w.config.Incarnation}
+		request := replica.AppendRequest{ProcessID: member.ProcessId, Incarnation: w.config.Incarnation}
 		probes.Go(func() { results[index] = w.probeReplica(probeContext, segment.clients[index], request) })
 	}
 	probes.Wait()

@@ -23,7 +23,6 @@ const (
 type send struct {
 	attempt      *attempt
 	replicaIndex int
-	mode         replica.AppendMode
 	position     uint64
 	frame        []byte
 }
@@ -119,12 +118,12 @@ func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time
 			w.isWindowFull = true
 			break
 		}
-		mode, last := replica.AppendImmediate, pending.attempt
+		last := pending.attempt
 		if pending.isAccepting() {
 			if delay = w.pacer.getDelay(now); delay > 0 {
 				break
 			}
-			mode = w.pacer.startBatch(now)
+			w.pacer.startBatch(len(pending.callbacks), now)
 		}
 		if last == nil || last.segment != active && !pending.isDurable() && w.open.hasSuspect(last.segment) {
 			pending.startAttempt(active, now)
@@ -136,7 +135,7 @@ func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time
 		for replicaIndex, state := range slices.Backward(pending.attempt.states[:]) {
 			if state == replicaUnsent {
 				pending.attempt.states[replicaIndex] = replicaSent
-				sends = append(sends, send{pending.attempt, replicaIndex, mode, pending.position, pending.frame})
+				sends = append(sends, send{pending.attempt, replicaIndex, pending.position, pending.frame})
 			}
 		}
 	}
@@ -148,7 +147,7 @@ func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time
 func (w *Writer) sendBatch(due send) {
 	sent, index := due.attempt, due.replicaIndex
 	request := replica.AppendRequest{
-		Mode: due.mode, ProcessID: sent.segment.replicas[index].ProcessId, Incarnation: w.config.Incarnation,
+		ProcessID: sent.segment.replicas[index].ProcessId, Incarnation: w.config.Incarnation,
 		Position: due.position, Records: due.frame[replica.AppendHeaderBytes:],
 	}
 	if client := sent.segment.clients[index]; client != nil {

@@ -3,14 +3,14 @@ package wal
 import (
 	"errors"
 	"time"
-
-	"github.com/kobalt-grid/regiondb/internal/replica"
 )
 
 const (
-	// batchInterval separates the batches of a busy writer. A batch costs two
-	// round trips and three syncs whatever its size; see journal/log-group-commit.md.
-	batchInterval = 2 * time.Millisecond
+	// batchInterval separates the batches of a writer with concurrent appends. A
+	// batch costs two round trips and three syncs whatever its size, so after a
+	// batch of busyRecordCount the interval doubles; see journal/log-group-commit.md.
+	batchInterval   = time.Millisecond
+	busyRecordCount = 8
 	// pacedBatchCount is how many batches are paced after concurrent appends.
 	pacedBatchCount = 4
 )
@@ -19,7 +19,7 @@ const (
 // for each record before the next, is never delayed.
 type pacer struct {
 	remainingBatchCount int
-	lastBatchAt         time.Time
+	nextBatchAt         time.Time
 }
 
 func (p *pacer) noteConcurrency() { p.remainingBatchCount = pacedBatchCount }
@@ -29,16 +29,14 @@ func (p *pacer) getDelay(now time.Time) time.Duration {
 	if p.remainingBatchCount == 0 {
 		return 0
 	}
-	return batchInterval - now.Sub(p.lastBatchAt)
+	return p.nextBatchAt.Sub(now)
 }
 
-func (p *pacer) startBatch(now time.Time) replica.AppendMode {
-	p.lastBatchAt = now
-	if p.remainingBatchCount == 0 {
-		return replica.AppendImmediate
+func (p *pacer) startBatch(recordCount int, now time.Time) {
+	p.nextBatchAt, p.remainingBatchCount = now.Add(batchInterval), max(p.remainingBatchCount-1, 0)
+	if recordCount >= busyRecordCount {
+		p.nextBatchAt = now.Add(2 * batchInterval)
 	}
-	p.remainingBatchCount--
-	return replica.AppendPaced
 }
 
 const (

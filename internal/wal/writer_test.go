@@ -156,7 +156,7 @@ func TestConcurrentAppendsShareBatchesAndLoneAppendsAreNotDelayed(t *testing.T) 
 			time.Sleep(50 * time.Microsecond)
 		}
 		log.waitUntilAcknowledged()
-		require.Less(c, c.nodes[1].store.GetCounters().SyncCount, uint64(100+2000/15))
+		require.Less(c, c.nodes[1].store.GetCounters().SyncCount, uint64(100+2000/30))
 	})
 }
 
