@@ -58,9 +58,8 @@ type ServerStatus struct {
 	Incarnation uint64 `json:"incarnation"`
 	RegionCount uint64 `json:"region_count"`
 	// Impairment says why a live server cannot make progress.
-	Impairment     string `json:"impairment"`
-	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
-	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	Impairment    string `json:"impairment"`
+	DiskFreeBytes uint64 `json:"disk_free_bytes"`
 	// RequestRate is in requests per second.
 	RequestRate float64 `json:"request_rate"`
 }
@@ -113,7 +112,7 @@ func decodeServerStatus(status *pb.ServerStatus) ServerStatus {
 		Address: server.GetClientAddress(), HTTPAddress: server.GetHttpAddress(), BigtableAddress: server.GetBigtableAddress(),
 		State: formatEnum(server.GetState(), "STATE_"), Live: server.GetLive(), Incarnation: server.GetIncarnation(),
 		RegionCount: status.RegionCount, Impairment: status.Impairment, RequestRate: status.RequestRate,
-		DiskFreeBytes: status.DiskFreeBytes, DiskTotalBytes: status.DiskTotalBytes,
+		DiskFreeBytes: status.DiskFreeBytes,
 	}
 }
 

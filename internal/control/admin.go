@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 )
@@ -32,7 +33,7 @@ func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 			}
 			code = rpc.CodeOutcomeUnknown
 		}
-		if sleep(ctx, retryDelay); ctx.Err() != nil {
+		if clock.Sleep(ctx, retryDelay); ctx.Err() != nil {
 			return nil, rpc.Errorf(code, "no coordinator leader completed the request: %v", err)
 		}
 	}
@@ -75,7 +76,7 @@ func (c *Client) callLeader(ctx context.Context, address string, request *pb.Adm
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for sleep(ctx, leaderCheckInterval); ctx.Err() == nil; sleep(ctx, leaderCheckInterval) {
+		for clock.Sleep(ctx, leaderCheckInterval); ctx.Err() == nil; clock.Sleep(ctx, leaderCheckInterval) {
 			if leaderAddress, err := c.findLeader(ctx); err == nil && leaderAddress != address {
 				cancel()
 			}

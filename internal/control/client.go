@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 )
@@ -61,7 +62,7 @@ func (c *Client) PollCatalog(ctx context.Context, sinceVersion int64) (*pb.Catal
 		case rpc.GetFailure(err) == rpc.FailureTimeout:
 			timeout = min(2*timeout, maxPollTimeout)
 		default:
-			sleep(ctx, retryDelay)
+			clock.Sleep(ctx, retryDelay)
 		}
 	}
 	return nil, ctx.Err()
@@ -135,12 +136,4 @@ func (c *Client) selectAddress() string {
 		}
 	}
 	return oldest
-}
-
-// sleep returns after duration, or earlier when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/transport/memnet"
@@ -39,7 +40,7 @@ func TestPollCatalogPassesSilentAndStaleCoordinators(t *testing.T) {
 		fabric, client := startCoordinators(t, func(name string, server *rpc.Server) {
 			PollCatalog.Handle(server, func(ctx context.Context, request *pb.PollCatalogRequest) (*pb.CatalogDelta, error) {
 				if name == "b" {
-					sleep(ctx, PollDuration)
+					clock.Sleep(ctx, PollDuration)
 					return &pb.CatalogDelta{Version: request.SinceVersion}, nil
 				}
 				return &pb.CatalogDelta{Version: request.SinceVersion + 1}, nil
@@ -87,7 +88,7 @@ func TestCallAdminLeavesSilentLeaderWithSameRequestID(t *testing.T) {
 			})
 			Admin.Handle(server, func(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 				requestIDs <- request.RequestId
-				sleep(ctx, 10*time.Second)
+				clock.Sleep(ctx, 10*time.Second)
 				return nil, rpc.Errorf(rpc.CodeNotFound, "answer of %s", name)
 			})
 		})

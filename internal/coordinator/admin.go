@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -102,7 +103,7 @@ func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func
 func (l *leader) expireRequests() {
 	for {
 		entries, _, err := metastore.List(l.ctx, l.config.Metastore, requestKeyPrefix)
-		if !sleep(l.ctx, requestRetention) {
+		if !clock.Sleep(l.ctx, requestRetention) {
 			return
 		}
 		for index := 0; err == nil && index < len(entries); index++ {

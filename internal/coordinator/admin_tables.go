@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -130,7 +131,7 @@ func (l *leader) expireCreation(ctx context.Context, tableID uint64) error {
 		return c.Tables[tableID].Table != nil && c.Tables[tableID].State == pb.Table_STATE_CREATING
 	}
 	for lastProgress := time.Now(); time.Since(lastProgress) < creationTimeout; {
-		if !sleep(ctx, reconcileInterval) || !query(l.tracker, isCreating) {
+		if !clock.Sleep(ctx, reconcileInterval) || !query(l.tracker, isCreating) {
 			return nil
 		}
 		l.update(func() {

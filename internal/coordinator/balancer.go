@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 )
@@ -24,7 +25,7 @@ func (l *leader) runBalancer() {
 	var plan balancePlan
 	// splitFailureTimes is keyed by region id and guarded by l.mutex.
 	splitFailureTimes := map[uint64]time.Time{}
-	for sleep(l.ctx, l.getReportInterval()) {
+	for clock.Sleep(l.ctx, l.getReportInterval()) {
 		l.update(func() {
 			maps.DeleteFunc(l.exemptions, func(_ uint64, end time.Time) bool { return time.Now().After(end) })
 			maps.DeleteFunc(splitFailureTimes, func(_ uint64, failed time.Time) bool { return time.Since(failed) > splitExemption })

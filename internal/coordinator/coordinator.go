@@ -179,7 +179,7 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 // ctx ends.
 func (c *Coordinator) waitForLeadership(ctx context.Context, expected bool) bool {
 	for c.config.Metastore.IsLeader() != expected && ctx.Err() == nil {
-		sleep(ctx, leadershipPollInterval)
+		clock.Sleep(ctx, leadershipPollInterval)
 	}
 	return ctx.Err() == nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/wal"
 )
 
@@ -36,7 +37,7 @@ func (l *leader) maintainDeadLog(ctx context.Context, incarnation uint64) error 
 			l.update(func() { l.deadLogs[incarnation] = health })
 			nextRepair = time.Now().Add(logRepairInterval)
 		}
-		if !sleep(ctx, reconcileInterval) {
+		if !clock.Sleep(ctx, reconcileInterval) {
 			return ctx.Err()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/placement"
 )
@@ -29,7 +30,7 @@ const (
 // impairment: by moves if it can complete them, and otherwise by a fence. It
 // returns when the impairment or the incarnation ends.
 func (l *leader) relieveImpairedServer(ctx context.Context, server *pb.Server) {
-	for sleep(ctx, impairmentPollInterval) {
+	for clock.Sleep(ctx, impairmentPollInterval) {
 		sample, err := l.fetchSample(ctx, server.Incarnation)
 		if err != nil {
 			continue

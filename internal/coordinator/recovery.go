@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/control"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
@@ -147,7 +148,7 @@ func (r *recovery) repeatUntilDone(ctx context.Context, attempt func(context.Con
 		if query(r.tracker, func(c cluster) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
 			return nil
 		}
-		if !waitForSignal(ctx, changed, recoveryRetryInterval) {
+		if !clock.WaitForSignal(ctx, changed, recoveryRetryInterval) {
 			return ctx.Err()
 		}
 	}

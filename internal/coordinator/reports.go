@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/control"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
@@ -118,7 +119,7 @@ func (l *leader) monitorIncarnation(ctx context.Context, incarnation uint64) err
 	ctx, cancel := mergeContexts(ctx, unfenced)
 	defer cancel()
 	// The random first delay spreads the polls of all servers over the interval.
-	for delay := rand.N(l.getReportInterval()); sleep(ctx, delay); delay = l.getReportInterval() {
+	for delay := rand.N(l.getReportInterval()); clock.Sleep(ctx, delay); delay = l.getReportInterval() {
 		if sample, err := l.fetchSample(ctx, incarnation); err == nil && sample.report.Impairment != "" {
 			l.relieveImpairedServer(ctx, server)
 		}

@@ -67,7 +67,7 @@ func addServerStatus(status *pb.ClusterStatus, c cluster, samples map[uint64]*se
 		serverStatus := &pb.ServerStatus{Server: server, RegionCount: uint64(len(c.regionsByOwner[server.Incarnation]))}
 		if sample := samples[server.Incarnation]; sample != nil {
 			serverStatus.Impairment, serverStatus.RequestRate = sample.report.Impairment, sample.requestRate
-			serverStatus.DiskFreeBytes, serverStatus.DiskTotalBytes = sample.report.DiskFreeBytes, sample.report.DiskTotalBytes
+			serverStatus.DiskFreeBytes = sample.report.DiskFreeBytes
 			status.UnderReplicatedCount += sample.report.UnderReplicatedSegmentCount
 			reportedFileCount += sample.underReplicatedFileCount
 		}

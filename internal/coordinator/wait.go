@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 )
 
@@ -39,22 +40,6 @@ func (s *signal) notify() {
 	}
 }
 
-// sleep returns true after duration, or false when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	return waitForSignal(ctx, nil, duration)
-}
-
-// waitForSignal returns true when changed is closed or timeout has passed, and
-// false when ctx ends.
-func waitForSignal(ctx context.Context, changed <-chan struct{}, timeout time.Duration) bool {
-	select {
-	case <-changed:
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // mergeContexts returns a context that ends with either parent.
 func mergeContexts(ctx, other context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -78,7 +63,7 @@ func retry(ctx context.Context, attempt func() error) error {
 			return err
 		case errors.Is(err, errRepeat) && ctx.Err() == nil:
 			delay = minRetryDelay
-		case sleep(ctx, delay):
+		case clock.Sleep(ctx, delay):
 			delay = min(2*delay, maxRetryDelay)
 		default:
 			return rpc.Errorf(rpc.CodeOutcomeUnknown, "%w; last attempt: %v", ctx.Err(), err)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -173,7 +174,7 @@ func (g *Grantor) confirmExpiry(ctx context.Context, request *pb.IncarnationList
 			return nil, rpc.Errorf(rpc.CodeConflict, "incarnation %d is not fenced in the metastore", incarnation)
 		}
 	}
-	if !metastore.Sleep(ctx, time.Until(g.getLastExpiry(request.Incarnations))) {
+	if !clock.Sleep(ctx, time.Until(g.getLastExpiry(request.Incarnations))) {
 		return nil, ctx.Err()
 	}
 	return g.slot, nil

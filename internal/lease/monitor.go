@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -79,7 +80,7 @@ func (m *Monitor) pollGrantor(ctx context.Context, slot int) {
 			if rpc.GetFailure(err) == rpc.FailureTimeout {
 				client.Disconnect()
 			}
-			metastore.Sleep(ctx, 4*retryDelay)
+			clock.Sleep(ctx, 4*retryDelay)
 		}
 	}
 }
@@ -145,7 +146,7 @@ func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) erro
 					confirmations <- reply
 					return
 				}
-				if !metastore.Sleep(ctx, retryDelay) {
+				if !clock.Sleep(ctx, retryDelay) {
 					return
 				}
 			}

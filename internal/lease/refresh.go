@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -65,7 +66,7 @@ func (g *Grantor) followMetastore(ctx context.Context) error {
 		if err := g.refreshAllowList(ctx); err != nil {
 			return err
 		}
-		metastore.Sleep(ctx, minRefreshInterval)
+		clock.Sleep(ctx, minRefreshInterval)
 		select {
 		case <-g.refreshRequests:
 		case <-time.After(refreshInterval):
@@ -146,7 +147,7 @@ func (g *Grantor) waitForOccupancy(ctx context.Context) error {
 		case coordinators[g.config.Slot].PeerAddress == g.config.Coordinator.PeerAddress:
 			return nil
 		}
-		metastore.Sleep(ctx, refreshInterval)
+		clock.Sleep(ctx, refreshInterval)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 )
@@ -29,7 +29,7 @@ const (
 // measureSilence adds one tick of silence to every holder until ctx ends. A
 // paused or starved grantor misses ticks, and so suspects later, not sooner.
 func (g *Grantor) measureSilence(ctx context.Context) {
-	for metastore.Sleep(ctx, silenceTickInterval) {
+	for clock.Sleep(ctx, silenceTickInterval) {
 		g.mutex.Lock()
 		// A grantor that reaches neither the holders nor the metastore is cut
 		// off itself. Its evidence would fence healthy servers after the cut.
@@ -86,7 +86,7 @@ func (g *Grantor) probeProcess(ctx context.Context, holder *grantee, address str
 		case err == nil || rpc.GetFailure(err) == rpc.FailureRefused:
 			g.recordProbe(holder, processDead)
 		}
-		if !metastore.Sleep(ctx, delay) {
+		if !clock.Sleep(ctx, delay) {
 			return
 		}
 	}

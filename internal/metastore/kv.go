@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
@@ -141,17 +142,8 @@ func retryCall[Result any](ctx context.Context, call func() (*Result, error)) (*
 		if err == nil || errors.Is(err, ErrInvalid) || errors.Is(err, ErrCompacted) {
 			return result, err
 		}
-		if !Sleep(ctx, delay) {
+		if !clock.Sleep(ctx, delay) {
 			return nil, fmt.Errorf("metastore is unavailable (%s): %w", err.Error(), ctx.Err())
 		}
 	}
-}
-
-// Sleep waits for duration and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

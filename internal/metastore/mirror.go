@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
@@ -59,7 +60,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 			decodeErr = m.applyEvents(events, events[len(events)-1].Entry.Revision)
 			return decodeErr
 		})
-		if decodeErr != nil || !Sleep(ctx, watchRetryDelay) {
+		if decodeErr != nil || !clock.Sleep(ctx, watchRetryDelay) {
 			return decodeErr
 		}
 		m.logger.Debug("metastore watch ended", "revision", m.state.Revision, "error", err)

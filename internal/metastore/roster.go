@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
@@ -54,7 +55,7 @@ func (r *Roster) Follow(ctx context.Context, kv KV) {
 		if coordinators, err := NewStore(kv).GetCoordinators(ctx); err == nil {
 			r.SetCoordinators(coordinators)
 		}
-		if !Sleep(ctx, rosterRefreshInterval) {
+		if !clock.Sleep(ctx, rosterRefreshInterval) {
 			return
 		}
 	}

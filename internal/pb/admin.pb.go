@@ -871,15 +871,14 @@ func (x *RegionStatus) GetRequestRate() float64 {
 }
 
 type ServerStatus struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Server         *Server                `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	RegionCount    uint64                 `protobuf:"varint,2,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
-	Impairment     string                 `protobuf:"bytes,3,opt,name=impairment,proto3" json:"impairment,omitempty"`
-	DiskFreeBytes  uint64                 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	DiskTotalBytes uint64                 `protobuf:"varint,5,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	RequestRate    float64                `protobuf:"fixed64,6,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        *Server                `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	RegionCount   uint64                 `protobuf:"varint,2,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	Impairment    string                 `protobuf:"bytes,3,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	DiskFreeBytes uint64                 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	RequestRate   float64                `protobuf:"fixed64,6,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerStatus) Reset() {
@@ -936,13 +935,6 @@ func (x *ServerStatus) GetImpairment() string {
 func (x *ServerStatus) GetDiskFreeBytes() uint64 {
 	if x != nil {
 		return x.DiskFreeBytes
-	}
-	return 0
-}
-
-func (x *ServerStatus) GetDiskTotalBytes() uint64 {
-	if x != nil {
-		return x.DiskTotalBytes
 	}
 	return 0
 }
@@ -1323,15 +1315,14 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"transition\x18\x04 \x01(\tR\n" +
 	"transition\x127\n" +
 	"\x17transition_milliseconds\x18\x05 \x01(\x03R\x16transitionMilliseconds\x12!\n" +
-	"\frequest_rate\x18\x06 \x01(\x01R\vrequestRate\"\xf3\x01\n" +
+	"\frequest_rate\x18\x06 \x01(\x01R\vrequestRate\"\xc9\x01\n" +
 	"\fServerStatus\x12+\n" +
 	"\x06server\x18\x01 \x01(\v2\x13.regiondb.v1.ServerR\x06server\x12!\n" +
 	"\fregion_count\x18\x02 \x01(\x04R\vregionCount\x12\x1e\n" +
 	"\n" +
 	"impairment\x18\x03 \x01(\tR\n" +
 	"impairment\x12&\n" +
-	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\x05 \x01(\x04R\x0ediskTotalBytes\x12!\n" +
+	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\frequest_rate\x18\x06 \x01(\x01R\vrequestRate\"h\n" +
 	"\x11CoordinatorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +

@@ -628,7 +628,6 @@ type ServerReport struct {
 	OpenErrors                  map[uint64]string `protobuf:"bytes,4,rep,name=open_errors,json=openErrors,proto3" json:"open_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	UnderReplicatedSegmentCount uint64            `protobuf:"varint,5,opt,name=under_replicated_segment_count,json=underReplicatedSegmentCount,proto3" json:"under_replicated_segment_count,omitempty"`
 	DiskFreeBytes               uint64            `protobuf:"varint,6,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	DiskTotalBytes              uint64            `protobuf:"varint,7,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	unknownFields               protoimpl.UnknownFields
 	sizeCache                   protoimpl.SizeCache
 }
@@ -701,13 +700,6 @@ func (x *ServerReport) GetUnderReplicatedSegmentCount() uint64 {
 func (x *ServerReport) GetDiskFreeBytes() uint64 {
 	if x != nil {
 		return x.DiskFreeBytes
-	}
-	return 0
-}
-
-func (x *ServerReport) GetDiskTotalBytes() uint64 {
-	if x != nil {
-		return x.DiskTotalBytes
 	}
 	return 0
 }
@@ -848,7 +840,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	" \x01(\x04R\x18underReplicatedFileCount\"x\n" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
-	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\"\xa7\x03\n" +
+	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\"\xfd\x02\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -858,8 +850,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\vopen_errors\x18\x04 \x03(\v2).regiondb.v1.ServerReport.OpenErrorsEntryR\n" +
 	"openErrors\x12C\n" +
 	"\x1eunder_replicated_segment_count\x18\x05 \x01(\x04R\x1bunderReplicatedSegmentCount\x12&\n" +
-	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\a \x01(\x04R\x0ediskTotalBytes\x1a=\n" +
+	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +

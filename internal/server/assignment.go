@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/region"
@@ -68,7 +69,7 @@ func (n *incarnation) openRegions(regionIDs []uint64) {
 		if err == nil {
 			regionIDs = n.attemptToOpenRegions(regionIDs, stored)
 		}
-		if len(regionIDs) > 0 && !sleep(n.ctx, retryInterval) {
+		if len(regionIDs) > 0 && !clock.Sleep(n.ctx, retryInterval) {
 			return
 		}
 	}
@@ -161,7 +162,7 @@ func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot)
 	defer n.mutex.Unlock()
 	n.startTask(func() {
 		err := owned.SetSchema(n.ctx, table.Schema)
-		if err != nil && !sleep(n.ctx, retryInterval) {
+		if err != nil && !clock.Sleep(n.ctx, retryInterval) {
 			return
 		}
 		owned.isChangingSchema.Store(false)

@@ -48,13 +48,3 @@ func (b *broadcast) waitUntil(ctx context.Context, condition func() bool) bool {
 		}
 	}
 }
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

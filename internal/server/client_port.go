@@ -5,6 +5,7 @@ import (
 	"net"
 
 	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/security"
@@ -79,7 +80,7 @@ func (s *Server) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 // cancelWhenIsolated lets the client try another server when this one has no
 // contact with a majority of the coordinators.
 func (s *Server) cancelWhenIsolated(ctx context.Context, cancel context.CancelCauseFunc) {
-	for sleep(ctx, holdTimeout) {
+	for clock.Sleep(ctx, holdTimeout) {
 		if !s.current.Load().holder.IsValid() {
 			cancel(errLeaseLapsed)
 		}

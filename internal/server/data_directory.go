@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
@@ -31,7 +32,7 @@ type identity struct {
 // measureFreeSpace samples the disk in the background, so that a stuck disk
 // cannot block the report that would reveal it.
 func (s *Server) measureFreeSpace(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, freeSpaceInterval) {
+	for ok := true; ok; ok = clock.Sleep(ctx, freeSpaceInterval) {
 		if freeBytes, err := s.config.FS.GetFreeBytes(s.config.DataDirectory); err == nil {
 			s.diskFreeBytes.Store(freeBytes)
 		}

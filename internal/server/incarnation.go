@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/filestore"
 	"github.com/kobalt-grid/regiondb/internal/lease"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
@@ -140,7 +141,7 @@ func (n *incarnation) startTask(task func()) {
 // above its cap.
 func (n *incarnation) trimLog() {
 	engine := n.server.engine
-	for sleep(n.ctx, logTrimInterval) {
+	for clock.Sleep(n.ctx, logTrimInterval) {
 		position := engine.GetOldestUnflushedPosition(n.log.GetNextPosition())
 		// Regions that were closed unflushed no longer count in position, but
 		// their records must stay. They are closed only after ctx has ended.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/region"
 )
@@ -45,7 +46,7 @@ func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metast
 	prepared.result <- opened
 	if err == nil {
 		_ = opened.Warm(n.ctx) // Reads load what is missing.
-		sleep(n.ctx, preparedLifetime)
+		clock.Sleep(n.ctx, preparedLifetime)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -262,7 +262,7 @@ func (s *Server) followCatalog(ctx context.Context) {
 		}
 		if err := s.catalog.Apply(delta); err != nil {
 			s.logger.Error("apply catalog delta", "error", err)
-			sleep(ctx, retryInterval)
+			clock.Sleep(ctx, retryInterval)
 			continue
 		}
 		snapshot := s.catalog.GetSnapshot()

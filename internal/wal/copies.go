@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/placement"
 	"github.com/kobalt-grid/regiondb/internal/replica"
@@ -154,7 +154,7 @@ func (c *copySet) replicateRange(ctx context.Context, span replica.Range, prefer
 		}
 		c.copyRecords(ctx, targets, position, response.Records)
 		if c.bytesPerSecond > 0 {
-			metastore.Sleep(ctx, time.Duration(len(response.Records))*time.Second/time.Duration(c.bytesPerSecond))
+			clock.Sleep(ctx, time.Duration(len(response.Records))*time.Second/time.Duration(c.bytesPerSecond))
 		}
 	}
 }

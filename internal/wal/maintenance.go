@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 )
@@ -25,7 +26,7 @@ func MaintainStore(ctx context.Context, environment Environment, store *replica.
 	var scrub sync.WaitGroup
 	defer scrub.Wait()
 	scrub.Go(func() {
-		for metastore.Sleep(ctx, scrubInterval) {
+		for clock.Sleep(ctx, scrubInterval) {
 			store.ScrubExtents(ctx)
 		}
 	})
@@ -33,7 +34,7 @@ func MaintainStore(ctx context.Context, environment Environment, store *replica.
 		if err := collectGarbage(ctx, environment, store); err != nil && ctx.Err() == nil {
 			environment.Logger.Warn("log garbage collection failed", "error", err)
 		}
-		if !metastore.Sleep(ctx, minCollectionInterval) {
+		if !clock.Sleep(ctx, minCollectionInterval) {
 			return
 		}
 		select {

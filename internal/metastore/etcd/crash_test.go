@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/transport"
@@ -118,7 +119,7 @@ func TestCrashesLoseNoWrite(t *testing.T) {
 			var revisions sync.Map // of the acknowledged writes, by key
 			for range 4 {
 				writers.Go(func() {
-					for metastore.Sleep(ctx, time.Millisecond) {
+					for clock.Sleep(ctx, time.Millisecond) {
 						key := metastore.FormatKey("test/", nextID.Add(1))
 						result, err := metastore.Commit(ctx, remote, &metastore.Txn{
 							Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -52,7 +53,7 @@ func (m *Member) passGate(ctx context.Context) (*instance, error) {
 			return voter, err
 		}
 		m.config.Logger.Info("metastore start was interrupted", "error", err)
-		if !metastore.Sleep(ctx, minPollInterval) {
+		if !clock.Sleep(ctx, minPollInterval) {
 			return nil, ctx.Err()
 		}
 	}
@@ -87,7 +88,7 @@ func (m *Member) startVoter(ctx context.Context, log raftLog) (*instance, error)
 			return m.seedGroup(ctx, log, answers)
 		}
 		m.setAwaited(awaited)
-		if !metastore.Sleep(ctx, interval) {
+		if !clock.Sleep(ctx, interval) {
 			return nil, ctx.Err()
 		}
 	}
@@ -154,7 +155,7 @@ func (m *Member) joinGroup(ctx context.Context, admission *pb.Admission, leader 
 func (m *Member) waitForPromotion(ctx context.Context, learner *instance, admission *pb.Admission, leader *pb.Coordinator) error {
 	request, contactTime := m.newRequest(), time.Now()
 	request.MemberId = admission.MemberId
-	for interval := minPollInterval; metastore.Sleep(learner.ctx, interval) && ctx.Err() == nil; interval = min(interval+time.Millisecond, maxPollInterval) {
+	for interval := minPollInterval; clock.Sleep(learner.ctx, interval) && ctx.Err() == nil; interval = min(interval+time.Millisecond, maxPollInterval) {
 		request.CaughtUp = learner.server.AppliedIndex() >= admission.CommitIndex
 		if self := learner.server.Cluster().Member(learner.server.MemberID()); request.CaughtUp && self != nil && !self.IsLearner {
 			return nil

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 )
 
@@ -60,7 +61,7 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 	i.leaderContext.Store(&i.ctx)
 	i.workers.Go(i.followLeaderChanges)
 	i.workers.Go(func() {
-		for metastore.Sleep(i.ctx, maintenanceInterval) {
+		for clock.Sleep(i.ctx, maintenanceInterval) {
 			if err := i.reclaimSpace(minDefragmentBytes); err != nil {
 				m.config.Logger.Warn("metastore defragmentation failed", "error", err)
 			}

@@ -132,6 +132,14 @@ func (m *Member) IsLeader() bool {
 	return serving != nil && serving.isLeader()
 }
 
+// GetSizeBytes returns the size of the database file, or 0 before it serves.
+func (m *Member) GetSizeBytes() int64 {
+	if serving := m.serving.Load(); serving != nil {
+		return serving.server.Backend().Size()
+	}
+	return 0
+}
+
 // GetAwaited says what keeps the member from serving, naming the machines.
 func (m *Member) GetAwaited() []string {
 	if awaited := m.awaited.Load(); awaited != nil && !m.IsReady() {

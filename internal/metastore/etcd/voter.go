@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
@@ -38,7 +38,7 @@ func (m *Member) superviseVoter(ctx context.Context, voter *instance) error {
 			m.setAwaited(answers.listSilent())
 			interval = maxPollInterval
 		}
-		if !metastore.Sleep(ctx, interval) {
+		if !clock.Sleep(ctx, interval) {
 			return nil
 		}
 	}
