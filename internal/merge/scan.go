@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 
@@ -25,6 +24,9 @@ const (
 	maxPageBytes = 4 << 20
 	// maxShortScanRowCount is the highest limit of a scan that is cached as a get.
 	maxShortScanRowCount = 32
+	// minRunStreak is the number of repeated wins after which a run is likely to
+	// be long enough to repay the search for its end.
+	minRunStreak = 2
 )
 
 // Scan appends the rows of keys to page until a limit is reached. Unless isEnd is
@@ -76,7 +78,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	selection := &r.combiner.selection
 	mayCopyRuns := !selection.KeysOnly && selection.TimeRange.End == 0
 	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount < limits.DeltaCount {
-		if mayCopyRuns && merger.isInRun {
+		if mayCopyRuns && merger.winStreak >= minRunStreak {
 			isCopied, err := r.copyRun(endRowCount-page.GetRowCount(), page)
 			if err != nil {
 				return err
@@ -135,13 +137,10 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 func (r *Reader) getRunKeys() row.Range {
 	merger := &r.merger
 	boundary := merger.fence
-	if merger.runnerUp >= 0 {
-		key := merger.cursors[merger.runnerUp].key
-		if key != nil && merger.reverse && bytes.Compare(key, boundary) >= 0 {
+	if key := merger.getRunnerUpKey(); key != nil && !merger.hasReached(key, boundary) {
+		if boundary = key; merger.reverse {
 			r.runBound = row.AppendSuccessor(r.runBound[:0], key)
 			boundary = r.runBound
-		} else if key != nil && !merger.hasReached(key, boundary) {
-			boundary = key
 		}
 	}
 	if merger.reverse {

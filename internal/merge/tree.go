@@ -2,6 +2,8 @@ package merge
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
@@ -17,44 +19,106 @@ type cursor struct {
 	outline     Outline
 }
 
+// abbreviatedBytes is the number of key bytes in a contender.
+const abbreviatedBytes = 15
+
+// contender is a cursor with its key as a 128-bit integer that ascends in the
+// merge's direction: the bytes after the tree's prefix, padded with zeros, and
+// then one more than their count. Only longer keys need a byte comparison.
+type contender struct {
+	high, low uint64
+	cursor    int
+}
+
 // loserTree orders cursors by key, and equal keys by age. Restoring the order
-// after the winner moves takes one comparison per level. When one cursor wins
-// twice in a row the tree finds the runner-up, and from then on the winner is
-// compared with that cursor alone until it loses.
+// after the winner moves takes one integer comparison per level.
 type loserTree struct {
 	// cursors are ordered newest first.
 	cursors []cursor
 	reverse bool
+	// prefix is common to the keys of all cursors. It only shrinks.
+	prefix []byte
 	// losers[node] lost the match at that node; cursor i is leaf len(cursors)+i.
-	losers []int
+	losers []contender
 	winner int
-	// isInRun is set while runnerUp is valid. It is negative for a single cursor.
-	isInRun  bool
-	runnerUp int
+	// winStreak counts the consecutive replays that kept the winner.
+	winStreak int
 }
 
-// precedes reports whether the cursor at leftIndex comes first.
-func (t *loserTree) precedes(leftIndex, rightIndex int) bool {
-	left, right := t.cursors[leftIndex].key, t.cursors[rightIndex].key
-	if left == nil || right == nil {
-		return right == nil && left != nil
+// abbreviate returns the contender of a cursor whose key is nil or has the prefix.
+func (t *loserTree) abbreviate(index int) contender {
+	key := t.cursors[index].key
+	if key == nil {
+		return contender{high: math.MaxUint64, low: math.MaxUint64, cursor: index}
 	}
-	if order := bytes.Compare(left, right); order != 0 {
-		return order < 0 != t.reverse
+	var high, low uint64
+	switch suffix := key[len(t.prefix):]; {
+	case len(suffix) > abbreviatedBytes:
+		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[8:])&^0xff
+		low |= abbreviatedBytes + 2
+	case len(suffix) >= 8:
+		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[len(suffix)-8:])<<(8*(16-len(suffix)))
+		low |= uint64(len(suffix) + 1)
+	default:
+		for position, value := range suffix {
+			high |= uint64(value) << (56 - 8*position)
+		}
+		low = uint64(len(suffix) + 1)
+	}
+	if t.reverse {
+		high, low = ^high, ^low
+	}
+	return contender{high: high, low: low, cursor: index}
+}
+
+// precedes reports whether left comes first.
+func (t *loserTree) precedes(left, right contender) bool {
+	if left.high != right.high {
+		return left.high < right.high
+	}
+	if left.low != right.low {
+		return left.low < right.low
+	}
+	return t.breakTie(left.cursor, right.cursor)
+}
+
+func (t *loserTree) breakTie(leftIndex, rightIndex int) bool {
+	left, right := t.cursors[leftIndex].key, t.cursors[rightIndex].key
+	if len(left)-len(t.prefix) > abbreviatedBytes {
+		if order := bytes.Compare(left, right); order != 0 {
+			return order < 0 != t.reverse
+		}
 	}
 	return leftIndex < rightIndex
 }
 
 // build plays every match. There must be at least one cursor.
 func (t *loserTree) build() {
-	t.losers = append(t.losers[:0], make([]int, len(t.cursors))...)
-	t.winner = t.playSubtree(1)
-	t.isInRun, t.runnerUp = len(t.cursors) == 1, -1
+	t.prefix = nil
+	hasKey := false
+	for index := range t.cursors {
+		switch key := t.cursors[index].key; {
+		case key == nil:
+		case hasKey:
+			t.shrinkPrefix(key)
+		default:
+			// A longer prefix than keys of this length need would shrink more often.
+			t.prefix, hasKey = key[:max(len(key)-abbreviatedBytes, 0)], true
+		}
+	}
+	t.losers = append(t.losers[:0], make([]contender, len(t.cursors))...)
+	t.winner, t.winStreak = t.playSubtree(1).cursor, 0
 }
 
-func (t *loserTree) playSubtree(node int) int {
+func (t *loserTree) shrinkPrefix(key []byte) {
+	if !bytes.HasPrefix(key, t.prefix) {
+		t.prefix = t.prefix[:row.GetCommonPrefixLength(t.prefix, key)]
+	}
+}
+
+func (t *loserTree) playSubtree(node int) contender {
 	if node >= len(t.cursors) {
-		return node - len(t.cursors)
+		return t.abbreviate(node - len(t.cursors))
 	}
 	winner, loser := t.playSubtree(2*node), t.playSubtree(2*node+1)
 	if t.precedes(loser, winner) {
@@ -66,24 +130,40 @@ func (t *loserTree) playSubtree(node int) int {
 
 // replay restores the order after the winner's key has changed.
 func (t *loserTree) replay() {
-	if t.isInRun && (t.runnerUp < 0 || t.precedes(t.winner, t.runnerUp)) {
+	if len(t.cursors) == 1 {
+		t.winStreak++
 		return
 	}
-	previous, winner := t.winner, t.winner
-	for node := (len(t.cursors) + winner) / 2; node > 0; node /= 2 {
-		if loser := t.losers[node]; t.precedes(loser, winner) {
-			t.losers[node], winner = winner, loser
-		}
-	}
-	t.winner, t.isInRun = winner, winner == previous
-	if !t.isInRun {
+	if key := t.cursors[t.winner].key; key != nil && !bytes.HasPrefix(key, t.prefix) {
+		t.shrinkPrefix(key)
+		t.winner, t.winStreak = t.playSubtree(1).cursor, 0
 		return
 	}
-	// The runner-up lost to the winner directly, so it is on the winner's path.
-	t.runnerUp = -1
-	for node := (len(t.cursors) + winner) / 2; node > 0; node /= 2 {
-		if loser := t.losers[node]; t.runnerUp < 0 || t.precedes(loser, t.runnerUp) {
-			t.runnerUp = loser
+	winner, losers := t.abbreviate(t.winner), t.losers
+	for node := uint(len(losers)+t.winner) / 2; node > 0; node /= 2 {
+		// This is precedes, which the compiler does not inline.
+		loser := &losers[node]
+		if loser.high < winner.high || loser.high == winner.high &&
+			(loser.low < winner.low || loser.low == winner.low && t.breakTie(loser.cursor, winner.cursor)) {
+			*loser, winner = winner, *loser
 		}
 	}
+	if t.winStreak++; winner.cursor != t.winner {
+		t.winner, t.winStreak = winner.cursor, 0
+	}
+}
+
+// getRunnerUpKey returns the key that follows the winner's in another cursor, or
+// nil. That cursor lost to the winner directly, so it is on the winner's path.
+func (t *loserTree) getRunnerUpKey() []byte {
+	if len(t.cursors) == 1 {
+		return nil
+	}
+	runnerUp := t.losers[1]
+	for node := (len(t.cursors) + t.winner) / 2; node > 1; node /= 2 {
+		if t.precedes(t.losers[node], runnerUp) {
+			runnerUp = t.losers[node]
+		}
+	}
+	return t.cursors[runnerUp.cursor].key
 }

@@ -28,6 +28,15 @@ func NewPrefixRange(prefix []byte) Range {
 // AppendSuccessor appends the least key that is greater than key.
 func AppendSuccessor(buffer, key []byte) []byte { return append(append(buffer, key...), 0) }
 
+// GetCommonPrefixLength returns the number of leading bytes that a and b share.
+func GetCommonPrefixLength(a, b []byte) int {
+	length := 0
+	for length < len(a) && length < len(b) && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
 // Contains reports whether key is in the range.
 func (r Range) Contains(key []byte) bool {
 	return (len(r.Start) == 0 || bytes.Compare(key, r.Start) >= 0) && r.EndsAfter(key)

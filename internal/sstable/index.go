@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
 // indexEntriesPerPartition makes a partition about as large as a data block.
@@ -106,19 +108,11 @@ type indexEntry struct {
 	block   handle
 }
 
-func getCommonPrefixLength(a, b []byte) int {
-	length := 0
-	for length < len(a) && length < len(b) && a[length] == b[length] {
-		length++
-	}
-	return length
-}
-
 func appendIndex(buffer []byte, entries []indexEntry) []byte {
 	var prefix []byte
 	if len(entries) > 0 {
 		first := entries[0].lastKey
-		prefix = first[:getCommonPrefixLength(first, entries[len(entries)-1].lastKey)]
+		prefix = first[:row.GetCommonPrefixLength(first, entries[len(entries)-1].lastKey)]
 	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(entries)))
 	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(prefix))), prefix...)

@@ -93,7 +93,7 @@ func (s *suffixSummary) add(key []byte) {
 	}
 	narrowest, longest := 0, -1
 	for index := range maxSuffixIntervalCount {
-		if length := getCommonPrefixLength(s.intervals[index].End, s.intervals[index+1].Start); length > longest {
+		if length := row.GetCommonPrefixLength(s.intervals[index].End, s.intervals[index+1].Start); length > longest {
 			narrowest, longest = index, length
 		}
 	}
@@ -116,7 +116,7 @@ func (b *suffixSummaryBuilder) add(previousKey, key []byte) {
 		return
 	}
 	if len(previousKey) > 0 {
-		b.branchCounts[min(getCommonPrefixLength(previousKey, key), maxPrefixLength)]++
+		b.branchCounts[min(row.GetCommonPrefixLength(previousKey, key), maxPrefixLength)]++
 	}
 	if b.sample = row.AppendBytes(b.sample, key); len(b.sample) >= maxKeySampleBytes {
 		b.finish()
