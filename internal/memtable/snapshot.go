@@ -40,6 +40,9 @@ func (s *Snapshot) MayContain(request *merge.Request) (bool, error) {
 	return s.findNode(request) != nil, nil
 }
 
+// GetResidentFilter implements merge.Source.
+func (s *Snapshot) GetResidentFilter() merge.Filter { return nil }
+
 // GetOutline implements merge.Source.
 func (s *Snapshot) GetOutline(_ *merge.Request, outline *merge.Outline) error {
 	outline.RangeTombstones, outline.HasNoRows = s.rangeTombstones.getRanges(), s.table.rows.head.Load() == 0

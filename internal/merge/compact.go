@@ -102,7 +102,7 @@ func (c *compaction) countHolders(key []byte) int {
 	if c.hasLookupFailed {
 		return 1
 	}
-	c.lookup.Key, c.lookup.KeyHash = key, HashKey(key)
+	c.lookup.SetKey(key)
 	holderCount := 0
 	for _, source := range c.older {
 		mayContain, err := source.MayContain(&c.lookup)

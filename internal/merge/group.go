@@ -40,6 +40,8 @@ func (g *group) MayContain(request *Request) (bool, error) {
 	return false, nil
 }
 
+func (g *group) GetResidentFilter() Filter { return nil }
+
 func (g *group) GetOutline(request *Request, outline *Outline) error {
 	var tombstones [][]row.Range
 	for _, source := range g.sources {

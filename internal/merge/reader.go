@@ -79,7 +79,7 @@ func (r *Reader) Get(query *Query, key []byte, page *row.PageBuilder) error {
 // The row is valid until the reader's next call.
 func (r *Reader) GetRow(query *Query, key []byte) (*row.Row, error) {
 	r.configure(query)
-	r.request.Key, r.request.KeyHash = key, HashKey(key)
+	r.request.SetKey(key)
 	var err error
 	r.deltas, r.Stats.SourceCount, err = getDeltas(query.Sources, &r.request, r.deltas[:0], query.Outcomes)
 	if err != nil {
@@ -95,13 +95,20 @@ func (r *Reader) GetRow(query *Query, key []byte) (*row.Row, error) {
 // getDeltas appends the deltas of request.Key down to the first Complete one,
 // and counts the sources that had any.
 func getDeltas(sources []Source, request *Request, deltas []row.Delta, outcomes []Outcome) (_ []row.Delta, sourceCount int, err error) {
+	var missingBits [probeBatchSize]uint64
 	for index, source := range sources {
-		previousCount := len(deltas)
-		if deltas, err = source.Get(request, deltas); err != nil {
-			return nil, sourceCount, err
+		if index%probeBatchSize == 0 {
+			request.probeFilters(sources[index:min(index+probeBatchSize, len(sources))], &missingBits)
 		}
 		if outcomes != nil {
 			outcomes[index] = OutcomeExcluded
+		}
+		if missingBits[index%probeBatchSize] != 0 {
+			continue
+		}
+		previousCount := len(deltas)
+		if deltas, err = source.Get(request, deltas); err != nil {
+			return nil, sourceCount, err
 		}
 		if len(deltas) == previousCount {
 			continue

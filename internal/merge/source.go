@@ -12,8 +12,6 @@ package merge
 import (
 	"errors"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
@@ -39,9 +37,10 @@ const (
 
 // Request describes one read to the sources.
 type Request struct {
-	// Key and KeyHash are set for Get and MayContain.
-	Key     []byte
-	KeyHash uint64
+	// Key and KeyHash are set, by SetKey, for Get and MayContain.
+	Key        []byte
+	KeyHash    uint64
+	filterMask filterMask
 	// RefusesWideRow permits Get to return ErrWideRow.
 	RefusesWideRow bool
 	// Keys and Reverse are set for GetOutline and NewIterator.
@@ -53,9 +52,6 @@ type Request struct {
 	Access    Access
 }
 
-// HashKey returns the hash that filters use. Files depend on its value.
-func HashKey(key []byte) uint64 { return xxh3.Hash(key) }
-
 // Source is a sorted set of row deltas and range tombstones. The bytes that a
 // source returns never change afterwards, even when its iterator moves.
 type Source interface {
@@ -64,6 +60,9 @@ type Source interface {
 	Get(request *Request, deltas []row.Delta) ([]row.Delta, error)
 	// MayContain returns false only if the source has no delta for request.Key.
 	MayContain(request *Request) (bool, error)
+	// GetResidentFilter returns nil, or a filter of every key for which Get appends
+	// a delta. It performs no I/O.
+	GetResidentFilter() Filter
 	// GetOutline fills outline, which arrives empty, without reading rows.
 	GetOutline(request *Request, outline *Outline) error
 	// NewIterator returns an unpositioned iterator in the request's direction.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
@@ -35,6 +36,10 @@ const (
 	handleBytes  = 12
 	// maxDecodedBytes bounds the allocation that a block's header can cause.
 	maxDecodedBytes = 1 << 30
+	// A filter above maxResidentFilterBytes is split by line number, so a probe
+	// finds its partition without a search.
+	maxResidentFilterBytes = 256 << 10
+	filterPartitionBytes   = 4 << 10
 )
 
 const (
@@ -125,9 +130,9 @@ type Properties struct {
 type metadata struct {
 	// filter is the whole filter if it is resident. Otherwise filterOffset is that
 	// of the first partition.
-	filter          []byte
+	filter          merge.Filter
 	rangeTombstones []row.Range
-	filterLineCount uint64
+	filterBytes     uint64
 	filterOffset    uint64
 	suffixes        suffixSummary
 	Properties
@@ -156,7 +161,7 @@ func readRanges(decoder *row.Decoder) []row.Range {
 func (m *metadata) append(buffer, topIndex []byte) []byte {
 	for _, value := range []uint64{
 		m.RowCount, m.TombstoneCount, m.DataBytes, uint64(m.MinTimestamp), uint64(m.MaxTimestamp),
-		m.filterLineCount, m.filterOffset, uint64(m.suffixes.prefixLength),
+		m.filterBytes / merge.FilterLineBytes, m.filterOffset, uint64(m.suffixes.prefixLength),
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -169,7 +174,7 @@ func (m *metadata) decode(payload []byte) error {
 	decoder := row.NewDecoder(payload)
 	m.RowCount, m.TombstoneCount, m.DataBytes = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.MinTimestamp, m.MaxTimestamp = decoder.ReadInt64(), decoder.ReadInt64()
-	m.filterLineCount, m.filterOffset = decoder.ReadUvarint(), decoder.ReadUvarint()
+	m.filterBytes, m.filterOffset = decoder.ReadUvarint()*merge.FilterLineBytes, decoder.ReadUvarint()
 	m.suffixes.prefixLength = int(min(decoder.ReadUvarint(), maxPrefixLength))
 	m.sideBlock, m.FirstKey, m.LastKey = decodeHandle(decoder.ReadFixed(handleBytes)), decoder.ReadBytes(), decoder.ReadBytes()
 	m.suffixes.intervals, m.rangeTombstones = readRanges(&decoder), readRanges(&decoder)
@@ -178,6 +183,9 @@ func (m *metadata) decode(payload []byte) error {
 	m.filter = decoder.ReadBytes()
 	if err := decoder.Finish("metadata block"); err != nil {
 		return markCorrupt(err)
+	}
+	if len(m.filter)%merge.FilterLineBytes != 0 {
+		return fmt.Errorf("filter length %d is not a multiple of %d: %w", len(m.filter), merge.FilterLineBytes, ErrCorrupt)
 	}
 	if err := validateIndex(topIndex); err != nil {
 		return err

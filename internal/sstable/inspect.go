@@ -34,7 +34,7 @@ func (r *Reader) Warm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for number := uint64(0); len(file.filter) == 0 && number*filterPartitionBytes < file.filterLineCount*filterLineBytes; number++ {
+	for number := uint64(0); len(file.filter) == 0 && number*filterPartitionBytes < file.filterBytes; number++ {
 		if _, err := r.loadBlock(file.getFilterPartition(number), merge.AccessPoint, true, nil); err != nil {
 			return err
 		}

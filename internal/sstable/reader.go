@@ -40,6 +40,14 @@ func (r *Reader) Close() {
 	r.file.Close()
 }
 
+// GetResidentFilter implements merge.Source.
+func (r *Reader) GetResidentFilter() merge.Filter {
+	if file := r.metadata.Load(); file != nil && len(file.rangeTombstones) == 0 {
+		return file.filter
+	}
+	return nil
+}
+
 // MayContain implements merge.Source.
 func (r *Reader) MayContain(request *merge.Request) (bool, error) {
 	file, err := r.getMetadata(request.MayBlock)
@@ -51,7 +59,7 @@ func (r *Reader) MayContain(request *merge.Request) (bool, error) {
 
 func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, error) {
 	key, filter := request.Key, file.filter
-	lineOffset := getFilterLineOffset(request.KeyHash, file.filterLineCount)
+	lineOffset := merge.GetFilterLineOffset(request.KeyHash, file.filterBytes)
 	if len(filter) == 0 {
 		if !r.bounds.Contains(key) || bytes.Compare(key, file.FirstKey) < 0 || bytes.Compare(key, file.LastKey) > 0 {
 			return false, nil
@@ -63,15 +71,14 @@ func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, erro
 		}
 		lineOffset %= filterPartitionBytes
 	}
-	if lineOffset+filterLineBytes > uint64(len(filter)) {
+	if lineOffset+merge.FilterLineBytes > uint64(len(filter)) {
 		return false, r.wrapError(fmt.Errorf("filter of %d bytes has no line at %d: %w", len(filter), lineOffset, ErrCorrupt))
 	}
-	return probeFilterLine((*[filterLineBytes]byte)(filter[lineOffset:]), request.KeyHash) &&
-		(!file.isClipped || r.bounds.Contains(key)), nil
+	return request.MatchesFilterLine(filter[lineOffset:]) && (!file.isClipped || r.bounds.Contains(key)), nil
 }
 
 func (m *metadata) getFilterPartition(number uint64) handle {
-	length := min(m.filterLineCount*filterLineBytes-number*filterPartitionBytes, filterPartitionBytes)
+	length := min(m.filterBytes-number*filterPartitionBytes, filterPartitionBytes)
 	return handle{offset: m.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
 }
 

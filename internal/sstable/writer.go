@@ -132,8 +132,8 @@ func (w *Writer) flushBuffer() {
 }
 
 func (w *Writer) writeFilter() {
-	filter := buildFilter(w.hashes)
-	w.metadata.filterLineCount, w.metadata.filterOffset = uint64(len(filter)/filterLineBytes), w.offset
+	filter := merge.BuildFilter(w.hashes)
+	w.metadata.filterBytes, w.metadata.filterOffset = uint64(len(filter)), w.offset
 	if len(filter) <= maxResidentFilterBytes {
 		w.metadata.filter = filter
 		return
