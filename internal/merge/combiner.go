@@ -56,6 +56,9 @@ const noTombstoneAge = math.MaxInt32
 // BuildDelta returns the net effect of SetCell, DeleteColumn, DeleteFamily and
 // DeleteRow operations. The caller resolves increments, appends and time ranges.
 func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTimestamp int64, retention Retention) *row.Delta {
+	if c.buildOrderedCells(key, operations, serverTimestamp) {
+		return &c.result
+	}
 	c.configure(retention, &row.Selection{})
 	c.items = c.items[:0]
 	isComplete := false
@@ -70,15 +73,37 @@ func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTime
 		case row.DeleteFamily:
 			next.kind, next.Qualifier = familyTombstoneItem, nil
 		case row.SetCell:
-			next.kind, next.Timestamp, next.Value = cellItem, operation.Timestamp, operation.Value
-			if next.Timestamp == row.ServerTimestamp {
-				next.Timestamp = serverTimestamp
-			}
+			next.kind, next.Cell = cellItem, newCell(operation, serverTimestamp)
 		}
 		c.items = append(c.items, next)
 	}
 	c.reduceItems(key, isComplete)
 	return &c.result
+}
+
+func newCell(operation *row.Operation, serverTimestamp int64) row.Cell {
+	cell := row.Cell{Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.Timestamp, Value: operation.Value}
+	if cell.Timestamp == row.ServerTimestamp {
+		cell.Timestamp = serverTimestamp
+	}
+	return cell
+}
+
+// buildOrderedCells sets c.result without sorting if the operations set cells of
+// ascending columns, as most writes do. It reports whether it did. Such a delta
+// may have expired cells, which every merge drops.
+func (c *Combiner) buildOrderedCells(key []byte, operations []row.Operation, serverTimestamp int64) bool {
+	c.builder.Reset()
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Kind != row.SetCell || index > 0 && operations[index-1].GetColumn().Compare(operation.GetColumn()) >= 0 {
+			return false
+		}
+		cell := newCell(operation, serverTimestamp)
+		c.builder.AddCell(&cell)
+	}
+	c.builder.Build(key, &c.result)
+	return true
 }
 
 // Fold returns the net effect of one or more deltas, given newest first.

@@ -13,7 +13,8 @@ const planCount = 4
 // lets rows of that layout pass without a decision per cell.
 type layoutPlan struct {
 	layout []byte
-	// isKept has one element per column; keptLayout names the kept ones.
+	// isKept has one element per column up to the last kept one, and keptLayout
+	// names the kept ones.
 	isKept     []bool
 	keptLayout []byte
 	// ttl is the shortest TTL of a kept column.
@@ -49,6 +50,9 @@ func (c *Combiner) getPlan(layout []byte) *layoutPlan {
 			plan.ttl = min(plan.ttl, rule.ttl)
 			plan.isSingleVersion = plan.isSingleVersion && rule.maxVersions == 1
 		}
+	}
+	for len(plan.isKept) > 0 && !plan.isKept[len(plan.isKept)-1] {
+		plan.isKept = plan.isKept[:len(plan.isKept)-1]
 	}
 	plan.keptLayout = append(plan.keptLayout[:0], c.builder.GetLayout()...)
 	return plan

@@ -114,16 +114,22 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 		return false, nil
 	}
 	delta := winner.delta
-	if len(delta.Data) == 0 || delta.Flags&(row.MultiVersion|row.Indirect) != 0 || len(delta.Layout) > maxPlannedLayoutBytes {
+	if len(delta.Data) == 0 || len(delta.Tombstones) > 0 || delta.Flags&(row.MultiVersion|row.Indirect) != 0 ||
+		len(delta.Layout) > maxPlannedLayoutBytes {
 		return false, nil
 	}
 	plan, run := r.combiner.getPlan(delta.Layout), &r.run
 	run.Keys, run.MinTimestamp = r.getRunKeys(), r.combiner.getMinTimestamp(plan)
-	if !plan.keepsAllColumns() || delta.MinTimestamp < run.MinTimestamp || !run.Keys.Contains(delta.Key) {
+	if run.IsKept = nil; !plan.keepsAllColumns() {
+		if run.IsKept = plan.isKept; len(plan.isKept) == 0 || delta.Flags&row.MultiTimestamp != 0 {
+			return false, nil
+		}
+	}
+	if delta.MinTimestamp < run.MinTimestamp || !run.Keys.Contains(delta.Key) {
 		return false, nil
 	}
 	run.MaxRowCount, run.Page = maxRowCount, page
-	page.SetLayout(delta.Layout)
+	page.SetLayout(plan.keptLayout)
 	if err := winner.setDelta(copier.CopyRun(run)); err != nil {
 		return false, err
 	}

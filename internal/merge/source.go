@@ -98,7 +98,7 @@ type Iterator interface {
 
 // RunCopier is an Iterator that can copy consecutive rows without decoding them.
 type RunCopier interface {
-	// CopyRun appends the current row, whose layout is the page's, and then any
+	// CopyRun appends the current row, for which the page's layout is set, and any
 	// number of following rows that have the same layout and meet the conditions
 	// in run. It may pass over row tombstones. It returns as Next does.
 	CopyRun(run *Run) (*row.Delta, error)
@@ -111,7 +111,10 @@ type Run struct {
 	Keys         row.Range
 	MinTimestamp int64
 	MaxRowCount  int
-	Page         *row.PageBuilder
+	// IsKept is nil, or selects columns as for row.Row.AppendProjectedData. The
+	// rows must then have one timestamp each.
+	IsKept []bool
+	Page   *row.PageBuilder
 	// CopyRun sets LastKey to the last key that it passed, and SkippedCount to
 	// the number of row tombstones among them.
 	LastKey      []byte

@@ -47,6 +47,11 @@ func (p *PageBuilder) GetRowCount() int { return p.rowCount }
 // AppendRow appends one row.
 func (p *PageBuilder) AppendRow(source *Row) {
 	p.SetLayout(source.Layout)
+	p.AppendRecord(source)
+}
+
+// AppendRecord appends one row with the layout last given to SetLayout.
+func (p *PageBuilder) AppendRecord(source *Row) {
 	p.buffer = source.AppendRecord(p.buffer)
 	p.rowCount++
 }

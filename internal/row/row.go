@@ -117,14 +117,14 @@ func GetRecordKey(record []byte) []byte {
 // set. The row must have the same timestamp in every cell.
 func (r *Row) AppendProjectedData(buffer []byte, isKept []bool) []byte {
 	decoder := NewDecoder(r.Data)
+	keptStart := 0
 	for _, isColumnKept := range isKept {
-		start := decoder.offset
-		decoder.ReadFixed(decoder.ReadUvarint() >> cellFlagBits)
-		if isColumnKept {
-			buffer = append(buffer, r.Data[start:decoder.offset]...)
+		cellStart := decoder.offset
+		if decoder.ReadFixed(decoder.ReadUvarint() >> cellFlagBits); !isColumnKept {
+			buffer, keptStart = append(buffer, r.Data[keptStart:cellStart]...), decoder.offset
 		}
 	}
-	return buffer
+	return append(buffer, r.Data[keptStart:decoder.offset]...)
 }
 
 // ColumnReader iterates the columns of a layout.

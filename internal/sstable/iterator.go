@@ -32,6 +32,8 @@ type iterator struct {
 	locations      []handle
 	readAheadCount int
 	scratch        []byte
+	// projectedData is the Data of the last projected row.
+	projectedData []byte
 }
 
 var iteratorPool = sync.Pool{New: func() any { return new(iterator) }}
@@ -181,49 +183,4 @@ func (i *iterator) readAhead() error {
 
 func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
 	return i.reader.expandWideRow(i.request, i.delta, deltas)
-}
-
-// CopyRun implements merge.RunCopier. It stops at the end of the block.
-func (i *iterator) CopyRun(run *merge.Run) (*row.Delta, error) {
-	const notCopyable = byte(row.MultiVersion|row.Indirect) | entryHasTombstones
-	rows, keys := &i.block, run.Keys
-	if run.SkippedCount = 0; rows.flags[i.position]&notCopyable != 0 || rows.minTimestamp < run.MinTimestamp {
-		run.Page.AppendRow(&i.delta.Row)
-		run.LastKey = i.delta.Key
-		return i.Next()
-	}
-	if i.file.isClipped {
-		keys = keys.Intersect(i.reader.bounds)
-	}
-	isBlockInRange := keys.Contains(rows.getKey(rows.count - 1 - i.getFirstPosition(rows.count)))
-	layoutIndex := rows.layoutIndexes[i.position]
-	// Going forward, the rows from pending up to position are copied together.
-	pending, position := i.position, i.position
-	for rowCount := 0; uint(position) < uint(rows.count) && rowCount < run.MaxRowCount; position += i.step {
-		flags := rows.flags[position]
-		hasCells := flags&entryHasNoCells == 0
-		if hasCells && (flags&notCopyable != 0 || rows.layoutIndexes[position] != layoutIndex) ||
-			!isBlockInRange && !keys.Contains(rows.getKey(position)) {
-			break
-		}
-		switch {
-		case !hasCells:
-			i.copyForward(run, pending, position)
-			pending = position + 1
-			run.SkippedCount++
-			continue
-		case i.step < 0:
-			run.Page.AppendRecords(rows.getEntries(position, position+1), 1)
-		}
-		rowCount++
-	}
-	i.copyForward(run, pending, position)
-	run.LastKey, i.position = rows.getKey(position-i.step), position
-	return i.decodeCurrent()
-}
-
-func (i *iterator) copyForward(run *merge.Run, start, end int) {
-	if i.step > 0 {
-		run.Page.AppendRecords(i.block.getEntries(start, end), end-start)
-	}
 }
