@@ -6,4 +6,6 @@ import "net"
 
 const canIdentifyDialers = false
 
-func identifyDialer(net.Conn, []Node) string { return "" }
+type dialerIndex struct{}
+
+func (*dialerIndex) identifyDialer(net.Conn, func() ([]Node, error)) string { return "" }

@@ -11,13 +11,7 @@ const copyBufferBytes = 64 << 10
 func (r *relay) relayLink(inbound *net.TCPConn, nodeName, target string) {
 	defer inbound.Close()
 	// The dialer's name is looked up only when a cut is in force.
-	getDialerName := sync.OnceValue(func() string {
-		nodes, err := r.listNodes()
-		if err != nil {
-			return ""
-		}
-		return identifyDialer(inbound, nodes)
-	})
+	getDialerName := sync.OnceValue(func() string { return r.dialers.identifyDialer(inbound, r.listNodes) })
 	getForwardCut := func() Cut { return Cut{From: getDialerName(), To: nodeName} }
 	getBackwardCut := func() Cut { return Cut{From: nodeName, To: getDialerName()} }
 

@@ -47,6 +47,7 @@ type relay struct {
 	ctx       context.Context
 	listNodes func() ([]Node, error)
 	current   atomic.Pointer[cutSet]
+	dialers   dialerIndex
 
 	mutex     sync.Mutex // serializes updates
 	listening map[string]bool
