@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/verify/checker"
 	"github.com/kobalt-grid/regiondb/internal/verify/fault"
@@ -78,7 +79,7 @@ func runOnExistingCluster(ctx context.Context, options Options) (*Report, error)
 	if err != nil {
 		return nil, err
 	}
-	load.Sleep(ctx, options.Duration)
+	clock.Sleep(ctx, options.Duration)
 	recorded := finishLoad(ctx, running, options)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

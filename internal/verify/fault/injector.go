@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/verify/load"
 )
@@ -66,7 +67,7 @@ func NewInjector(cluster *localcluster.Cluster, administrator *client.Client, ru
 // when a node exits by itself, or the cluster does not recover in time.
 func (i *Injector) RunEpisodes(ctx context.Context, duration time.Duration) error {
 	end := time.Now().Add(duration)
-	for load.Sleep(ctx, i.drawDuration(maxEpisodeGap)) && time.Now().Before(end) {
+	for clock.Sleep(ctx, i.drawDuration(maxEpisodeGap)) && time.Now().Before(end) {
 		if err := i.runEpisode(ctx); err != nil {
 			return err
 		}
@@ -93,7 +94,7 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 	switch choice := i.random.IntN(3); {
 	case first.isTotal:
 	case choice == 0:
-		load.Sleep(ctx, i.drawDuration(maxSecondFaultDelay))
+		clock.Sleep(ctx, i.drawDuration(maxSecondFaultDelay))
 		i.load.RecordEvent(EventSecondFault, "")
 		candidates := slices.DeleteFunc(listKinds(), func(second kind) bool { return second.losesDisk && first.losesDisk })
 		if endFault, err = i.beginFault(ctx, candidates[i.random.IntN(len(candidates))]); err != nil {
@@ -105,7 +106,7 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 			return err
 		}
 	}
-	load.Sleep(ctx, i.drawDuration(maxFaultDuration))
+	clock.Sleep(ctx, i.drawDuration(maxFaultDuration))
 
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
@@ -177,7 +178,7 @@ func (i *Injector) waitUntilRepaired(ctx context.Context) error {
 					status.LiveServerCount, status.UnavailableRegionCount, status.UnderReplicatedCount, status.Awaited)
 			}
 		}
-		if !load.Sleep(ctx, statusInterval) {
+		if !clock.Sleep(ctx, statusInterval) {
 			return fmt.Errorf("the cluster was not repaired %v after its faults ended: %w", repairTimeout, err)
 		}
 	}

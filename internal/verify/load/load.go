@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 	"github.com/kobalt-grid/regiondb/internal/verify/history"
 )
@@ -206,7 +207,7 @@ func (l *Load) retryAudit(ctx context.Context, audit func(context.Context) error
 		attemptCtx, cancel := context.WithTimeout(ctx, operationTimeout)
 		err := audit(attemptCtx)
 		cancel()
-		if err == nil || !Sleep(ctx, time.Second) {
+		if err == nil || !clock.Sleep(ctx, time.Second) {
 			return err
 		}
 	}
@@ -222,15 +223,6 @@ func (l *Load) closeClients() {
 	for _, store := range l.stores {
 		store.Close()
 	}
-}
-
-// Sleep waits for duration, and returns false if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }
 
 // drawPause returns a random duration with the given mean.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/row"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/transport"
@@ -30,7 +31,7 @@ func (l *Load) probeServer(ctx context.Context, address string, tableID uint64, 
 	defer connection.Close()
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for Sleep(ctx, drawPause(random, l.options.ThinkTime)) {
+	for clock.Sleep(ctx, drawPause(random, l.options.ThinkTime)) {
 		key, isScan := l.recorder.getRecentKey(random.Int()), random.IntN(2) == 0
 		probes.Go(func() {
 			probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/clock"
 )
 
 const (
@@ -24,7 +26,7 @@ const EventFailedAction = "failed_action"
 func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 	table := l.administrator.Table(l.options.Table)
 	regionCount := initialRegionCount
-	for Sleep(ctx, drawPause(random, regionActionPeriod*l.options.ThinkTime)) {
+	for clock.Sleep(ctx, drawPause(random, regionActionPeriod*l.options.ThinkTime)) {
 		key := []byte(l.popularKeys[random.IntN(len(l.popularKeys))])
 		actionCtx, cancel := context.WithTimeout(ctx, regionActionTimeout)
 		var action string

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/verify/history"
 )
 
@@ -46,7 +47,7 @@ func newWorker(load *Load, session session, random *rand.Rand) *worker {
 }
 
 func (w *worker) runOperations(ctx context.Context) {
-	for Sleep(ctx, drawPause(w.random, w.load.options.ThinkTime)) {
+	for clock.Sleep(ctx, drawPause(w.random, w.load.options.ThinkTime)) {
 		timeout := operationTimeout
 		if w.random.IntN(shortTimeoutPeriod) == 0 {
 			timeout = drawPause(w.random, maxShortTimeout/2)
