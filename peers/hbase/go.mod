@@ -1,0 +1,21 @@
+module github.com/kobalt-grid/regiondb/peers/hbase
+
+go 1.26.8
+
+require (
+	github.com/kobalt-grid/regiondb v0.0.0
+	github.com/prometheus/procfs v0.23.0
+	github.com/spf13/cobra v1.10.2
+	golang.org/x/sync v0.25.0
+	google.golang.org/protobuf v1.36.12
+)
+
+require (
+	github.com/HdrHistogram/hdrhistogram-go v1.4.0 // indirect
+	github.com/dustin/go-humanize v1.1.0 // indirect
+	github.com/inconshreveable/mousetrap v1.1.0 // indirect
+	github.com/spf13/pflag v1.0.10 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+)
+
+replace github.com/kobalt-grid/regiondb => ../..

@@ -1,0 +1,101 @@
+// Command hbase runs the workloads of regiondb bench on Apache HBase. The script
+// bench builds and starts it.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/internal/bench"
+	"github.com/kobalt-grid/regiondb/internal/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/bench/workload"
+	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/peers/hbase/client"
+	"github.com/kobalt-grid/regiondb/peers/hbase/cluster"
+)
+
+const (
+	defaultMemoryMiB = 8192
+	minMemoryMiB     = 1024
+	// minServerCount is the replication factor of HDFS.
+	minServerCount = 3
+	// minWarmupSeconds lets the JIT compiler finish, unless --warmup is given.
+	minWarmupSeconds = 30
+)
+
+// backend implements bench.Backend.
+type backend struct {
+	command       *cobra.Command
+	options       cluster.Options
+	masterAddress string
+	isCrossCheck  bool
+}
+
+func (b *backend) OpenCluster(ctx context.Context, w *workload.Workload) (driver.Cluster, error) {
+	b.options.ServerCount = w.Cluster.Servers
+	b.options.MemoryMiB = cmp.Or(b.options.MemoryMiB, w.Cluster.MemoryMiBPerServer, defaultMemoryMiB)
+	flags := b.command.Flags()
+	switch {
+	case flags.Changed("echo"):
+		return nil, errors.New("--echo is unsupported: HBase has no echo request")
+	case b.options.ServerCount < minServerCount:
+		return nil, fmt.Errorf("cluster.servers=%d, expected at least %d", b.options.ServerCount, minServerCount)
+	case b.options.MemoryMiB < minMemoryMiB:
+		return nil, fmt.Errorf("a server has %d MiB, expected at least %d; set --memory-mib", b.options.MemoryMiB, minMemoryMiB)
+	}
+	for _, setting := range b.options.Settings {
+		if !strings.Contains(setting, "=") {
+			return nil, fmt.Errorf("--set=%q, expected NAME=VALUE", setting)
+		}
+	}
+	if !flags.Changed("warmup") {
+		w.WarmupSeconds = max(w.WarmupSeconds, minWarmupSeconds)
+	}
+	started, err := cluster.Start(ctx, b.options)
+	if err != nil || !b.isCrossCheck {
+		return started, err
+	}
+	rateScale, err := flags.GetFloat64("rate-scale")
+	return crossCheckedCluster{started, ctx, w.ScaleRates(rateScale)}, err
+}
+
+func (b *backend) OpenStore(context.Context) (driver.Store, error) {
+	return &client.Store{MasterAddress: b.masterAddress}, nil
+}
+
+func (b *backend) OpenFleetNetwork(string) (transport.Network, error) {
+	return nil, errors.New("--listen and --leader are unsupported: HBase listens on loopback only")
+}
+
+func newCommand() *cobra.Command {
+	b := &backend{}
+	b.command = bench.NewCommand(b)
+	b.command.SilenceUsage = true
+	flags := b.command.Flags()
+	flags.StringVar(&b.options.Directory, "dir", "", "keep the cluster's data and logs in this new `DIRECTORY` (default: a temporary one)")
+	flags.IntVar(&b.options.MemoryMiB, "memory-mib", 0, fmt.Sprintf("memory of a RegionServer plus its DataNode (default: the workload's, or %d)", defaultMemoryMiB))
+	flags.StringArrayVar(&b.options.Settings, "set", nil, "override a setting of cluster/settings.properties with `NAME=VALUE`; repeatable")
+	flags.StringSliceVar(&b.options.CollectorFlags, "collector", []string{"-XX:+UseZGC"}, "JVM `FLAGS` that select the RegionServers' garbage collector")
+	flags.StringArrayVar(&b.options.ServerFlags, "server-flag", nil, "pass `FLAG` to each RegionServer's JVM; repeatable")
+	flags.BoolVar(&b.isCrossCheck, "cross-check", false, "afterwards, send uniform gets at the same rate with HBase's Java client")
+	flags.StringVar(&b.masterAddress, "master", "", "the Master's `HOST:PORT`, for a generator")
+	flags.Lookup("master").Hidden = true
+	b.options.ClassPath = os.Getenv("CLASSPATH")
+	return b.command
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	context.AfterFunc(ctx, stop)
+	if newCommand().ExecuteContext(ctx) != nil {
+		os.Exit(1)
+	}
+}
