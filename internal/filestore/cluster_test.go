@@ -258,15 +258,20 @@ func formatCopyPath(file *pb.StoredFile) string {
 	return testDirectory + "/" + getFileID(file).formatCopyName()
 }
 
-// hasDurableCopy reports whether a correct copy would survive a power loss now.
+// hasDurableCopy reports whether a correct copy exists now, and would exist
+// after a power loss. The latter alone would overlook an unsynced deletion.
 func (c *testCluster) hasDurableCopy(serverID uint64, file *pb.StoredFile) bool {
-	handle, err := c.nodes[serverID].disk.Clone().Crash(nil).OpenFile(formatCopyPath(file))
-	if err != nil {
-		return false
+	hasCopy := func(disk *vfs.Memory) bool {
+		handle, err := disk.OpenFile(formatCopyPath(file))
+		if err != nil {
+			return false
+		}
+		content := make([]byte, file.SizeBytes+1)
+		byteCount, _ := handle.ReadAt(content, 0)
+		return bytes.Equal(content[:byteCount], c.contents[getFileID(file)])
 	}
-	content := make([]byte, file.SizeBytes+1)
-	byteCount, _ := handle.ReadAt(content, 0)
-	return bytes.Equal(content[:byteCount], c.contents[getFileID(file)])
+	disk := c.nodes[serverID].disk.Clone()
+	return hasCopy(disk) && hasCopy(disk.Crash(nil))
 }
 
 func (c *testCluster) requireDurable(file *pb.StoredFile) {
