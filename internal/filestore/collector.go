@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
@@ -25,7 +26,7 @@ func (s *Store) runCollector() {
 		if interval == 0 {
 			interval = max(minCollectionInterval, time.Duration(len(s.config.Membership.ListServers()))*collectionIntervalPerServer)
 		}
-		if !sleep(s.ctx, interval/2+rand.N(interval)) {
+		if !clock.Sleep(s.ctx, interval/2+rand.N(interval)) {
 			return
 		}
 		if err := s.collectGarbage(s.ctx); err != nil && s.ctx.Err() == nil {

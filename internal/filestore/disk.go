@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
@@ -163,7 +164,7 @@ func (d *disk) getImpairment() string {
 
 // runProbes detects the end of an impairment, during which peers send no writes.
 func (d *disk) runProbes(ctx context.Context) {
-	for sleep(ctx, probeInterval) {
+	for clock.Sleep(ctx, probeInterval) {
 		if d.getImpairment() == "" {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/placement"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -40,7 +41,7 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 		}
 	}
 	r.store.startGoroutine(func() {
-		sleep(r.store.ctx, handOverDuration)
+		clock.Sleep(r.store.ctx, handOverDuration)
 		r.addRelocations(regionID, -1)
 	})
 	return nil

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/placement"
 )
@@ -68,7 +69,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	for {
 		membershipChanged := r.store.config.Membership.WatchServers()
 		interval := r.runRound(ctx)
-		if !sleep(ctx, minAuditInterval) {
+		if !clock.Sleep(ctx, minAuditInterval) {
 			return
 		}
 		select {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
@@ -24,7 +25,7 @@ const (
 )
 
 func (s *Store) runScrubber() {
-	for sleep(s.ctx, scrubPassInterval) {
+	for clock.Sleep(s.ctx, scrubPassInterval) {
 		var files []*pb.StoredFile
 		s.runLocked(func() { files = s.references })
 		var totalBytes float64
@@ -33,7 +34,7 @@ func (s *Store) runScrubber() {
 		}
 		bytesPerSecond := max(minScrubBytesPerSecond, totalBytes/scrubPeriod.Seconds())
 		throttle := func(byteCount int) {
-			sleep(s.ctx, time.Duration(float64(byteCount+scrubFileCostBytes)/bytesPerSecond*float64(time.Second)))
+			clock.Sleep(s.ctx, time.Duration(float64(byteCount+scrubFileCostBytes)/bytesPerSecond*float64(time.Second)))
 		}
 		// A random order covers all copies even if the process restarts often.
 		for _, index := range rand.Perm(len(files)) {

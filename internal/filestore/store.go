@@ -201,13 +201,3 @@ func (s *Store) releaseHold(id fileID) {
 		delete(s.holdCounts, id)
 	}
 }
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -16,8 +16,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
-// A replica is dropped when it needs minLag plus lagFactor times as long for a
-// chunk as the fastest one, provided that a substitute exists.
+// A replica is dropped when it trails the fastest one by minLag plus lagFactor
+// times that one's latency, provided that a substitute exists.
 const (
 	minLag    = time.Second
 	lagFactor = 4

@@ -1,5 +1,5 @@
 // Package security issues and loads certificates, and decides who may do what.
-// docs/security.md describes the model.
+// docs/deployment.md describes their use.
 //
 // Invariants:
 //   - Every TLS session uses TLS 1.3 and trusts the cluster's authority alone.
