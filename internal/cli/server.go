@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"runtime/debug"
 
 	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/bigtable"
 	"github.com/kobalt-grid/regiondb/internal/console"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
@@ -66,7 +69,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	node, err := server.Start(ctx, server.Config{
 		Record: &pb.Server{
 			Name: f.name, MachineId: f.machineID, Rack: f.rack,
-			ClientAddress:   cmp.Or(f.advertise, process.getAdvertisedAddress(f.listen)),
+			ClientAddress:   f.getClientAddress(process),
 			PeerAddress:     cmp.Or(f.peerAdvertise, process.getAdvertisedAddress(f.peerListen)),
 			HttpAddress:     process.getAdvertisedAddress(f.httpListen),
 			BigtableAddress: process.getAdvertisedAddress(f.bigtableListen),
@@ -80,11 +83,28 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(serveAdapters(ctx, process, node), node.Close())
+	return errors.Join(f.serveAdapters(ctx, process, node), node.Close())
+}
+
+func (f *serverFlags) getClientAddress(process *nodeProcess) string {
+	return cmp.Or(f.advertise, process.getAdvertisedAddress(f.listen))
 }
 
 // serveAdapters serves the ports that sit on top of the node until it stops.
-func serveAdapters(ctx context.Context, process *nodeProcess, node *server.Server) error {
+func (f *serverFlags) serveAdapters(ctx context.Context, process *nodeProcess, node *server.Server) error {
+	// The Bigtable port opens first, so that a healthy node has all its ports.
+	listener, err := net.Listen("tcp", f.bigtableListen)
+	if err != nil {
+		return fmt.Errorf("--bigtable-listen: %w", err)
+	}
+	adapter, err := bigtable.Start(listener, bigtable.Config{
+		Node: node, TLS: process.credentials.NewListenConfig(), Logger: process.logger,
+		Client: client.Config{Seeds: []string{f.getClientAddress(process)}, TLS: process.credentials.NewDialConfig(), Clock: process.clock},
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer adapter.Close()
 	stopHTTP, err := process.serveHTTP(console.Config{
 		Cluster: node, CheckHealth: node.CheckHealth, Metrics: node.GetMetrics(), Latencies: node.GetLatencyMetrics(),
 	})

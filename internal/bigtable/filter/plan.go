@@ -1,0 +1,154 @@
+// Package filter evaluates Bigtable row filters, and divides each into a native
+// selection, which the region's owner applies, and a remainder.
+//
+// Invariants:
+//   - The remainder gives the same cells for the selected part of a row as the
+//     whole filter gives for the whole row.
+//   - Every step takes and returns cells in row order.
+//   - Every error matches client.ErrInvalid.
+package filter
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/client"
+)
+
+// Plan is a compiled filter.
+type Plan struct {
+	// Keys contains every row that can pass.
+	Keys client.Range
+	// Selection is what to read of each row.
+	Selection client.Selection
+
+	steps, remainder chain
+}
+
+// Compile validates and plans source, which may be nil.
+func Compile(source *bigtablepb.RowFilter) (Plan, error) {
+	if source == nil {
+		return Plan{}, nil
+	}
+	if size := proto.Size(source); size > maxFilterBytes {
+		return Plan{}, newError("filter has %d bytes, the limit is %d", size, maxFilterBytes)
+	}
+	steps, err := scope{}.compileChain(source)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan := Plan{steps: steps}
+	columns, areColumnsExact := steps.findColumns()
+	selection, isSelectionExact := columns.convertToSelection()
+	plan.Selection = selection
+	plan.pushSteps(areColumnsExact && isSelectionExact)
+	if times := plan.Selection.TimeRange; len(columns) == 0 || (times.End != 0 && times.End <= times.Start) {
+		return Plan{Keys: newEmptyRange(), steps: steps, remainder: chain{newBlockStep()}}, nil
+	}
+	return plan, nil
+}
+
+// ClearSelection makes the plan read whole rows and evaluate the whole filter.
+func (p *Plan) ClearSelection() { p.Selection, p.remainder = client.Selection{}, p.steps }
+
+// ConvertToCondition returns the native condition that holds exactly if a row
+// has a cell that passes the filter, if there is one.
+func (p *Plan) ConvertToCondition() (condition client.Condition, exists bool) {
+	selection := &p.Selection
+	if len(selection.Columns) != 1 || len(selection.Families) != 0 || !selection.TimeRange.IsUnbounded() {
+		return condition, false
+	}
+	family, qualifier := string(selection.Columns[0].Family), string(selection.Columns[0].Qualifier)
+	switch remainder := p.remainder; {
+	case len(remainder) == 0:
+		return client.ColumnExists(family, qualifier), true
+	case len(remainder) == 1 && selection.MaxVersions == 1 && len(remainder[0].values) == 1 && IsPoint(remainder[0].values[0]):
+		return client.ColumnEquals(family, qualifier, remainder[0].values[0].Start), true
+	default:
+		return condition, false
+	}
+}
+
+// countMovable returns the number of leading steps that treat each column by
+// itself, so that a selection of columns or rows among them can run first.
+func (c chain) countMovable() int {
+	if index := slices.IndexFunc(c, func(s step) bool { return s.kind == kindOther || s.kind == kindRowLimit }); index >= 0 {
+		return index
+	}
+	return len(c)
+}
+
+// findColumns returns every column that affects the chain's output. isExact
+// means that no movable step's columns were left out of the intersection.
+func (c chain) findColumns() (columns columnSet, isExact bool) {
+	columns, isExact = listAllColumns(), true
+	for _, current := range c[:min(c.countMovable()+1, len(c))] {
+		if current.kind == kindColumn || current.kind == kindOther {
+			var isIncluded bool
+			columns, isIncluded = columns.intersect(current.columns)
+			isExact = isExact && isIncluded
+		}
+	}
+	return columns, isExact
+}
+
+func uniteColumns(chains []chain) (united columnSet) {
+	for _, steps := range chains {
+		columns, _ := steps.findColumns()
+		united = append(united, columns...)
+	}
+	return united
+}
+
+// pushSteps moves keys, times and versions into the plan, and sets the remainder.
+// The owner applies the time range before the version limit. So a time range
+// stays behind a limit, and a limit behind anything that drops single versions.
+func (p *Plan) pushSteps(areColumnsExact bool) {
+	movableCount := p.steps.countMovable()
+	var hasLimit, dropsVersions bool
+	for _, current := range p.steps[:movableCount] {
+		isPushed := false
+		switch current.kind {
+		case kindRow:
+			p.Keys = p.Keys.Intersect(current.keys)
+		case kindColumn:
+			isPushed = current.isExact && areColumnsExact
+		case kindTime:
+			if isPushed = !hasLimit && current.times.End >= 0; isPushed {
+				p.pushTimeRange(current.times)
+			}
+			dropsVersions = dropsVersions || !isPushed
+		case kindValue:
+			dropsVersions = true
+		case kindVersionLimit:
+			if hasLimit = true; !dropsVersions {
+				p.pushVersionLimit(current.limit)
+			}
+			isPushed = len(p.remainder) == 0 // An interleave's duplicates count too.
+		}
+		if !isPushed {
+			p.remainder = append(p.remainder, current)
+		}
+	}
+	rest := p.steps[movableCount:]
+	if len(rest) > 0 && rest[0].kind == kindRowLimit && !dropsVersions {
+		p.pushVersionLimit(rest[0].limit)
+	}
+	p.remainder = append(p.remainder, rest...)
+}
+
+func (p *Plan) pushTimeRange(times client.TimeRange) {
+	selected := &p.Selection.TimeRange
+	selected.Start = max(selected.Start, times.Start)
+	if selected.End == 0 || (times.End != 0 && times.End < selected.End) {
+		selected.End = times.End
+	}
+}
+
+func (p *Plan) pushVersionLimit(limit int) {
+	p.Selection.MaxVersions = min(cmp.Or(p.Selection.MaxVersions, math.MaxUint32), uint32(limit))
+}

@@ -1,0 +1,100 @@
+package bigtable
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+
+	"github.com/kobalt-grid/regiondb/client"
+)
+
+const (
+	// serverTimestamp asks for the time of the region's clock.
+	serverTimestamp            = -1
+	microsecondsPerMillisecond = 1000
+	minTokenBytes              = 8
+	// maxClockSkew bounds how far ahead a token's start time may be. A region
+	// that has seen an id soon refuses the ids that were issued before it.
+	maxClockSkew = 10 * time.Second
+)
+
+// rowWrite is a MutateRowRequest or an entry of a MutateRowsRequest.
+type rowWrite interface {
+	GetRowKey() []byte
+	GetMutations() []*bigtablepb.Mutation
+	GetIdempotency() *bigtablepb.Idempotency
+}
+
+func (t openedTable) convertWrite(write rowWrite) (*client.Mutation, error) {
+	if len(write.GetMutations()) == 0 {
+		return nil, newInvalidError("row %.64q has no mutations", write.GetRowKey())
+	}
+	mutation := client.NewMutation(write.GetRowKey())
+	if idempotency := write.GetIdempotency(); len(idempotency.GetToken()) > 0 {
+		id, err := deriveRequestID(write.GetRowKey(), idempotency)
+		if err != nil {
+			return nil, err
+		}
+		mutation.WithRequestID(id)
+	}
+	return mutation, t.addOperations(mutation, write.GetMutations())
+}
+
+// deriveRequestID includes the key, because a token's scope is a row and an id's
+// is a region. An unset start time gives the issue time 0, which the region replaces.
+func deriveRequestID(key []byte, idempotency *bigtablepb.Idempotency) (client.RequestID, error) {
+	startTime := idempotency.StartTime.AsTime()
+	switch {
+	case len(idempotency.Token) < minTokenBytes:
+		return client.RequestID{}, newInvalidError("idempotency token has %d bytes, expected at least %d", len(idempotency.Token), minTokenBytes)
+	case startTime.Unix() < 0 || time.Until(startTime) > maxClockSkew:
+		return client.RequestID{}, newInvalidError("idempotency start_time is %v, expected 1970 to %v after the server's time", startTime, maxClockSkew)
+	}
+	return client.NewRequestID(startTime, slices.Concat(binary.AppendUvarint(nil, uint64(len(key))), key, idempotency.Token)), nil
+}
+
+func (t openedTable) addOperations(mutation *client.Mutation, operations []*bigtablepb.Mutation) error {
+	for _, source := range operations {
+		switch operation := source.GetMutation().(type) {
+		case *bigtablepb.Mutation_SetCell_:
+			cell := operation.SetCell
+			timestamp, err := t.convertTimestamp(cell.TimestampMicros, source.TimestampOrigin)
+			if err != nil {
+				return err
+			}
+			mutation.SetAt(cell.FamilyName, string(cell.ColumnQualifier), timestamp, cell.Value)
+		case *bigtablepb.Mutation_DeleteFromColumn_:
+			column, times := operation.DeleteFromColumn, operation.DeleteFromColumn.TimeRange
+			mutation.DeleteVersions(column.FamilyName, string(column.ColumnQualifier), times.GetStartTimestampMicros(), times.GetEndTimestampMicros())
+		case *bigtablepb.Mutation_DeleteFromFamily_:
+			mutation.DeleteFamily(operation.DeleteFromFamily.FamilyName)
+		case *bigtablepb.Mutation_DeleteFromRow_:
+			mutation.DeleteRow()
+		case *bigtablepb.Mutation_AddToCell_:
+			return newUnimplementedError("Mutation.add_to_cell")
+		case *bigtablepb.Mutation_MergeToCell_:
+			return newUnimplementedError("Mutation.merge_to_cell")
+		default:
+			return newInvalidError("a mutation has no operation")
+		}
+	}
+	return nil
+}
+
+// convertTimestamp applies the table's granularity to a caller's timestamp. The
+// server's are never truncated: an earlier write could then hide a later one.
+func (t openedTable) convertTimestamp(timestamp int64, origin bigtablepb.Mutation_TimestampOrigin) (int64, error) {
+	fraction := timestamp % microsecondsPerMillisecond
+	switch {
+	case timestamp < serverTimestamp:
+		return 0, newInvalidError("timestamp_micros is %d, expected at least %d", timestamp, serverTimestamp)
+	case timestamp == serverTimestamp || fraction == 0 || !t.hasMilliseconds:
+		return timestamp, nil
+	case origin == bigtablepb.Mutation_CLIENT_AUTO_GENERATED:
+		return timestamp - fraction, nil
+	default:
+		return 0, newInvalidError("timestamp_micros is %d, expected a multiple of 1000 in a table of granularity MILLIS", timestamp)
+	}
+}
