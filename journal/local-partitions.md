@@ -17,6 +17,8 @@ None of the rejected options was built; the outcomes are from their documented r
 
 The relay withholds bytes instead of closing connections, because a reset is the easy case for failure detection. It looks a dialer up only while a cut is in force.
 
+The first lookup asked the kernel for a dump of all sockets and listed every node's descriptors, once per link. An idle cluster hid the cost. With eight clusters on four cores, the 130 links of each looked up their dialers at once when a cut began, the links that were not cut stalled, and their timeouts opened further links: five of eight `verify` runs stayed unavailable for 30 s. An exact socket lookup and one shared listing removed the stall.
+
 The relay adds a hop to each replicated write. `bench` therefore uses it only when the workload has an `isolate` fault, and `cluster up --direct` leaves it out.
 
 A full disk is injected the same way, from outside: the node's file size limit is set to zero.
