@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
@@ -38,6 +39,8 @@ type loserTree struct {
 	reverse bool
 	// prefix is common to the keys of all cursors. It only shrinks.
 	prefix []byte
+	// hasLongKey is set once a contender could not hold the rest of its key.
+	hasLongKey bool
 	// losers[node] lost the match at that node; cursor i is leaf len(cursors)+i.
 	losers []contender
 	winner int
@@ -56,6 +59,7 @@ func (t *loserTree) abbreviate(index int) contender {
 	case len(suffix) > abbreviatedBytes:
 		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[8:])&^0xff
 		low |= abbreviatedBytes + 2
+		t.hasLongKey = true
 	case len(suffix) >= 8:
 		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[len(suffix)-8:])<<(8*(16-len(suffix)))
 		low |= uint64(len(suffix) + 1)
@@ -94,7 +98,7 @@ func (t *loserTree) breakTie(leftIndex, rightIndex int) bool {
 
 // build plays every match. There must be at least one cursor.
 func (t *loserTree) build() {
-	t.prefix = nil
+	t.prefix, t.hasLongKey = nil, false
 	hasKey := false
 	for index := range t.cursors {
 		switch key := t.cursors[index].key; {
@@ -134,23 +138,40 @@ func (t *loserTree) replay() {
 		t.winStreak++
 		return
 	}
-	if key := t.cursors[t.winner].key; key != nil && !bytes.HasPrefix(key, t.prefix) {
+	key := t.cursors[t.winner].key
+	if key != nil && !bytes.HasPrefix(key, t.prefix) {
 		t.shrinkPrefix(key)
 		t.winner, t.winStreak = t.playSubtree(1).cursor, 0
 		return
 	}
-	winner, losers := t.abbreviate(t.winner), t.losers
-	for node := uint(len(losers)+t.winner) / 2; node > 0; node /= 2 {
-		// This is precedes, which the compiler does not inline.
-		loser := &losers[node]
-		if loser.high < winner.high || loser.high == winner.high &&
-			(loser.low < winner.low || loser.low == winner.low && t.breakTie(loser.cursor, winner.cursor)) {
-			*loser, winner = winner, *loser
+	winner := t.abbreviate(t.winner)
+	if !t.hasLongKey {
+		winner = replayExact(t.losers, winner)
+	} else {
+		for node := (len(t.losers) + t.winner) / 2; node > 0; node /= 2 {
+			if t.precedes(t.losers[node], winner) {
+				t.losers[node], winner = winner, t.losers[node]
+			}
 		}
 	}
 	if t.winStreak++; winner.cursor != t.winner {
 		t.winner, t.winStreak = winner.cursor, 0
 	}
+}
+
+// replayExact plays the matches on winner's path when no key is long. It has no
+// branch on the keys, which interleaved sources would mispredict.
+func replayExact(losers []contender, winner contender) contender {
+	for node := uint(len(losers)+winner.cursor) / 2; node > 0; node /= 2 {
+		loser := losers[node]
+		_, borrow := bits.Sub64(uint64(loser.cursor), uint64(winner.cursor), 0)
+		_, borrow = bits.Sub64(loser.low, winner.low, borrow)
+		_, borrow = bits.Sub64(loser.high, winner.high, borrow)
+		high, low, index := (loser.high^winner.high)&-borrow, (loser.low^winner.low)&-borrow, (loser.cursor^winner.cursor)&-int(borrow)
+		losers[node] = contender{high: loser.high ^ high, low: loser.low ^ low, cursor: loser.cursor ^ index}
+		winner = contender{high: winner.high ^ high, low: winner.low ^ low, cursor: winner.cursor ^ index}
+	}
+	return winner
 }
 
 // getRunnerUpKey returns the key that follows the winner's in another cursor, or
