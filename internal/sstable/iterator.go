@@ -34,6 +34,8 @@ type iterator struct {
 	scratch        []byte
 	// projectedData is the Data of the last projected row.
 	projectedData []byte
+	// touchedSum keeps the compiler from removing touchCacheLines.
+	touchedSum byte
 }
 
 var iteratorPool = sync.Pool{New: func() any { return new(iterator) }}
@@ -118,8 +120,21 @@ func (i *iterator) enterBlock() (*row.Delta, error) {
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
+	if i.request.Access == merge.AccessScan {
+		i.touchedSum += touchCacheLines(i.block.payload)
+	}
 	i.position = i.getFirstPosition(i.block.count)
 	return i.decodeCurrent()
+}
+
+// touchCacheLines reads one byte of each processor cache line. These loads
+// overlap, whereas a row's address is known only when its block's header has
+// arrived, and a merge has more streams than the hardware prefetcher follows.
+func touchCacheLines(data []byte) (sum byte) {
+	for offset := 0; offset < len(data); offset += 64 {
+		sum += data[offset]
+	}
+	return sum
 }
 
 func (i *iterator) enterNextPartition() (*row.Delta, error) {
