@@ -39,7 +39,7 @@ func Compact(ctx context.Context, inputs, older []Source, retention Retention, o
 
 	var merger merger
 	defer merger.close()
-	if err := merger.open(inputs, &request); err != nil {
+	if err := merger.open(inputs, nil, &request); err != nil {
 		return err
 	}
 	if len(older) > 0 {

@@ -47,6 +47,18 @@ func TestReadsOfBacklogUseFewSources(t *testing.T) {
 	require.Equal(t, 1, files.reader.Stats.SourceCount)
 }
 
+func TestShortScanDoesNotOutlineEachOldFile(t *testing.T) {
+	files := newBacklog(t)
+	files.maxTailCount = backlogFileCount - 2
+	query := files.newQuery(nil)
+	// Any use of these sources would panic.
+	query.Sources = append(query.Sources[:2:2], make([]merge.Source, query.TailCount)...)
+	var page row.PageBuilder
+	_, _, err := files.reader.Scan(query, newRange("", "0007#status"), true, merge.Limits{RowCount: 2}, &page)
+	require.NoError(t, err)
+	require.Equal(t, []string{"0007#0031 f:q@1=v", "0007#0030 f:q@1=v"}, files.formatPage(&page))
+}
+
 func TestNonBlockingReadFailsUntilCached(t *testing.T) {
 	files := newBacklog(t)
 	query := files.newQuery(nil)

@@ -74,7 +74,7 @@ func (i *groupIterator) Seek(key []byte) (*row.Delta, error) {
 	} else {
 		i.request.Keys.Start = key
 	}
-	if err := i.merger.open(i.group.sources, &i.request); err != nil {
+	if err := i.merger.open(i.group.sources, nil, &i.request); err != nil {
 		return nil, err
 	}
 	return i.Next()

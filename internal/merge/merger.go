@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 
@@ -51,12 +52,21 @@ func (m *merger) hasReached(key, boundary []byte) bool {
 	return len(boundary) > 0 && bytes.Compare(key, boundary) >= 0 != m.reverse
 }
 
+// errTailReached ends a merge that needs a row of the sources that tail outlines.
+var errTailReached = errors.New("merge reached the omitted sources")
+
 // open positions the merger before the first row. Call close even if it fails.
-func (m *merger) open(sources []Source, request *Request) error {
+// tail is nil, or outlines older sources that are omitted from sources.
+func (m *merger) open(sources []Source, tail Outliner, request *Request) error {
 	m.sources, m.request, m.reverse, m.stats = sources, request, request.Reverse, Stats{}
 	m.cursors, m.covers = slices.Grow(m.cursors[:0], len(sources)+1), m.covers[:0]
-	for index := range sources {
-		if err := m.addCursor(index); err != nil {
+	for index, source := range sources {
+		if err := m.addCursor(index, source); err != nil {
+			return err
+		}
+	}
+	if tail != nil {
+		if err := m.addCursor(len(sources), tail); err != nil {
 			return err
 		}
 	}
@@ -68,11 +78,11 @@ func (m *merger) open(sources []Source, request *Request) error {
 	return nil
 }
 
-func (m *merger) addCursor(sourceIndex int) error {
+func (m *merger) addCursor(sourceIndex int, source Outliner) error {
 	next := &m.cursors[:len(m.cursors)+1][len(m.cursors)]
 	outline := &next.outline
 	outline.RangeTombstones, outline.Bound, outline.HasNoRows = nil, outline.Bound[:0], false
-	if err := m.sources[sourceIndex].GetOutline(m.request, outline); err != nil {
+	if err := source.GetOutline(m.request, outline); err != nil {
 		return err
 	}
 	near, far := m.orient(m.request.Keys)
@@ -104,6 +114,9 @@ func (m *merger) close() {
 
 func (m *merger) seekCursor(current *cursor, boundary []byte) error {
 	if current.iterator == nil {
+		if current.sourceIndex == len(m.sources) {
+			return errTailReached
+		}
 		current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
 		m.stats.SourceCount++
 	}

@@ -139,6 +139,7 @@ func writeRandomFile(t *testing.T, g *generator, files *store, expected *model.T
 
 func compareRandomReads(t *testing.T, g *generator, files *store, expected *model.Table) {
 	selection := g.drawSelection(files.retention.Now)
+	files.maxTailCount = g.IntN(len(files.sources) + 1)
 	getExpectedRows := func(keys row.Range) (rows []string) {
 		for _, expectedRow := range expected.Scan(keys, selection) {
 			rows = append(rows, formatRow(expectedRow.Key, expectedRow.Cells))

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"errors"
 	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/row"
@@ -45,13 +46,16 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 		r.request.Access = AccessScan
 	}
 
-	merger, initialPage := &r.merger, *page
+	merger := &r.merger
 	defer merger.close()
-	if err = merger.open(query.Sources, &r.request); err == nil {
-		err = r.fillPage(limits, page)
+	err = errTailReached
+	if query.TailCount > 0 && r.request.Access == AccessPoint {
+		err = r.mergePage(query.Sources[:len(query.Sources)-query.TailCount], query.Tail, limits, page)
+	}
+	if errors.Is(err, errTailReached) {
+		err = r.mergePage(query.Sources, nil, limits, page)
 	}
 	if r.Stats = merger.stats; err != nil {
-		*page = initialPage
 		return nil, false, err
 	}
 	if query.Outcomes != nil {
@@ -70,6 +74,20 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 		r.resumeKey = row.AppendSuccessor(r.resumeKey[:0], merger.key)
 	}
 	return r.resumeKey, false, nil
+}
+
+// mergePage leaves page unchanged if it fails.
+func (r *Reader) mergePage(sources []Source, tail Outliner, limits Limits, page *row.PageBuilder) error {
+	initialPage := *page
+	r.merger.close()
+	err := r.merger.open(sources, tail, &r.request)
+	if err == nil {
+		err = r.fillPage(limits, page)
+	}
+	if err != nil {
+		*page = initialPage
+	}
+	return err
 }
 
 func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {

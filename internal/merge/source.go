@@ -63,11 +63,16 @@ type Source interface {
 	// GetResidentFilter returns nil, or a filter of every key for which Get appends
 	// a delta. It performs no I/O.
 	GetResidentFilter() Filter
-	// GetOutline fills outline, which arrives empty, without reading rows.
-	GetOutline(request *Request, outline *Outline) error
+	Outliner
 	// NewIterator returns an unpositioned iterator in the request's direction.
 	// The request stays valid until the iterator is closed.
 	NewIterator(request *Request) Iterator
+}
+
+// Outliner describes one source, or several together.
+type Outliner interface {
+	// GetOutline fills outline, which arrives empty, without reading rows.
+	GetOutline(request *Request, outline *Outline) error
 }
 
 // Outline is what a scan knows about a source before it opens an iterator.

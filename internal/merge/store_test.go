@@ -22,10 +22,12 @@ type store struct {
 	t          require.TestingT
 	retention  merge.Retention
 	blockBytes int
-	cache      *cache.Cache
-	sources    []merge.Source
-	files      []*sstabletest.File
-	reader     merge.Reader
+	// maxTailCount limits the oldest files that a query outlines together.
+	maxTailCount int
+	cache        *cache.Cache
+	sources      []merge.Source
+	files        []*sstabletest.File
+	reader       merge.Reader
 
 	pending           map[string][]row.Delta
 	pendingTombstones []row.Range
@@ -82,7 +84,18 @@ func (s *store) compact(start, end int) {
 }
 
 func (s *store) newQuery(selection *row.Selection) *merge.Query {
-	return &merge.Query{Sources: s.sources, Retention: s.retention, Selection: selection, MayBlock: true}
+	var tail []*sstable.Reader
+	for _, source := range slices.Backward(s.sources) {
+		reader, isFile := source.(*sstable.Reader)
+		if !isFile || len(tail) == s.maxTailCount {
+			break
+		}
+		tail = append(tail, reader)
+	}
+	return &merge.Query{
+		Sources: s.sources, Retention: s.retention, Selection: selection, MayBlock: true,
+		Tail: sstable.NewUnion(tail), TailCount: len(tail),
+	}
 }
 
 func (s *store) getRows(key string, selection *row.Selection) []string {

@@ -27,7 +27,14 @@ type sourceSet struct {
 	files []*file
 	// fileSources is the files as merge sources, newest first.
 	fileSources []merge.Source
+	// tail outlines the last tailCount of fileSources, if that is not zero.
+	tail      *sstable.Union
+	tailCount int
 }
+
+// With minTailedFileCount files or more, a short scan first tries the newest
+// headFileCount and one outline of the others.
+const minTailedFileCount, headFileCount = 12, 3
 
 // writeBuffer holds consecutive log records until they are flushed. Apart from
 // reads of table, it is guarded by the region's mutex until it is frozen.
@@ -94,6 +101,14 @@ func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer
 		}
 	}
 	set.fileSources = set.listFileSources(0, len(set.files))
+	// A schema change joins files into one source; that lasts until a compaction.
+	if len(set.files) >= minTailedFileCount && len(set.fileSources) == len(set.files) {
+		var readers []*sstable.Reader
+		for _, listed := range set.files[:len(set.files)-headFileCount] {
+			readers = append(readers, listed.reader)
+		}
+		set.tail, set.tailCount = sstable.NewUnion(readers), len(readers)
+	}
 	return set
 }
 

@@ -131,7 +131,7 @@ func (s *readScratch) prepare(set *sourceSet, readPoint int64, selection *row.Se
 	}
 	s.query = merge.Query{
 		Sources: append(sources, set.fileSources...), Selection: selection, MayBlock: mayBlock,
-		Retention: merge.Retention{Schema: set.schema, Now: readPoint},
+		Retention: merge.Retention{Schema: set.schema, Now: readPoint}, Tail: set.tail, TailCount: set.tailCount,
 	}
 }
 

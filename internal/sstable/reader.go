@@ -149,17 +149,22 @@ func (r *Reader) GetOutline(request *merge.Request, outline *merge.Outline) erro
 	if file.isClipped {
 		keys = keys.Intersect(r.bounds)
 	}
-	switch {
-	case file.RowCount == 0 || file.isClipped && keys.IsEmpty():
-		outline.HasNoRows = true
-	case request.Reverse && keys.EndsAfter(file.LastKey):
-		outline.Bound = append(outline.Bound, file.LastKey...)
-	case request.Reverse:
-		outline.Bound = file.suffixes.appendUpperBound(outline.Bound, keys.End)
-	case bytes.Compare(keys.Start, file.FirstKey) <= 0:
-		outline.Bound = append(outline.Bound, file.FirstKey...)
-	default:
-		outline.Bound = file.suffixes.appendLowerBound(outline.Bound, keys.Start)
-	}
+	outline.HasNoRows = file.RowCount == 0 || file.isClipped && keys.IsEmpty()
+	outline.Bound = file.appendBound(outline.Bound, keys, request.Reverse)
 	return nil
+}
+
+// appendBound appends a key that no row in keys precedes in the given direction,
+// if it knows one.
+func (m *metadata) appendBound(bound []byte, keys row.Range, reverse bool) []byte {
+	switch {
+	case reverse && keys.EndsAfter(m.LastKey):
+		return append(bound, m.LastKey...)
+	case reverse:
+		return m.suffixes.appendUpperBound(bound, keys.End)
+	case bytes.Compare(keys.Start, m.FirstKey) <= 0:
+		return append(bound, m.FirstKey...)
+	default:
+		return m.suffixes.appendLowerBound(bound, keys.Start)
+	}
 }

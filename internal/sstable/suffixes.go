@@ -77,18 +77,27 @@ func (s *suffixSummary) search(suffix []byte) (index int, isContained bool) {
 	return len(s.intervals), false
 }
 
-// add widens the summary to contain key. When there are too many intervals it
-// joins the two whose gap is the narrowest, judged by their common prefix.
+// add widens the summary to contain key.
 func (s *suffixSummary) add(key []byte) {
 	if s.prefixLength == 0 || len(key) < s.prefixLength {
 		return
 	}
-	index, isContained := s.search(key[s.prefixLength:])
-	if isContained {
-		return
+	if _, isContained := s.search(key[s.prefixLength:]); !isContained {
+		suffix := bytes.Clone(key[s.prefixLength:])
+		s.addInterval(row.Range{Start: suffix, End: suffix})
 	}
-	suffix := bytes.Clone(key[s.prefixLength:])
-	if s.intervals = slices.Insert(s.intervals, index, row.Range{Start: suffix, End: suffix}); len(s.intervals) <= maxSuffixIntervalCount {
+}
+
+// addInterval widens the summary to contain added. When there are too many
+// intervals it joins the two whose gap is the narrowest, judged by their common
+// prefix.
+func (s *suffixSummary) addInterval(added row.Range) {
+	start, _ := s.search(added.Start)
+	end := start
+	for ; end < len(s.intervals) && bytes.Compare(s.intervals[end].Start, added.End) <= 0; end++ {
+		added = row.Range{Start: selectLesser(added.Start, s.intervals[end].Start), End: selectGreater(added.End, s.intervals[end].End)}
+	}
+	if s.intervals = slices.Replace(s.intervals, start, end, added); len(s.intervals) <= maxSuffixIntervalCount {
 		return
 	}
 	narrowest, longest := 0, -1
