@@ -156,9 +156,22 @@ func (c *Combiner) addItems(delta *row.Delta, age int32) {
 		}
 		c.items = append(c.items, next)
 	}
+	// Without an upper time bound, a selection's versions are each delta's newest.
+	maxVersions := uint32(math.MaxUint32)
+	if c.selection.MaxVersions > 0 && c.selection.TimeRange.End == 0 {
+		maxVersions = c.selection.MaxVersions
+	}
 	var cells row.CellReader
-	for cells.Reset(&delta.Row); cells.Next(); {
-		if c.hasAllColumns || c.selection.HasColumn(cells.Cell.GetColumn()) {
+	var remainingCount uint32
+	isNewColumn := true
+	for cells.Reset(&delta.Row); cells.Next(); isNewColumn = !cells.HasOlderVersion {
+		if isNewColumn {
+			if remainingCount = 0; c.hasAllColumns || c.selection.HasColumn(cells.Cell.GetColumn()) {
+				remainingCount = maxVersions
+			}
+		}
+		if remainingCount > 0 {
+			remainingCount--
 			c.items = append(c.items, item{Cell: cells.Cell, age: age, kind: cellItem})
 		}
 	}

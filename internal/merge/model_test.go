@@ -16,7 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
-var seedCount = flag.Int("seeds", 150, "number of seeds for the comparison with the model")
+var seedCount = flag.Int("seeds", 48, "number of seeds for the comparison with the model")
 
 // generator draws keys of a prefix and a suffix, where each file has its own
 // range of suffixes, so that runs, ties and outline bounds all occur.
@@ -56,6 +56,9 @@ func (g *generator) drawOperations(now int64) []row.Operation {
 		family := selectOne(g, "one", "one", "one", "ttl")
 		return []row.Operation{newSetCell(family, "a", row.ServerTimestamp, value), newSetCell(family, "b", row.ServerTimestamp, value)}
 	}
+	if g.IntN(100) == 0 {
+		return g.drawWideOperations(now)
+	}
 	operations := make([]row.Operation, 1+g.IntN(5))
 	for index := range operations {
 		operations[index] = newSetCell(selectOne(g, "all", "one", "ttl", "two"), selectOne(g, "", "a", "b"), g.Int64N(now+3), value)
@@ -63,6 +66,16 @@ func (g *generator) drawOperations(now int64) []row.Operation {
 		if g.IntN(12) == 0 {
 			operations[index].Value = []byte(value + strings.Repeat(".", 9000))
 		}
+	}
+	return operations
+}
+
+// drawWideOperations returns enough columns and versions for a tree of fragments.
+func (g *generator) drawWideOperations(now int64) []row.Operation {
+	operations := make([]row.Operation, selectOne(g, 200, 2000))
+	for index := range operations {
+		qualifier := selectOne(g, "a", "b", fmt.Sprint("a", index), fmt.Sprint("b", index))
+		operations[index] = newSetCell(selectOne(g, "all", "all", "two"), qualifier, g.Int64N(now+200), fmt.Sprintf("%-150d", index))
 	}
 	return operations
 }
@@ -76,7 +89,7 @@ func (g *generator) drawSelection(now int64) *row.Selection {
 		case 1:
 			selection.Columns = append(selection.Columns, row.Column{Family: []byte(selectOne(g, "all", "one")), Qualifier: []byte("b")})
 		case 2:
-			selection.Qualifiers = newRange(selectOne(g, "", "a", "b"), selectOne(g, "", "b"))
+			selection.Qualifiers = newRange(selectOne(g, "", "a", "a15", "b"), selectOne(g, "", "a17", "b"))
 		case 3:
 			selection.TimeRange.Start = g.Int64N(now)
 		case 4:

@@ -6,8 +6,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
-// planCount is the number of layouts whose plans a Combiner remembers.
-const planCount = 4
+const (
+	// planCount is the number of layouts whose plans a Combiner remembers.
+	planCount = 4
+	// maxPlannedLayoutBytes excludes wide layouts, which rarely repeat.
+	maxPlannedLayoutBytes = 4 << 10
+)
 
 // layoutPlan is what the retention and the selection mean for one layout. It
 // lets rows of that layout pass without a decision per cell.
@@ -75,15 +79,19 @@ func (c *Combiner) applyPlan(deltas []row.Delta) bool {
 		c.result = *newest
 		return len(deltas) == 1
 	}
-	// A plan for a wide layout costs as much as it saves.
+	hasOlderCells := false
+	for index := 1; index < len(deltas); index++ {
+		if !isOverwritten(&deltas[index], newest) {
+			return false
+		}
+		hasOlderCells = hasOlderCells || len(deltas[index].Data) > 0
+	}
 	if len(newest.Layout) > maxPlannedLayoutBytes {
 		return false
 	}
 	plan := c.getPlan(newest.Layout)
-	for index := 1; index < len(deltas); index++ {
-		if !isSuperseded(&deltas[index], newest, plan) {
-			return false
-		}
+	if hasOlderCells && !plan.isSingleVersion {
+		return false
 	}
 	isUniform := newest.Flags&row.MultiTimestamp == 0
 	endTimestamp := c.selection.TimeRange.End
@@ -102,11 +110,9 @@ func (c *Combiner) applyPlan(deltas []row.Delta) bool {
 	return isUniform
 }
 
-const maxPlannedLayoutBytes = 4 << 10
-
-// isSuperseded reports whether older has no effect beside newest.
-func isSuperseded(older, newest *row.Delta, plan *layoutPlan) bool {
-	return len(older.Tombstones) == 0 && (len(older.Data) == 0 ||
-		plan.isSingleVersion && older.Flags&row.MultiTimestamp == 0 &&
-			older.MinTimestamp <= newest.MinTimestamp && string(older.Layout) == string(newest.Layout))
+// isOverwritten reports whether older has no tombstone, and newest has a version at
+// least as new for each of its cells.
+func isOverwritten(older, newest *row.Delta) bool {
+	return len(older.Tombstones) == 0 && (len(older.Data) == 0 || older.Flags&row.MultiTimestamp == 0 &&
+		older.MinTimestamp <= newest.MinTimestamp && string(older.Layout) == string(newest.Layout))
 }

@@ -2,110 +2,179 @@ package sstable
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
 // A delta above maxInlineDeltaBytes is stored as fragments, each a delta of
-// consecutive cells, and a directory that lists their column ranges. Its entry
-// in the data block is Indirect and holds the directory's handle.
-const fragmentBytes = 16 << 10
+// consecutive cells, under a tree of directories that list their column ranges.
+// Its entry in the data block is Indirect and holds the root's handle.
+const (
+	fragmentBytes        = 16 << 10
+	maxFragmentCellCount = 96
+	directoryFanout      = 16
+	maxDirectoryDepth    = 16
+	// A column of at least minHistoryCount versions has its older ones in
+	// fragments of their own, which a read of the newest version skips.
+	minHistoryCount = 32
+)
 
-// fragment is one element of a directory.
-type fragment struct {
+// span is one element of a directory: a fragment, or another directory.
+type span struct {
 	block       handle
+	isDirectory bool
 	first, last row.Column
-	// precedingCount is the number of cells of column first in earlier fragments.
+	// precedingCount is the number of cells of column first before the span.
 	precedingCount uint64
 }
 
-func (f *fragment) append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(f.block.append(buffer), f.precedingCount)
-	for _, name := range [][]byte{f.first.Family, f.first.Qualifier, f.last.Family, f.last.Qualifier} {
-		buffer = row.AppendBytes(buffer, name)
+// appendDirectory appends a directory block. Only a root has tombstones.
+func appendDirectory(buffer, tombstones []byte, spans []span) []byte {
+	buffer = row.AppendBytes(buffer, tombstones)
+	for _, listed := range spans {
+		header := listed.precedingCount << 1
+		if listed.isDirectory {
+			header |= 1
+		}
+		buffer = binary.AppendUvarint(listed.block.append(buffer), header)
+		for _, name := range [][]byte{listed.first.Family, listed.first.Qualifier, listed.last.Family, listed.last.Qualifier} {
+			buffer = row.AppendBytes(buffer, name)
+		}
 	}
 	return buffer
 }
 
-func (f *fragment) read(decoder *row.Decoder) {
-	f.block, f.precedingCount = decodeHandle(decoder.ReadFixed(handleBytes)), decoder.ReadUvarint()
-	f.first = row.Column{Family: decoder.ReadBytes(), Qualifier: decoder.ReadBytes()}
-	f.last = row.Column{Family: decoder.ReadBytes(), Qualifier: decoder.ReadBytes()}
+func (s *span) read(decoder *row.Decoder) {
+	s.block = decodeHandle(decoder.ReadFixed(handleBytes))
+	header := decoder.ReadUvarint()
+	s.precedingCount, s.isDirectory = header>>1, header&1 != 0
+	s.first.Family, s.first.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
+	s.last.Family, s.last.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
 }
 
-// isSelected returns false only if selection accepts no cell of the fragment.
-func (f *fragment) isSelected(selection *row.Selection) bool {
-	hasOnlySurplusVersions := selection.MaxVersions > 0 && f.precedingCount >= uint64(selection.MaxVersions) &&
-		selection.TimeRange.End == 0 && f.first.Compare(f.last) == 0
-	return !hasOnlySurplusVersions && selection.MayHaveColumnIn(f.first, f.last)
+// isSelected returns false only if selection accepts no cell of the span.
+func (s *span) isSelected(selection *row.Selection) bool {
+	hasOnlySurplusVersions := selection.MaxVersions > 0 && s.precedingCount >= uint64(selection.MaxVersions) &&
+		selection.TimeRange.End == 0 && s.first.Compare(s.last) == 0
+	return !hasOnlySurplusVersions && selection.MayHaveColumnIn(s.first, s.last)
 }
 
-// writeWideRow writes fragments and directory, and returns the Indirect entry.
+// writeWideRow writes fragments and directories, and returns the Indirect entry.
 func (w *Writer) writeWideRow(delta *row.Delta) *row.Delta {
-	directory := row.AppendBytes(nil, delta.Tombstones)
+	spans := w.writeFragments(&delta.Row)
+	for len(spans) > directoryFanout {
+		var parents []span
+		for children := range slices.Chunk(spans, directoryFanout) {
+			parent := children[0]
+			parent.block = w.writeBlock(appendDirectory(nil, nil, children), true)
+			parent.isDirectory, parent.last = true, children[len(children)-1].last
+			parents = append(parents, parent)
+		}
+		spans = parents
+	}
+	root := w.writeBlock(appendDirectory(nil, delta.Tombstones, spans), true)
+	return &row.Delta{
+		Row:   row.Row{Key: delta.Key, MinTimestamp: delta.MinTimestamp, Data: root.append(nil)},
+		Flags: row.Indirect | delta.Flags&row.Complete,
+	}
+}
+
+func (w *Writer) writeFragments(source *row.Row) (spans []span) {
 	var (
-		builder      row.Builder
-		current      fragment
-		size         int
-		versionCount uint64
-		cells        row.CellReader
+		builder         row.Builder
+		current         span
+		size, cellCount int
+		versionCount    uint64
+		cells           row.CellReader
 	)
 	finishFragment := func() {
-		var part row.Delta
-		builder.Build(nil, &part)
-		w.payload = part.Append(w.payload[:0])
-		current.block = w.writeBlock(w.payload, true)
-		directory, size = current.append(directory), 0
-		builder.Reset()
+		if cellCount > 0 {
+			var part row.Delta
+			builder.Build(nil, &part)
+			w.payload = part.Append(w.payload[:0])
+			current.block = w.writeBlock(w.payload, true)
+			spans, size, cellCount = append(spans, current), 0, 0
+			builder.Reset()
+		}
 	}
-	for cells.Reset(&delta.Row); cells.Next(); {
-		cellSize := len(cells.Cell.Qualifier) + len(cells.Cell.Value) + 8
-		if size > 0 && size+cellSize > fragmentBytes {
+	for cells.Reset(source); cells.Next(); {
+		cellSize := len(cells.Cell.Qualifier) + len(cells.Cell.Value)
+		if size+cellSize > fragmentBytes || cellCount == maxFragmentCellCount {
 			finishFragment()
 		}
-		if current.last = cells.Cell.GetColumn(); size == 0 {
+		if current.last = cells.Cell.GetColumn(); cellCount == 0 {
 			current.first, current.precedingCount = current.last, versionCount
 		}
 		builder.AddCell(&cells.Cell)
-		size += cellSize
-		if versionCount++; !cells.HasOlderVersion {
+		size, cellCount, versionCount = size+cellSize, cellCount+1, versionCount+1
+		if versionCount == 1 && hasHistory(cells) || versionCount >= minHistoryCount && !cells.HasOlderVersion {
+			finishFragment()
+		}
+		if !cells.HasOlderVersion {
 			versionCount = 0
 		}
 	}
-	if size > 0 {
-		finishFragment()
+	finishFragment()
+	return spans
+}
+
+// hasHistory reports whether the column that cells has just entered has at least
+// minHistoryCount versions.
+func hasHistory(cells row.CellReader) bool {
+	versionCount := 1
+	for versionCount < minHistoryCount && cells.HasOlderVersion && cells.Next() {
+		versionCount++
 	}
-	return &row.Delta{
-		Row:   row.Row{Key: delta.Key, MinTimestamp: delta.MinTimestamp, Data: w.writeBlock(directory, true).append(nil)},
-		Flags: row.Indirect | delta.Flags&row.Complete,
-	}
+	return versionCount == minHistoryCount
 }
 
 // expandWideRow appends the selected fragments of an Indirect entry. The row's
 // tombstones go last, as the oldest delta, so that they hide none of them.
 func (r *Reader) expandWideRow(request *merge.Request, entry row.Delta, deltas []row.Delta) ([]row.Delta, error) {
-	payload, err := r.loadBlock(decodeHandle(entry.Data), request.Access, request.MayBlock, nil)
+	firstPart := len(deltas)
+	deltas, tombstones, err := r.appendFragments(request, decodeHandle(entry.Data), 0, deltas)
+	deltas = append(deltas, row.Delta{Flags: entry.Flags & row.Complete, Tombstones: tombstones})
+	for index := firstPart; index < len(deltas); index++ {
+		deltas[index].Key = entry.Key
+	}
+	return deltas, err
+}
+
+func (r *Reader) appendFragments(request *merge.Request, directory handle, depth int, deltas []row.Delta) (_ []row.Delta, tombstones []byte, err error) {
+	if depth == maxDirectoryDepth {
+		return deltas, nil, r.wrapError(fmt.Errorf("wide row has more than %d levels: %w", depth, ErrCorrupt))
+	}
+	payload, err := r.loadBlock(directory, request.Access, request.MayBlock, nil)
 	if err != nil {
-		return deltas, err
+		return deltas, nil, err
 	}
-	directory := row.NewDecoder(payload)
-	tombstones := directory.ReadBytes()
-	for !directory.IsEmpty() {
-		var current fragment
-		if current.read(&directory); !current.isSelected(request.Selection) {
-			continue
+	spans := row.NewDecoder(payload)
+	tombstones = spans.ReadBytes()
+	var current span
+	for err == nil && !spans.IsEmpty() {
+		switch current.read(&spans); {
+		case !current.isSelected(request.Selection):
+		case current.isDirectory:
+			deltas, _, err = r.appendFragments(request, current.block, depth+1, deltas)
+		default:
+			deltas = append(deltas, row.Delta{})
+			err = r.loadFragment(request, current.block, &deltas[len(deltas)-1])
 		}
-		if payload, err = r.loadBlock(current.block, request.Access, request.MayBlock, nil); err != nil {
-			return deltas, err
-		}
-		var part row.Delta
-		if _, err := part.Decode(payload); err != nil {
-			return deltas, r.wrapError(markCorrupt(err))
-		}
-		part.Key = entry.Key
-		deltas = append(deltas, part)
 	}
-	oldest := row.Delta{Row: row.Row{Key: entry.Key}, Flags: entry.Flags & row.Complete, Tombstones: tombstones}
-	return append(deltas, oldest), r.wrapError(markCorrupt(directory.Finish("wide row directory")))
+	if err == nil {
+		err = r.wrapError(markCorrupt(spans.Finish("wide row directory")))
+	}
+	return deltas, tombstones, err
+}
+
+func (r *Reader) loadFragment(request *merge.Request, location handle, part *row.Delta) error {
+	payload, err := r.loadBlock(location, request.Access, request.MayBlock, nil)
+	if err != nil {
+		return err
+	}
+	_, err = part.Decode(payload)
+	return r.wrapError(markCorrupt(err))
 }
