@@ -71,6 +71,25 @@ func TestScanCountsEachCauseOnce(t *testing.T) {
 	}
 }
 
+// A split on one server causes no redirect, so the cached bounds stay too wide.
+func TestScanAdvancesByTheReplyNotByCachedBounds(t *testing.T) {
+	keys := formatKeys(30, 1)
+	for _, reverse := range []bool{false, true} {
+		runWithCluster(t, []string{keys[20]}, func(t *testing.T, cluster *fakeCluster, table *Table) {
+			cluster.putRows(keys...)
+			require.Equal(t, keys, scanKeys(t, table, Range{}, ScanOptions{}, nil))
+			cluster.assignRange("", keys[10], 1, pb.RouteCause_ROUTE_CAUSE_SPLIT)
+			cluster.assignRange(keys[10], keys[20], 1, pb.RouteCause_ROUTE_CAUSE_SPLIT)
+			actual := scanKeys(t, table, Range{}, ScanOptions{PageRows: 50, Reverse: reverse}, nil)
+			if reverse {
+				slices.Reverse(actual)
+			}
+			require.Equal(t, keys, actual)
+			require.Zero(t, table.client.GetCounters().RedirectCount)
+		})
+	}
+}
+
 func TestScanIsCompleteWhenRedirectIsLost(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 		keys := formatKeys(20, 1)
