@@ -35,7 +35,7 @@ ignored.`,
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults begin")
 	flags.Uint64Var(&options.Load.Seed, "seed", 0, "seed of the operations and faults (default: a random one)")
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
-	flags.StringVar(&options.Directory, "dir", "", "keep the nodes' data and logs in this new `DIRECTORY` (default: a temporary one)")
+	flags.StringVar(&options.Directory, "dir", "", "keep the history and the nodes' data and logs in this new `DIRECTORY` (default: a temporary one)")
 	flags.DurationVar(&options.FinalReadTimeout, "final-read-timeout", 5*time.Minute, "how long to wait for the cluster after the load, to read every row")
 	flags.StringVar(&connection.cluster, "cluster", "", "use the cluster of these servers, `HOST:PORT[,HOST:PORT...]`, instead of starting one")
 	flags.StringVar(&connection.certificateDirectory, "certs", "", "with --cluster: use TLS with the administrator's certificates in `DIRECTORY`")

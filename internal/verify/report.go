@@ -34,7 +34,7 @@ type Report struct {
 	Table string `json:"table,omitempty"`
 }
 
-// buildReport also saves the history if it has a violation.
+// buildReport also saves the history.
 func buildReport(recorded *history.History, result checker.Result, options Options) (*Report, error) {
 	report := &Report{
 		Seed: options.Load.Seed, Table: options.Load.Table,
@@ -52,10 +52,9 @@ func buildReport(recorded *history.History, result checker.Result, options Optio
 			report.FaultCounts[event.Kind]++
 		}
 	}
-	if report.ViolationCount == 0 {
-		return report, nil
+	if report.ViolationCount > 0 {
+		report.Directory = options.Directory
 	}
-	report.Directory = options.Directory
 	return report, writeHistory(recorded, options.Directory)
 }
 

@@ -35,11 +35,8 @@ const (
 	statusInterval      = 100 * time.Millisecond
 )
 
-// EventEnd is the kind of the event that ends an episode's faults.
-const EventEnd = "end"
-
-// EventSecondFault precedes the event of a fault that overlaps another one.
-const EventSecondFault = "second_fault"
+// eventSecondFault precedes the event of a fault that overlaps another one.
+const eventSecondFault = "second_fault"
 
 // Injector runs episodes one after another.
 type Injector struct {
@@ -95,7 +92,7 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 	case first.isTotal:
 	case choice == 0:
 		clock.Sleep(ctx, i.drawDuration(maxSecondFaultDelay))
-		i.load.RecordEvent(EventSecondFault, "")
+		i.load.RecordEvent(eventSecondFault, "")
 		candidates := slices.DeleteFunc(listKinds(), func(second kind) bool { return second.losesDisk && first.losesDisk })
 		if endFault, err = i.beginFault(ctx, candidates[i.random.IntN(len(candidates))]); err != nil {
 			return err
@@ -110,7 +107,7 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	i.load.RecordEvent(EventEnd, "")
+	i.load.RecordEvent("end", "")
 	// The first fault ends first, so that a lost disk is replaced before a fault
 	// that stopped all nodes starts them again.
 	for _, endFault := range endFaults {
@@ -171,6 +168,7 @@ func (i *Injector) waitUntilRepaired(ctx context.Context) error {
 		if err == nil {
 			if status.LiveServerCount == len(i.cluster.GetSeeds()) && status.UnavailableRegionCount+status.UnderReplicatedCount == 0 {
 				if err = i.cluster.WaitUntilHealthy(ctx, i.listUnaffectedNodes("")...); err == nil {
+					i.load.RecordEvent("repaired", "")
 					return nil
 				}
 			} else {

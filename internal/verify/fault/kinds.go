@@ -50,7 +50,7 @@ func listKinds() []kind {
 
 // ListKindNames returns the kinds of the events that record faults.
 func ListKindNames() []string {
-	names := []string{EventSecondFault}
+	names := []string{eventSecondFault}
 	for _, listed := range listKinds() {
 		names = append(names, listed.name)
 	}

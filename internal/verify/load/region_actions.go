@@ -17,11 +17,11 @@ const (
 )
 
 // RegionActions are the kinds of the events that the load itself records. An
-// action that fails is recorded as EventFailedAction.
+// action that fails is recorded as eventFailedAction.
 var RegionActions = []string{"move", "split", "merge", "flush", "compact"}
 
-// EventFailedAction is not a violation: a fault may interrupt any region action.
-const EventFailedAction = "failed_action"
+// eventFailedAction is not a violation: a fault may interrupt any region action.
+const eventFailedAction = "failed_action"
 
 func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 	table := l.administrator.Table(l.options.Table)
@@ -49,7 +49,7 @@ func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 		}
 		cancel()
 		if err != nil {
-			l.RecordEvent(EventFailedAction, action+" "+string(key)+": "+err.Error())
+			l.RecordEvent(eventFailedAction, action+" "+string(key)+": "+err.Error())
 		} else {
 			l.RecordEvent(action, string(key))
 		}
