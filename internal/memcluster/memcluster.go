@@ -2,15 +2,17 @@
 // over an in-memory network, disks and metastore. Use it inside
 // testing/synctest, where waiting for a lease or a repair takes no real time.
 //
-// The metastore has no replication: every running coordinator reaches it, and
-// the test chooses the leader.
+// The metastore has no replication: the test chooses the leader, and when a
+// coordinator reaches the metastore.
 package memcluster
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,14 +29,19 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/transport/memnet"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
+	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
 const (
+	// ClientHost is the host of every client.
+	ClientHost = "client"
+	// ClientPort follows a server's name in its client address.
+	ClientPort = ":2"
+	// LogVariable names the environment variable that enables the nodes' logs.
+	LogVariable = "REGIONDB_TEST_LOG"
+
 	coordinatorCount = 3
 	peerPort         = ":1"
-	clientPort       = ":2"
-	// logVariable names the environment variable that enables the nodes' logs.
-	logVariable = "REGIONDB_TEST_LOG"
 )
 
 // Options configure a cluster.
@@ -46,6 +53,13 @@ type Options struct {
 	SplitBytes uint64
 	// Interceptor, if set, handles the coordinators' metastore transactions.
 	Interceptor metastore.Interceptor
+	// AwaitMetastore, if set, precedes each metastore call of a coordinator, and
+	// each batch of its watch. It may block, or fail the call.
+	AwaitMetastore func(ctx context.Context, coordinatorName string) error
+	// ConfigureServer, if set, edits a server's configuration before each start.
+	ConfigureServer func(*server.Config)
+	// Logger replaces the default, which follows LogVariable.
+	Logger *slog.Logger
 }
 
 // Cluster is a set of nodes, each on the host and machine of its name. Call its
@@ -56,7 +70,8 @@ type Cluster struct {
 	// Disks holds each server's disk by name. Delete or replace the entry of a
 	// stopped server to restart it on an empty or old disk.
 	Disks map[string]*vfs.Memory
-	// Servers and Coordinators hold the running nodes by name.
+	// Servers holds the servers that have joined, and Coordinators the running
+	// coordinators, by name.
 	Servers      map[string]*server.Server
 	Coordinators map[string]*coordinator.Coordinator
 
@@ -64,7 +79,9 @@ type Cluster struct {
 	options     Options
 	slots       []*pb.Coordinator
 	peerServers map[string]*rpc.Server
-	leaderName  atomic.Value
+	processes   map[string]*process
+	clocks      map[string]*clock.Offset
+	leaderNames atomic.Pointer[[]string]
 	// killed awaits the goroutines of killed servers.
 	killed sync.WaitGroup
 }
@@ -72,10 +89,17 @@ type Cluster struct {
 // Start starts "coordinator-1" (the leader) to "coordinator-3" and the servers.
 // The end of the test stops them.
 func Start(t *testing.T, options Options) *Cluster {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+		if os.Getenv(LogVariable) != "" {
+			options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+		}
+	}
 	c := &Cluster{
 		Fabric: memnet.New(options.Seed), Metastore: metastore.NewMemory(), Disks: map[string]*vfs.Memory{},
 		Servers: map[string]*server.Server{}, Coordinators: map[string]*coordinator.Coordinator{},
-		t: t, options: options, peerServers: map[string]*rpc.Server{},
+		t: t, options: options, peerServers: map[string]*rpc.Server{}, processes: map[string]*process{},
+		clocks: map[string]*clock.Offset{},
 	}
 	t.Cleanup(c.stopAll)
 	c.Fabric.SetDelay(100*time.Microsecond, 500*time.Microsecond)
@@ -93,110 +117,50 @@ func Start(t *testing.T, options Options) *Cluster {
 	return c
 }
 
-// SetLeader makes the named coordinator lead; an empty name leaves no leader.
-func (c *Cluster) SetLeader(name string) { c.leaderName.Store(name) }
-
-// member is one coordinator's access to the shared metastore.
-type member struct {
-	*metastore.Memory
-	transactions metastore.KV
-	isLeader     func() bool
-}
-
-func (m member) IsLeader() bool { return m.isLeader() }
-
-func (m member) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResult, error) {
-	return m.transactions.Txn(ctx, txn)
-}
-
-// StartCoordinator starts a coordinator that is not running.
-func (c *Cluster) StartCoordinator(name string) {
-	kv := member{c.Metastore, c.Metastore, func() bool { return c.leaderName.Load() == name }}
-	if c.options.Interceptor != nil {
-		kv.transactions = metastore.Intercept(c.Metastore, c.options.Interceptor)
+// GetClock returns the wall clock of a node or of ClientHost. It outlives restarts.
+func (c *Cluster) GetClock(name string) *clock.Offset {
+	if c.clocks[name] == nil {
+		c.clocks[name] = &clock.Offset{}
 	}
-	host, logger := c.Fabric.GetHost(name), c.newLogger(name)
-	listener, err := host.Listen(name + peerPort)
-	require.NoError(c.t, err)
-	c.peerServers[name] = rpc.NewServer(logger)
-	c.Coordinators[name], err = coordinator.Start(context.Background(), coordinator.Config{
-		Name: name, MachineID: name, Coordinators: c.slots, Metastore: kv, PeerServer: c.peerServers[name],
-		Network: host, Clock: clock.System{}, Logger: logger, SplitBytes: c.options.SplitBytes,
-	})
-	require.NoError(c.t, err)
-	c.peerServers[name].Serve(listener)
+	return c.clocks[name]
 }
 
-// KillCoordinator ends a coordinator. It does not choose another leader.
-func (c *Cluster) KillCoordinator(name string) {
-	c.Fabric.CrashHost(name)
-	c.peerServers[name].Close()
-	c.Coordinators[name].Close()
-	delete(c.Coordinators, name)
-}
-
-// StartServer starts a new or stopped server, and returns when it has joined.
-func (c *Cluster) StartServer(name string) {
-	if c.Disks[name] == nil {
-		c.Disks[name] = vfs.NewMemory()
+// GetClientConfig returns a configuration that is seeded with the running servers.
+func (c *Cluster) GetClientConfig() client.Config {
+	config := client.Config{Network: c.Fabric.GetHost(ClientHost), Clock: c.GetClock(ClientHost)}
+	for _, name := range slices.Sorted(maps.Keys(c.processes)) {
+		config.Seeds = append(config.Seeds, name+ClientPort)
 	}
-	host := c.Fabric.GetHost(name)
-	config := server.Config{
-		Record:              &pb.Server{Name: name, MachineId: name, ClientAddress: name + clientPort, PeerAddress: name + peerPort},
-		ClientListenAddress: name + clientPort, PeerListenAddress: name + peerPort, DataDirectory: "/data",
-		ClientNetwork: host, PeerNetwork: host, FS: c.Disks[name], Clock: clock.System{}, Logger: c.newLogger(name),
-	}
-	for _, slot := range c.slots {
-		config.Coordinators = append(config.Coordinators, slot.PeerAddress)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	started, err := server.Start(ctx, config)
-	require.NoError(c.t, err)
-	c.Servers[name] = started
+	return config
 }
 
-// StopServer shuts a server down cleanly and returns the result of its Close.
-func (c *Cluster) StopServer(name string) error {
-	defer delete(c.Servers, name)
-	return c.Servers[name].Close()
-}
-
-// KillServer ends a server's process; its disk keeps even unsynced data.
-func (c *Cluster) KillServer(name string) {
-	c.Fabric.CrashHost(name)
-	c.Disks[name] = c.Disks[name].Kill()
-	killed := c.Servers[name]
-	delete(c.Servers, name)
-	c.killed.Go(func() { _ = killed.Close() }) // Without network and disk, it has no effect.
-}
-
-// OpenClient returns a client on the host "client", seeded with the running
-// servers. The end of the test closes it.
+// OpenClient returns a client that the end of the test closes.
 func (c *Cluster) OpenClient() *client.Client {
-	config := client.Config{Network: c.Fabric.GetHost("client")}
-	for name := range c.Servers {
-		config.Seeds = append(config.Seeds, name+clientPort)
-	}
-	opened, err := client.Open(config)
+	opened, err := client.Open(c.GetClientConfig())
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { opened.Close() })
 	return opened
+}
+
+// FindOwner returns the server that the catalog of a running coordinator names
+// for key, or "".
+func (c *Cluster) FindOwner(tableName string, key []byte) string {
+	for _, slot := range c.slots {
+		if running := c.Coordinators[slot.Name]; running != nil {
+			snapshot := running.GetCatalog()
+			route := snapshot.FindTargetRoute(wire.Target{TableID: snapshot.GetTableByName(tableName).GetId(), Key: key})
+			return snapshot.GetServer(route.GetServerId()).GetName()
+		}
+	}
+	return ""
 }
 
 func (c *Cluster) stopAll() {
 	for name := range c.Coordinators {
 		c.KillCoordinator(name)
 	}
-	for name := range c.Servers {
+	for name := range c.processes {
 		c.KillServer(name)
 	}
 	c.killed.Wait()
-}
-
-func (c *Cluster) newLogger(name string) *slog.Logger {
-	if os.Getenv(logVariable) == "" {
-		return slog.New(slog.DiscardHandler)
-	}
-	return slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
 }
