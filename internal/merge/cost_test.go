@@ -128,6 +128,14 @@ func TestPageOfDeletedRowsIsBounded(t *testing.T) {
 	require.Nil(t, resumeKey)
 }
 
+func TestUnselectedRowsBoundThePageButAreNotSkippedEntries(t *testing.T) {
+	files := newSingleFile(t, 100)
+	rows, resumeKey := files.scanPage(row.Range{}, false, merge.Limits{DeltaCount: 10}, &row.Selection{Qualifiers: newRange("x", "")})
+	require.Empty(t, rows)
+	require.Equal(t, "000009\x00", string(resumeKey))
+	require.Zero(t, files.reader.Stats.SkippedCount)
+}
+
 func TestPartialCompactionKeepsTombstones(t *testing.T) {
 	files := newSingleFile(t, 4)
 	files.mutate("000000", row.Operation{Kind: row.DeleteRow})

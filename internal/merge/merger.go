@@ -24,6 +24,8 @@ type merger struct {
 	// empty if a range tombstone hides the row.
 	key    []byte
 	deltas []row.Delta
+	// entryCount is the number of sources that deltas come from.
+	entryCount int
 
 	covers []cover
 	// Until the merge reaches fence, the cursors from firstHidden on are hidden by
@@ -207,7 +209,7 @@ func (m *merger) seekWinner() error {
 
 // collectDeltas moves every cursor past the winner's key.
 func (m *merger) collectDeltas() error {
-	m.key, m.deltas = m.getNextKey(), m.deltas[:0]
+	m.key, m.deltas, m.entryCount = m.getNextKey(), m.deltas[:0], 0
 	isComplete := false
 	for {
 		var err error
@@ -226,6 +228,7 @@ func (m *merger) collectDeltas() error {
 			} else if m.deltas, err = winner.iterator.Expand(m.deltas); err != nil {
 				return err
 			}
+			m.entryCount++
 			isComplete = endsWithComplete(m.deltas)
 			err = winner.setDelta(winner.iterator.Next())
 		}

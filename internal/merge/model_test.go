@@ -88,6 +88,9 @@ func (g *generator) drawSelection(now int64) *row.Selection {
 			selection.Families = append(selection.Families, []byte(selectOne(g, "all", "one", "ttl")))
 		case 1:
 			selection.Columns = append(selection.Columns, row.Column{Family: []byte(selectOne(g, "all", "one")), Qualifier: []byte("b")})
+			for range selectOne(g, 0, 0, 30) {
+				selection.Columns = append(selection.Columns, row.Column{Family: []byte("all"), Qualifier: fmt.Append(nil, "a", g.IntN(200))})
+			}
 		case 2:
 			selection.Qualifiers = newRange(selectOne(g, "", "a", "a15", "b"), selectOne(g, "", "a17", "b"))
 		case 3:

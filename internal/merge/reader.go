@@ -41,7 +41,8 @@ func (o Outcome) String() string { return [...]string{"not reached", "excluded",
 type Stats struct {
 	// SourceCount is the number of sources that a get merged or a scan opened.
 	SourceCount int
-	// SkippedCount is the number of deltas that did not yield a row of their own.
+	// SkippedCount is the number of entries that a full compaction would remove:
+	// tombstones, and rows that are deleted, expired or also in a newer source.
 	SkippedCount int
 }
 
@@ -67,6 +68,7 @@ func (r *Reader) configure(query *Query) {
 		selection = &row.Selection{}
 	}
 	r.combiner.configure(query.Retention, selection)
+	r.combiner.selection.SortColumns()
 	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock}
 }
 
@@ -90,10 +92,21 @@ func (r *Reader) GetRow(query *Query, key []byte) (*row.Row, error) {
 		return nil, err
 	}
 	result := r.resolveRow(r.deltas)
-	if r.Stats.SkippedCount = r.Stats.SourceCount; result != nil {
-		r.Stats.SkippedCount--
-	}
+	r.Stats.SkippedCount = r.countSkipped(r.deltas, r.Stats.SourceCount, result)
 	return result, nil
+}
+
+// countSkipped returns how many of the entryCount entries of one row were needless.
+func (r *Reader) countSkipped(deltas []row.Delta, entryCount int, result *row.Row) int {
+	if result != nil {
+		return entryCount - 1
+	}
+	// The selection, rather than a delete or the TTL, may have removed the row.
+	isSelective := !r.combiner.hasAllColumns || !r.combiner.selection.TimeRange.IsUnbounded()
+	if isSelective && len(deltas) > 0 && (len(deltas[0].Data) > 0 || deltas[0].Flags&row.Complete == 0) {
+		return entryCount - 1
+	}
+	return entryCount
 }
 
 // getDeltas appends the deltas of request.Key down to the first Complete one,

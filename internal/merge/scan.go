@@ -95,7 +95,9 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes
 	selection := &r.combiner.selection
 	mayCopyRuns := !selection.KeysOnly && selection.TimeRange.End == 0
-	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount < limits.DeltaCount {
+	// unselectedCount is the work that yielded no row, besides the skipped entries.
+	unselectedCount := 0
+	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+unselectedCount < limits.DeltaCount {
 		if mayCopyRuns && merger.winStreak >= minRunStreak {
 			isCopied, err := r.copyRun(endRowCount-page.GetRowCount(), page)
 			if err != nil {
@@ -108,9 +110,11 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		if hasRow, err := merger.next(); !hasRow || err != nil {
 			return err
 		}
-		merger.stats.SkippedCount += len(merger.deltas)
-		if result := r.resolveRow(merger.deltas); result != nil {
-			merger.stats.SkippedCount--
+		result := r.resolveRow(merger.deltas)
+		skippedCount := r.countSkipped(merger.deltas, merger.entryCount, result)
+		merger.stats.SkippedCount += skippedCount
+		if unselectedCount += len(merger.deltas) - skippedCount; result != nil {
+			unselectedCount--
 			if err := appendRow(page, result); err != nil {
 				return err
 			}

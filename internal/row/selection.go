@@ -19,6 +19,18 @@ type Selection struct {
 	MaxVersions uint32
 	// KeysOnly returns rows without their cells.
 	KeysOnly bool
+
+	// isSorted is set by SortColumns.
+	isSorted bool
+}
+
+// SortColumns replaces a long list of Columns by a sorted copy, which HasColumn and
+// MayHaveColumnIn search in logarithmic time. Columns must not change afterwards.
+func (s *Selection) SortColumns() {
+	const maxUnsortedCount = 16
+	if s.isSorted = len(s.Columns) > maxUnsortedCount; s.isSorted {
+		s.Columns = slices.SortedFunc(slices.Values(s.Columns), Column.Compare)
+	}
 }
 
 // HasAllColumns reports whether every column is selected.
@@ -35,6 +47,9 @@ func (s *Selection) HasColumn(column Column) bool {
 		if bytes.Equal(family, column.Family) {
 			return true
 		}
+	}
+	if s.isSorted {
+		return s.listsColumnIn(column, column)
 	}
 	for index := range s.Columns {
 		selected := &s.Columns[index]
@@ -54,10 +69,17 @@ func (s *Selection) MayHaveColumnIn(first, last Column) bool {
 	return len(s.Families) == 0 && len(s.Columns) == 0 ||
 		slices.ContainsFunc(s.Families, func(family []byte) bool {
 			return bytes.Compare(first.Family, family) <= 0 && bytes.Compare(family, last.Family) <= 0
-		}) ||
-		slices.ContainsFunc(s.Columns, func(column Column) bool {
-			return first.Compare(column) <= 0 && column.Compare(last) <= 0
-		})
+		}) || s.listsColumnIn(first, last)
+}
+
+func (s *Selection) listsColumnIn(first, last Column) bool {
+	if s.isSorted {
+		index, _ := slices.BinarySearchFunc(s.Columns, first, Column.Compare)
+		return index < len(s.Columns) && s.Columns[index].Compare(last) <= 0
+	}
+	return slices.ContainsFunc(s.Columns, func(column Column) bool {
+		return first.Compare(column) <= 0 && column.Compare(last) <= 0
+	})
 }
 
 // Validate checks the selection against the limits.
