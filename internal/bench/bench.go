@@ -38,6 +38,9 @@ type Options struct {
 	Workload *workload.Workload
 	// RateScale multiplies every rate. A search starts from it.
 	RateScale float64
+	// FirstWarmup is the least warm-up of the first trial, for a store whose
+	// code is compiled at run time.
+	FirstWarmup time.Duration
 	// IsEcho replaces each request by an echo of the same size.
 	IsEcho bool
 	// A positive ReadP99Limit searches for the highest rate that holds it.

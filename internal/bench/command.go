@@ -64,6 +64,7 @@ func NewCommand(backend Backend) *cobra.Command {
 	flags.Float64Var(&f.RateScale, "rate-scale", 1, "multiply every rate by `X`")
 	flags.DurationVar(&f.duration, "duration", 0, "replace the workload's duration, leaving out later faults")
 	flags.DurationVar(&f.warmup, "warmup", 0, "replace the workload's warm-up")
+	flags.DurationVar(&f.FirstWarmup, "first-warmup", 0, "warm up for at least this long before the first trial of a search")
 	flags.BoolVar(&f.skipFaults, "no-faults", false, "leave out the workload's faults")
 	flags.BoolVar(&f.IsEcho, "echo", false, "send echoes of the same rates and sizes, without faults, to measure the network's floor")
 	flags.DurationVar(&f.ReadP99Limit, "find-max-rate", 0, "search, without faults, for the highest rate whose single-row read p99 is within `LIMIT`")

@@ -21,6 +21,9 @@ const trialStartDelay = 300 * time.Millisecond
 // runTrial runs one warm-up and measurement.
 func (l *leader) runTrial(ctx context.Context, rateScale float64) (*report.Report, error) {
 	w := l.Workload.ScaleRates(rateScale)
+	if l.trialCount == 0 {
+		w.WarmupSeconds = max(w.WarmupSeconds, workload.Seconds(l.FirstWarmup.Seconds()))
+	}
 	regions, err := l.cluster.ListRegions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list regions: %w", err)
