@@ -17,7 +17,8 @@ import (
 type RequestID = row.RequestID
 
 // NewRequestID derives an id from a caller's idempotency token and the time of
-// the token's first use. Equal arguments give equal ids.
+// the token's first use. Equal arguments give equal ids. If that time is unknown,
+// pass time.Unix(0, 0): the id then applies again once the region has forgotten it.
 func NewRequestID(issueTime time.Time, token []byte) RequestID {
 	id, digest := row.NewRequestID(issueTime), sha256.Sum256(token)
 	copy(id[8:], digest[:])

@@ -84,6 +84,20 @@ func (t *requestTable) find(id row.RequestID) (result []byte, isApplied bool, er
 	return t.buckets[index].results[span[0]:span[1]], true, nil
 }
 
+// assignIssueTime completes an id that has no issue time with the start of the
+// bucket that holds it, or else of the newest one. So such an id is never stale:
+// once it is forgotten, it applies again.
+func (t *requestTable) assignIssueTime(id row.RequestID, now int64) row.RequestID {
+	for _, bucket := range t.buckets {
+		binary.BigEndian.PutUint64(id[:], uint64(bucket.number<<bucketTimeBits))
+		if entry := newRequestEntry(id, nil); bucket.members[entry.group]&entry.members != 0 {
+			return id
+		}
+	}
+	binary.BigEndian.PutUint64(id[:], uint64(max(t.floor, t.newestTime, now)>>bucketTimeBits<<bucketTimeBits))
+	return id
+}
+
 func (t *requestTable) add(entry requestEntry) {
 	if entry.group.issueTime < t.floor {
 		return

@@ -100,8 +100,12 @@ func (r *Region) executeWrite(executed *write) (pendingReply, error) {
 	if err := r.checkWritable(); err != nil {
 		return pendingReply{}, err
 	}
-	if !executed.id.IsZero() {
-		result, isApplied, err := r.requests.find(executed.id)
+	id := executed.id
+	if !id.IsZero() {
+		if id.GetIssueTime() == 0 {
+			id = r.requests.assignIssueTime(id, r.getNextTimestamp())
+		}
+		result, isApplied, err := r.requests.find(id)
 		if err != nil {
 			return pendingReply{}, err
 		}
@@ -117,7 +121,7 @@ func (r *Region) executeWrite(executed *write) (pendingReply, error) {
 	scratch := r.engine.writeScratches.Get().(*writeScratch)
 	defer r.engine.writeScratches.Put(scratch)
 	built := &scratch.record
-	*built = record{id: executed.id, timestamp: r.getNextTimestamp()}
+	*built = record{id: id, timestamp: r.getNextTimestamp()}
 	if executed.mutation == nil {
 		buildRangeRecord(built, executed.keys)
 	} else if err := r.buildRowRecord(scratch, set, executed); err != nil {
