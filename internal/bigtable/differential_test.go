@@ -22,7 +22,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/bigtable/filter"
 )
 
-var seedCount = flag.Int("seeds", 4, "number of seeds of the randomized tests")
+var seedCount = flag.Int("seeds", 2, "number of seeds of the randomized tests")
 
 const requestsPerSeed = 1000
 

@@ -2,11 +2,11 @@ package bigtable
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"testing"
 	"testing/synctest"
 
@@ -29,6 +29,8 @@ const (
 	tableID      = "readings"
 	tableName    = instanceName + tableNameSeparator + tableID
 	adapterHost  = "adapter"
+	// adapterNodeName is the server whose catalog the adapters read.
+	adapterNodeName = "server-1"
 )
 
 // stubs are the generated clients of one server, which retry nothing.
@@ -58,7 +60,9 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, Cluster: memcluster.Start(t, memcluster.Options{ServerCount: 5})}
 	f.native = f.OpenClient().Table(tableID)
-	f.adapter, f.stubs = f.startAdapter(adapterHost)
+	var address string
+	f.adapter, address = f.startAdapter(adapterHost, nil)
+	f.stubs = f.dialAdapter(address)
 	f.createTable(t)
 	return f
 }
@@ -68,23 +72,20 @@ func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t)) })
 }
 
-func (f *fixture) startAdapter(hostName string) (*Server, stubs) {
+func (f *fixture) startAdapter(hostName string, tlsConfig *tls.Config) (*Server, string) {
 	host, address := f.Fabric.GetHost(hostName), hostName+":3"
 	listener, err := host.Listen(address)
 	require.NoError(f.t, err)
-	node := f.Servers["server-1"]
-	config := Config{Node: node, Client: client.Config{Network: host}, Logger: slog.New(slog.DiscardHandler)}
-	for _, server := range f.Servers {
-		for _, record := range server.GetCatalog().ListServers() {
-			config.Client.Seeds = append(config.Client.Seeds, record.ClientAddress)
-		}
-	}
+	config := Config{Node: f.Servers[adapterNodeName], TLS: tlsConfig, Client: client.Config{Network: host}, Logger: slog.New(slog.DiscardHandler)}
+	config.Client.Seeds = []string{config.Node.GetCatalog().ListServers()[0].ClientAddress}
 	adapter, err := Start(listener, config)
 	require.NoError(f.t, err)
 	f.t.Cleanup(adapter.Close)
-	return adapter, dialStubs(f.t, address, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return f.Fabric.GetHost("client").Dial(ctx, address)
-	}))
+	return adapter, address
+}
+
+func (f *fixture) dialAdapter(address string, options ...grpc.DialOption) stubs {
+	return dialStubs(f.t, address, append(options, grpc.WithContextDialer(f.Fabric.GetHost("client").Dial))...)
 }
 
 func (f *fixture) findOwner(key string) string {
