@@ -27,8 +27,6 @@ const (
 	minMemoryMiB     = 1024
 	// minServerCount is the replication factor of HDFS.
 	minServerCount = 3
-	// minWarmupSeconds lets the JIT compiler finish, unless --warmup is given.
-	minWarmupSeconds = 30
 )
 
 // backend implements bench.Backend.
@@ -55,9 +53,6 @@ func (b *backend) OpenCluster(ctx context.Context, w *workload.Workload) (driver
 		if !strings.Contains(setting, "=") {
 			return nil, fmt.Errorf("--set=%q, expected NAME=VALUE", setting)
 		}
-	}
-	if !flags.Changed("warmup") {
-		w.WarmupSeconds = max(w.WarmupSeconds, minWarmupSeconds)
 	}
 	started, err := cluster.Start(ctx, b.options)
 	if err != nil || !b.isCrossCheck {
