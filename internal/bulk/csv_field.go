@@ -1,0 +1,76 @@
+package bulk
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// formulaPrefixes are the characters with which a spreadsheet formula can begin.
+const formulaPrefixes = "=+-@"
+
+var (
+	negativeNumberPattern = regexp.MustCompile(`^-\d+(\.\d+)?([eE][-+]?\d+)?$`)
+	// embeddedFormulaPattern matches what becomes a formula if a spreadsheet
+	// splits the file at another delimiter than ours.
+	embeddedFormulaPattern = regexp.MustCompile(`[,;\t\n][\s"]*[-=+@]`)
+	decimalCommaPattern    = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}([. \x{A0}\x{202F}]\d{3})+)(,\d+)?$`)
+	groupedNumberPattern   = regexp.MustCompile(`^[-+]?\d[\d. \x{A0}\x{202F}]*,\d[\d,.]*$`)
+)
+
+// escapeField returns a CSV field that a spreadsheet does not evaluate, and that
+// unescapeField maps back to value:
+//
+//	=SUM(A1)  ->  '=SUM(A1)
+//	\xff      ->  '"\xff"    also empty, padded and already escaped values
+func escapeField(value string) string {
+	switch {
+	case value == "" || !isPlainText(value) || strings.TrimSpace(value) != value || unescapeField(value) != value ||
+		(strings.ContainsAny(value, ",;\t\n") && embeddedFormulaPattern.MatchString(value)):
+		return "'" + strings.ReplaceAll(strings.ReplaceAll(strconv.Quote(value), ";", `\x3b`), ",", `\x2c`)
+	case strings.IndexByte(formulaPrefixes, value[0]) >= 0 && !negativeNumberPattern.MatchString(value):
+		return "'" + value
+	default:
+		return value
+	}
+}
+
+func isPlainText(value string) bool {
+	return !strings.ContainsFunc(value, func(r rune) bool {
+		return r == utf8.RuneError || (unicode.IsControl(r) && r != '\n' && r != '\t')
+	})
+}
+
+// unescapeField changes only what escapeField can produce, so that a name such
+// as 's-Hertogenbosch keeps its apostrophe.
+func unescapeField(text string) string {
+	if len(text) < 2 || text[0] != '\'' {
+		return text
+	}
+	if strings.IndexByte(formulaPrefixes, text[1]) >= 0 {
+		return text[1:]
+	}
+	if value, err := strconv.Unquote(text[1:]); err == nil && text[1] == '"' {
+		return value
+	}
+	return text
+}
+
+// convertDecimalComma rewrites 1.234,5 as 1234.5, and returns other text unchanged.
+func convertDecimalComma(text string) string {
+	if !decimalCommaPattern.MatchString(text) {
+		return text
+	}
+	return strings.Map(func(r rune) rune {
+		switch {
+		case r == ',':
+			return '.'
+		case r == '.' || unicode.IsSpace(r):
+			return -1
+		default:
+			return r
+		}
+	}, text)
+}

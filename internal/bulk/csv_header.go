@@ -1,0 +1,113 @@
+package bulk
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// maxPreambleCount bounds the records that may precede a header.
+const maxPreambleCount = 50
+
+// csvHeader is a record that may name the columns, under one delimiter.
+type csvHeader struct {
+	delimiter rune
+	line      int
+	names     []string
+	hasKey    bool
+	// hasPreamble is set if text precedes the header.
+	hasPreamble bool
+}
+
+func newCSVParser(source io.Reader, delimiter rune) *csv.Reader {
+	parser := csv.NewReader(source)
+	parser.Comma, parser.FieldsPerRecord, parser.ReuseRecord = delimiter, -1, true
+	parser.TrimLeadingSpace = delimiter != '\t' // It would consume the tab after an empty field.
+	return parser
+}
+
+// findHeader chooses the delimiter whose header has the key's columns, or else
+// the most names. template may be nil.
+func findHeader(sample []byte, template keyTemplate) (best csvHeader, _ error) {
+	for _, delimiter := range ",;\t|" {
+		header := findHeaderWithDelimiter(sample, delimiter, template)
+		if (header.hasKey && !best.hasKey) || (header.hasKey == best.hasKey && countNames(header.names) > countNames(best.names)) {
+			best = header
+		}
+	}
+	if best.line == 0 {
+		firstLine, _, _ := bytes.Cut(bytes.TrimSpace(sample), []byte("\n"))
+		return best, fmt.Errorf("found no CSV header with a key column and a value column; the input begins with %.64q", firstLine)
+	}
+	return best, nil
+}
+
+// findHeaderWithDelimiter returns the first record with the template's columns.
+// Without a template, it is the first with two names, because a title has one.
+func findHeaderWithDelimiter(sample []byte, delimiter rune, template keyTemplate) (first csvHeader) {
+	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), delimiter)
+	hasPreamble := false
+	for range maxPreambleCount {
+		record, err := parser.Read()
+		if err == io.EOF {
+			break
+		}
+		names := parseNames(record)
+		nameCount := countNames(names)
+		if isKeyOnly := slices.Equal(names, []string{keyColumnName}); err == nil && (nameCount >= 2 || isKeyOnly) {
+			line, _ := parser.FieldPos(0)
+			header := csvHeader{delimiter, line, names, false, hasPreamble}
+			if template == nil {
+				header.hasKey = findDefaultKeyColumn(names) >= 0
+				return header
+			}
+			if _, err := template.findColumns(names); err == nil {
+				header.hasKey = true
+				return header
+			}
+			if nameCount > countNames(first.names) {
+				first = header
+			}
+		}
+		hasPreamble = hasPreamble || nameCount > 0 || err != nil
+	}
+	return first
+}
+
+// parseNames returns the names in a header record, up to the last non-empty one.
+func parseNames(record []string) (names []string) {
+	for _, text := range record {
+		names = append(names, unescapeField(strings.TrimSpace(text)))
+	}
+	for len(names) > 0 && names[len(names)-1] == "" {
+		names = names[:len(names)-1]
+	}
+	return names
+}
+
+func countNames(names []string) (count int) {
+	for _, name := range names {
+		if name != "" {
+			count++
+		}
+	}
+	return count
+}
+
+// checkIsNotData refuses a header that is probably the first row of an input
+// without one, because that row would be lost.
+func (h *csvHeader) checkIsNotData() error {
+	isNumber := func(name string) bool {
+		_, err := strconv.ParseFloat(strings.Replace(name, ",", ".", 1), 64)
+		return err == nil
+	}
+	if !h.hasKey && slices.ContainsFunc(h.names, isNumber) {
+		return errors.New("the header " + formatNames(h.names) + " has a number; pass --columns if the input has no header, or --key if it has")
+	}
+	return nil
+}

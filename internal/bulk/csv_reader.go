@@ -1,0 +1,123 @@
+package bulk
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/kobalt-grid/regiondb/client"
+)
+
+var errNotUTF8 = errors.New("text is not UTF-8; save the file as UTF-8, or pass --encoding, such as --encoding windows-1252")
+
+// csvReader reads one row per record below the header.
+type csvReader struct {
+	input   *recordInput
+	parser  *csv.Reader
+	header  csvHeader
+	mapper  *recordMapper
+	options *ImportOptions
+
+	line             int
+	fields           []field
+	hasWarnedOfComma bool
+}
+
+func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options *ImportOptions) (*csvReader, error) {
+	header, err := findHeader(sample, mapper.template)
+	if err != nil {
+		return nil, err
+	}
+	if len(options.ColumnNames) > 0 {
+		header = csvHeader{delimiter: header.delimiter, names: options.ColumnNames}
+		err = mapper.setNames(header.names)
+	} else if err = cmp.Or(header.checkIsNotData(), mapper.setNames(header.names)); err != nil {
+		err = &lineError{header.line, err}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if header.hasPreamble {
+		options.ReportWarning(fmt.Sprintf("the header is line %d; the text above it is not imported", header.line))
+	}
+	input := newRecordInput(source, sample)
+	parser := newCSVParser(bufio.NewReaderSize(input, bufferBytes), header.delimiter)
+	return &csvReader{input: input, parser: parser, header: header, mapper: mapper, options: options}, nil
+}
+
+func (r *csvReader) readRow() (client.Row, int, error) {
+	for {
+		record, err := r.readRecord()
+		if err != nil {
+			return client.Row{}, r.line, err
+		}
+		if !slices.ContainsFunc(record, func(text string) bool { return strings.TrimSpace(text) != "" }) {
+			continue
+		}
+		var result client.Row
+		if err = r.parseFields(record); err == nil {
+			result, err = r.mapper.buildRow(r.fields, r.line)
+		}
+		if err != nil {
+			return client.Row{}, r.line, &lineError{r.line, err}
+		}
+		return result, r.line, nil
+	}
+}
+
+// readRecord returns the next record below the header, and sets line.
+func (r *csvReader) readRecord() ([]string, error) {
+	for {
+		r.input.recordBytes = 0
+		record, err := r.parser.Read()
+		parseErr, isParseError := errors.AsType[*csv.ParseError](err)
+		switch {
+		case err == nil:
+			r.line, _ = r.parser.FieldPos(0)
+		case err == io.EOF:
+			return nil, err
+		case !isParseError:
+			return nil, fmt.Errorf("read the record after line %d: %w", r.line, err)
+		case parseErr.StartLine != parseErr.Line: // The lines between may be records of their own.
+			return nil, fmt.Errorf("line %d: a quoted field is not closed properly by line %d", parseErr.StartLine, parseErr.Line)
+		default:
+			r.line, err = parseErr.Line, &lineError{parseErr.Line, parseErr.Err}
+		}
+		if r.line > r.header.line {
+			return record, err
+		}
+		if r.line == r.header.line && !utf8.ValidString(strings.Join(record, "")) {
+			return nil, fmt.Errorf("line %d: %w", r.line, errNotUTF8)
+		}
+	}
+}
+
+func (r *csvReader) parseFields(record []string) error {
+	nameCount := len(r.header.names)
+	if len(record) < nameCount || countNames(parseNames(record[nameCount:])) > 0 {
+		return fmt.Errorf("has %d fields, expected the %d of the header %s", len(record), nameCount, formatNames(r.header.names))
+	}
+	r.fields = r.fields[:0]
+	for index, text := range record[:nameCount] {
+		if text = strings.TrimSpace(text); !utf8.ValidString(text) {
+			return errNotUTF8
+		}
+		switch {
+		case r.mapper.columns[index].Family == nil:
+		case r.options.HasDecimalComma:
+			text = convertDecimalComma(text)
+		case !r.hasWarnedOfComma && strings.Contains(text, ",") && groupedNumberPattern.MatchString(text):
+			r.hasWarnedOfComma = true
+			r.options.ReportWarning(fmt.Sprintf(
+				"line %d: numbers such as %.64q are stored as written; --decimal-comma converts a decimal comma to a point", r.line, text))
+		}
+		r.fields = append(r.fields, field{unescapeField(text), text != ""})
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	bufferBytes = 256 << 10
+	// maxRecordBytes bounds the memory that a missing line end or quote can take.
+	maxRecordBytes = 256 << 20
+)
+
+var errRecordTooLong = fmt.Errorf("record is longer than %d MiB", maxRecordBytes>>20)
+
+// openText returns source decompressed, and decoded from its byte-order mark's
+// encoding or the named one. Without either, the bytes are unchanged.
+func openText(source io.Reader, encodingName string) (io.Reader, error) {
+	buffered := bufio.NewReaderSize(source, bufferBytes)
+	source = buffered
+	magic, err := buffered.Peek(2)
+	if string(magic) == "\x1f\x8b" {
+		source, err = gzip.NewReader(buffered)
+	}
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	decoder := transform.Transformer(transform.Nop)
+	if encodingName != "" {
+		encoding, err := htmlindex.Get(encodingName)
+		if err != nil {
+			return nil, fmt.Errorf("--encoding %q: %w", encodingName, err)
+		}
+		decoder = encoding.NewDecoder()
+	}
+	return transform.NewReader(source, unicode.BOMOverride(decoder)), nil
+}
+
+// recordInput bounds the bytes of one record, and translates the line ends of an
+// input that has only carriage returns.
+type recordInput struct {
+	source             io.Reader
+	usesCarriageReturn bool
+	// recordBytes is reset by the consumer after each record.
+	recordBytes int
+}
+
+// newRecordInput returns a reader of source, which begins with sample.
+func newRecordInput(source io.Reader, sample []byte) *recordInput {
+	return &recordInput{source: source, usesCarriageReturn: bytes.Count(sample, []byte("\r")) > 2*bytes.Count(sample, []byte("\n"))}
+}
+
+func (r *recordInput) Read(buffer []byte) (int, error) {
+	if r.recordBytes > maxRecordBytes {
+		return 0, errRecordTooLong
+	}
+	count, err := r.source.Read(buffer)
+	if r.recordBytes += count; r.usesCarriageReturn {
+		copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
+	}
+	return count, err
+}
