@@ -16,6 +16,7 @@
 //	fault      fault injection
 //	report     the result
 //	native     the driver for regiondb
+//	demo       the workload and display of the demo command
 package bench
 
 import (

@@ -69,6 +69,9 @@ func (v *Values) Match(value []byte, column int, writeCounter uint32) bool {
 	if len(value) != v.valueBytes {
 		return false
 	}
+	if len(value) == wordBytes {
+		return binary.BigEndian.Uint64(value) == v.getMeasurement(column, 0)+uint64(writeCounter)
+	}
 	for offset := 0; offset < len(value); offset += wordBytes {
 		if v.subtractMeasurement(value, column, offset, writeCounter) != 0 {
 			return false

@@ -2,13 +2,15 @@
 // Package native implements it for regiondb, and each peer for its own store.
 package driver
 
-import "context"
+import (
+	"context"
 
-// Cell is one column of a row. The benchmark table has a single family.
-type Cell struct {
-	Qualifier []byte
-	Value     []byte
-}
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// Cell is one column of a row. The benchmark uses only Qualifier and Value.
+// Sharing the client's type saves a copy of every scanned cell.
+type Cell = row.Cell
 
 // Mutation sets cells of one row atomically. Without cells it deletes the row.
 type Mutation struct {

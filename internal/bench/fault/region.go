@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/bench/dataset"
 	"github.com/kobalt-grid/regiondb/internal/bench/traffic"
 	"github.com/kobalt-grid/regiondb/internal/bench/workload"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 )
 
 // A region action can be refused: the region is in transition, the key is a
@@ -37,7 +38,7 @@ func (in *Injector) runRegionFault(ctx context.Context, record *Record, random *
 			ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 			defer cancel()
 			err := in.applyRegionAction(ctx, &record.Fault, scans, actionRandom)
-			for attempt := 1; err != nil && attempt < maxAttemptCount && in.Clock.WaitUntil(ctx, in.Clock.GetTime()+retryInterval); attempt++ {
+			for attempt := 1; err != nil && attempt < maxAttemptCount && clock.Sleep(ctx, retryInterval); attempt++ {
 				err = in.applyRegionAction(ctx, &record.Fault, scans, actionRandom)
 			}
 			in.recordResult(record, err)

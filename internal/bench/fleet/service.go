@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/bench/generator"
 	"github.com/kobalt-grid/regiondb/internal/bench/measure"
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
@@ -48,10 +49,8 @@ func Join(ctx context.Context, network transport.Network, leaderAddress string, 
 		if err == nil {
 			return serveLeader(ctx, conn, identity, store)
 		}
-		select {
-		case <-dialContext.Done():
+		if !clock.Sleep(dialContext, redialInterval) {
 			return fmt.Errorf("connect to leader %s: %w", leaderAddress, err)
-		case <-time.After(redialInterval):
 		}
 	}
 }

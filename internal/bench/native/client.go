@@ -16,7 +16,6 @@ const family = "m"
 // scratch holds the buffers of one call.
 type scratch struct {
 	buffer    client.Buffer
-	cells     []driver.Cell
 	selection client.Selection
 	mutations []*client.Mutation
 }
@@ -35,15 +34,10 @@ func (s *scratch) selectColumns(qualifiers [][]byte) *client.Selection {
 	return &s.selection
 }
 
-func (s *scratch) visitRow(row client.Row, visit driver.RowVisitor) {
-	if !row.Exists() {
-		return
+func visitRow(row client.Row, visit driver.RowVisitor) {
+	if row.Exists() {
+		visit(row.Key, row.Cells)
 	}
-	s.cells = s.cells[:0]
-	for index := range row.Cells {
-		s.cells = append(s.cells, driver.Cell{Qualifier: row.Cells[index].Qualifier, Value: row.Cells[index].Value})
-	}
-	visit(row.Key, s.cells)
 }
 
 // tableClient implements driver.Client.
@@ -57,7 +51,7 @@ func (c *tableClient) Get(ctx context.Context, key []byte, columns [][]byte, vis
 	defer s.release()
 	row, err := c.table.GetInto(ctx, key, s.selectColumns(columns), &s.buffer)
 	if err == nil {
-		s.visitRow(row, visit)
+		visitRow(row, visit)
 	}
 	return err
 }
@@ -67,7 +61,7 @@ func (c *tableClient) MultiGet(ctx context.Context, keys [][]byte, columns [][]b
 	defer s.release()
 	rows, err := c.table.MultiGet(ctx, keys, s.selectColumns(columns))
 	for _, row := range rows {
-		s.visitRow(row, visit)
+		visitRow(row, visit)
 	}
 	return err
 }
@@ -80,7 +74,7 @@ func (c *tableClient) Scan(ctx context.Context, scan driver.Scan, visit driver.R
 		if err != nil {
 			return err
 		}
-		s.visitRow(row, visit)
+		visitRow(row, visit)
 	}
 	return nil
 }

@@ -52,7 +52,32 @@ func (c *Checker) CheckRow(row dataset.Row, cells []driver.Cell) error {
 	if len(cells) == 0 {
 		return fmt.Errorf("%v has no cells: %w", row, ErrPartialRow)
 	}
+	if c.isUnchangedRow(row, cells) {
+		return nil
+	}
 	return c.checkCells(row, cells)
+}
+
+// isUnchangedRow recognizes the common case in one pass: a complete, correct
+// first version of a row that has no other.
+func (c *Checker) isUnchangedRow(row dataset.Row, cells []driver.Cell) bool {
+	qualifiers := c.oracle.dataset.Qualifiers
+	if len(cells) != len(qualifiers) || int(c.selected.Count) != len(qualifiers) {
+		return false
+	}
+	values := c.oracle.dataset.GetValues(row)
+	for column := range cells {
+		if cell := &cells[column]; !bytes.Equal(cell.Qualifier, qualifiers[column]) || !values.Match(cell.Value, column, 0) {
+			return false
+		}
+	}
+	if !c.oracle.partition.Contains(row.Meter) {
+		return true
+	}
+	m := c.oracle.lockMeter(row.Meter)
+	defer m.mutex.Unlock()
+	start, end := m.findVersions(row.Reading)
+	return start == end && m.isImplicit(row.Reading)
 }
 
 // CheckAbsent checks a row that the store did not return.
@@ -96,7 +121,7 @@ func (c *Checker) checkOwnRow(row dataset.Row, cellCount int) error {
 	m := c.oracle.lockMeter(row.Meter)
 	defer m.mutex.Unlock()
 	initial := version{startedAt: beforeRun, acknowledgedAt: beforeRun}
-	if row.Reading == dataset.Status || row.Reading < int(m.implicitCount) {
+	if m.isImplicit(row.Reading) {
 		initial.columns.Count = int32(len(c.cells))
 	}
 	start, end := m.findVersions(row.Reading)

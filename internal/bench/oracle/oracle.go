@@ -78,6 +78,10 @@ type meter struct {
 	versions []version
 }
 
+func (m *meter) isImplicit(reading int) bool {
+	return reading == dataset.Status || reading < int(m.implicitCount)
+}
+
 // findVersions returns the index range of a reading's versions.
 func (m *meter) findVersions(reading int) (start, end int) {
 	end = sort.Search(len(m.versions), func(index int) bool { return int(m.versions[index].reading) > reading })

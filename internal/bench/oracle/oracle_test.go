@@ -70,7 +70,10 @@ func beginRead(o *Oracle) *Checker {
 }
 
 func checkState(checker *Checker, row dataset.Row, state counters) error {
-	return checker.checkCells(row, makeCells(checker.oracle, row, state))
+	if cells := makeCells(checker.oracle, row, state); len(cells) > 0 {
+		return checker.CheckRow(row, cells)
+	}
+	return checker.CheckAbsent(row)
 }
 
 func updateRow(o *Oracle, columns Columns) {

@@ -3,6 +3,8 @@ package traffic
 import (
 	"context"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/clock"
 )
 
 // Clock converts between real time and the time of a schedule.
@@ -16,10 +18,5 @@ func (c Clock) GetTime() time.Duration { return time.Since(c.Origin) }
 
 // WaitUntil returns true at the given time, or false when ctx ends.
 func (c Clock) WaitUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-time.After(at - c.GetTime()):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return clock.Sleep(ctx, at-c.GetTime())
 }
