@@ -10,12 +10,12 @@ import (
 )
 
 // merger yields the deltas of each key of request.Keys, in order. It opens a
-// source only when the bound in its outline reaches the top of the tree, and it
+// source only when the bound in its outline reaches the front of the queue, and it
 // moves a source past a newer source's range tombstone with one seek.
 //
 // A boundary is the start or end of a range; an empty one is never reached.
 type merger struct {
-	loserTree
+	cursorQueue
 	sources []Source
 	request *Request
 	stats   Stats
@@ -189,7 +189,7 @@ func (m *merger) next() (bool, error) {
 		if err := m.seekWinner(); err != nil {
 			return false, err
 		}
-		m.replay()
+		m.reorder(1)
 	}
 	return false, nil
 }
@@ -235,7 +235,7 @@ func (m *merger) collectDeltas() error {
 		if err != nil {
 			return err
 		}
-		if m.replay(); string(m.getNextKey()) != string(m.key) {
+		if m.reorder(1); string(m.getNextKey()) != string(m.key) {
 			return nil
 		}
 	}

@@ -157,7 +157,7 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 	}
 	merger.key = run.LastKey
 	merger.stats.SkippedCount += run.SkippedCount
-	merger.replay()
+	merger.reorder(1)
 	return true, nil
 }
 
@@ -165,7 +165,7 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 func (r *Reader) getRunKeys() row.Range {
 	merger := &r.merger
 	boundary := merger.fence
-	if key := merger.getRunnerUpKey(); key != nil && !merger.hasReached(key, boundary) {
+	if key := merger.getKey(1); key != nil && !merger.hasReached(key, boundary) {
 		if boundary = key; merger.reverse {
 			r.runBound = row.AppendSuccessor(r.runBound[:0], key)
 			boundary = r.runBound

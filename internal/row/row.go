@@ -90,6 +90,16 @@ func (r *Row) AppendRecord(buffer []byte) []byte {
 // DecodeRecord sets every field but Layout from the record at the start of
 // input. It returns the record's length, or 0 if the record is truncated.
 func (r *Row) DecodeRecord(input []byte) int {
+	// Most lengths take one byte, and this path makes no call.
+	if len(input) > 0 && input[0] < 0x80 {
+		if keyEnd := 1 + int(input[0]); keyEnd+8 < len(input) && input[keyEnd+8] < 0x80 {
+			if dataEnd := keyEnd + 9 + int(input[keyEnd+8]); dataEnd <= len(input) {
+				r.Key, r.Data = input[1:keyEnd:keyEnd], input[keyEnd+9:dataEnd:dataEnd]
+				r.MinTimestamp = int64(binary.LittleEndian.Uint64(input[keyEnd:]))
+				return dataEnd
+			}
+		}
+	}
 	keyStart, keyEnd := locateBytes(input, 0)
 	if keyEnd < 0 {
 		return 0

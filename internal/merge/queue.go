@@ -1,0 +1,175 @@
+package merge
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/row"
+)
+
+// cursor is the position of a merge in one source.
+type cursor struct {
+	// key is delta.Key once the iterator is open, the outline's bound before
+	// that, and nil when the source is exhausted.
+	key         []byte
+	delta       *row.Delta
+	iterator    Iterator
+	sourceIndex int
+	outline     Outline
+}
+
+// abbreviatedBytes is the number of key bytes in a contender.
+const abbreviatedBytes = 15
+
+// contender is a cursor with its key as a 128-bit integer that ascends in the
+// merge's direction: the bytes after the queue's prefix, padded with zeros, and
+// then one more than their count. Only longer keys need a byte comparison.
+type contender struct {
+	high, low uint64
+	cursor    int
+}
+
+// cursorQueue orders cursors by key, and equal keys by age, in a sorted array.
+// Sources take turns in small groups, so the winner mostly returns to one of the
+// first positions. That costs one or two comparisons where a tree needs one per
+// level, and the runner-up is always at hand.
+type cursorQueue struct {
+	// cursors are ordered newest first.
+	cursors []cursor
+	reverse bool
+	// prefix is common to the keys of all cursors. It only shrinks.
+	prefix []byte
+	order  []contender
+	// winner is order[0].cursor.
+	winner int
+	// winStreak counts the consecutive moves after which the winner stayed first.
+	winStreak int
+}
+
+// abbreviate returns the contender of a cursor whose key is nil or has the prefix.
+func (q *cursorQueue) abbreviate(index int) contender {
+	key := q.cursors[index].key
+	if key == nil {
+		return contender{high: math.MaxUint64, low: math.MaxUint64, cursor: index}
+	}
+	var high, low uint64
+	switch suffix := key[len(q.prefix):]; {
+	case len(suffix) > abbreviatedBytes:
+		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[8:])&^0xff
+		low |= abbreviatedBytes + 2
+	case len(suffix) >= 8:
+		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[len(suffix)-8:])<<(8*(16-len(suffix)))
+		low |= uint64(len(suffix) + 1)
+	default:
+		for position, value := range suffix {
+			high |= uint64(value) << (56 - 8*position)
+		}
+		low = uint64(len(suffix) + 1)
+	}
+	if q.reverse {
+		high, low = ^high, ^low
+	}
+	return contender{high: high, low: low, cursor: index}
+}
+
+// precedes reports whether left comes first.
+func (q *cursorQueue) precedes(left, right contender) bool {
+	if left.high != right.high {
+		return left.high < right.high
+	}
+	if left.low != right.low {
+		return left.low < right.low
+	}
+	return q.breakTie(left.cursor, right.cursor)
+}
+
+func (q *cursorQueue) breakTie(leftIndex, rightIndex int) bool {
+	left, right := q.cursors[leftIndex].key, q.cursors[rightIndex].key
+	if len(left)-len(q.prefix) > abbreviatedBytes {
+		if order := bytes.Compare(left, right); order != 0 {
+			return order < 0 != q.reverse
+		}
+	}
+	return leftIndex < rightIndex
+}
+
+// build sorts the cursors. There must be at least one.
+func (q *cursorQueue) build() {
+	q.prefix = nil
+	for index := range q.cursors {
+		// A longer prefix than keys of this length need would shrink more often.
+		if key := q.cursors[index].key; key != nil {
+			q.prefix = key[:max(len(key)-abbreviatedBytes, 0)]
+			break
+		}
+	}
+	q.sortCursors()
+}
+
+// sortCursors shortens the prefix to fit every key, and sorts from scratch.
+func (q *cursorQueue) sortCursors() {
+	for index := range q.cursors {
+		if key := q.cursors[index].key; key != nil && !bytes.HasPrefix(key, q.prefix) {
+			q.prefix = q.prefix[:row.GetCommonPrefixLength(q.prefix, key)]
+		}
+	}
+	q.order = slices.Grow(q.order[:0], len(q.cursors))[:len(q.cursors)]
+	// Newer sources tend to have greater keys, and so are inserted cheaply.
+	for position := len(q.order) - 1; position >= 0; position-- {
+		index := position
+		if !q.reverse {
+			index = len(q.order) - 1 - position
+		}
+		q.insert(position, q.abbreviate(index))
+	}
+	q.winner, q.winStreak = q.order[0].cursor, 0
+}
+
+// insert replaces order[position] by moved and sorts it among those that follow.
+func (q *cursorQueue) insert(position int, moved contender) {
+	const linearProbeCount = 2
+	order := q.order
+	for range linearProbeCount {
+		if position+1 == len(order) || q.precedes(moved, order[position+1]) {
+			order[position] = moved
+			return
+		}
+		order[position] = order[position+1]
+		position++
+	}
+	low, high := position+1, len(order)
+	for low < high {
+		if middle := int(uint(low+high) / 2); q.precedes(moved, order[middle]) {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	copy(order[position:], order[position+1:low])
+	order[low-1] = moved
+}
+
+// reorder restores the order after the first movedCount cursors have advanced.
+func (q *cursorQueue) reorder(movedCount int) {
+	for position := movedCount - 1; position >= 0; position-- {
+		index := q.order[position].cursor
+		if key := q.cursors[index].key; key != nil && !bytes.HasPrefix(key, q.prefix) {
+			q.sortCursors()
+			return
+		}
+		q.insert(position, q.abbreviate(index))
+	}
+	if q.winStreak++; q.order[0].cursor != q.winner {
+		q.winner, q.winStreak = q.order[0].cursor, 0
+	}
+}
+
+// getKey returns the key of the cursor at position, or nil if there is none.
+func (q *cursorQueue) getKey(position int) []byte {
+	if position >= len(q.order) {
+		return nil
+	}
+	return q.cursors[q.order[position].cursor].key
+}
