@@ -26,6 +26,8 @@ type merger struct {
 	deltas []row.Delta
 	// entryCount is the number of sources that deltas come from.
 	entryCount int
+	// tombstoneCursor had the last row tombstone, and the tombstoneStreak before it.
+	tombstoneCursor, tombstoneStreak int
 
 	covers []cover
 	// Until the merge reaches fence, the cursors from firstHidden on are hidden by
@@ -75,6 +77,7 @@ func (m *merger) open(sources []Source, tail Outliner, request *Request) error {
 	if len(m.cursors) == 0 {
 		m.cursors = append(m.cursors, cursor{})
 	}
+	m.tombstoneCursor, m.tombstoneStreak = 0, 0
 	m.build()
 	m.updateFence(m.getNextKey())
 	return nil
@@ -228,7 +231,11 @@ func (m *merger) collectDeltas() error {
 			} else if m.deltas, err = winner.iterator.Expand(m.deltas); err != nil {
 				return err
 			}
-			m.entryCount++
+			if m.entryCount++; isRowTombstone(winner.delta) {
+				if m.tombstoneStreak++; m.tombstoneCursor != m.winner {
+					m.tombstoneCursor, m.tombstoneStreak = m.winner, 0
+				}
+			}
 			isComplete = endsWithComplete(m.deltas)
 			err = winner.setDelta(winner.iterator.Next())
 		}
@@ -239,6 +246,10 @@ func (m *merger) collectDeltas() error {
 			return nil
 		}
 	}
+}
+
+func isRowTombstone(delta *row.Delta) bool {
+	return delta.Flags == row.Complete && len(delta.Data) == 0
 }
 
 func endsWithComplete(deltas []row.Delta) bool {

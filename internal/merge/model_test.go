@@ -24,6 +24,8 @@ type generator struct {
 	*rand.Rand
 	keyPrefix string
 	fileIndex int
+	// hasOneLayout makes most rows alike, which gives long runs.
+	hasOneLayout bool
 }
 
 func selectOne[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
@@ -52,6 +54,9 @@ func (g *generator) drawRange() row.Range {
 
 func (g *generator) drawOperations(now int64) []row.Operation {
 	value := fmt.Sprint(g.IntN(1000))
+	if g.hasOneLayout && g.IntN(20) > 0 {
+		return []row.Operation{newSetCell("one", "a", row.ServerTimestamp, value), newSetCell("one", "b", row.ServerTimestamp, value)}
+	}
 	if g.IntN(3) > 0 {
 		family := selectOne(g, "one", "one", "one", "ttl")
 		return []row.Operation{newSetCell(family, "a", row.ServerTimestamp, value), newSetCell(family, "b", row.ServerTimestamp, value)}
@@ -110,7 +115,7 @@ func TestMergeMatchesModel(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
+			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), hasOneLayout: seed%2 == 0}
 			g.keyPrefix = selectOne(g, "", "meter", strings.Repeat("long", 10), strings.Repeat("long", 80))
 			files := newStore(t, &pb.Family{Name: "all"}, &pb.Family{Name: "one", MaxVersions: 1},
 				&pb.Family{Name: "two", MaxVersions: 2}, &pb.Family{Name: "ttl", MaxVersions: 1, TtlMicroseconds: 12})
@@ -138,6 +143,18 @@ func TestMergeMatchesModel(t *testing.T) {
 func writeRandomFile(t *testing.T, g *generator, files *store, expected *model.Table) {
 	files.retention.Now += 1 + g.Int64N(4)
 	expected.AdvanceClock(files.retention.Now)
+	mutate := func(key string, operations []row.Operation) {
+		files.mutate(key, operations...)
+		_, err := expected.Mutate(key, &row.Mutation{Operations: operations})
+		require.NoError(t, err)
+	}
+	if g.IntN(4) == 0 {
+		for _, deleted := range expected.Scan(row.Range{}, &row.Selection{}) {
+			if g.IntN(3) == 0 {
+				mutate(deleted.Key, []row.Operation{{Kind: row.DeleteRow}})
+			}
+		}
+	}
 	for range selectOne(g, 0, 3, 40, 80) {
 		if g.IntN(60) == 0 {
 			keys := g.drawRange()
@@ -145,10 +162,7 @@ func writeRandomFile(t *testing.T, g *generator, files *store, expected *model.T
 			expected.DeleteRange(keys)
 			continue
 		}
-		key, operations := g.drawKey(), g.drawOperations(files.retention.Now)
-		files.mutate(key, operations...)
-		_, err := expected.Mutate(key, &row.Mutation{Operations: operations})
-		require.NoError(t, err)
+		mutate(g.drawKey(), g.drawOperations(files.retention.Now))
 	}
 	files.flush()
 }

@@ -98,7 +98,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	// unselectedCount is the work that yielded no row, besides the skipped entries.
 	unselectedCount := 0
 	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+unselectedCount < limits.DeltaCount {
-		if mayCopyRuns && merger.winStreak >= minRunStreak {
+		if mayCopyRuns && (merger.winStreak >= minRunStreak || merger.isTombstoneNext()) {
 			isCopied, err := r.copyRun(endRowCount-page.GetRowCount(), page)
 			if err != nil {
 				return err
@@ -124,7 +124,8 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 }
 
 // copyRun lets the winner copy its rows into page as they are stored, up to the
-// runner-up's key or the fence. It reports false if the next row needs a merge.
+// runner-up's key or the fence. If the winner has no streak, the runner-up is a
+// row tombstone and the run goes on through it. It reports false if the next row needs a merge.
 func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 	merger := &r.merger
 	if merger.isAtEnd() || merger.winner >= merger.firstHidden {
@@ -141,7 +142,11 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 		return false, nil
 	}
 	plan, run := r.combiner.getPlan(delta.Layout), &r.run
-	run.Keys, run.MinTimestamp = r.getRunKeys(), r.combiner.getMinTimestamp(plan)
+	cursorCount := 1
+	if merger.winStreak < minRunStreak {
+		cursorCount = 2
+	}
+	run.Keys, run.MinTimestamp = r.getRunKeys(cursorCount), r.combiner.getMinTimestamp(plan)
 	if run.IsKept = nil; !plan.keepsAllColumns() {
 		if run.IsKept = plan.isKept; len(plan.isKept) == 0 || delta.Flags&row.MultiTimestamp != 0 {
 			return false, nil
@@ -150,22 +155,44 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 	if delta.MinTimestamp < run.MinTimestamp || !run.Keys.Contains(delta.Key) {
 		return false, nil
 	}
-	run.MaxRowCount, run.Page = maxRowCount, page
+	run.MaxRowCount, run.Page, run.LastKey = maxRowCount, page, nil
 	page.SetLayout(plan.keptLayout)
-	if err := winner.setDelta(copier.CopyRun(run)); err != nil {
+	var err error
+	if cursorCount == 1 {
+		err = winner.setDelta(copier.CopyRun(run))
+	} else {
+		newer := &merger.cursors[merger.order[1].cursor]
+		delta, newerDelta, copyErr := copier.CopyUndeleted(run, newer.iterator)
+		if run.LastKey == nil {
+			return false, copyErr
+		}
+		err = errors.Join(winner.setDelta(delta, copyErr), newer.setDelta(newerDelta, nil))
+	}
+	if err != nil {
 		return false, err
 	}
 	merger.key = run.LastKey
 	merger.stats.SkippedCount += run.SkippedCount
-	merger.reorder(1)
+	merger.reorder(cursorCount)
 	return true, nil
 }
 
-// getRunKeys returns the keys before both the fence and the runner-up.
-func (r *Reader) getRunKeys() row.Range {
+// isTombstoneNext reports whether the runner-up is a row tombstone in a source that
+// is newer than the winner, and that had the last tombstone too.
+func (m *merger) isTombstoneNext() bool {
+	if m.tombstoneStreak < minRunStreak || len(m.order) < 2 || m.order[1].cursor != m.tombstoneCursor || m.tombstoneCursor > m.winner {
+		return false
+	}
+	delta := m.cursors[m.tombstoneCursor].delta
+	return delta != nil && isRowTombstone(delta)
+}
+
+// getRunKeys returns the keys before the fence and before every cursor but the
+// first cursorCount.
+func (r *Reader) getRunKeys(cursorCount int) row.Range {
 	merger := &r.merger
 	boundary := merger.fence
-	if key := merger.getKey(1); key != nil && !merger.hasReached(key, boundary) {
+	if key := merger.getKey(cursorCount); key != nil && !merger.hasReached(key, boundary) {
 		if boundary = key; merger.reverse {
 			r.runBound = row.AppendSuccessor(r.runBound[:0], key)
 			boundary = r.runBound

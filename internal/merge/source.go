@@ -107,6 +107,10 @@ type RunCopier interface {
 	// number of following rows that have the same layout and meet the conditions
 	// in run. It may pass over row tombstones. It returns as Next does.
 	CopyRun(run *Run) (*row.Delta, error)
+	// CopyUndeleted is CopyRun for a run that a newer iterator shares, as far as
+	// that one has only row tombstones. It moves both, and returns their positions.
+	// It may do nothing, and then leaves run.LastKey nil.
+	CopyUndeleted(run *Run, newer Iterator) (delta, newerDelta *row.Delta, err error)
 }
 
 // Run is a stretch of keys that only one source has.

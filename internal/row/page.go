@@ -13,7 +13,7 @@ const layoutSwitchTag = 0
 const recentLayoutCount = 4
 
 // PageBuilder appends rows to a caller's buffer. The page starts at the
-// buffer's length at Reset, and an empty page has no bytes.
+// buffer's length at Reset.
 type PageBuilder struct {
 	buffer   []byte
 	start    int

@@ -1,25 +1,20 @@
 package sstable
 
 import (
+	"bytes"
+
 	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
 // CopyRun implements merge.RunCopier. It stops at the end of the block.
 func (i *iterator) CopyRun(run *merge.Run) (*row.Delta, error) {
-	rows, keys, maxRowCount := &i.block, run.Keys, run.MaxRowCount
-	notCopyable := byte(row.MultiVersion|row.Indirect) | entryHasTombstones
-	if run.IsKept != nil {
-		notCopyable |= byte(row.MultiTimestamp)
-	}
+	rows, maxRowCount := &i.block, run.MaxRowCount
+	keys, isBlockInRange, notCopyable := i.prepareRun(run)
 	// The caller has checked the timestamp of the current row only.
 	if rows.minTimestamp < run.MinTimestamp {
 		maxRowCount = 1
 	}
-	if i.file.isClipped {
-		keys = keys.Intersect(i.reader.bounds)
-	}
-	isBlockInRange := keys.Contains(rows.getKey(rows.count - 1 - i.getFirstPosition(rows.count)))
 	layoutIndex := rows.layoutIndexes[i.position]
 	// The rows from pending to just before position are yet to be copied.
 	pending, position := i.position, i.position+i.step
@@ -42,6 +37,60 @@ func (i *iterator) CopyRun(run *merge.Run) (*row.Delta, error) {
 	i.copyRows(run, pending, position)
 	run.LastKey, i.position = rows.getKey(position-i.step), position
 	return i.decodeCurrent()
+}
+
+// CopyUndeleted implements merge.RunCopier. It stops at the end of either block.
+func (i *iterator) CopyUndeleted(run *merge.Run, newer merge.Iterator) (delta, newerDelta *row.Delta, err error) {
+	rows := &i.block
+	deletes, isFile := newer.(*iterator)
+	if !isFile || rows.minTimestamp < run.MinTimestamp {
+		return nil, nil, nil
+	}
+	if deletes.file.isClipped {
+		run.Keys = run.Keys.Intersect(deletes.reader.bounds)
+	}
+	keys, isBlockInRange, notCopyable := i.prepareRun(run)
+	layoutIndex := rows.layoutIndexes[i.position]
+	run.SkippedCount = 0
+	for rowCount := 0; rowCount < run.MaxRowCount && uint(i.position) < uint(rows.count) && deletes.isAtRowTombstone(); i.position += i.step {
+		key := rows.getKey(i.position)
+		order := bytes.Compare(key, deletes.block.getKey(deletes.position)) * i.step
+		if order > 0 || !isBlockInRange && !keys.Contains(key) {
+			break
+		}
+		if order == 0 {
+			deletes.position += i.step
+			run.SkippedCount += 2
+		} else if rows.flags[i.position]&(notCopyable|entryHasNoCells) == 0 && rows.layoutIndexes[i.position] == layoutIndex {
+			i.copyRows(run, i.position, i.position+i.step)
+			rowCount++
+		} else {
+			break
+		}
+		run.LastKey = key
+	}
+	if delta, err = i.decodeCurrent(); err == nil {
+		newerDelta, err = deletes.decodeCurrent()
+	}
+	return delta, newerDelta, err
+}
+
+func (i *iterator) isAtRowTombstone() bool {
+	return uint(i.position) < uint(i.block.count) && i.block.flags[i.position] == byte(row.Complete)|entryHasNoCells
+}
+
+// prepareRun returns the keys of run within the reader's bounds, whether they
+// include the rest of the block, and the flags of rows that need a merge.
+func (i *iterator) prepareRun(run *merge.Run) (keys row.Range, isBlockInRange bool, notCopyable byte) {
+	keys, notCopyable = run.Keys, byte(row.MultiVersion|row.Indirect)|entryHasTombstones
+	if run.IsKept != nil {
+		notCopyable |= byte(row.MultiTimestamp)
+	}
+	if i.file.isClipped {
+		keys = keys.Intersect(i.reader.bounds)
+	}
+	lastKey := i.block.getKey(i.block.count - 1 - i.getFirstPosition(i.block.count))
+	return keys, keys.Contains(i.delta.Key) && keys.Contains(lastKey), notCopyable
 }
 
 // copyRows appends the rows from start to just before end in the iterator's

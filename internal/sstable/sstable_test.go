@@ -65,14 +65,20 @@ func TestBoundsClipRowsAndRangeTombstones(t *testing.T) {
 	for _, blockBytes := range []int{1, 200, 0} {
 		older := writeFile(t, rowCount, blockBytes, nil)
 		newer := writeFile(t, 0, blockBytes, func(writer *sstable.Writer) { writer.SetRangeTombstones([]row.Range{{}}) })
+		rowTombstones := writeFile(t, 0, blockBytes, func(writer *sstable.Writer) {
+			for index := 0; index < 2*rowCount; index += 6 {
+				require.NoError(t, writer.Add(&row.Delta{Row: row.Row{Key: formatKey(index)}, Flags: row.Complete}))
+			}
+		})
 		for range 200 {
 			bounds, deleted, keys, reverse := drawRange(), drawRange(), drawRange(), random.IntN(2) == 0
-			query := newQuery(newer.Open(deleted, blocks), older.Open(bounds, blocks))
+			thinned := drawRange()
+			query := newQuery(rowTombstones.Open(thinned, blocks), newer.Open(deleted, blocks), older.Open(bounds, blocks))
 			var expectedKeys []string
 			var reader merge.Reader
 			for index := range 2 * rowCount {
 				key := formatKey(index)
-				isPresent := index%2 == 0 && bounds.Contains(key) && !deleted.Contains(key)
+				isPresent := index%2 == 0 && bounds.Contains(key) && !deleted.Contains(key) && (index%6 != 0 || !thinned.Contains(key))
 				if isPresent && keys.Contains(key) {
 					expectedKeys = append(expectedKeys, string(key))
 				}
