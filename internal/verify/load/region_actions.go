@@ -34,6 +34,8 @@ func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 		switch choice := random.IntN(10); {
 		case choice < 2:
 			action, err = "move", table.MoveRegion(actionCtx, key, "")
+		case choice < 4:
+			action, key, err = "flush", nil, table.Flush(actionCtx)
 		case choice < 6:
 			action, err = "flush", table.FlushRegion(actionCtx, key)
 		case choice < 7:

@@ -1,11 +1,12 @@
 package load
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
-	"strings"
+	"math/rand/v2"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/verify/history"
@@ -45,20 +46,24 @@ const (
 )
 
 const (
-	paddingByte = "."
-	// One value in longValuePeriod has longPaddingBytes, so that files have many
-	// blocks.
-	longValuePeriod, longPaddingBytes, maxShortPaddingBytes = 16, 2 << 10, 64
+	paddingSeparator = "|"
+	// One value in longValuePeriod has longPaddingBytes. A region's oldest file
+	// is then so much larger than a flush that compactions leave it out, and have
+	// to keep their tombstones.
+	longValuePeriod, longPaddingBytes, maxShortPaddingBytes = 16, 24 << 10, 64
 )
 
-// padValue returns the stored form of a value of the history.
+// padValue returns the stored form of a value of the history: the value and
+// incompressible bytes that follow from it.
 func padValue(value string) []byte {
-	checksum := crc32.ChecksumIEEE([]byte(value))
-	length := int(checksum % maxShortPaddingBytes)
-	if checksum%longValuePeriod == 0 {
+	seed := sha256.Sum256([]byte(value))
+	length := int(seed[0] % maxShortPaddingBytes)
+	if seed[1]%longValuePeriod == 0 {
 		length = longPaddingBytes
 	}
-	return []byte(value + strings.Repeat(paddingByte, length))
+	padded := append([]byte(value+paddingSeparator), make([]byte, length)...)
+	_, _ = rand.NewChaCha8(seed).Read(padded[len(padded)-length:]) // It never fails.
+	return padded
 }
 
 // decodeRow fails on any cell that no mutation of the load can have written.
@@ -67,9 +72,9 @@ func decodeRow(stored client.Row) (history.Row, error) {
 	for _, cell := range stored.Cells {
 		isValid := false
 		unpad := func(field *string) {
-			value := strings.TrimRight(string(cell.Value), paddingByte)
-			isValid = *field == "" && value != "" && string(padValue(value)) == string(cell.Value)
-			*field = value
+			value, _, _ := bytes.Cut(cell.Value, []byte(paddingSeparator))
+			isValid = *field == "" && bytes.Equal(padValue(string(value)), cell.Value)
+			*field = string(value)
 		}
 		switch string(cell.Family) + ":" + string(cell.Qualifier) {
 		case leftFamily + ":" + pairQualifier:
@@ -87,7 +92,7 @@ func decodeRow(stored client.Row) (history.Row, error) {
 			decoded.List = string(cell.Value)
 		}
 		if !isValid {
-			return history.Row{}, fmt.Errorf("row %q has an invalid or repeated cell %s:%s=%q", stored.Key, cell.Family, cell.Qualifier, cell.Value)
+			return history.Row{}, fmt.Errorf("row %q has an invalid or repeated cell %s:%s=%.64q", stored.Key, cell.Family, cell.Qualifier, cell.Value)
 		}
 	}
 	if stored.Exists() && decoded == (history.Row{}) {
