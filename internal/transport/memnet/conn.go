@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -143,7 +144,7 @@ func (c *conn) closeLocked() {
 	if c.input.readerClosed {
 		return
 	}
-	delete(c.fabric.conns, c)
+	c.fabric.conns = slices.DeleteFunc(c.fabric.conns, func(other *conn) bool { return other == c })
 	c.input.readerClosed = true
 	c.input.changed.notify()
 	c.sendSegment(nil)

@@ -8,6 +8,7 @@ package memnet
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ type Fabric struct {
 	links        map[direction]*link
 	isolated     map[string]bool
 	defaultDelay delayRange
-	conns        map[*conn]struct{}
+	conns        []*conn // ordered, so that a seeded run repeats
 	healed       signal
 }
 
@@ -45,7 +46,6 @@ func New(seed uint64) *Fabric {
 		hosts:    map[string]*Host{},
 		links:    map[direction]*link{},
 		isolated: map[string]bool{},
-		conns:    map[*conn]struct{}{},
 	}
 }
 
@@ -106,7 +106,7 @@ func (f *Fabric) Heal() {
 		link.blocked = false
 	}
 	f.healed.notify()
-	for c := range f.conns {
+	for _, c := range slices.Clone(f.conns) {
 		c.input.changed.notify()
 		c.output.changed.notify()
 	}
@@ -117,7 +117,7 @@ func (f *Fabric) Heal() {
 func (f *Fabric) ResetConnections(a, b string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for c := range f.conns {
+	for _, c := range slices.Clone(f.conns) {
 		if c.output.direction == (direction{a, b}) || c.output.direction == (direction{b, a}) {
 			c.input.reset()
 			c.output.reset()
@@ -140,7 +140,7 @@ func (f *Fabric) CrashHost(name string) {
 	for _, listener := range host.listeners {
 		listener.closeLocked()
 	}
-	for c := range f.conns {
+	for _, c := range slices.Clone(f.conns) {
 		if c.output.from == name {
 			if f.isBlocked(c.output.direction) {
 				c.output.segments = nil // nobody is left to retransmit them

@@ -91,7 +91,7 @@ func (h *Host) Dial(ctx context.Context, remoteAddress string) (net.Conn, error)
 	localAddress := address(net.JoinHostPort(h.name, h.allocatePort()))
 	client := &conn{fabric: f, input: replies, output: requests, local: localAddress, remote: address(remoteAddress)}
 	server := &conn{fabric: f, input: requests, output: replies, local: client.remote, remote: localAddress}
-	f.conns[client], f.conns[server] = struct{}{}, struct{}{}
+	f.conns = append(f.conns, client, server)
 	listener := remoteHost.listeners[port]
 	listener.backlog = append(listener.backlog, server)
 	listener.changed.notify()
