@@ -1,0 +1,43 @@
+package server_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+)
+
+func TestUnusableDataDirectoryIsRefused(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		expectedRows := f.putRows(3, "v")
+		require.NoError(t, f.table.Flush(t.Context()))
+		f.KillServer("server-1")
+		ownDisk := f.Disks["server-1"]
+
+		damagedDisk := ownDisk.Clone()
+		_, err := damagedDisk.CreateFile(filepath.Join(memcluster.DataDirectory, "identity.json"))
+		require.NoError(t, err)
+		for expectedMessage, disk := range map[string]*vfs.Memory{
+			`holds format 1 of server "server-2"`: f.Disks["server-2"].Clone(),
+			`holds format 1 of server "server-1"`: memcluster.Start(t, memcluster.Options{ServerCount: 1}).Disks["server-1"].Clone(),
+			"parse /data/identity.json":           damagedDisk,
+		} {
+			f.Disks["server-1"] = disk
+			f.SpawnServer("server-1")
+			require.ErrorContains(t, f.AwaitServer("server-1"), expectedMessage)
+			f.KillServer("server-1")
+		}
+
+		f.Disks["server-1"] = ownDisk
+		lock, err := ownDisk.LockDirectory(memcluster.DataDirectory)
+		require.NoError(t, err)
+		f.SpawnServer("server-1")
+		require.ErrorIs(t, f.AwaitServer("server-1"), vfs.ErrLocked)
+		require.NoError(t, lock.Close())
+		f.StartServer("server-1")
+		require.Equal(t, expectedRows, f.scanTable())
+	})
+}

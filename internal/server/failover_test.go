@@ -1,0 +1,219 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// blockDisk blocks the operations that isBlocked selects until release is called.
+func (f *fixture) blockDisk(name string, isBlocked func(vfs.Operation, string) bool) (release func()) {
+	ctx, release := context.WithCancel(f.t.Context())
+	f.Disks[name].SetFault(func(operation vfs.Operation, path string) error {
+		if isBlocked(operation, path) {
+			<-ctx.Done()
+		}
+		return nil
+	})
+	return release
+}
+
+func TestFormerOwnerAnswersNothingAndAcknowledgesNothing(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("r", "old"))
+		owner, target := f.findOwner("r"), f.newTarget("r")
+		connection := f.connectToServer(owner)
+		// The owner still reaches its clients and its log replicas.
+		f.Fabric.Partition([]string{owner}, coordinatorNames)
+		f.waitUntil("the region has another owner", func() bool { return f.findOwner("r") != owner })
+		f.mutateRow(newPut("r", "new"))
+
+		requireRefusals := func(expectedCode rpc.Code) {
+			for method, payload := range map[rpc.Method][]byte{
+				wire.MethodGet: encodeGet(target), wire.MethodScan: encodeScan(target, 10), wire.MethodMutate: encodePut(target, family, []byte("late")),
+			} {
+				require.Equal(t, expectedCode, rpc.GetCode(f.callMethod(connection, method, payload)), "method %d", method)
+			}
+		}
+		requireRefusals(rpc.CodeUnavailable)
+		f.Fabric.Heal()
+		f.waitUntil("the former owner has a new incarnation", func() bool { return f.Servers[owner].CheckHealth() == nil })
+		requireRefusals(rpc.CodeWrongServer)
+		require.Equal(t, "new", f.getValue("r"))
+	})
+}
+
+func TestLapsedLeaseHoldsReadsUntilItIsRenewed(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.putRows(1, "v")
+		owner := f.findOwner("row000")
+		f.Fabric.Partition([]string{owner}, coordinatorNames)
+		f.waitUntil("the lease lapses", func() bool { return f.Servers[owner].CheckHealth() != nil })
+		time.AfterFunc(100*time.Millisecond, f.Fabric.Heal)
+		require.NoError(t, f.callMethod(f.connectToServer(owner), wire.MethodGet, encodeGet(f.newTarget("row000"))))
+		require.NoError(t, f.Servers[owner].CheckHealth())
+	})
+}
+
+func TestRegionIsUnavailableUntilItsWholeLogIsRead(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		expectedRows := f.putRows(20, "unflushed")
+		f.KillServer(f.findOwner("row000"))
+		var releases []func()
+		for name := range f.Servers {
+			releases = append(releases, f.blockDisk(name, func(operation vfs.Operation, _ string) bool { return operation == vfs.OperationRead }))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*failoverTimeout)
+		defer cancel()
+		_, err := f.table.Get(ctx, []byte("row019"), nil)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		for _, release := range releases {
+			release()
+		}
+		require.Equal(t, expectedRows, f.scanTable())
+	})
+}
+
+func TestKillDuringSlowFlushLosesNoRow(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		// The rows fill more than one log segment.
+		expectedRows, owner := f.putRows(10, strings.Repeat("v", 1<<20)), f.findOwner("row000")
+		for name := range f.Servers {
+			f.blockDisk(name, func(_ vfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, f.table.Flush(ctx), context.DeadlineExceeded)
+		f.KillServer(owner)
+		require.True(t, slices.Equal(expectedRows, f.scanTable()))
+	})
+}
+
+func TestDeletedRowStaysDeletedWhenItsRegionReturns(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		ctx, key := t.Context(), []byte("r")
+		f.mutateRow(newPut("r", "old"))
+		firstOwner := f.findOwner("r")
+		require.NoError(t, f.table.MoveRegion(ctx, key, ""))
+		f.mutateRow(client.NewMutation(key).DeleteRow())
+		require.NoError(t, f.table.Flush(ctx))
+		require.NoError(t, f.table.Compact(ctx))
+		require.NoError(t, f.table.MoveRegion(ctx, key, firstOwner))
+		f.KillServer(firstOwner)
+		require.Empty(t, f.getValue("r"))
+		require.Empty(t, f.scanTable())
+	})
+}
+
+func TestRequestIDAppliesOnceThroughEveryTransition(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		ctx, key, id := t.Context(), []byte("r"), client.NewRequestID(time.Now(), []byte("token"))
+		for _, transition := range []func() error{
+			func() error { return nil },
+			func() error { f.KillServer(f.findOwner("r")); return nil },
+			func() error { return f.table.SplitRegion(ctx, []byte("m")) },
+			func() error { return f.table.MoveRegion(ctx, key, "") },
+			func() error { return f.table.MergeRegion(ctx, []byte("a")) },
+			func() error { return f.table.Compact(ctx) },
+		} {
+			require.NoError(t, transition())
+			f.mutateRow(client.NewMutation(key).Append(family, qualifier, []byte("x")).WithRequestID(id))
+			require.Equal(t, "x", f.getValue("r"))
+		}
+	})
+}
+
+func TestScanIsCompleteAcrossTransitions(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		ctx, expectedRows := t.Context(), f.putRows(100, "v")
+		var rows []string
+		for stored, err := range f.table.Scan(ctx, client.Range{}, client.ScanOptions{PageRows: 5}) {
+			require.NoError(t, err)
+			switch rows = append(rows, formatRow(stored)); len(rows) {
+			case 1:
+				f.KillServer(f.findOwner("row000"))
+			case 20:
+				require.NoError(t, f.table.SplitRegion(ctx, []byte("row050")))
+			case 40:
+				require.NoError(t, f.table.MoveRegion(ctx, []byte("row050"), ""))
+			case 60:
+				require.NoError(t, f.table.MergeRegion(ctx, []byte("row000")))
+			}
+		}
+		require.Equal(t, expectedRows, rows)
+	})
+}
+
+func TestReverseScanMirrorsForwardScanForEveryPairOfBounds(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		var keys []string
+		for _, boundary := range []string{"b", "c", "d"} {
+			require.NoError(t, f.table.SplitRegion(t.Context(), []byte(boundary)))
+			keys = append(keys, string(boundary[0]-1)+"\xff", boundary, boundary+"\x00")
+		}
+		for _, key := range keys {
+			f.mutateRow(newPut(key, "v"))
+		}
+		for _, start := range append(keys, "") {
+			for _, end := range append(keys, "") {
+				bounds := client.Range{Start: []byte(start), End: []byte(end)}
+				var expectedRows []string
+				for _, key := range keys {
+					if key >= start && (end == "" || key < end) {
+						expectedRows = append(expectedRows, key+"=v")
+					}
+				}
+				require.Equal(t, expectedRows, f.scanRows(bounds, client.ScanOptions{PageRows: 2}), "[%q, %q)", start, end)
+				slices.Reverse(expectedRows)
+				require.Equal(t, expectedRows, f.scanRows(bounds, client.ScanOptions{PageRows: 2, Reverse: true}), "[%q, %q)", start, end)
+			}
+		}
+	})
+}
+
+// The owner dies just before, and just after, each metastore write of a split.
+func TestSplitKeepsUnflushedRowsWhenItsOwnerIsKilled(t *testing.T) {
+	for killStep := range int64(6) {
+		t.Run(fmt.Sprint("step ", killStep), func(t *testing.T) {
+			var remainingStepCount atomic.Int64
+			var reached chan struct{}
+			passStep := func() {
+				if remainingStepCount.Add(-1) == 0 {
+					close(reached)
+					time.Sleep(time.Millisecond)
+				}
+			}
+			interceptor := func(_ context.Context, txn *metastore.Txn, commit func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+				if len(txn.Puts) > 0 {
+					passStep()
+					defer passStep()
+				}
+				return commit()
+			}
+			runCluster(t, memcluster.Options{Interceptor: interceptor}, func(t *testing.T, f *fixture) {
+				expectedRows, owner := f.putRows(20, "unflushed"), f.findOwner("row000")
+				reached = make(chan struct{})
+				remainingStepCount.Store(killStep + 1)
+				splitErr := make(chan error)
+				go func() { splitErr <- f.table.SplitRegion(t.Context(), []byte("row010")) }()
+				<-reached
+				f.KillServer(owner)
+				require.NoError(t, <-splitErr)
+				require.Equal(t, expectedRows, f.scanTable())
+			})
+		})
+	}
+}
