@@ -102,7 +102,10 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	defer stopHTTP()
-	return member.Run(ctx)
+	if err := member.Run(node.GetContext()); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return context.Cause(node.GetContext())
 }
 
 func (f *coordinatorFlags) parseMembers(process *nodeProcess) ([]*pb.Coordinator, error) {

@@ -263,3 +263,17 @@ func TestCoordinatorCountsAndRefusesClients(t *testing.T) {
 		require.NotZero(t, f.getLeaderCounters().ClientRequestCount)
 	})
 }
+
+func TestCoordinatorStopsAtUndecodableRecord(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		entries, _, err := metastore.List(t.Context(), f.Metastore, "server/")
+		require.NoError(t, err)
+		unknownVersion := []byte{2}
+		_, err = f.Metastore.Txn(t.Context(), &metastore.Txn{Puts: []*metastore.Entry{{Key: entries[0].Key, Value: unknownVersion}}})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		for _, stopped := range f.Coordinators {
+			require.ErrorContains(t, context.Cause(stopped.GetContext()), "format version is [2], expected [1]")
+		}
+	})
+}

@@ -84,7 +84,9 @@ type Coordinator struct {
 	leader atomic.Pointer[leader]
 
 	remote *metastore.Remote
-	cancel context.CancelFunc
+	// ctx ends the background loops; its cause says why.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 	loops  sync.WaitGroup
 }
 
@@ -127,16 +129,27 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 	metastore.RegisterHandlers(config.PeerServer, config.Metastore)
 	c.registerHandlers(config.PeerServer)
 
-	ctx, c.cancel = context.WithCancel(ctx)
-	for _, run := range []func(context.Context){grantor.Run, c.monitor.Run, c.tracker.run, c.followLeadership} {
-		c.loops.Go(func() { run(ctx) })
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	for _, run := range []func(context.Context){grantor.Run, c.monitor.Run, c.followMetastore, c.followLeadership} {
+		c.loops.Go(func() { run(c.ctx) })
 	}
 	return c, nil
 }
 
+// GetContext returns a context that ends when the coordinator stops. If it stops
+// by itself, the cause says why, and the process must exit: its catalog is stale.
+func (c *Coordinator) GetContext() context.Context { return c.ctx }
+
+// followMetastore stops the coordinator at a record that it cannot decode.
+func (c *Coordinator) followMetastore(ctx context.Context) {
+	if err := c.tracker.mirror.Run(ctx); err != nil {
+		c.cancel(fmt.Errorf("coordinator %s cannot follow the metastore: %w", c.config.Name, err))
+	}
+}
+
 // Close stops the background loops and closes the outgoing connections.
 func (c *Coordinator) Close() {
-	c.cancel()
+	c.cancel(nil)
 	c.loops.Wait()
 	c.remote.Close()
 	c.pool.Close()

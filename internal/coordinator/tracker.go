@@ -40,12 +40,6 @@ func newTracker(kv metastore.WatchableKV, logger *slog.Logger) *tracker {
 	return t
 }
 
-func (t *tracker) run(ctx context.Context) {
-	if err := t.mirror.Run(ctx); ctx.Err() == nil {
-		t.logger.Error("the metastore mirror stopped", "error", err)
-	}
-}
-
 func (t *tracker) applyChanges(state *metastore.State, changes *metastore.Changes) {
 	t.index.applyChanges(state, changes, time.Now())
 	if len(changes.Servers) > 0 {
