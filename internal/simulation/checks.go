@@ -24,15 +24,20 @@ func (s *simulation) checkAvailability(situation string) {
 	}
 }
 
+// restartFailedServers repeats each start that a disk fault has failed.
+func (s *simulation) restartFailedServers() {
+	for _, name := range s.serverNames {
+		if err := s.AwaitServer(name); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+			s.killNode(name)
+			s.startNodes()
+		}
+	}
+}
+
 // checkServers requires every server to join, and to become healthy.
 func (s *simulation) checkServers() {
 	for _, name := range s.serverNames {
 		err := s.AwaitServer(name)
-		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
-			s.killNode(name) // A disk fault may fail a start.
-			s.startNodes()
-			err = s.AwaitServer(name)
-		}
 		if err == nil {
 			err = s.retryUntil(maxUnavailable, 100*time.Millisecond, s.Servers[name].CheckHealth)
 		}

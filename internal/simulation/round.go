@@ -42,6 +42,7 @@ func (s *simulation) runRound() {
 		s.recordEvent("end_faults")
 		s.endFaults()
 	}
+	s.restartFailedServers()
 	s.checkAvailability("after the faults ended")
 	s.checkServers()
 }
