@@ -31,7 +31,7 @@ type Delta struct {
 
 // Append appends a self-contained encoding of the delta.
 func (d *Delta) Append(buffer []byte) []byte {
-	buffer = append(d.AppendRecord(buffer), byte(d.Flags))
+	buffer = binary.AppendUvarint(d.AppendRecord(buffer), uint64(d.Flags))
 	return AppendBytes(AppendBytes(buffer, d.Layout), d.Tombstones)
 }
 
