@@ -50,6 +50,8 @@ const (
 	maxShardCount = 16
 	minShardBytes = 32 << 20
 	stripeCount   = 64
+	// pinnedShare is the inverse of the part of the capacity that Pin grants.
+	pinnedShare = 4
 )
 
 // Cache is safe for concurrent use.
@@ -58,6 +60,8 @@ type Cache struct {
 	capacity int64
 	stripes  [stripeCount]counterStripe
 	reserved atomic.Int64
+	// pinned is the part of reserved that came from Pin.
+	pinned atomic.Int64
 }
 
 // counterStripe has a processor cache line to itself.
@@ -117,6 +121,24 @@ func (c *Cache) Reserve(bytes int64) {
 	for index := range c.shards {
 		c.shards[index].shrink(limit)
 	}
+}
+
+// Pin is Reserve for a block that the caller would like to hold itself, to save
+// the lookups. It refuses once such blocks take a quarter of the capacity.
+func (c *Cache) Pin(bytes int64) bool {
+	for pinned := c.pinned.Load(); pinned+bytes <= c.capacity/pinnedShare; pinned = c.pinned.Load() {
+		if c.pinned.CompareAndSwap(pinned, pinned+bytes) {
+			c.Reserve(bytes)
+			return true
+		}
+	}
+	return false
+}
+
+// Unpin releases bytes that Pin granted.
+func (c *Cache) Unpin(bytes int64) {
+	c.pinned.Add(-bytes)
+	c.Reserve(-bytes)
 }
 
 // getSegmentLimit returns the number of segments that each shard may hold.

@@ -6,8 +6,9 @@
 //   - A file has at most one entry per key. A wide row's entry points to
 //     fragments outside the data blocks, so its neighbours never read it.
 //   - A Reader shows no row and no range tombstone outside its key bounds.
-//   - Only the metadata block stays in memory, and it is charged to the cache.
-//     Index and filter partitions are cached like data blocks.
+//   - What a Reader keeps in memory is charged to the cache: the metadata block
+//     and, as far as the cache grants it, the index and filter partitions that
+//     gets have used. Other partitions are cached like data blocks.
 package sstable
 
 import (
@@ -140,6 +141,8 @@ type metadata struct {
 	sideBlock handle
 	// isClipped is set if the file has rows outside the bounds of its Reader.
 	isClipped bool
+	// pinnedFilter and pinnedIndex have an element for each partition.
+	pinnedFilter, pinnedIndex []pinnedBlock
 }
 
 func appendRanges(buffer []byte, ranges []row.Range) []byte {

@@ -34,8 +34,8 @@ func (r *Reader) Warm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for number := uint64(0); len(file.filter) == 0 && number*filterPartitionBytes < file.filterBytes; number++ {
-		if _, err := r.loadBlock(file.getFilterPartition(number), merge.AccessPoint, true, nil); err != nil {
+	for number := range uint64(len(file.pinnedFilter)) {
+		if _, err := r.loadFilterPartition(file, number, merge.AccessPoint, true); err != nil {
 			return err
 		}
 		if ctx.Err() != nil {

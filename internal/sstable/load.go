@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kobalt-grid/regiondb/internal/cache"
 	"github.com/kobalt-grid/regiondb/internal/merge"
@@ -100,9 +101,36 @@ func (r *Reader) decodeBlock(scratch *[]byte, stored []byte, location handle, ac
 	return r.cache.Put(r.getCacheKey(location), payload, getPriority(access)), nil
 }
 
+// pinnedBlock is nil, or a payload that its Reader holds until it is closed.
+type pinnedBlock = atomic.Pointer[[]byte]
+
+// loadPinnedBlock is loadBlock for a partition. A lookup in the cache costs two
+// processor cache misses, and a get needs two partitions.
+func (r *Reader) loadPinnedBlock(pinned *pinnedBlock, location handle, access merge.Access, mayBlock bool, validate func([]byte) error) ([]byte, error) {
+	if payload := pinned.Load(); payload != nil {
+		return *payload, nil
+	}
+	payload, err := r.loadBlock(location, access, mayBlock, validate)
+	if size := int64(len(payload)); err == nil && access == merge.AccessPoint && r.cache.Pin(size) {
+		// The copy keeps the cache's segment from staying alive.
+		if pinned.CompareAndSwap(nil, new(slices.Clone(payload))) {
+			r.pinnedBytes.Add(size)
+		} else {
+			r.cache.Unpin(size)
+		}
+	}
+	return payload, err
+}
+
+func (r *Reader) loadFilterPartition(file *metadata, number uint64, access merge.Access, mayBlock bool) ([]byte, error) {
+	length := min(file.filterBytes-number*filterPartitionBytes, filterPartitionBytes)
+	location := handle{offset: file.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
+	return r.loadPinnedBlock(&file.pinnedFilter[number], location, access, mayBlock, nil)
+}
+
 // loadPartition points partition at the entry of the top index at position.
 func (r *Reader) loadPartition(file *metadata, position int, access merge.Access, mayBlock bool, partition *index) error {
-	payload, err := r.loadBlock(file.topIndex.getHandle(position), access, mayBlock, validateIndex)
+	payload, err := r.loadPinnedBlock(&file.pinnedIndex[position], file.topIndex.getHandle(position), access, mayBlock, validateIndex)
 	if err != nil {
 		return err
 	}
@@ -138,6 +166,12 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 	}
 	file.rangeTombstones = slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty)
 	file.isClipped = !r.bounds.Contains(file.FirstKey) || !r.bounds.Contains(file.LastKey)
+	if file.filterBytes == 0 || file.filterBytes > r.size && len(file.filter) == 0 {
+		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
+	}
+	if file.pinnedIndex = make([]pinnedBlock, file.topIndex.count); len(file.filter) == 0 {
+		file.pinnedFilter = make([]pinnedBlock, (file.filterBytes+filterPartitionBytes-1)/filterPartitionBytes)
+	}
 	if r.metadata.CompareAndSwap(nil, file) {
 		r.reservedBytes.Store(int64(cap(payload)))
 		r.cache.Reserve(int64(cap(payload)))

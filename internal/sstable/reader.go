@@ -18,11 +18,11 @@ type Reader struct {
 	metadata atomic.Pointer[metadata]
 	cache    *cache.Cache
 	// incarnation and number identify the file, so readers of one file share blocks.
-	incarnation, number uint64
-	bounds              row.Range
-	file                vfs.FileReader
-	size                uint64
-	reservedBytes       atomic.Int64
+	incarnation, number        uint64
+	bounds                     row.Range
+	file                       vfs.FileReader
+	size                       uint64
+	reservedBytes, pinnedBytes atomic.Int64
 }
 
 // Open returns a reader that owns file. It performs no I/O.
@@ -37,6 +37,7 @@ func Open(file vfs.FileReader, reference *pb.FileReference, blocks *cache.Cache)
 // Close releases the file and its resident memory. No read may be in progress.
 func (r *Reader) Close() {
 	r.cache.Reserve(-r.reservedBytes.Swap(0))
+	r.cache.Unpin(r.pinnedBytes.Swap(0))
 	r.file.Close()
 }
 
@@ -65,8 +66,7 @@ func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, erro
 			return false, nil
 		}
 		var err error
-		location := file.getFilterPartition(lineOffset / filterPartitionBytes)
-		if filter, err = r.loadBlock(location, request.Access, request.MayBlock, nil); err != nil {
+		if filter, err = r.loadFilterPartition(file, lineOffset/filterPartitionBytes, request.Access, request.MayBlock); err != nil {
 			return false, err
 		}
 		lineOffset %= filterPartitionBytes
@@ -75,11 +75,6 @@ func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, erro
 		return false, r.wrapError(fmt.Errorf("filter of %d bytes has no line at %d: %w", len(filter), lineOffset, ErrCorrupt))
 	}
 	return request.MatchesFilterLine(filter[lineOffset:]) && (!file.isClipped || r.bounds.Contains(key)), nil
-}
-
-func (m *metadata) getFilterPartition(number uint64) handle {
-	length := min(m.filterBytes-number*filterPartitionBytes, filterPartitionBytes)
-	return handle{offset: m.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
 }
 
 // Get implements merge.Source.

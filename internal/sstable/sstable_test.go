@@ -97,11 +97,12 @@ func TestBoundsClipRowsAndRangeTombstones(t *testing.T) {
 
 func TestLargeFileCostsOneReadPerUncachedGet(t *testing.T) {
 	const rowCount, getCount = 300_000, 1000
-	file, blocks := writeFile(t, rowCount, 0, nil), cache.New(64<<20)
+	// A quarter of this cache holds only some of the partitions.
+	file, blocks := writeFile(t, rowCount, 0, nil), cache.New(2<<20)
 	source := file.Open(row.Range{}, blocks)
 	require.Zero(t, file.ReadCount)
 	require.NoError(t, source.Warm(t.Context()))
-	require.InDelta(t, 2000, blocks.GetCounters().ReservedBytes, 2000)
+	require.InDelta(t, 512<<10, blocks.GetCounters().ReservedBytes, 8<<10)
 
 	var reader merge.Reader
 	query := newQuery(source)
@@ -112,7 +113,7 @@ func TestLargeFileCostsOneReadPerUncachedGet(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, parity == 0, result != nil)
 		}
-		require.InDelta(t, expectedReadCount, file.ReadCount, 8)
+		require.InDelta(t, expectedReadCount, file.ReadCount, getCount/10)
 	}
 	source.Close()
 	require.Zero(t, blocks.GetCounters().ReservedBytes)
