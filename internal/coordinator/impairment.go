@@ -24,18 +24,42 @@ const (
 	// quarantineDuration is how long after its last impairment a server receives
 	// no regions.
 	quarantineDuration = time.Minute
+	// unreachableTimeout is how long a live server may leave its reports
+	// unanswered before that counts as an impairment.
+	unreachableTimeout = 8 * time.Second
 )
 
-// relieveImpairedServer takes the regions from a server that reported an
+// fetchImpairment says why a server cannot make progress, or returns "". A server
+// that the leader alone cannot reach keeps its lease but can report nothing, so
+// a long silence is an impairment too, provided that most other servers answer.
+func (l *leader) fetchImpairment(ctx context.Context, incarnation uint64, monitorStart time.Time) (string, error) {
+	sample, err := l.fetchSample(ctx, incarnation)
+	if err == nil {
+		return sample.report.Impairment, nil
+	}
+	lastReply := monitorStart
+	if last := l.reports.getSample(incarnation); last != nil {
+		lastReply = last.time
+	}
+	deadline := lastReply.Add(l.getReportInterval() + unreachableTimeout)
+	if time.Now().After(deadline) && canRelieve(l.tracker.directory.ListServers(), func(server *pb.Server) bool {
+		other := l.reports.getSample(server.Incarnation)
+		return other != nil && other.time.After(deadline)
+	}) {
+		return "it does not answer the coordinator leader", nil
+	}
+	return "", err
+}
+
+// relieveImpairedServer takes the regions from a server that has an
 // impairment: by moves if it can complete them, and otherwise by a fence. It
 // returns when the impairment or the incarnation ends.
-func (l *leader) relieveImpairedServer(ctx context.Context, server *pb.Server) {
+func (l *leader) relieveImpairedServer(ctx context.Context, server *pb.Server, monitorStart time.Time) {
 	for clock.Sleep(ctx, impairmentPollInterval) {
-		sample, err := l.fetchSample(ctx, server.Incarnation)
+		impairment, err := l.fetchImpairment(ctx, server.Incarnation, monitorStart)
 		if err != nil {
 			continue
 		}
-		impairment := sample.report.Impairment
 		if impairment == "" {
 			return
 		}

@@ -227,6 +227,31 @@ func TestServerWithoutRouteToPeersGivesUpItsRegions(t *testing.T) {
 	})
 }
 
+func TestServerWithoutRouteToPeersAndLeaderGivesUpItsRegions(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.Fabric.Partition([]string{"server-1"}, []string{"coordinator-1", "server-2", "server-3", "server-4", "server-5"})
+		start := time.Now()
+		f.writeRows("during the partition")
+		require.Less(t, time.Since(start), 30*time.Second)
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, f.countRegionsByServer()["server-1"])
+		require.Equal(t, uint64(1), f.getLeaderCounters().FenceCount)
+		f.requireRows()
+	})
+}
+
+func TestLeaderWithoutRouteToMostServersFencesNobody(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.Fabric.Partition([]string{"coordinator-1"}, []string{"server-1", "server-2", "server-3"})
+		time.Sleep(time.Minute)
+		f.writeRows("during the partition")
+		f.Fabric.Heal()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, f.getLeaderCounters().FenceCount)
+	})
+}
+
 func TestServerWithFailingDiskGivesUpItsRegions(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(_ *testing.T, f *fixture) {
 		f.Disks["server-1"].SetFault(failWrites)

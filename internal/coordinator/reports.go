@@ -118,10 +118,11 @@ func (l *leader) monitorIncarnation(ctx context.Context, incarnation uint64) err
 	}
 	ctx, cancel := mergeContexts(ctx, unfenced)
 	defer cancel()
+	start := time.Now()
 	// The random first delay spreads the polls of all servers over the interval.
 	for delay := rand.N(l.getReportInterval()); clock.Sleep(ctx, delay); delay = l.getReportInterval() {
-		if sample, err := l.fetchSample(ctx, incarnation); err == nil && sample.report.Impairment != "" {
-			l.relieveImpairedServer(ctx, server)
+		if impairment, _ := l.fetchImpairment(ctx, incarnation, start); impairment != "" {
+			l.relieveImpairedServer(ctx, server, start)
 		}
 	}
 	return nil
