@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
@@ -139,16 +141,28 @@ func (q *cursorQueue) insert(position int, moved contender) {
 		order[position] = order[position+1]
 		position++
 	}
-	low, high := position+1, len(order)
-	for low < high {
-		if middle := int(uint(low+high) / 2); q.precedes(moved, order[middle]) {
-			high = middle
-		} else {
-			low = middle + 1
-		}
+	rest := order[position+1:]
+	var precedingCount int
+	if len(q.cursors[moved.cursor].key)-len(q.prefix) > abbreviatedBytes {
+		precedingCount = sort.Search(len(rest), func(index int) bool { return q.precedes(moved, rest[index]) })
+	} else {
+		precedingCount = countPreceding(rest, moved)
 	}
-	copy(order[position:], order[position+1:low])
-	order[low-1] = moved
+	copy(order[position:], rest[:precedingCount])
+	order[position+precedingCount] = moved
+}
+
+// countPreceding is a binary search for a contender that holds its whole key. It
+// has no branch on the keys, which interleaved sources would mispredict.
+func countPreceding(sorted []contender, moved contender) (count int) {
+	for length := len(sorted); length > 0; length /= 2 {
+		middle := &sorted[count+length/2]
+		_, borrow := bits.Sub64(uint64(middle.cursor), uint64(moved.cursor), 0)
+		_, borrow = bits.Sub64(middle.low, moved.low, borrow)
+		_, borrow = bits.Sub64(middle.high, moved.high, borrow)
+		count += (length - length/2) & -int(borrow)
+	}
+	return count
 }
 
 // reorder restores the order after the first movedCount cursors have advanced.
