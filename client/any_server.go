@@ -55,9 +55,10 @@ func (r *router) callAnyServer(ctx context.Context, attemptTimeout time.Duration
 	start := time.Now()
 	for {
 		var lastErr error
-		isMisconfigured := len(r.cache.Load().servers) == 0
+		isMisconfigured := !r.hasReachedCluster.Load()
 		for _, connection := range r.listCandidates() {
 			if lastErr = runAttempt(ctx, attemptTimeout, connection, attempt); lastErr == nil {
+				r.hasReachedCluster.Store(true)
 				return nil
 			}
 			if err := r.checkRetryable(ctx, lastErr); err != nil {

@@ -32,6 +32,8 @@ type router struct {
 	loadSlot     chan struct{} // admits one load at a time
 	pollGroup    sync.WaitGroup
 	requestCount atomic.Uint64
+	// hasReachedCluster is set by the first successful call.
+	hasReachedCluster atomic.Bool
 
 	mutex sync.Mutex // serializes cache updates and guards the fields below
 	// failureTimes holds the last failure or silence of each connection.

@@ -147,6 +147,17 @@ func TestRefusingSeedsFailAtOnce(t *testing.T) {
 	})
 }
 
+func TestAdminClientWaitsForTheRestartOfAllServers(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		require.NoError(t, table.Compact(t.Context()))
+		for serverID := range uint64(testServerCount) {
+			cluster.fabric.CrashHost(getHostName(serverID + 1))
+		}
+		time.AfterFunc(5*time.Second, func() { cluster.startServer(1) })
+		require.NoError(t, table.Compact(t.Context()))
+	})
+}
+
 func TestHandleFollowsTableName(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 		cluster.putRows("a")
