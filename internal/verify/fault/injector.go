@@ -1,8 +1,8 @@
 // Package fault injects seeded faults into a local cluster.
 //
-// Faults come in episodes: one fault, sometimes a second one during the recovery
-// from the first, the end of both, and a wait until the cluster has repaired
-// itself. Episodes stay within the assumptions of docs/guarantees.md:
+// Faults come in episodes: one fault, up to two more during the recovery from
+// it, the end of them all, and a wait until the cluster has repaired itself.
+// Episodes stay within the assumptions of docs/guarantees.md:
 //   - An episode loses at most one disk.
 //   - Only one server of a run has corrupt files, because they may go unnoticed
 //     for several episodes.
@@ -28,14 +28,14 @@ const (
 	// repairTimeout bounds an episode's end and the repair after it.
 	repairTimeout = 90 * time.Second
 	// Faults last from shorter than a lease to longer than a failover.
-	maxFaultDuration    = 3 * time.Second
-	maxSecondFaultDelay = 2 * time.Second
-	maxEpisodeGap       = time.Second
-	statusTimeout       = time.Second
-	statusInterval      = 100 * time.Millisecond
+	maxFaultDuration     = 3 * time.Second
+	maxFurtherFaultDelay = 2 * time.Second
+	maxEpisodeGap        = time.Second
+	statusTimeout        = time.Second
+	statusInterval       = 100 * time.Millisecond
 )
 
-// eventSecondFault precedes the event of a fault that overlaps another one.
+// eventSecondFault precedes the event of a fault that hits a recovery.
 const eventSecondFault = "second_fault"
 
 // Injector runs episodes one after another.
@@ -49,8 +49,11 @@ type Injector struct {
 	corruptedServer string
 	// oldDisk names the node of which a copy of an earlier data directory exists.
 	oldDisk string
-	// affected names the nodes with a fault in the current episode.
-	affected []string
+	// affected names the nodes with a fault in force, which endFunctions end.
+	affected     []string
+	endFunctions []endFunction
+	// hasLostDisk is set if a fault of the current episode lost a disk.
+	hasLostDisk bool
 }
 
 // NewInjector returns an injector whose choices follow from seed.
@@ -73,7 +76,6 @@ func (i *Injector) RunEpisodes(ctx context.Context, duration time.Duration) erro
 }
 
 func (i *Injector) runEpisode(ctx context.Context) error {
-	i.affected = nil
 	if err := errors.Join(i.checkProcesses(), i.saveOldDisk()); err != nil {
 		return err
 	}
@@ -82,38 +84,25 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 		i.random.Shuffle(len(i.kinds), func(a, b int) { i.kinds[a], i.kinds[b] = i.kinds[b], i.kinds[a] })
 	}
 	first := i.kinds[0]
-	i.kinds = i.kinds[1:]
-	endFault, err := i.beginFault(ctx, first)
+	i.kinds, i.hasLostDisk = i.kinds[1:], false
+	err := i.beginFault(ctx, first)
+	switch choice := i.random.IntN(4); {
+	case err != nil:
+	case choice < 2:
+		for range 1 + choice {
+			err = errors.Join(err, i.beginFurtherFault(ctx))
+		}
+	case choice == 2 && !first.mayBlockMajority:
+		err = i.waitUntilAvailable(ctx, "during the fault "+first.name)
+	}
 	if err != nil {
 		return err
 	}
-	endFaults := []endFunction{endFault}
-	switch choice := i.random.IntN(3); {
-	case first.isTotal:
-	case choice == 0:
-		clock.Sleep(ctx, i.drawDuration(maxSecondFaultDelay))
-		i.load.RecordEvent(eventSecondFault, "")
-		candidates := slices.DeleteFunc(listKinds(), func(second kind) bool { return second.losesDisk && first.losesDisk })
-		if endFault, err = i.beginFault(ctx, candidates[i.random.IntN(len(candidates))]); err != nil {
-			return err
-		}
-		endFaults = append(endFaults, endFault)
-	case choice == 1 && !first.mayBlockMajority:
-		if err := i.waitUntilAvailable(ctx, "during the fault "+first.name); err != nil {
-			return err
-		}
-	}
 	clock.Sleep(ctx, i.drawDuration(maxFaultDuration))
-
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	i.load.RecordEvent("end", "")
-	// The first fault ends first, so that a lost disk is replaced before a fault
-	// that stopped all nodes starts them again.
-	for _, endFault := range endFaults {
-		if err := endFault(ctx); err != nil {
-			return err
-		}
+	if err := i.endFaults(ctx); err != nil {
+		return err
 	}
 	if err := i.waitUntilAvailable(ctx, "after the fault "+first.name); err != nil {
 		return err
@@ -121,21 +110,48 @@ func (i *Injector) runEpisode(ctx context.Context) error {
 	return i.waitUntilRepaired(ctx)
 }
 
-func (i *Injector) beginFault(ctx context.Context, chosen kind) (endFunction, error) {
+// beginFurtherFault begins a fault either during the failover from the earlier
+// ones, or while their nodes are starting and rejoining.
+func (i *Injector) beginFurtherFault(ctx context.Context) error {
+	if i.random.IntN(2) == 0 || len(i.listUnaffectedNodes(localcluster.RoleServer)) == 0 {
+		clock.Sleep(ctx, i.drawDuration(maxFurtherFaultDelay))
+		if err := i.endFaults(ctx); err != nil {
+			return err
+		}
+	}
+	// Short delays are the most likely, because the steps of a recovery are short.
+	clock.Sleep(ctx, i.drawDuration(1+i.drawDuration(maxFurtherFaultDelay)))
+	candidates := slices.DeleteFunc(listKinds(), func(candidate kind) bool {
+		return candidate.losesDisk && i.hasLostDisk || candidate.isOnlyFirst
+	})
+	i.load.RecordEvent(eventSecondFault, "")
+	return i.beginFault(ctx, candidates[i.random.IntN(len(candidates))])
+}
+
+func (i *Injector) beginFault(ctx context.Context, chosen kind) error {
 	name := chosen.drawNode(i, ctx)
-	if name == "" || slices.Contains(i.affected, name) {
-		return func(context.Context) error { return nil }, nil
+	if err := i.checkProcesses(); err != nil || name == "" || slices.Contains(i.affected, name) {
+		return err
 	}
-	if err := i.checkProcesses(); err != nil {
-		return nil, err
-	}
-	i.affected = append(i.affected, name)
+	i.affected, i.hasLostDisk = append(i.affected, name), i.hasLostDisk || chosen.losesDisk
 	i.load.RecordEvent(chosen.name, name)
 	endFault, err := chosen.begin(i, ctx, name)
 	if err != nil {
-		return nil, fmt.Errorf("begin fault %s on %s: %w", chosen.name, name, err)
+		return fmt.Errorf("begin fault %s on %s: %w", chosen.name, name, err)
 	}
-	return endFault, nil
+	i.endFunctions = append(i.endFunctions, endFault)
+	return nil
+}
+
+func (i *Injector) endFaults(ctx context.Context) error {
+	i.load.RecordEvent("end", "")
+	for _, endFault := range i.endFunctions {
+		if err := endFault(ctx); err != nil {
+			return err
+		}
+	}
+	i.affected, i.endFunctions = nil, nil
+	return nil
 }
 
 // checkProcesses fails if a node without a fault is not running.
@@ -159,7 +175,6 @@ func (i *Injector) waitUntilAvailable(ctx context.Context, period string) error 
 
 // waitUntilRepaired waits until all nodes are back and all data has three copies.
 func (i *Injector) waitUntilRepaired(ctx context.Context) error {
-	i.affected = nil
 	for {
 		if err := i.checkProcesses(); err != nil {
 			return err

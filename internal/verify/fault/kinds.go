@@ -22,8 +22,8 @@ type kind struct {
 	losesDisk bool
 	// mayBlockMajority is set if the table may be unavailable while the fault lasts.
 	mayBlockMajority bool
-	// isTotal is set if no node is left for a second fault.
-	isTotal bool
+	// isOnlyFirst is set if a node that is still starting may rightly exit.
+	isOnlyFirst bool
 }
 
 func listKinds() []kind {
@@ -32,7 +32,7 @@ func listKinds() []kind {
 		{name: "kill", drawNode: anyNode, begin: (*Injector).killNode},
 		{name: "restart", drawNode: anyNode, begin: (*Injector).stopNode},
 		{name: "pause", drawNode: anyNode, begin: (*Injector).pauseNode},
-		{name: "kill_all", drawNode: anyNode, begin: (*Injector).killAllNodes, mayBlockMajority: true, isTotal: true},
+		{name: "kill_all", drawNode: anyNode, begin: (*Injector).killAllNodes, mayBlockMajority: true},
 		{name: "empty_disk", drawNode: anyNode, begin: (*Injector).emptyDisk, losesDisk: true},
 		{name: "old_disk", drawNode: func(i *Injector, _ context.Context) string { return i.oldDisk }, begin: (*Injector).restoreOldDisk, losesDisk: true},
 		{name: "corrupt_file", drawNode: func(i *Injector, _ context.Context) string { return i.corruptedServer }, begin: (*Injector).corruptFiles},
@@ -43,7 +43,7 @@ func listKinds() []kind {
 		{name: "clock_step", drawNode: anyNode, begin: (*Injector).stepClock},
 	}
 	if runtime.GOOS == "linux" {
-		kinds = append(kinds, kind{name: "full_disk", drawNode: (*Injector).drawServer, begin: (*Injector).fillDisk})
+		kinds = append(kinds, kind{name: "full_disk", drawNode: (*Injector).drawServer, begin: (*Injector).fillDisk, isOnlyFirst: true})
 	}
 	return kinds
 }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -54,9 +55,11 @@ type Load struct {
 	administrator *client.Client
 	// auditor does the preload and the reads of the whole table.
 	auditor session
-	stores  []Store
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup
+	// regionCount estimates the number of regions from the completed actions.
+	regionCount atomic.Int32
+	stores      []Store
+	stop        context.CancelFunc
+	tasks       sync.WaitGroup
 }
 
 // Start creates and fills the table, and starts the workers, the probes and the
@@ -122,7 +125,11 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 		probeRandom := forkRandom()
 		l.tasks.Go(func() { l.probeServer(ctx, address, tableID, probeRandom) })
 	}
-	l.tasks.Go(func() { l.runRegionActions(ctx, random) })
+	l.regionCount.Store(initialRegionCount)
+	for range regionActorCount {
+		actionRandom := forkRandom()
+		l.tasks.Go(func() { l.runRegionActions(ctx, actionRandom) })
+	}
 	return nil
 }
 
