@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,12 +12,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
-// probeInterval paces the echoes that tell a long operation from a silent
-// server, and probeTimeout bounds each of them.
-const (
-	probeInterval = 500 * time.Millisecond
-	probeTimeout  = 2 * time.Second
-)
+// adminProbeTimeout is the silence after which a change is sent to another server.
+const adminProbeTimeout = 2 * time.Second
 
 // callLookup runs a procedure that changes nothing on any server.
 func callLookup[Request, Response proto.Message](ctx context.Context, c *Client, procedure rpc.Procedure[Request, Response], request Request) (response Response, err error) {
@@ -39,37 +34,16 @@ func (c *Client) applyChange(ctx context.Context, request *pb.AdminRequest) erro
 	request.RequestId = rand.Uint64() | 1
 	var write writeState
 	err := c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
-		ctx, cancel := context.WithCancel(ctx)
-		var probe sync.WaitGroup
-		defer probe.Wait()
-		defer cancel()
-		probe.Go(func() {
-			waitForSilence(ctx, connection)
-			cancel()
+		err := callWhileResponsive(ctx, func(ctx context.Context) error {
+			_, err := wire.Admin.Call(ctx, connection, request)
+			return err
+		}, func(ctx context.Context) bool {
+			return rpc.GetFailure(probeServer(ctx, connection, adminProbeTimeout)) == rpc.FailureNone
 		})
-		_, err := wire.Admin.Call(ctx, connection, request)
 		// A server that answers Unavailable may have forwarded the request before.
 		isRefused := convertPermanentError(err) != nil || (rpc.GetFailure(err) != rpc.FailureNone && rpc.GetCode(err) == rpc.CodeUnavailable)
 		write.mayHaveApplied = write.mayHaveApplied || !isRefused
 		return err
 	})
 	return write.markOutcome(err)
-}
-
-// waitForSilence returns when the server leaves an echo unanswered or ctx ends.
-func waitForSilence(ctx context.Context, connection *rpc.Client) {
-	for {
-		select {
-		case <-time.After(probeInterval):
-		case <-ctx.Done():
-			return
-		}
-		err := runAttempt(ctx, probeTimeout, connection, func(ctx context.Context, connection *rpc.Client) error {
-			_, err := connection.Call(ctx, wire.MethodEcho, wire.AppendEchoRequest(nil, 0))
-			return err
-		})
-		if rpc.GetFailure(err) != rpc.FailureNone {
-			return
-		}
-	}
 }

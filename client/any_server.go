@@ -3,18 +3,24 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
 const (
 	// lookupAttemptTimeout is the first timeout of a request that a healthy
 	// server answers at once.
 	lookupAttemptTimeout = time.Second
+	// probeInterval paces the probes that tell a long request from a silent server.
+	probeInterval = 400 * time.Millisecond
 	// suspicionDuration is how long after a failure a server is chosen last.
 	suspicionDuration = 10 * time.Second
 )
@@ -94,9 +100,36 @@ func runAttempt(ctx context.Context, timeout time.Duration, connection *rpc.Clie
 	return attempt(ctx, connection)
 }
 
+// probeServer returns nil if the server answers within timeout and follows the
+// catalog.
+func probeServer(ctx context.Context, connection *rpc.Client, timeout time.Duration) error {
+	return runAttempt(ctx, timeout, connection, func(ctx context.Context, connection *rpc.Client) error {
+		_, err := connection.Call(ctx, wire.MethodProbe, nil)
+		return err
+	})
+}
+
+// callWhileResponsive runs call, and cancels it once the periodic isResponsive fails.
+func callWhileResponsive(ctx context.Context, call func(context.Context) error, isResponsive func(context.Context) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	defer cancel()
+	probes.Go(func() {
+		defer cancel()
+		for isUsable := true; isUsable; {
+			isUsable = clock.Sleep(ctx, probeInterval) && isResponsive(ctx)
+		}
+	})
+	return call(ctx)
+}
+
 // checkRetryable returns the error that ends an operation after an attempt
 // failed with attemptErr, or nil if it may try again.
 func (r *router) checkRetryable(ctx context.Context, attemptErr error) error {
+	if errors.Is(attemptErr, ErrTableNotFound) {
+		return attemptErr
+	}
 	if err := convertPermanentError(attemptErr); err != nil {
 		return err
 	}

@@ -31,9 +31,12 @@ const (
 // fakeCluster is a set of servers with the production catalog service and one
 // shared map of rows, each with the single column f:q.
 type fakeCluster struct {
-	t       *testing.T
-	fabric  *memnet.Fabric
-	replica *catalog.Replica
+	t         *testing.T
+	fabric    *memnet.Fabric
+	replica   *catalog.Replica
+	clusterID uint64
+	// cutOffServers keep the catalog that they find at their start.
+	cutOffServers map[uint64]bool
 
 	mutex    sync.Mutex
 	tableID  uint64
@@ -50,7 +53,7 @@ type fakeCluster struct {
 func runWithCluster(t *testing.T, splitKeys []string, test func(t *testing.T, cluster *fakeCluster, table *Table)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &fakeCluster{
-			t: t, fabric: memnet.New(1), replica: catalog.NewReplica(),
+			t: t, fabric: memnet.New(1), replica: catalog.NewReplica(), clusterID: 1,
 			results: map[RequestID][]byte{}, requests: map[rpc.Method]int{},
 		}
 		cluster.fabric.SetDelay(100*time.Microsecond, 200*time.Microsecond)
@@ -77,7 +80,12 @@ func (c *fakeCluster) openTable(host string, config Config) *Table {
 
 func (c *fakeCluster) startServer(serverID uint64) {
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
-	catalog.NewService(catalog.ServiceConfig{Replica: c.replica}).Register(server)
+	config := catalog.ServiceConfig{Replica: c.replica, ClusterID: c.clusterID}
+	if c.cutOffServers[serverID] {
+		config.Replica, config.IsFollowing = catalog.NewReplica(), func() bool { return false }
+		require.NoError(c.t, config.Replica.Apply(c.replica.GetSnapshot().GetDeltaSince(0)))
+	}
+	catalog.NewService(config).Register(server)
 	server.Handle(wire.MethodEcho, wire.HandleEcho)
 	for _, method := range []rpc.Method{wire.MethodGet, wire.MethodScan, wire.MethodMutate, wire.MethodDeleteRange} {
 		server.HandleAsync(method, func(_ context.Context, payload []byte) ([]byte, error) {
@@ -110,6 +118,11 @@ func (c *fakeCluster) startServer(serverID uint64) {
 	server.Serve(listener)
 	c.t.Cleanup(server.Close)
 	c.publishServer(serverID, true)
+}
+
+func (c *fakeCluster) restartServer(serverID uint64) {
+	c.fabric.CrashHost(getHostName(serverID))
+	c.startServer(serverID)
 }
 
 // publishDelta applies delta as the next catalog version.
@@ -241,6 +254,9 @@ func (c *fakeCluster) handleRequest(serverID uint64, method rpc.Method, payload 
 // findOwnedRoute decodes request and returns the route of its target.
 func (c *fakeCluster) findOwnedRoute(serverID uint64, request interface{ Decode([]byte) error }, payload []byte, target *wire.Target) (*pb.Route, error) {
 	if err := request.Decode(payload); err != nil || target.TableID == wire.SystemTableID {
+		return nil, err
+	}
+	if err := wire.CheckClusterID(target.ClusterID, c.clusterID); err != nil {
 		return nil, err
 	}
 	snapshot := c.replica.GetSnapshot()

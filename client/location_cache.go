@@ -13,8 +13,10 @@ import (
 // Its update methods run on an unpublished copy, and replace the maps that they
 // change.
 type locationCache struct {
-	tables  map[string]cachedTable
-	servers map[uint64]cachedServer
+	// clusterID is 0 until the first load.
+	clusterID uint64
+	tables    map[string]cachedTable
+	servers   map[uint64]cachedServer
 	// replaced is closed when the client has a newer state.
 	replaced chan struct{}
 }
@@ -49,14 +51,22 @@ func (c *locationCache) findRoute(tableName string, target wire.Target) (result 
 		return result, false
 	}
 	entry, found := table.locations.Find(target.Key, target.Before)
-	target.TableID, target.RouteVersion = table.id, entry.Value.GetVersion()
+	target.ClusterID, target.TableID, target.RouteVersion = c.clusterID, table.id, entry.Value.GetVersion()
 	return route{target, entry.Value, c.servers[entry.Value.ServerID]}, found
 }
 
 // isRerouted reports whether the cache no longer has the route.
 func (c *locationCache) isRerouted(tableName string, previous *route) bool {
 	current, _ := c.findRoute(tableName, previous.target)
-	return current.location != previous.location
+	return current.location != previous.location || c.clusterID != previous.target.ClusterID
+}
+
+// forgetCluster empties the cache if it is still of clusterID. The next load
+// then starts from the seeds, as that of a new client does.
+func (c *locationCache) forgetCluster(clusterID uint64) {
+	if c.clusterID == clusterID {
+		c.clusterID, c.tables, c.servers = 0, map[string]cachedTable{}, map[uint64]cachedServer{}
+	}
 }
 
 // addTable begins to cache the table in the reply to a load.

@@ -160,6 +160,9 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 	}
 	o.lastErr = attemptErr
 	client.retryCount.Add(1)
+	if client.router.absorbClusterIDError(destination.target.ClusterID, attemptErr) == nil {
+		return retryPlan{computeBackoff(time.Since(o.stallTime)), false}, nil
+	}
 	if update := catalog.ParseRedirectError(attemptErr); update != nil {
 		client.redirectCount.Add(1)
 		if err := o.applyRedirect(destination, update); err != nil {
@@ -191,7 +194,7 @@ func (o *operation) applyRedirect(destination *route, update *pb.RouteUpdate) er
 	if router.cache.Load().isRerouted(o.table.name, destination) {
 		return nil
 	}
-	return router.applyRedirect(o.table.name, destination.target.TableID, update)
+	return router.applyRedirect(o.table.name, &destination.target, update)
 }
 
 // waitForRetry returns when the route has changed, the delay has passed, or the

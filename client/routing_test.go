@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/catalog"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/wire"
@@ -66,6 +67,66 @@ func TestFailoverCostsOnePollAndNoDelay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPollLeavesSilentAndStaleServers(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakeCluster, uint64){
+		"silent": func(cluster *fakeCluster, serverID uint64) { cluster.fabric.Isolate(getHostName(serverID)) },
+		"silent during the poll": func(cluster *fakeCluster, serverID uint64) {
+			time.AfterFunc(10*time.Millisecond, func() { cluster.fabric.Isolate(getHostName(serverID)) })
+		},
+		"stale": (*fakeCluster).restartServer,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+				tables := make([]*Table, 30) // Each polls a random server.
+				for index := range tables {
+					tables[index] = cluster.openTable("client", Config{})
+					requireValue(t, tables[index], "b", "")
+				}
+				cluster.putRows("b")
+				cluster.cutOffServers = map[uint64]bool{4: true}
+				injectFault(cluster, 4)
+				cluster.fabric.CrashHost("server-2")
+				start := time.Now()
+				var group sync.WaitGroup
+				for _, table := range tables {
+					group.Go(func() {
+						getConcurrently(t, table, []string{"b"})
+						assert.Less(t, time.Since(start), 1510*time.Millisecond, "virtual time; the route is published at 1500 ms")
+						assert.LessOrEqual(t, table.client.GetCounters().CatalogRequestCount, uint64(1+2))
+					})
+				}
+				cluster.recoverServer(2)
+				group.Wait()
+			})
+		})
+	}
+}
+
+func TestClientForgetsClusterThatWasCreatedAgain(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		loader := cluster.openTable("client", Config{})
+		requireValue(t, table, "a", "")
+		requireValue(t, loader, "a", "")
+		staleTableID := cluster.tableID
+
+		cluster.clusterID, cluster.replica = 2, catalog.NewReplica()
+		for serverID := range uint64(testServerCount) {
+			cluster.restartServer(serverID + 1)
+		}
+		cluster.publishDelta(&pb.CatalogDelta{
+			HasTables: true, Tables: []*pb.Table{{Id: staleTableID, Name: "invoices", State: pb.Table_STATE_READY}},
+			Routes: []*pb.Route{{ServerId: 1}},
+		})
+		_, err := table.Mutate(t.Context(), NewMutation([]byte("a")).Set("f", "q", []byte("misplaced")))
+		require.ErrorIs(t, err, ErrTableNotFound)
+		requireValue(t, loader.client.Table("invoices"), "a", "")
+
+		cluster.createTable([]string{"b"})
+		cluster.putRows("a", "b")
+		getConcurrently(t, table, []string{"a", "b"})
+	})
 }
 
 func TestPollReturnsFirstRegionsWhenOthersLag(t *testing.T) {

@@ -124,10 +124,10 @@ type scanCursor struct {
 	rowCount  int
 	pageBytes int
 
-	// tableID and startVersion are of the first page's table and catalog.
-	tableID       uint64
-	startVersion  int64
-	countedCauses [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]bool
+	// These are of the first page's cluster, table and catalog.
+	clusterID, tableID uint64
+	startVersion       int64
+	countedCauses      [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]bool
 }
 
 // fetchPage reads the next page and advances the cursor past it.
@@ -165,7 +165,10 @@ func (c *scanCursor) requestPage(ctx context.Context, position wire.Target, page
 	if err != nil {
 		return trailer, err
 	}
-	if c.tableID = cmp.Or(c.tableID, destination.target.TableID); c.tableID != destination.target.TableID {
+	if c.tableID == 0 {
+		c.clusterID, c.tableID = destination.target.ClusterID, destination.target.TableID
+	}
+	if c.clusterID != destination.target.ClusterID || c.tableID != destination.target.TableID {
 		return trailer, fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
 	}
 	page.rows, trailer, err = wire.DecodeScanReply(page.buffer.reply)

@@ -24,9 +24,15 @@ const (
 	maxPackedSubsetCount = 16
 )
 
+var errNotFollowing = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
+
 // ServiceConfig configures a Service.
 type ServiceConfig struct {
-	Replica *Replica
+	Replica   *Replica
+	ClusterID uint64
+	// IsFollowing reports whether the server is in contact with the coordinators,
+	// so that the replica receives their changes. Nil means always.
+	IsFollowing func() bool
 	// Synchronize returns once the replica has every change committed before the
 	// call. It precedes only the answers that a stale replica would get wrong: a
 	// missing table and the list of tables. It is optional.
@@ -52,6 +58,9 @@ func NewService(config ServiceConfig) *Service {
 	if config.Synchronize == nil {
 		config.Synchronize = func(context.Context) error { return nil }
 	}
+	if config.IsFollowing == nil {
+		config.IsFollowing = func() bool { return true }
+	}
 	if config.CanRead == nil {
 		config.CanRead = func(transport.Identity, *pb.Table) bool { return true }
 	}
@@ -63,6 +72,16 @@ func (s *Service) Register(server *rpc.Server) {
 	wire.LoadRoutes.Handle(server, s.loadRoutes)
 	wire.PollRoutes.Handle(server, s.pollRoutes)
 	wire.ListTables.Handle(server, s.listTables)
+	server.Handle(wire.MethodProbe, s.handleProbe)
+}
+
+// handleProbe tells a client whether a poll on this server would see a failover.
+func (s *Service) handleProbe(call *rpc.Call) {
+	if s.config.IsFollowing() {
+		call.Reply(nil)
+	} else {
+		call.ReplyError(errNotFollowing)
+	}
 }
 
 // GetCounters returns the cumulative counters.
@@ -72,6 +91,9 @@ func (s *Service) GetCounters() ServiceCounters {
 
 func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest) (*pb.RouteUpdate, error) {
 	s.loadCount.Add(1)
+	if err := wire.CheckClusterID(request.ClusterId, s.config.ClusterID); err != nil {
+		return nil, err
+	}
 	snapshot, err := s.config.Replica.WaitForVersion(ctx, max(request.MinVersion, 1))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "%w", err)
@@ -100,6 +122,9 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 
 func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest) (*pb.RouteUpdate, error) {
 	s.pollCount.Add(1)
+	if err := wire.CheckClusterID(request.ClusterId, s.config.ClusterID); err != nil {
+		return nil, err
+	}
 	var oldestVersion int64
 	for _, version := range request.SinceVersions {
 		if oldestVersion == 0 || version < oldestVersion {
@@ -173,7 +198,9 @@ func (s *Service) getCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
 }
 
 func (s *Service) newUpdate(snapshot *Snapshot, routes map[uint64][]byte) *pb.RouteUpdate {
-	return &pb.RouteUpdate{Version: snapshot.version, Routes: routes, Servers: s.getSharedAnswers(snapshot).listServers()}
+	return &pb.RouteUpdate{
+		ClusterId: s.config.ClusterID, Version: snapshot.version, Routes: routes, Servers: s.getSharedAnswers(snapshot).listServers(),
+	}
 }
 
 func (s *Service) getSharedAnswers(snapshot *Snapshot) *sharedAnswers {

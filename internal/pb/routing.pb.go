@@ -31,7 +31,9 @@ type LoadRoutesRequest struct {
 	// Selects the keys just before key; with an empty key, the last keys.
 	Before bool `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	// The server answers from a catalog of at least this version.
-	MinVersion    int64 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	MinVersion int64 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	// The cluster that the client knows, or 0. Any other refuses the request.
+	ClusterId     uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,12 +96,21 @@ func (x *LoadRoutesRequest) GetMinVersion() int64 {
 	return 0
 }
 
+func (x *LoadRoutesRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 // PollRoutesRequest waits until the regions of a departed server have new
 // owners, or for a bounded time, and asks for the routes that changed.
 type PollRoutesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Catalog version that the client has, by table id.
 	SinceVersions map[uint64]int64 `protobuf:"bytes,1,rep,name=since_versions,json=sinceVersions,proto3" json:"since_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// As in LoadRoutesRequest.
+	ClusterId     uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +152,13 @@ func (x *PollRoutesRequest) GetSinceVersions() map[uint64]int64 {
 	return nil
 }
 
+func (x *PollRoutesRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 // RouteUpdate answers a load or a poll, and is the detail of a redirect.
 type RouteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -150,7 +168,9 @@ type RouteUpdate struct {
 	Routes map[uint64][]byte `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only id, name, client_address and live are set. A redirect lists the
 	// owner; a load or a poll lists every server.
-	Servers       []*Server `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []*Server `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The sender's cluster. A redirect omits it.
+	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +224,13 @@ func (x *RouteUpdate) GetServers() []*Server {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *RouteUpdate) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type ListTablesResponse struct {
@@ -362,22 +389,28 @@ var File_regiondb_v1_routing_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x19regiondb/v1/routing.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"t\n" +
+	"\x19regiondb/v1/routing.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\x93\x01\n" +
 	"\x11LoadRoutesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\bR\x06before\x12\x1f\n" +
 	"\vmin_version\x18\x04 \x01(\x03R\n" +
-	"minVersion\"\xaf\x01\n" +
+	"minVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"\xce\x01\n" +
 	"\x11PollRoutesRequest\x12X\n" +
-	"\x0esince_versions\x18\x01 \x03(\v21.regiondb.v1.PollRoutesRequest.SinceVersionsEntryR\rsinceVersions\x1a@\n" +
+	"\x0esince_versions\x18\x01 \x03(\v21.regiondb.v1.PollRoutesRequest.SinceVersionsEntryR\rsinceVersions\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x1a@\n" +
 	"\x12SinceVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcf\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xee\x01\n" +
 	"\vRouteUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12<\n" +
 	"\x06routes\x18\x02 \x03(\v2$.regiondb.v1.RouteUpdate.RoutesEntryR\x06routes\x12-\n" +
-	"\aservers\x18\x03 \x03(\v2\x13.regiondb.v1.ServerR\aservers\x1a9\n" +
+	"\aservers\x18\x03 \x03(\v2\x13.regiondb.v1.ServerR\aservers\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x1a9\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"@\n" +

@@ -28,6 +28,8 @@ func (s *Server) serveClients(listener net.Listener) {
 	wire.GetCounters.Handle(port, s.getCounters)
 	s.catalogService = catalog.NewService(catalog.ServiceConfig{
 		Replica:     s.catalog,
+		ClusterID:   s.clusterID,
+		IsFollowing: func() bool { return s.current.Load().holder.IsValid() },
 		Synchronize: s.synchronizeCatalog,
 		CanRead: func(identity transport.Identity, table *pb.Table) bool {
 			return security.Authorize(identity, pb.Right_RIGHT_READ, table) == nil

@@ -45,6 +45,9 @@ func (o *ownedRegion) isServing() bool {
 func (s *Server) admitRequest(
 	from *caller, target *wire.Target, right pb.Right, admit func(*ownedRegion) bool,
 ) (*ownedRegion, error) {
+	if err := wire.CheckClusterID(target.ClusterID, s.clusterID); err != nil {
+		return nil, err
+	}
 	for {
 		if owned := s.findRegion(target); owned != nil {
 			if err := s.authorizeData(from.identity, target.TableID, right); err != nil {

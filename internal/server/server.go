@@ -65,6 +65,7 @@ type Server struct {
 	logger    *slog.Logger
 	processID uint64
 	serverID  uint64
+	clusterID uint64
 
 	roster       *metastore.Roster
 	metastore    *metastore.Store
@@ -184,7 +185,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	if record, err = s.metastore.RegisterServer(ctx, record); err != nil {
 		return nil, err
 	}
-	s.serverID = record.Id
+	s.serverID, s.clusterID = record.Id, clusterID
 	return record, nil
 }
 

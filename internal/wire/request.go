@@ -17,7 +17,9 @@ const (
 
 // Target selects the region that a request is for.
 type Target struct {
-	TableID uint64
+	// ClusterID names the cluster that assigned TableID; see CheckClusterID.
+	ClusterID uint64
+	TableID   uint64
 	// RouteVersion is the version of the client's route. A server with an older
 	// catalog waits for this version before it redirects.
 	RouteVersion int64
@@ -37,13 +39,14 @@ func NewRangeTarget(keys row.Range, reverse bool) Target {
 }
 
 func (t *Target) appendHeader(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, t.ClusterID)
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, t.TableID), uint64(t.RouteVersion))
 }
 
 // decodeHeader returns a decoder for the rest of payload.
 func (t *Target) decodeHeader(payload []byte) row.Decoder {
 	decoder := row.NewDecoder(payload)
-	*t = Target{TableID: decoder.ReadUvarint(), RouteVersion: decoder.ReadInt64()}
+	*t = Target{ClusterID: decoder.ReadUvarint(), TableID: decoder.ReadUvarint(), RouteVersion: decoder.ReadInt64()}
 	return decoder
 }
 

@@ -29,6 +29,7 @@ const (
 	MethodDeleteRange rpc.Method = 6 // DeleteRangeRequest; the end of the deleted range
 	MethodExplainGet  rpc.Method = 7 // GetRequest; an explanation and a page
 	MethodEcho        rpc.Method = 8 // see HandleEcho
+	MethodProbe       rpc.Method = 9 // empty; empty, or CodeUnavailable if the catalog may be stale
 )
 
 // The methods with protobuf payloads.
@@ -61,6 +62,23 @@ func ParseRequestIDError(err error) (acceptedMicroseconds int64, found bool) {
 		return 0, false
 	}
 	return int64(binary.BigEndian.Uint64(refusal.Detail)), true
+}
+
+// CheckClusterID refuses a request that is meant for another cluster, such as an
+// earlier one at the same addresses, whose ids and versions mean nothing here.
+// A requestClusterID of 0 matches every cluster.
+func CheckClusterID(requestClusterID, serverClusterID uint64) error {
+	if requestClusterID == 0 || requestClusterID == serverClusterID {
+		return nil
+	}
+	return rpc.Errorf(rpc.CodeWrongServer, "request has clusterID=%x, the server has %x", requestClusterID, serverClusterID)
+}
+
+// IsClusterIDError reports whether err is from CheckClusterID. Unlike a
+// redirect, it has no detail.
+func IsClusterIDError(err error) bool {
+	refusal, found := errors.AsType[*rpc.Error](err)
+	return found && refusal.Code == rpc.CodeWrongServer && len(refusal.Detail) == 0
 }
 
 // AppendEchoRequest appends a request of MethodEcho.
