@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/internal/verify"
+	"github.com/kobalt-grid/regiondb/internal/verify/load"
 )
 
 func newVerifyCommand() *cobra.Command {
 	var options verify.Options
 	var connection connectionFlags
-	var reportPath string
+	var reportPath, apiName string
 	command := &cobra.Command{
 		Use:   "verify",
 		Short: "Record a load under random faults and check every promise",
@@ -35,6 +36,7 @@ ignored.`,
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults begin")
 	flags.Uint64Var(&options.Load.Seed, "seed", 0, "seed of the operations and faults (default: a random one)")
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
+	flags.StringVar(&apiName, "api", "native", "API of the reads and writes: native or bigtable")
 	flags.StringVar(&options.Directory, "dir", "", "keep the history and the nodes' data and logs in this new `DIRECTORY` (default: a temporary one)")
 	flags.DurationVar(&options.FinalReadTimeout, "final-read-timeout", 5*time.Minute, "how long to wait for the cluster after the load, to read every row")
 	flags.StringVar(&connection.cluster, "cluster", "", "use the cluster of these servers, `HOST:PORT[,HOST:PORT...]`, instead of starting one")
@@ -43,12 +45,17 @@ ignored.`,
 		switch {
 		case options.Duration <= 0:
 			return fmt.Errorf("--duration is %v, expected a positive duration", options.Duration)
+		case apiName != "native" && apiName != "bigtable":
+			return fmt.Errorf("--api is %q, expected native or bigtable", apiName)
 		case flags.Changed("cluster"):
 			if options.Load.Client, err = connection.getConfig(); err != nil {
 				return err
 			}
 		case flags.Changed("certs"):
 			return errors.New("--certs needs --cluster")
+		}
+		if apiName == "bigtable" {
+			options.Load.OpenStore = load.OpenBigtableStore
 		}
 		if !flags.Changed("seed") {
 			options.Load.Seed = uint64(rand.Uint32())
