@@ -123,7 +123,7 @@ func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time
 			if delay = w.pacer.getDelay(now); delay > 0 {
 				break
 			}
-			w.pacer.startBatch(len(pending.callbacks), now)
+			w.pacer.startBatch(now)
 		}
 		if last == nil || last.segment != active && !pending.isDurable() && w.open.hasSuspect(last.segment) {
 			pending.startAttempt(active, now)

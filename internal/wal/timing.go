@@ -7,10 +7,9 @@ import (
 
 const (
 	// batchInterval separates the batches of a writer with concurrent appends. A
-	// batch costs two round trips and three syncs whatever its size, so after a
-	// batch of busyRecordCount the interval doubles; see journal/log-group-commit.md.
-	batchInterval   = time.Millisecond
-	busyRecordCount = 8
+	// batch costs two round trips and three syncs whatever its size; see
+	// journal/log-group-commit.md.
+	batchInterval = 2 * time.Millisecond
 	// pacedBatchCount is how many batches are paced after concurrent appends.
 	pacedBatchCount = 4
 )
@@ -32,11 +31,8 @@ func (p *pacer) getDelay(now time.Time) time.Duration {
 	return p.nextBatchAt.Sub(now)
 }
 
-func (p *pacer) startBatch(recordCount int, now time.Time) {
+func (p *pacer) startBatch(now time.Time) {
 	p.nextBatchAt, p.remainingBatchCount = now.Add(batchInterval), max(p.remainingBatchCount-1, 0)
-	if recordCount >= busyRecordCount {
-		p.nextBatchAt = now.Add(2 * batchInterval)
-	}
 }
 
 const (
