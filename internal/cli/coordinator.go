@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/metastore/etcd"
 	"github.com/kobalt-grid/regiondb/internal/metrics"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/security"
 	"github.com/kobalt-grid/regiondb/internal/transport"
@@ -48,6 +49,7 @@ func newCoordinatorCommand() *cobra.Command {
 }
 
 func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
+	go processors.FollowLoad(ctx)
 	process, err := f.newProcess(f.raftListen)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/bigtable"
 	"github.com/kobalt-grid/regiondb/internal/console"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
@@ -58,6 +59,7 @@ func newServerCommand() *cobra.Command {
 }
 
 func (f *serverFlags) runServer(ctx context.Context) error {
+	go processors.FollowLoad(ctx)
 	process, err := f.newProcess(f.listen, f.bigtableListen)
 	if err != nil {
 		return err

@@ -39,8 +39,6 @@ func startChild(options Options, logPath string, arguments []string) (*child, er
 	defer logFile.Close()
 	command := exec.Command(options.Executable, arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
-	// An inherited GOMAXPROCS comes later in the list, and so takes precedence.
-	command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", getProcessorShare(options.ServerCount))}, os.Environ()...)
 	command.SysProcAttr = newProcessAttributes(options.Detach)
 
 	started := &child{exited: make(chan struct{})}
@@ -67,13 +65,6 @@ func startChild(options Options, logPath string, arguments []string) (*child, er
 		return nil, fmt.Errorf("start %s: %w", options.Executable, err)
 	}
 	return started, nil
-}
-
-// getProcessorShare divides the machine among its nodes, leaving half to
-// clients. A Go process that assumes the whole machine spends up to three times
-// the CPU per request on waking idle processors (journal/processor-share.md).
-func getProcessorShare(serverCount int) int {
-	return max(2, runtime.NumCPU()/2/serverCount)
 }
 
 func (c *child) hasExited() bool {

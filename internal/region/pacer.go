@@ -28,7 +28,11 @@ type pacer struct {
 }
 
 func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(rate.Limit(pacedTimePerCore)*rate.Limit(runtime.GOMAXPROCS(0)), int(maxSliceTime))}
+	return &pacer{limiter: rate.NewLimiter(getPacedRate(), int(maxSliceTime))}
+}
+
+func getPacedRate() rate.Limit {
+	return rate.Limit(pacedTimePerCore) * rate.Limit(runtime.GOMAXPROCS(0))
 }
 
 func (p *pacer) noteRead() {
@@ -38,6 +42,7 @@ func (p *pacer) noteRead() {
 }
 
 func (p *pacer) advanceTick() {
+	p.limiter.SetLimit(getPacedRate()) // the number of processors follows the load
 	if count := p.remainingTickCount.Load(); count > 0 {
 		p.remainingTickCount.CompareAndSwap(count, count-1)
 	}

@@ -161,8 +161,8 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 	latency := r.server.metrics.shortScanLatency
 	if isBulk {
 		latency = r.server.metrics.scanLatency
-		r.server.queue.bulkSlots <- struct{}{}
-		defer func() { <-r.server.queue.bulkSlots }()
+		r.server.queue.beginScan()
+		defer r.server.queue.endScan()
 	}
 	start := time.Now()
 	r.page.Reset(reply)
