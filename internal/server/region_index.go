@@ -33,6 +33,14 @@ type ownedRegion struct {
 type regionIndex struct {
 	sorted []*ownedRegion // by table id, then start key
 	byID   map[uint64]*ownedRegion
+	// bounds[i] belongs to sorted[i]. Its keys share one allocation, so that a
+	// search touches few cache lines.
+	bounds []regionBounds
+}
+
+type regionBounds struct {
+	tableID          uint64
+	startKey, endKey []byte
 }
 
 func newRegionIndex(regions []*ownedRegion) *regionIndex {
@@ -40,8 +48,19 @@ func newRegionIndex(regions []*ownedRegion) *regionIndex {
 		return cmp.Or(cmp.Compare(a.route.TableId, b.route.TableId), bytes.Compare(a.route.StartKey, b.route.StartKey))
 	})
 	index := &regionIndex{sorted: regions, byID: make(map[uint64]*ownedRegion, len(regions))}
+	keyBytes := 0
 	for _, owned := range regions {
-		index.byID[owned.route.RegionId] = owned
+		keyBytes += len(owned.route.StartKey) + len(owned.route.EndKey)
+	}
+	keys := make([]byte, 0, keyBytes)
+	packKey := func(key []byte) []byte {
+		keys = append(keys, key...)
+		return keys[len(keys)-len(key):]
+	}
+	for _, owned := range regions {
+		route := owned.route
+		index.byID[route.RegionId] = owned
+		index.bounds = append(index.bounds, regionBounds{route.TableId, packKey(route.StartKey), packKey(route.EndKey)})
 	}
 	return index
 }
@@ -49,36 +68,33 @@ func newRegionIndex(regions []*ownedRegion) *regionIndex {
 // findRegion returns the region that holds target, or nil.
 func (x *regionIndex) findRegion(target *wire.Target) *ownedRegion {
 	index := sort.Search(len(x.sorted), func(index int) bool {
-		route := x.sorted[index].route
-		if route.TableId != target.TableID {
-			return route.TableId > target.TableID
+		bounds := &x.bounds[index]
+		if bounds.tableID != target.TableID {
+			return bounds.tableID > target.TableID
 		}
-		return !endsBefore(route, target)
+		return !bounds.endsBefore(target)
 	})
-	if index == len(x.sorted) {
+	if index == len(x.sorted) || x.bounds[index].tableID != target.TableID || x.bounds[index].startsAfter(target) {
 		return nil
 	}
-	if owned := x.sorted[index]; owned.route.TableId == target.TableID && !startsAfter(owned.route, target) {
-		return owned
-	}
-	return nil
+	return x.sorted[index]
 }
 
-func endsBefore(route *pb.Route, target *wire.Target) bool {
-	if len(route.EndKey) == 0 {
+func (b *regionBounds) endsBefore(target *wire.Target) bool {
+	if len(b.endKey) == 0 {
 		return false
 	}
 	if target.Before {
-		return len(target.Key) == 0 || bytes.Compare(route.EndKey, target.Key) < 0
+		return len(target.Key) == 0 || bytes.Compare(b.endKey, target.Key) < 0
 	}
-	return bytes.Compare(route.EndKey, target.Key) <= 0
+	return bytes.Compare(b.endKey, target.Key) <= 0
 }
 
-func startsAfter(route *pb.Route, target *wire.Target) bool {
+func (b *regionBounds) startsAfter(target *wire.Target) bool {
 	if target.Before {
-		return len(target.Key) > 0 && bytes.Compare(route.StartKey, target.Key) >= 0
+		return len(target.Key) > 0 && bytes.Compare(b.startKey, target.Key) >= 0
 	}
-	return bytes.Compare(route.StartKey, target.Key) > 0
+	return bytes.Compare(b.startKey, target.Key) > 0
 }
 
 // publishRegion makes an opened region serve. It closes the region instead if
