@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/bench/measure"
 	"github.com/kobalt-grid/regiondb/internal/bench/report"
 	"github.com/kobalt-grid/regiondb/internal/bench/workload"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
@@ -84,6 +85,7 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	if f.generatorIndex < 0 || f.generatorIndex >= f.generatorCount {
 		return fmt.Errorf("--generator-index=%d, expected at least 0 and below --generators=%d", f.generatorIndex, f.generatorCount)
 	}
+	go processors.FollowLoad(ctx)
 	store, err := backend.OpenStore(ctx)
 	if err != nil {
 		return err

@@ -18,10 +18,10 @@ import (
 const (
 	// generatorGCPercent trades memory for rarer collections, which delay sends.
 	generatorGCPercent = 400
-	// A generator has maxThreadCount threads for up to ratePerGenerator requests a
-	// second. More threads spin in the scheduler (journal/load-generator.md).
-	maxThreadCount   = 4
-	ratePerGenerator = 45_000
+	// A generator needs up to coresPerGenerator cores for ratePerGenerator requests
+	// a second (journal/load-generator.md).
+	coresPerGenerator = 4
+	ratePerGenerator  = 45_000
 	// connectionFraction of a process's descriptors may be connections to
 	// servers. The rest covers the overlap of old and new clients at a reset.
 	connectionFraction = 0.75
@@ -46,10 +46,8 @@ func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, 
 	if err != nil {
 		return nil, err
 	}
-	threadCount := min(max(2, runtime.NumCPU()/count), maxThreadCount)
-	environment := []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
 	subcommand := strings.Fields(command.CommandPath())[1:]
-	return fleet.StartProcesses(ctx, count, environment, func(leaderAddress string, identity fleet.Identity) []string {
+	return fleet.StartProcesses(ctx, count, func(leaderAddress string, identity fleet.Identity) []string {
 		return slices.Concat(subcommand, cluster.GetGeneratorArguments(), []string{
 			"--child", "--leader", leaderAddress, "--generator-index", strconv.Itoa(identity.Index), "--generators", strconv.Itoa(identity.Count),
 		})
@@ -69,7 +67,7 @@ func (f *commandFlags) chooseGeneratorCount() (int, error) {
 	countByRate := min(w.GetTotalRate()*f.RateScale/ratePerGenerator, float64(runtime.NumCPU()))
 	if f.ReadP99Limit > 0 {
 		// The rates of a search are not known in advance.
-		countByRate = max(countByRate, float64(runtime.NumCPU()/maxThreadCount))
+		countByRate = max(countByRate, float64(runtime.NumCPU()/coresPerGenerator))
 	}
 	return min(int(math.Ceil(max(1, countByDescriptors, countByRate))), w.Clients), nil
 }
