@@ -154,6 +154,15 @@ func TestErrorsSurviveTheWire(t *testing.T) {
 	require.Equal(t, CodeInvalid, GetCode(err))
 }
 
+func TestMissingHandlerIsRetryableWhileStarting(t *testing.T) {
+	server, client := startTCPPair(t)
+	server.SetStarting(true)
+	requireEcho(t, client)
+	require.Equal(t, CodeUnavailable, GetCode(callWithTimeout(t, client, methodCustom)))
+	server.SetStarting(false)
+	require.Equal(t, CodeInvalid, GetCode(callWithTimeout(t, client, methodCustom)))
+}
+
 func TestProcedureReceivesDeadlineAndIdentity(t *testing.T) {
 	server, client := startTCPPair(t)
 	procedure := Procedure[*pb.Table, *pb.Family]{Method: methodCustom}

@@ -27,6 +27,7 @@ type Server struct {
 	logger          *slog.Logger
 	handlers        [256]atomic.Pointer[Handler]
 	connectionCount atomic.Int64
+	isStarting      atomic.Bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -49,6 +50,10 @@ func (s *Server) Handle(method Method, handler Handler) {
 func (s *Server) HandleAsync(method Method, handler AsyncHandler) {
 	s.Handle(method, func(call *Call) { call.RunAsync(handler) })
 }
+
+// SetStarting says whether handlers are still to be added. While they are, a
+// call without a handler fails with a retryable error.
+func (s *Server) SetStarting(isStarting bool) { s.isStarting.Store(isStarting) }
 
 // Serve accepts connections in the background until Close, which closes listener.
 func (s *Server) Serve(listener net.Listener) {
@@ -145,7 +150,10 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	call := &c.call
 	call.id, call.Method, call.Payload = h.callID, Method(h.kind), payload
 	call.Timeout = time.Duration(h.timeoutMilliseconds) * time.Millisecond
+	isStarting := c.server.isStarting.Load() // before the handler, which is stored first
 	switch handler := c.server.handlers[h.kind].Load(); {
+	case handler == nil && isStarting:
+		call.ReplyError(Errorf(CodeUnavailable, "method %d is not served yet: the node is starting", h.kind))
 	case handler == nil:
 		call.ReplyError(Errorf(CodeInvalid, "method %d is not served on this port", h.kind))
 	case c.detachedCount.Load() >= maxDetachedCalls:

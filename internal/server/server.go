@@ -140,6 +140,7 @@ func (s *Server) start(ctx context.Context) error {
 	peerServer := rpc.NewServer(s.logger)
 	s.addCleanup(peerServer.Close)
 	lease.RegisterProbe(peerServer, s.processID)
+	peerServer.SetStarting(true)
 	peerServer.Serve(peerListener)
 
 	s.connectToCoordinators()
@@ -156,6 +157,7 @@ func (s *Server) start(ctx context.Context) error {
 	s.current.Store(first)
 	s.metrics = newMetrics(s)
 	s.registerControlHandlers(peerServer)
+	peerServer.SetStarting(false)
 	s.serveClients(clientListener)
 	s.startTasks(first)
 	return nil
