@@ -11,10 +11,14 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/clock"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
-// repairTimeout exceeds the grace period of a repair and an audit interval.
-const repairTimeout = 20 * time.Minute
+const (
+	// auditTimeout is how long a lost copy may go unnoticed.
+	auditTimeout  = 40 * time.Second
+	repairTimeout = 5 * time.Minute
+)
 
 func (s *simulation) checkAvailability(situation string) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), maxUnavailable)
@@ -29,7 +33,7 @@ func (s *simulation) restartFailedServers() {
 	for _, name := range s.serverNames {
 		if err := s.AwaitServer(name); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
 			s.killNode(name)
-			s.startNodes()
+			s.startNode(name)
 		}
 	}
 }
@@ -48,8 +52,9 @@ func (s *simulation) checkServers() {
 }
 
 // checkRepair requires the idle cluster to return to three copies of everything,
-// and then to serve the same rows after a power loss.
+// and then to serve the same rows after a power loss and the loss of any two disks.
 func (s *simulation) checkRepair() {
+	time.Sleep(auditTimeout)
 	expectedRows := s.scanTable()
 	err := s.retryUntil(repairTimeout, 5*time.Second, func() error {
 		status, err := s.client.GetStatus(s.t.Context())
@@ -60,6 +65,12 @@ func (s *simulation) checkRepair() {
 	})
 	require.NoError(s.t, err, "repair: the cluster is degraded after %v without a fault", repairTimeout)
 	s.cutPowerOfAll("")
+	if !s.hasCorruption { // Only the daily scrub finds every corrupt copy.
+		for _, name := range s.shuffleNames(s.serverNames)[:maxDamagedCount] {
+			s.recordEvent("empty_disk", name)
+			s.Disks[name] = vfs.NewMemory()
+		}
+	}
 	s.endFaults()
 	require.Equal(s.t, expectedRows, s.scanTable())
 }

@@ -101,7 +101,7 @@ func (s *simulation) saveOldDisks() {
 // corruptFiles inverts one byte in about half of node's sorted files and log
 // journals. Half of the time it kills the server, which empties its caches.
 func (s *simulation) corruptFiles(node string) {
-	s.damaged[node] = true
+	s.damaged[node], s.hasCorruption = true, true
 	disk := s.Disks[node]
 	disk.SetFault(nil)
 	disk.SetCapacity(1 << 40)

@@ -22,6 +22,7 @@ func listFaults() []fault {
 	coordinators, damageable := (*simulation).listRunningCoordinators, (*simulation).listDamageableServers
 	return []fault{
 		{"kill", servers, (*simulation).killNode, true},
+		{"restart", nodes, (*simulation).restartNode, true},
 		{"kill_coordinator", coordinators, (*simulation).killNode, true},
 		{"stop", servers, (*simulation).stopServer, true},
 		{"pause", nodes, (*simulation).pauseNode, true},
@@ -40,6 +41,7 @@ func listFaults() []fault {
 		{"partition", nodes, (*simulation).divideNodes, false},
 		{"partial_partition", nodes, (*simulation).cutSomeLinks, true},
 		{"one_way_partition", nodes, (*simulation).cutOneDirection, true},
+		{"slow_links", nodes, (*simulation).slowLinks, true},
 		{"reset", nodes, (*simulation).resetConnections, true},
 		{"clock_step", (*simulation).listHosts, (*simulation).stepClock, true},
 		{"second_leader", coordinators, (*simulation).addLeader, true},
@@ -69,6 +71,15 @@ func (s *simulation) killNode(node string) {
 	} else {
 		s.KillServer(node)
 	}
+}
+
+// restartNode returns before any timeout has noticed the crash.
+func (s *simulation) restartNode(node string) {
+	s.killNode(node)
+	if disk := s.Disks[node]; disk != nil {
+		s.Disks[node] = disk.Crash(s.forkRandom())
+	}
+	s.startNode(node)
 }
 
 // stopServer ends a stuck disk first, because a clean stop waits for its calls.
@@ -154,6 +165,17 @@ func (s *simulation) cutOneDirection(node string) {
 		s.blockLinks([]string{node}, others, false)
 	} else {
 		s.blockLinks(others, []string{node}, false)
+	}
+}
+
+// slowLinks delays what node sends or receives on some links, so that messages
+// overtake those on other links.
+func (s *simulation) slowLinks(node string) {
+	limit := drawOne(s, 30*time.Millisecond, 300*time.Millisecond)
+	for _, other := range s.drawSubset(s.listHosts()) {
+		link := drawOne(s, [2]string{node, other}, [2]string{other, node})
+		s.Fabric.SetLinkDelay(link[0], link[1], 0, limit)
+		s.round.slowLinks = append(s.round.slowLinks, link)
 	}
 }
 

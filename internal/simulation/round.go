@@ -20,8 +20,9 @@ const (
 // round is the state of the faults in effect.
 type round struct {
 	// stopped holds the nodes without a process, and blocked the cut directions.
-	stopped map[string]bool
-	blocked map[[2]string]bool
+	stopped   map[string]bool
+	blocked   map[[2]string]bool
+	slowLinks [][2]string
 	// leaderName is the elected coordinator, or empty.
 	leaderName string
 }
@@ -37,7 +38,7 @@ func (s *simulation) runRound() {
 	s.recordEvent("end_faults")
 	s.endFaults()
 	if s.drawChance(3) {
-		s.injectFault(drawOne(s, listFaults()...))
+		s.injectFault(drawOne(s, s.faults...))
 		time.Sleep(s.drawDuration(20*time.Millisecond, time.Second))
 		s.recordEvent("end_faults")
 		s.endFaults()
@@ -49,7 +50,7 @@ func (s *simulation) runRound() {
 
 // runSingleFault requires the cluster to work around one lasting fault.
 func (s *simulation) runSingleFault() {
-	injected := drawOne(s, listFaults()...)
+	injected := drawOne(s, s.faults...)
 	node := s.injectFault(injected)
 	// One copy of everything must be left, and three machines for new writes.
 	hasCopy := len(s.damaged) < maxDamagedCount || s.damaged[node]
@@ -61,7 +62,7 @@ func (s *simulation) runSingleFault() {
 
 func (s *simulation) runOverlappingFaults() {
 	for range 2 + s.random.IntN(maxFaultsPerRound-1) {
-		s.injectFault(drawOne(s, listFaults()...))
+		s.injectFault(drawOne(s, s.faults...))
 		if s.drawChance(4) {
 			s.startNodes()
 		}
@@ -141,6 +142,10 @@ func (s *simulation) startRegionAction() (owner string) {
 func (s *simulation) endFaults() {
 	clear(s.round.blocked)
 	s.Fabric.Heal()
+	for _, link := range s.round.slowLinks {
+		s.Fabric.SetLinkDelay(link[0], link[1], 0, time.Millisecond)
+	}
+	s.round.slowLinks = nil
 	s.metastore.isFaulty.Store(false)
 	s.startNodes()
 	for _, name := range s.serverNames {
@@ -151,17 +156,20 @@ func (s *simulation) endFaults() {
 
 func (s *simulation) startNodes() {
 	for _, name := range s.shuffleNames(s.listAllNodes()) {
-		if !s.round.stopped[name] {
-			continue
-		}
-		delete(s.round.stopped, name)
-		s.recordEvent("start", name)
-		if slices.Contains(s.coordinatorNames, name) {
-			s.StartCoordinator(name)
-		} else {
-			s.restoreDisk(name)
-			s.SpawnServer(name)
+		if s.round.stopped[name] {
+			s.startNode(name)
 		}
 	}
 	s.electLeader()
+}
+
+func (s *simulation) startNode(name string) {
+	delete(s.round.stopped, name)
+	s.recordEvent("start", name)
+	if slices.Contains(s.coordinatorNames, name) {
+		s.StartCoordinator(name)
+	} else {
+		s.restoreDisk(name)
+		s.SpawnServer(name)
+	}
 }

@@ -45,7 +45,7 @@ const (
 	engineBytes = 8 << 20
 	// One run in longRunPeriod stretches its pauses by longRunScale, so that
 	// faults meet garbage collection, repair and the balancer.
-	longRunPeriod, longRunScale = 16, 20
+	longRunPeriod, longRunScale = 12, 20
 	maxDamagedCount             = 2
 	// maxUnavailable is the limit of promise P4.
 	maxUnavailable = 30 * time.Second
@@ -59,6 +59,8 @@ type simulation struct {
 	logger *slog.Logger
 	// timeScale multiplies the pauses of the load and the durations of faults.
 	timeScale time.Duration
+	// faults are the kinds of this run. A small subset makes their combinations likely.
+	faults []fault
 
 	serverNames, coordinatorNames []string
 
@@ -73,6 +75,7 @@ type simulation struct {
 	diskFaultCancels map[string]context.CancelFunc
 	oldDisks         map[string]*vfs.Memory
 	damaged          map[string]bool
+	hasCorruption    bool
 	round            round
 }
 
@@ -104,6 +107,9 @@ func startSimulation(t *testing.T, seed uint64, logOutput io.Writer) *simulation
 	if s.drawChance(longRunPeriod) {
 		s.timeScale = longRunScale
 	}
+	for range drawOne(s, 2, 3, 5, 20) {
+		s.faults = append(s.faults, drawOne(s, listFaults()...))
+	}
 	t.Cleanup(s.tasks.Wait)
 	s.metastore = newMetastoreModel(s.forkRandom(), &s.tasks)
 	flushBytes, maxLogBytes := drawOne[int64](s, 0, 2<<10, 16<<10), drawOne[uint64](s, 0, 8<<10, 64<<10)
@@ -122,7 +128,7 @@ func startSimulation(t *testing.T, seed uint64, logOutput io.Writer) *simulation
 	var err error
 	s.load, err = load.Start(t.Context(), load.Options{
 		Client: s.GetClientConfig(), Table: tableName, Seed: seed,
-		KeyCount: keyCount, WorkerCount: workerCount, ThinkTime: 40 * time.Millisecond * s.timeScale,
+		KeyCount: keyCount, WorkerCount: workerCount, ThinkTime: drawOne[time.Duration](s, 15, 50) * time.Millisecond * s.timeScale,
 	})
 	require.NoError(t, err)
 	return s
