@@ -1,0 +1,43 @@
+//go:build !race
+
+package server_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// The in-memory network allocates for each write, so the requests are pipelined.
+func TestCachedReadAllocatesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Cluster: memcluster.Start(t, memcluster.Options{ServerCount: serverCount}), t: t}
+		f.createTable(f.OpenClient())
+		f.mutateRow(newPut("flushed", "1"))
+		require.NoError(t, f.table.Flush(t.Context()))
+		f.mutateRow(newPut("buffered", "2"))
+
+		const requestCount = 1000
+		connection, results := f.connectToServer(f.findOwner("flushed")), make(chan error, requestCount)
+		onReply := func(_ []byte, err error) { results <- err }
+		measureAllocationsPerRequest := func(method rpc.Method, payload []byte) float64 {
+			return testing.AllocsPerRun(10, func() {
+				for range requestCount {
+					connection.Send(method, payload, onReply)
+				}
+				for range requestCount {
+					require.NoError(t, <-results)
+				}
+			}) / requestCount
+		}
+		for _, key := range []string{"flushed", "buffered", "absent"} {
+			require.Less(t, measureAllocationsPerRequest(wire.MethodGet, encodeGet(f.newTarget(key))), 0.5, "get of %q", key)
+			require.Less(t, measureAllocationsPerRequest(wire.MethodScan, encodeScan(f.newTarget(key), 1)), 0.5, "scan from %q", key)
+		}
+	})
+}
