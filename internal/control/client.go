@@ -51,18 +51,19 @@ func NewClient(pool *rpc.Pool, getAddresses func() []string) *Client {
 // when ctx ends. Successive calls rotate through the coordinators, because one
 // that is cut off from the others answers but learns no changes.
 func (c *Client) PollCatalog(ctx context.Context, sinceVersion int64) (*pb.CatalogDelta, error) {
-	timeout := PollDuration + callTimeout
+	timeout, delay := PollDuration+callTimeout, retryDelay
 	for ctx.Err() == nil {
 		delta, err := callNext(ctx, c, timeout, PollCatalog, &pb.PollCatalogRequest{SinceVersion: sinceVersion})
 		switch {
 		case delta.GetVersion() > sinceVersion:
 			return delta, nil
 		case err == nil:
-			timeout = PollDuration + callTimeout
+			timeout, delay = PollDuration+callTimeout, retryDelay
 		case rpc.GetFailure(err) == rpc.FailureTimeout:
 			timeout = min(2*timeout, maxPollTimeout)
 		default:
-			clock.Sleep(ctx, retryDelay)
+			clock.Sleep(ctx, delay)
+			delay = min(delay+delay/2, PollDuration)
 		}
 	}
 	return nil, ctx.Err()

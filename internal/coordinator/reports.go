@@ -107,7 +107,7 @@ func (r *reportCache) getSample(incarnation uint64) *serverSample {
 }
 
 func (l *leader) getReportInterval() time.Duration {
-	return max(minReportInterval, time.Duration(len(l.tracker.directory.ListServers()))*reportSpacing)
+	return l.tracker.directory.ScaleInterval(minReportInterval, reportSpacing)
 }
 
 // monitorIncarnation polls the reports of a live incarnation until its fence.

@@ -24,7 +24,7 @@ func (s *Store) runCollector() {
 	for {
 		interval := s.config.CollectionInterval
 		if interval == 0 {
-			interval = max(minCollectionInterval, time.Duration(len(s.config.Membership.ListServers()))*collectionIntervalPerServer)
+			interval = s.config.Membership.ScaleInterval(minCollectionInterval, collectionIntervalPerServer)
 		}
 		if !clock.Sleep(s.ctx, interval/2+rand.N(interval)) {
 			return

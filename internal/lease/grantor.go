@@ -34,15 +34,17 @@ type GrantorConfig struct {
 
 // Grantor grants leases from memory, suspects holders and confirms expiries.
 type Grantor struct {
-	config    GrantorConfig
-	processID uint64
-	slot      *pb.GrantorSlot
-	// Encoded replies to a heartbeat.
-	grantReply, fenceReply []byte
-	refreshRequests        chan struct{}
-	workers                sync.WaitGroup
+	config          GrantorConfig
+	processID       uint64
+	slot            *pb.GrantorSlot
+	fenceReply      []byte
+	refreshRequests chan struct{}
+	workers         sync.WaitGroup
 
 	mutex sync.Mutex
+	// timing is scaled to the allow-list, and grantReply encodes it.
+	timing     Timing
+	grantReply []byte
 	// grantees holds the allow-list, and former members until their grants expire.
 	grantees map[uint64]*grantee
 	// pendingRefresh is the next refresh to begin.
@@ -77,7 +79,7 @@ func NewGrantor(config GrantorConfig) *Grantor {
 		config:          config,
 		processID:       rand.Uint64(),
 		slot:            slot,
-		grantReply:      encodeMessage(&pb.Grant{Slot: slot, LeaseNanoseconds: int64(config.Timing.Lease)}),
+		timing:          config.Timing,
 		fenceReply:      encodeMessage(&pb.Grant{Slot: slot}),
 		refreshRequests: make(chan struct{}, 1),
 		grantees:        map[uint64]*grantee{},
@@ -146,7 +148,8 @@ func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) ([]byte, error) {
 	case now.Sub(g.refreshTime) >= g.config.Timing.MembershipTimeout:
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "grantor has not read the metastore for %v", g.config.Timing.MembershipTimeout)
 	}
-	holder.expiry = now.Add(g.config.Timing.Lease)
+	// An earlier grant may be longer, if the cluster has shrunk.
+	holder.expiry = now.Add(max(g.timing.Lease, holder.expiry.Sub(now)))
 	return g.grantReply, nil
 }
 

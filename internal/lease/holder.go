@@ -18,6 +18,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
+const maxReconnectDoublings = 2
+
 // HolderConfig configures a Holder.
 type HolderConfig struct {
 	Incarnation uint64
@@ -36,13 +38,13 @@ type Holder struct {
 	pool   *rpc.Pool
 	origin time.Time // of the durations below
 
-	expiry  atomic.Int64 // written under mutex
-	fenced  chan struct{}
-	stopped chan struct{}
+	expiry   atomic.Int64 // written under mutex
+	interval atomic.Int64 // between heartbeats, from the latest grant
+	fenced   chan struct{}
+	stopped  chan struct{}
 
 	mutex        sync.Mutex
 	slotExpiries map[uint32]time.Duration // nil once fenced
-	lastReplies  map[string]time.Duration // by address
 	renewed      signal
 }
 
@@ -56,9 +58,9 @@ func StartHolder(config HolderConfig) *Holder {
 		fenced:       make(chan struct{}),
 		stopped:      make(chan struct{}),
 		slotExpiries: map[uint32]time.Duration{},
-		lastReplies:  map[string]time.Duration{},
 		renewed:      make(signal),
 	}
+	h.interval.Store(int64(config.Timing.HeartbeatInterval))
 	go h.sendHeartbeats()
 	return h
 }
@@ -132,45 +134,54 @@ func (h *Holder) endLease() {
 func (h *Holder) sendHeartbeats() {
 	defer close(h.stopped)
 	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID})
-	ticker := time.NewTicker(h.config.Timing.HeartbeatInterval)
-	defer ticker.Stop()
+	links := map[string]*grantorLink{}
 	for {
 		for _, address := range h.config.Roster.GetAddresses() {
-			client, sendTime := h.pool.GetClient(address), time.Since(h.origin)
-			if h.expireConnection(address, sendTime) {
-				client.Disconnect()
+			if links[address] == nil {
+				links[address] = &grantorLink{client: h.pool.GetClient(address)}
 			}
-			client.Send(heartbeatMethod, payload, func(reply []byte, err error) {
-				h.handleReply(address, sendTime, reply, err)
-			})
+			h.sendHeartbeat(links[address], payload)
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(time.Duration(h.interval.Load())):
 		case <-h.fenced:
 			return
 		}
 	}
 }
 
-// expireConnection reports whether the connection to address was silent for so
-// long that a new one recovers sooner than its retransmissions.
-func (h *Holder) expireConnection(address string, now time.Duration) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	lastReply, isKnown := h.lastReplies[address]
-	if isKnown && now-lastReply < h.config.Timing.SilenceTimeout {
-		return false
-	}
-	h.lastReplies[address] = now
-	return isKnown
+// grantorLink has at most one heartbeat outstanding, so that an overloaded
+// grantor receives fewer of them, not more.
+type grantorLink struct {
+	client        *rpc.Client
+	isOutstanding atomic.Bool
+	sendTime      time.Duration
+	// reconnectCount counts the reconnections since the last reply.
+	reconnectCount atomic.Int32
 }
 
-func (h *Holder) handleReply(address string, sendTime time.Duration, reply []byte, err error) {
-	if rpc.GetFailure(err) == rpc.FailureNone {
-		h.mutex.Lock()
-		h.lastReplies[address] = time.Since(h.origin)
-		h.mutex.Unlock()
+func (h *Holder) sendHeartbeat(link *grantorLink, payload []byte) {
+	now := time.Since(h.origin)
+	if link.isOutstanding.Swap(true) {
+		// A new connection recovers sooner than the retransmissions of a silent
+		// one. The timeout doubles, because each handshake costs the grantor.
+		if now-link.sendTime >= h.config.Timing.SilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings) {
+			link.reconnectCount.Add(1)
+			link.client.Disconnect()
+		}
+		return
 	}
+	link.sendTime = now
+	link.client.Send(heartbeatMethod, payload, func(reply []byte, err error) {
+		if rpc.GetFailure(err) == rpc.FailureNone {
+			link.reconnectCount.Store(0)
+		}
+		link.isOutstanding.Store(false)
+		h.handleReply(now, reply, err)
+	})
+}
+
+func (h *Holder) handleReply(sendTime time.Duration, reply []byte, err error) {
 	var grant pb.Grant
 	if err != nil || proto.Unmarshal(reply, &grant) != nil {
 		return
@@ -184,6 +195,7 @@ func (h *Holder) handleReply(address string, sendTime time.Duration, reply []byt
 	if h.slotExpiries == nil {
 		return
 	}
+	h.interval.Store(max(grant.HeartbeatIntervalNanoseconds, int64(h.config.Timing.HeartbeatInterval)))
 	slot, duration := grant.Slot.GetIndex(), time.Duration(grant.LeaseNanoseconds)
 	h.slotExpiries[slot] = max(h.slotExpiries[slot], sendTime+duration-duration*driftMarginPercent/100)
 	expiries := slices.Sorted(maps.Values(h.slotExpiries))

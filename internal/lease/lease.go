@@ -20,6 +20,7 @@ package lease
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -44,9 +45,13 @@ const (
 	// pollDuration is the longest that a grantor holds a poll for suspects.
 	pollDuration = 250 * time.Millisecond
 	retryDelay   = 25 * time.Millisecond
+	// With the default timing, heartbeats slow down from 240 servers on, and
+	// reach 600 ms, with a lease of 1.8 s, at 960 (journal/thousand-servers.md).
+	heartbeatRateLimit = 1600
+	maxSlowdown        = 4
 )
 
-// Timing holds the protocol's durations. A zero field selects its default.
+// Timing holds the protocol's durations in a small cluster. A zero field selects its default.
 // Lease and MembershipTimeout must be equal on all coordinators.
 type Timing struct {
 	// Lease is the duration of a grant; 900 ms.
@@ -68,6 +73,22 @@ func (t Timing) applyDefaults() Timing {
 		SilenceTimeout:    cmp.Or(t.SilenceTimeout, 1500*time.Millisecond),
 		MembershipTimeout: cmp.Or(t.MembershipTimeout, 10*time.Second),
 	}
+}
+
+// scaleTo lengthens the durations for holderCount servers, so that a grantor
+// receives at most heartbeatRateLimit heartbeats a second, up to maxSlowdown.
+func (t Timing) scaleTo(holderCount int) Timing {
+	interval := time.Duration(holderCount) * time.Second / heartbeatRateLimit
+	extension := min(max(interval, t.HeartbeatInterval), maxSlowdown*t.HeartbeatInterval) - t.HeartbeatInterval
+	t.HeartbeatInterval += extension
+	t.Lease += 2 * extension
+	t.SilenceTimeout += 2 * extension
+	return t
+}
+
+// getLongestLease bounds the grants of a grantor at any cluster size.
+func (t Timing) getLongestLease() time.Duration {
+	return t.scaleTo(math.MaxInt32).Lease
 }
 
 func getMajority(slot *pb.GrantorSlot) int {

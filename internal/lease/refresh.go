@@ -63,10 +63,12 @@ func (g *Grantor) followMetastore(ctx context.Context) error {
 		return err
 	}
 	for {
+		startTime := time.Now()
 		if err := g.refreshAllowList(ctx); err != nil {
 			return err
 		}
-		clock.Sleep(ctx, minRefreshInterval)
+		// Reading takes at most a quarter of the time, however many ask for it.
+		clock.Sleep(ctx, min(max(minRefreshInterval, 3*time.Since(startTime)), refreshInterval))
 		select {
 		case <-g.refreshRequests:
 		case <-time.After(refreshInterval):
@@ -116,7 +118,7 @@ func (g *Grantor) claimSlot(ctx context.Context) error {
 			return err
 		}
 		if revision != 0 {
-			inheritedDuration = timing.Lease
+			inheritedDuration = timing.getLongestLease()
 			if claim.IsReplacement || claim.PeerAddress != self.PeerAddress || claim.MachineId != self.MachineId {
 				claim.IsReplacement = true
 				inheritedDuration += timing.MembershipTimeout + timing.MembershipTimeout*driftMarginPercent/100
@@ -178,7 +180,10 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 
 func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime time.Time, servers []*pb.Server) {
 	g.mutex.Lock()
-	g.refreshTime = startTime
+	g.refreshTime, g.timing = startTime, g.config.Timing.scaleTo(len(servers))
+	g.grantReply = encodeMessage(&pb.Grant{
+		Slot: g.slot, LeaseNanoseconds: int64(g.timing.Lease), HeartbeatIntervalNanoseconds: int64(g.timing.HeartbeatInterval),
+	})
 	for _, server := range servers {
 		current.live[server.Incarnation] = true
 		if g.grantees[server.Incarnation] == nil {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
@@ -54,6 +55,12 @@ func (d *Directory) GetServer(serverID uint64) *pb.Server {
 		return nil
 	}
 	return servers[index]
+}
+
+// ScaleInterval returns the period of a call that every server makes to the
+// coordinators, so that together they make at most one per spacing.
+func (d *Directory) ScaleInterval(minimum, spacing time.Duration) time.Duration {
+	return max(minimum, time.Duration(len(d.ListServers()))*spacing)
 }
 
 // WatchServers returns a channel that the next SetServers closes. Call it

@@ -61,7 +61,7 @@ const (
 
 	pageEntryCount = 4096
 	minRetryDelay  = 5 * time.Millisecond
-	maxRetryDelay  = 500 * time.Millisecond
+	maxRetryDelay  = time.Second
 )
 
 // KV is a linearizable key-value store. Each call is one attempt, and any error

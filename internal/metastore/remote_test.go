@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/transport/memnet"
@@ -46,7 +47,7 @@ func TestRemoteFailsOverAndFollowsReplacements(t *testing.T) {
 		_, err := remote.ListPage(ctx, &PageRequest{Revision: 1})
 		require.ErrorIs(t, err, ErrCompacted)
 
-		go roster.Follow(ctx, remote)
+		go roster.Follow(ctx, remote, membership.NewDirectory())
 		require.NoError(t, NewStore(kv).SetCoordinator(ctx, []*pb.Coordinator{{Name: "c", PeerAddress: "replacement:1"}}, 0))
 		time.Sleep(2 * rosterRefreshInterval)
 		fabric.CrashHost("healthy")

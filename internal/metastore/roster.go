@@ -7,10 +7,14 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
+	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
-const rosterRefreshInterval = 3 * time.Second
+const (
+	rosterRefreshInterval = 3 * time.Second
+	rosterRefreshSpacing  = 50 * time.Millisecond
+)
 
 // Roster is a node's view of the coordinators. It starts from configured
 // addresses and follows replacements. A stale view costs only availability.
@@ -50,12 +54,12 @@ func (r *Roster) GetAddresses() []string {
 }
 
 // Follow keeps the roster equal to the list stored in kv, until ctx ends.
-func (r *Roster) Follow(ctx context.Context, kv KV) {
+func (r *Roster) Follow(ctx context.Context, kv KV, servers *membership.Directory) {
 	for {
 		if coordinators, err := NewStore(kv).GetCoordinators(ctx); err == nil {
 			r.SetCoordinators(coordinators)
 		}
-		if !clock.Sleep(ctx, rosterRefreshInterval) {
+		if !clock.Sleep(ctx, servers.ScaleInterval(rosterRefreshInterval, rosterRefreshSpacing)) {
 			return
 		}
 	}

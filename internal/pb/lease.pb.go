@@ -144,8 +144,10 @@ type Grant struct {
 	Slot  *GrantorSlot           `protobuf:"bytes,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Counted from when the heartbeat was sent. Zero if the incarnation is fenced.
 	LeaseNanoseconds int64 `protobuf:"varint,2,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Period at which the grantor expects heartbeats.
+	HeartbeatIntervalNanoseconds int64 `protobuf:"varint,3,opt,name=heartbeat_interval_nanoseconds,json=heartbeatIntervalNanoseconds,proto3" json:"heartbeat_interval_nanoseconds,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -188,6 +190,13 @@ func (x *Grant) GetSlot() *GrantorSlot {
 func (x *Grant) GetLeaseNanoseconds() int64 {
 	if x != nil {
 		return x.LeaseNanoseconds
+	}
+	return 0
+}
+
+func (x *Grant) GetHeartbeatIntervalNanoseconds() int64 {
+	if x != nil {
+		return x.HeartbeatIntervalNanoseconds
 	}
 	return 0
 }
@@ -417,10 +426,11 @@ const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\tsurrender\x18\x03 \x01(\bR\tsurrender\"9\n" +
 	"\vGrantorSlot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"b\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xa8\x01\n" +
 	"\x05Grant\x12,\n" +
 	"\x04slot\x18\x01 \x01(\v2\x18.regiondb.v1.GrantorSlotR\x04slot\x12+\n" +
-	"\x11lease_nanoseconds\x18\x02 \x01(\x03R\x10leaseNanoseconds\"5\n" +
+	"\x11lease_nanoseconds\x18\x02 \x01(\x03R\x10leaseNanoseconds\x12D\n" +
+	"\x1eheartbeat_interval_nanoseconds\x18\x03 \x01(\x03R\x1cheartbeatIntervalNanoseconds\"5\n" +
 	"\x0fIncarnationList\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"c\n" +
 	"\x0fSuspicionReport\x12,\n" +

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,6 +34,8 @@ import (
 const (
 	defaultEngineBytes = 512 << 20
 	defaultMaxLogBytes = 256 << 20
+	// catalogPollSpacing lets a burst of changes share one delta in a large cluster.
+	catalogPollSpacing = 300 * time.Microsecond
 )
 
 // Config describes a server process.
@@ -235,7 +238,7 @@ func (s *Server) startTasks(first *incarnation) {
 		cancel()
 		s.tasks.Wait()
 	})
-	s.tasks.Go(func() { s.roster.Follow(ctx, s.metastore.GetKV()) })
+	s.tasks.Go(func() { s.roster.Follow(ctx, s.metastore.GetKV(), s.directory) })
 	s.tasks.Go(func() { s.followCatalog(ctx) })
 	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
 	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })
@@ -274,6 +277,7 @@ func (s *Server) followCatalog(ctx context.Context) {
 		}
 		s.engine.SetCompactionPaused(snapshot.GetSettings().CompactionPaused)
 		s.changed.notifyAll()
+		clock.Sleep(ctx, s.directory.ScaleInterval(0, catalogPollSpacing))
 	}
 }
 

@@ -28,6 +28,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -96,7 +97,7 @@ func (m *Member) Run(ctx context.Context) error {
 	defer m.pool.Close()
 	defer follower.Wait()
 	defer cancel()
-	follower.Go(func() { m.roster.Follow(ctx, m) })
+	follower.Go(func() { m.roster.Follow(ctx, m, membership.NewDirectory()) })
 	for {
 		voter, err := m.passGate(ctx)
 		if err == nil {
