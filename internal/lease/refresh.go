@@ -118,7 +118,10 @@ func (g *Grantor) claimSlot(ctx context.Context) error {
 			return err
 		}
 		if revision != 0 {
-			inheritedDuration = timing.getLongestLease()
+			inheritedDuration = timing.Lease
+			if claim.HasScaledLeases {
+				inheritedDuration = timing.getLongestLease()
+			}
 			if claim.IsReplacement || claim.PeerAddress != self.PeerAddress || claim.MachineId != self.MachineId {
 				claim.IsReplacement = true
 				inheritedDuration += timing.MembershipTimeout + timing.MembershipTimeout*driftMarginPercent/100
@@ -170,7 +173,14 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	if claim.ProcessId != g.processID {
 		return fmt.Errorf("a process at %s claimed the slot", claim.PeerAddress)
 	}
-	g.applyRefresh(ctx, current, startTime, servers)
+	timing := g.config.Timing.scaleTo(len(servers))
+	if timing != g.config.Timing && !claim.HasScaledLeases {
+		// A successor must know of longer leases before one is granted.
+		g.applyRefresh(ctx, current, startTime, servers, g.config.Timing)
+		claim.HasScaledLeases = true
+		return g.writeClaim(ctx, claim, revision)
+	}
+	g.applyRefresh(ctx, current, startTime, servers, timing)
 	if claim.IsReplacement && time.Now().After(g.inheritedExpiry) {
 		claim.IsReplacement = false
 		return g.writeClaim(ctx, claim, revision)
@@ -178,9 +188,9 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	return nil
 }
 
-func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime time.Time, servers []*pb.Server) {
+func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime time.Time, servers []*pb.Server, timing Timing) {
 	g.mutex.Lock()
-	g.refreshTime, g.timing = startTime, g.config.Timing.scaleTo(len(servers))
+	g.refreshTime, g.timing = startTime, timing
 	g.grantReply = encodeMessage(&pb.Grant{
 		Slot: g.slot, LeaseNanoseconds: int64(g.timing.Lease), HeartbeatIntervalNanoseconds: int64(g.timing.HeartbeatInterval),
 	})

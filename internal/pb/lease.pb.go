@@ -352,8 +352,10 @@ type SlotClaim struct {
 	MachineId   string                 `protobuf:"bytes,3,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
 	// Set while grants by a process on another machine may be unexpired.
 	IsReplacement bool `protobuf:"varint,4,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set before the slot first grants the longer leases of a large cluster.
+	HasScaledLeases bool `protobuf:"varint,5,opt,name=has_scaled_leases,json=hasScaledLeases,proto3" json:"has_scaled_leases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SlotClaim) Reset() {
@@ -414,6 +416,13 @@ func (x *SlotClaim) GetIsReplacement() bool {
 	return false
 }
 
+func (x *SlotClaim) GetHasScaledLeases() bool {
+	if x != nil {
+		return x.HasScaledLeases
+	}
+	return false
+}
+
 var File_regiondb_v1_lease_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_lease_proto_rawDesc = "" +
@@ -438,14 +447,15 @@ const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\"0\n" +
 	"\x0fProcessIdentity\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x01 \x01(\x06R\tprocessId\"\x93\x01\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\"\xbf\x01\n" +
 	"\tSlotClaim\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18\x03 \x01(\tR\tmachineId\x12%\n" +
-	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacementB-Z+github.com/kobalt-grid/regiondb/internal/pbb\x06proto3"
+	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\x12*\n" +
+	"\x11has_scaled_leases\x18\x05 \x01(\bR\x0fhasScaledLeasesB-Z+github.com/kobalt-grid/regiondb/internal/pbb\x06proto3"
 
 var (
 	file_regiondb_v1_lease_proto_rawDescOnce sync.Once
