@@ -176,6 +176,24 @@ func TestRestartedGrantorWaitsForItsEarlierGrants(t *testing.T) {
 	})
 }
 
+func TestRestartedGrantorWaitsForTheLongerLeasesOfALargeCluster(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		for index := range 1000 {
+			_, err := c.store.RegisterServer(c.Context(), &pb.Server{Name: fmt.Sprint("idle", index), PeerAddress: "idle:1"})
+			require.NoError(c, err)
+		}
+		server := c.startValidServer("s")
+		time.Sleep(time.Second)
+		c.restrictToSlotZero()
+		c.killProcess("c0")
+		c.fabric.Block("s", "c0")
+		c.startGrantor(0, "c0")
+		require.Equal(c, int64(maxSlowdown*timing.HeartbeatInterval), server.interval.Load())
+		require.GreaterOrEqual(c, c.expireServer(server), 2*timing.Lease)
+		require.False(c, server.IsValid())
+	})
+}
+
 func TestRestartedGrantorDoesNotGrantToAFencedIncarnation(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
