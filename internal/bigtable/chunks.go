@@ -1,6 +1,8 @@
 package bigtable
 
 import (
+	"encoding/binary"
+	"slices"
 	"strings"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
@@ -22,6 +24,7 @@ const (
 	maxRowBytes = 255 << 20
 	// maxChunkOverheadBytes bounds the tags, lengths and numbers of a chunk.
 	maxChunkOverheadBytes = 48
+	maxOneByteVarint      = 127
 )
 
 // The tags of ReadRowsResponse.chunks and of the fields of a CellChunk. Encoding
@@ -44,6 +47,9 @@ type chunkWriter struct {
 	stream bigtablepb.Bigtable_ReadRowsServer
 	// chunks is the encoding of the next message.
 	chunks []byte
+	// timestampField encodes timestamp, which most cells of a row share.
+	timestamp      int64
+	timestampField []byte
 }
 
 // writeRow adds a row of at least one cell. A row spans messages only if it is
@@ -97,7 +103,7 @@ func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start,
 	bodyOffset := len(chunks)
 	if start == 0 {
 		if index == 0 {
-			chunks = protowire.AppendBytes(append(chunks, rowKeyTag), key)
+			chunks = appendField(chunks, rowKeyTag, key)
 		}
 		isNewFamily := index == 0 || string(cell.Family) != string(cells[index-1].Family)
 		if isNewFamily {
@@ -106,31 +112,38 @@ func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start,
 		if isNewFamily || string(cell.Qualifier) != string(cells[index-1].Qualifier) {
 			chunks = appendWrapped(chunks, qualifierTag, cell.Qualifier)
 		}
-		chunks = protowire.AppendVarint(append(chunks, timestampTag), uint64(cell.Timestamp))
+		if cell.Timestamp != w.timestamp { // A field that is absent means zero.
+			w.timestamp, w.timestampField = cell.Timestamp, protowire.AppendVarint(append(w.timestampField[:0], timestampTag), uint64(cell.Timestamp))
+		}
+		chunks = append(chunks, w.timestampField...)
 		if cell.Label != "" {
 			chunks = protowire.AppendString(append(chunks, labelTag), cell.Label)
 		}
 	}
-	chunks = protowire.AppendBytes(append(chunks, valueTag), cell.Value[start:end])
+	chunks = appendField(chunks, valueTag, cell.Value[start:end])
 	if end < len(cell.Value) {
 		chunks = protowire.AppendVarint(append(chunks, valueSizeTag), uint64(len(cell.Value)))
 	} else if index == len(cells)-1 {
 		chunks = append(chunks, commitTag, 1)
 	}
 	// One byte is reserved for the length. A longer one moves the body.
-	bodyLength := len(chunks) - bodyOffset
-	if shift := protowire.SizeVarint(uint64(bodyLength)) - 1; shift > 0 {
-		chunks = append(chunks, make([]byte, shift)...)
-		copy(chunks[bodyOffset+shift:], chunks[bodyOffset:])
+	bodyLength := uint64(len(chunks) - bodyOffset)
+	if bodyLength > maxOneByteVarint {
+		chunks = slices.Insert(chunks, bodyOffset, make([]byte, protowire.SizeVarint(bodyLength)-1)...)
 	}
-	protowire.AppendVarint(chunks[:bodyOffset-1], uint64(bodyLength))
+	binary.PutUvarint(chunks[bodyOffset-1:], bodyLength)
 	w.chunks = chunks
 }
 
 // appendWrapped appends a field of type StringValue or BytesValue.
 func appendWrapped(buffer []byte, tag byte, value []byte) []byte {
-	buffer = protowire.AppendVarint(append(buffer, tag), uint64(1+protowire.SizeBytes(len(value))))
-	return protowire.AppendBytes(append(buffer, wrappedTag), value)
+	buffer = binary.AppendUvarint(append(buffer, tag), uint64(1+protowire.SizeBytes(len(value))))
+	return appendField(buffer, wrappedTag, value)
+}
+
+// appendField is small enough to be inlined, unlike protowire.AppendBytes.
+func appendField(buffer []byte, tag byte, value []byte) []byte {
+	return append(binary.AppendUvarint(append(buffer, tag), uint64(len(value))), value...)
 }
 
 func (w *chunkWriter) flushChunks() error {

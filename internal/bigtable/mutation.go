@@ -27,19 +27,20 @@ type rowWrite interface {
 	GetIdempotency() *bigtablepb.Idempotency
 }
 
-func (t openedTable) convertWrite(write rowWrite) (*client.Mutation, error) {
+// convertWrite overwrites mutation.
+func (t openedTable) convertWrite(write rowWrite, mutation *client.Mutation) error {
 	if len(write.GetMutations()) == 0 {
-		return nil, newInvalidError("row %.64q has no mutations", write.GetRowKey())
+		return newInvalidError("row %.64q has no mutations", write.GetRowKey())
 	}
-	mutation := client.NewMutation(write.GetRowKey())
+	mutation.Reset(write.GetRowKey())
 	if idempotency := write.GetIdempotency(); len(idempotency.GetToken()) > 0 {
 		id, err := deriveRequestID(write.GetRowKey(), idempotency)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		mutation.WithRequestID(id)
 	}
-	return mutation, t.addOperations(mutation, write.GetMutations())
+	return t.addOperations(mutation, write.GetMutations())
 }
 
 // deriveRequestID includes the key, because a token's scope is a row and an id's

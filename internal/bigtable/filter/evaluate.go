@@ -31,9 +31,11 @@ type Evaluator struct {
 // FilterRow returns the cells of a row that was read with plan.Selection. They
 // are valid as long as stored is, and until the next call.
 func (e *Evaluator) FilterRow(plan *Plan, stored client.Row) ([]Cell, error) {
-	*e = Evaluator{key: stored.Key, cells: e.cells[:0], sunkCells: e.sunkCells[:0], maxCellCount: len(stored.Cells) + maxExtraCellCount}
-	for index := range stored.Cells {
-		e.cells = append(e.cells, Cell{Cell: stored.Cells[index]})
+	cellCount := len(stored.Cells)
+	e.key, e.maxCellCount, e.isTooLarge = stored.Key, cellCount+maxExtraCellCount, false
+	e.cells, e.sunkCells = slices.Grow(e.cells[:0], cellCount)[:cellCount], e.sunkCells[:0]
+	for index := range e.cells {
+		e.cells[index].Cell, e.cells[index].Label = stored.Cells[index], ""
 	}
 	cells := e.runChain(plan.remainder, e.cells)
 	if len(e.sunkCells) > 0 {
