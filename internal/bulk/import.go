@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	importShardCount = 16
+	importSenderCount = 8
 	// precheckBytes is the size of the largest input that is checked completely
 	// before its first row is written.
 	precheckBytes = 8 << 20
@@ -101,7 +101,7 @@ func Import(ctx context.Context, table *client.Table, source io.Reader, options 
 		}
 		job.options.ReportWarning = func(string) {}
 	}
-	writer := startRowWriter(ctx, table, importShardCount)
+	writer := startRowWriter(ctx, table, importSenderCount)
 	result, err := job.copyRows(input, writer.writeRow)
 	if writeErr := writer.close(); writeErr != nil || (err != nil && ctx.Err() != nil) {
 		return ImportResult{}, fmt.Errorf("%w; the import is incomplete, run it again", cmp.Or(writeErr, err))

@@ -46,17 +46,13 @@ func (w *partWriter) writeRow(next client.Row) error {
 		w.lastKey = append(w.lastKey[:0], next.Key...)
 		w.summary.RowCount++
 	}
-	for cells := range splitCells(next.Cells) {
-		w.block = binary.AppendUvarint(row.AppendBytes(w.block, next.Key), uint64(len(cells)))
-		for index := range cells {
-			cell := &cells[index]
-			familyIndex := slices.IndexFunc(w.families, func(family manifestFamily) bool { return family.Name == string(cell.Family) })
-			if familyIndex < 0 {
-				return errSchemaChanged
-			}
-			w.block = row.AppendBytes(binary.AppendUvarint(w.block, uint64(familyIndex)), cell.Qualifier)
-			w.block = row.AppendBytes(binary.AppendUvarint(w.block, uint64(cell.Timestamp)), cell.Value)
+	for index := range next.Cells {
+		if !slices.ContainsFunc(w.families, func(family manifestFamily) bool { return family.Name == string(next.Cells[index].Family) }) {
+			return errSchemaChanged
 		}
+	}
+	for cells := range splitCells(next.Cells) {
+		w.block = appendRecord(w.block, next.Key, cells)
 		if len(w.block) >= targetBlockBytes {
 			if err := w.flushBlock(); err != nil {
 				return err
@@ -88,7 +84,6 @@ func (w *partWriter) finishPart() (partSummary, error) {
 
 // partReader decodes what a partWriter wrote.
 type partReader struct {
-	families     [][]byte
 	decompressor *zstd.Decoder
 	// visitRow receives only rows of blocks whose checksum matched. It must not
 	// retain them.
@@ -97,7 +92,7 @@ type partReader struct {
 
 	rowCount int64
 	lastKey  []byte
-	cells    []client.Cell
+	decoded  client.Row
 }
 
 // readPart visits the rows of source, and returns the summary of what it read.
@@ -133,29 +128,15 @@ func (r *partReader) readPart(source io.Reader) (summary partSummary, _ error) {
 	}
 }
 
-func (r *partReader) visitBlock(block []byte) error {
-	for decoder := row.NewDecoder(block); !decoder.IsEmpty(); {
-		key, cellCount := decoder.ReadBytes(), decoder.ReadCount()
-		if cellCount > row.MaxOperationCount {
-			return fmt.Errorf("%w: row %.64q has %d cells in one record", client.ErrCorrupt, key, cellCount)
-		}
-		r.cells = r.cells[:0]
-		for range cellCount {
-			familyIndex := decoder.ReadUvarint()
-			if familyIndex >= uint64(len(r.families)) {
-				return fmt.Errorf("%w: row %.64q has family index %d of %d", client.ErrCorrupt, key, familyIndex, len(r.families))
-			}
-			r.cells = append(r.cells, client.Cell{
-				Family: r.families[familyIndex], Qualifier: decoder.ReadBytes(), Timestamp: decoder.ReadInt64(), Value: decoder.ReadBytes(),
-			})
-		}
-		if _, err := decoder.GetRest("backup record"); err != nil {
+func (r *partReader) visitBlock(block []byte) (err error) {
+	for len(block) > 0 {
+		if block, err = decodeRecord(block, &r.decoded); err != nil {
 			return fmt.Errorf("%w: %w", client.ErrCorrupt, err)
 		}
-		if !bytes.Equal(key, r.lastKey) {
-			r.lastKey, r.rowCount = append(r.lastKey[:0], key...), r.rowCount+1
+		if !bytes.Equal(r.decoded.Key, r.lastKey) {
+			r.lastKey, r.rowCount = append(r.lastKey[:0], r.decoded.Key...), r.rowCount+1
 		}
-		if err := r.visitRow(client.Row{Key: key, Cells: r.cells}); err != nil {
+		if err := r.visitRow(r.decoded); err != nil {
 			return err
 		}
 	}

@@ -16,8 +16,8 @@ import (
 const (
 	// restoreAttribute marks a table from its creation until its last row is written.
 	restoreAttribute = "regiondb.restore_incomplete"
-	// restoreShardCount is shared among the parts that are written at once.
-	restoreShardCount = 16
+	// restoreSenderCount is shared among the parts that are written at once.
+	restoreSenderCount = 16
 )
 
 // IsRestoreIncomplete reports whether a restore into the table is running or was
@@ -52,9 +52,6 @@ func visitPart(directory string, manifest *Manifest, index int, progress *Progre
 	}
 	defer decompressor.Close()
 	reader := partReader{decompressor: decompressor, visitRow: visitRow, progress: progress}
-	for _, family := range manifest.Families {
-		reader.families = append(reader.families, []byte(family.Name))
-	}
 	summary, err := reader.readPart(file)
 	if expected := manifest.Parts[index]; err == nil && summary != expected {
 		err = fmt.Errorf("%w: checksum mismatch: found %+v, expected %+v", client.ErrCorrupt, summary, expected)
@@ -92,7 +89,7 @@ func Restore(ctx context.Context, cluster *client.Client, tableName, directory s
 		return nil, err
 	}
 	err = forEachPart(ctx, len(manifest.Parts), func(ctx context.Context, index int) error {
-		writer := startRowWriter(ctx, table, restoreShardCount/min(len(manifest.Parts), partConcurrency))
+		writer := startRowWriter(ctx, table, restoreSenderCount/min(len(manifest.Parts), partConcurrency))
 		err := visitPart(directory, manifest, index, progress, writer.writeRow)
 		return cmp.Or(writer.close(), err)
 	})

@@ -1,12 +1,10 @@
 package bulk
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"fmt"
-	"hash/maphash"
-	"iter"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,133 +12,164 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
-// A batch is sent when it reaches either limit.
 const (
-	maxBatchRowCount = 1000
-	maxBatchBytes    = 1 << 20
+	runBytesPerSender = 2 << 20
+	maxBatchRowCount  = 1000
+	// maxBatchBytes is small enough that the records of a batch fit one mutation.
+	maxBatchBytes = 256 << 10
+	// runCount has one run for each stage: filling, sorting and sending.
+	runCount = 3
 )
 
-// cellOverheadBytes approximates the memory of an operation without its data.
-const cellOverheadBytes = 100
-
-// batch owns the memory of its mutations.
-type batch struct {
-	mutations []*client.Mutation
-	data      []byte
+// run is a buffer of records, which are sorted before they are sent. Memtables
+// insert sorted rows faster; see journal/bulk-import.md.
+type run struct {
+	data    []byte
+	records []recordSpan
 }
 
-func (b *batch) copyBytes(value []byte) []byte {
-	b.data = append(b.data, value...)
-	return b.data[len(b.data)-len(value):]
+// recordSpan is the offsets of a record in run.data.
+type recordSpan struct{ start, end uint32 }
+
+func (r *run) getRecord(span recordSpan) []byte { return r.data[span.start:span.end] }
+
+func (r *run) getKey(span recordSpan) []byte { return row.GetRecordKey(r.getRecord(span)) }
+
+// sortRecords keeps the records of one key in input order.
+func (r *run) sortRecords() {
+	slices.SortFunc(r.records, func(a, b recordSpan) int {
+		return cmp.Or(bytes.Compare(r.getKey(a), r.getKey(b)), cmp.Compare(a.start, b.start))
+	})
 }
 
-// addMutation reuses the mutation that an earlier use of the batch left at its index.
-func (b *batch) addMutation(key []byte, cells []client.Cell) {
-	index := len(b.mutations)
-	b.mutations = slices.Grow(b.mutations, 1)[:index+1]
-	if b.mutations[index] == nil {
-		b.mutations[index] = client.NewMutation(nil)
-	}
-	mutation := b.mutations[index].Reset(b.copyBytes(key))
-	for index := range cells {
-		cell := &cells[index]
-		mutation.SetAt(string(cell.Family), string(cell.Qualifier), cell.Timestamp, b.copyBytes(cell.Value))
-	}
-}
-
-// shard is the write queue of the keys with one hash value.
-type shard struct {
-	pending   *batch
-	byteCount int
-	batches   chan *batch
-}
-
-// rowWriter writes rows in parallel batches. A key always maps to the same
-// shard, and a shard has one batch in flight, so the writes of a key stay in order.
+// rowWriter writes rows in sorted runs. The writes of a key stay in order,
+// because a run begins after the previous one is acknowledged, and within a run
+// one sender has all records of a key.
 type rowWriter struct {
-	ctx    context.Context
-	group  *errgroup.Group
-	seed   maphash.Seed
-	shards []shard
-	pool   sync.Pool
+	ctx      context.Context
+	group    *errgroup.Group
+	runBytes int
+	pending  *run
+	// The runs circulate through these channels, which can each hold all of them.
+	filledRuns, sortedRuns, emptyRuns chan *run
 }
 
 // startRowWriter returns a writer that the caller must close.
-func startRowWriter(ctx context.Context, table *client.Table, shardCount int) *rowWriter {
-	w := &rowWriter{seed: maphash.MakeSeed(), shards: make([]shard, shardCount)}
-	w.group, w.ctx = errgroup.WithContext(ctx)
-	w.pool.New = func() any { return &batch{} }
-	for index := range w.shards {
-		batches := make(chan *batch)
-		w.shards[index] = shard{pending: &batch{}, batches: batches}
-		w.group.Go(func() error {
-			for next := range batches {
-				if _, err := table.MutateBatch(w.ctx, next.mutations); err != nil {
-					return fmt.Errorf("write batch: %w", err)
-				}
-				next.mutations, next.data = next.mutations[:0], next.data[:0]
-				w.pool.Put(next)
-			}
-			return nil
-		})
+func startRowWriter(ctx context.Context, table *client.Table, senderCount int) *rowWriter {
+	w := &rowWriter{
+		runBytes: senderCount * runBytesPerSender, pending: &run{},
+		filledRuns: make(chan *run, runCount), sortedRuns: make(chan *run, runCount), emptyRuns: make(chan *run, runCount),
 	}
+	for range runCount - 1 {
+		w.emptyRuns <- &run{}
+	}
+	w.group, w.ctx = errgroup.WithContext(ctx)
+	w.group.Go(func() error {
+		defer close(w.sortedRuns)
+		for next := range w.filledRuns {
+			next.sortRecords()
+			w.sortedRuns <- next
+		}
+		return nil
+	})
+	w.group.Go(func() error {
+		senders := make([]batchSender, senderCount)
+		for next := range w.sortedRuns {
+			if err := sendRun(w.ctx, table, next, senders); err != nil {
+				return err
+			}
+			next.data, next.records = next.data[:0], next.records[:0]
+			w.emptyRuns <- next
+		}
+		return nil
+	})
 	return w
 }
 
-// writeRow copies source into a batch. It fails after any batch has failed.
+// writeRow copies source into a run. It fails some time after a write has failed.
 func (w *rowWriter) writeRow(source client.Row) error {
-	target := &w.shards[maphash.Bytes(w.seed, source.Key)%uint64(len(w.shards))]
-	for cells, byteCount := range splitCells(source.Cells) {
-		target.pending.addMutation(source.Key, cells)
-		target.byteCount += len(source.Key) + byteCount + len(cells)*cellOverheadBytes
-		if len(target.pending.mutations) == maxBatchRowCount || target.byteCount >= maxBatchBytes {
-			if err := w.sendBatch(target); err != nil {
-				return err
+	for cells := range splitCells(source.Cells) {
+		if len(w.pending.data) >= w.runBytes {
+			select {
+			case next := <-w.emptyRuns:
+				w.filledRuns <- w.pending
+				w.pending = next
+			case <-w.ctx.Done():
+				return context.Cause(w.ctx)
 			}
 		}
+		start := len(w.pending.data)
+		w.pending.data = appendRecord(w.pending.data, source.Key, cells)
+		w.pending.records = append(w.pending.records, recordSpan{uint32(start), uint32(len(w.pending.data))})
 	}
 	return nil
 }
 
-func (w *rowWriter) sendBatch(source *shard) error {
-	select {
-	case source.batches <- source.pending:
-		source.pending, source.byteCount = w.pool.Get().(*batch), 0
-		return nil
-	case <-w.ctx.Done():
-		return context.Cause(w.ctx)
-	}
+// close returns nil if every row that writeRow accepted is acknowledged.
+func (w *rowWriter) close() error {
+	w.filledRuns <- w.pending
+	close(w.filledRuns)
+	return w.group.Wait()
 }
 
-// close returns nil if every row given to writeRow is acknowledged.
-func (w *rowWriter) close() (err error) {
-	for index := range w.shards {
-		if source := &w.shards[index]; err == nil && len(source.pending.mutations) > 0 {
-			err = w.sendBatch(source)
+// sendRun gives each sender one key range of a sorted run.
+func sendRun(ctx context.Context, table *client.Table, source *run, senders []batchSender) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, remaining := 0, source.records; len(remaining) > 0; index++ {
+		end := max(len(remaining)/(len(senders)-index), 1)
+		for end < len(remaining) && bytes.Equal(source.getKey(remaining[end-1]), source.getKey(remaining[end])) {
+			end++
 		}
-		close(w.shards[index].batches)
-	}
-	if batchErr := w.group.Wait(); batchErr != nil {
-		return batchErr
-	}
-	return err
-}
-
-// splitCells yields consecutive groups of cells that each fit one mutation, with
-// their sizes in bytes.
-func splitCells(cells []client.Cell) iter.Seq2[[]client.Cell, int] {
-	return func(yield func([]client.Cell, int) bool) {
-		start, byteCount := 0, 0
-		for index := range cells {
-			cellBytes := len(cells[index].Family) + len(cells[index].Qualifier) + len(cells[index].Value)
-			if index-start == row.MaxOperationCount || byteCount+cellBytes > row.MaxMutationBytes {
-				if !yield(cells[start:index], byteCount) {
-					return
+		records := remaining[:end]
+		remaining = remaining[end:]
+		group.Go(func() (err error) {
+			for len(records) > 0 && err == nil {
+				if records, err = senders[index].buildBatch(source, records); err == nil {
+					_, err = table.MutateBatch(ctx, senders[index].mutations)
 				}
-				start, byteCount = index, 0
 			}
-			byteCount += cellBytes
-		}
-		yield(cells[start:], byteCount)
+			return err
+		})
 	}
+	return group.Wait()
+}
+
+// batchSender is the reusable memory of one sequence of batches.
+type batchSender struct {
+	mutations []*client.Mutation
+	decoded   client.Row
+}
+
+// buildBatch sets mutations from the first records, and returns the others.
+// Records of one key share a mutation, which saves a round trip for each.
+func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpan, error) {
+	s.mutations = s.mutations[:0]
+	var mutation *client.Mutation
+	for byteCount := 0; len(records) > 0 && len(s.mutations) < maxBatchRowCount; records = records[1:] {
+		record, previousKey := source.getRecord(records[0]), s.decoded.Key
+		if byteCount += len(record); byteCount > maxBatchBytes && mutation != nil {
+			break
+		}
+		if _, err := decodeRecord(record, &s.decoded); err != nil {
+			return nil, err
+		}
+		if mutation == nil || !bytes.Equal(s.decoded.Key, previousKey) {
+			mutation = s.addMutation(s.decoded.Key)
+		}
+		for index := range s.decoded.Cells {
+			cell := &s.decoded.Cells[index]
+			mutation.SetAt(string(cell.Family), string(cell.Qualifier), cell.Timestamp, cell.Value)
+		}
+	}
+	return records, nil
+}
+
+// addMutation reuses the mutation that an earlier batch left at the next index.
+func (s *batchSender) addMutation(key []byte) *client.Mutation {
+	index := len(s.mutations)
+	s.mutations = slices.Grow(s.mutations, 1)[:index+1]
+	if s.mutations[index] == nil {
+		s.mutations[index] = client.NewMutation(nil)
+	}
+	return s.mutations[index].Reset(key)
 }

@@ -62,7 +62,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		for _, name := range slices.Sorted(maps.Keys(manifest.Grants)) {
 			if right := manifest.Grants[name]; !*shouldGrant {
-				command.PrintErrf("not granted without --grants: regiondb table grant %s %q %s\n", arguments[0], name, right)
+				fmt.Fprintf(command.ErrOrStderr(), "not granted without --grants: regiondb table grant %s %q %s\n", arguments[0], name, right)
 			} else if err := run.client.Table(arguments[0]).Grant(run.ctx, name, right); err != nil {
 				return err
 			}

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func checkBulkCommands(t *testing.T) {
+	directory := t.TempDir()
+	requireSuccess(t, "table create readings --family m")
+	requireSuccess(t, "table create imported --family m")
+	input := writeTemporaryFile(t, "Meter ID;Time;note\r\n42;15.03.2024 14:30;=1+1\r\nTotal;;1\r\n")
+	importCommand := "import readings " + input + " --key {meter_id:10}#{time:unix}"
+	requireFailure(t, importCommand, "line 3")
+	requireFailure(t, importCommand+" --skip-bad-lines --dry-run", "checked 1 rows")
+	require.Empty(t, requireSuccess(t, "scan readings"))
+	requireFailure(t, importCommand+" --skip-bad-lines", "bad lines skipped: 1")
+	requireFailure(t, "import absent "+input, "regiondb table create absent")
+	require.Equal(t, "key,m:note\n0000000042#1710513000,'=1+1\n", requireSuccess(t, "export readings --format csv"))
+	require.Empty(t, requireSuccess(t, "export readings --prefix 1"))
+
+	expectedLines := requireSuccess(t, "scan readings --json")
+	require.Equal(t, expectedLines, requireSuccess(t, "export readings"))
+	exported := filepath.Join(directory, "rows.jsonl.gz")
+	requireSuccess(t, "export readings "+exported)
+	requireFailure(t, "export absent "+exported, "table not found")
+	file, err := os.Open(exported)
+	require.NoError(t, err)
+	defer file.Close()
+	root := NewRootCommand()
+	root.SetArgs(strings.Fields("import imported -"))
+	root.SetIn(file)
+	require.NoError(t, root.ExecuteContext(t.Context()))
+	require.Equal(t, expectedLines, requireSuccess(t, "scan imported --json"))
+
+	backup := filepath.Join(directory, "backup")
+	requireSuccess(t, "table grant readings billing read")
+	requireSuccess(t, "backup readings "+backup)
+	requireSuccess(t, "restore restored --dry-run "+backup)
+	requireSuccess(t, "restore restored --grants "+backup)
+	require.Equal(t, expectedLines, requireSuccess(t, "scan restored --json"))
+	require.Regexp(t, "restored .* billing=read", requireSuccess(t, "table list"))
+}
