@@ -86,6 +86,9 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []int32{int32(codes.InvalidArgument), 0, int32(codes.InvalidArgument)}, entryCodes)
 
+		require.EqualValues(t, maxBatchBytes, f.adapter.batchBytes.Add(maxBatchBytes))
+		_, err = f.mutateRows(t.Context(), fmt.Sprintf(`entries { row_key: "k1" %s }`, validMutation))
+		requireStatus(t, codes.Unavailable, "overloaded", err)
 		f.adapter.callCount.Add(maxCallCount)
 		requireStatus(t, codes.Unavailable, "overloaded", f.mutateRow(t.Context(), "k1", validMutation))
 	})

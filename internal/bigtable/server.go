@@ -68,8 +68,9 @@ type Server struct {
 	cluster   *client.Client
 	logger    *slog.Logger
 	rpcServer *grpc.Server
-	callCount atomic.Int64
 	serving   sync.WaitGroup
+	// callCount and batchBytes are of the calls in progress.
+	callCount, batchBytes atomic.Int64
 }
 
 // dataService and adminService answer each method that they do not define with

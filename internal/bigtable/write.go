@@ -20,6 +20,11 @@ import (
 )
 
 const (
+	// maxBatchBytes bounds the memory of the MutateRows calls in progress, which
+	// accumulate during a failover.
+	maxBatchBytes = 256 << 20
+	// operationOverheadBytes estimates the memory of a decoded and a native operation.
+	operationOverheadBytes = 400
 	// entriesPerMessage keeps a message of failed entries under 4 MiB.
 	entriesPerMessage = 2000
 	// A check-and-mutate whose row changes between its read and its write tries
@@ -55,12 +60,13 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 	if err != nil {
 		return err
 	}
-	operationCount := 0
-	for _, entry := range request.Entries {
-		operationCount += max(len(entry.Mutations), 1)
-	}
+	operationCount, sizeBytes := measureBatch(request.Entries)
 	if operationCount == 0 || operationCount > row.MaxOperationCount {
 		return newInvalidError("request has %d mutations, expected 1 to %d", operationCount, row.MaxOperationCount)
+	}
+	defer s.batchBytes.Add(-sizeBytes)
+	if s.batchBytes.Add(sizeBytes) > maxBatchBytes {
+		return status.Errorf(codes.Unavailable, "server is overloaded: MutateRows calls in progress hold over %d bytes", maxBatchBytes)
 	}
 	outcomes, success := make([]*bigtablepb.MutateRowsResponse_Entry, len(request.Entries)), &statuspb.Status{}
 	setOutcome := func(index int, err error) {
@@ -87,6 +93,18 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 		}
 	}
 	return nil
+}
+
+// measureBatch counts an entry without mutations as one operation.
+func measureBatch(entries []*bigtablepb.MutateRowsRequest_Entry) (operationCount int, sizeBytes int64) {
+	for _, entry := range entries {
+		operationCount += max(len(entry.Mutations), 1)
+		sizeBytes += int64(len(entry.RowKey))
+		for _, operation := range entry.Mutations {
+			sizeBytes += int64(len(operation.GetSetCell().GetColumnQualifier()) + len(operation.GetSetCell().GetValue()))
+		}
+	}
+	return operationCount, sizeBytes + int64(operationCount)*operationOverheadBytes
 }
 
 // CheckAndMutateRow applies one of two lists of mutations, atomically with the

@@ -292,8 +292,7 @@ func (s *bigtableStore) compareAndSet(ctx context.Context, write Write) (reply R
 		request.FalseMutations = set
 	} else {
 		request.TrueMutations = set
-		pattern := []byte(regexp.QuoteMeta(string(padValue(write.Expected))))
-		filters = append(filters, &bigtablepb.RowFilter{Filter: &bigtablepb.RowFilter_ValueRegexFilter{ValueRegexFilter: pattern}})
+		filters = append(filters, buildValueFilter(write.Expected))
 	}
 	request.PredicateFilter = &bigtablepb.RowFilter{Filter: &bigtablepb.RowFilter_Chain_{Chain: &bigtablepb.RowFilter_Chain{Filters: filters}}}
 	reply.Err = s.repeatAttempts(ctx, true, false, func(ctx context.Context, stub bigtablepb.BigtableClient, options ...grpc.CallOption) error {
@@ -302,6 +301,16 @@ func (s *bigtableStore) compareAndSet(ctx context.Context, write Write) (reply R
 		return err
 	})
 	return reply
+}
+
+// buildValueFilter matches the stored form of value. A long one would exceed the
+// size limit of a filter, and is identified by the part before its padding.
+func buildValueFilter(value string) *bigtablepb.RowFilter {
+	pattern := regexp.QuoteMeta(string(padValue(value)))
+	if len(pattern) > longPaddingBytes {
+		pattern = regexp.QuoteMeta(value+paddingSeparator) + `\C*`
+	}
+	return &bigtablepb.RowFilter{Filter: &bigtablepb.RowFilter_ValueRegexFilter{ValueRegexFilter: []byte(pattern)}}
 }
 
 // buildEntry gives an unconditional write a token, half of them a start time.
