@@ -3,11 +3,11 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/verify/load"
 )
 
 const (
@@ -115,6 +115,7 @@ func (s *simulation) awaitTrigger() (busyServer string) {
 // may fail.
 func (s *simulation) startRegionAction() (owner string) {
 	table, key := s.client.Table(tableName), fmt.Appendf(nil, "row%05d", s.random.IntN(keyCount))
+	owner, otherServer := s.FindOwner(tableName, key), drawOne(s, s.serverNames...)
 	// The load has its own families, and keeps one version of each column.
 	change := drawOne(s,
 		client.TableChange{SetFamilies: []client.Family{{Name: "unused", MaxVersions: 1 + s.random.IntN(3)}}},
@@ -127,15 +128,17 @@ func (s *simulation) startRegionAction() (owner string) {
 		"flush":   table.FlushRegion,
 		"compact": table.CompactRegion,
 		"alter":   func(ctx context.Context, _ []byte) error { return table.Alter(ctx, change) },
+		"drain":   func(ctx context.Context, _ []byte) error { return s.client.DrainServer(ctx, owner) },
+		"undrain": func(ctx context.Context, _ []byte) error { return s.client.UndrainServer(ctx, otherServer) },
 	}
-	name := drawOne(s, slices.Concat(load.RegionActions, []string{"move", "alter"})...)
+	name := drawOne(s, slices.Sorted(maps.Keys(actions))...)
 	s.recordEvent("start_"+name, string(key))
 	s.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.t.Context(), actionTimeout)
 		defer cancel()
 		_ = actions[name](ctx, key)
 	})
-	return s.FindOwner(tableName, key)
+	return owner
 }
 
 // endFaults ends every fault, and starts every stopped node.

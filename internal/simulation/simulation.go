@@ -114,7 +114,7 @@ func startSimulation(t *testing.T, seed uint64, logOutput io.Writer) *simulation
 	s.metastore = newMetastoreModel(s.forkRandom(), &s.tasks)
 	flushBytes, maxLogBytes := drawOne[int64](s, 0, 2<<10, 16<<10), drawOne[uint64](s, 0, 8<<10, 64<<10)
 	s.Cluster = memcluster.Start(t, memcluster.Options{
-		ServerCount: drawOne(s, 3, 4, 4, 4, 5, 5, 6), Seed: seed, Logger: s.logger,
+		ServerCount: drawOne(s, 3, 4, 4, 4, 5, 5, 6), SplitBytes: drawOne[uint64](s, 0, 0, 8<<10), Seed: seed, Logger: s.logger,
 		Interceptor: s.metastore.interceptTxn, AwaitMetastore: s.metastore.awaitQuorum,
 		ConfigureServer: func(config *server.Config) {
 			config.EngineBytes, config.FlushBytes, config.MaxLogBytes = engineBytes, flushBytes, maxLogBytes
