@@ -13,7 +13,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
-// The in-memory network allocates for each write, so the requests are pipelined.
+// The in-memory network allocates, so the reference is an echo, which allocates
+// nothing over TCP (TestCallAllocatesNothingOnEitherSide in package rpc).
 func TestCachedReadAllocatesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: memcluster.Start(t, memcluster.Options{ServerCount: serverCount}), t: t}
@@ -35,9 +36,10 @@ func TestCachedReadAllocatesNothing(t *testing.T) {
 				}
 			}) / requestCount
 		}
+		limit := measureAllocationsPerRequest(wire.MethodEcho, wire.AppendEchoRequest(nil, 40)) + 0.5
 		for _, key := range []string{"flushed", "buffered", "absent"} {
-			require.Less(t, measureAllocationsPerRequest(wire.MethodGet, encodeGet(f.newTarget(key))), 0.5, "get of %q", key)
-			require.Less(t, measureAllocationsPerRequest(wire.MethodScan, encodeScan(f.newTarget(key), 1)), 0.5, "scan from %q", key)
+			require.Less(t, measureAllocationsPerRequest(wire.MethodGet, encodeGet(f.newTarget(key))), limit, "get of %q", key)
+			require.Less(t, measureAllocationsPerRequest(wire.MethodScan, encodeScan(f.newTarget(key), 1)), limit, "scan from %q", key)
 		}
 	})
 }
