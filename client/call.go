@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -24,12 +25,7 @@ type call struct {
 	timer          *time.Timer
 }
 
-func (c *Client) acquireCall() *call {
-	select {
-	case idle := <-c.idleCalls:
-		return idle
-	default:
-	}
+func newCall() *call {
 	created := &call{done: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
 	created.timer.Stop()
 	created.onReply = func(payload []byte, err error) {
@@ -39,15 +35,48 @@ func (c *Client) acquireCall() *call {
 	return created
 }
 
+func (c *Client) acquireCall() *call {
+	if idle := c.idleCalls.takeItem(); idle != nil {
+		return idle
+	}
+	return newCall()
+}
+
 // releaseCall keeps a call that is not in flight for reuse.
 func (c *Client) releaseCall(finished *call) {
-	finished.reply, finished.err, finished.pending = nil, nil, rpc.PendingCall{}
-	if cap(finished.request) > maxIdleBufferBytes {
-		finished.request = nil
+	finished.dropReferences()
+	c.idleCalls.addItem(finished)
+}
+
+func (c *call) dropReferences() {
+	c.reply, c.err, c.pending = nil, nil, rpc.PendingCall{}
+	if cap(c.request) > maxIdleBufferBytes {
+		c.request = nil
 	}
-	select {
-	case c.idleCalls <- finished:
-	default:
+}
+
+// idleList is a bounded stack of reusable items. Unlike a sync.Pool, it survives
+// garbage collections and is not shared between clients.
+type idleList[Item any] struct {
+	mutex sync.Mutex
+	items []*Item
+}
+
+// takeItem returns nil if the list is empty.
+func (l *idleList[Item]) takeItem() (item *Item) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if last := len(l.items) - 1; last >= 0 {
+		item, l.items = l.items[last], l.items[:last]
+	}
+	return item
+}
+
+func (l *idleList[Item]) addItem(item *Item) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.items) < maxIdleCallCount {
+		l.items = append(l.items, item)
 	}
 }
 

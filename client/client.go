@@ -62,7 +62,9 @@ type Client struct {
 	timeout    time.Duration
 	router     *router
 	requestIDs requestIDSource
-	idleCalls  chan *call
+
+	idleCalls      idleList[call]
+	idleAsyncCalls idleList[asyncCall]
 
 	redirectCount, retryCount atomic.Uint64
 	reroutedScanCounts        [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]atomic.Uint64
@@ -86,7 +88,6 @@ func Open(config Config) (*Client, error) {
 		timeout:    cmp.Or(config.Timeout, DefaultTimeout),
 		router:     newRouter(network, config.Seeds),
 		requestIDs: requestIDSource{clock: cmp.Or[Clock](config.Clock, clock.System{})},
-		idleCalls:  make(chan *call, maxIdleCallCount),
 	}, nil
 }
 

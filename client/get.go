@@ -108,8 +108,15 @@ func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection
 // which reads nothing. It measures the least latency that a Get can have.
 func (t *Table) Echo(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) (err error) {
 	buffer.reply, _, err = t.sendRouted(ctx, wire.MethodEcho, wire.Target{Key: key}, nil, buffer.reply,
-		func(payload []byte, _ wire.Target) []byte {
-			return append(wire.AppendEchoRequest(payload, replyBytes), make([]byte, max(requestBytes, 0))...)
-		})
+		echoRequest{requestBytes, replyBytes}.encodeRequest)
 	return t.wrapError("echo to the owner of", key, err)
+}
+
+type echoRequest struct {
+	requestBytes int
+	replyBytes   uint16
+}
+
+func (r echoRequest) encodeRequest(payload []byte, _ wire.Target) []byte {
+	return append(wire.AppendEchoRequest(payload, r.replyBytes), make([]byte, max(r.requestBytes, 0))...)
 }

@@ -74,6 +74,15 @@ func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target wire.T
 	current := t.client.acquireCall()
 	defer t.client.releaseCall(current)
 	current.reply = buffer
+	if destination, err = o.sendUntilAnswered(current, method, target, write, encode); err != nil {
+		return nil, destination, write.markOutcome(err)
+	}
+	return current.reply, destination, nil
+}
+
+func (o *operation) sendUntilAnswered(current *call, method rpc.Method, target wire.Target, write *writeState,
+	encode func(request []byte, target wire.Target) []byte,
+) (destination route, err error) {
 	for err == nil {
 		if destination, err = o.findRoute(target); err != nil {
 			break
@@ -81,14 +90,21 @@ func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target wire.T
 		current.request = encode(current.request[:0], destination.target)
 		current.sendRequest(destination.server.connection, method)
 		if err = o.awaitReply(current, &destination); err == nil {
-			return current.reply, destination, nil
+			break
 		}
-		var plan retryPlan
-		if plan, err = o.planRetry(&destination, write, err); err == nil {
-			o.waitForRetry(&destination, plan)
-		}
+		err = o.prepareRetry(&destination, write, err)
 	}
-	return nil, destination, write.markOutcome(err)
+	return destination, err
+}
+
+// prepareRetry waits until the next attempt is due, or returns the error that
+// ends the request.
+func (o *operation) prepareRetry(destination *route, write *writeState, attemptErr error) error {
+	plan, err := o.planRetry(destination, write, attemptErr)
+	if err == nil {
+		o.waitForRetry(destination, plan)
+	}
+	return err
 }
 
 // findRoute returns the route of the next attempt, or the error that ends the
@@ -109,8 +125,7 @@ func (o *operation) findRoute(target wire.Target) (result route, err error) {
 	return result, err
 }
 
-// awaitReply returns the result of a sent call. When the server is silent, it
-// abandons the call as soon as the poll finds a new route.
+// awaitReply returns the result of a sent call.
 func (o *operation) awaitReply(current *call, destination *route) error {
 	connection := destination.server.connection
 	if connection == nil {
@@ -124,8 +139,15 @@ func (o *operation) awaitReply(current *call, destination *route) error {
 	case <-o.ctx.Done():
 		return current.abandonRequest(connection, o.ctx.Err())
 	case <-current.timer.C:
+		return o.awaitSilentServer(current, connection, destination)
 	}
+}
+
+// awaitSilentServer is awaitReply after silenceTimeout. It abandons the call as
+// soon as the poll finds a new route.
+func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, destination *route) error {
 	o.beginStall()
+	defer current.timer.Stop()
 	current.timer.Reset(firstReplyTimeout << o.replyTimeoutCount)
 	for router := o.table.client.router; ; {
 		cache := router.cache.Load()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -32,6 +33,13 @@ type Backend interface {
 	OpenFleetNetwork(listenAddress string) (transport.Network, error)
 }
 
+// CallbackBackend marks a Backend whose clients implement driver.CallbackClient.
+// Its generators are sized for that lower cost.
+type CallbackBackend interface {
+	Backend
+	MarkCallbackClients()
+}
+
 type commandFlags struct {
 	Options
 	workloadPath, reportPath string
@@ -47,6 +55,7 @@ type commandFlags struct {
 // NewCommand returns the bench command for a backend, which adds its own flags.
 func NewCommand(backend Backend) *cobra.Command {
 	var f commandFlags
+	_, f.hasCallbackClients = backend.(CallbackBackend)
 	command := &cobra.Command{
 		Use:   "bench --workload FILE",
 		Short: "Run a workload file, check every reply and report latencies",
@@ -85,7 +94,12 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	if f.generatorIndex < 0 || f.generatorIndex >= f.generatorCount {
 		return fmt.Errorf("--generator-index=%d, expected at least 0 and below --generators=%d", f.generatorIndex, f.generatorCount)
 	}
-	go processors.FollowLoad(ctx)
+	if f.hasCallbackClients {
+		// This is for the load and the final scan. A trial sets its own count.
+		runtime.GOMAXPROCS(min(runtime.NumCPU(), max(coresPerGenerator, runtime.NumCPU()/f.generatorCount)))
+	} else {
+		go processors.FollowLoad(ctx)
+	}
 	store, err := backend.OpenStore(ctx)
 	if err != nil {
 		return err

@@ -8,20 +8,27 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/internal/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/bench/fleet"
+	"github.com/kobalt-grid/regiondb/internal/bench/workload"
 )
 
 const (
 	// generatorGCPercent trades memory for rarer collections, which delay sends.
 	generatorGCPercent = 400
-	// A generator needs up to coresPerGenerator cores for ratePerGenerator requests
-	// a second (journal/load-generator.md).
+	// With blocking clients, a generator needs up to coresPerGenerator cores for
+	// ratePerGenerator requests a second.
 	coresPerGenerator = 4
 	ratePerGenerator  = 45_000
+	// With callbacks it is cheapest on one thread, which is planned to be busy for
+	// threadUtilization of the time at these costs (journal/load-generator.md).
+	threadUtilization = 0.6
+	requestCost       = 25 * time.Microsecond
+	rowCost           = 300 * time.Nanosecond
 	// connectionFraction of a process's descriptors may be connections to
 	// servers. The rest covers the overlap of old and new clients at a reset.
 	connectionFraction = 0.75
@@ -64,10 +71,37 @@ func (f *commandFlags) chooseGeneratorCount() (int, error) {
 	}
 	w := f.Workload
 	countByDescriptors := float64(w.Clients) * float64(w.Cluster.Servers) / (connectionFraction * float64(descriptors.Cur))
-	countByRate := min(w.GetTotalRate()*f.RateScale/ratePerGenerator, float64(runtime.NumCPU()))
+	countByRate, searchCount := w.GetTotalRate()*f.RateScale/ratePerGenerator, runtime.NumCPU()/coresPerGenerator
+	if f.hasCallbackClients {
+		countByRate, searchCount = estimateThreadCount(w)*f.RateScale, runtime.NumCPU()/2
+	}
 	if f.ReadP99Limit > 0 {
 		// The rates of a search are not known in advance.
-		countByRate = max(countByRate, float64(runtime.NumCPU()/coresPerGenerator))
+		countByRate = max(countByRate, float64(searchCount))
 	}
+	countByRate = min(countByRate, float64(runtime.NumCPU()))
 	return min(int(math.Ceil(max(1, countByDescriptors, countByRate))), w.Clients), nil
+}
+
+// estimateThreadCount returns the threads that all generators together need to
+// send the workload with callbacks.
+func estimateThreadCount(w *workload.Workload) float64 {
+	var busyThreads float64
+	for _, operation := range w.Operations {
+		busyThreads += operation.Rate * (requestCost.Seconds() + operation.Rows.GetMean()*rowCost.Seconds())
+	}
+	return busyThreads / threadUtilization
+}
+
+// chooseThreadCount returns generator.Trial.ThreadCount. One thread is kept until
+// it would saturate, because a second one adds more cost than capacity.
+func (l *leader) chooseThreadCount(w *workload.Workload) int {
+	if !l.hasCallbackClients {
+		return 0
+	}
+	threadCount := estimateThreadCount(w) / float64(l.fleet.GetSize())
+	if threadCount*threadUtilization < 1 {
+		return 1
+	}
+	return int(math.Ceil(threadCount)) + 1
 }

@@ -39,6 +39,9 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
+// MarkCallbackClients implements bench.CallbackBackend.
+func (*benchBackend) MarkCallbackClients() {}
+
 func (b *benchBackend) OpenCluster(ctx context.Context, w *workload.Workload) (driver.Cluster, error) {
 	if len(b.target.Seeds) > 0 {
 		return native.Attach(ctx, b.target)

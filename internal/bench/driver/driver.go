@@ -70,6 +70,17 @@ type Client interface {
 	Close() error
 }
 
+// CallbackClient is an optional part of a Client, for requests of one row. Its
+// methods do not block. Each calls onDone once, on another goroutine, after visit.
+// The arguments stay unchanged until then, and the callbacks do not block.
+type CallbackClient interface {
+	StartGet(ctx context.Context, key []byte, columns [][]byte, visit RowVisitor, onDone func(error))
+	// StartGetFirst is Scan with a Limit of 1.
+	StartGetFirst(ctx context.Context, scan Scan, visit RowVisitor, onDone func(error))
+	StartWrite(ctx context.Context, mutation Mutation, onDone func(error))
+	StartEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(error))
+}
+
 // Store creates the clients of one generator process.
 type Store interface {
 	// OpenClient sends nothing: locations and connections load on first use.

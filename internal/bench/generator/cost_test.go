@@ -43,12 +43,14 @@ func BenchmarkRequest(b *testing.B) {
 	}
 	samplers, recorder, executor := traffic.NewSamplers(w, nil), measure.NewRecorder(w), newWorker(g)
 	schedule := traffic.NewSchedule(w, samplers, 0, traffic.SelectAll)
-	clients := []driver.Client{&computingClient{batch: batch{dataset: dataset.New(w)}}}
+	current := &cohort{clients: &clientSet{clients: []driver.Client{&computingClient{batch: batch{dataset: dataset.New(w)}}}}}
 	b.ReportAllocs()
 	for b.Loop() {
 		request, _ := schedule.TakeNext()
 		g.oracle.SetHorizon(g.oracle.GetTime())
-		outcome := executor.execute(b.Context(), clients, samplers[request.OperationIndex], request)
+		executor.assignTask(task{request, current, samplers[request.OperationIndex]})
+		executor.finishRequest(executor.sendBlocking(b.Context()))
+		outcome := executor.outcome
 		if outcome.Violation != nil {
 			b.Fatal(outcome.Violation)
 		}

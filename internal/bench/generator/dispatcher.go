@@ -15,6 +15,8 @@ import (
 const (
 	// maxWorkerCount bounds the requests in flight, and so the memory.
 	maxWorkerCount = 100_000
+	// maxBurstSize bounds the late requests that are sent before replies are read.
+	maxBurstSize = 32
 	// cohortDuration is the precision of timeouts and of the oracle's horizon.
 	cohortDuration = 50 * time.Millisecond
 )
@@ -37,6 +39,7 @@ type cohort struct {
 type dispatcher struct {
 	*Generator
 	clock    traffic.Clock
+	timer    timer
 	recorder *measure.Recorder
 	samplers []*traffic.Sampler
 
@@ -46,7 +49,8 @@ type dispatcher struct {
 	cohorts      []*cohort
 	workers      []*worker
 	droppedCount int64
-	running      sync.WaitGroup
+	// inFlight counts the requests, running the goroutines.
+	inFlight, running sync.WaitGroup
 
 	mutex sync.Mutex
 	// idleWorkers is a stack, so that a few workers stay in the CPU's cache.
@@ -55,11 +59,8 @@ type dispatcher struct {
 
 func (d *dispatcher) run(ctx context.Context, schedule *traffic.Schedule) error {
 	defer d.shutDown()
-	timer, err := newTimer(d.config.IsVirtualTime)
-	if err != nil {
-		return err
-	}
-	defer timer.close()
+	var err error
+	burstSize := 0
 	for request, hasNext := schedule.TakeNext(); hasNext; request, hasNext = schedule.TakeNext() {
 		if !d.partition.Contains(request.Meter) {
 			continue
@@ -67,7 +68,10 @@ func (d *dispatcher) run(ctx context.Context, schedule *traffic.Schedule) error 
 		// Long gaps are slept in steps, to notice a cancellation.
 		for wakeAt := d.clock.GetTime(); wakeAt < request.At && err == nil && ctx.Err() == nil; {
 			wakeAt = min(request.At, wakeAt+cohortDuration)
-			err = timer.sleepUntil(d.clock.Origin.Add(wakeAt))
+			err, burstSize = d.timer.sleepUntil(d.clock.Origin.Add(wakeAt)), 0
+		}
+		if burstSize++; burstSize%maxBurstSize == 0 {
+			d.timer.yieldThread()
 		}
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
@@ -81,7 +85,7 @@ func (d *dispatcher) dispatch(ctx context.Context, request traffic.Request) {
 	if len(d.cohorts) == 0 || request.At >= d.cohorts[len(d.cohorts)-1].endAt {
 		d.startCohort(ctx, request.At)
 	}
-	selected := d.acquireWorker(ctx)
+	selected := d.acquireWorker()
 	if selected == nil {
 		now := d.clock.GetTime()
 		d.droppedCount++
@@ -90,7 +94,12 @@ func (d *dispatcher) dispatch(ctx context.Context, request traffic.Request) {
 	}
 	current := d.cohorts[len(d.cohorts)-1]
 	current.inFlightCount.Add(1)
-	selected.tasks <- task{request, current}
+	d.inFlight.Add(1)
+	selected.assignTask(task{request, current, d.samplers[request.OperationIndex]})
+	selected.outcome.SentAt = d.clock.GetTime()
+	if !selected.startWithCallback(current.ctx) {
+		d.wakeGoroutine(ctx, selected)
+	}
 }
 
 // startCohort begins a cohort and retires the finished ones.
@@ -118,7 +127,7 @@ func (d *dispatcher) startCohort(ctx context.Context, at time.Duration) {
 }
 
 // acquireWorker returns nil if maxWorkerCount workers are busy.
-func (d *dispatcher) acquireWorker(ctx context.Context) *worker {
+func (d *dispatcher) acquireWorker() *worker {
 	d.mutex.Lock()
 	if count := len(d.idleWorkers); count > 0 {
 		idle := d.idleWorkers[count-1]
@@ -131,35 +140,55 @@ func (d *dispatcher) acquireWorker(ctx context.Context) *worker {
 		return nil
 	}
 	added := newWorker(d.Generator)
+	added.onReply, added.yieldThread = func(err error) { d.finishTask(added, err) }, d.timer.yieldThread
 	d.workers = append(d.workers, added)
-	d.running.Go(func() { d.serveTasks(ctx, added) })
 	return added
 }
 
-func (d *dispatcher) serveTasks(ctx context.Context, w *worker) {
-	for next := range w.tasks {
-		sentAt := d.clock.GetTime()
-		sampler := d.samplers[next.request.OperationIndex]
-		requestContext, cancel := next.cohort.ctx, func() {}
-		if sampler.Operation.RowDelayMicroseconds > 0 {
-			requestContext, cancel = context.WithDeadline(ctx, d.clock.Origin.Add(next.request.At+sampler.Operation.GetTimeout(next.request.RowCount)))
-		}
-		outcome := w.execute(requestContext, next.cohort.clients.clients, sampler, next.request)
-		outcome.SentAt, outcome.FinishedAt = sentAt, d.clock.GetTime()
-		cancel()
-		d.recorder.Record(&next.request, &outcome)
-		next.cohort.inFlightCount.Add(-1)
-
-		d.mutex.Lock()
-		d.idleWorkers = append(d.idleWorkers, w)
-		d.mutex.Unlock()
+// wakeGoroutine has the worker's goroutine send its request.
+func (d *dispatcher) wakeGoroutine(ctx context.Context, w *worker) {
+	if w.blockingTasks == nil {
+		tasks := make(chan struct{}, 1)
+		w.blockingTasks = tasks
+		d.running.Go(func() {
+			for range tasks {
+				d.runBlockingTask(ctx, w)
+			}
+		})
 	}
+	w.blockingTasks <- struct{}{}
+}
+
+func (d *dispatcher) runBlockingTask(ctx context.Context, w *worker) {
+	w.outcome.SentAt = d.clock.GetTime()
+	requestContext, cancel := w.cohort.ctx, func() {}
+	if operation := w.sampler.Operation; operation.RowDelayMicroseconds > 0 {
+		requestContext, cancel = context.WithDeadline(ctx, d.clock.Origin.Add(w.request.At+operation.GetTimeout(w.request.RowCount)))
+	}
+	defer cancel()
+	d.finishTask(w, w.sendBlocking(requestContext))
+}
+
+// finishTask records the worker's request and makes the worker idle.
+func (d *dispatcher) finishTask(w *worker, err error) {
+	w.finishRequest(err)
+	w.outcome.FinishedAt = d.clock.GetTime()
+	d.recorder.Record(&w.request, &w.outcome)
+	w.cohort.inFlightCount.Add(-1)
+
+	d.mutex.Lock()
+	d.idleWorkers = append(d.idleWorkers, w)
+	d.mutex.Unlock()
+	d.inFlight.Done()
 }
 
 // shutDown waits for the requests in flight and closes the clients.
 func (d *dispatcher) shutDown() {
+	d.inFlight.Wait()
 	for _, w := range d.workers {
-		close(w.tasks)
+		if w.blockingTasks != nil {
+			close(w.blockingTasks)
+		}
 	}
 	d.running.Wait()
 	for _, c := range d.cohorts {

@@ -16,6 +16,9 @@ import (
 // sleeps would overshoot by more than they last.
 const minRowDelaySleep = 2 * time.Millisecond
 
+// rowsPerYield scanned rows take about 50 µs to decode and check.
+const rowsPerYield = 256
+
 // neverWritten stands for the row of a key from AppendAbsentKey.
 var neverWritten = dataset.Row{Meter: -1}
 
@@ -64,8 +67,8 @@ func (w *worker) sampleIsAbsent() bool {
 	return w.random.Float64() < w.sampler.Operation.AbsentFraction
 }
 
-// sendGet reads one row, or the rows of a multi-get.
-func (w *worker) sendGet(ctx context.Context) error {
+// prepareGet draws the key of a get, or the keys of a multi-get.
+func (w *worker) prepareGet() [][]byte {
 	r := &w.reader
 	r.keys, r.rows, r.bytes, r.checkedCount = r.keys[:0], r.rows[:0], r.bytes[:0], 0
 	w.addGetKey(w.request.Meter)
@@ -74,16 +77,15 @@ func (w *worker) sendGet(ctx context.Context) error {
 			w.addGetKey(meter)
 		}
 	}
-	var err error
-	if len(r.keys) == 1 {
-		err = w.client.Get(ctx, r.keys[0], w.beginRead(), r.visitGetRow)
-	} else {
-		err = w.client.MultiGet(ctx, r.keys, w.beginRead(), r.visitGetRow)
+	return r.keys
+}
+
+func (w *worker) sendGet(ctx context.Context) error {
+	keys := w.prepareGet()
+	if len(keys) == 1 {
+		return w.client.Get(ctx, keys[0], w.beginRead(), w.reader.visitGetRow)
 	}
-	if err == nil {
-		w.checkAbsentRows(len(r.keys))
-	}
-	return err
+	return w.client.MultiGet(ctx, keys, w.beginRead(), w.reader.visitGetRow)
 }
 
 func (w *worker) addGetKey(meter int) {
@@ -118,8 +120,8 @@ func (w *worker) checkAbsentRows(end int) {
 	}
 }
 
-// sendGetLatest scans one row backwards from just before the status row.
-func (w *worker) sendGetLatest(ctx context.Context) error {
+// prepareGetLatest scans one row backwards from just before the status row.
+func (w *worker) prepareGetLatest() driver.Scan {
 	r, meter := &w.reader, w.request.Meter
 	status := dataset.Row{Meter: meter, Reading: dataset.Status}
 	expected := oracle.Scan{First: dataset.Row{Meter: meter, Reading: dataset.Status - 1}, Last: dataset.Row{Meter: meter}, Reverse: true, Limit: 1}
@@ -135,39 +137,43 @@ func (w *worker) sendGetLatest(ctx context.Context) error {
 		startBytes = len(r.bytes)
 		r.bytes = w.dataset.AppendKey(r.bytes, status)
 	}
-	return w.sendScan(ctx, r.bytes[:startBytes], r.bytes[startBytes:], expected)
+	return w.beginScan(r.bytes[:startBytes], r.bytes[startBytes:], expected)
 }
 
-// sendRangeScan scans from a reading toward either end of the table.
-func (w *worker) sendRangeScan(ctx context.Context) error {
+// prepareRangeScan scans from a reading toward either end of the table.
+func (w *worker) prepareRangeScan() driver.Scan {
 	r := &w.reader
 	expected := oracle.Scan{First: w.sampleRow(w.request.Meter), Reverse: w.sampler.Operation.Reverse, Limit: w.request.RowCount}
 	if expected.Reverse {
 		r.bytes = w.dataset.AppendAbsentKey(r.bytes[:0], expected.First)
-		return w.sendScan(ctx, nil, r.bytes, expected)
+		return w.beginScan(nil, r.bytes, expected)
 	}
 	expected.Last = dataset.Row{Meter: w.dataset.Meters - 1, Reading: dataset.Status}
 	r.bytes = w.dataset.AppendKey(r.bytes[:0], expected.First)
-	return w.sendScan(ctx, r.bytes, nil, expected)
+	return w.beginScan(r.bytes, nil, expected)
 }
 
-func (w *worker) sendScan(ctx context.Context, start, end []byte, expected oracle.Scan) error {
+func (w *worker) beginScan(start, end []byte, expected oracle.Scan) driver.Scan {
 	r := &w.reader
 	scan := driver.Scan{Start: start, End: end, Reverse: expected.Reverse, Limit: expected.Limit, Columns: w.beginRead()}
 	r.scanChecker = r.checker.BeginScan(expected)
 	r.rowDelay, r.delayDebt = w.sampler.Operation.GetRowDelay().ToDuration(), 0
-	if err := w.client.Scan(ctx, scan, r.visitScanRow); err != nil {
-		return err
-	}
-	w.noteViolation(r.scanChecker.CheckEnd())
-	time.Sleep(r.delayDebt)
-	return nil
+	return scan
+}
+
+func (w *worker) sendScan(ctx context.Context, scan driver.Scan) error {
+	err := w.client.Scan(ctx, scan, w.reader.visitScanRow)
+	time.Sleep(w.reader.delayDebt)
+	return err
 }
 
 func (w *worker) checkScanRow(key []byte, cells []driver.Cell) {
 	r := &w.reader
 	w.outcome.RowCount++
 	w.noteViolation(r.scanChecker.CheckNext(key, cells))
+	if w.outcome.RowCount%rowsPerYield == 0 {
+		w.yieldThread()
+	}
 	if r.delayDebt += r.rowDelay; r.delayDebt >= minRowDelaySleep {
 		sleepStart := time.Now()
 		time.Sleep(r.delayDebt)

@@ -1,10 +1,16 @@
 package generator
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // timer paces the dispatcher.
 type timer interface {
 	sleepUntil(deadline time.Time) error
+	// yieldThread returns after the goroutines that wait for the network or for
+	// sleepUntil have had a turn. It is safe for concurrent use.
+	yieldThread()
 	close()
 }
 
@@ -21,5 +27,7 @@ func (runtimeTimer) sleepUntil(deadline time.Time) error {
 	time.Sleep(time.Until(deadline))
 	return nil
 }
+
+func (runtimeTimer) yieldThread() { runtime.Gosched() }
 
 func (runtimeTimer) close() {}

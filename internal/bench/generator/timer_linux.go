@@ -1,10 +1,12 @@
 package generator
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +22,12 @@ type preciseTimer struct {
 	armOnce  func(descriptor uintptr) bool
 	deadline time.Time
 	err      error
+
+	// yieldFile is an eventfd. A write to it wakes its reader through the poller.
+	yieldFile  *os.File
+	yieldConn  syscall.RawConn
+	signalOnce func(descriptor uintptr) bool
+	isSignaled bool // guarded by the read lock of yieldConn
 }
 
 func newPreciseTimer() (timer, error) {
@@ -28,8 +36,14 @@ func newPreciseTimer() (timer, error) {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
 	t := &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd")}
-	t.armOnce = t.arm
-	t.conn, err = t.file.SyscallConn()
+	if descriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
+		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), t.file.Close())
+	}
+	t.yieldFile = os.NewFile(uintptr(descriptor), "eventfd")
+	t.armOnce, t.signalOnce = t.arm, t.signalPoller
+	if t.conn, err = t.file.SyscallConn(); err == nil {
+		t.yieldConn, err = t.yieldFile.SyscallConn()
+	}
 	return t, err
 }
 
@@ -40,7 +54,11 @@ func (t *preciseTimer) arm(descriptor uintptr) bool {
 	if remaining <= 0 {
 		return true
 	}
-	t.err = unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}, nil)
+	// A raw call does not wake the scheduler's monitor thread.
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
+		t.err = os.NewSyscallError("timerfd_settime", errno)
+	}
 	return t.err != nil
 }
 
@@ -52,4 +70,23 @@ func (t *preciseTimer) sleepUntil(deadline time.Time) error {
 	return t.err
 }
 
-func (t *preciseTimer) close() { t.file.Close() }
+// yieldThread goes through the network poller. After runtime.Gosched, a busy
+// thread would resume the caller without polling.
+func (t *preciseTimer) yieldThread() {
+	_ = t.yieldConn.Read(t.signalOnce) // fails only after close
+}
+
+// signalPoller writes on its first call, and reports completion on its second.
+func (t *preciseTimer) signalPoller(descriptor uintptr) bool {
+	if t.isSignaled = !t.isSignaled; !t.isSignaled {
+		return true
+	}
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment)) // cannot block or fail
+	return false
+}
+
+func (t *preciseTimer) close() {
+	t.file.Close()
+	t.yieldFile.Close()
+}

@@ -3,6 +3,7 @@ package generator
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -22,6 +23,8 @@ type Trial struct {
 	// StartDelay is the time from the call to the start of the warm-up. It is
 	// relative, so that machines need no synchronized clocks.
 	StartDelay time.Duration
+	// ThreadCount, if positive, is the process's GOMAXPROCS during the trial.
+	ThreadCount int
 }
 
 // Usage is what a generator's process did in the measured window.
@@ -66,11 +69,23 @@ func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 		return Usage{}, err
 	}
 
+	timer, err := newTimer(g.config.IsVirtualTime)
+	if err != nil {
+		return Usage{}, err
+	}
+	defer timer.close()
+	if trial.ThreadCount > 0 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(trial.ThreadCount))
+	}
+
 	snapshots := make(chan Usage, 2)
 	for _, at := range []time.Time{origin, origin.Add(w.DurationSeconds.ToDuration())} {
 		defer time.AfterFunc(time.Until(at), func() { snapshots <- g.getUsage(clientSets) }).Stop()
 	}
-	d := dispatcher{Generator: g, clock: traffic.Clock{Origin: origin}, recorder: recorder, samplers: traffic.NewSamplers(w, trial.Servers), clientSets: clientSets}
+	d := dispatcher{
+		Generator: g, clock: traffic.Clock{Origin: origin}, timer: timer, recorder: recorder,
+		samplers: traffic.NewSamplers(w, trial.Servers), clientSets: clientSets,
+	}
 	if err := d.run(ctx, traffic.NewSchedule(w, d.samplers, trial.Number, traffic.SelectAll)); err != nil {
 		return Usage{}, err
 	}

@@ -18,11 +18,25 @@ type scratch struct {
 	buffer    client.Buffer
 	selection client.Selection
 	mutations []*client.Mutation
+
+	// visit and onDone belong to a call with a callback. onRow and onResult are
+	// method values, bound once to avoid an allocation per call.
+	visit    driver.RowVisitor
+	onDone   func(error)
+	onRow    func(client.Row, error)
+	onResult func(client.Result, error)
 }
 
-var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+var scratchPool sync.Pool
 
-func acquireScratch() *scratch { return scratchPool.Get().(*scratch) }
+func acquireScratch() *scratch {
+	s, found := scratchPool.Get().(*scratch)
+	if !found {
+		s = new(scratch)
+		s.onRow, s.onResult = s.deliverRow, s.deliverResult
+	}
+	return s
+}
 
 func (s *scratch) release() { scratchPool.Put(s) }
 
@@ -32,6 +46,21 @@ func (s *scratch) selectColumns(qualifiers [][]byte) *client.Selection {
 		s.selection.Columns = append(s.selection.Columns, client.Column{Family: []byte(family), Qualifier: qualifier})
 	}
 	return &s.selection
+}
+
+// buildMutation converts source in the mutation with index.
+func (s *scratch) buildMutation(index int, source driver.Mutation) *client.Mutation {
+	if index == len(s.mutations) {
+		s.mutations = append(s.mutations, client.NewMutation(nil))
+	}
+	mutation := s.mutations[index].Reset(source.Key)
+	if len(source.Cells) == 0 {
+		mutation.DeleteRow()
+	}
+	for _, cell := range source.Cells {
+		mutation.Set(family, string(cell.Qualifier), cell.Value)
+	}
+	return mutation
 }
 
 func visitRow(row client.Row, visit driver.RowVisitor) {
@@ -83,16 +112,7 @@ func (c *tableClient) Write(ctx context.Context, mutations []driver.Mutation) (e
 	s := acquireScratch()
 	defer s.release()
 	for index, source := range mutations {
-		if index == len(s.mutations) {
-			s.mutations = append(s.mutations, client.NewMutation(nil))
-		}
-		mutation := s.mutations[index].Reset(source.Key)
-		if len(source.Cells) == 0 {
-			mutation.DeleteRow()
-		}
-		for _, cell := range source.Cells {
-			mutation.Set(family, string(cell.Qualifier), cell.Value)
-		}
+		s.buildMutation(index, source)
 	}
 	if len(mutations) == 1 {
 		_, err = c.table.Mutate(ctx, s.mutations[0])
