@@ -1,0 +1,30 @@
+# Block cache: segments that the collector frees
+
+## Problem
+
+A cache of 12 GiB has three million blocks. One heap object each would make every garbage collection mark them all.
+Hits must take no lock, and scans must not evict the blocks of gets.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A map of blocks under sharded locks | A pointer per block, and a lock on each hit. Not built |
+| Off-heap memory with reference counts | Two atomic writes per hit, and a missed release or an early one is a leak or a wrong answer. Not built |
+| Append blocks to 256 KiB heap segments, found through a table of 64-bit slots | Chosen |
+
+An evicted segment is never reused; the collector frees it after its last reader. So a read pins nothing, and the merge
+can keep slices of blocks without copying. The cost is garbage at the rate of misses, which the process's memory limit
+bounds.
+
+Scans fill a queue of their own, which may take free memory but only a tenth of a full cache. Blocks that gets have used
+since they were written move to the end of the main queue when their segment is evicted. In the tests, a scan of ten
+times the capacity leaves over 99% of the blocks of gets in place.
+
+## Huge pages did not help enough
+
+The profile of a cached get is cache misses, and TLB misses were the suspect. Backing the segments and the table with
+transparent huge pages gave, as the fastest of 41 rounds on a shared machine, 1,569 ns against 1,730 for a get on one
+file, 2,234 against 2,962 on 31 files, and 19 ns a row against 20 for a scan. The medians of an earlier run showed no
+gain on 31 files. At best that is 0.7 µs of the 20 µs that a get costs a server, and a huge-page fault can wait for
+memory compaction while the shard is locked. It was an uncommitted five-line experiment and was dropped.
