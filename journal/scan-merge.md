@@ -47,5 +47,5 @@ a search of all cursors and a rebuild; that was estimated at 45 ns a row for 31 
 100 ns a row on a backlog of random overwrites, until it is compacted. The tree's last commit is 4df5548, and e6ced02
 removes it.
 
-A backlog scan therefore costs about ten times the engine time of its control, which is a `memmove`. It reads three
+A backlog scan therefore costs seven to ten times the engine time of its control, which is a `memmove`. It reads three
 entries for each row that it returns, and no merge avoids that; only compaction does.
