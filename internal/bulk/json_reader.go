@@ -3,143 +3,100 @@ package bulk
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
+	"sync"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
-// jsonRow is a line of `export` and of `scan --json`.
-type jsonRow struct {
-	Key   []byte `json:"key"`
-	Cells []struct {
-		Family    string `json:"family"`
-		Qualifier []byte `json:"qualifier"`
-		Timestamp *int64 `json:"timestamp"`
-		Value     []byte `json:"value"`
-	} `json:"cells"`
-}
+const (
+	jsonParserCount = 8
+	jsonChunkBytes  = 1 << 20
+)
 
-// jsonReader reads one object per line. An object with an array named
-// "cells" is a jsonRow unless a key template is given. Any other is a record.
+// jsonReader reads one object per line. It parses a chunk of lines in parallel,
+// and returns them in order.
 type jsonReader struct {
-	input          *recordInput
-	lines          *bufio.Scanner
-	mapper         *recordMapper
-	hasKeyTemplate bool
+	input   *recordInput
+	scanner *bufio.Scanner
+	mapper  *recordMapper
+	parsers [jsonParserCount]jsonParser
 
-	line    int
-	decoder jsontext.Decoder
-	encoded jsonRow
-	cells   []client.Cell
-	names   []string
-	fields  []field
+	lineCount int
+	chunk     []byte
+	lines     []jsonLine
+	nextIndex int
 }
 
 func newJSONReader(input *recordInput, mapper *recordMapper) *jsonReader {
-	lines := bufio.NewScanner(input)
-	lines.Buffer(make([]byte, bufferBytes), 2*maxRecordBytes)
-	return &jsonReader{input: input, lines: lines, mapper: mapper, hasKeyTemplate: mapper.template != nil}
+	reader := &jsonReader{input: input, scanner: bufio.NewScanner(input), mapper: mapper}
+	reader.scanner.Buffer(make([]byte, bufferBytes), 2*maxRecordBytes)
+	for index := range reader.parsers {
+		reader.parsers[index].hasKeyTemplate = mapper.template != nil
+	}
+	return reader
 }
 
 func (r *jsonReader) readRow() (client.Row, int, error) {
-	for r.lines.Scan() && r.lines.Err() == nil {
-		r.line, r.input.recordBytes = r.line+1, 0
-		text := bytes.TrimSpace(r.lines.Bytes())
-		if len(text) == 0 {
-			continue
-		}
-		result, err := r.parseLine(text)
-		if err != nil {
-			return client.Row{}, r.line, &lineError{r.line, err}
-		}
-		return result, r.line, nil
+	if r.nextIndex == len(r.lines) {
+		r.parseChunk()
 	}
-	if err := r.lines.Err(); err != nil {
-		return client.Row{}, r.line, fmt.Errorf("read the record after line %d: %w", r.line, err)
+	if len(r.lines) == 0 {
+		if err := r.scanner.Err(); err != nil {
+			return client.Row{}, r.lineCount, fmt.Errorf("read the record after line %d: %w", r.lineCount, err)
+		}
+		return client.Row{}, r.lineCount, io.EOF
 	}
-	return client.Row{}, r.line, io.EOF
+	line := &r.lines[r.nextIndex]
+	r.nextIndex++
+	result, err := r.convertLine(line)
+	if err != nil {
+		return client.Row{}, line.number, &lineError{line.number, err}
+	}
+	return result, line.number, nil
 }
 
-func (r *jsonReader) parseLine(text []byte) (client.Row, error) {
-	if text[0] != '{' || text[len(text)-1] != '}' {
-		return client.Row{}, fmt.Errorf("%.64q is not a JSON object; expected one whole object per line", text)
-	}
-	// The usual member order identifies a jsonRow without parsing the line twice.
-	if !r.hasKeyTemplate && bytes.HasPrefix(text, []byte(`{"key":"`)) && bytes.Contains(text, []byte(`","cells":[{"family":`)) {
-		return r.parseEncodedRow(text)
-	}
-	hasCells, err := r.parseRecord(text)
-	switch {
-	case err != nil:
-		return client.Row{}, err
-	case hasCells && !r.hasKeyTemplate:
-		return r.parseEncodedRow(text)
-	case len(r.names) == 0:
-		return client.Row{}, errors.New("the object has no members")
-	case !slices.Equal(r.names, r.mapper.names):
-		if err := r.mapper.setNames(r.names); err != nil {
-			return client.Row{}, err
+// parseChunk replaces lines with the next non-blank ones.
+func (r *jsonReader) parseChunk() {
+	clear(r.lines)
+	r.chunk, r.lines, r.nextIndex = r.chunk[:0], r.lines[:0], 0
+	for len(r.chunk) < jsonChunkBytes && r.scanner.Scan() && r.scanner.Err() == nil {
+		r.lineCount, r.input.recordBytes = r.lineCount+1, 0
+		if text := bytes.TrimSpace(r.scanner.Bytes()); len(text) > 0 {
+			r.chunk = append(r.chunk, text...)
+			r.lines = append(r.lines, jsonLine{number: r.lineCount, text: slices.Clip(r.chunk[len(r.chunk)-len(text):])})
 		}
 	}
-	return r.mapper.buildRow(r.fields, r.line)
-}
-
-// parseRecord sets names and fields. A null is absent, and any other value that
-// is not a string is its JSON text.
-func (r *jsonReader) parseRecord(text []byte) (hasCells bool, _ error) {
-	r.names, r.fields = r.names[:0], r.fields[:0]
-	r.decoder.Reset(bytes.NewBuffer(text))
-	_, err := r.decoder.ReadToken()
-	for err == nil && r.decoder.PeekKind() != '}' {
-		var token jsontext.Token
-		if token, err = r.decoder.ReadToken(); err != nil {
-			break
-		}
-		name, kind := token.String(), r.decoder.PeekKind()
-		var value jsontext.Value
-		if value, err = r.decoder.ReadValue(); err == nil && kind == '"' {
-			value, err = jsontext.AppendUnquote(nil, value)
-		}
-		if kind == 'n' {
-			value = nil
-		}
-		hasCells = hasCells || (name == "cells" && kind == '[')
-		r.names, r.fields = append(r.names, name), append(r.fields, field{string(value), kind != 'n'})
-	}
-	if err == nil {
-		_, err = r.decoder.ReadToken()
-	}
-	if err == nil && r.decoder.InputOffset() != int64(len(text)) {
-		err = errors.New("text follows the object; expected one object per line")
-	}
-	return hasCells, err
-}
-
-func (r *jsonReader) parseEncodedRow(text []byte) (client.Row, error) {
-	r.encoded = jsonRow{Cells: r.encoded.Cells[:0]}
-	if err := json.Unmarshal(text, &r.encoded, json.RejectUnknownMembers(true)); err != nil {
-		return client.Row{}, fmt.Errorf("expected {key, cells} with base64 data, as export writes: %w", err)
-	}
-	r.cells = r.cells[:0]
-	for _, cell := range r.encoded.Cells {
-		if err := r.mapper.checkFamily(cell.Family); err != nil {
-			return client.Row{}, err
-		}
-		if cell.Timestamp != nil && *cell.Timestamp < 0 {
-			return client.Row{}, fmt.Errorf("timestamp %d is negative", *cell.Timestamp)
-		}
-		timestamp := row.ServerTimestamp
-		r.cells = append(r.cells, client.Cell{
-			Family: []byte(cell.Family), Qualifier: cell.Qualifier, Timestamp: *cmp.Or(cell.Timestamp, &timestamp), Value: cell.Value,
+	var group sync.WaitGroup
+	for index := range r.parsers {
+		lines := r.lines[len(r.lines)*index/jsonParserCount : len(r.lines)*(index+1)/jsonParserCount]
+		group.Go(func() {
+			for lineIndex := range lines {
+				lines[lineIndex].err = r.parsers[index].parseLine(&lines[lineIndex])
+			}
 		})
 	}
-	return client.Row{Key: r.encoded.Key, Cells: r.cells}, nil
+	group.Wait()
+}
+
+func (r *jsonReader) convertLine(line *jsonLine) (client.Row, error) {
+	if line.err != nil {
+		return client.Row{}, line.err
+	}
+	if line.names == nil {
+		for index := range line.row.Cells {
+			if err := r.mapper.checkFamily(string(line.row.Cells[index].Family)); err != nil {
+				return client.Row{}, err
+			}
+		}
+		return line.row, nil
+	}
+	if !slices.Equal(line.names, r.mapper.names) {
+		if err := r.mapper.setNames(line.names); err != nil {
+			return client.Row{}, err
+		}
+	}
+	return r.mapper.buildRow(line.fields, line.number)
 }

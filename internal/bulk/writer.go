@@ -17,6 +17,8 @@ const (
 	maxBatchRowCount  = 1000
 	// maxBatchBytes is small enough that the records of a batch fit one mutation.
 	maxBatchBytes = 256 << 10
+	// maxReusedCellCount bounds the mutations whose memory a sender keeps.
+	maxReusedCellCount = 64
 	// runCount has one run for each stage: filling, sorting and sending.
 	runCount = 3
 )
@@ -136,16 +138,19 @@ func sendRun(ctx context.Context, table *client.Table, source *run, senders []ba
 
 // batchSender is the reusable memory of one sequence of batches.
 type batchSender struct {
-	mutations []*client.Mutation
-	decoded   client.Row
+	mutations        []*client.Mutation
+	decoded          client.Row
+	hasLargeMutation bool
 }
 
 // buildBatch sets mutations from the first records, and returns the others.
 // Records of one key share a mutation, which saves a round trip for each.
 func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpan, error) {
-	s.mutations = s.mutations[:0]
+	if s.mutations = s.mutations[:0]; s.hasLargeMutation {
+		s.mutations, s.hasLargeMutation = nil, false
+	}
 	var mutation *client.Mutation
-	for byteCount := 0; len(records) > 0 && len(s.mutations) < maxBatchRowCount; records = records[1:] {
+	for byteCount, cellCount := 0, 0; len(records) > 0 && len(s.mutations) < maxBatchRowCount; records = records[1:] {
 		record, previousKey := source.getRecord(records[0]), s.decoded.Key
 		if byteCount += len(record); byteCount > maxBatchBytes && mutation != nil {
 			break
@@ -154,8 +159,10 @@ func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpa
 			return nil, err
 		}
 		if mutation == nil || !bytes.Equal(s.decoded.Key, previousKey) {
-			mutation = s.addMutation(s.decoded.Key)
+			mutation, cellCount = s.addMutation(s.decoded.Key), 0
 		}
+		cellCount += len(s.decoded.Cells)
+		s.hasLargeMutation = s.hasLargeMutation || cellCount > maxReusedCellCount
 		for index := range s.decoded.Cells {
 			cell := &s.decoded.Cells[index]
 			mutation.SetAt(string(cell.Family), string(cell.Qualifier), cell.Timestamp, cell.Value)
