@@ -140,7 +140,7 @@ func (i *importer) copyRows(source io.Reader, writeRow func(client.Row) error) (
 			}
 		}
 		if err != nil {
-			if err == io.EOF {
+			if errors.Is(err, io.EOF) {
 				return result, nil
 			}
 			if _, isLineError := errors.AsType[*lineError](err); !isLineError || !i.options.ShouldSkipBadLines {

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 
@@ -29,7 +30,7 @@ func openText(source io.Reader, encodingName string) (io.Reader, error) {
 	if string(magic) == "\x1f\x8b" {
 		source, err = gzip.NewReader(buffered)
 	}
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	decoder := transform.Transformer(transform.Nop)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -103,7 +104,7 @@ func (r *partReader) readPart(source io.Reader) (summary partSummary, _ error) {
 	for {
 		var length uint32
 		err := binary.Read(input, binary.LittleEndian, &length)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return partSummary{r.rowCount, summary.ByteCount, hex.EncodeToString(digest.Sum(nil))}, nil
 		}
 		if length > maxBlockBytes {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/bulk"
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
@@ -149,9 +150,10 @@ func newTableAlterCommand() *cobra.Command {
 }
 
 type jsonTable struct {
-	Name     string                  `json:"name"`
-	Families []jsonFamily            `json:"families"`
-	Grants   map[string]client.Right `json:"grants"`
+	Name                string                  `json:"name"`
+	Families            []jsonFamily            `json:"families"`
+	Grants              map[string]client.Right `json:"grants"`
+	IsRestoreIncomplete bool                    `json:"restore_incomplete,omitempty"`
 }
 
 type jsonFamily struct {
@@ -191,8 +193,12 @@ func newTableListCommand() *cobra.Command {
 			for _, name := range slices.Sorted(maps.Keys(table.Grants)) {
 				grants = append(grants, name+"="+string(table.Grants[name]))
 			}
-			encoded = append(encoded, jsonTable{table.Name, families, table.Grants})
-			rows = append(rows, []any{table.Name, strings.Join(descriptions, ", "), strings.Join(grants, ", ")})
+			encoded = append(encoded, jsonTable{table.Name, families, table.Grants, bulk.IsRestoreIncomplete(table)})
+			label := table.Name
+			if bulk.IsRestoreIncomplete(table) {
+				label += " (incomplete restore)"
+			}
+			rows = append(rows, []any{label, strings.Join(descriptions, ", "), strings.Join(grants, ", ")})
 		}
 		if *isJSON {
 			return run.printJSON(encoded)
