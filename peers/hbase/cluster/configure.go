@@ -91,6 +91,8 @@ func (c *Cluster) newServer(name string, port int) *server {
 		fmt.Sprintf("-XX:MaxDirectMemorySize=%dm", getMiB(blockCachePercent+rpcBufferPercent)),
 		fmt.Sprint("-Dbench.cache.mib=", getMiB(blockCachePercent)),
 		"-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages", "-Xlog:gc",
+		// With the default of one or two optimizing compiler threads, warming up takes minutes.
+		"-XX:CICompilerCount=6", "-XX:-UseDynamicNumberOfCompilerThreads",
 	}, c.options.CollectorFlags, c.options.ServerFlags, []string{"org.apache.hadoop.hbase.regionserver.HRegionServer", "start"})
 	return &server{
 		name: name, port: port,
