@@ -27,20 +27,19 @@ type rowWrite interface {
 	GetIdempotency() *bigtablepb.Idempotency
 }
 
-// convertWrite overwrites mutation.
-func (t openedTable) convertWrite(write rowWrite, mutation *client.Mutation) error {
+func (t openedTable) convertWrite(write rowWrite) (*client.Mutation, error) {
 	if len(write.GetMutations()) == 0 {
-		return newInvalidError("row %.64q has no mutations", write.GetRowKey())
+		return nil, newInvalidError("row %.64q has no mutations", write.GetRowKey())
 	}
-	mutation.Reset(write.GetRowKey())
+	mutation := client.NewMutation(write.GetRowKey())
 	if idempotency := write.GetIdempotency(); len(idempotency.GetToken()) > 0 {
 		id, err := deriveRequestID(write.GetRowKey(), idempotency)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		mutation.WithRequestID(id)
 	}
-	return t.addOperations(mutation, write.GetMutations())
+	return mutation, t.addOperations(mutation, write.GetMutations())
 }
 
 // deriveRequestID includes the key, because a token's scope is a row and an id's

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
@@ -33,20 +32,17 @@ const (
 	checkBackoff         = time.Millisecond
 )
 
-// mutationLists lets a batch reuse the operation lists of an earlier one.
-var mutationLists = sync.Pool{New: func() any { return new([]client.Mutation) }}
-
 // MutateRow changes one row atomically.
 func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
 	table, err := s.openTarget(ctx, request, pb.Right_RIGHT_WRITE)
 	if err != nil {
 		return nil, err
 	}
-	var mutation client.Mutation
-	if err := table.convertWrite(request, &mutation); err != nil {
+	mutation, err := table.convertWrite(request)
+	if err != nil {
 		return nil, err
 	}
-	_, err = table.Mutate(ctx, &mutation)
+	_, err = table.Mutate(ctx, mutation)
 	return &bigtablepb.MutateRowResponse{}, err
 }
 
@@ -73,14 +69,11 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 		outcomes[index] = &bigtablepb.MutateRowsResponse_Entry{Index: int64(index), Status: cmp.Or(convertError(err).Proto(), success)}
 	}
 	mutations, indexes := make([]*client.Mutation, 0, len(outcomes)), make([]int, 0, len(outcomes))
-	storage := mutationLists.Get().(*[]client.Mutation)
-	defer mutationLists.Put(storage)
-	*storage = slices.Grow((*storage)[:0], len(outcomes))[:len(outcomes)]
 	for index, entry := range request.Entries {
-		if err := table.convertWrite(entry, &(*storage)[index]); err != nil {
+		if mutation, err := table.convertWrite(entry); err != nil {
 			setOutcome(index, err)
 		} else {
-			mutations, indexes = append(mutations, &(*storage)[index]), append(indexes, index)
+			mutations, indexes = append(mutations, mutation), append(indexes, index)
 		}
 	}
 	results, _ := table.MutateBatch(ctx, mutations) // Each result has its own error.
