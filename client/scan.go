@@ -43,8 +43,8 @@ type ScanOptions struct {
 
 // Scan yields the rows in keys in strict key order, each at most once. It skips
 // no row that is present throughout, whatever happens to regions and servers.
-// It is not a snapshot: each page is read when it is fetched, one page ahead of
-// the caller. An error is the last element.
+// It is not a snapshot: each page is read when it is fetched, one page or up to
+// 16 small regions ahead of the caller. An error is the last element.
 //
 // A row is valid only in the iteration that receives it. [Row.Clone] keeps it.
 func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
@@ -72,6 +72,7 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 	pages := make(chan scanPage)
 	go func() {
 		defer close(pages)
+		defer cursor.prefetcher.discardQueue()
 		for isLast := false; !isLast; {
 			page := cursor.fetchPage(ctx)
 			isLast = page.isLast
@@ -91,10 +92,14 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 
 // scanPage is a fetched page or the error that ends a scan.
 type scanPage struct {
-	buffer *pageBuffer
-	rows   []byte // aliases buffer
-	isLast bool
-	err    error
+	buffer  *pageBuffer
+	rows    []byte // aliases buffer
+	trailer wire.ScanTrailer
+	target  wire.Target
+	// maxRowCount cuts a page that was requested before the scan neared its limit.
+	maxRowCount int
+	isLast      bool
+	err         error
 }
 
 // yieldRows consumes the page and reports whether the scan may continue.
@@ -103,7 +108,7 @@ func (p *scanPage) yieldRows(yield func(Row, error) bool) bool {
 	var reader row.PageReader
 	buffer, err := p.buffer, p.err
 	buffer.unpacker.Reset()
-	for reader.Reset(p.rows); err == nil && reader.Next(); {
+	for reader.Reset(p.rows); err == nil && p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
 		buffer.cells, err = buffer.unpacker.UnpackCells(&reader.Row, buffer.cells)
 		if err == nil && !yield(Row{Key: reader.Row.Key, Cells: buffer.cells}, nil) {
 			return false
@@ -120,9 +125,10 @@ type scanCursor struct {
 	table   *Table
 	options ScanOptions
 	// keys is the part of the range that is not fetched yet. It is never empty.
-	keys      Range
-	rowCount  int
-	pageBytes int
+	keys       Range
+	rowCount   int
+	pageBytes  int
+	prefetcher regionPrefetcher
 
 	// These are of the first page's cluster, table and catalog.
 	clusterID, tableID uint64
@@ -131,48 +137,62 @@ type scanCursor struct {
 }
 
 // fetchPage reads the next page and advances the cursor past it.
-func (c *scanCursor) fetchPage(ctx context.Context) scanPage {
-	page := scanPage{buffer: pageBuffers.Get().(*pageBuffer)}
-	position := wire.NewRangeTarget(c.keys, c.options.Reverse)
-	trailer, err := c.requestPage(ctx, position, &page)
-	if err == nil {
-		c.countReroute(&trailer)
-		page.isLast, err = c.advancePast(&trailer)
+func (c *scanCursor) fetchPage(ctx context.Context) (page scanPage) {
+	request, prefetched := c.newRequest(c.keys, c.pageBytes), c.takePrefetch()
+	c.fillPrefetchQueue(ctx)
+	if prefetched != nil {
+		page = <-prefetched
+	} else {
+		page = c.table.requestPage(ctx, request)
 	}
-	if err != nil {
-		page.isLast, page.err = true, c.table.wrapError("scan from", position.Key, err)
+	if c.tableID == 0 {
+		c.clusterID, c.tableID = page.target.ClusterID, page.target.TableID
+	}
+	if page.err == nil && (c.clusterID != page.target.ClusterID || c.tableID != page.target.TableID) {
+		page.err = fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
+	}
+	if page.err == nil {
+		page.maxRowCount = wire.MaxPageRows
+		if c.options.Limit > 0 {
+			page.maxRowCount = c.options.Limit - c.rowCount
+		}
+		c.countReroute(&page.trailer)
+		page.isLast, page.err = c.advancePast(&page.trailer)
+		c.adaptDepth(&page, request.MaxRows)
+	}
+	if page.err != nil {
+		page.isLast, page.err = true, c.table.wrapError("scan from", request.Target.Key, page.err)
 	}
 	return page
 }
 
-func (c *scanCursor) requestPage(ctx context.Context, position wire.Target, page *scanPage) (trailer wire.ScanTrailer, err error) {
+func (c *scanCursor) newRequest(keys Range, pageBytes int) wire.ScanRequest {
 	request := wire.ScanRequest{
-		Range: c.keys, Reverse: c.options.Reverse, Selection: getSelection(c.options.Selection),
-		MaxRows: cmp.Or(c.options.PageRows, wire.MaxPageRows), MaxBytes: c.pageBytes,
+		Target: wire.NewRangeTarget(keys, c.options.Reverse), Range: keys, Reverse: c.options.Reverse,
+		Selection: getSelection(c.options.Selection), MaxRows: cmp.Or(c.options.PageRows, wire.MaxPageRows), MaxBytes: pageBytes,
 	}
 	if c.options.Limit > 0 {
 		request.MaxRows = min(request.MaxRows, c.options.Limit-c.rowCount)
 	}
+	return request
+}
+
+func (t *Table) requestPage(ctx context.Context, request wire.ScanRequest) scanPage {
+	page := scanPage{buffer: pageBuffers.Get().(*pageBuffer)}
 	if err := request.Validate(); err != nil {
-		return trailer, kindError{err, ErrInvalid}
+		page.err = kindError{err, ErrInvalid}
+		return page
 	}
 	var destination route
-	page.buffer.reply, destination, err = c.table.sendRouted(ctx, wire.MethodScan, position, nil, page.buffer.reply,
+	page.buffer.reply, destination, page.err = t.sendRouted(ctx, wire.MethodScan, request.Target, nil, page.buffer.reply,
 		func(payload []byte, target wire.Target) []byte {
 			request.Target = target
 			return request.Append(payload)
 		})
-	if err != nil {
-		return trailer, err
+	if page.target = destination.target; page.err == nil {
+		page.rows, page.trailer, page.err = wire.DecodeScanReply(page.buffer.reply)
 	}
-	if c.tableID == 0 {
-		c.clusterID, c.tableID = destination.target.ClusterID, destination.target.TableID
-	}
-	if c.clusterID != destination.target.ClusterID || c.tableID != destination.target.TableID {
-		return trailer, fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
-	}
-	page.rows, trailer, err = wire.DecodeScanReply(page.buffer.reply)
-	return trailer, err
+	return page
 }
 
 // advancePast moves the cursor to the trailer's resume key, and reports whether

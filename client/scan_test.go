@@ -172,3 +172,32 @@ func TestInterruptedScanEndsWithError(t *testing.T) {
 		})
 	}
 }
+
+func TestScanReadsSmallRegionsConcurrently(t *testing.T) {
+	splitKeys, keys := formatKeys(200, 3), formatKeys(600, 1)
+	for _, reverse := range []bool{false, true} {
+		runWithCluster(t, splitKeys, func(t *testing.T, cluster *fakeCluster, table *Table) {
+			cluster.putRows(keys...)
+			expected := slices.Clone(keys)
+			if reverse {
+				slices.Reverse(expected)
+			}
+			const roundTripTime = 2 * time.Millisecond
+			cluster.fabric.SetDelay(roundTripTime/2, roundTripTime/2)
+			start := time.Now()
+			require.Equal(t, expected, scanKeys(t, table, Range{}, ScanOptions{Reverse: reverse}, nil))
+			require.Less(t, time.Since(start), 25*roundTripTime, "virtual time")
+			require.Equal(t, len(splitKeys)+1, cluster.getRequestCount(wire.MethodScan))
+
+			for limit := 1; limit < 200; limit += 7 {
+				require.Equal(t, expected[:limit], scanKeys(t, table, Range{}, ScanOptions{Reverse: reverse, Limit: limit}, nil))
+			}
+
+			// The cache keeps boundaries that merges remove, and lacks those of splits.
+			for index := 10; index+5 < len(keys); index += 50 {
+				cluster.assignRange(keys[index], keys[index+5], uint64(index%testServerCount+1), pb.RouteCause_ROUTE_CAUSE_MERGE)
+			}
+			require.Equal(t, expected, scanKeys(t, table, Range{}, ScanOptions{Reverse: reverse}, nil))
+		})
+	}
+}
