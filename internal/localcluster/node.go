@@ -40,12 +40,12 @@ func (c *Cluster) StartNode(ctx context.Context, name string) error {
 	return c.WaitUntilHealthy(ctx, name)
 }
 
-// SpawnNode starts the node's process, unless it runs already.
-func (c *Cluster) SpawnNode(ctx context.Context, name string) error {
+// SpawnNode starts the process of each named node, unless it runs already.
+func (c *Cluster) SpawnNode(ctx context.Context, names ...string) error {
 	if err := c.startRelay(ctx); err != nil {
 		return err
 	}
-	return c.spawnNodes(ctx, name)
+	return c.spawnNodes(ctx, names...)
 }
 
 // StopNode stops a node cleanly.

@@ -86,9 +86,7 @@ func TestRunOnExistingClusterSurvivesLossOfAllNodes(t *testing.T) {
 		names = append(names, node.Name)
 	}
 	require.NoError(t, cluster.KillNode(names...))
-	for _, name := range names {
-		require.NoError(t, cluster.SpawnNode(t.Context(), name))
-	}
+	require.NoError(t, cluster.SpawnNode(t.Context(), names...))
 	require.Empty(t, waitForReport().Violations)
 	_, err := table.Describe(t.Context())
 	require.ErrorIs(t, err, client.ErrNotFound)

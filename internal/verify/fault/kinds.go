@@ -57,8 +57,8 @@ func ListKindNames() []string {
 	return names
 }
 
-func (i *Injector) newRestart(node string) endFunction {
-	return func(ctx context.Context) error { return i.cluster.SpawnNode(ctx, node) }
+func (i *Injector) newRestart(nodes ...string) endFunction {
+	return func(ctx context.Context) error { return i.cluster.SpawnNode(ctx, nodes...) }
 }
 
 func (i *Injector) killNode(_ context.Context, node string) (endFunction, error) {
@@ -80,14 +80,7 @@ func (i *Injector) pauseNode(_ context.Context, node string) (endFunction, error
 func (i *Injector) killAllNodes(_ context.Context, first string) (endFunction, error) {
 	nodes := append([]string{first}, i.listUnaffectedNodes("")...)
 	i.affected = append(i.affected, nodes...)
-	return func(ctx context.Context) error {
-		for _, node := range nodes {
-			if err := i.cluster.SpawnNode(ctx, node); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, i.cluster.KillNode(nodes...)
+	return i.newRestart(nodes...), i.cluster.KillNode(nodes...)
 }
 
 func (i *Injector) fillDisk(_ context.Context, node string) (endFunction, error) {
