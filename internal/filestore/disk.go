@@ -21,9 +21,6 @@ const (
 	stuckWriteDuration = 10 * time.Second
 	probeInterval      = 5 * time.Second
 	probeName          = "probe." + uploadExtension
-	// evictionAlignment covers read-ahead and the largest unit of the page
-	// cache, which is evicted only whole.
-	evictionAlignment = 2 << 20
 )
 
 // disk performs the store's local I/O and tracks the health of the device.
@@ -44,8 +41,15 @@ func newDisk(config Config) *disk {
 	d := &disk{fs: config.FS, directory: config.Directory, bypassPageCache: config.BypassPageCache, writeStarts: map[*time.Time]struct{}{}}
 	d.handles.capacity = cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles)
 	d.handles.handles = map[fileID]*handle{}
-	d.handles.open = func(id fileID) (vfs.File, error) { return d.fs.OpenFile(d.getPath(id.formatCopyName())) }
+	d.handles.open = d.openCopy
 	return d
+}
+
+func (d *disk) openCopy(id fileID) (vfs.Reader, error) {
+	if d.bypassPageCache {
+		return d.fs.OpenUncachedFile(d.getPath(id.formatCopyName()))
+	}
+	return d.fs.OpenFile(d.getPath(id.formatCopyName()))
 }
 
 func (d *disk) getPath(name string) string { return filepath.Join(d.directory, name) }
@@ -72,19 +76,10 @@ func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
 	byteCount, err := h.ReadAt(buffer, offset)
 	d.readCount.Add(1)
 	d.readBytes.Add(uint64(byteCount))
-	d.evictPages(h, offset, byteCount)
 	if byteCount < len(buffer) {
 		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(buffer), offset, id.formatCopyName(), err)
 	}
 	return nil
-}
-
-func (d *disk) evictPages(file vfs.File, offset int64, length int) {
-	if d.bypassPageCache {
-		start := offset &^ (evictionAlignment - 1)
-		end := (offset + int64(length) + 2*evictionAlignment - 1) &^ (evictionAlignment - 1)
-		file.DropCache(start, end-start)
-	}
 }
 
 // writeFile writes and syncs data. Offset zero creates the file. No descriptor
@@ -104,7 +99,9 @@ func (d *disk) writeFile(name string, data []byte, offset int64) error {
 		if err == nil {
 			err = file.Sync()
 		}
-		d.evictPages(file, offset, byteCount)
+		if d.bypassPageCache {
+			file.DropCache(0, 0)
+		}
 		return errors.Join(err, file.Close())
 	})
 }

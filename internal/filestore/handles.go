@@ -11,7 +11,7 @@ import (
 // use when it is evicted is closed by its last user.
 type handleCache struct {
 	capacity int
-	open     func(fileID) (vfs.File, error)
+	open     func(fileID) (vfs.Reader, error)
 
 	mutex           sync.Mutex
 	handles         map[fileID]*handle
@@ -20,7 +20,7 @@ type handleCache struct {
 }
 
 type handle struct {
-	vfs.File
+	vfs.Reader
 	id             fileID
 	element        *list.Element
 	referenceCount int // the users, plus one while cached
@@ -41,7 +41,7 @@ func (c *handleCache) acquire(id fileID) (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &handle{File: file, id: id, referenceCount: 1}
+	h := &handle{Reader: file, id: id, referenceCount: 1}
 	var evicted *handle
 	c.mutex.Lock()
 	// After an invalidation, the opened file may be one that has been replaced.

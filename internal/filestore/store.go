@@ -55,7 +55,7 @@ type Config struct {
 	// IsFenced reports whether an incarnation is fenced or deleted.
 	IsFenced func(ctx context.Context, incarnation uint64) (bool, error)
 
-	// BypassPageCache evicts file data from the page cache after each read and
+	// BypassPageCache reads with direct I/O, and evicts file data after each
 	// write. It is off by default, because the page cache saves disk reads with
 	// memory that is otherwise idle. Turn it on when the memory budget must
 	// include the page cache. See journal/file-store.md.

@@ -184,6 +184,9 @@ func (m *Memory) OpenFile(path string) (file File, err error) {
 	return file, err
 }
 
+// OpenUncachedFile implements FS.
+func (m *Memory) OpenUncachedFile(path string) (Reader, error) { return m.OpenFile(path) }
+
 // RemoveFile implements FS.
 func (m *Memory) RemoveFile(path string) error {
 	return m.runOperation(OperationModify, path, func(path string) error {

@@ -2,7 +2,7 @@ package vfs
 
 import (
 	"syscall"
-	_ "unsafe" // for go:linkname
+	"unsafe"
 )
 
 // The runtime keeps both functions linkable; see go.dev/issue/67401.
@@ -24,4 +24,16 @@ func syncDescriptor(descriptor uintptr) syscall.Errno {
 	_, _, errno := syscall.RawSyscall(syscall.SYS_FDATASYNC, descriptor, 0, 0)
 	exitSyscall()
 	return errno
+}
+
+// readDescriptor is pread that releases its processor at once, like syncDescriptor.
+//
+//go:nosplit
+//go:norace
+func readDescriptor(descriptor uintptr, buffer []byte, offset int64) (int, syscall.Errno) {
+	address := unsafe.Pointer(unsafe.SliceData(buffer))
+	enterBlockingSyscall()
+	byteCount, _, errno := syscall.RawSyscall6(syscall.SYS_PREAD64, descriptor, uintptr(address), uintptr(len(buffer)), uintptr(offset), 0, 0)
+	exitSyscall()
+	return int(byteCount), errno
 }

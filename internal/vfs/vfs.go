@@ -21,6 +21,8 @@ type FS interface {
 	CreateFile(path string) (File, error)
 	// OpenFile opens an existing file for reading and writing.
 	OpenFile(path string) (File, error)
+	// OpenUncachedFile opens an existing file for reads that bypass the page cache.
+	OpenUncachedFile(path string) (Reader, error)
 	// RemoveFile unlinks path. Open handles stay usable.
 	RemoveFile(path string) error
 	// RenameFile atomically replaces newPath.
@@ -36,6 +38,13 @@ type FS interface {
 	LockDirectory(path string) (io.Closer, error)
 	// GetFreeBytes returns the space available on the disk that holds path.
 	GetFreeBytes(path string) (int64, error)
+}
+
+// Reader is a file that is open for reading. ReadAt is safe for concurrent use,
+// but not concurrently with Close.
+type Reader interface {
+	io.ReaderAt
+	io.Closer
 }
 
 // File is an open file. Write appends after the handle's previous Write; all

@@ -132,3 +132,26 @@ func TestInjectedErrors(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, file.Sync(), syscall.EIO)
 }
+
+func TestUncachedReadsNeedNoAlignment(t *testing.T) {
+	content, path := make([]byte, 300_001), filepath.Join(t.TempDir(), "file")
+	for index := range content {
+		content[index] = byte(index % 251)
+	}
+	require.NoError(t, writeFile(t, vfs.OS{}, path, content).Close())
+	file, err := vfs.OS{}.OpenUncachedFile(path)
+	require.NoError(t, err)
+	defer file.Close()
+	for _, offset := range []int{0, 1, 4095, 4096, 299_000, len(content)} {
+		for _, length := range []int{1, 1001, 4096, 200_000, len(content)} {
+			buffer, expected := make([]byte, length), content[offset:min(offset+length, len(content))]
+			byteCount, err := file.ReadAt(buffer, int64(offset))
+			require.Equal(t, expected, buffer[:byteCount])
+			if byteCount < length {
+				require.Equal(t, io.EOF, err)
+			} else {
+				require.NoError(t, err)
+			}
+		}
+	}
+}
