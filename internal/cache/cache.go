@@ -51,7 +51,7 @@ const (
 	minShardBytes = 32 << 20
 	stripeCount   = 64
 	// pinnedShare is the inverse of the part of the capacity that Pin grants.
-	pinnedShare = 4
+	pinnedShare = 2
 )
 
 // Cache is safe for concurrent use.
@@ -124,7 +124,7 @@ func (c *Cache) Reserve(bytes int64) {
 }
 
 // Pin is Reserve for a block that the caller would like to hold itself, to save
-// the lookups. It refuses once such blocks take a quarter of the capacity.
+// the lookups. It refuses once such blocks take half of the capacity.
 func (c *Cache) Pin(bytes int64) bool {
 	for pinned := c.pinned.Load(); pinned+bytes <= c.capacity/pinnedShare; pinned = c.pinned.Load() {
 		if c.pinned.CompareAndSwap(pinned, pinned+bytes) {

@@ -16,6 +16,7 @@ const (
 	// waits for syncs and for its commit.
 	maxFlushCount      = 4
 	maxCompactionCount = 4
+	maxWarmCount       = 4
 	// coresPerCompaction leaves most cores to requests.
 	coresPerCompaction   = 4
 	maxFlushRetryDelay   = 4 * time.Second
@@ -28,13 +29,26 @@ const (
 // scheduler is the one goroutine that starts a server's background jobs. Its
 // state, and each region's schedule, belong to that goroutine.
 type scheduler struct {
-	engine                      *Engine
-	results                     chan jobResult
-	flushCount, compactionCount int
-	reservedBytes               int64
+	engine        *Engine
+	results       chan jobResult
+	runningCounts [jobKindCount]int
+	reservedBytes int64
 }
 
-type regionSchedule struct{ flush, compaction jobSchedule }
+type jobKind int
+
+const (
+	flushJob jobKind = iota
+	compactionJob
+	// A warmJob loads the indexes and filters of a region that has started.
+	warmJob
+	jobKindCount
+)
+
+type regionSchedule struct {
+	jobs     [jobKindCount]jobSchedule
+	isWarmed bool
+}
 
 type jobSchedule struct {
 	isRunning    bool
@@ -46,9 +60,9 @@ type jobSchedule struct {
 func (j *jobSchedule) canStart(now time.Time) bool { return !j.isRunning && !now.Before(j.retryTime) }
 
 type jobResult struct {
-	region  *Region
-	isFlush bool
-	err     error
+	region *Region
+	kind   jobKind
+	err    error
 }
 
 // bufferState is what the scheduler needs to know about a region's memtables.
@@ -93,6 +107,7 @@ func (s *scheduler) run() {
 		s.updateImpairment(regions)
 		s.startFlushes(regions)
 		s.startCompactions(regions)
+		s.startWarming(regions)
 	}
 }
 
@@ -125,7 +140,7 @@ func (s *scheduler) reserveMemory() {
 
 func (s *scheduler) updateImpairment(regions []*Region) {
 	for _, r := range regions {
-		if job := &r.schedule.flush; job.failureCount >= impairmentFailureCount && r.getBufferState().hasFrozen {
+		if job := &r.schedule.jobs[flushJob]; job.failureCount >= impairmentFailureCount && r.getBufferState().hasFrozen {
 			s.engine.impairment.Store(new(job.lastError.Error()))
 			return
 		}
@@ -146,35 +161,33 @@ func (s *scheduler) startFlushes(regions []*Region) {
 	var candidates []candidate
 	for _, r := range regions {
 		state := r.getBufferState()
-		if r.schedule.flush.isRunning {
+		if r.schedule.jobs[flushJob].isRunning {
 			excessBytes -= cmp.Or(state.frozenBytes, state.activeBytes)
 		}
 		isDue := state.hasFrozen || state.hasInheritedLogs || state.activeBytes >= engine.config.FlushBytes ||
 			state.firstPosition < engine.flushPosition.Load()
-		if state.isWritable && r.schedule.flush.canStart(now) && (isDue || excessBytes >= 0 && state.activeBytes > 0) {
+		if state.isWritable && r.schedule.jobs[flushJob].canStart(now) && (isDue || excessBytes >= 0 && state.activeBytes > 0) {
 			candidates = append(candidates, candidate{r, state.activeBytes + state.frozenBytes, isDue})
 		}
 	}
 	slices.SortFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.sizeBytes, left.sizeBytes) })
 	for _, next := range candidates {
-		if s.flushCount < maxFlushCount && (next.isDue || excessBytes >= 0) {
+		if s.runningCounts[flushJob] < maxFlushCount && (next.isDue || excessBytes >= 0) {
 			excessBytes -= next.sizeBytes
-			s.flushCount++
-			next.region.schedule.flush.isRunning = true
 			// Writes would be refused if a flush that frees memory waited for reads.
 			isPaced := engine.memtableBytes.Load() < engine.getBudget((flushPercent+refusalPercent)/2)
-			s.startJob(next.region, true, func() error { return next.region.flush(engine.lifetime, isPaced) })
+			s.startJob(next.region, flushJob, func() error { return next.region.flush(engine.lifetime, isPaced) })
 		}
 	}
 }
 
 func (s *scheduler) startCompactions(regions []*Region) {
 	limit, now := min(max(runtime.GOMAXPROCS(0)/coresPerCompaction, 1), maxCompactionCount), time.Now()
-	for s.compactionCount < limit && !s.engine.isCompactionPaused.Load() {
+	for s.runningCounts[compactionJob] < limit && !s.engine.isCompactionPaused.Load() {
 		var chosen *Region
 		var best compactionPlan
 		for _, r := range regions {
-			if set := r.sources.Load(); set != nil && r.schedule.compaction.canStart(now) {
+			if set := r.sources.Load(); set != nil && r.schedule.jobs[compactionJob].canStart(now) {
 				if plan := r.planCompaction(set.manifest); plan.priority > best.priority && r.getBufferState().isWritable {
 					chosen, best = r, plan
 				}
@@ -183,9 +196,18 @@ func (s *scheduler) startCompactions(regions []*Region) {
 		if chosen == nil {
 			return
 		}
-		s.compactionCount++
-		chosen.schedule.compaction.isRunning = true
-		s.startJob(chosen, false, func() error { return chosen.runCompaction(best.needsFlush) })
+		s.startJob(chosen, compactionJob, func() error { return chosen.runCompaction(best.needsFlush) })
+	}
+}
+
+// startWarming saves each get of a cold region a read per file for its filter, and
+// one for the index.
+func (s *scheduler) startWarming(regions []*Region) {
+	for _, r := range regions {
+		if s.runningCounts[warmJob] < maxWarmCount && !r.schedule.isWarmed && r.getBufferState().isWritable {
+			r.schedule.isWarmed = true
+			s.startJob(r, warmJob, func() error { return r.Warm(r.lifetime) })
+		}
 	}
 }
 
@@ -204,9 +226,11 @@ func (r *Region) runCompaction(needsFlush bool) error {
 	return r.compact(r.engine.lifetime, func(manifest *pb.Manifest) fileInterval { return r.planCompaction(manifest).inputs })
 }
 
-func (s *scheduler) startJob(r *Region, isFlush bool, run func() error) {
+func (s *scheduler) startJob(r *Region, kind jobKind, run func() error) {
+	s.runningCounts[kind]++
+	r.schedule.jobs[kind].isRunning = true
 	s.engine.workers.Go(func() {
-		result := jobResult{r, isFlush, run()}
+		result := jobResult{r, kind, run()}
 		select {
 		case s.results <- result:
 		case <-s.engine.lifetime.Done():
@@ -215,20 +239,17 @@ func (s *scheduler) startJob(r *Region, isFlush bool, run func() error) {
 }
 
 func (s *scheduler) finishJob(result jobResult) {
-	job, retryDelay := &result.region.schedule.compaction, compactionRetryDelay
-	if result.isFlush {
-		job = &result.region.schedule.flush
+	s.runningCounts[result.kind]--
+	job, retryDelay := &result.region.schedule.jobs[result.kind], compactionRetryDelay
+	if result.kind == flushJob {
 		retryDelay = min(tickInterval*time.Duration(job.failureCount+1), maxFlushRetryDelay)
-		s.flushCount--
-	} else {
-		s.compactionCount--
 	}
 	if result.err == nil || result.region.lifetime.Err() != nil || errors.Is(result.err, ErrUnavailable) {
 		*job = jobSchedule{}
 		return
 	}
 	*job = jobSchedule{failureCount: job.failureCount + 1, lastError: result.err, retryTime: time.Now().Add(retryDelay)}
-	if !result.isFlush {
+	if result.kind == compactionJob {
 		s.engine.counters.compactionFailureCount.Add(1)
 	}
 	s.engine.config.Logger.Warn("background job failed", "region", result.region.id, "failure_count", job.failureCount, "error", result.err)

@@ -166,3 +166,17 @@ func TestFindSplitKey(t *testing.T) {
 		requireKeyBetween(true, 9200, 9800)
 	})
 }
+
+func TestStartedRegionLoadsItsIndexesAndFilters(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		for file := range 3 {
+			h.putRows(100*file, 100*file+100, "v")
+			h.flush()
+		}
+		h.restart()
+		h.advanceTime(time.Second)
+		readCount := h.Files.GetReadCount()
+		require.Equal(h.t, "v", h.getValues(formatKey(0)))
+		require.Equal(h.t, readCount+1, h.Files.GetReadCount())
+	})
+}

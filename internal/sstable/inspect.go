@@ -3,6 +3,7 @@ package sstable
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/merge"
@@ -34,13 +35,8 @@ func (r *Reader) Warm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for number := range uint64(len(file.pinnedFilter)) {
-		if _, err := r.loadFilterPartition(file, number, merge.AccessPoint, true); err != nil {
-			return err
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
+	if err := r.warmFilter(ctx, file); err != nil {
+		return err
 	}
 	end := file.topIndex.count
 	if len(r.bounds.End) > 0 {
@@ -50,6 +46,37 @@ func (r *Reader) Warm(ctx context.Context) error {
 		if err := r.loadPartition(file, position, merge.AccessPoint, true, &index{}); err != nil {
 			return err
 		}
+	}
+	return ctx.Err()
+}
+
+// warmFilter reads many of the filter's consecutive partitions with each I/O.
+func (r *Reader) warmFilter(ctx context.Context, file *metadata) (err error) {
+	const batchCount = maxReadAheadBytes / filterPartitionBytes
+	var buffers loadBuffers
+	var locations []handle
+	for number := 0; number < len(file.pinnedFilter) && ctx.Err() == nil; number++ {
+		pinned, location := &file.pinnedFilter[number], file.locateFilterPartition(uint64(number))
+		if pinned.Load() != nil {
+			continue
+		}
+		payload := r.getCachedBlock(location, merge.AccessPoint)
+		if payload == nil {
+			if !slices.Contains(locations, location) {
+				locations = locations[:0]
+				for next := number; next < min(number+batchCount, len(file.pinnedFilter)); next++ {
+					locations = append(locations, file.locateFilterPartition(uint64(next)))
+				}
+				if buffers.stored, err = r.readStoredBlocks(buffers.stored, locations...); err != nil {
+					return err
+				}
+			}
+			stored := buffers.stored[location.offset-locations[0].offset:][:location.length]
+			if payload, err = r.decodeBlock(&buffers.payload, stored, location, merge.AccessPoint, nil); err != nil {
+				return err
+			}
+		}
+		r.pinBlock(pinned, payload)
 	}
 	return ctx.Err()
 }

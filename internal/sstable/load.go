@@ -111,7 +111,15 @@ func (r *Reader) loadPinnedBlock(pinned *pinnedBlock, location handle, access me
 		return *payload, nil
 	}
 	payload, err := r.loadBlock(location, access, mayBlock, validate)
-	if size := int64(len(payload)); err == nil && access == merge.AccessPoint && r.cache.Pin(size) {
+	if err == nil && access == merge.AccessPoint {
+		r.pinBlock(pinned, payload)
+	}
+	return payload, err
+}
+
+// pinBlock does nothing if the cache refuses the memory.
+func (r *Reader) pinBlock(pinned *pinnedBlock, payload []byte) {
+	if size := int64(len(payload)); r.cache.Pin(size) {
 		// The copy keeps the cache's segment from staying alive.
 		if pinned.CompareAndSwap(nil, new(slices.Clone(payload))) {
 			r.pinnedBytes.Add(size)
@@ -119,13 +127,15 @@ func (r *Reader) loadPinnedBlock(pinned *pinnedBlock, location handle, access me
 			r.cache.Unpin(size)
 		}
 	}
-	return payload, err
 }
 
 func (r *Reader) loadFilterPartition(file *metadata, number uint64, access merge.Access, mayBlock bool) ([]byte, error) {
-	length := min(file.filterBytes-number*filterPartitionBytes, filterPartitionBytes)
-	location := handle{offset: file.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
-	return r.loadPinnedBlock(&file.pinnedFilter[number], location, access, mayBlock, nil)
+	return r.loadPinnedBlock(&file.pinnedFilter[number], file.locateFilterPartition(number), access, mayBlock, nil)
+}
+
+func (m *metadata) locateFilterPartition(number uint64) handle {
+	length := min(m.filterBytes-number*filterPartitionBytes, filterPartitionBytes)
+	return handle{offset: m.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
 }
 
 // loadPartition points partition at the entry of the top index at position.

@@ -96,13 +96,13 @@ func TestBoundsClipRowsAndRangeTombstones(t *testing.T) {
 }
 
 func TestLargeFileCostsOneReadPerUncachedGet(t *testing.T) {
-	const rowCount, getCount = 300_000, 1000
-	// A quarter of this cache holds only some of the partitions.
+	const rowCount, getCount = 500_000, 1000
+	// Half of this cache holds only some of the partitions.
 	file, blocks := writeFile(t, rowCount, 0, nil), cache.New(2<<20)
 	source := file.Open(row.Range{}, blocks)
 	require.Zero(t, file.ReadCount)
 	require.NoError(t, source.Warm(t.Context()))
-	require.InDelta(t, 512<<10, blocks.GetCounters().ReservedBytes, 8<<10)
+	require.InDelta(t, 1<<20, blocks.GetCounters().ReservedBytes, 8<<10)
 
 	var reader merge.Reader
 	query := newQuery(source)
