@@ -29,9 +29,8 @@ const (
 	threadUtilization = 0.6
 	requestCost       = 25 * time.Microsecond
 	rowCost           = 300 * time.Nanosecond
-	// connectionFraction of a process's descriptors may be connections to
-	// servers. The rest covers the overlap of old and new clients at a reset.
-	connectionFraction = 0.75
+	// connectionFraction of a process's descriptors may be connections to servers.
+	connectionFraction = 0.9
 )
 
 // startGenerators starts the generators, or waits for the operator's.
@@ -71,6 +70,9 @@ func (f *commandFlags) chooseGeneratorCount() (int, error) {
 	}
 	w := f.Workload
 	countByDescriptors := float64(w.Clients) * float64(w.Cluster.Servers) / (connectionFraction * float64(descriptors.Cur))
+	if slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ResetClients }) {
+		countByDescriptors *= 2 // Old clients stay open until their last request ends.
+	}
 	countByRate, searchCount := w.GetTotalRate()*f.RateScale/ratePerGenerator, runtime.NumCPU()/coresPerGenerator
 	if f.hasCallbackClients {
 		countByRate, searchCount = estimateThreadCount(w)*f.RateScale, runtime.NumCPU()/2

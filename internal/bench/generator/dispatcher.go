@@ -121,7 +121,8 @@ func (d *dispatcher) startCohort(ctx context.Context, at time.Duration) {
 	d.oracle.SetHorizon(d.cohorts[0].startedAt)
 	// Clients that were reset finish their requests before they close.
 	for d.clientSets[0] != d.cohorts[0].clients {
-		d.running.Go(d.clientSets[0].close)
+		retired := d.clientSets[0]
+		d.running.Go(func() { retired.close(d.timer) })
 		d.clientSets = d.clientSets[1:]
 	}
 }
@@ -195,6 +196,6 @@ func (d *dispatcher) shutDown() {
 		c.cancel()
 	}
 	for _, set := range d.clientSets {
-		set.close()
+		set.close(d.timer)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -97,9 +98,11 @@ func (g *Generator) processBlocks(ctx context.Context, ranges []dataset.MeterRan
 		}
 	}
 
-	const minWorkerCount, workersPerServer = 4, 4
+	// The upper bound limits the memory of batches on a large cluster.
+	const minWorkerCount, workersPerServer, workersPerThread = 4, 4, 32
+	workerCount := min(workersPerServer*g.config.Workload.Cluster.Servers/g.config.Count, workersPerThread*runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
-	for range max(minWorkerCount, workersPerServer*g.config.Workload.Cluster.Servers/g.config.Count) {
+	for range max(minWorkerCount, workerCount) {
 		group.Go(func() error { return work(ctx, client, blocks) })
 	}
 	return group.Wait()

@@ -51,9 +51,12 @@ type clientSet struct {
 	clients []driver.Client
 }
 
-func (s *clientSet) close() {
+// close yields after each client, whose connections would otherwise all close
+// before the thread sends another request.
+func (s *clientSet) close(pacing timer) {
 	for _, client := range s.clients {
 		client.Close()
+		pacing.yieldThread()
 	}
 }
 
