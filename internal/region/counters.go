@@ -18,7 +18,9 @@ type Counters struct {
 	// These are gauges. CompactionDebtBytes is the input of the compactions that
 	// are due.
 	CompactionDebtBytes, MemtableBytes, RequestBytes, FileCount, FileBytes uint64
-	Cache                                                                  cache.Counters
+	// MergedBytes is the memory of the backlogs that are merged in memory.
+	MergedBytes uint64
+	Cache       cache.Counters
 }
 
 type engineCounters struct {
@@ -55,6 +57,7 @@ func (e *Engine) GetCounters() Counters {
 		totals.FileCount += uint64(len(manifest.Files))
 		totals.FileBytes += sumReferencedBytes(manifest.Files)
 	}
+	totals.MergedBytes = uint64(sumMergedBytes(regions))
 	own := &e.counters
 	totals.FlushCount, totals.FlushFailureCount, totals.FlushedBytes = own.flushCount.Load(), own.flushFailureCount.Load(), own.flushedBytes.Load()
 	totals.CompactionCount, totals.CompactionFailureCount = own.compactionCount.Load(), own.compactionFailureCount.Load()

@@ -16,7 +16,9 @@
 //     every applied id at or above its floor, and an id below it is refused.
 //   - Files hold only durable records. A memtable leaves the view, and its log
 //     records are released, only after a manifest with its file is committed.
-//   - A compaction replaces files that are adjacent in age.
+//   - A compaction replaces files that are adjacent in age. A mergedFile does so
+//     for reads only, and no stored byte derives from it but the result of a
+//     read-modify-write.
 //   - Reads share no lock with writes, flushes or compactions, and no mutex is
 //     held across I/O.
 package region

@@ -16,7 +16,7 @@ import (
 )
 
 // The shares of Config.MemoryBytes, in percent. The block cache takes whatever
-// memtables and request ids do not use.
+// memtables, request ids and merged files do not use.
 const (
 	// Above flushPercent the largest memtables are flushed. From refusalPercent
 	// to memtablePercent the share of refused writes rises from none to all.
@@ -25,6 +25,7 @@ const (
 	memtablePercent = 40
 	// Above requestPercent, request ids are forgotten sooner.
 	requestPercent = 10
+	mergedPercent  = 12
 
 	maxDefaultFlushBytes = 64 << 20
 )
@@ -40,6 +41,9 @@ type Config struct {
 	// block size of new files. Zero selects the default.
 	FlushBytes int64
 	BlockBytes int
+	// MergedBytes is the part of MemoryBytes that backlogs of files may take when
+	// they are merged in memory. Zero selects the default, and a negative value none.
+	MergedBytes int64
 }
 
 // Engine holds what the regions of one server share: the block cache, the
@@ -73,6 +77,7 @@ type Engine struct {
 // NewEngine starts an engine without regions.
 func NewEngine(config Config) *Engine {
 	config.FlushBytes = cmp.Or(config.FlushBytes, min(config.MemoryBytes*flushPercent/100/2, maxDefaultFlushBytes))
+	config.MergedBytes = cmp.Or(config.MergedBytes, config.MemoryBytes*mergedPercent/100)
 	e := &Engine{config: config, cache: cache.New(config.MemoryBytes), pacer: newPacer(), wakeups: make(chan struct{}, 1)}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	e.readScratches.New = func() any { return &readScratch{} }

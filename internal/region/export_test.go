@@ -15,3 +15,8 @@ func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int)
 		return fileInterval{start, min(start+count, len(manifest.Files))}
 	})
 }
+
+// MergeFilesInMemory does what the scheduler does for a backlog, for any region.
+func (r *Region) MergeFilesInMemory(ctx context.Context, maxBytes int64) error {
+	return r.mergeFilesInMemory(ctx, maxBytes)
+}

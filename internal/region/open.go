@@ -38,7 +38,7 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 	}
 	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
 	r.onDurable = r.completeRecord
-	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil))
+	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil, nil))
 	err := r.loadState(ctx, logs)
 	if err == nil {
 		err = e.addRegion(r)

@@ -42,12 +42,15 @@ const (
 	compactionJob
 	// A warmJob loads the indexes and filters of a region that has started.
 	warmJob
+	// A mergeJob builds a mergedFile.
+	mergeJob
 	jobKindCount
 )
 
 type regionSchedule struct {
 	jobs     [jobKindCount]jobSchedule
 	isWarmed bool
+	merge    mergeSchedule
 }
 
 type jobSchedule struct {
@@ -103,11 +106,12 @@ func (s *scheduler) run() {
 		case <-s.engine.wakeups:
 		}
 		regions := s.engine.listRegions()
-		s.reserveMemory()
+		s.reserveMemory(regions)
 		s.updateImpairment(regions)
 		s.startFlushes(regions)
 		s.startCompactions(regions)
 		s.startWarming(regions)
+		s.startMerge(regions)
 	}
 }
 
@@ -122,6 +126,7 @@ func (s *scheduler) advanceTime() {
 	var requestBytes int64
 	for _, r := range s.engine.listRegions() {
 		r.advanceClock()
+		r.dropIdleMergedFile()
 		r.mutex.Lock()
 		requestBytes += r.requests.expire(tickInterval, window)
 		r.pending.shrink()
@@ -130,9 +135,10 @@ func (s *scheduler) advanceTime() {
 	s.engine.requestBytes.Store(requestBytes)
 }
 
-// reserveMemory takes the memory of memtables and request ids from the cache.
-func (s *scheduler) reserveMemory() {
-	if usedBytes := s.engine.memtableBytes.Load() + s.engine.requestBytes.Load(); usedBytes != s.reservedBytes {
+// reserveMemory takes the memory of memtables, request ids and merged files from
+// the cache.
+func (s *scheduler) reserveMemory(regions []*Region) {
+	if usedBytes := s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + sumMergedBytes(regions); usedBytes != s.reservedBytes {
 		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
 		s.reservedBytes = usedBytes
 	}

@@ -25,7 +25,9 @@ type sourceSet struct {
 	active, frozen *writeBuffer
 	// files is parallel to manifest.Files, oldest first.
 	files []*file
-	// fileSources is the files as merge sources, newest first.
+	// merged is nil, or replaces some of the files in fileSources.
+	merged *mergedFile
+	// fileSources is what reads merge of the files, newest first.
 	fileSources []merge.Source
 	// tail outlines the last tailCount of fileSources, if that is not zero.
 	tail      *sstable.Union
@@ -59,7 +61,11 @@ type file struct {
 }
 
 func (e *Engine) openFile(reference *pb.FileReference) *file {
-	opened := &file{reference: reference, reader: sstable.Open(e.config.Files.OpenFile(reference.File), reference, e.cache)}
+	return newFile(reference, sstable.Open(e.config.Files.OpenFile(reference.File), reference, e.cache))
+}
+
+func newFile(reference *pb.FileReference, reader *sstable.Reader) *file {
+	opened := &file{reference: reference, reader: reader}
 	opened.referenceCount.Store(1)
 	return opened
 }
@@ -88,8 +94,9 @@ func (f *file) readRequests(floor int64, visit func(requestEntry)) error {
 	return decodeRequestBlock(data, floor, visit)
 }
 
-// newSourceSet takes the files of manifest from openFiles, or opens them.
-func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer, openFiles []*file) *sourceSet {
+// newSourceSet takes the files of manifest from openFiles, or opens them. It
+// ignores merged if that is obsolete.
+func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer, openFiles []*file, merged *mergedFile) *sourceSet {
 	set := &sourceSet{manifest: manifest, schema: e.internSchema(manifest.Schema), active: active, frozen: frozen}
 	set.referenceCount.Store(1)
 	for _, reference := range manifest.Files {
@@ -100,11 +107,18 @@ func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer
 			set.files = append(set.files, e.openFile(reference))
 		}
 	}
+	readFiles := set.files
 	set.fileSources = set.listFileSources(0, len(set.files))
+	if inputs := merged.locateInputs(set); !inputs.isEmpty() {
+		set.merged = merged
+		merged.output.referenceCount.Add(1)
+		readFiles = slices.Concat(set.files[:inputs.start], []*file{merged.output}, set.files[inputs.end:])
+		set.fileSources = slices.Replace(set.fileSources, len(set.files)-inputs.end, len(set.files)-inputs.start, merge.Source(merged.output.reader))
+	}
 	// A schema change joins files into one source; that lasts until a compaction.
-	if len(set.files) >= minTailedFileCount && len(set.fileSources) == len(set.files) {
+	if len(readFiles) >= minTailedFileCount && len(set.fileSources) == len(readFiles) {
 		var readers []*sstable.Reader
-		for _, listed := range set.files[:len(set.files)-headFileCount] {
+		for _, listed := range readFiles[:len(readFiles)-headFileCount] {
 			readers = append(readers, listed.reader)
 		}
 		set.tail, set.tailCount = sstable.NewUnion(readers), len(readers)
@@ -136,6 +150,9 @@ func (s *sourceSet) release() {
 		for _, listed := range s.files {
 			listed.release()
 		}
+		if s.merged != nil {
+			s.merged.output.release()
+		}
 	}
 }
 
@@ -160,7 +177,7 @@ func (r *Region) acquireSources() (*sourceSet, int64) {
 // replaceSources publishes a new set. The caller holds the mutex.
 func (r *Region) replaceSources(manifest *pb.Manifest, active, frozen *writeBuffer, addedFiles ...*file) {
 	previous := r.sources.Load()
-	r.sources.Store(r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files)))
+	r.sources.Store(r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files), previous.merged))
 	r.manifest = manifest
 	previous.release()
 }

@@ -146,7 +146,14 @@ func (s *sourceSet) describeOutcomes(outcomes []merge.Outcome) []SourceTrace {
 	if s.frozen != nil {
 		names = append(names, "frozen memtable")
 	}
-	for _, reference := range slices.Backward(s.manifest.Files) {
+	merged := s.merged.locateInputs(s)
+	for index, reference := range slices.Backward(s.manifest.Files) {
+		if index >= merged.start && index < merged.end {
+			if index == merged.start {
+				names = append(names, fmt.Sprintf("%d files, merged in memory", merged.end-merged.start))
+			}
+			continue
+		}
 		if reference.PrecedesSchemaChange {
 			names = append(names, "files before the schema change")
 			break

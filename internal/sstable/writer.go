@@ -19,7 +19,9 @@ const writeBufferBytes = 256 << 10
 type Writer struct {
 	output     io.Writer
 	blockBytes int
-	err        error
+	// isUncompressed is set in a MemoryWriter.
+	isUncompressed bool
+	err            error
 	// buffer holds the last stored blocks; offset counts them too.
 	buffer  []byte
 	offset  uint64
@@ -116,7 +118,7 @@ func (w *Writer) writeBlock(payload []byte, mayCompress bool) handle {
 		return handle{}
 	}
 	start := len(w.buffer)
-	w.buffer = appendStoredBlock(w.buffer, payload, w.offset, mayCompress)
+	w.buffer = appendStoredBlock(w.buffer, payload, w.offset, mayCompress && !w.isUncompressed)
 	written := handle{offset: w.offset, length: uint32(len(w.buffer) - start)}
 	if w.offset = written.getEnd(); len(w.buffer) >= writeBufferBytes {
 		w.flushBuffer()
