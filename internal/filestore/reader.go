@@ -68,6 +68,9 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 		}
 		failures = errors.Join(failures, err)
 	}
+	if errors.Is(failures, errTimeout) {
+		s.runLocked(s.partition.recordFailure)
+	}
 	return rpc.Errorf(rpc.CodeUnavailable, "read file %v at offset %d: no replica is readable: %w", id, offset, failures)
 }
 

@@ -108,6 +108,7 @@ type Store struct {
 	entries        map[fileID]*entry
 	references     []*pb.StoredFile         // of the last collection
 	failureTimes   map[processKey]time.Time // of the last failed call
+	partition      partitionDetector
 }
 
 // Open loads the directory and starts garbage collection and scrubbing.
@@ -141,8 +142,12 @@ func (s *Store) SetIncarnation(incarnation uint64) {
 	s.incarnation = incarnation
 }
 
-// GetImpairment returns why the local disk cannot store files, or "".
-func (s *Store) GetImpairment() string { return s.disk.getImpairment() }
+// GetImpairment returns why this server cannot store or read files, or "".
+func (s *Store) GetImpairment() string {
+	var impairment string
+	s.runLocked(func() { impairment = s.partition.getImpairment() })
+	return cmp.Or(s.disk.getImpairment(), impairment)
+}
 
 // GetCounters returns the current counters.
 func (s *Store) GetCounters() Counters {
