@@ -31,10 +31,35 @@ type disk struct {
 	handles         handleCache
 
 	readCount, readBytes, writtenBytes atomic.Uint64
+	reads                              readTracker
 
 	mutex       sync.Mutex
 	writeError  error // the last failure; only a successful probe clears it
 	writeStarts map[*time.Time]struct{}
+}
+
+// readTracker finds a read that outlasts the interval between two calls of
+// checkProgress. It costs a read no lock, clock or allocation.
+type readTracker struct {
+	// pendingCounts is indexed by the parity of the generation in which a read began.
+	pendingCounts [2]atomic.Int64
+	generation    atomic.Uint64
+	isStuck       atomic.Bool
+}
+
+// beginRead returns the counter that the caller decrements after the read.
+func (r *readTracker) beginRead() *atomic.Int64 {
+	pendingCount := &r.pendingCounts[r.generation.Load()%2]
+	pendingCount.Add(1)
+	return pendingCount
+}
+
+// checkProgress starts a generation if the one before the current has no reads left.
+func (r *readTracker) checkProgress() {
+	isStuck := r.pendingCounts[(r.generation.Load()+1)%2].Load() > 0
+	if r.isStuck.Store(isStuck); !isStuck {
+		r.generation.Add(1)
+	}
 }
 
 func newDisk(config Config) *disk {
@@ -68,6 +93,7 @@ func (d *disk) listNames() ([]string, error) {
 
 // readCopy fills buffer from the copy of id.
 func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
+	defer d.reads.beginRead().Add(-1)
 	h, err := d.handles.acquire(id)
 	if err != nil {
 		return err
@@ -151,6 +177,9 @@ func (d *disk) getImpairment() string {
 	if d.writeError != nil {
 		return d.writeError.Error()
 	}
+	if d.reads.isStuck.Load() {
+		return fmt.Sprintf("file store has a read that is unfinished after %v", probeInterval)
+	}
 	for start := range d.writeStarts {
 		if time.Since(*start) > stuckWriteDuration {
 			return fmt.Sprintf("file store has a write that is unfinished after %v", stuckWriteDuration)
@@ -159,10 +188,11 @@ func (d *disk) getImpairment() string {
 	return ""
 }
 
-// runProbes detects the end of an impairment, during which peers send no writes.
+// runProbes detects stuck reads, and the end of an impairment, during which peers
+// send no writes.
 func (d *disk) runProbes(ctx context.Context) {
 	for clock.Sleep(ctx, probeInterval) {
-		if d.getImpairment() == "" {
+		if d.reads.checkProgress(); d.getImpairment() == "" {
 			continue
 		}
 		if errors.Join(d.writeFile(probeName, make([]byte, chunkBytes), 0), d.removeFile(probeName)) == nil {
