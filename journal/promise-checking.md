@@ -1,0 +1,54 @@
+# Checking the promises from outside
+
+## Problem
+
+P1 to P5 have to be checked on real processes under faults, from calls and replies alone. A check that cannot fail is worthless, so each has to catch a broken server.
+
+## Design
+
+| Choice | Alternative, and why not |
+| --- | --- |
+| One linearizability search per row, with a five-column row as the state | Version numbers per row are cheaper, but cannot express increments, appends and check-and-mutates with unknown outcomes. |
+| A scan becomes one read per row that it returned, and one read of an absent row per key that it passed | A separate rule for rows that are "present and unchanged throughout" checks fewer rows, and needs its own reasoning about unknown writes. |
+| Unrouted, open-loop probes of every server | A client with stale routes learns the new owner within a second. It sends nothing to a paused server late in the pause, when the successor has overwritten rows. |
+| Zipf-distributed writes over 2,000 rows | With uniform writes over a few hundred rows, each is overwritten within a second, which hides what files and logs lost. |
+| Clients that lose one reply in 100 | A kill rarely falls between a sync and its reply, so retries of applied writes would be too rare. |
+| A search that times out is a violation | Porcupine suggests counting it as success. |
+
+The alternatives were reasoned about, not built.
+
+## Removing one safeguard at a time
+
+Each change was made alone in a scratch copy; the product has no such switch. `verify` ran seed 1 for 60 s, and the simulation ran seeds 1 to 200.
+
+| Removed | `verify` | Simulation | Tests that fail |
+| --- | --- | --- | --- |
+| The lease check of a request | 22 violations; the first is P4, by a probe | 27 seeds | `TestFormerOwnerAnswersNothingStale` |
+| The wait for the third copy's sync | Not caught | 3 seeds | `TestAcknowledgmentWaitsForEachOfThreeSyncs`, `wal.TestSimulation` and two more |
+| The `fdatasync` itself, on every third server | Not run | Not run | `TestAcknowledgmentWaitsForEachOfThreeSyncs`, `wal.TestSimulation` |
+| The seal | Not caught | 3 seeds | `TestOneSealStopsAPausedOwner`, `TestSealFailsPendingAndLaterAppendsButNotCopies`, `wal.TestSimulation` |
+| The duplicate check | 43 violations | Not run | `TestEngineMatchesModel` |
+| Row tombstones in a compaction that leaves older files out | At first none; then 146, the first P5 | Not run | `TestPartialCompactionKeepsTombstones`, `TestEngineMatchesModel`, `TestMergeMatchesModel` |
+| Range tombstones in such a compaction | At first none; then 64, the first P5 | Not run | The same three |
+| The cursor rule: a scan skips to the cached end of its region | 96 violations, the first P3 | Not run | At first none in `client`; then `TestScanAdvancesByTheReplyNotByCachedBounds` |
+
+Two checks had to be strengthened:
+
+- With small, compressible values every file counted as the same size, so every compaction included the oldest file and needed no tombstones. One value in 16 now has 24 KiB of incompressible padding, and some flushes cover the whole table.
+- No client test had a cached region that was wider than the real one without a redirect.
+
+`verify` is a poor detector of the other two. A killed process loses no unsynced data, and a run loses only one disk at a time. The seal matters only for a server that is fenced while its lease is valid and its log still works.
+
+## Bugs found
+
+None of them was a wrong answer or a lost write.
+
+| Bug | How it showed | Fix |
+| --- | --- | --- |
+| A move to a server that was cut off from its peers succeeded. The target missed the final flush, could not open the region, and reported no impairment. | One log line in a run that passed, because the target was fenced for another reason. In memory, the region was still unavailable after 2 minutes. | The owner keeps the region if the target does not answer. An owner whose reads keep timing out on live replicas reports an impairment. |
+| A starting server answered "method is not served", which the coordinator passed on as permanent. | Five failed flushes and moves in 12 runs. | It answers "unavailable" until its handlers are registered. |
+| A client that had made only administrative calls gave up at once while all servers restarted. | Failed region actions after `kill_all`. | Any successful call shows that the seeds are right. |
+| The fault relay stalled links that were not cut. | Five of the first eight runs. | See [local-partitions.md](local-partitions.md). |
+
+The slowest recoveries from one fault are from partial partitions: about 11 s for a server that reaches the coordinators but no peers, and 19 to 21 s if it does not reach the leader either.
+
