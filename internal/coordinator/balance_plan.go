@@ -22,6 +22,9 @@ const (
 	// Region counts are evened out when one deviates from the mean by more than
 	// this fraction, and by more than one region.
 	countTolerance = 0.15
+	// Files are copied only between servers whose counts differ by more than this
+	// fraction of the mean.
+	copyTolerance = 0.05
 	// In one pass a server splits, and sends or receives, at most this many
 	// regions, and receives no more after maxMoveBytes must be copied to it.
 	maxSplitsPerServer = 2
@@ -161,7 +164,8 @@ func (b *balancer) planLoadMoves(source *balanceServer) {
 }
 
 // planCountMoves moves regions from servers above the mean count to servers
-// below it, until no two counts differ by more than one.
+// below it: until no two counts differ by more than one where that needs no
+// copy, and otherwise until they are within copyTolerance.
 func (b *balancer) planCountMoves() {
 	servers := slices.SortedStableFunc(slices.Values(b.servers), func(a, b *balanceServer) int { return cmp.Compare(a.regionCount, b.regionCount) })
 	// The emptiest servers fill first. Otherwise the others would copy regions
@@ -175,7 +179,7 @@ func (b *balancer) planCountMoves() {
 			// A region whose files the target holds moves without a copy.
 			region := b.selectCountMove(target, target.held)
 			for index := len(servers) - 1; region == nil && index >= 0; index-- {
-				if b.canDonate(servers[index], target) {
+				if b.canDonate(servers[index], target) && b.isWorthCopying(servers[index], target) {
 					region = b.selectCountMove(target, servers[index].owned)
 				}
 			}
@@ -190,6 +194,10 @@ func (b *balancer) planCountMoves() {
 
 func (b *balancer) canDonate(source, target *balanceServer) bool {
 	return source.hasBudget() && float64(source.regionCount) > b.meanCount && source.regionCount > target.regionCount+1
+}
+
+func (b *balancer) isWorthCopying(source, target *balanceServer) bool {
+	return float64(source.regionCount-target.regionCount) > copyTolerance*b.meanCount
 }
 
 // selectCountMove returns the region of the fullest donor that best evens out
