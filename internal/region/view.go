@@ -69,6 +69,7 @@ func (v *View) Get(key []byte, selection *row.Selection, page *row.PageBuilder, 
 // Scan appends the next rows of keys to page. The region must contain the key
 // at which the scan starts. Unless isEnd reports all of keys complete, the
 // complete part is [keys.Start, resumeKey), or in reverse [resumeKey, keys.End).
+// resumeKey is valid until the next scan into page, whose keys may use it.
 func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *row.Selection, page *row.PageBuilder, mayBlock bool) (resumeKey []byte, isEnd bool, err error) {
 	if keys.IsEmpty() {
 		return nil, true, nil
@@ -90,8 +91,8 @@ func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *
 	if isEnd && !bytes.Equal(end, clippedEnd) {
 		resumeKey, isEnd = clippedEnd, false
 	}
-	resumeKey = bytes.Clone(resumeKey)
 	v.region.counters.scannedRowCount.Add(uint64(page.GetRowCount() - previousRowCount))
+	resumeKey = page.CopyResumeKey(resumeKey)
 	v.finishRead(scratch, start, err)
 	return resumeKey, isEnd, err
 }

@@ -21,6 +21,7 @@ type PageBuilder struct {
 	// layouts[0] is the current layout; the others follow by recency.
 	layouts     [recentLayoutCount]layoutLocation
 	layoutCount int
+	resumeKey   []byte
 }
 
 // layoutLocation holds offsets in the buffer: of the layout's length prefix,
@@ -43,6 +44,13 @@ func (p *PageBuilder) GetSize() int { return len(p.buffer) - p.start }
 
 // GetRowCount returns the number of rows in the page.
 func (p *PageBuilder) GetRowCount() int { return p.rowCount }
+
+// CopyResumeKey returns a copy of the key at which the next page starts. The copy
+// is valid until the next call.
+func (p *PageBuilder) CopyResumeKey(key []byte) []byte {
+	p.resumeKey = append(p.resumeKey[:0], key...)
+	return p.resumeKey
+}
 
 // AppendRow appends one row.
 func (p *PageBuilder) AppendRow(source *Row) {

@@ -8,8 +8,14 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
-// maxReadAheadBytes bounds one I/O of an iterator.
-const maxReadAheadBytes = 128 << 10
+const (
+	// maxReadAheadBytes bounds one I/O of an iterator.
+	maxReadAheadBytes = 128 << 10
+	// An SSD reads scanReadAheadCount blocks in about the time of one, and a long
+	// scan seeks again for each page.
+	scanReadAheadCount = 8
+	readAheadGrowth    = 4
+)
 
 // iterator walks top index, partition and block in one direction.
 type iterator struct {
@@ -27,7 +33,7 @@ type iterator struct {
 	delta             row.Delta
 
 	// window holds the stored blocks of locations. Each cache miss since the last
-	// seek doubles readAheadCount.
+	// seek raises readAheadCount.
 	window         []byte
 	locations      []handle
 	readAheadCount int
@@ -66,7 +72,10 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	} else if i.file.isClipped {
 		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
 	}
-	i.readAheadCount, i.partitionPosition = 1, top.search(key)
+	if i.readAheadCount = scanReadAheadCount; i.request.Access == merge.AccessPoint {
+		i.readAheadCount = 1
+	}
+	i.partitionPosition = top.search(key)
 	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
 		i.partitionPosition = top.count
 		return i.enterNextPartition()
@@ -188,7 +197,7 @@ func (i *iterator) readAhead() error {
 	if i.step < 0 {
 		slices.Reverse(i.locations)
 	}
-	i.readAheadCount = min(2*i.readAheadCount, indexEntriesPerPartition)
+	i.readAheadCount = min(readAheadGrowth*i.readAheadCount, indexEntriesPerPartition)
 	var err error
 	if i.window, err = i.reader.readStoredBlocks(i.window, i.locations...); err != nil {
 		i.locations = i.locations[:0]

@@ -41,6 +41,7 @@ type options struct {
 	duration   time.Duration
 	roundCount int
 	hasPebble  bool
+	isMerged   bool
 	profile    string
 }
 
@@ -51,6 +52,7 @@ func main() {
 	flag.DurationVar(&settings.duration, "duration", 200*time.Millisecond, "length of one timed round")
 	flag.IntVar(&settings.roundCount, "rounds", 5, "timed rounds per engine, alternating")
 	flag.BoolVar(&settings.hasPebble, "pebble", true, "also run Pebble, and compare every kind of answer with it")
+	flag.BoolVar(&settings.isMerged, "merged", false, "let the region merge a backlog in memory, as a server does")
 	flag.StringVar(&settings.profile, "cpuprofile", "", "profile of the last selected operation")
 	flag.Parse()
 	selectedDatasets, datasetErr := regexp.Compile(*datasetPattern)
@@ -73,7 +75,8 @@ func checkError(err error) {
 }
 
 func runDataset(data dataset, settings options) {
-	stores := []store{newRegionStore()}
+	ownStore := newRegionStore(settings.isMerged)
+	stores := []store{ownStore}
 	if settings.hasPebble {
 		stores = append(stores, newPebbleStore())
 	}
@@ -82,6 +85,9 @@ func runDataset(data dataset, settings options) {
 		defer target.close()
 		data.load(target)
 		storedBytes[index] = []float64{float64(target.getStoredBytes()) / 1024}
+	}
+	if settings.isMerged {
+		ownStore.waitUntilMerged()
 	}
 	printResult(data.name, "stored KiB", storedBytes)
 	for _, timed := range data.operations {

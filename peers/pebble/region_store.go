@@ -26,8 +26,12 @@ type regionStore struct {
 	page      row.PageBuilder
 }
 
-func newRegionStore() store {
-	s := &regionStore{fixture: regiontest.NewFixture(region.Config{MemoryBytes: 2 * cacheBytes, FlushBytes: cacheBytes / 2})}
+func newRegionStore(mergesBacklog bool) *regionStore {
+	config := region.Config{MemoryBytes: 2 * cacheBytes, FlushBytes: cacheBytes / 2}
+	if !mergesBacklog {
+		config.MergedBytes = -1
+	}
+	s := &regionStore{fixture: regiontest.NewFixture(config)}
 	s.fixture.Engine.SetCompactionPaused(true)
 	families := []*pb.Family{{Name: string(cellFamily)}, {Name: string(readingFamily), MaxVersions: 1}}
 	manifest := &pb.Manifest{Schema: &pb.Schema{Version: 1, Families: families}, Logs: []*pb.LogSource{{}}}
@@ -76,6 +80,14 @@ func (s *regionStore) deleteRow(key []byte) {
 }
 
 func (s *regionStore) flush() { checkError(s.region.Flush(context.Background())) }
+
+// waitUntilMerged scans until the engine has merged a backlog in memory.
+func (s *regionStore) waitUntilMerged() {
+	const minBacklogFileCount = 12
+	for len(s.region.GetManifest().Files) >= minBacklogFileCount && s.fixture.Engine.GetCounters().MergedBytes == 0 {
+		s.scanRows(nil, nil, false, 0, 0)
+	}
+}
 
 func (s *regionStore) selectColumns(columnCount int) {
 	if s.selection = (row.Selection{}); columnCount < readingColumns {
