@@ -1,0 +1,48 @@
+# The seeded simulation
+
+`regiondb verify` injects a few faults a minute into real processes, at arbitrary instants. The windows that matter are a millisecond wide: between two replicas' syncs, or between two metastore writes of a recovery. Real processes also keep their unsynced data when they are killed. The simulation exists to hit those windows, cheaply and repeatably.
+
+## Making a seed repeat
+
+| Option | Result |
+| --- | --- |
+| Rewrite each protocol as a state machine under one event loop | Rejected. It would leave out the goroutines and locks that connect the protocols. |
+| `testing/synctest` and seeded faults alone | Not enough: the runtime randomizes `select`, maps, timer ties and `math/rand`, and preempts by real time. Plain `go test` still runs this way. |
+| Overlay the runtime: one seeded stream, no preemption, one thread, no garbage collection, one process per seed | 0 of 24 seeds repeated. |
+| Also order the in-memory network's connections, which were in a map with pointer keys | 3 of 12 repeated. |
+| Also order the children of a `context`, which are in such a map too | 100 of 100 repeated. Chosen. |
+
+The wrong guess was that a seeded hash makes every map deterministic: the hash of a pointer key depends on the address.
+
+One thread without preemption would run each goroutine until it blocks, and hide races between two critical sections. So the overlay shuffles the run queue and yields at one `Mutex.Lock` in 16.
+
+A process per seed contains panics, and makes a seed independent of the lazy initialization that earlier seeds did. It costs page faults: on a shared machine, 900 seeds took 358 s of user time and 161 s of system time.
+
+## Placing faults
+
+A fault waits for a disk sync, or for the first to sixth metastore write event, often after starting a region transition, and prefers the server that is busy. After a first fault, those writes are the steps of its recovery.
+
+To see whether that is enough, one safeguard at a time was removed in a scratch copy. The table counts the failing seeds of 200.
+
+| Removed | Every fault kind in each seed | 2 to 20 kinds per seed, plus restarts and slow links |
+| --- | --- | --- |
+| The wait for the third copy's sync | 3 | 3 |
+| The seal | 2 | 3 |
+| The lease check of a read | 24 | 27 |
+| The rule that only a registered process is a witness | 1 | 1 |
+
+Fewer kinds per seed was expected to raise these rates, and did not measurably. At a rate of 1%, the 24 seeds of `go test` only show that the simulation runs; a change to a protocol needs a sweep of a thousand.
+
+## Bugs found
+
+| Symptom | Cause | Fix and regression test |
+| --- | --- | --- |
+| A one-way partition left regions unwritable for as long as it lasted (4 seeds of 3,000). | The owner reached neither its peers nor the coordinator leader, but kept its lease through the two followers. Only the leader's poll carries an impairment, and a failed poll was ignored. | A server that answers no poll for 10 s, while most others do, counts as impaired. `TestServerWithoutRouteToPeersAndLeaderGivesUpItsRegions`, `TestLeaderWithoutRouteToMostServersFencesNobody` |
+| A stuck disk blocked scans for over 30 s (1 seed of 900). | The log had switched to other machines, and only a stuck file *write* was an impairment. Without a flush, reads waited without limit. | The file store also reports a read that is unfinished after 5 to 10 s. `TestOwnerWithStuckReadsGivesUpItsRegion` |
+
+For the first bug, a server could instead fence itself when its log stalls. But it cannot tell its own fault from a shared one, and the leader, which cannot reach it, would go on giving it regions.
+
+One failure was the simulation's own. A disk fault may fail a server's start, and the availability check ran before that server was started again.
+
+## Sweeps
+
