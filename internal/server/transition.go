@@ -35,7 +35,9 @@ func (s *Server) transferRegion(ctx context.Context, request *pb.TransferRegionR
 		if err := owned.owner.repairer.Relocate(ctx, owned.Region, request.ReplicaServerIds); err != nil {
 			return err
 		}
-		s.warmTarget(ctx, target, owned.route)
+		if err := s.warmTarget(ctx, target, owned.route); err != nil {
+			return err
+		}
 		return owned.owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
 			route := deriveRoute(owned.route, owned.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
 			route.ServerId, route.Incarnation = target.Id, target.Incarnation
@@ -44,13 +46,23 @@ func (s *Server) transferRegion(ctx context.Context, request *pb.TransferRegionR
 	})
 }
 
-func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Route) {
-	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
-	defer cancel()
-	request := &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true}
-	if _, err := control.PrepareRegions.Call(ctx, s.controlPool.GetClient(target.PeerAddress), request); err != nil {
-		s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
+// warmTarget fails only if target is unreachable. It would then miss the final
+// flush of the move, and could not read that file from here either.
+func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Route) error {
+	peer := s.controlPool.GetClient(target.PeerAddress)
+	warmCtx, cancelWarm := context.WithTimeout(ctx, warmTimeout)
+	defer cancelWarm()
+	_, err := control.PrepareRegions.Call(warmCtx, peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true})
+	if err == nil {
+		return nil
 	}
+	s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
+	reportCtx, cancelReport := context.WithTimeout(ctx, warmTimeout)
+	defer cancelReport()
+	if _, err := control.GetServerReport.Call(reportCtx, peer, &pb.ServerReportRequest{}); err != nil {
+		return rpc.Errorf(rpc.CodeUnavailable, "move region %d to %s: %v", route.RegionId, target.Name, err)
+	}
+	return nil
 }
 
 // divideRegion splits a region into two that share its files.
