@@ -9,8 +9,8 @@ import (
 
 func (f osFile) Sync() error {
 	for {
-		err := syncDescriptor(f.Fd())
-		if err == 0 {
+		err := unix.Fdatasync(int(f.Fd()))
+		if err == nil {
 			return nil
 		}
 		if !errors.Is(err, unix.EINTR) {
