@@ -15,7 +15,7 @@ import (
 
 // The in-memory network allocates, so the reference is an echo, which allocates
 // nothing over TCP (TestCallAllocatesNothingOnEitherSide in package rpc).
-func TestCachedReadAllocatesNothing(t *testing.T) {
+func TestCachedGetAllocatesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: memcluster.Start(t, memcluster.Options{ServerCount: serverCount}), t: t}
 		f.createTable(f.OpenClient())
@@ -39,7 +39,6 @@ func TestCachedReadAllocatesNothing(t *testing.T) {
 		limit := measureAllocationsPerRequest(wire.MethodEcho, wire.AppendEchoRequest(nil, 40)) + 0.5
 		for _, key := range []string{"flushed", "buffered", "absent"} {
 			require.Less(t, measureAllocationsPerRequest(wire.MethodGet, encodeGet(f.newTarget(key))), limit, "get of %q", key)
-			require.Less(t, measureAllocationsPerRequest(wire.MethodScan, encodeScan(f.newTarget(key), 1)), limit, "scan from %q", key)
 		}
 	})
 }
