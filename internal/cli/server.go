@@ -59,7 +59,6 @@ func newServerCommand() *cobra.Command {
 }
 
 func (f *serverFlags) runServer(ctx context.Context) error {
-	go processors.FollowLoad(ctx)
 	process, err := f.newProcess(f.listen, f.bigtableListen)
 	if err != nil {
 		return err
@@ -85,6 +84,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	go processors.FollowLoad(ctx, node.ListGates()...)
 	return errors.Join(f.serveAdapters(ctx, process, node), node.Close())
 }
 

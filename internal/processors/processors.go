@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -26,8 +27,9 @@ const (
 )
 
 // FollowLoad adjusts GOMAXPROCS until ctx ends, up to the runtime's default. It
-// returns at once if the environment sets GOMAXPROCS.
-func FollowLoad(ctx context.Context) {
+// returns at once if the environment sets GOMAXPROCS. A backlog at one of gates
+// counts as saturation.
+func FollowLoad(ctx context.Context, gates ...*Gate) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
@@ -43,7 +45,8 @@ func FollowLoad(ctx context.Context) {
 		}
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
 		sampledAt, cpuTime = time.Now(), getCPUTime()
-		policy.addSample(float64(cpuTime-previousCPUTime) / float64(max(sampledAt.Sub(previousSampledAt), sampleInterval)))
+		busyCores := float64(cpuTime-previousCPUTime) / float64(max(sampledAt.Sub(previousSampledAt), sampleInterval))
+		policy.addSample(busyCores, slices.ContainsFunc(gates, (*Gate).HasBacklog))
 	}
 }
 
@@ -54,7 +57,7 @@ func getCPUTime() time.Duration {
 }
 
 // policy grows the count at the first saturated sample, and otherwise sets it
-// from the mean of a window.
+// from the mean of a window. A window removes at most a quarter of it.
 type policy struct {
 	count, maxCount int
 	sampleCount     int
@@ -66,14 +69,14 @@ func newPolicy(maxCount int) *policy {
 }
 
 // addSample takes the number of cores that were busy in the last interval.
-func (p *policy) addSample(busyCores float64) {
+func (p *policy) addSample(busyCores float64, hasBacklog bool) {
 	p.sampleCount++
 	p.busyCoreSum += busyCores
 	switch {
-	case busyCores >= saturatedUtilization*float64(p.count):
+	case hasBacklog || busyCores >= saturatedUtilization*float64(p.count):
 		p.startWindow(p.count + (p.count+1)/2)
 	case p.sampleCount == windowSampleCount:
-		p.startWindow(int(math.Ceil(p.busyCoreSum / windowSampleCount / targetUtilization)))
+		p.startWindow(max(int(math.Ceil(p.busyCoreSum/windowSampleCount/targetUtilization)), p.count*3/4))
 	}
 }
 

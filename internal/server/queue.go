@@ -1,7 +1,6 @@
 package server
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,33 +23,6 @@ var errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "the server's request queue is
 type requestQueue struct {
 	goroutines  sync.WaitGroup
 	queuedBytes atomic.Int64
-
-	scanMutex        sync.Mutex
-	scanFinished     sync.Cond
-	runningScanCount int
-}
-
-func (q *requestQueue) initialize() { q.scanFinished.L = &q.scanMutex }
-
-// beginScan waits until half of the processors stay free of scans, for gets.
-// The number of processors follows the load.
-func (q *requestQueue) beginScan() {
-	q.scanMutex.Lock()
-	defer q.scanMutex.Unlock()
-	for q.runningScanCount >= max(1, runtime.GOMAXPROCS(0)/2) {
-		q.scanFinished.Wait()
-	}
-	q.runningScanCount++
-	if q.runningScanCount < runtime.GOMAXPROCS(0)/2 {
-		q.scanFinished.Signal()
-	}
-}
-
-func (q *requestQueue) endScan() {
-	q.scanMutex.Lock()
-	defer q.scanMutex.Unlock()
-	q.runningScanCount--
-	q.scanFinished.Signal()
 }
 
 // queuedHandler answers through responder, then or later.

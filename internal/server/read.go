@@ -161,8 +161,8 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 	latency := r.server.metrics.shortScanLatency
 	if isBulk {
 		latency = r.server.metrics.scanLatency
-		r.server.queue.beginScan()
-		defer r.server.queue.endScan()
+		r.server.scanGate.Acquire()
+		defer r.server.scanGate.Release()
 	}
 	start := time.Now()
 	r.page.Reset(reply)

@@ -23,6 +23,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/region"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -88,6 +89,8 @@ type Server struct {
 	queue          requestQueue
 	metrics        *requestMetrics
 	diskFreeBytes  atomic.Int64
+	// Scans may wait for a file while they hold a slot, so replays have their own gate.
+	scanGate, replayGate *processors.Gate
 
 	current atomic.Pointer[incarnation]
 	// changed fires when the catalog, the incarnation or its regions change.
@@ -106,15 +109,16 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	config.EngineBytes = cmp.Or(config.EngineBytes, defaultEngineBytes)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
 	s := &Server{
-		config:    config,
-		logger:    config.Logger,
-		processID: rand.Uint64(),
-		roster:    metastore.NewRoster(config.Coordinators),
-		catalog:   catalog.NewReplica(),
-		directory: membership.NewDirectory(),
-		stopped:   make(chan struct{}),
+		config:     config,
+		logger:     config.Logger,
+		processID:  rand.Uint64(),
+		roster:     metastore.NewRoster(config.Coordinators),
+		catalog:    catalog.NewReplica(),
+		directory:  membership.NewDirectory(),
+		stopped:    make(chan struct{}),
+		scanGate:   processors.NewGate(),
+		replayGate: processors.NewGate(),
 	}
-	s.queue.initialize()
 	if err := s.start(ctx); err != nil {
 		s.runCleanups()
 		return nil, fmt.Errorf("start server %s: %w", config.Record.Name, err)
@@ -200,7 +204,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 	s.logEnvironment = wal.Environment{
 		Metastore: s.metastore.GetKV(), Directory: s.directory, Pool: logPool, Logger: s.logger,
 	}
-	s.logReader = wal.NewReader(s.logEnvironment)
+	s.logReader = wal.NewReader(s.logEnvironment, s.replayGate)
 	s.segments, err = replica.Open(replica.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "log"),
 		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger,
@@ -293,6 +297,11 @@ func (s *Server) CheckHealth() error {
 		return errors.New(s.getImpairment(current))
 	}
 	return nil
+}
+
+// ListGates returns the gates of the server's bulk work.
+func (s *Server) ListGates() []*processors.Gate {
+	return []*processors.Gate{s.scanGate, s.replayGate}
 }
 
 // GetCatalog returns the server's catalog replica.

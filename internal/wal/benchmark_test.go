@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/transport"
@@ -114,7 +115,7 @@ func BenchmarkFailover(b *testing.B) {
 	for range 12 {
 		environment.Pool = rpc.NewPool(transport.TCP{})
 		b.Cleanup(environment.Pool.Close)
-		readers = append(readers, NewReader(environment))
+		readers = append(readers, NewReader(environment, processors.NewGate()))
 	}
 	var replayedCount atomic.Int64
 	var replays errgroup.Group

@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/transport/memnet"
@@ -327,7 +328,7 @@ func (l *testLog) replayLog() (sequences []int, err error) {
 	source := &pb.LogSource{Incarnation: l.incarnation, Epoch: testEpoch}
 	for regionID := range uint64(testRegionCount) {
 		var previous uint64
-		err := NewReader(l.cluster.coordinator).Replay(l.cluster.Context(), source, regionID, 0, func(sequence uint64, payload []byte) error {
+		err := NewReader(l.cluster.coordinator, processors.NewGate()).Replay(l.cluster.Context(), source, regionID, 0, func(sequence uint64, payload []byte) error {
 			if sequence <= previous || sequence%testRegionCount != regionID ||
 				!bytes.Equal(buildPayload(l.incarnation, sequence, l.payloadSizes[sequence-1]), payload) {
 				l.cluster.Errorf("region %d: wrong record with sequence %d after %d", regionID, sequence, previous)

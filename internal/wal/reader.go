@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 )
 
@@ -21,10 +22,15 @@ const (
 )
 
 // Reader replays final logs. It is safe for concurrent use.
-type Reader struct{ environment Environment }
+type Reader struct {
+	environment Environment
+	gate        *processors.Gate
+}
 
-// NewReader returns a reader.
-func NewReader(environment Environment) *Reader { return &Reader{environment} }
+// NewReader returns a reader whose replays hold a slot of gate while they apply records.
+func NewReader(environment Environment, gate *processors.Gate) *Reader {
+	return &Reader{environment, gate}
+}
 
 // segmentRecords is a region's records of one segment.
 type segmentRecords struct {
@@ -34,7 +40,7 @@ type segmentRecords struct {
 
 // Replay calls apply, in log order, for the records of regionID that have the
 // source's epoch and a sequence above afterSequence. payload is valid during the
-// call. Replay fails if the log is not final, and with an *AwaitError if no
+// call, which must not block. Replay fails if the log is not final, and with an *AwaitError if no
 // server supplies some range.
 func (r *Reader) Replay(
 	ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply func(sequence uint64, payload []byte) error,
@@ -59,7 +65,11 @@ func (r *Reader) Replay(
 			prefetched = append(prefetched, result)
 			fetches.Go(func() { result <- r.fetchSegment(ctx, source.Incarnation, segment, filter) })
 		}
-		if err := (<-prefetched[0]).applyRecords(apply); err != nil {
+		fetched := <-prefetched[0]
+		r.gate.Acquire()
+		err := fetched.applyRecords(apply)
+		r.gate.Release()
+		if err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
@@ -58,7 +59,7 @@ func TestReplaySelectsEpochAndSequences(t *testing.T) {
 		}
 		require.NoError(c, log.closeWriter(c.Context()))
 		var sequences []uint64
-		require.NoError(c, NewReader(c.coordinator).Replay(c.Context(), &pb.LogSource{Incarnation: log.incarnation, Epoch: 3}, 7, 2,
+		require.NoError(c, NewReader(c.coordinator, processors.NewGate()).Replay(c.Context(), &pb.LogSource{Incarnation: log.incarnation, Epoch: 3}, 7, 2,
 			func(sequence uint64, _ []byte) error {
 				sequences = append(sequences, sequence)
 				return nil
