@@ -165,6 +165,21 @@ func TestDateOrderDecidesAmbiguousDates(t *testing.T) {
 	}
 }
 
+func TestEndlessRecordIsRefused(t *testing.T) {
+	for _, prefix := range []string{`{"key":"`, "key,x\na,"} {
+		job := importer{info: client.TableInfo{Families: []client.Family{{Name: "m"}}}, sample: []byte(prefix)}
+		_, err := job.copyRows(io.MultiReader(strings.NewReader(prefix), endlessReader{}), nil)
+		require.ErrorIs(t, err, errRecordTooLong)
+	}
+}
+
+// endlessReader returns one letter in reads as small as those of a text decoder.
+type endlessReader struct{}
+
+func (endlessReader) Read(buffer []byte) (int, error) {
+	return copy(buffer, strings.Repeat("x", 4096)), nil
+}
+
 func TestEverySkippedLineIsReported(t *testing.T) {
 	rows, warnings, err := parseInput("Title\nkey,x\na,1\nb\nc,5\"\nd,\"1,5\"\n", ImportOptions{ShouldSkipBadLines: true})
 	require.NoError(t, err)

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -19,20 +20,19 @@ const (
 // jsonReader reads one object per line. It parses a chunk of lines in parallel,
 // and returns them in order.
 type jsonReader struct {
-	input   *recordInput
-	scanner *bufio.Scanner
-	mapper  *recordMapper
-	parsers [jsonParserCount]jsonParser
+	input    *recordInput
+	buffered *bufio.Reader
+	mapper   *recordMapper
+	parsers  [jsonParserCount]jsonParser
 
 	lineCount int
-	chunk     []byte
+	readErr   error
 	lines     []jsonLine
 	nextIndex int
 }
 
 func newJSONReader(input *recordInput, mapper *recordMapper) *jsonReader {
-	reader := &jsonReader{input: input, scanner: bufio.NewScanner(input), mapper: mapper}
-	reader.scanner.Buffer(make([]byte, bufferBytes), 2*maxRecordBytes)
+	reader := &jsonReader{input: input, buffered: bufio.NewReaderSize(input, bufferBytes), mapper: mapper}
 	for index := range reader.parsers {
 		reader.parsers[index].hasKeyTemplate = mapper.template != nil
 	}
@@ -44,8 +44,8 @@ func (r *jsonReader) readRow() (client.Row, int, error) {
 		r.parseChunk()
 	}
 	if len(r.lines) == 0 {
-		if err := r.scanner.Err(); err != nil {
-			return client.Row{}, r.lineCount, fmt.Errorf("read the record after line %d: %w", r.lineCount, err)
+		if !errors.Is(r.readErr, io.EOF) {
+			return client.Row{}, r.lineCount, fmt.Errorf("read the record after line %d: %w", r.lineCount, r.readErr)
 		}
 		return client.Row{}, r.lineCount, io.EOF
 	}
@@ -61,12 +61,15 @@ func (r *jsonReader) readRow() (client.Row, int, error) {
 // parseChunk replaces lines with the next non-blank ones.
 func (r *jsonReader) parseChunk() {
 	clear(r.lines)
-	r.chunk, r.lines, r.nextIndex = r.chunk[:0], r.lines[:0], 0
-	for len(r.chunk) < jsonChunkBytes && r.scanner.Scan() && r.scanner.Err() == nil {
+	r.lines, r.nextIndex = r.lines[:0], 0
+	for byteCount := 0; byteCount < jsonChunkBytes && r.readErr == nil; {
+		var text []byte
+		if text, r.readErr = r.buffered.ReadBytes('\n'); r.readErr != nil && !errors.Is(r.readErr, io.EOF) {
+			break
+		}
 		r.lineCount, r.input.recordBytes = r.lineCount+1, 0
-		if text := bytes.TrimSpace(r.scanner.Bytes()); len(text) > 0 {
-			r.chunk = append(r.chunk, text...)
-			r.lines = append(r.lines, jsonLine{number: r.lineCount, text: slices.Clip(r.chunk[len(r.chunk)-len(text):])})
+		if trimmed := bytes.TrimSpace(text); len(trimmed) > 0 {
+			r.lines, byteCount = append(r.lines, jsonLine{number: r.lineCount, text: trimmed}), byteCount+len(text)
 		}
 	}
 	var group sync.WaitGroup

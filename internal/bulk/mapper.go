@@ -24,6 +24,7 @@ type recordMapper struct {
 	families      []string
 	defaultFamily string
 	times         *timeParser
+	reportWarning func(message string)
 	// template is nil until the first call of setNames, unless the user gave one.
 	template keyTemplate
 	// keyLines maps the hashes of the first keys to their lines. It is nil unless
@@ -41,7 +42,7 @@ type recordMapper struct {
 }
 
 func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *recordMapper, err error) {
-	mapper = &recordMapper{defaultFamily: options.Family, seed: maphash.MakeSeed()}
+	mapper = &recordMapper{defaultFamily: options.Family, reportWarning: options.ReportWarning, seed: maphash.MakeSeed()}
 	for _, family := range info.Families {
 		mapper.families = append(mapper.families, family.Name)
 	}
@@ -82,6 +83,7 @@ func (m *recordMapper) setNames(names []string) (err error) {
 		index := findDefaultKeyColumn(names)
 		if index < 0 {
 			index, m.keyLines = 0, map[uint64]int{}
+			m.reportWarning(fmt.Sprintf("the key is the first column, %.64q; --key chooses another", names[0]))
 		}
 		m.template = keyTemplate{{columns: []string{names[index]}}}
 	}

@@ -38,6 +38,7 @@ func startProgressDisplay(output io.Writer, action string, count, total *atomic.
 		progressbar.OptionSetWriter(output), progressbar.OptionSetVisibility(isTerminal(output)), progressbar.OptionSetDescription(action),
 		progressbar.OptionShowCount(), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionFullWidth(),
 	}, options...)...)
+	display.bar.StartWithoutRender()
 	display.updater.Go(func() {
 		for {
 			select {

@@ -1,0 +1,44 @@
+# Import: sorted runs instead of hash shards
+
+## Problem
+
+Import should reach 300,000 rows/s, also into a new table with one region. The lines of one key must apply in order,
+although batches are parallel and are retried.
+
+All figures are single local runs in rows/s: five servers on 16 cores of a shared machine with a load average near 100.
+The input is 3 million CSV rows of four short values. Runs of one build differed by about 20%.
+
+## Options
+
+| Writer | One region, sorted | One region, shuffled | 30 regions, shuffled | Client CPU, sorted |
+| --- | --- | --- | --- | --- |
+| 16 shards by key hash, one batch in flight each (e1adae5) | 236,000 | 127,000 | 341,000 | 19.7 s |
+| Runs of 16 MiB, sorted, 8 senders on disjoint ranges (d51cee6) | 272,000 | 247,000 | 509,000 | 9.2 s |
+
+With shards and shuffled input, 39% of the owner's CPU was skiplist insertion, nearly all cache misses, under the
+region's mutex. Sorting each run cut that to 9%. The client also got cheaper: a run holds compact records, and a sender
+builds mutations just before it sends them. Sorting makes the lines of one key adjacent, so they share a mutation; the
+client would otherwise send each in its own round trip. Order needs only a barrier between runs.
+
+## What did not help
+
+On 1.5 million sorted rows into one region, 3, 8 and 24 senders gave 204,000, 249,000 and 229,000. `GOMAXPROCS=8` on
+the servers gave 222,000, 229,000 and 218,000. No write was refused. The guess that the client had too little in flight
+was wrong.
+
+One region remains the limit. It builds the delta and inserts it under its mutex, which it takes once per row: about
+2 µs of the 3 µs that the owner spends on a row. Building deltas outside the mutex, and taking it once per batch, are
+untried.
+
+## JSON Lines
+
+One goroutine spent 3.4 s of a 4.9 s import of a million exported rows in `json.Unmarshal`. Chunks of 1 MiB are now
+parsed by eight goroutines and consumed in order.
+
+`bufio.Scanner` searches a line again from its start after every read. The text decoder returns 4 KiB at a time, so a
+400 MB line had not been refused after nine minutes. `bufio.Reader.ReadBytes` is linear.
+
+## Keys without a template
+
+The first column is the obvious default, but for `meter_id,time,kwh` it keeps one reading per meter and reports
+success. So a repeated key is an error unless the user or the header named the key.
