@@ -9,7 +9,7 @@
 //   - The metastore is linearizable and loses nothing.
 //   - Monotonic clocks run at one rate.
 //
-// The script "run" builds this package so that a seed always gives the same
+// The script "build" compiles this package so that a seed always gives the same
 // history. See docs/testing.md.
 package simulation
 
