@@ -87,6 +87,20 @@ func TestRegionIsUnavailableUntilItsWholeLogIsRead(t *testing.T) {
 	})
 }
 
+func TestOwnerWithStuckReadsGivesUpItsRegion(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.putRows(1, "v")
+		require.NoError(t, f.table.Flush(t.Context()))
+		owner, start := f.findOwner("row000"), time.Now()
+		release := f.blockDisk(owner, func(operation vfs.Operation, _ string) bool { return operation == vfs.OperationRead })
+		require.Equal(t, "v", f.getValue("row000"))
+		require.Less(t, time.Since(start), failoverTimeout)
+		require.NotEqual(t, owner, f.findOwner("row000"))
+		release()
+		f.waitUntil("the impairment ends", func() bool { return f.Servers[owner].CheckHealth() == nil })
+	})
+}
+
 func TestKillDuringSlowFlushLosesNoRow(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		// The rows fill more than one log segment.
