@@ -46,7 +46,9 @@ type bucket [slotsPerBucket]atomic.Uint64
 // segment holds entries back to back. Readers touch only the entries that a slot
 // has published.
 type segment struct {
-	data *[segmentBytes]byte
+	// data is a slice because the nil check of an array pointer reads its first
+	// byte, which is a cache miss.
+	data []byte
 	// generation tells a stale slot from one for this user of the index.
 	generation uint16
 	index      int
@@ -171,7 +173,7 @@ func (s *shard) allocateSegment() *segment {
 		s.generations = append(s.generations, 0)
 	}
 	s.generations[index]++
-	created := &segment{data: new([segmentBytes]byte), generation: s.generations[index], index: index}
+	created := &segment{data: make([]byte, segmentBytes), generation: s.generations[index], index: index}
 	s.segments[index].Store(created)
 	s.segmentCount.Add(1)
 	return created

@@ -56,7 +56,8 @@ const noTombstoneAge = math.MaxInt32
 // BuildDelta returns the net effect of SetCell, DeleteColumn, DeleteFamily and
 // DeleteRow operations. The caller resolves increments, appends and time ranges.
 func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTimestamp int64, retention Retention) *row.Delta {
-	if c.buildOrderedCells(key, operations, serverTimestamp) {
+	// Most writes need no sort. Such a delta may have expired cells, which every merge drops.
+	if c.builder.BuildOrdered(key, operations, serverTimestamp, &c.result) {
 		return &c.result
 	}
 	c.configure(retention, &row.Selection{})
@@ -73,37 +74,12 @@ func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTime
 		case row.DeleteFamily:
 			next.kind, next.Qualifier = familyTombstoneItem, nil
 		case row.SetCell:
-			next.kind, next.Cell = cellItem, newCell(operation, serverTimestamp)
+			next.kind, next.Timestamp, next.Value = cellItem, operation.GetTimestamp(serverTimestamp), operation.Value
 		}
 		c.items = append(c.items, next)
 	}
 	c.reduceItems(key, isComplete)
 	return &c.result
-}
-
-func newCell(operation *row.Operation, serverTimestamp int64) row.Cell {
-	cell := row.Cell{Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.Timestamp, Value: operation.Value}
-	if cell.Timestamp == row.ServerTimestamp {
-		cell.Timestamp = serverTimestamp
-	}
-	return cell
-}
-
-// buildOrderedCells sets c.result without sorting if the operations set cells of
-// ascending columns, as most writes do. It reports whether it did. Such a delta
-// may have expired cells, which every merge drops.
-func (c *Combiner) buildOrderedCells(key []byte, operations []row.Operation, serverTimestamp int64) bool {
-	c.builder.Reset()
-	for index := range operations {
-		operation := &operations[index]
-		if operation.Kind != row.SetCell || index > 0 && operations[index-1].GetColumn().Compare(operation.GetColumn()) >= 0 {
-			return false
-		}
-		cell := newCell(operation, serverTimestamp)
-		c.builder.AddCell(&cell)
-	}
-	c.builder.Build(key, &c.result)
-	return true
 }
 
 // Fold returns the net effect of one or more deltas, given newest first.
@@ -132,7 +108,7 @@ func (c *Combiner) combine(deltas []row.Delta, isComplete bool) *row.Delta {
 			break
 		}
 	}
-	if c.applyPlan(deltas) {
+	if c.applyPlan(deltas) || c.applyOverlay(deltas) {
 		if isComplete {
 			c.result.Flags |= row.Complete
 		}

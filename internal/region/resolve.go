@@ -154,11 +154,9 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 	case row.DeleteRow:
 		clear(r.families)
 	case row.SetCell:
-		cell := row.Cell{Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.Timestamp, Value: operation.Value}
-		if cell.Timestamp == row.ServerTimestamp {
-			cell.Timestamp = r.timestamp
-		}
-		r.insertVersion(cell)
+		r.insertVersion(row.Cell{
+			Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.GetTimestamp(r.timestamp), Value: operation.Value,
+		})
 	}
 	r.operations = append(r.operations, *operation)
 	return nil

@@ -1,6 +1,9 @@
 package row
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Flags describe a Delta.
 type Flags uint8
@@ -91,15 +94,86 @@ func (b *Builder) Reset() {
 func (b *Builder) AddCell(cell *Cell) {
 	switch {
 	case len(b.cells) == 0 || string(cell.Family) != string(b.family):
-		b.layout = binary.AppendUvarint(b.layout, uint64(len(cell.Qualifier))<<1|1)
-		b.layout = append(AppendBytes(b.layout, cell.Family), cell.Qualifier...)
+		b.layout = appendFirstColumn(b.layout, cell.Family, cell.Qualifier)
 	case string(cell.Qualifier) != string(b.qualifier):
-		b.layout = append(binary.AppendUvarint(b.layout, uint64(len(cell.Qualifier))<<1), cell.Qualifier...)
+		b.layout = appendNextColumn(b.layout, cell.Qualifier)
 	default:
 		b.cells[len(b.cells)-1].hasOlderVersion = true
 	}
 	b.family, b.qualifier = cell.Family, cell.Qualifier
-	b.cells = append(b.cells, pendingCell{timestamp: cell.Timestamp, value: cell.Value})
+	b.appendCell(cell.Timestamp, cell.Value)
+}
+
+func appendFirstColumn(layout, family, qualifier []byte) []byte {
+	return append(AppendBytes(binary.AppendUvarint(layout, uint64(len(qualifier))<<1|1), family), qualifier...)
+}
+
+func appendNextColumn(layout, qualifier []byte) []byte {
+	return append(binary.AppendUvarint(layout, uint64(len(qualifier))<<1), qualifier...)
+}
+
+// appendCell sets the fields in place: a copy of a struct that was just written
+// field by field waits for those stores.
+func (b *Builder) appendCell(timestamp int64, value []byte) {
+	b.cells = append(b.cells, pendingCell{})
+	added := &b.cells[len(b.cells)-1]
+	added.timestamp, added.value = timestamp, value
+}
+
+// BuildOrdered is Reset, AddCell and Build for operations that set cells of
+// ascending columns. It reports false for any others.
+func (b *Builder) BuildOrdered(key []byte, operations []Operation, serverTimestamp int64, delta *Delta) bool {
+	b.Reset()
+	for index := range operations {
+		switch operation := &operations[index]; {
+		case operation.Kind != SetCell:
+			return false
+		case index > 0 && string(operations[index-1].Family) == string(operation.Family):
+			if bytes.Compare(operations[index-1].Qualifier, operation.Qualifier) >= 0 {
+				return false
+			}
+			b.layout = appendNextColumn(b.layout, operation.Qualifier)
+		case index > 0 && bytes.Compare(operations[index-1].Family, operation.Family) > 0:
+			return false
+		default:
+			b.layout = appendFirstColumn(b.layout, operation.Family, operation.Qualifier)
+		}
+		b.appendCell(operations[index].GetTimestamp(serverTimestamp), operations[index].Value)
+	}
+	b.Build(key, delta)
+	return true
+}
+
+// Load is Reset and AddCell for each cell of source, which has one per column. Only
+// Overwrite and Build may follow.
+func (b *Builder) Load(source *Row) {
+	b.Reset()
+	b.layout = append(b.layout, source.Layout...)
+	for data := NewDecoder(source.Data); !data.IsEmpty(); {
+		_, offset, value := data.readCell()
+		b.appendCell(source.MinTimestamp+offset, value)
+	}
+}
+
+// Overwrite replaces the loaded cells by those of newer that are at least as new.
+// It reports false if newer has another column. newer has one cell per column.
+func (b *Builder) Overwrite(newer *Row) bool {
+	var columns ColumnReader
+	var cells CellReader
+	columns.Reset(b.layout)
+	position := 0
+	for cells.Reset(newer); cells.Next(); {
+		for isFound := false; !isFound; position++ {
+			if position == len(b.cells) || !columns.Next() {
+				return false
+			}
+			isFound = string(columns.Column.Qualifier) == string(cells.Cell.Qualifier) && string(columns.Column.Family) == string(cells.Cell.Family)
+		}
+		if loaded := &b.cells[position-1]; cells.Cell.Timestamp >= loaded.timestamp {
+			loaded.timestamp, loaded.value = cells.Cell.Timestamp, cells.Cell.Value
+		}
+	}
+	return true
 }
 
 // AddTombstone adds a tombstone whose column is not below the previous one's.

@@ -42,6 +42,14 @@ type Operation struct {
 // GetColumn returns the operation's column.
 func (o *Operation) GetColumn() Column { return Column{Family: o.Family, Qualifier: o.Qualifier} }
 
+// GetTimestamp returns the timestamp of the cell that a SetCell writes.
+func (o *Operation) GetTimestamp(serverTimestamp int64) int64 {
+	if o.Timestamp == ServerTimestamp {
+		return serverTimestamp
+	}
+	return o.Timestamp
+}
+
 // ConditionKind is the type of a Condition.
 type ConditionKind uint8
 

@@ -191,14 +191,19 @@ func (r *CellReader) Next() bool {
 		}
 		r.Cell.Family, r.Cell.Qualifier = r.columns.Column.Family, r.columns.Column.Qualifier
 	}
-	header := r.data.ReadUvarint()
-	r.HasOlderVersion = header&cellHasOlderVersion != 0
-	r.Cell.Timestamp = r.minTimestamp
-	if header&cellHasTimestamp != 0 {
-		r.Cell.Timestamp += int64(r.data.ReadUvarint())
-	}
-	r.Cell.Value = r.data.ReadFixed(header >> cellFlagBits)
+	var offset int64
+	r.HasOlderVersion, offset, r.Cell.Value = r.data.readCell()
+	r.Cell.Timestamp = r.minTimestamp + offset
 	return !r.data.isTruncated
+}
+
+// readCell reads one cell of Row.Data. timestampOffset is relative to Row.MinTimestamp.
+func (d *Decoder) readCell() (hasOlderVersion bool, timestampOffset int64, value []byte) {
+	header := d.ReadUvarint()
+	if header&cellHasTimestamp != 0 {
+		timestampOffset = d.ReadInt64()
+	}
+	return header&cellHasOlderVersion != 0, timestampOffset, d.ReadFixed(header >> cellFlagBits)
 }
 
 // Err reports malformed input after Next has returned false.

@@ -13,10 +13,11 @@ import (
 // consecutive cells, under a tree of directories that list their column ranges.
 // Its entry in the data block is Indirect and holds the root's handle.
 const (
-	fragmentBytes        = 16 << 10
-	maxFragmentCellCount = 96
-	directoryFanout      = 16
-	maxDirectoryDepth    = 16
+	fragmentBytes          = 16 << 10
+	maxFragmentCellCount   = 96
+	maxFragmentColumnCount = 32
+	directoryFanout        = 16
+	maxDirectoryDepth      = 16
 	// A column of at least minHistoryCount versions has its older ones in
 	// fragments of their own, which a read of the newest version skips.
 	minHistoryCount = 32
@@ -84,11 +85,11 @@ func (w *Writer) writeWideRow(delta *row.Delta) *row.Delta {
 
 func (w *Writer) writeFragments(source *row.Row) (spans []span) {
 	var (
-		builder         row.Builder
-		current         span
-		size, cellCount int
-		versionCount    uint64
-		cells           row.CellReader
+		builder                      row.Builder
+		current                      span
+		size, cellCount, columnCount int
+		versionCount                 uint64
+		cells                        row.CellReader
 	)
 	finishFragment := func() {
 		if cellCount > 0 {
@@ -96,13 +97,13 @@ func (w *Writer) writeFragments(source *row.Row) (spans []span) {
 			builder.Build(nil, &part)
 			w.payload = part.Append(w.payload[:0])
 			current.block = w.writeBlock(w.payload, true)
-			spans, size, cellCount = append(spans, current), 0, 0
+			spans, size, cellCount, columnCount = append(spans, current), 0, 0, 0
 			builder.Reset()
 		}
 	}
 	for cells.Reset(source); cells.Next(); {
 		cellSize := len(cells.Cell.Qualifier) + len(cells.Cell.Value)
-		if size+cellSize > fragmentBytes || cellCount == maxFragmentCellCount {
+		if size+cellSize > fragmentBytes || cellCount == maxFragmentCellCount || columnCount == maxFragmentColumnCount {
 			finishFragment()
 		}
 		if current.last = cells.Cell.GetColumn(); cellCount == 0 {
@@ -114,7 +115,7 @@ func (w *Writer) writeFragments(source *row.Row) (spans []span) {
 			finishFragment()
 		}
 		if !cells.HasOlderVersion {
-			versionCount = 0
+			versionCount, columnCount = 0, columnCount+1
 		}
 	}
 	finishFragment()
@@ -135,7 +136,7 @@ func hasHistory(cells row.CellReader) bool {
 // tombstones go last, as the oldest delta, so that they hide none of them.
 func (r *Reader) expandWideRow(request *merge.Request, entry row.Delta, deltas []row.Delta) ([]row.Delta, error) {
 	firstPart := len(deltas)
-	deltas, tombstones, err := r.appendFragments(request, decodeHandle(entry.Data), 0, deltas)
+	deltas, tombstones, err := r.appendFragments(request, decodeHandle(entry.Data), false, 0, deltas)
 	deltas = append(deltas, row.Delta{Flags: entry.Flags & row.Complete, Tombstones: tombstones})
 	for index := firstPart; index < len(deltas); index++ {
 		deltas[index].Key = entry.Key
@@ -143,7 +144,7 @@ func (r *Reader) expandWideRow(request *merge.Request, entry row.Delta, deltas [
 	return deltas, err
 }
 
-func (r *Reader) appendFragments(request *merge.Request, directory handle, depth int, deltas []row.Delta) (_ []row.Delta, tombstones []byte, err error) {
+func (r *Reader) appendFragments(request *merge.Request, directory handle, hasOneFamily bool, depth int, deltas []row.Delta) (_ []row.Delta, tombstones []byte, err error) {
 	if depth == maxDirectoryDepth {
 		return deltas, nil, r.wrapError(fmt.Errorf("wide row has more than %d levels: %w", depth, ErrCorrupt))
 	}
@@ -156,9 +157,11 @@ func (r *Reader) appendFragments(request *merge.Request, directory handle, depth
 	var current span
 	for err == nil && !spans.IsEmpty() {
 		switch current.read(&spans); {
+		case hasOneFamily && !request.Selection.Qualifiers.EndsAfter(current.first.Qualifier):
+			return deltas, tombstones, nil
 		case !current.isSelected(request.Selection):
 		case current.isDirectory:
-			deltas, _, err = r.appendFragments(request, current.block, depth+1, deltas)
+			deltas, _, err = r.appendFragments(request, current.block, string(current.first.Family) == string(current.last.Family), depth+1, deltas)
 		default:
 			deltas = append(deltas, row.Delta{})
 			err = r.loadFragment(request, current.block, &deltas[len(deltas)-1])
