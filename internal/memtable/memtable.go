@@ -70,7 +70,7 @@ type Memtable struct {
 
 // GetSize returns the allocated bytes. Only the writer may call it.
 func (m *Memtable) GetSize() int64 {
-	return m.rows.arena.sizeBytes + m.index.sizeBytes + m.versions.sizeBytes + m.rangeTombstoneBytes
+	return m.rows.arena.sizeBytes + int64(8*len(m.rows.hints.slots)) + m.index.sizeBytes + m.versions.sizeBytes + m.rangeTombstoneBytes
 }
 
 // FindMiddleKey returns a key that about halves the keys, or nil if none does.

@@ -41,8 +41,12 @@ type skiplist struct {
 	head   atomic.Uint32
 	height atomic.Int32
 	// path holds, for each level, the last node at or below the key that was
-	// inserted last.
+	// inserted last without a hint.
 	path [maxHeight]address
+	// isSequential is set while each key directly follows the previous one, as in a
+	// bulk load.
+	isSequential bool
+	hints        insertionHints
 }
 
 func (s *skiplist) getNode(location address) *node {
@@ -96,22 +100,19 @@ func (s *skiplist) findNeighbors(key []byte, path *[maxHeight]address) (lower, u
 	return lower, upper
 }
 
-// followsPath reports whether key belongs directly after the last inserted key,
-// as in a bulk load.
-func (s *skiplist) followsPath(key []byte) bool {
-	if s.path[0] == address(s.head.Load()) {
+// isPredecessor reports whether key belongs directly after the node at location,
+// which may be nil or the head.
+func (s *skiplist) isPredecessor(location address, key []byte) bool {
+	if location == 0 || location == address(s.head.Load()) {
 		return false
 	}
-	lower := s.getNode(s.path[0])
+	lower := s.getNode(location)
 	upper := s.getNext(lower, 0)
 	return bytes.Compare(lower.getKey(), key) < 0 && (upper == nil || bytes.Compare(key, upper.getKey()) < 0)
 }
 
 // insert adds a key that is absent.
 func (s *skiplist) insert(key []byte, firstVersion address) address {
-	if !s.followsPath(key) {
-		s.findNeighbors(key, &s.path)
-	}
 	if s.head.Load() == 0 {
 		head, _ := s.arena.allocate(nodeBytes + maxHeight*linkBytes)
 		for level := range s.path {
@@ -126,22 +127,46 @@ func (s *skiplist) insert(key []byte, firstVersion address) address {
 	inserted.keyLength, inserted.height = uint16(len(key)), uint16(height)
 	copy(inserted.getKey(), key)
 	inserted.newestVersion.Store(uint32(firstVersion))
-	if s.path[0] != address(s.head.Load()) {
-		inserted.previous.Store(uint32(s.path[0]))
+	if !s.isSequential || !s.isPredecessor(s.path[0], key) {
+		// A node of height one changes no upper level, so it leaves path valid.
+		if hint := s.hints.exchange(key, location); height == 1 && hint != s.path[0] && s.isPredecessor(hint, key) {
+			s.isSequential = false
+			s.link(location, []address{hint})
+			return location
+		}
+		s.updatePath(key)
 	}
-	for level := range height {
-		link := s.getNode(s.path[level]).getLink(level)
+	s.link(location, s.path[:height])
+	return location
+}
+
+func (s *skiplist) updatePath(key []byte) {
+	previous := s.path[0]
+	if lower, upper := s.findNeighbors(key, &s.path); lower != nil && upper != nil {
+		s.hints.observe(lower.getKey(), key, upper.getKey())
+	}
+	s.isSequential = s.path[0] == previous
+}
+
+// link publishes the node at location after its predecessor at each level, and
+// replaces the predecessors by it.
+func (s *skiplist) link(location address, predecessors []address) {
+	inserted := s.getNode(location)
+	if predecessors[0] != address(s.head.Load()) {
+		inserted.previous.Store(uint32(predecessors[0]))
+	}
+	for level, predecessor := range predecessors {
+		link := s.getNode(predecessor).getLink(level)
 		inserted.getLink(level).Store(link.Load())
 		link.Store(uint32(location))
-		s.path[level] = location
+		predecessors[level] = location
 	}
 	if next := s.getNext(inserted, 0); next != nil {
 		next.previous.Store(uint32(location))
 	}
-	if int32(height) > s.height.Load() {
-		s.height.Store(int32(height))
+	if height := int32(len(predecessors)); height > s.height.Load() {
+		s.height.Store(height)
 	}
-	return location
 }
 
 // findMiddleKey returns the median of the highest level that is a fair sample.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -182,4 +183,48 @@ func BenchmarkGet(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkScanPastDeletes asks for the first row after a million deleted ones,
+// again and again, until the engine has removed them by itself.
+func BenchmarkScanPastDeletes(b *testing.B) {
+	const readingCount = 1000
+	for b.Loop() {
+		fixture := newBenchmarkFixture(b)
+		loader := newMeterLoader(b, fixture)
+		loader.writeSlice(0, readingCount)
+		loader.writeReading(meterCount, 0, 1)
+		loader.log.sync()
+		require.NoError(b, loader.Flush(b.Context()))
+		// The tombstones stay in the memtable, where only the cost of reads reveals them.
+		for index := range meterCount * readingCount {
+			loader.Mutate(row.RequestID{}, loader.formatKey(index/readingCount, index%readingCount), &row.Mutation{Operations: []row.Operation{deleteRow()}}, loader.done)
+		}
+		loader.log.sync()
+		fixture.Engine.SetCompactionPaused(false)
+		start := time.Now()
+		pageCount, scanTime := loader.scanFirstRow(b)
+		b.ReportMetric(float64(pageCount), "first-pages")
+		b.ReportMetric(scanTime.Seconds()*1e3/float64(pageCount), "ms/page")
+		for pageCount > 1 {
+			pageCount, _ = loader.scanFirstRow(b)
+		}
+		b.ReportMetric(time.Since(start).Seconds(), "s-until-cheap")
+		_, scanTime = loader.scanFirstRow(b)
+		b.ReportMetric(scanTime.Seconds()*1e6, "last-µs")
+	}
+}
+
+func (l *meterLoader) scanFirstRow(b testing.TB) (pageCount int, elapsed time.Duration) {
+	var page row.PageBuilder
+	var keys row.Range
+	start := time.Now()
+	for ; page.GetRowCount() == 0; pageCount++ {
+		var err error
+		view := l.AcquireView()
+		keys.Start, _, err = view.Scan(keys, false, region.ScanLimits{RowCount: 1}, nil, &page, true)
+		view.Release()
+		require.NoError(b, err)
+	}
+	return pageCount, time.Since(start)
 }
