@@ -108,7 +108,7 @@ func (r Responder) ReplyError(err error) { r.sendReply(encodeError(err)) }
 func (r Responder) sendReply(code Code, payload []byte) {
 	r.conn.detachedCount.Add(-1)
 	switch {
-	case r.conn.ctx.Err() != nil:
+	case r.conn.hasEnded.Load():
 	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code)}, payload):
 		r.conn.writer.flush()
 	default:

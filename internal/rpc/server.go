@@ -106,14 +106,19 @@ func (s *Server) acceptConnections(listener net.Listener) {
 func (s *Server) serveConnection(conn net.Conn) {
 	s.connectionCount.Add(1)
 	defer s.connectionCount.Add(-1)
-	defer conn.Close()
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	c := &serverConn{server: s, cancel: cancel}
+	endConnection := func() {
+		c.hasEnded.Store(true)
+		_ = conn.Close()
+	}
+	defer endConnection()
+	defer context.AfterFunc(ctx, endConnection)()
 
 	err := exchangeHandshake(conn)
 	if err == nil {
-		c := &serverConn{server: s, identity: transport.GetIdentity(conn), cancel: cancel}
+		c.identity = transport.GetIdentity(conn)
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
 		c.call.conn = c
 		c.writer.attach(conn, func(error) { cancel() })
@@ -130,6 +135,8 @@ type serverConn struct {
 	cancel        context.CancelFunc
 	writer        frameWriter
 	detachedCount atomic.Int32
+	// hasEnded follows ctx, whose Err costs two cache misses for each request.
+	hasEnded atomic.Bool
 
 	// Only the reader uses these fields.
 	call      Call
@@ -143,9 +150,12 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	}
 	if c.writer.unwrittenBytes.Load() > pauseBacklogBytes {
 		c.writer.waitForBacklog(pauseBacklogBytes, c.ctx.Done())
+		if err := c.ctx.Err(); err != nil {
+			return err
+		}
 	}
-	if err := c.ctx.Err(); err != nil {
-		return err
+	if c.hasEnded.Load() {
+		return net.ErrClosed
 	}
 	call := &c.call
 	call.id, call.Method, call.Payload = h.callID, Method(h.kind), payload
