@@ -50,8 +50,6 @@ type Options struct {
 	UseFailoverTimes bool
 	Observer         Observer
 
-	// hasCallbackClients is set if the generators are processes of a CallbackBackend.
-	hasCallbackClients bool
 	// isVirtualTime is set by tests that run under testing/synctest.
 	isVirtualTime bool
 }

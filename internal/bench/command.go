@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -49,7 +48,7 @@ type commandFlags struct {
 
 	generatorCount, generatorIndex int
 	listenAddress, leaderAddress   string
-	isChild                        bool
+	isChild, hasCallbackClients    bool
 }
 
 // NewCommand returns the bench command for a backend, which adds its own flags.
@@ -94,12 +93,7 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	if f.generatorIndex < 0 || f.generatorIndex >= f.generatorCount {
 		return fmt.Errorf("--generator-index=%d, expected at least 0 and below --generators=%d", f.generatorIndex, f.generatorCount)
 	}
-	if f.hasCallbackClients {
-		// This is for the load and the final scan. A trial sets its own count.
-		runtime.GOMAXPROCS(min(runtime.NumCPU(), max(coresPerGenerator, runtime.NumCPU()/f.generatorCount)))
-	} else {
-		go processors.FollowLoad(ctx)
-	}
+	go processors.FollowLoad(ctx)
 	store, err := backend.OpenStore(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -8,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,15 +20,14 @@ import (
 const (
 	// generatorGCPercent trades memory for rarer collections, which delay sends.
 	generatorGCPercent = 400
-	// With blocking clients, a generator needs up to coresPerGenerator cores for
+	// A generator with several threads needs up to coresPerGenerator cores for
 	// ratePerGenerator requests a second.
 	coresPerGenerator = 4
 	ratePerGenerator  = 45_000
-	// With callbacks it is cheapest on one thread, which is planned to be busy for
-	// threadUtilization of the time at these costs (journal/load-generator.md).
-	threadUtilization = 0.6
-	requestCost       = 25 * time.Microsecond
-	rowCost           = 300 * time.Nanosecond
+	// A generator with one thread and callbacks is planned for these rates of
+	// requests or of rows (journal/load-generator.md).
+	requestRatePerThread = 24_000
+	rowRatePerThread     = 2_000_000
 	// connectionFraction of a process's descriptors may be connections to servers.
 	connectionFraction = 0.9
 )
@@ -48,62 +47,48 @@ func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, 
 		f.Observer.ShowEvent(fmt.Sprintf("waiting for %d generators at %s", f.generatorCount, listener.Addr()))
 		return fleet.Accept(ctx, listener, f.generatorCount)
 	}
-	count, err := f.chooseGeneratorCount()
+	count, isSingleThreaded, err := f.planGenerators()
 	if err != nil {
 		return nil, err
 	}
+	var environment []string
+	if isSingleThreaded {
+		environment = []string{"GOMAXPROCS=1"}
+	}
 	subcommand := strings.Fields(command.CommandPath())[1:]
-	return fleet.StartProcesses(ctx, count, func(leaderAddress string, identity fleet.Identity) []string {
+	return fleet.StartProcesses(ctx, count, environment, func(leaderAddress string, identity fleet.Identity) []string {
 		return slices.Concat(subcommand, cluster.GetGeneratorArguments(), []string{
 			"--child", "--leader", leaderAddress, "--generator-index", strconv.Itoa(identity.Index), "--generators", strconv.Itoa(identity.Count),
 		})
 	})
 }
 
-func (f *commandFlags) chooseGeneratorCount() (int, error) {
-	if f.generatorCount > 0 {
-		return f.generatorCount, nil
-	}
+// planGenerators returns the number of generator processes, and whether each has
+// one thread. That takes the least CPU, but long scans then delay other requests,
+// so it is chosen only if several threads each would crowd the machine.
+func (f *commandFlags) planGenerators() (count int, isSingleThreaded bool, err error) {
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
-		return 0, fmt.Errorf("get descriptor limit: %w", err)
+		return 0, false, fmt.Errorf("get descriptor limit: %w", err)
 	}
-	w := f.Workload
+	w, coreCount := f.Workload, float64(runtime.NumCPU())
 	countByDescriptors := float64(w.Clients) * float64(w.Cluster.Servers) / (connectionFraction * float64(descriptors.Cur))
 	if slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ResetClients }) {
 		countByDescriptors *= 2 // Old clients stay open until their last request ends.
 	}
-	countByRate, searchCount := w.GetTotalRate()*f.RateScale/ratePerGenerator, runtime.NumCPU()/coresPerGenerator
-	if f.hasCallbackClients {
-		countByRate, searchCount = estimateThreadCount(w)*f.RateScale, runtime.NumCPU()/2
+	chooseCount := func(countByRate, searchCount float64) int {
+		if f.ReadP99Limit > 0 {
+			countByRate = max(countByRate, searchCount) // The rates of a search are not known in advance.
+		}
+		return cmp.Or(f.generatorCount, min(int(math.Ceil(max(1, countByDescriptors, min(countByRate, coreCount)))), w.Clients))
 	}
-	if f.ReadP99Limit > 0 {
-		// The rates of a search are not known in advance.
-		countByRate = max(countByRate, float64(searchCount))
-	}
-	countByRate = min(countByRate, float64(runtime.NumCPU()))
-	return min(int(math.Ceil(max(1, countByDescriptors, countByRate))), w.Clients), nil
-}
-
-// estimateThreadCount returns the threads that all generators together need to
-// send the workload with callbacks.
-func estimateThreadCount(w *workload.Workload) float64 {
-	var busyThreads float64
+	var threadCount float64
 	for _, operation := range w.Operations {
-		busyThreads += operation.Rate * (requestCost.Seconds() + operation.Rows.GetMean()*rowCost.Seconds())
+		threadCount += f.RateScale * operation.Rate * (1.0/requestRatePerThread + operation.Rows.GetMean()/rowRatePerThread)
 	}
-	return busyThreads / threadUtilization
-}
-
-// chooseThreadCount returns generator.Trial.ThreadCount. One thread is kept until
-// it would saturate, because a second one adds more cost than capacity.
-func (l *leader) chooseThreadCount(w *workload.Workload) int {
-	if !l.hasCallbackClients {
-		return 0
+	count = chooseCount(threadCount, coreCount/2)
+	if f.hasCallbackClients && float64(count) >= max(threadCount, coreCount/coresPerGenerator) {
+		return count, true, nil
 	}
-	threadCount := estimateThreadCount(w) / float64(l.fleet.GetSize())
-	if threadCount*threadUtilization < 1 {
-		return 1
-	}
-	return int(math.Ceil(threadCount)) + 1
+	return chooseCount(w.GetTotalRate()*f.RateScale/ratePerGenerator, coreCount/coresPerGenerator), false, nil
 }

@@ -28,10 +28,7 @@ func (l *leader) runTrial(ctx context.Context, rateScale float64) (*report.Repor
 	if err != nil {
 		return nil, fmt.Errorf("list regions: %w", err)
 	}
-	trial := generator.Trial{
-		Number: l.trialCount, Workload: w, Servers: l.groupByServer(regions),
-		StartDelay: trialStartDelay, ThreadCount: l.chooseThreadCount(w),
-	}
+	trial := generator.Trial{Number: l.trialCount, Workload: w, Servers: l.groupByServer(regions), StartDelay: trialStartDelay}
 	l.trialCount++
 	clock := traffic.Clock{Origin: time.Now().Add(trialStartDelay + w.WarmupSeconds.ToDuration())}
 	l.showEvent("sending %.0f operations/s from %d clients; the measurement starts at %s",

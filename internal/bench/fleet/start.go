@@ -8,6 +8,7 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -33,7 +34,7 @@ func StartInProcess(ctx context.Context, count int, store driver.Store) *Fleet {
 
 // StartProcesses runs count generators as child processes of the current
 // executable. getArguments returns the command line that makes one of them join.
-func StartProcesses(ctx context.Context, count int, getArguments func(leaderAddress string, identity Identity) []string) (*Fleet, error) {
+func StartProcesses(ctx context.Context, count int, environment []string, getArguments func(leaderAddress string, identity Identity) []string) (*Fleet, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -52,7 +53,7 @@ func StartProcesses(ctx context.Context, count int, getArguments func(leaderAddr
 	var children []*os.Process
 	for index := 0; index < count && err == nil; index++ {
 		command := exec.Command(executable, getArguments(listener.Addr().String(), Identity{index, count})...)
-		command.Stderr = os.Stderr
+		command.Env, command.Stderr = slices.Concat(environment, os.Environ()), os.Stderr
 		// Linux divides the CPU between sessions first. In the leader's session, all
 		// generators together would get the share of a single server.
 		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

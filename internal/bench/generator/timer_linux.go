@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -23,6 +24,8 @@ type preciseTimer struct {
 	deadline time.Time
 	err      error
 
+	// With several threads, another one polls, and a yield only slows its caller.
+	isSingleThreaded bool
 	// yieldFile is an eventfd. A write to it wakes its reader through the poller.
 	yieldFile  *os.File
 	yieldConn  syscall.RawConn
@@ -35,7 +38,7 @@ func newPreciseTimer() (timer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
-	t := &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd")}
+	t := &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd"), isSingleThreaded: runtime.GOMAXPROCS(0) == 1}
 	if descriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
 		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), t.file.Close())
 	}
@@ -73,7 +76,9 @@ func (t *preciseTimer) sleepUntil(deadline time.Time) error {
 // yieldThread goes through the network poller. After runtime.Gosched, a busy
 // thread would resume the caller without polling.
 func (t *preciseTimer) yieldThread() {
-	_ = t.yieldConn.Read(t.signalOnce) // fails only after close
+	if t.isSingleThreaded {
+		_ = t.yieldConn.Read(t.signalOnce) // fails only after close
+	}
 }
 
 // signalPoller writes on its first call, and reports completion on its second.

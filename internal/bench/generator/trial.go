@@ -3,7 +3,6 @@ package generator
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -23,8 +22,6 @@ type Trial struct {
 	// StartDelay is the time from the call to the start of the warm-up. It is
 	// relative, so that machines need no synchronized clocks.
 	StartDelay time.Duration
-	// ThreadCount, if positive, is the process's GOMAXPROCS during the trial.
-	ThreadCount int
 }
 
 // Usage is what a generator's process did in the measured window.
@@ -77,9 +74,6 @@ func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 		return Usage{}, err
 	}
 	defer timer.close()
-	if trial.ThreadCount > 0 {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(trial.ThreadCount))
-	}
 
 	snapshots := make(chan Usage, 2)
 	for _, at := range []time.Time{origin, origin.Add(w.DurationSeconds.ToDuration())} {
