@@ -40,13 +40,15 @@ func (r *Region) deferWrite(original *write) error {
 }
 
 func (r *Region) executeDeferredWrites() {
+	scratch := r.engine.writeScratches.Get().(*writeScratch)
+	defer r.engine.writeScratches.Put(scratch)
 	for isLast := false; !isLast; {
 		r.mutex.Lock()
 		next := r.deferred[0]
-		reply, err := r.executeWrite(next)
+		reply, err := r.executeWrite(next, scratch)
 		for errors.Is(err, ErrWouldBlock) {
 			if err = r.resolveWithoutMutex(next); err == nil {
-				reply, err = r.executeWrite(next)
+				reply, err = r.executeWrite(next, scratch)
 			}
 		}
 		r.deferred[0] = nil

@@ -22,12 +22,16 @@ type write struct {
 	done     func(row.Result, error)
 	// resolution is set once a mutation that reads its row has been evaluated.
 	resolution *resolution
-	sizeBytes  int
+	// delta is nil, or the effect of mutation; see prebuildDelta.
+	delta     *row.Delta
+	sizeBytes int
 }
 
 // writeScratch is the reusable state of one write.
 type writeScratch struct {
 	builder, folder merge.Combiner
+	prebuilder      row.Builder
+	prebuilt        row.Delta
 	record          record
 	payload         []byte
 }
@@ -68,15 +72,30 @@ func (r *Region) DeleteRange(id row.RequestID, keys row.Range, done func(endKey 
 }
 
 func (r *Region) submitWrite(submitted *write) {
+	scratch := r.engine.writeScratches.Get().(*writeScratch)
+	defer r.engine.writeScratches.Put(scratch)
+	submitted.delta = scratch.prebuildDelta(submitted)
 	r.mutex.Lock()
 	reply, err := pendingReply{}, ErrWouldBlock
 	if len(r.deferred) == 0 {
-		reply, err = r.executeWrite(submitted)
+		reply, err = r.executeWrite(submitted, scratch)
 	}
 	if err != nil && errors.Is(err, ErrWouldBlock) {
 		err = r.deferWrite(submitted)
 	}
 	r.finishWriteAndUnlock(submitted, reply, err)
+}
+
+// prebuildDelta encodes the most common mutations before the mutex is taken. The
+// result is nil, or has a MinTimestamp of row.ServerTimestamp if every cell has.
+func (s *writeScratch) prebuildDelta(submitted *write) *row.Delta {
+	mutation, delta := submitted.mutation, &s.prebuilt
+	if mutation == nil || mutation.Condition.Kind != row.ConditionNone ||
+		!s.prebuilder.BuildOrdered(submitted.key, mutation.Operations, row.ServerTimestamp, delta) ||
+		delta.MinTimestamp == row.ServerTimestamp && delta.Flags&row.MultiTimestamp != 0 {
+		return nil
+	}
+	return delta
 }
 
 // finishWriteAndUnlock delivers a refusal at once, and reply when every earlier
@@ -96,7 +115,7 @@ func (r *Region) finishWriteAndUnlock(finished *write, reply pendingReply, refus
 
 // executeWrite logs and applies a write, or finds that it is a duplicate. It
 // returns ErrWouldBlock if it needs a file. The caller holds the mutex.
-func (r *Region) executeWrite(executed *write) (pendingReply, error) {
+func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingReply, error) {
 	if err := r.checkWritable(); err != nil {
 		return pendingReply{}, err
 	}
@@ -118,8 +137,6 @@ func (r *Region) executeWrite(executed *write) (pendingReply, error) {
 	if set.active.chargedBytes >= memtable.MaxBytes || r.engine.shouldRefuseWrite() {
 		return pendingReply{}, fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", r.id, ErrOverloaded)
 	}
-	scratch := r.engine.writeScratches.Get().(*writeScratch)
-	defer r.engine.writeScratches.Put(scratch)
 	built := &scratch.record
 	*built = record{id: id, timestamp: r.getNextTimestamp()}
 	if executed.mutation == nil {
@@ -162,6 +179,12 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	built, operations := &scratch.record, executed.mutation.Operations
 	if err := checkMutatedFamilies(set.schema, executed.mutation); err != nil {
 		return err
+	}
+	if executed.delta != nil {
+		if built.kind, built.delta = recordDelta, *executed.delta; built.delta.MinTimestamp == row.ServerTimestamp {
+			built.delta.MinTimestamp = built.timestamp
+		}
+		return nil
 	}
 	if needsRead(executed.mutation) {
 		resolved := executed.resolution
