@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -98,6 +99,40 @@ func TestOwnerWithStuckReadsGivesUpItsRegion(t *testing.T) {
 		require.NotEqual(t, owner, f.findOwner("row000"))
 		release()
 		f.waitUntil("the impairment ends", func() bool { return f.Servers[owner].CheckHealth() == nil })
+	})
+}
+
+func TestTailGetsThreeCopiesIfMachinesReturnWithinTheLease(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("r", "acknowledged"))
+		owner := f.findOwner("r")
+		peers := slices.DeleteFunc(slices.Sorted(maps.Keys(f.Servers)), func(name string) bool { return name == owner })
+		survivor, crashed := peers[0], []string{owner, peers[1], peers[2]}
+		// Only the survivor syncs the next record, and no region is flushed.
+		for _, name := range crashed {
+			f.blockDisk(name, func(operation vfs.Operation, _ string) bool { return operation == vfs.OperationWrite })
+		}
+		f.blockDisk(survivor, func(_ vfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
+		f.connectToServer(owner).Send(wire.MethodMutate, encodePut(f.newTarget("r"), family, []byte("unacknowledged")), func([]byte, error) {})
+		time.Sleep(3 * time.Second)
+		for _, name := range crashed {
+			f.KillServer(name)
+		}
+		time.Sleep(300 * time.Millisecond)
+		for _, name := range crashed {
+			f.StartServer(name)
+			f.blockDisk(name, func(_ vfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
+		}
+		require.Equal(t, "unacknowledged", f.getValue("r"))
+
+		for _, name := range append(crashed, survivor) {
+			f.KillServer(name)
+		}
+		delete(f.Disks, survivor)
+		for _, name := range append(crashed, survivor) {
+			f.StartServer(name)
+		}
+		require.Equal(t, "unacknowledged", f.getValue("r"))
 	})
 }
 

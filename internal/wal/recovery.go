@@ -45,7 +45,10 @@ func Recover(ctx context.Context, environment Environment, incarnation uint64) e
 		return err
 	}
 	if !state.IsFinal {
-		tail, err := (&tailRecovery{copySet: newCopySet(environment, incarnation), state: state.LogState, lost: lost}).recoverTail(ctx)
+		tail, err := (&tailRecovery{
+			copySet: newCopySet(environment, incarnation), state: state.LogState, lost: lost,
+			isExpired: record.State == pb.Incarnation_STATE_EXPIRED,
+		}).recoverTail(ctx)
 		if err != nil {
 			return err
 		}
@@ -123,6 +126,8 @@ type tailRecovery struct {
 	*copySet
 	state *pb.LogState
 	lost  map[uint64]bool
+	// isExpired is set once the lease no longer delays the reassignment.
+	isExpired bool
 
 	results    <-chan inspection
 	unanswered []uint64
@@ -212,6 +217,7 @@ func (r *tailRecovery) listByProgress(position uint64) []uint64 {
 
 // checkCopyCount accepts fewer than three copies only if no more machines are
 // live with a working disk. A silent server may be alive, or soon not live.
+// Until the lease expires, waiting for a machine to return delays no assignment.
 func (r *tailRecovery) checkCopyCount(holders []uint64) error {
 	possible := r.selectTargets(holders, 0, func(serverID uint64) bool { return replica.IsDiskFailure(r.failures[serverID]) })
 	if len(holders) == 0 || len(holders) < len(possible) {
@@ -219,6 +225,10 @@ func (r *tailRecovery) checkCopyCount(holders []uint64) error {
 		return &AwaitError{r.incarnation, awaited, r.joinFailures(slices.Sorted(maps.Keys(r.failures)))}
 	}
 	if len(holders) < placement.ReplicaCount {
+		if !r.isExpired {
+			absent := slices.DeleteFunc(listServerIDs(nil, r.state.OpenSegments), func(serverID uint64) bool { return slices.Contains(holders, serverID) })
+			return &AwaitError{r.incarnation, absent, r.joinFailures(absent)}
+		}
 		r.Logger.Warn("log tail has too few copies", "log", r.incarnation, "servers", holders)
 	}
 	return nil
