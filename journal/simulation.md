@@ -39,8 +39,11 @@ Fewer kinds per seed was expected to raise these rates, and did not measurably. 
 | --- | --- | --- |
 | A one-way partition left regions unwritable for as long as it lasted (4 seeds of 3,000). | The owner reached neither its peers nor the coordinator leader, but kept its lease through the two followers. Only the leader's poll carries an impairment, and a failed poll was ignored. | A server that answers no poll for 10 s, while most others do, counts as impaired. `TestServerWithoutRouteToPeersAndLeaderGivesUpItsRegions`, `TestLeaderWithoutRouteToMostServersFencesNobody` |
 | A stuck disk blocked scans for over 30 s (1 seed of 900). | The log had switched to other machines, and only a stuck file *write* was an impairment. Without a flush, reads waited without limit. | The file store also reports a read that is unfinished after 5 to 10 s. `TestOwnerWithStuckReadsGivesUpItsRegion` |
+| Seven regions stayed unavailable after two disks were lost (1 seed in about 7,000). No acknowledged write was lost. | Two of three servers restarted. Recovery ran in the milliseconds in which one machine was live, and made an unacknowledged record final with one copy. All three were back before the regions opened, but repair starts after 15 s, and that one disk was lost first. | Recovery accepts fewer than three copies only after the lease has expired, which it waits for anyway. In a cluster of three, the replay therefore no longer overlaps that wait. `TestTailGetsThreeCopiesIfMachinesReturnWithinTheLease` |
 
 For the first bug, a server could instead fence itself when its log stalls. But it cannot tell its own fault from a shared one, and the leader, which cannot reach it, would go on giving it regions.
+
+The third fix narrows a window and does not close it. If fewer than three machines are live for longer than a lease, reads go on, so an unacknowledged record can become visible with one or two copies. If those disks are then lost before a flush or a repair, the regions wait for an operator. Closing the window would mean refusing reads whenever a cluster of three loses a server.
 
 One failure was the simulation's own. A disk fault may fail a server's start, and the availability check ran before that server was started again.
 

@@ -284,7 +284,7 @@ func TestRecoveryProceedsWithTheMachinesThatCanTakeACopy(t *testing.T) {
 		spare.disk.SetCapacity(0)
 		c.killNode(c.nodes[0])
 		c.fenceNode(c.nodes[0])
-		c.requireAwaited(log.recoverLog(), c.nodes[0]) // it may return within its lease
+		c.requireAwaited(log.recoverLog(), c.nodes[0], spare) // either may recover within the lease
 		require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
 		require.Len(c, log.requireRecovery(), 10)
 
