@@ -52,3 +52,15 @@ None of them was a wrong answer or a lost write.
 
 The slowest recoveries from one fault are from partial partitions: about 11 s for a server that reaches the coordinators but no peers, and 19 to 21 s if it does not reach the leader either.
 
+## Runs
+
+All are of 60 s with distinct seeds, up to ten at a time on a shared, overloaded machine. The median operation took tens of milliseconds, so a run had about 16,000 operations, and the waits are no measure of failover time.
+
+| Code | Seeds | Operations | Node, disk and network faults | Region actions | Violations | Longest wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| `be80d21` with the two partition fixes | 3001 to 3075 | 1,147,726 | 833 | 8,989 | 0 | 18 s, across three kills of all nodes |
+| `d4908e4` | 4001 to 4059 | 1,069,552 | 808 | 7,229 | 0 | 13 s |
+
+Between the relay fix and those, 146 runs on earlier versions of the system and the load found no wrong answer. Three of them used the race detector, 12 had only partitions and full disks, and 12 concentrated on the coordinators.
+
+Two of the 146, seeds 1012 and 1013, broke the 30 s limit. Both included a kill of all nodes while the machine's load average was 300 on 32 cores, and the cluster ran at low priority: starting its eight processes took 12 to 17 s. The limit is unchanged. The injector now starts the nodes together, and the later runs had normal priority.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,9 @@ const startTimeout = 2 * time.Minute
 
 // sharedDirectory is set by RunTests.
 var sharedDirectory string
+
+// buildMutex lets parallel tests find the first one's build up to date.
+var buildMutex sync.Mutex
 
 // RunTests is the body of a TestMain whose tests share one build of regiondb.
 func RunTests(m *testing.M) {
@@ -33,6 +37,8 @@ func RunTests(m *testing.M) {
 // BuildExecutable builds regiondb and returns its path.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
 	directory := sharedDirectory
 	if directory == "" {
 		directory = t.TempDir()
