@@ -29,7 +29,10 @@ func (u *Unpacker) UnpackCells(source *Row, cells []Cell) ([]Cell, error) {
 		}
 		u.layout = source.Layout
 	}
-	cells = cells[:0]
+	cells = slices.Grow(cells[:0], len(u.columns))
+	if u.unpackShortCells(source, cells[:len(u.columns)]) {
+		return cells[:len(u.columns)], nil
+	}
 	data := NewDecoder(source.Data)
 	for index := 0; index < len(u.columns); {
 		cells = slices.Grow(cells, 1)[:len(cells)+1]
@@ -45,4 +48,25 @@ func (u *Unpacker) UnpackCells(source *Row, cells []Cell) ([]Cell, error) {
 		}
 	}
 	return cells, data.Finish("row data")
+}
+
+// unpackShortCells fills one cell per column. It reports false unless the row
+// has only one-byte headers without flags: short values of a single write.
+func (u *Unpacker) unpackShortCells(source *Row, cells []Cell) bool {
+	const longHeaderBit = 0x80
+	data, columns, timestamp, start := source.Data, u.columns[:len(cells)], source.MinTimestamp, 0
+	for index := range cells {
+		if start >= len(data) {
+			return false
+		}
+		header := data[start]
+		end := start + 1 + int(header>>cellFlagBits)
+		if header&(longHeaderBit|cellHasTimestamp|cellHasOlderVersion) != 0 || end > len(data) {
+			return false
+		}
+		cell, column := &cells[index], &columns[index]
+		cell.Family, cell.Qualifier, cell.Timestamp, cell.Value = column.Family, column.Qualifier, timestamp, data[start+1:end:end]
+		start = end
+	}
+	return start == len(data)
 }

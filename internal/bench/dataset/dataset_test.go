@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,4 +92,17 @@ func TestGetMeterRangesAcceptsAnyBoundary(t *testing.T) {
 		{StartKey: []byte("000000002")},
 	})
 	require.Equal(t, []MeterRange{{0, 10}, {10, 20}, {20, 1000}}, ranges)
+}
+
+func TestParseDigitsRejectsEveryOtherByte(t *testing.T) {
+	for index := range digitCount {
+		for character := range 256 {
+			digits := []byte("9081726354")
+			digits[index] = byte(character)
+			expected, err := strconv.ParseUint(string(digits), 10, 64)
+			actual, isValid := parseDigits(digits)
+			require.Equal(t, err == nil, isValid, "%q", digits)
+			require.EqualValues(t, expected, actual, "%q", digits)
+		}
+	}
 }

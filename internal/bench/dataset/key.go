@@ -4,6 +4,7 @@ package dataset
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -32,7 +33,10 @@ type Row struct {
 
 // Compare orders two rows like their keys.
 func (r Row) Compare(other Row) int {
-	return cmp.Or(cmp.Compare(r.Meter, other.Meter), cmp.Compare(r.Reading, other.Reading))
+	if r.Meter != other.Meter {
+		return cmp.Compare(r.Meter, other.Meter)
+	}
+	return cmp.Compare(r.Reading, other.Reading)
 }
 
 func (r Row) String() string {
@@ -121,12 +125,19 @@ func appendDigits(buffer []byte, number int) []byte {
 	return buffer
 }
 
+// parseDigits converts the last eight digits in parallel, within one word.
 func parseDigits(digits []byte) (number int, isValid bool) {
-	for _, digit := range digits {
-		if digit-'0' > 9 {
-			return 0, false
-		}
-		number = number*10 + int(digit-'0')
+	if len(digits) != digitCount {
+		return 0, false
 	}
-	return number, len(digits) == digitCount
+	const eachByte = 0x0101010101010101
+	first, second, word := digits[0]-'0', digits[1]-'0', binary.LittleEndian.Uint64(digits[2:])^'0'*eachByte
+	// A byte above 9 has a high bit set, before or after adding 6.
+	if first > 9 || second > 9 || (word|(word+6*eachByte))&(0xf0*eachByte) != 0 {
+		return 0, false
+	}
+	word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
+	word = (word*100 + word>>16) & 0x0000ffff0000ffff
+	word = (word*10_000 + word>>32) & 0xffffffff
+	return (int(first)*10+int(second))*100_000_000 + int(word), true
 }

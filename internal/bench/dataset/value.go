@@ -1,6 +1,10 @@
 package dataset
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/kobalt-grid/regiondb/internal/bench/driver"
+)
 
 const wordBytes = 8
 
@@ -34,11 +38,39 @@ func (d *Dataset) GetValues(row Row) Values {
 	return values
 }
 
+// IsFirstVersion reports whether cells are all the columns of row, in order, with
+// write counter 0. It is the inner loop of a scan's check.
+func (d *Dataset) IsFirstVersion(row Row, cells []driver.Cell) bool {
+	if len(cells) != len(d.Qualifiers) {
+		return false
+	}
+	values := d.GetValues(row)
+	for column, expected := range d.Qualifiers {
+		cell := &cells[column]
+		if len(cell.Qualifier) != len(expected) {
+			return false
+		}
+		for index, character := range cell.Qualifier { // shorter than a call of bytes.Equal
+			if character != expected[index] {
+				return false
+			}
+		}
+		if len(cell.Value) == wordBytes && d.ValueBytes == wordBytes {
+			if binary.BigEndian.Uint64(cell.Value) != values.getMeasurement(column, 0) {
+				return false
+			}
+		} else if !values.Match(cell.Value, column, 0) {
+			return false
+		}
+	}
+	return true
+}
+
 // getMeasurement cycles through a rising counter, two noisy gauges and a flag.
 func (v *Values) getMeasurement(column, offset int) uint64 {
 	field := uint64(column)<<32 | uint64(offset)
 	noise := Hash(v.rowHash, field)
-	switch (column + offset/wordBytes) % 4 {
+	switch (uint(column) + uint(offset)/wordBytes) % 4 {
 	case 0: // energy in watt-hours
 		constant := Hash(v.meterHash, field)
 		return constant>>38 + v.reading*(256+constant&255) + noise&255
@@ -68,9 +100,6 @@ func (v *Values) Append(buffer []byte, column int, writeCounter uint32) []byte {
 func (v *Values) Match(value []byte, column int, writeCounter uint32) bool {
 	if len(value) != v.valueBytes {
 		return false
-	}
-	if len(value) == wordBytes {
-		return binary.BigEndian.Uint64(value) == v.getMeasurement(column, 0)+uint64(writeCounter)
 	}
 	for offset := 0; offset < len(value); offset += wordBytes {
 		if v.subtractMeasurement(value, column, offset, writeCounter) != 0 {

@@ -61,23 +61,17 @@ func (c *Checker) CheckRow(row dataset.Row, cells []driver.Cell) error {
 // isUnchangedRow recognizes the common case in one pass: a complete, correct
 // first version of a row that has no other.
 func (c *Checker) isUnchangedRow(row dataset.Row, cells []driver.Cell) bool {
-	qualifiers := c.oracle.dataset.Qualifiers
-	if len(cells) != len(qualifiers) || int(c.selected.Count) != len(qualifiers) {
+	if int(c.selected.Count) != len(cells) || !c.oracle.dataset.IsFirstVersion(row, cells) {
 		return false
-	}
-	values := c.oracle.dataset.GetValues(row)
-	for column := range cells {
-		if cell := &cells[column]; !bytes.Equal(cell.Qualifier, qualifiers[column]) || !values.Match(cell.Value, column, 0) {
-			return false
-		}
 	}
 	if !c.oracle.partition.Contains(row.Meter) {
 		return true
 	}
 	m := c.oracle.lockMeter(row.Meter)
-	defer m.mutex.Unlock()
 	start, end := m.findVersions(row.Reading)
-	return start == end && m.isImplicit(row.Reading)
+	isUnchanged := start == end && m.isImplicit(row.Reading)
+	m.mutex.Unlock()
+	return isUnchanged
 }
 
 // CheckAbsent checks a row that the store did not return.

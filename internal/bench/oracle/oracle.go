@@ -84,6 +84,9 @@ func (m *meter) isImplicit(reading int) bool {
 
 // findVersions returns the index range of a reading's versions.
 func (m *meter) findVersions(reading int) (start, end int) {
+	if len(m.versions) == 0 || reading < int(m.versions[0].reading) {
+		return 0, 0
+	}
 	end = sort.Search(len(m.versions), func(index int) bool { return int(m.versions[index].reading) > reading })
 	if end == 0 || int(m.versions[end-1].reading) != reading {
 		return end, end

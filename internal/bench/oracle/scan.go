@@ -40,7 +40,12 @@ func (c *Checker) BeginScan(scan Scan) ScanChecker {
 // CheckNext checks the next row that the store returned.
 func (s *ScanChecker) CheckNext(key []byte, cells []driver.Cell) error {
 	row, isValid := s.checker.oracle.dataset.ParseKey(key)
+	isAdjacent := s.rowCount > 0 && row == dataset.Row{Meter: s.previous.Meter, Reading: s.previous.Reading + s.direction}
 	switch {
+	case isValid && isAdjacent && s.compare(row, s.scan.Last) <= 0 && !s.isAtLimit():
+		s.previous = row
+		s.rowCount++
+		return s.checker.CheckRow(row, cells)
 	case !isValid || s.compare(row, s.scan.First) < 0 || s.compare(row, s.scan.Last) > 0:
 		return fmt.Errorf("key %q is outside the scan from %v to %v: %w", key, s.scan.First, s.scan.Last, ErrUnexpectedRow)
 	case s.rowCount > 0 && row == s.previous:
