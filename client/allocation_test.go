@@ -17,7 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
-const constantPageRowCount = 1000
+const constantPageRowCount, constantBatchSize = 1000, 500
 
 // buildPage returns rowCount rows of eight columns.
 func buildPage(rowCount int) []byte {
@@ -60,6 +60,14 @@ func startConstantServer(t testing.TB) string {
 	} {
 		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
 	}
+	for method, outcome := range map[rpc.Method][]byte{wire.MethodMultiGet: buildPage(1), wire.MethodMutateBatch: new(Result).Append(nil)} {
+		var reply []byte
+		for range constantBatchSize {
+			extended, mark := wire.BeginOutcome(reply)
+			reply = wire.EndOutcome(append(extended, outcome...), mark, nil)
+		}
+		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
+	}
 	server.Serve(listener)
 	t.Cleanup(server.Close)
 	return listener.Addr().String()
@@ -98,6 +106,31 @@ func openWarmOperations(t testing.TB, address string) map[string]func() {
 		operation()
 	}
 	return operations
+}
+
+func BenchmarkBatch(b *testing.B) {
+	client, err := Open(Config{Seeds: []string{startConstantServer(b)}})
+	require.NoError(b, err)
+	defer client.Close()
+	table, keys, mutations := client.Table(testTableName), make([][]byte, constantBatchSize), make([]*Mutation, constantBatchSize)
+	for index := range keys {
+		keys[index] = fmt.Appendf(nil, "0000004000#%010d", index)
+		mutations[index] = NewMutation(keys[index]).Set("m", "c0", keys[index])
+	}
+	b.Run("multi-get", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			_, err := table.MultiGet(b.Context(), keys, nil)
+			require.NoError(b, err)
+		}
+	})
+	b.Run("mutate", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			_, err := table.MutateBatch(b.Context(), mutations)
+			require.NoError(b, err)
+		}
+	})
 }
 
 func TestWarmOperationsAllocateNothingPerRow(t *testing.T) {

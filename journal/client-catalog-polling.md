@@ -25,6 +25,22 @@ Costs that were accepted:
 - A client that missed an earlier departure gets an immediate answer and polls again. That is the second request of the budget.
 - A server that is unreachable for one client only causes no departure. Waiting requests therefore redial once a second, and a poll ends after 4 s with whatever changed.
 
+## Which server holds the poll
+
+In 2 of 4 isolations of a server, reads waited up to 3.3 s and writes 4.3 s. Writes stall on every server that has a log replica on the isolated one, so most servers were suspects, and a poll that had chosen a suspect stayed there until its connection timed out. A server that clients can reach but the coordinators cannot would likewise hold a poll for 4 s.
+
+| option | result |
+| --- | --- |
+| Cancel the poll when a request to its server stalls | The first design. It misses a server to which the client sends nothing else. |
+| Poll two servers | Not built: it spends the whole budget, and both can be silent. |
+| **Probe the server before the poll and every 400 ms during it** | Chosen. A server without a lease refuses the probe. Three isolations (shared machine): longest read 0.82, 0.76 and 0.74 s, longest write 1.58, 1.54 and 1.46 s. |
+
+A probe is an empty frame that reads no catalog, and is not counted as a catalog request. Each waiting client sends 2.5 a second. Its timeout grows with each attempt, so that an overloaded cluster does not make polls move in a loop.
+
+## A cluster that is created again
+
+Table ids and catalog versions are etcd revisions, so a new cluster at the same addresses reuses them, and an old client could write to another table. Every request now carries the cluster id, at a cost of up to 10 bytes. Random table ids would have stopped the write too, but would have left the client waiting for versions that the new cluster has not reached.
+
 ## Counting rerouted scans
 
 The first plan counted redirects in mid-scan. That misses every split and most merges: requests name a key and not a region, so the same server answers without a redirect. Instead a page reports the version and cause of the route that served it, and a scan counts when that version is newer than the catalog at its first page.

@@ -57,9 +57,34 @@ At 330,000 a second, beside six servers on the idle machine:
 | 8, echoes without any check | 16.2 | 2.5 |
 
 The aim was 12 cores, and it is missed. Echoes cost as much as checked requests, so the rest is in the client's calls, the kernel's loopback path and three goroutine wake-ups per request (dispatcher to worker, poller to reader, reader to worker).
-A callback form of the client's get and mutate would remove two of them, and is the next thing to try.
+
+## Callbacks and one thread
+
+The client's `StartGet`, `StartGetFirst` and `StartMutate` send from the dispatcher and finish on the connection's reader, which removes two of the three wake-ups. On one thread the third wakes no thread either.
+Both changes were measured together, on the idle machine, in three alternating runs of 8 to 10 s. Before: blocking calls, and threads that follow the load. A run marked * lost processor time to the host.
+
+| Workload | Measure | Before | Callbacks, one thread |
+| --- | --- | --- | --- |
+| 330,000 a second | generators | 8 | 15 |
+| | generator cores | 15.0*, 14.7, 14.6 | 13.3, 13.2*, 13.5 |
+| | get p50, ms | 49*, 2.6, 5.0 | 0.71, 1.7*, 0.79 |
+| | get p99, ms | 1,327*, 28, 67 | 14, 24*, 10 |
+| | scan p99, ms | 1,589*, 48, 101 | 95, 172*, 91 |
+| 33,000 a second | generator cores | 2.7, 2.5, 2.5 | 1.6, 1.7*, 1.6 |
+| | get p99, ms | 0.80, 0.92, 0.90 | 2.8, 365*, 1.6 |
+| | scan p99, ms | 12, 13, 14 | 21, 897*, 23 |
+| `scan-churn.json` | scan p50, ms | 10.2, 10.1, 10.6 | 13.6, 15.2*, 16.6 |
+| | scan p99, ms | 16, 16, 16 | 62, 109*, 89 |
+
+The guess that one thread is always best was wrong. It wins when the machine is full, and loses when cores are idle, because scans then share a thread with each other and with every get.
+So `bench` chooses one thread only when that takes at least a quarter as many generators as there are cores. The commit "Give generators one thread only when the machine is crowded" removed the unconditional form.
+
+On one thread a scan yields every 256 rows. `runtime.Gosched` would not do: the scheduler resumes a runnable goroutine before it polls the network. The scan writes to an eventfd and waits for the poller instead.
+
+A request still costs 40 µs at 330,000 a second. In a profile at 99,000 a second (shared), half of it is system calls: 35% `sendto`, which on loopback includes the server's receive path and wake-up, 8% `recvfrom`, 4% `epoll_wait` and 3% the timer. Route lookups take 8%, because each simulated client has its own cache, and the processor's caches hold none of them.
 
 ## Mistakes
 
+- Descriptors were planned with a quarter to spare for a client reset. On a slow machine the new clients took them all, the old ones could not finish their requests and so never closed, and 40,000 requests failed. A workload with a reset now gets twice the descriptors.
 - Generators started in the leader's session. Linux divides the CPU between sessions first and each server has its own, so on a full machine 16 generators together had the share of one server, and lagged by 31 s. Each now has its own session.
 - A counter that fell was taken for a restart. Two overlapping samples can be answered in reverse order, and one run then reported 5.4 million writes for 0.6 million. A restart now also needs a new process start time.

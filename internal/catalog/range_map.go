@@ -10,6 +10,9 @@ import (
 // maxChunkSize bounds the boundaries that an update copies per changed range.
 const maxChunkSize = 128
 
+// maxPendingCount bounds the boundaries that a builder holds outside of chunks.
+const maxPendingCount = 2 * maxChunkSize
+
 // Versioned is a value of a RangeMap. The zero value has version 0 and marks a
 // range without an entry.
 type Versioned interface {
@@ -118,7 +121,6 @@ func (m *RangeMap[V]) Update(entries []Entry[V]) *RangeMap[V] {
 // overlayEntries is Update for sorted, disjoint entries.
 func (m *RangeMap[V]) overlayEntries(entries []Entry[V]) *RangeMap[V] {
 	builder := mapBuilder[V]{result: &RangeMap[V]{chunks: make([]chunk[V], 0, len(m.chunks))}}
-	builder.values, builder.keys.ends = make([]V, 0, len(entries)+2), make([]uint32, 0, len(entries)+2)
 	if len(m.chunks) == 0 {
 		builder.overlayEntry(Entry[V]{}, entries)
 	}
@@ -180,6 +182,9 @@ func (b *mapBuilder[V]) overlayEntry(old Entry[V], entries []Entry[V]) []Entry[V
 
 func (b *mapBuilder[V]) addBoundary(key []byte, value V) {
 	if count := len(b.values); count == 0 || b.values[count-1] != value {
+		if count == maxPendingCount {
+			b.flushBoundaries()
+		}
 		b.keys.appendKey(key)
 		b.values = append(b.values, value)
 	}
