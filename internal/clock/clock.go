@@ -1,5 +1,6 @@
 // Package clock supplies wall time, which can step in either direction.
-// Timers and durations use package time directly, which is monotonic.
+// Timers and durations use package time, which is monotonic; Sleep and
+// WaitForSignal add a context to its timers.
 package clock
 
 import (

@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/control"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 // maxCachedDeltaCount bounds the encoded deltas that are kept for one catalog
@@ -52,7 +53,7 @@ func (c *Coordinator) handleAdmin(ctx context.Context, request *pb.AdminRequest)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := mergeContexts(ctx, leader.ctx)
+	ctx, cancel := syncutil.MergeContexts(ctx, leader.ctx)
 	defer cancel()
 	response, err := leader.executeAdmin(ctx, request)
 	if err != nil && leader.ctx.Err() != nil {

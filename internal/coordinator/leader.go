@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -69,7 +70,7 @@ func (l *leader) run() {
 	l.goroutines.Go(l.runBalancer)
 	l.goroutines.Go(l.expireRequests)
 	for l.ctx.Err() == nil {
-		membershipChanged := l.tracker.membershipChanged.watch()
+		membershipChanged := l.tracker.membershipChanged.WatchNext()
 		suspects, suspectsChanged := l.monitor.GetSuspects()
 		l.tracker.view(func(c cluster) { l.reconcile(c, suspects) })
 		select {
@@ -180,7 +181,7 @@ func callServer[Request, Response any](ctx context.Context, l *leader, incarnati
 	if err != nil {
 		return response, err
 	}
-	ctx, cancel := mergeContexts(ctx, unfenced)
+	ctx, cancel := syncutil.MergeContexts(ctx, unfenced)
 	defer cancel()
 	if response, err = call(ctx, l.pool.GetClient(server.PeerAddress), request); err != nil {
 		return response, rpc.Errorf(rpc.GetCode(err), "%s: %v", server.Name, err)

@@ -144,7 +144,7 @@ func (r *recovery) setAwaited(awaited string) {
 // which happens when their table is dropped.
 func (r *recovery) repeatUntilDone(ctx context.Context, attempt func(context.Context) bool) error {
 	for {
-		changed := r.tracker.membershipChanged.watch()
+		changed := r.tracker.membershipChanged.WatchNext()
 		if query(r.tracker, func(c cluster) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
 			return nil
 		}

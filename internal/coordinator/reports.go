@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -116,7 +117,7 @@ func (l *leader) monitorIncarnation(ctx context.Context, incarnation uint64) err
 	if err != nil {
 		return nil // Fenced since the reconcile pass.
 	}
-	ctx, cancel := mergeContexts(ctx, unfenced)
+	ctx, cancel := syncutil.MergeContexts(ctx, unfenced)
 	defer cancel()
 	start := time.Now()
 	// The random first delay spreads the polls of all servers over the interval.

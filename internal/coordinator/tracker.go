@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/membership"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 // tracker derives the catalog, the server directory and the indexes from the
@@ -23,7 +24,7 @@ type tracker struct {
 	logger    *slog.Logger
 	// recordChanged signals any change, and membershipChanged a change of a
 	// server, an incarnation or a table.
-	recordChanged, membershipChanged signal
+	recordChanged, membershipChanged syncutil.Broadcast
 }
 
 // cluster is a consistent view of the stored state. It is valid only during the
@@ -50,9 +51,9 @@ func (t *tracker) applyChanges(state *metastore.State, changes *metastore.Change
 			t.logger.Error("the stored routes are invalid", "revision", state.Revision, "error", err)
 		}
 	}
-	t.recordChanged.notify()
+	t.recordChanged.NotifyAll()
 	if len(changes.Servers)+len(changes.Incarnations)+len(changes.Tables) > 0 {
-		t.membershipChanged.notify()
+		t.membershipChanged.NotifyAll()
 	}
 }
 
@@ -102,17 +103,7 @@ func query[Result any](t *tracker, read func(cluster) Result) (result Result) {
 // waitUntil returns when isDone holds. isDone runs after every manifest commit,
 // so it must be cheap.
 func (t *tracker) waitUntil(ctx context.Context, isDone func(cluster) bool) error {
-	for {
-		changed := t.recordChanged.watch()
-		if query(t, isDone) {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	return t.recordChanged.WaitUntil(ctx, func() bool { return query(t, isDone) })
 }
 
 // listOwnedRegions returns the regions that name incarnation, sorted by id.

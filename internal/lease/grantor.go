@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
@@ -55,7 +56,7 @@ type Grantor struct {
 	inheritedExpiry time.Time
 	heartbeatTime   time.Time
 	suspects        []uint64
-	suspectsChanged signal
+	suspectsChanged syncutil.Broadcast
 }
 
 // grantee is a grantor's state for one incarnation.
@@ -84,7 +85,6 @@ func NewGrantor(config GrantorConfig) *Grantor {
 		refreshRequests: make(chan struct{}, 1),
 		grantees:        map[uint64]*grantee{},
 		pendingRefresh:  newRefresh(),
-		suspectsChanged: make(signal),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
@@ -45,7 +46,7 @@ type Holder struct {
 
 	mutex        sync.Mutex
 	slotExpiries map[uint32]time.Duration // nil once fenced
-	renewed      signal
+	renewed      syncutil.Broadcast
 }
 
 // StartHolder starts to send heartbeats.
@@ -58,7 +59,6 @@ func StartHolder(config HolderConfig) *Holder {
 		fenced:       make(chan struct{}),
 		stopped:      make(chan struct{}),
 		slotExpiries: map[uint32]time.Duration{},
-		renewed:      make(signal),
 	}
 	h.interval.Store(int64(config.Timing.HeartbeatInterval))
 	go h.sendHeartbeats()
@@ -74,9 +74,7 @@ func (h *Holder) IsValid() bool {
 // the holder is fenced, surrendered or closed.
 func (h *Holder) WaitUntilValid(ctx context.Context) error {
 	for !h.IsValid() {
-		h.mutex.Lock()
-		renewed := h.renewed
-		h.mutex.Unlock()
+		renewed := h.renewed.WatchNext()
 		if h.IsValid() {
 			break
 		}
@@ -201,6 +199,6 @@ func (h *Holder) handleReply(sendTime time.Duration, reply []byte, err error) {
 	expiries := slices.Sorted(maps.Values(h.slotExpiries))
 	if index := len(expiries) - getMajority(grant.Slot); index >= 0 {
 		h.expiry.Store(int64(expiries[index]))
-		h.renewed.notifyWaiters()
+		h.renewed.NotifyAll()
 	}
 }

@@ -103,15 +103,6 @@ func RegisterProbe(server *rpc.Server, processID uint64) {
 	})
 }
 
-// signal is a channel that is closed and replaced on each change. Its owner's
-// mutex guards it.
-type signal chan struct{}
-
-func (s *signal) notifyWaiters() {
-	close(*s)
-	*s = make(signal)
-}
-
 // encodeMessage encodes a message without strings, which cannot fail.
 func encodeMessage(message proto.Message) []byte {
 	payload, _ := proto.Marshal(message)

@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
@@ -33,16 +34,15 @@ type Monitor struct {
 	mutex           sync.Mutex
 	reports         []*pb.SuspicionReport // by slot; nil while unreachable
 	suspects        []uint64
-	suspectsChanged signal
+	suspectsChanged syncutil.Broadcast
 }
 
 // NewMonitor returns a monitor, which works while Run runs.
 func NewMonitor(config MonitorConfig) *Monitor {
 	return &Monitor{
-		config:          config,
-		pool:            rpc.NewPool(config.Network),
-		reports:         make([]*pb.SuspicionReport, len(config.Roster.GetCoordinators())),
-		suspectsChanged: make(signal),
+		config:  config,
+		pool:    rpc.NewPool(config.Network),
+		reports: make([]*pb.SuspicionReport, len(config.Roster.GetCoordinators())),
 	}
 }
 
@@ -110,7 +110,7 @@ func (m *Monitor) setReport(slot int, report *pb.SuspicionReport) {
 	slices.Sort(suspects)
 	if !slices.Equal(suspects, m.suspects) {
 		m.suspects = suspects
-		m.suspectsChanged.notifyWaiters()
+		m.suspectsChanged.NotifyAll()
 	}
 }
 
@@ -119,7 +119,7 @@ func (m *Monitor) setReport(slot int, report *pb.SuspicionReport) {
 func (m *Monitor) GetSuspects() (incarnations []uint64, changed <-chan struct{}) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Clone(m.suspects), m.suspectsChanged
+	return slices.Clone(m.suspects), m.suspectsChanged.WatchNext()
 }
 
 // IsReachable reports whether the grantor of slot answered its last poll.

@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -49,10 +50,7 @@ func (r *refresh) deferHeartbeat(heartbeat *pb.Heartbeat, call *rpc.Call) bool {
 
 // requestRefresh requires the mutex.
 func (g *Grantor) requestRefresh() *refresh {
-	select {
-	case g.refreshRequests <- struct{}{}:
-	default:
-	}
+	syncutil.SendSignal(g.refreshRequests)
 	return g.pendingRefresh
 }
 
@@ -69,10 +67,7 @@ func (g *Grantor) followMetastore(ctx context.Context) error {
 		}
 		// Reading takes at most a quarter of the time, however many ask for it.
 		clock.Sleep(ctx, min(max(minRefreshInterval, 3*time.Since(startTime)), refreshInterval))
-		select {
-		case <-g.refreshRequests:
-		case <-time.After(refreshInterval):
-		case <-ctx.Done():
+		if !clock.WaitForSignal(ctx, g.refreshRequests, refreshInterval) {
 			return ctx.Err()
 		}
 	}

@@ -60,7 +60,7 @@ func (g *Grantor) updateSuspects() {
 	slices.Sort(suspects)
 	if !slices.Equal(suspects, g.suspects) {
 		g.suspects = suspects
-		g.suspectsChanged.notifyWaiters()
+		g.suspectsChanged.NotifyAll()
 	}
 }
 
@@ -108,18 +108,14 @@ func (g *Grantor) recordProbe(holder *grantee, state processState) {
 func (g *Grantor) pollSuspects(ctx context.Context, known *pb.IncarnationList) (*pb.SuspicionReport, error) {
 	suspects, changed := g.getSuspects()
 	if slices.Equal(suspects, known.Incarnations) {
-		select {
-		case <-changed:
-		case <-time.After(pollDuration):
-		case <-ctx.Done():
-		}
+		clock.WaitForSignal(ctx, changed, pollDuration)
 		suspects, _ = g.getSuspects()
 	}
 	return &pb.SuspicionReport{Slot: g.slot, Incarnations: suspects}, nil
 }
 
-func (g *Grantor) getSuspects() ([]uint64, signal) {
+func (g *Grantor) getSuspects() ([]uint64, <-chan struct{}) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.suspects, g.suspectsChanged
+	return g.suspects, g.suspectsChanged.WatchNext()
 }

@@ -7,6 +7,8 @@ import (
 	"sort"
 	"strings"
 	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 // Memory is a WatchableKV for tests. It keeps its whole history.
@@ -17,12 +19,12 @@ type Memory struct {
 	keys              []string           // sorted; includes deleted keys
 	versions          map[string][]Event // by key, oldest first
 	events            []Event            // by revision
-	changed           chan struct{}
+	changed           syncutil.Broadcast
 }
 
 // NewMemory returns an empty store at revision 1.
 func NewMemory() *Memory {
-	return &Memory{revision: 1, versions: map[string][]Event{}, changed: make(chan struct{})}
+	return &Memory{revision: 1, versions: map[string][]Event{}}
 }
 
 // Txn implements KV.
@@ -60,8 +62,7 @@ func (m *Memory) applyWrites(txn *Txn) {
 	}
 	if len(m.events) > eventCount {
 		m.revision = revision
-		close(m.changed)
-		m.changed = make(chan struct{})
+		m.changed.NotifyAll()
 	}
 }
 
@@ -126,7 +127,7 @@ func (m *Memory) Watch(ctx context.Context, afterRevision int64, apply func([]Ev
 	for {
 		m.mutex.Lock()
 		events := slices.Clip(m.events[countEventsUpTo(m.events, afterRevision):])
-		changed, compactedRevision := m.changed, m.compactedRevision
+		changed, compactedRevision := m.changed.WatchNext(), m.compactedRevision
 		m.mutex.Unlock()
 		if afterRevision < compactedRevision {
 			return fmt.Errorf("watch after revision %d: %w", afterRevision, ErrCompacted)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const watchRetryDelay = 50 * time.Millisecond
@@ -23,14 +24,14 @@ type Mirror struct {
 
 	mutex    sync.RWMutex
 	state    State // written only by Run, which may read it without the mutex
-	advanced chan struct{}
+	advanced syncutil.Broadcast
 }
 
 // NewMirror returns an empty mirror at revision zero. onChange, unless nil, is
 // called under the write lock whenever the revision advances, even if no
 // mirrored record changed. It must not block or call the mirror.
 func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Changes)) *Mirror {
-	return &Mirror{kv: kv, logger: logger, onChange: onChange, advanced: make(chan struct{}), state: State{
+	return &Mirror{kv: kv, logger: logger, onChange: onChange, state: State{
 		Settings:     &pb.Settings{},
 		Tables:       map[uint64]Table{},
 		Servers:      map[uint64]*pb.Server{},
@@ -79,8 +80,7 @@ func (m *Mirror) applyEvents(events []Event, revision int64) error {
 	if m.onChange != nil {
 		m.onChange(&m.state, changes)
 	}
-	close(m.advanced)
-	m.advanced = make(chan struct{})
+	m.advanced.NotifyAll()
 	return nil
 }
 
@@ -97,17 +97,12 @@ func (m *Mirror) Sync(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for {
-		m.mutex.RLock()
-		currentRevision, advanced := m.state.Revision, m.advanced
-		m.mutex.RUnlock()
-		if currentRevision >= result.Revision {
-			return nil
-		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-			return fmt.Errorf("mirror is at revision %d, expected %d: %w", currentRevision, result.Revision, ctx.Err())
-		}
+	var revision int64
+	if err := m.advanced.WaitUntil(ctx, func() bool {
+		m.View(func(state *State) { revision = state.Revision })
+		return revision >= result.Revision
+	}); err != nil {
+		return fmt.Errorf("mirror is at revision %d, expected %d: %w", revision, result.Revision, err)
 	}
+	return nil
 }
