@@ -37,6 +37,10 @@ In 2 of 4 isolations of a server, reads waited up to 3.3 s and writes 4.3 s. Wri
 
 A probe is an empty frame that reads no catalog, and is not counted as a catalog request. Each waiting client sends 2.5 a second. Its timeout grows with each attempt, so that an overloaded cluster does not make polls move in a loop.
 
+## Applying the answer
+
+A dead server's 133 routes touch every chunk of a client's range map, which was rebuilt boundary by boundary. A failover changes no bounds, so such a chunk now shares its keys and copies only its values: 168 to 198 µs instead of 740 to 872 µs (`BenchmarkFailoverUpdate`, three alternating runs, shared machine). That matters where one process simulates 150 clients that all get their answer at once.
+
 ## A cluster that is created again
 
 Table ids and catalog versions are etcd revisions, so a new cluster at the same addresses reuses them, and an old client could write to another table. Every request now carries the cluster id, at a cost of up to 10 bytes. Random table ids would have stopped the write too, but would have left the client waiting for versions that the new cluster has not reached.

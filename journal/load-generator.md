@@ -79,6 +79,8 @@ Both changes were measured together, on the idle machine, in three alternating r
 The guess that one thread is always best was wrong. It wins when the machine is full, and loses when cores are idle, because scans then share a thread with each other and with every get.
 So `bench` chooses one thread only when that takes at least a quarter as many generators as there are cores. The commit "Give generators one thread only when the machine is crowded" removed the unconditional form.
 
+Callbacks on several threads were tried too (shared). The dispatcher then makes every system call of the sends, and was 60% busy at 14,000 requests a second; send lag p99 was 30 to 34 ms in `scan-churn.json`. A generator with several threads therefore keeps the blocking calls.
+
 On one thread a scan yields every 256 rows. `runtime.Gosched` would not do: the scheduler resumes a runnable goroutine before it polls the network. The scan writes to an eventfd and waits for the poller instead.
 
 A request still costs 40 µs at 330,000 a second. In a profile at 99,000 a second (shared), half of it is system calls: 35% `sendto`, which on loopback includes the server's receive path and wake-up, 8% `recvfrom`, 4% `epoll_wait` and 3% the timer. Route lookups take 8%, because each simulated client has its own cache, and the processor's caches hold none of them.

@@ -84,7 +84,7 @@ func (f *commandFlags) planGenerators() (count int, isSingleThreaded bool, err e
 	}
 	var threadCount float64
 	for _, operation := range w.Operations {
-		threadCount += f.RateScale * operation.Rate * (1.0/requestRatePerThread + operation.Rows.GetMean()/rowRatePerThread)
+		threadCount += f.RateScale * operation.GetMeanRate(w.DurationSeconds) * (1.0/requestRatePerThread + operation.Rows.GetMean()/rowRatePerThread)
 	}
 	count = chooseCount(threadCount, coreCount/2)
 	if f.hasCallbackClients && float64(count) >= max(threadCount, coreCount/coresPerGenerator) {

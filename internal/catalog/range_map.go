@@ -131,12 +131,38 @@ func (m *RangeMap[V]) overlayEntries(entries []Entry[V]) *RangeMap[V] {
 			builder.appendChunk(current)
 			continue
 		}
+		if replaced, rest, found := m.replaceValues(chunkIndex, chunkEnd, entries); found {
+			builder.flushBoundaries()
+			builder.appendChunk(replaced)
+			entries = rest
+			continue
+		}
 		for index := range current.values {
 			entries = builder.overlayEntry(m.getEntry(chunkIndex, index), entries)
 		}
 	}
 	builder.flushBoundaries()
 	return builder.result
+}
+
+// replaceValues applies the entries that begin before chunkEnd, provided that
+// each has the bounds of an entry in the chunk, as in a move or a failover. The
+// result shares the chunk's keys.
+func (m *RangeMap[V]) replaceValues(chunkIndex int, chunkEnd []byte, entries []Entry[V]) (result chunk[V], rest []Entry[V], found bool) {
+	result = m.chunks[chunkIndex]
+	result.values = slices.Clone(result.values)
+	for ; len(entries) > 0 && isBeforeEnd(entries[0].Start, chunkEnd); entries = entries[1:] {
+		entry := &entries[0]
+		index := max(result.keys.findFloor(entry.Start, false), 0)
+		old := m.getEntry(chunkIndex, index)
+		if !bytes.Equal(old.Start, entry.Start) || !bytes.Equal(old.End, entry.End) {
+			return result, nil, false
+		}
+		if version := entry.Value.GetVersion(); version >= old.Value.GetVersion() {
+			result.values[index], result.maxVersion = entry.Value, max(result.maxVersion, version)
+		}
+	}
+	return result, entries, true
 }
 
 // isBeforeEnd reports whether key is below the exclusive bound end.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -106,5 +107,22 @@ func BenchmarkUpdate(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		routes.Update([]Entry[testValue]{{encodeKey(70_000), encodeKey(70_001), testValue{version: 2}}})
+	}
+}
+
+// BenchmarkFailoverUpdate moves the regions of one of 60 servers.
+func BenchmarkFailoverUpdate(b *testing.B) {
+	var all, moved []Entry[Location]
+	for index := range 8000 {
+		entry := Entry[Location]{fmt.Appendf(nil, "%010d", index), fmt.Appendf(nil, "%010d", index+1), NewLocation(uint64(index%60), 1, 0)}
+		all = append(all, entry)
+		if entry.Value = NewLocation(1, 2, 0); index%60 == 0 {
+			moved = append(moved, entry)
+		}
+	}
+	initial := new(RangeMap[Location]).Update(all)
+	b.ReportAllocs()
+	for b.Loop() {
+		initial.Update(moved)
 	}
 }

@@ -70,7 +70,8 @@ type Client interface {
 	Close() error
 }
 
-// CallbackClient is an optional part of a Client, for requests of one row. Its
+// CallbackClient is an optional part of a Client, which a generator with one
+// thread uses for requests of one row. Its
 // methods do not block. Each calls onDone once, on another goroutine, after visit.
 // The arguments stay unchanged until then, and the callbacks do not block.
 type CallbackClient interface {

@@ -42,6 +42,9 @@ type dispatcher struct {
 	timer    timer
 	recorder *measure.Recorder
 	samplers []*traffic.Sampler
+	// isSingleThreaded selects callbacks and yields. With several threads, workers
+	// send in parallel, and an idle thread polls the network.
+	isSingleThreaded bool
 
 	// clientSets holds the sets that are not closed yet, and cohorts those that
 	// may have requests in flight, both oldest first.
@@ -71,7 +74,7 @@ func (d *dispatcher) run(ctx context.Context, schedule *traffic.Schedule) error 
 			err, burstSize = d.timer.sleepUntil(d.clock.Origin.Add(wakeAt)), 0
 		}
 		if burstSize++; burstSize%maxBurstSize == 0 {
-			d.timer.yieldThread()
+			d.yieldThread()
 		}
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
@@ -97,7 +100,7 @@ func (d *dispatcher) dispatch(ctx context.Context, request traffic.Request) {
 	d.inFlight.Add(1)
 	selected.assignTask(task{request, current, d.samplers[request.OperationIndex]})
 	selected.outcome.SentAt = d.clock.GetTime()
-	if !selected.startWithCallback(current.ctx) {
+	if !d.isSingleThreaded || !selected.startWithCallback(current.ctx) {
 		d.wakeGoroutine(ctx, selected)
 	}
 }
@@ -122,7 +125,7 @@ func (d *dispatcher) startCohort(ctx context.Context, at time.Duration) {
 	// Clients that were reset finish their requests before they close.
 	for d.clientSets[0] != d.cohorts[0].clients {
 		retired := d.clientSets[0]
-		d.running.Go(func() { retired.close(d.timer) })
+		d.running.Go(func() { retired.close(d.yieldThread) })
 		d.clientSets = d.clientSets[1:]
 	}
 }
@@ -141,9 +144,15 @@ func (d *dispatcher) acquireWorker() *worker {
 		return nil
 	}
 	added := newWorker(d.Generator)
-	added.onReply, added.yieldThread = func(err error) { d.finishTask(added, err) }, d.timer.yieldThread
+	added.onReply, added.yieldThread = func(err error) { d.finishTask(added, err) }, d.yieldThread
 	d.workers = append(d.workers, added)
 	return added
+}
+
+func (d *dispatcher) yieldThread() {
+	if d.isSingleThreaded {
+		d.timer.yieldThread()
+	}
 }
 
 // wakeGoroutine has the worker's goroutine send its request.
@@ -196,6 +205,6 @@ func (d *dispatcher) shutDown() {
 		c.cancel()
 	}
 	for _, set := range d.clientSets {
-		set.close(d.timer)
+		set.close(d.yieldThread)
 	}
 }

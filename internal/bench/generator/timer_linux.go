@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -24,8 +23,6 @@ type preciseTimer struct {
 	deadline time.Time
 	err      error
 
-	// With several threads, another one polls, and a yield only slows its caller.
-	isSingleThreaded bool
 	// yieldFile is an eventfd. A write to it wakes its reader through the poller.
 	yieldFile  *os.File
 	yieldConn  syscall.RawConn
@@ -38,7 +35,7 @@ func newPreciseTimer() (timer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
-	t := &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd"), isSingleThreaded: runtime.GOMAXPROCS(0) == 1}
+	t := &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd")}
 	if descriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
 		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), t.file.Close())
 	}
@@ -76,9 +73,7 @@ func (t *preciseTimer) sleepUntil(deadline time.Time) error {
 // yieldThread goes through the network poller. After runtime.Gosched, a busy
 // thread would resume the caller without polling.
 func (t *preciseTimer) yieldThread() {
-	if t.isSingleThreaded {
-		_ = t.yieldConn.Read(t.signalOnce) // fails only after close
-	}
+	_ = t.yieldConn.Read(t.signalOnce) // fails only after close
 }
 
 // signalPoller writes on its first call, and reports completion on its second.

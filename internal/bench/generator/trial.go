@@ -3,6 +3,7 @@ package generator
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -50,10 +51,10 @@ type clientSet struct {
 
 // close yields after each client, whose connections would otherwise all close
 // before the thread sends another request.
-func (s *clientSet) close(pacing timer) {
+func (s *clientSet) close(yieldThread func()) {
 	for _, client := range s.clients {
 		client.Close()
-		pacing.yieldThread()
+		yieldThread()
 	}
 }
 
@@ -81,7 +82,7 @@ func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 	}
 	d := dispatcher{
 		Generator: g, clock: traffic.Clock{Origin: origin}, timer: timer, recorder: recorder,
-		samplers: traffic.NewSamplers(w, trial.Servers), clientSets: clientSets,
+		samplers: traffic.NewSamplers(w, trial.Servers), clientSets: clientSets, isSingleThreaded: runtime.GOMAXPROCS(0) == 1,
 	}
 	if err := d.run(ctx, traffic.NewSchedule(w, d.samplers, trial.Number, traffic.SelectAll)); err != nil {
 		return Usage{}, err

@@ -28,7 +28,7 @@ func TestCommands(t *testing.T) {
 		return string(output)
 	}
 
-	t.Run("bench with TLS and two generators", func(t *testing.T) {
+	runBench := func(t *testing.T) {
 		workloadPath, err := filepath.Abs("testdata/small.json")
 		require.NoError(t, err)
 		reportPath := filepath.Join(t.TempDir(), "report.json")
@@ -48,6 +48,11 @@ func TestCommands(t *testing.T) {
 		require.Len(t, result.Faults[2].Nodes, 1)
 		require.Positive(t, result.Storage.SourcesMergedPerRead)
 		require.Positive(t, result.ServerCPUSeconds)
+	}
+	t.Run("bench with TLS and two generators", runBench)
+	t.Run("bench with callbacks on one thread", func(t *testing.T) {
+		t.Setenv("GOMAXPROCS", "1")
+		runBench(t)
 	})
 
 	t.Run("demo", func(t *testing.T) {
