@@ -16,7 +16,9 @@ A leader can die after it has applied a request and before it replies. The calle
 
 The first attempt stores the route that the request addressed under `admin/<request id>`; the first writer wins. That turns the request into a goal that can be pursued any number of times: this boundary is absent, this region is not on that server, this table id is gone. It costs one write per request, and the records are deleted after one to two hours of one leader's term.
 
-Creations, alterations and grants instead put their request id in the table's record, in the same write as the change.
+Creations, alterations, grants, settings and server states instead create `admin/applied/<request id>` in the same transaction as the change, on the condition that it is absent.
+
+At first they kept the last 16 request ids in the table's record, and settings and server states kept none. That covered the caller's own retries, but not an attempt that a paused server forwards after the request has completed elsewhere. [The promise check](promise-check.md) saw such an attempt lower the TTL of a new table of the same name.
 
 The split keys of 130,000 regions do not fit one metastore value, so they are not stored. The initial region ids are consecutive from a number in the table's record, and a retry, which carries the keys, adds the ids that are missing. A creation that makes no progress for 30 s is dropped.
 

@@ -16,7 +16,9 @@ const (
 	// requestKeyPrefix holds, by request id, the route that a request addressed
 	// at its first attempt.
 	requestKeyPrefix = "admin/"
-	// requestRetention is the least time for which such a record is kept.
+	// markerKeyPrefix holds, by request id, the fact that a request made its change.
+	markerKeyPrefix = requestKeyPrefix + "applied/"
+	// requestRetention is the least time for which both kinds of record are kept.
 	requestRetention = time.Hour
 )
 
@@ -53,14 +55,14 @@ func (l *leader) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*p
 	case *pb.AdminRequest_GetStatus:
 		response.Status = l.buildStatus(ctx)
 	case *pb.AdminRequest_SetSettings:
-		err = l.store.UpdateSettings(ctx, func(settings *pb.Settings) {
+		err = l.getRequestStore(request).UpdateSettings(ctx, func(settings *pb.Settings) {
 			proto.Reset(settings)
 			proto.Merge(settings, operation.SetSettings)
 		})
 	case *pb.AdminRequest_SetServerState:
 		err = l.setServerState(ctx, request, operation.SetServerState)
 	case *pb.AdminRequest_AcceptDataLoss:
-		err = l.acceptDataLoss(ctx, operation.AcceptDataLoss.GetServer())
+		err = l.acceptDataLoss(ctx, request, operation.AcceptDataLoss.GetServer())
 	default:
 		err = rpc.Errorf(rpc.CodeInvalid, "admin request has no known operation")
 	}
@@ -69,6 +71,17 @@ func (l *leader) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*p
 	}
 	response.CatalogVersion = l.GetCatalog().GetVersion()
 	return response, err
+}
+
+func formatMarkerKey(request *pb.AdminRequest) string {
+	return metastore.FormatKey(markerKeyPrefix, request.RequestId)
+}
+
+// getRequestStore returns the store for the one update that request makes. A
+// paused node can deliver an attempt after the request has completed and later
+// requests have reversed it.
+func (l *leader) getRequestStore(request *pb.AdminRequest) *metastore.Store {
+	return l.store.WithMarker(formatMarkerKey(request))
 }
 
 // resolveOnce returns what resolve returned at the first attempt of requestID,
@@ -99,7 +112,7 @@ func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func
 	return route, metastore.DecodeValue(entry, route)
 }
 
-// expireRequests deletes the records of resolveOnce after requestRetention.
+// expireRequests deletes the records of requests after requestRetention.
 func (l *leader) expireRequests() {
 	for {
 		entries, _, err := metastore.List(l.ctx, l.config.Metastore, requestKeyPrefix)

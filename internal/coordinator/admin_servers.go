@@ -46,7 +46,7 @@ func (l *leader) setServerState(ctx context.Context, request *pb.AdminRequest, c
 	if server := l.tracker.directory.GetServer(serverID); server != nil {
 		regions = l.tracker.listOwnedRegions(server.Incarnation)
 	}
-	err = l.store.UpdateServer(ctx, serverID, func(server *pb.Server) error {
+	err = l.getRequestStore(request).UpdateServer(ctx, serverID, func(server *pb.Server) error {
 		server.State = change.State
 		return nil
 	})
@@ -169,12 +169,12 @@ func (l *leader) removeServer(ctx context.Context, serverID uint64) error {
 }
 
 // acceptDataLoss records that recovery need not wait for a server that is down.
-func (l *leader) acceptDataLoss(ctx context.Context, name string) error {
+func (l *leader) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, name string) error {
 	server, err := l.findServer(name)
 	if err != nil {
 		return err
 	}
-	err = l.store.UpdateServer(ctx, server.Id, func(server *pb.Server) error {
+	err = l.getRequestStore(request).UpdateServer(ctx, server.Id, func(server *pb.Server) error {
 		if server.Live {
 			return rpc.Errorf(rpc.CodeInvalid, "server %q is live; only the data of a stopped server can be declared lost", name)
 		}

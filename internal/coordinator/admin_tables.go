@@ -35,16 +35,18 @@ func (l *leader) createTable(ctx context.Context, request *pb.AdminRequest, crea
 	if err != nil {
 		return err
 	}
-	var tableID uint64
 	err = retry(ctx, func() error {
+		if marker, err := metastore.Get(ctx, l.config.Metastore, formatMarkerKey(request)); err != nil || marker.Revision != 0 {
+			return err
+		}
 		table, err := l.claimTableName(ctx, definition, len(startKeys))
-		if tableID = table.GetId(); err != nil || table.State == pb.Table_STATE_READY {
+		if err != nil || table.State == pb.Table_STATE_READY {
 			return err
 		}
 		if err := l.createRegions(ctx, table, startKeys); err != nil {
 			return err
 		}
-		_, err = l.store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+		_, err = l.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 			if table.State == pb.Table_STATE_DROPPING {
 				return fmt.Errorf("the creation of table %q expired", table.Name)
 			}
@@ -55,12 +57,16 @@ func (l *leader) createTable(ctx context.Context, request *pb.AdminRequest, crea
 			return err
 		}
 		l.recordEvent("create", "", "created table %s with %d regions", table.Name, len(startKeys))
-		return l.tracker.mirror.Sync(ctx)
+		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = l.tracker.mirror.Sync(ctx)
 	}
-	return l.waitUntilOpen(ctx, tableID, 0)
+	table := l.GetCatalog().GetTableByName(request.Table)
+	if err != nil || table.GetCreationRequestId() != request.RequestId {
+		return err // Without an error, a later request has dropped the table.
+	}
+	return l.waitUntilOpen(ctx, table.Id, 0)
 }
 
 // claimTableName returns the stored table that the request of definition
@@ -85,7 +91,7 @@ func (l *leader) claimTableName(ctx context.Context, definition *pb.Table, regio
 			return table, err
 		}
 		return table, errRepeat
-	case table.State != pb.Table_STATE_DROPPING && slices.Contains(table.RequestIds, definition.RequestIds[0]):
+	case table.State != pb.Table_STATE_DROPPING && table.CreationRequestId == definition.CreationRequestId:
 		return table, nil
 	case table.State == pb.Table_STATE_READY:
 		return table, rpc.Errorf(rpc.CodeAlreadyExists, "table %q already exists", table.Name)
@@ -162,14 +168,11 @@ func (l *leader) alterTable(ctx context.Context, request *pb.AdminRequest, alter
 		if err != nil {
 			return err
 		}
-		altered, err = l.store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
-			if slices.Contains(table.RequestIds, request.RequestId) {
-				return nil
-			}
+		altered, err = l.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 			if table.Schema.Version != appliedVersion {
 				return fmt.Errorf("table %q has another schema change in progress", table.Name)
 			}
-			return applyAlteration(table, request.RequestId, alter)
+			return applyAlteration(table, alter)
 		})
 		return convertNotFound(err, table.Id)
 	})
@@ -192,6 +195,7 @@ func (l *leader) waitForSchema(ctx context.Context, tableID uint64) (version uin
 	return table.Schema.Version, err
 }
 
+// setGrant returns when every server that may hold a lease enforces the grant.
 func (l *leader) setGrant(ctx context.Context, request *pb.AdminRequest, grant *pb.SetGrant) error {
 	if _, isKnown := pb.Right_name[int32(grant.GetRight())]; !isKnown || grant.GetClient() == "" {
 		return rpc.Errorf(rpc.CodeInvalid, "grant has client=%.200q and right=%d, expected a name and a known right", grant.GetClient(), grant.GetRight())
@@ -200,14 +204,37 @@ func (l *leader) setGrant(ctx context.Context, request *pb.AdminRequest, grant *
 	if err != nil {
 		return err
 	}
-	_, err = l.store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
-		if slices.Contains(table.RequestIds, request.RequestId) {
-			return nil
-		}
+	_, err = l.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 		table.Grants = setEntry(table.Grants, grant.Client, grant.Right, grant.Right != pb.Right_RIGHT_NONE)
-		return recordRequest(table, request.RequestId)
+		return checkTableSize(table)
 	})
-	return convertNotFound(err, table.Id)
+	if err != nil {
+		return convertNotFound(err, table.Id)
+	}
+	return l.waitForCatalogReplicas(ctx)
+}
+
+// waitForCatalogReplicas returns when each incarnation has the current catalog
+// version, or has expired.
+func (l *leader) waitForCatalogReplicas(ctx context.Context) error {
+	if err := l.tracker.mirror.Sync(ctx); err != nil {
+		return err
+	}
+	request := &pb.ServerReportRequest{MinCatalogVersion: l.GetCatalog().GetVersion()}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCallCount)
+	for _, incarnation := range query(l.tracker, func(c cluster) []uint64 { return slices.Collect(maps.Keys(c.Incarnations)) }) {
+		group.Go(func() error {
+			return retry(ctx, func() error {
+				if query(l.tracker, func(c cluster) bool { return c.isExpired(incarnation) }) {
+					return nil
+				}
+				_, err := l.fetchReport(ctx, incarnation, request)
+				return err
+			})
+		})
+	}
+	return group.Wait()
 }
 
 // dropTable marks the table, and returns when deleteTable has finished.

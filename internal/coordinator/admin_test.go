@@ -99,7 +99,75 @@ func TestRepeatedRequestsApplyOnce(t *testing.T) {
 		callTwice(&pb.AdminRequest{Operation: &pb.AdminRequest_DropTable{}}, recreate)
 		requireRegionCount(2)()
 
-		require.Equal(t, 4, f.countKeys("admin/"))
+		require.Equal(t, 7, f.countKeys("admin/"))
+	})
+}
+
+// A paused server forwards an attempt after the request has completed through
+// another server, and after later requests have reversed it.
+func TestLateAttemptsChangeNothing(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 0, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		var completed []*pb.AdminRequest
+		complete := func(request *pb.AdminRequest) {
+			request.Table = tableName
+			_, err := f.callAdmin(request)
+			require.NoError(t, err, "%v", request)
+			completed = append(completed, request)
+		}
+		requireNoChange := func() {
+			getState := func() []any {
+				tables, err := f.OpenClient().ListTables(ctx)
+				require.NoError(t, err)
+				status := f.getStatus()
+				return []any{tables, status.Settings.GetCompactionPaused(), status.Servers[0].Server.State, status.Servers[3].Server.DataLossAccepted}
+			}
+			expected := getState()
+			for _, request := range completed {
+				_, _ = f.callAdmin(request) // Nobody receives the reply to a late attempt.
+				require.Equal(t, expected, getState(), "%v", request)
+			}
+		}
+		complete(newCreateRequest(2))
+		complete(&pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: &pb.AlterTable{DropFamilies: []string{family}}}})
+		complete(&pb.AdminRequest{Operation: &pb.AdminRequest_SetGrant{SetGrant: &pb.SetGrant{Client: "x", Right: pb.Right_RIGHT_ADMIN}}})
+		complete(&pb.AdminRequest{Operation: &pb.AdminRequest_SetSettings{SetSettings: &pb.Settings{CompactionPaused: true}}})
+		complete(&pb.AdminRequest{Operation: &pb.AdminRequest_SetSettings{SetSettings: &pb.Settings{CompactionPaused: true}}})
+		drain := &pb.SetServerState{Server: "server-1", State: pb.Server_STATE_DRAINING}
+		complete(&pb.AdminRequest{Operation: &pb.AdminRequest_SetServerState{SetServerState: drain}})
+		f.KillServer("server-4")
+		f.waitUntilFenced("server-4")
+		complete(&pb.AdminRequest{Operation: &pb.AdminRequest_AcceptDataLoss{AcceptDataLoss: &pb.AcceptDataLoss{Server: "server-4"}}})
+
+		f.StartServer("server-4")
+		f.waitUntilHealthy()
+		f.KillServer("server-4")
+		f.waitUntilFenced("server-4")
+		require.NoError(t, f.client.UndrainServer(ctx, "server-1"))
+		require.NoError(t, f.client.SetSettings(ctx, client.Settings{}))
+		require.NoError(t, f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: family}}}))
+		for range 50 {
+			require.NoError(t, f.table.Grant(ctx, "x", client.RightNone))
+		}
+		requireNoChange()
+		complete(&pb.AdminRequest{Operation: &pb.AdminRequest_DropTable{}})
+		requireNoChange()
+		complete(newCreateRequest(3))
+		requireNoChange()
+	})
+}
+
+func TestGrantReturnsWhenNoServerCanIgnoreIt(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 4, func(t *testing.T, f *fixture) {
+		f.Fabric.Isolate("server-1")
+		grant := &pb.SetGrant{Client: "x", Right: pb.Right_RIGHT_READ}
+		_, err := f.callAdmin(&pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_SetGrant{SetGrant: grant}})
+		require.NoError(t, err)
+		for name, server := range f.Servers {
+			hasGrant := len(server.GetCatalog().GetTableByName(tableName).Grants) > 0
+			require.Equal(t, name != "server-1", hasGrant, name)
+			require.Equal(t, hasGrant, server.CheckHealth() == nil, name)
+		}
 	})
 }
 

@@ -19,10 +19,8 @@ const (
 	maxInitialRegionCount = 200_000
 	maxFamilyCount        = 256
 	// maxTableBytes bounds a table's record, which every server holds.
-	maxTableBytes = 256 << 10
-	// rememberedRequestCount is the number of request ids in a table's record.
-	rememberedRequestCount = 16
-	systemTablePrefix      = "system."
+	maxTableBytes     = 256 << 10
+	systemTablePrefix = "system."
 )
 
 var tableNamePattern = regexp.MustCompile(`^[_a-zA-Z0-9][-_.a-zA-Z0-9]{0,127}$`)
@@ -48,15 +46,15 @@ func defineTable(name string, requestID uint64, create *pb.CreateTable) (table *
 	slices.SortFunc(startKeys, bytes.Compare)
 	startKeys = slices.CompactFunc(startKeys, bytes.Equal)
 
-	table = &pb.Table{Name: name, Schema: &pb.Schema{}, State: pb.Table_STATE_CREATING}
-	err = applyAlteration(table, requestID, &pb.AlterTable{SetFamilies: create.GetFamilies(), SetAttributes: create.GetAttributes()})
+	table = &pb.Table{Name: name, Schema: &pb.Schema{}, State: pb.Table_STATE_CREATING, CreationRequestId: requestID}
+	err = applyAlteration(table, &pb.AlterTable{SetFamilies: create.GetFamilies(), SetAttributes: create.GetAttributes()})
 	table.Schema.Version = 1
 	return table, startKeys, err
 }
 
 // applyAlteration edits table. The schema version increases only when the
 // families change.
-func applyAlteration(table *pb.Table, requestID uint64, alter *pb.AlterTable) error {
+func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 	schema := proto.CloneOf(table.Schema)
 	findFamily := func(name string) int {
 		return slices.IndexFunc(schema.Families, func(family *pb.Family) bool { return family.Name == name })
@@ -93,7 +91,7 @@ func applyAlteration(table *pb.Table, requestID uint64, alter *pb.AlterTable) er
 	for name, value := range alter.GetSetAttributes() {
 		table.Attributes = setEntry(table.Attributes, name, value, len(value) > 0)
 	}
-	return recordRequest(table, requestID)
+	return checkTableSize(table)
 }
 
 func validateFamily(family *pb.Family) error {
@@ -106,10 +104,7 @@ func validateFamily(family *pb.Family) error {
 	return nil
 }
 
-// recordRequest completes an edit of table: it remembers requestID and checks
-// the size of the result.
-func recordRequest(table *pb.Table, requestID uint64) error {
-	table.RequestIds = append(table.RequestIds[max(0, len(table.RequestIds)+1-rememberedRequestCount):], requestID)
+func checkTableSize(table *pb.Table) error {
 	if size := proto.Size(table); size > maxTableBytes {
 		return rpc.Errorf(rpc.CodeInvalid, "the definition of table %q would have %d bytes, the limit is %d", table.Name, size, maxTableBytes)
 	}

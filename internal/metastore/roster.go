@@ -75,7 +75,7 @@ func (s *Store) GetCoordinators(ctx context.Context) ([]*pb.Coordinator, error) 
 // call stores the whole list.
 func (s *Store) SetCoordinator(ctx context.Context, coordinators []*pb.Coordinator, slot int) error {
 	initial := &pb.CoordinatorList{Coordinators: coordinators}
-	_, _, err := updateRecord(ctx, s.kv, coordinatorsKey, initial, func(list *pb.CoordinatorList) error {
+	_, _, err := updateRecord(ctx, s, coordinatorsKey, initial, func(list *pb.CoordinatorList) error {
 		if len(list.Coordinators) != len(coordinators) || list.Coordinators[slot].Name != coordinators[slot].Name {
 			return fmt.Errorf("coordinators are %v, configured %v: %w", list.Coordinators, coordinators, ErrRejected)
 		}

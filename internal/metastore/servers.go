@@ -109,7 +109,7 @@ func (s *Store) ListLive(ctx context.Context) ([]*pb.Server, error) {
 // UpdateServer applies update, possibly more than once, to the server with
 // serverID. update must keep the id, name, incarnation, process id and Live.
 func (s *Store) UpdateServer(ctx context.Context, serverID uint64, update func(*pb.Server) error) error {
-	_, _, err := updateRecord(ctx, s.kv, FormatKey(serverPrefix, serverID), nil, update)
+	_, _, err := updateRecord(ctx, s, FormatKey(serverPrefix, serverID), nil, update)
 	return err
 }
 

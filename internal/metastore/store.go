@@ -14,11 +14,20 @@ import (
 // through outages until their context ends.
 type Store struct {
 	kv KV
+	// markerKey is set by WithMarker.
+	markerKey string
 }
 
 // NewStore returns typed access to kv.
 func NewStore(kv KV) *Store {
-	return &Store{kv}
+	return &Store{kv: kv}
+}
+
+// WithMarker returns a Store whose Update methods create markerKey in the same
+// transaction as their change, and change nothing if it exists. Of all updates
+// with one markerKey, at most one applies, however late the others run.
+func (s *Store) WithMarker(markerKey string) *Store {
+	return &Store{kv: s.kv, markerKey: markerKey}
 }
 
 // GetKV returns the underlying store.
@@ -28,7 +37,7 @@ func (s *Store) GetKV() KV {
 
 // GetClusterID returns the cluster's random id, which the first call creates.
 func (s *Store) GetClusterID(ctx context.Context) (uint64, error) {
-	counter, _, err := updateRecord(ctx, s.kv, clusterIDKey, &pb.Counter{}, func(counter *pb.Counter) error {
+	counter, _, err := updateRecord(ctx, s, clusterIDKey, &pb.Counter{}, func(counter *pb.Counter) error {
 		if counter.Value == 0 {
 			counter.Value = drawRandomID()
 		}
@@ -45,7 +54,7 @@ func (s *Store) AllocateID(ctx context.Context) (uint64, error) {
 
 // AllocateRegionIDs reserves the ids in [firstID, firstID+count).
 func (s *Store) AllocateRegionIDs(ctx context.Context, count int) (firstID uint64, err error) {
-	_, _, err = updateRecord(ctx, s.kv, regionIDKey, &pb.Counter{}, func(counter *pb.Counter) error {
+	_, _, err = updateRecord(ctx, s, regionIDKey, &pb.Counter{}, func(counter *pb.Counter) error {
 		firstID = counter.Value + 1
 		counter.Value += uint64(count)
 		counter.OperationId = drawRandomID()
@@ -56,7 +65,7 @@ func (s *Store) AllocateRegionIDs(ctx context.Context, count int) (firstID uint6
 
 // UpdateSettings applies update, possibly more than once, to the settings.
 func (s *Store) UpdateSettings(ctx context.Context, update func(*pb.Settings)) error {
-	_, _, err := updateRecord(ctx, s.kv, settingsKey, &pb.Settings{}, func(settings *pb.Settings) error {
+	_, _, err := updateRecord(ctx, s, settingsKey, &pb.Settings{}, func(settings *pb.Settings) error {
 		update(settings)
 		return nil
 	})
@@ -93,16 +102,30 @@ func listRecords[Message any, Record record[Message]](ctx context.Context, kv KV
 // updateRecord applies update to the record at key by compare-and-swap, and
 // returns the stored record and its revision. An absent record starts as
 // initial, or gives ErrNotFound if initial is nil. An update that changes
-// nothing writes nothing.
+// nothing writes nothing, unless the store has a marker to create.
 func updateRecord[Message any, Record record[Message]](
-	ctx context.Context, kv KV, key string, initial Record, update func(Record) error,
+	ctx context.Context, s *Store, key string, initial Record, update func(Record) error,
 ) (Record, int64, error) {
-	entry, err := Get(ctx, kv, key)
-	if err != nil {
-		return nil, 0, err
+	hasMarker := s.markerKey != ""
+	reads := []string{key}
+	if hasMarker {
+		reads = append(reads, s.markerKey)
 	}
-	for {
+	var put *Entry
+	for txn := (&Txn{Reads: reads}); ; {
+		result, err := Commit(ctx, s.kv, txn)
+		if err != nil {
+			return nil, 0, fmt.Errorf("update metastore key %q: %w", key, err)
+		}
+		entry := result.Entries[0]
 		message, err := decodeRecord[Message, Record](entry)
+		isApplied := put != nil && bytes.Equal(put.Value, entry.Value)
+		if hasMarker {
+			isApplied = result.Entries[1].Revision != 0
+		}
+		if isApplied {
+			return message, entry.Revision, err
+		}
 		if errors.Is(err, ErrNotFound) && initial != nil {
 			message, err = initial, nil
 		}
@@ -112,19 +135,12 @@ func updateRecord[Message any, Record record[Message]](
 		if err != nil {
 			return nil, 0, err
 		}
-		put := NewPut(key, message)
-		if !bytes.Equal(put.Value, entry.Value) {
-			result, err := Commit(ctx, kv, &Txn{
-				Conditions: []*Condition{RequireRevision(key, entry.Revision)},
-				Puts:       []*Entry{put},
-				Reads:      []string{key},
-			})
-			if err != nil {
-				return nil, 0, fmt.Errorf("update metastore key %q: %w", key, err)
-			}
-			entry = result.Entries[0]
-		}
-		if bytes.Equal(put.Value, entry.Value) {
+		put = NewPut(key, message)
+		txn = &Txn{Conditions: []*Condition{RequireRevision(key, entry.Revision)}, Puts: []*Entry{put}, Reads: reads}
+		if hasMarker {
+			txn.Conditions = append(txn.Conditions, RequireRevision(s.markerKey, 0))
+			txn.Puts = append(txn.Puts, NewPut(s.markerKey, &pb.Empty{}))
+		} else if bytes.Equal(put.Value, entry.Value) {
 			return message, entry.Revision, nil
 		}
 	}

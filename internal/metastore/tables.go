@@ -62,7 +62,7 @@ func (s *Store) GetTable(ctx context.Context, tableID uint64) (Table, error) {
 // UpdateTable applies update, possibly more than once, to the table with
 // tableID. update must keep the id and the name.
 func (s *Store) UpdateTable(ctx context.Context, tableID uint64, update func(*pb.Table) error) (Table, error) {
-	table, revision, err := updateRecord(ctx, s.kv, FormatKey(tablePrefix, tableID), nil, update)
+	table, revision, err := updateRecord(ctx, s, FormatKey(tablePrefix, tableID), nil, update)
 	return Table{table, revision}, err
 }
 

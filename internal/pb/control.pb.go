@@ -569,8 +569,10 @@ type ServerReportRequest struct {
 	// min_schema_version, and reports only these.
 	Regions          []*RegionTarget `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
 	MinSchemaVersion uint64          `protobuf:"varint,2,opt,name=min_schema_version,json=minSchemaVersion,proto3" json:"min_schema_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The server fails the request unless its catalog soon has this version.
+	MinCatalogVersion int64 `protobuf:"varint,3,opt,name=min_catalog_version,json=minCatalogVersion,proto3" json:"min_catalog_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServerReportRequest) Reset() {
@@ -613,6 +615,13 @@ func (x *ServerReportRequest) GetRegions() []*RegionTarget {
 func (x *ServerReportRequest) GetMinSchemaVersion() uint64 {
 	if x != nil {
 		return x.MinSchemaVersion
+	}
+	return 0
+}
+
+func (x *ServerReportRequest) GetMinCatalogVersion() int64 {
+	if x != nil {
+		return x.MinCatalogVersion
 	}
 	return 0
 }
@@ -837,10 +846,11 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x11scanned_row_count\x18\b \x01(\x04R\x0fscannedRowCount\x12%\n" +
 	"\x0eschema_version\x18\t \x01(\x04R\rschemaVersion\x12=\n" +
 	"\x1bunder_replicated_file_count\x18\n" +
-	" \x01(\x04R\x18underReplicatedFileCount\"x\n" +
+	" \x01(\x04R\x18underReplicatedFileCount\"\xa8\x01\n" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
-	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\"\xfd\x02\n" +
+	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xfd\x02\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +

@@ -411,12 +411,12 @@ type Table struct {
 	Grants map[string]Right `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=regiondb.v1.Right"`
 	// Opaque settings of API adapters.
 	Attributes map[string][]byte `protobuf:"bytes,6,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The latest admin requests that were applied, to recognize their retries.
-	RequestIds []uint64 `protobuf:"fixed64,7,rep,packed,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	// The initial regions have consecutive ids from this one, in key order.
 	FirstRegionId uint64 `protobuf:"varint,8,opt,name=first_region_id,json=firstRegionId,proto3" json:"first_region_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The admin request that created the table, to recognize its retries.
+	CreationRequestId uint64 `protobuf:"fixed64,9,opt,name=creation_request_id,json=creationRequestId,proto3" json:"creation_request_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -491,16 +491,16 @@ func (x *Table) GetAttributes() map[string][]byte {
 	return nil
 }
 
-func (x *Table) GetRequestIds() []uint64 {
-	if x != nil {
-		return x.RequestIds
-	}
-	return nil
-}
-
 func (x *Table) GetFirstRegionId() uint64 {
 	if x != nil {
 		return x.FirstRegionId
+	}
+	return 0
+}
+
+func (x *Table) GetCreationRequestId() uint64 {
+	if x != nil {
+		return x.CreationRequestId
 	}
 	return 0
 }
@@ -1143,7 +1143,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x10ttl_microseconds\x18\x03 \x01(\x03R\x0fttlMicroseconds\"S\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
-	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\x9d\x04\n" +
+	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\xb2\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1152,10 +1152,9 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x06grants\x18\x05 \x03(\v2\x1e.regiondb.v1.Table.GrantsEntryR\x06grants\x12B\n" +
 	"\n" +
 	"attributes\x18\x06 \x03(\v2\".regiondb.v1.Table.AttributesEntryR\n" +
-	"attributes\x12\x1f\n" +
-	"\vrequest_ids\x18\a \x03(\x06R\n" +
-	"requestIds\x12&\n" +
-	"\x0ffirst_region_id\x18\b \x01(\x04R\rfirstRegionId\x1aM\n" +
+	"attributes\x12&\n" +
+	"\x0ffirst_region_id\x18\b \x01(\x04R\rfirstRegionId\x12.\n" +
+	"\x13creation_request_id\x18\t \x01(\x06R\x11creationRequestId\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +
@@ -1165,7 +1164,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02\"\xee\x03\n" +
+	"\x0eSTATE_DROPPING\x10\x02J\x04\b\a\x10\b\"\xee\x03\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -57,6 +57,12 @@ func (s *Server) synchronizeCatalog(ctx context.Context) error {
 }
 
 func (s *Server) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	// Only a client's rights depend on the catalog, which may have missed a grant.
+	if rpc.GetIdentity(ctx).Role == transport.RoleClient {
+		if err := s.synchronizeCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := security.AuthorizeAdmin(rpc.GetIdentity(ctx), request, s.GetCatalog().GetTableByName(request.Table)); err != nil {
 		return nil, err
 	}

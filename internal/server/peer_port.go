@@ -38,10 +38,13 @@ func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, er
 }
 
 func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, control.ReportWaitDuration)
+	defer cancel()
+	if _, err := s.catalog.WaitForVersion(ctx, request.MinCatalogVersion); err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "wait for catalog version %d: %w", request.MinCatalogVersion, err)
+	}
 	regions := s.current.Load().index.Load().sorted
 	if len(request.Regions) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, control.ReportWaitDuration)
-		defer cancel()
 		s.changed.waitUntil(ctx, func() bool {
 			regions = nil
 			isComplete := true

@@ -67,8 +67,14 @@ func (s *Server) findRegion(target *wire.Target) *ownedRegion {
 	return s.current.Load().index.Load().findRegion(target)
 }
 
+// authorizeData refuses for good only under a lease, because a server without
+// one may have missed a grant.
 func (s *Server) authorizeData(identity transport.Identity, tableID uint64, right pb.Right) error {
-	return security.Authorize(identity, right, s.catalog.GetSnapshot().GetTable(tableID))
+	err := security.Authorize(identity, right, s.catalog.GetSnapshot().GetTable(tableID))
+	if err != nil && !s.current.Load().holder.IsValid() {
+		return errLeaseLapsed
+	}
+	return err
 }
 
 // awaitRegion returns nil when the state has changed and the request should be
