@@ -7,17 +7,11 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/bulk"
 )
-
-func startRowDisplay(command *cobra.Command, action string, progress *bulk.Progress, options ...progressbar.Option) *progressDisplay {
-	options = append(options, progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"))
-	return startProgressDisplay(command.ErrOrStderr(), action, &progress.RowCount, &progress.TotalRowCount, options...)
-}
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{

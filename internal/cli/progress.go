@@ -10,7 +10,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
 	"golang.org/x/term"
+
+	"github.com/kobalt-grid/regiondb/internal/bulk"
 )
 
 const progressInterval = 100 * time.Millisecond
@@ -82,4 +85,9 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.count.Add(int64(count))
 	return count, err
+}
+
+func startRowDisplay(command *cobra.Command, action string, progress *bulk.Progress, options ...progressbar.Option) *progressDisplay {
+	options = append(options, progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"))
+	return startProgressDisplay(command.ErrOrStderr(), action, &progress.RowCount, &progress.TotalRowCount, options...)
 }

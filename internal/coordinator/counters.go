@@ -9,11 +9,8 @@ type Counters struct {
 	ClientRequestCount uint64
 	// AdminRequestCount counts administrative requests, which servers forward.
 	AdminRequestCount uint64
-	// CatalogPollCount counts the servers' polls, and CatalogEncodeCount the
-	// deltas that were encoded for them.
-	CatalogPollCount, CatalogEncodeCount uint64
-	// ReportCount counts the server reports that were fetched.
-	ReportCount uint64
+	// CatalogPollCount counts the servers' polls.
+	CatalogPollCount uint64
 	// FenceCount counts the incarnations that this coordinator fenced.
 	FenceCount                        uint64
 	RecoveredRegionCount              uint64
@@ -21,8 +18,8 @@ type Counters struct {
 }
 
 type counters struct {
-	clientRequests, adminRequests, catalogPolls, catalogEncodes, reports atomic.Uint64
-	fences, recoveredRegions, moves, splits, merges                      atomic.Uint64
+	clientRequests, adminRequests, catalogPolls     atomic.Uint64
+	fences, recoveredRegions, moves, splits, merges atomic.Uint64
 }
 
 // GetCounters returns the current counts.
@@ -31,8 +28,6 @@ func (c *Coordinator) GetCounters() Counters {
 		ClientRequestCount:   c.counters.clientRequests.Load(),
 		AdminRequestCount:    c.counters.adminRequests.Load(),
 		CatalogPollCount:     c.counters.catalogPolls.Load(),
-		CatalogEncodeCount:   c.counters.catalogEncodes.Load(),
-		ReportCount:          c.counters.reports.Load(),
 		FenceCount:           c.counters.fences.Load(),
 		RecoveredRegionCount: c.counters.recoveredRegions.Load(),
 		MoveCount:            c.counters.moves.Load(),

@@ -111,7 +111,6 @@ func (f *catalogFeed) getEncoder(sinceVersion int64) func() ([]byte, error) {
 	}
 	if f.encoders[sinceVersion] == nil {
 		f.encoders[sinceVersion] = sync.OnceValues(func() ([]byte, error) {
-			f.counters.catalogEncodes.Add(1)
 			return proto.Marshal(snapshot.GetDeltaSince(sinceVersion))
 		})
 	}

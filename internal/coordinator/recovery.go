@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/control"
@@ -19,10 +18,6 @@ import (
 )
 
 const (
-	// A transaction replaces at most this many regions, or manifests and routes
-	// of about this size.
-	maxBatchRegionCount = 400
-	maxBatchBytes       = 512 << 10
 	// While several servers have restarted within restartWindow, the regions of
 	// the others wait for their own server, for at most maxRestartWait.
 	restartWindow  = 2 * time.Second
@@ -70,37 +65,6 @@ func (l *leader) recoverIncarnation(ctx context.Context, incarnation uint64) err
 		group.Go(func() error { return recovery.run(ctx, expired) })
 	}
 	return group.Wait()
-}
-
-// fenceIncarnation returns when the mirror shows incarnation as fenced.
-func (l *leader) fenceIncarnation(ctx context.Context, incarnation uint64, reason string) error {
-	server, _, err := l.getLiveServer(incarnation)
-	if err != nil {
-		return nil // Already fenced.
-	}
-	if err := l.store.FenceIncarnation(ctx, incarnation); err != nil {
-		return err
-	}
-	l.counters.fences.Add(1)
-	l.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
-	return l.tracker.waitUntil(ctx, func(c cluster) bool { return c.lifetimes[incarnation] == nil })
-}
-
-// expireIncarnation returns when a fenced incarnation is marked as expired.
-func (l *leader) expireIncarnation(ctx context.Context, incarnation uint64) error {
-	if query(l.tracker, func(c cluster) bool { return c.isExpired(incarnation) }) {
-		return nil
-	}
-	if err := l.monitor.ConfirmExpiry(ctx, []uint64{incarnation}); err != nil {
-		return err
-	}
-	return l.store.MarkExpired(ctx, incarnation)
-}
-
-// isExpired reports whether incarnation can no longer serve any region.
-func (c cluster) isExpired(incarnation uint64) bool {
-	record := c.Incarnations[incarnation]
-	return record == nil || record.State == pb.Incarnation_STATE_EXPIRED
 }
 
 // recovery reassigns the regions of one fenced incarnation.
@@ -243,71 +207,4 @@ func (r *recovery) assignRegions(ctx context.Context) bool {
 		r.config.Logger.Info("assignment will be planned again", "server", r.serverName, "error", err)
 	}
 	return r.tracker.mirror.Sync(ctx) == nil && len(r.tracker.listOwnedRegions(r.incarnation)) == 0
-}
-
-// batch is a range of indexes.
-type batch struct{ start, end int }
-
-// divideIntoBatches cuts regions into runs that each fit one transaction.
-func divideIntoBatches(regions []metastore.Region) (batches []batch) {
-	byteCount := 0
-	for index, region := range regions {
-		size := proto.Size(region.Route) + proto.Size(region.Manifest)
-		if index == 0 || index-batches[len(batches)-1].start == maxBatchRegionCount || byteCount+size > maxBatchBytes {
-			batches, byteCount = append(batches, batch{start: index}), 0
-		}
-		batches[len(batches)-1].end = index + 1
-		byteCount += size
-	}
-	return batches
-}
-
-// listRatedRegions returns the regions of incarnation with their last rates.
-func (l *leader) listRatedRegions(incarnation uint64) (rated []ratedRegion) {
-	sample := l.reports.getSample(incarnation)
-	for _, region := range l.tracker.listOwnedRegions(incarnation) {
-		rated = append(rated, ratedRegion{region, sample.getRegion(region.Route.RegionId, region.Route.Epoch).requestRate})
-	}
-	return rated
-}
-
-// newPlanner returns a planner over the current servers. Their loads include
-// what the recoveries and moves in progress will add.
-func (l *leader) newPlanner() *planner {
-	suspects, _ := l.monitor.GetSuspects()
-	var servers []*pb.Server
-	var candidates []*candidate
-	l.tracker.view(func(c cluster) {
-		servers = l.tracker.directory.ListServers()
-		for _, server := range servers {
-			if server.Live && !slices.Contains(suspects, server.Incarnation) {
-				candidates = append(candidates, &candidate{Server: server, load: load{regionCount: len(c.regionsByOwner[server.Incarnation])}})
-			}
-		}
-	})
-	addedLoads := map[uint64]load{}
-	addLoad := func(serverID uint64, added load) {
-		added.addRegions(addedLoads[serverID].regionCount, addedLoads[serverID].requestRate)
-		addedLoads[serverID] = added
-	}
-	l.update(func() {
-		for _, progress := range l.recoveries {
-			for serverID, added := range progress.addedLoads {
-				addLoad(serverID, added)
-			}
-		}
-		for _, transition := range l.transitions {
-			addLoad(transition.targetID, load{regionCount: 1})
-		}
-		for _, candidate := range candidates {
-			candidate.isPreferred = candidate.State == pb.Server_STATE_ACTIVE && time.Since(l.impairmentTimes[candidate.Id]) > quarantineDuration
-		}
-	})
-	for _, candidate := range candidates {
-		candidate.addRegions(addedLoads[candidate.Id].regionCount, addedLoads[candidate.Id].requestRate)
-		if sample := l.reports.getSample(candidate.Incarnation); sample != nil {
-			candidate.addRegions(0, sample.requestRate)
-		}
-	}
-	return newPlanner(servers, candidates)
 }

@@ -146,7 +146,6 @@ func (l *leader) fetchSample(ctx context.Context, incarnation uint64) (*serverSa
 }
 
 func (l *leader) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
-	l.counters.reports.Add(1)
 	report, err := callServer(ctx, l, incarnation, control.GetServerReport.Call, request)
 	if err == nil && report.Incarnation != incarnation {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "report has incarnation=%d, expected %d", report.Incarnation, incarnation)

@@ -83,8 +83,8 @@ func TestDeltaIsEncodedOnceForAllPollers(t *testing.T) {
 		replaceRegions(tracker, state, metastore.Region{Route: proto.CloneOf(regions[4].Route), Manifest: regions[4].Manifest})
 		pollers.Wait()
 
-		require.Equal(t, uint64(1), feed.counters.catalogEncodes.Load())
 		for _, reply := range replies {
+			require.Same(t, &replies[0][0], &reply[0], "the pollers share one encoding")
 			delta := &pb.CatalogDelta{}
 			require.NoError(t, proto.Unmarshal(reply, delta))
 			require.Len(t, delta.Routes, 1)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
+
+	"github.com/kobalt-grid/regiondb/internal/clock"
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -130,10 +132,8 @@ func waitUntil(ctx context.Context, check func() error) error {
 		if err == nil || errors.As(err, new(permanentError)) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, interval) {
 			return fmt.Errorf("%w: %w", ctx.Err(), err)
-		case <-time.After(interval):
 		}
 	}
 }

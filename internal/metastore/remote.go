@@ -104,8 +104,8 @@ func callCoordinator[Request, Response proto.Message](
 	defer cancel()
 	start := time.Now()
 	response, err = procedure.Call(attemptCtx, client, request)
-	// The detail tells a KV's error from one of a starting process, which
-	// answers CodeInvalid for a method that it has not registered yet.
+	// The detail tells a KV's error from the CodeInvalid of a port that does
+	// not serve the method.
 	if reply, ok := errors.AsType[*rpc.Error](err); ok {
 		if sentinel := wireErrors[reply.Code]; sentinel != nil && string(reply.Detail) == sentinel.Error() {
 			return response, fmt.Errorf("coordinator %s (%s): %w", client.GetAddress(), reply.Message, sentinel)

@@ -25,10 +25,8 @@ type Change[Record any] struct {
 	Old, New Record
 }
 
-// Changes is the difference between the states at SinceRevision and at a later
-// revision. Each list is sorted by id.
+// Changes is the difference between two states. Each list is sorted by id.
 type Changes struct {
-	SinceRevision   int64
 	SettingsChanged bool
 	Tables          []Change[Table]
 	Servers         []Change[*pb.Server]
@@ -99,7 +97,6 @@ func decodeEvent[Record any](event Event, decode func(*Entry) (Record, error)) (
 
 func (s *State) applyUpdate(update *stateUpdate, revision int64) *Changes {
 	changes := &Changes{
-		SinceRevision:   s.Revision,
 		SettingsChanged: update.settings != nil,
 		Tables:          applyRecords(s.Tables, update.tables),
 		Servers:         applyRecords(s.Servers, update.servers),

@@ -53,12 +53,6 @@ func decodeTable(entry *Entry) (Table, error) {
 	return Table{table, entry.Revision}, err
 }
 
-// GetTable returns the table with tableID, or ErrNotFound.
-func (s *Store) GetTable(ctx context.Context, tableID uint64) (Table, error) {
-	table, revision, err := getRecord[pb.Table](ctx, s.kv, FormatKey(tablePrefix, tableID))
-	return Table{table, revision}, err
-}
-
 // UpdateTable applies update, possibly more than once, to the table with
 // tableID. update must keep the id and the name.
 func (s *Store) UpdateTable(ctx context.Context, tableID uint64, update func(*pb.Table) error) (Table, error) {
