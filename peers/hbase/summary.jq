@@ -6,8 +6,12 @@ def get_rate: [.operations[].achieved_rate] | add;
 def format_load:
   "\(get_rate | round) ops/s on \(get_cores | round_to(2)) cores = \(get_rate / get_cores | round)/core, read p99 \(.reads.calm.p99_ms | round_to(2)) ms";
 
+# The calm p99 leaves out only 5 s, so it includes the end of a longer recovery.
+def get_median_p99_before_kill:
+  [.timeline.get[:.faults[0].at_seconds][].p99_ms] | sort | .[length / 2 | floor];
+
 def format_main:
-  "main: \(format_load), slow reads \(.slow_read_count), unavailable \(.faults[0].read_unavailable_ms | round)/\(.faults[0].write_unavailable_ms | round) ms";
+  "main: \(format_load) (gets in the median second before the kill: \(get_median_p99_before_kill | round_to(2)) ms), slow reads \(.slow_read_count), unavailable \(.faults[0].read_unavailable_ms | round)/\(.faults[0].write_unavailable_ms | round) ms";
 
 def format_search:
   "highest load: \(if any(.search[]; .held) then "" else "none held; lowest " end)\(format_load)";
