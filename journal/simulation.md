@@ -39,7 +39,7 @@ Fewer kinds per seed was expected to raise these rates, and did not measurably. 
 | --- | --- | --- |
 | A one-way partition left regions unwritable for as long as it lasted (4 seeds of 3,000). | The owner reached neither its peers nor the coordinator leader, but kept its lease through the two followers. Only the leader's poll carries an impairment, and a failed poll was ignored. | A server that answers no poll for 10 s, while most others do, counts as impaired. `TestServerWithoutRouteToPeersAndLeaderGivesUpItsRegions`, `TestLeaderWithoutRouteToMostServersFencesNobody` |
 | A stuck disk blocked scans for over 30 s (1 seed of 900). | The log had switched to other machines, and only a stuck file *write* was an impairment. Without a flush, reads waited without limit. | The file store also reports a read that is unfinished after 5 to 10 s. `TestOwnerWithStuckReadsGivesUpItsRegion` |
-| Seven regions stayed unavailable after two disks were lost (1 seed in about 7,000). No acknowledged write was lost. | Two of three servers restarted. Recovery ran in the milliseconds in which one machine was live, and made an unacknowledged record final with one copy. All three were back before the regions opened, but repair starts after 15 s, and that one disk was lost first. | Recovery accepts fewer than three copies only after the lease has expired, which it waits for anyway. In a cluster of three, the replay therefore no longer overlaps that wait. `TestTailGetsThreeCopiesIfMachinesReturnWithinTheLease` |
+| Seven regions stayed unavailable after two disks were lost (1 seed of about 8,000). No acknowledged write was lost. | Two of three servers restarted. Recovery ran in the milliseconds in which one machine was live, and made an unacknowledged record final with one copy. All three were back before the regions opened, but repair starts after 15 s, and that one disk was lost first. | Recovery accepts fewer than three copies only after the lease has expired, which it waits for anyway. In a cluster of three, the replay therefore no longer overlaps that wait. `TestTailGetsThreeCopiesIfMachinesReturnWithinTheLease` |
 
 For the first bug, a server could instead fence itself when its log stalls. But it cannot tell its own fault from a shared one, and the leader, which cannot reach it, would go on giving it regions.
 
@@ -49,3 +49,12 @@ One failure was the simulation's own. A disk fault may fail a server's start, an
 
 ## Sweeps
 
+The code and the fault mix changed between sweeps, so a seed number in two rows is two different runs. No sweep showed a wrong answer, a lost acknowledged write, a panic or a hang.
+
+| Code | Seeds | Failures |
+| --- | --- | --- |
+| First version | 3,000 | 4 of the first bug; 8 of the simulation's own |
+| After the first fix | 900 | none |
+| The same, with drains, size splits and `--small-logs` | 900 | 1 of the second bug |
+| After the second fix | 3,361 | 1 of the third bug |
+| After the third fix (`a3e8f3b`) | 2,579, and 1,001 with `--small-logs` | none |
