@@ -6,7 +6,7 @@ Each figure is from one run unless it says otherwise. Every completed run had 0 
 
 ## The driver
 
-The available release of gohbase dates from 2020. The driver instead speaks HBase's RPC protocol itself, in about 800 lines, so that retries, prefetch and scan limits can be set as in the Java client.
+The available release of gohbase dates from 2020. The driver instead speaks HBase's RPC protocol itself, in about 900 lines, so that retries, prefetch and scan limits can be set as in the Java client.
 Administration goes through HBase's Java API.
 
 Cross-check, shared, 3 servers, 5,000 uniform gets a second:
