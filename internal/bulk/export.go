@@ -58,7 +58,7 @@ func exportJSONLines(ctx context.Context, scanner tableScanner, output io.Writer
 			options.Progress.RowCount.Add(1)
 		}
 		for cells := range splitCells(next.Cells) {
-			if line, err = appendJSONRow(line[:0], next.Key, cells); err != nil {
+			if line, err = AppendJSONRow(line[:0], next.Key, cells); err != nil {
 				return err
 			}
 			if _, err = output.Write(line); err != nil {
@@ -70,8 +70,8 @@ func exportJSONLines(ctx context.Context, scanner tableScanner, output io.Writer
 	return scanner.scanRange(ctx, options.Keys)
 }
 
-// appendJSONRow appends the line of a jsonRow, without reflection.
-func appendJSONRow(line, key []byte, cells []client.Cell) (_ []byte, err error) {
+// AppendJSONRow appends the line that Import reads as a jsonRow, without reflection.
+func AppendJSONRow(line, key []byte, cells []client.Cell) (_ []byte, err error) {
 	line = base64.StdEncoding.AppendEncode(append(line, `{"key":"`...), key)
 	line = append(line, `","cells":[`...)
 	for index := range cells {

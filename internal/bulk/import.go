@@ -103,7 +103,7 @@ func Import(ctx context.Context, table *client.Table, source io.Reader, options 
 	}
 	writer := startRowWriter(ctx, table, importSenderCount)
 	result, err := job.copyRows(input, writer.writeRow)
-	if writeErr := writer.close(); writeErr != nil || (err != nil && ctx.Err() != nil) {
+	if writeErr := writer.finishWrites(); writeErr != nil || (err != nil && ctx.Err() != nil) {
 		return ImportResult{}, fmt.Errorf("%w; the import is incomplete, run it again", cmp.Or(writeErr, err))
 	}
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
 const (
@@ -75,23 +76,15 @@ func writeManifest(directory string, manifest *Manifest) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := syncDirectory(directory); err != nil {
+	var disk vfs.OS
+	if err := disk.SyncDirectory(directory); err != nil {
 		return err
 	}
 	path := filepath.Join(directory, manifestFileName)
 	if err := renameio.WriteFile(path, append(content, '\n'), 0o600, renameio.WithTempDir(directory)); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return errors.Join(disk.SyncDirectory(directory), disk.SyncDirectory(filepath.Join(directory, "..")))
 }
 
 func readManifest(directory string) (*Manifest, error) {

@@ -17,7 +17,7 @@ func TestVersion1BackupIsReadable(t *testing.T) {
 	require.NoError(t, err)
 	var lines []byte
 	require.NoError(t, visitPart(directory, manifest, 0, &Progress{}, func(next client.Row) (err error) {
-		lines, err = appendJSONRow(lines, next.Key, next.Cells)
+		lines, err = AppendJSONRow(lines, next.Key, next.Cells)
 		return err
 	}))
 	require.Equal(t, `{"key":"YQ==","cells":[{"family":"m","qualifier":"eA==","timestamp":5,"value":"MQ=="}]}`+"\n", string(lines))

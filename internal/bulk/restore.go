@@ -91,7 +91,7 @@ func Restore(ctx context.Context, cluster *client.Client, tableName, directory s
 	err = forEachPart(ctx, len(manifest.Parts), func(ctx context.Context, index int) error {
 		writer := startRowWriter(ctx, table, restoreSenderCount/min(len(manifest.Parts), partConcurrency))
 		err := visitPart(directory, manifest, index, progress, writer.writeRow)
-		return cmp.Or(writer.close(), err)
+		return cmp.Or(writer.finishWrites(), err)
 	})
 	if err == nil {
 		err = table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{restoreAttribute: nil}})

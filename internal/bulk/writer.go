@@ -107,8 +107,8 @@ func (w *rowWriter) writeRow(source client.Row) error {
 	return nil
 }
 
-// close returns nil if every row that writeRow accepted is acknowledged.
-func (w *rowWriter) close() error {
+// finishWrites returns nil if every row that writeRow accepted is acknowledged.
+func (w *rowWriter) finishWrites() error {
 	w.filledRuns <- w.pending
 	close(w.filledRuns)
 	return w.group.Wait()

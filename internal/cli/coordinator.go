@@ -37,7 +37,7 @@ func newCoordinatorCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return f.runCoordinator(command.Context()) },
 	}
-	f.register(command, 7501, 7701)
+	f.addFlags(command, 7501, 7701)
 	flags := command.Flags()
 	flags.StringVar(&f.raftListen, "raft-listen", "127.0.0.1:7601", "address for the other coordinators' consensus traffic")
 	flags.StringSliceVar(&f.members, "members", nil,

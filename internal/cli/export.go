@@ -47,7 +47,7 @@ func newExportCommand() *cobra.Command {
 		} else {
 			err = replaceFile(path, exportRows)
 		}
-		if display.stop(); err == nil {
+		if display.stopDisplay(); err == nil {
 			display.printMessage("exported " + display.describeRate(options.Progress.RowCount.Load()))
 		}
 		return err

@@ -64,7 +64,7 @@ The --key template is text with placeholders:
 		display := startProgressDisplay(command.ErrOrStderr(), "importing", &input.count, &totalBytes, progressbar.OptionShowBytes(true))
 		options.ReportWarning = func(message string) { display.printMessage("warning: " + message) }
 		result, err := bulk.Import(run.ctx, run.client.Table(arguments[0]), input, *options)
-		display.stop()
+		display.stopDisplay()
 		if errors.Is(err, client.ErrTableNotFound) {
 			return fmt.Errorf("%w; create it with: regiondb table create %s --family NAME", err, arguments[0])
 		} else if err != nil {

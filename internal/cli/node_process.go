@@ -23,7 +23,7 @@ type nodeFlags struct {
 	clockOffsetFile                string
 }
 
-func (f *nodeFlags) register(command *cobra.Command, peerPort, httpPort int) {
+func (f *nodeFlags) addFlags(command *cobra.Command, peerPort, httpPort int) {
 	flags := command.Flags()
 	flags.StringVar(&f.name, "name", "", "name of this node, unique in the cluster (default: the host name)")
 	flags.StringVar(&f.machineID, "machine-id", "", "nodes with equal ids fail together (default: the host name)")

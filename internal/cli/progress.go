@@ -63,7 +63,7 @@ func (d *progressDisplay) printMessage(message string) {
 	fmt.Fprintln(d.output, message)
 }
 
-func (d *progressDisplay) stop() {
+func (d *progressDisplay) stopDisplay() {
 	close(d.done)
 	d.updater.Wait()
 	_ = d.bar.Clear()

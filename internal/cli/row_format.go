@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/bulk"
 )
 
 // rowFormat prints rows as text or as JSON lines.
@@ -18,30 +19,16 @@ func addRowFormatFlags(command *cobra.Command) rowFormat {
 	return rowFormat{addNotationFlag(command), addJSONFlag(command)}
 }
 
-type jsonRow struct {
-	Key   []byte     `json:"key"`
-	Cells []jsonCell `json:"cells"`
-}
-
-type jsonCell struct {
-	Family    string `json:"family"`
-	Qualifier []byte `json:"qualifier"`
-	Timestamp int64  `json:"timestamp"`
-	Value     []byte `json:"value"`
-}
-
 func (f rowFormat) printRow(output printer, row client.Row) error {
 	if !row.Exists() {
 		return nil
 	}
 	if *f.isJSON {
-		// Nil slices would be encoded as null.
-		encoded := jsonRow{row.Key, []jsonCell{}}
-		for _, cell := range row.Cells {
-			encoded.Cells = append(encoded.Cells,
-				jsonCell{string(cell.Family), append([]byte{}, cell.Qualifier...), cell.Timestamp, append([]byte{}, cell.Value...)})
+		line, err := bulk.AppendJSONRow(output.output.AvailableBuffer(), row.Key, row.Cells)
+		if err == nil {
+			_, err = output.output.Write(line)
 		}
-		return output.printJSON(encoded)
+		return err
 	}
 	_, err := output.output.WriteString(f.formatBytes(row.Key) + "\n")
 	for _, cell := range row.Cells {

@@ -45,7 +45,7 @@ func newServerCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return f.runServer(command.Context()) },
 	}
-	f.register(command, 7401, 7301)
+	f.addFlags(command, 7401, 7301)
 	flags := command.Flags()
 	flags.StringSliceVar(&f.coordinators, "coordinators", []string{"127.0.0.1:7501"}, "peer addresses of all coordinators")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7101", "address for native clients")

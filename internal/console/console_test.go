@@ -58,10 +58,10 @@ func requestPage(console *Console, path string, state *tls.ConnectionState) *htt
 func TestPagesShowTheClusterAndEscapeKeys(t *testing.T) {
 	console := newTestConsole(t)
 	for path, expectedText := range map[string]string{
-		"/":                                          "1 of 2",
-		"/table?table=meters":                        "recovering",
-		"/locate":                                    "Which server",
-		"/locate?table=meters&key=%3Cscript%3E":      "<td>left",
+		"/":                                     "1 of 2",
+		"/table?table=meters":                   "recovering",
+		"/locate":                               "Which server",
+		"/locate?table=meters&key=%3Cscript%3E": "<td>left",
 		`/locate?table=meters&key=%3Cscript%3E\xff0`: "<td>right",
 	} {
 		response := requestPage(console, path, nil)

@@ -89,7 +89,7 @@ func (l *leader) getRequestStore(request *pb.AdminRequest) *metastore.Store {
 // region", into a goal that can be pursued repeatedly.
 func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func() (*pb.Route, error)) (*pb.Route, error) {
 	key := metastore.FormatKey(requestKeyPrefix, requestID)
-	entry, err := metastore.Get(ctx, l.config.Metastore, key)
+	entry, err := metastore.GetEntry(ctx, l.config.Metastore, key)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func
 		if err != nil {
 			return nil, err
 		}
-		result, err := metastore.Commit(ctx, l.config.Metastore, &metastore.Txn{
+		result, err := metastore.CommitTxn(ctx, l.config.Metastore, &metastore.Txn{
 			Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
 			Puts:       []*metastore.Entry{{Key: key, Value: metastore.EncodeValue(route)}},
 			Reads:      []string{key},
@@ -115,12 +115,12 @@ func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func
 // expireRequests deletes the records of requests after requestRetention.
 func (l *leader) expireRequests() {
 	for {
-		entries, _, err := metastore.List(l.ctx, l.config.Metastore, requestKeyPrefix)
+		entries, _, err := metastore.ListEntries(l.ctx, l.config.Metastore, requestKeyPrefix)
 		if !clock.Sleep(l.ctx, requestRetention) {
 			return
 		}
 		for index := 0; err == nil && index < len(entries); index++ {
-			_, err = metastore.Commit(l.ctx, l.config.Metastore, &metastore.Txn{Deletes: []string{entries[index].Key}, Background: true})
+			_, err = metastore.CommitTxn(l.ctx, l.config.Metastore, &metastore.Txn{Deletes: []string{entries[index].Key}, Background: true})
 		}
 		if err != nil && l.ctx.Err() == nil {
 			l.config.Logger.Warn("old admin request records were not deleted", "error", err)

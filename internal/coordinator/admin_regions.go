@@ -26,7 +26,9 @@ func newTableDroppedError(tableID uint64) error {
 
 // findRegion returns the region of tableID that contains key.
 func (l *leader) findRegion(tableID uint64, key []byte) (metastore.Region, error) {
-	region := query(l.tracker, func(c cluster) metastore.Region { return c.Regions[c.catalog.FindRoute(tableID, key).GetRegionId()] })
+	region := queryCluster(l.tracker, func(c clusterView) metastore.Region {
+		return c.Regions[c.catalog.FindRoute(tableID, key).GetRegionId()]
+	})
 	if region.Route == nil {
 		return region, newTableDroppedError(tableID)
 	}
@@ -57,12 +59,12 @@ func (l *leader) executeMove(ctx context.Context, request *pb.AdminRequest, move
 	if err != nil {
 		return err
 	}
-	err = retry(ctx, func() error {
+	err = retryOperation(ctx, func() error {
 		region, err := l.findRegion(original.TableId, move.GetKey())
 		if err != nil {
 			return err
 		}
-		l.update(func() { l.exemptions[region.Route.RegionId] = time.Now().Add(operatorExemption) })
+		l.runLocked(func() { l.exemptions[region.Route.RegionId] = time.Now().Add(operatorExemption) })
 		ownerID := region.Route.ServerId
 		if l.getServerName(ownerID) == move.GetTargetServer() || (move.GetTargetServer() == "" && ownerID != original.ServerId) {
 			return nil
@@ -110,7 +112,7 @@ func (l *leader) executeSplit(ctx context.Context, request *pb.AdminRequest, key
 	if err != nil {
 		return err
 	}
-	err = retry(ctx, func() error {
+	err = retryOperation(ctx, func() error {
 		region, err := l.findRegion(original.TableId, key)
 		if err != nil || bytes.Equal(region.Route.StartKey, key) {
 			return err
@@ -134,7 +136,7 @@ func (l *leader) executeMerge(ctx context.Context, request *pb.AdminRequest, key
 	if err != nil {
 		return err
 	}
-	err = retry(ctx, func() error {
+	err = retryOperation(ctx, func() error {
 		// The left region may have been split since the request was resolved.
 		left, err := l.findRegion(original.TableId, original.StartKey)
 		for err == nil && len(left.Route.EndKey) > 0 && bytes.Compare(left.Route.EndKey, original.EndKey) < 0 {
@@ -203,7 +205,7 @@ func (l *leader) waitUntilOpen(ctx context.Context, tableID, schemaVersion uint6
 // visits with the current routes, until each region was visited successfully.
 func (l *leader) visitOwners(ctx context.Context, tableID uint64, keys [][]byte, visit func(incarnation uint64, targets []*pb.RegionTarget) error) error {
 	isVisited := map[uint64]bool{}
-	return retry(ctx, func() error {
+	return retryOperation(ctx, func() error {
 		snapshot := l.GetCatalog()
 		if snapshot.GetTable(tableID) == nil {
 			return newTableDroppedError(tableID)

@@ -16,8 +16,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/wal"
 )
 
-// maxConcurrentEvacuationCount bounds the concurrent moves from one server.
-const maxConcurrentEvacuationCount = 8
+// maxConcurrentDrainCount bounds the concurrent moves from one server.
+const maxConcurrentDrainCount = 8
 
 func (l *leader) findServer(name string) (*pb.Server, error) {
 	for _, server := range l.tracker.directory.ListServers() {
@@ -57,7 +57,7 @@ func (l *leader) setServerState(ctx context.Context, request *pb.AdminRequest, c
 		return err
 	}
 	var server *pb.Server
-	err = l.tracker.waitUntil(ctx, func(c cluster) bool {
+	err = l.tracker.waitUntil(ctx, func(c clusterView) bool {
 		server = c.Servers[serverID]
 		return server == nil || server.State != change.State ||
 			(change.State == pb.Server_STATE_DRAINING && len(c.regionsByOwner[server.Incarnation]) == 0)
@@ -107,18 +107,18 @@ func validateServerState(servers []*pb.Server, server *pb.Server, state pb.Serve
 
 // drainServer moves regions away from a server while it is not active.
 func (l *leader) drainServer(ctx context.Context, serverID uint64) error {
-	return retry(ctx, func() error {
+	return retryOperation(ctx, func() error {
 		server := l.tracker.directory.GetServer(serverID)
 		if !server.GetLive() || server.State == pb.Server_STATE_ACTIVE {
 			return nil
 		}
-		return l.evacuateRegions(ctx, server, "its owner is draining", transitionTimeout)
+		return l.drainRegions(ctx, server, "its owner is draining", transitionTimeout)
 	})
 }
 
-// evacuateRegions moves one group of regions away from server, each within
+// drainRegions moves one group of regions away from server, each within
 // timeout. It returns errRepeat while others remain.
-func (l *leader) evacuateRegions(ctx context.Context, server *pb.Server, reason string, timeout time.Duration) error {
+func (l *leader) drainRegions(ctx context.Context, server *pb.Server, reason string, timeout time.Duration) error {
 	regions := l.listRatedRegions(server.Incarnation)
 	if len(regions) == 0 {
 		return nil
@@ -129,7 +129,7 @@ func (l *leader) evacuateRegions(ctx context.Context, server *pb.Server, reason 
 	rand.Shuffle(len(regions), func(i, j int) { regions[i], regions[j] = regions[j], regions[i] })
 	planner := l.newPlanner()
 	var group errgroup.Group
-	for _, region := range regions[:min(len(regions), maxConcurrentEvacuationCount)] {
+	for _, region := range regions[:min(len(regions), maxConcurrentDrainCount)] {
 		target := planner.selectOwner(region.Manifest, server.Id)
 		if target == nil {
 			return fmt.Errorf("no other active server can take the regions of %s", server.Name)
@@ -147,7 +147,7 @@ func (l *leader) evacuateRegions(ctx context.Context, server *pb.Server, reason 
 // Region owners and log writers replace its copies on their own.
 func (l *leader) removeServer(ctx context.Context, serverID uint64) error {
 	var server *pb.Server
-	isUnused := query(l.tracker, func(c cluster) bool {
+	isUnused := queryCluster(l.tracker, func(c clusterView) bool {
 		server = c.Servers[serverID]
 		return server.GetState() == pb.Server_STATE_REMOVING && len(c.regionsByOwner[server.Incarnation]) == 0 &&
 			len(c.regionsByHolder[serverID]) == 0
@@ -191,7 +191,7 @@ func (l *leader) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, n
 // declared lost. Their recovery removes the file from the manifest.
 func (l *leader) abandonFiles(ctx context.Context, serverID uint64) error {
 	owners := map[uint64]bool{}
-	l.tracker.view(func(c cluster) {
+	l.tracker.viewCluster(func(c clusterView) {
 		for regionID := range c.regionsByHolder[serverID] {
 			for _, reference := range c.Regions[regionID].Manifest.Files {
 				if isReadable, awaitedIDs := inspectCopies(reference.File, c.Servers); !isReadable && len(awaitedIDs) == 0 {

@@ -35,8 +35,8 @@ func (l *leader) createTable(ctx context.Context, request *pb.AdminRequest, crea
 	if err != nil {
 		return err
 	}
-	err = retry(ctx, func() error {
-		if marker, err := metastore.Get(ctx, l.config.Metastore, formatMarkerKey(request)); err != nil || marker.Revision != 0 {
+	err = retryOperation(ctx, func() error {
+		if marker, err := metastore.GetEntry(ctx, l.config.Metastore, formatMarkerKey(request)); err != nil || marker.Revision != 0 {
 			return err
 		}
 		table, err := l.claimTableName(ctx, definition, len(startKeys))
@@ -75,7 +75,7 @@ func (l *leader) claimTableName(ctx context.Context, definition *pb.Table, regio
 	if err := l.tracker.mirror.Sync(ctx); err != nil {
 		return table, err
 	}
-	l.tracker.view(func(c cluster) {
+	l.tracker.viewCluster(func(c clusterView) {
 		for _, stored := range c.Tables {
 			if stored.Name == definition.Name {
 				table = stored
@@ -103,7 +103,7 @@ func (l *leader) claimTableName(ctx context.Context, definition *pb.Table, regio
 // createRegions adds the regions that do not exist yet. Their ids follow from
 // their indexes, so two leaders cannot both add one.
 func (l *leader) createRegions(ctx context.Context, table metastore.Table, startKeys [][]byte) error {
-	existing := query(l.tracker, func(c cluster) map[uint64]struct{} { return maps.Clone(c.regionsByTable[table.Id]) })
+	existing := queryCluster(l.tracker, func(c clusterView) map[uint64]struct{} { return maps.Clone(c.regionsByTable[table.Id]) })
 	var routes []*pb.Route
 	for index, startKey := range startKeys {
 		route := &pb.Route{RegionId: table.FirstRegionId + uint64(index), TableId: table.Id, StartKey: startKey, Epoch: 1}
@@ -121,7 +121,7 @@ func (l *leader) createRegions(ctx context.Context, table metastore.Table, start
 	regions := planner.planCreation(routes, table.Schema)
 	// One batch at a time leaves the metastore free for fences and flushes.
 	for _, batch := range divideIntoBatches(regions) {
-		l.update(func() { l.creationTimes[table.Id] = time.Now() })
+		l.runLocked(func() { l.creationTimes[table.Id] = time.Now() })
 		replacement := metastore.Replacement{New: regions[batch.start:batch.end], Conditions: []*metastore.Condition{metastore.RequireTable(table)}}
 		if _, err := l.store.ReplaceRegions(ctx, replacement); err != nil {
 			return fmt.Errorf("create regions of table %q: %w", table.Name, err)
@@ -132,15 +132,15 @@ func (l *leader) createRegions(ctx context.Context, table metastore.Table, start
 
 // expireCreation drops a table whose creation stopped making progress.
 func (l *leader) expireCreation(ctx context.Context, tableID uint64) error {
-	defer l.update(func() { delete(l.creationTimes, tableID) })
-	isCreating := func(c cluster) bool {
+	defer l.runLocked(func() { delete(l.creationTimes, tableID) })
+	isCreating := func(c clusterView) bool {
 		return c.Tables[tableID].Table != nil && c.Tables[tableID].State == pb.Table_STATE_CREATING
 	}
 	for lastProgress := time.Now(); time.Since(lastProgress) < creationTimeout; {
-		if !clock.Sleep(ctx, reconcileInterval) || !query(l.tracker, isCreating) {
+		if !clock.Sleep(ctx, reconcileInterval) || !queryCluster(l.tracker, isCreating) {
 			return nil
 		}
-		l.update(func() {
+		l.runLocked(func() {
 			if l.creationTimes[tableID].After(lastProgress) {
 				lastProgress = l.creationTimes[tableID]
 			}
@@ -162,7 +162,7 @@ func (l *leader) alterTable(ctx context.Context, request *pb.AdminRequest, alter
 		return err
 	}
 	var altered metastore.Table
-	err = retry(ctx, func() error {
+	err = retryOperation(ctx, func() error {
 		// Regions apply versions one by one, so the previous change completes first.
 		appliedVersion, err := l.waitForSchema(ctx, table.Id)
 		if err != nil {
@@ -185,7 +185,7 @@ func (l *leader) alterTable(ctx context.Context, request *pb.AdminRequest, alter
 // waitForSchema returns the table's schema version once every manifest has it.
 func (l *leader) waitForSchema(ctx context.Context, tableID uint64) (version uint64, err error) {
 	var table *pb.Table
-	err = l.tracker.waitUntil(ctx, func(c cluster) bool {
+	err = l.tracker.waitUntil(ctx, func(c clusterView) bool {
 		table = c.catalog.GetTable(tableID)
 		return table == nil || c.isSchemaApplied(table)
 	})
@@ -223,10 +223,10 @@ func (l *leader) waitForCatalogReplicas(ctx context.Context) error {
 	request := &pb.ServerReportRequest{MinCatalogVersion: l.GetCatalog().GetVersion()}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCallCount)
-	for _, incarnation := range query(l.tracker, func(c cluster) []uint64 { return slices.Collect(maps.Keys(c.Incarnations)) }) {
+	for _, incarnation := range queryCluster(l.tracker, func(c clusterView) []uint64 { return slices.Collect(maps.Keys(c.Incarnations)) }) {
 		group.Go(func() error {
-			return retry(ctx, func() error {
-				if query(l.tracker, func(c cluster) bool { return c.isExpired(incarnation) }) {
+			return retryOperation(ctx, func() error {
+				if queryCluster(l.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 					return nil
 				}
 				_, err := l.fetchReport(ctx, incarnation, request)
@@ -253,19 +253,19 @@ func (l *leader) dropTable(ctx context.Context, request *pb.AdminRequest) error 
 	if err != nil && !errors.Is(err, metastore.ErrNotFound) {
 		return err
 	}
-	return l.tracker.waitUntil(ctx, func(c cluster) bool { return c.Tables[resolved.TableId].Table == nil })
+	return l.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[resolved.TableId].Table == nil })
 }
 
 // deleteTable deletes the regions of a DROPPING table, and then the table. It
 // first waits until their owners have closed them, so that no write to the old
 // table is acknowledged after its name is free.
 func (l *leader) deleteTable(ctx context.Context, tableID uint64) error {
-	err := retry(ctx, func() error {
+	err := retryOperation(ctx, func() error {
 		if err := l.tracker.mirror.Sync(ctx); err != nil {
 			return err
 		}
 		var regions []metastore.Region
-		l.tracker.view(func(c cluster) {
+		l.tracker.viewCluster(func(c clusterView) {
 			for regionID := range c.regionsByTable[tableID] {
 				regions = append(regions, c.Regions[regionID])
 			}
@@ -301,7 +301,7 @@ func (l *leader) checkClosed(ctx context.Context, regions []metastore.Region) er
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCallCount)
 	for incarnation, routes := range routesByOwner {
-		if query(l.tracker, func(c cluster) bool { return c.isExpired(incarnation) }) {
+		if queryCluster(l.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 			continue
 		}
 		group.Go(func() error {

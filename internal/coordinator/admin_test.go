@@ -334,7 +334,7 @@ func TestCoordinatorCountsAndRefusesClients(t *testing.T) {
 
 func TestCoordinatorStopsAtUndecodableRecord(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
-		entries, _, err := metastore.List(t.Context(), f.Metastore, "server/")
+		entries, _, err := metastore.ListEntries(t.Context(), f.Metastore, "server/")
 		require.NoError(t, err)
 		unknownVersion := []byte{2}
 		_, err = f.Metastore.Txn(t.Context(), &metastore.Txn{Puts: []*metastore.Entry{{Key: entries[0].Key, Value: unknownVersion}}})

@@ -55,8 +55,8 @@ type plannedMove struct {
 type balancePlan struct {
 	splits []plannedSplit
 	moves  []plannedMove
-	// isEvening is true while region counts are being evened out.
-	isEvening bool
+	// isEqualizing is true while region counts are being evened out.
+	isEqualizing bool
 }
 
 // balanceServer is a preferred server during planning.
@@ -82,9 +82,9 @@ type balancer struct {
 	meanRate    float64
 }
 
-// planBalance plans one pass over servers and their movable regions. wasEvening
-// is isEvening of the previous pass.
-func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint64, wasEvening bool) balancePlan {
+// planBalance plans one pass over servers and their movable regions. wasEqualizing
+// is isEqualizing of the previous pass.
+func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint64, wasEqualizing bool) balancePlan {
 	if len(servers) == 0 {
 		return balancePlan{}
 	}
@@ -112,7 +112,7 @@ func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint
 			b.planLoadMoves(server)
 		}
 	}
-	if wasEvening || slices.ContainsFunc(b.servers, b.isCountUneven) {
+	if wasEqualizing || slices.ContainsFunc(b.servers, b.isCountUneven) {
 		b.planCountMoves()
 	}
 	return b.balancePlan
@@ -187,7 +187,7 @@ func (b *balancer) planCountMoves() {
 				break
 			}
 			b.addMove(region, target, "region counts are uneven")
-			b.isEvening = true
+			b.isEqualizing = true
 		}
 	}
 }

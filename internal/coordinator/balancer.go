@@ -26,18 +26,18 @@ func (l *leader) runBalancer() {
 	// splitFailureTimes is keyed by region id and guarded by l.mutex.
 	splitFailureTimes := map[uint64]time.Time{}
 	for clock.Sleep(l.ctx, l.getReportInterval()) {
-		l.update(func() {
+		l.runLocked(func() {
 			maps.DeleteFunc(l.exemptions, func(_ uint64, end time.Time) bool { return time.Now().After(end) })
 			maps.DeleteFunc(splitFailureTimes, func(_ uint64, failed time.Time) bool { return time.Since(failed) > splitExemption })
 		})
-		if query(l.tracker, func(c cluster) bool {
+		if queryCluster(l.tracker, func(c clusterView) bool {
 			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < settleDuration
 		}) {
 			continue
 		}
 		planner := l.newPlanner()
 		servers, regions := l.collectBalanceInput(planner, splitFailureTimes)
-		plan = planBalance(servers, regions, l.config.SplitBytes, plan.isEvening)
+		plan = planBalance(servers, regions, l.config.SplitBytes, plan.isEqualizing)
 		l.executeBalancePlan(planner, plan, splitFailureTimes)
 	}
 }
@@ -46,7 +46,7 @@ func (l *leader) runBalancer() {
 // their regions that the balancer may change.
 func (l *leader) collectBalanceInput(planner *planner, splitFailureTimes map[uint64]time.Time) (servers []*candidate, regions []*balanceRegion) {
 	var exemptions map[uint64]time.Time
-	l.update(func() { exemptions = maps.Clone(l.exemptions) })
+	l.runLocked(func() { exemptions = maps.Clone(l.exemptions) })
 	snapshot := l.GetCatalog()
 	for _, server := range planner.preferred {
 		sample := l.reports.getSample(server.Incarnation)
@@ -82,7 +82,7 @@ func (l *leader) executeBalancePlan(planner *planner, plan balancePlan, splitFai
 		stepsByServer[route.ServerId] = append(stepsByServer[route.ServerId], step{route.RegionId, func() error {
 			err := l.splitRegion(l.ctx, route, &pb.DivideRegionRequest{ByLoad: split.byLoad}, reason)
 			if rpc.GetCode(err) == rpc.CodeInvalid {
-				l.update(func() { splitFailureTimes[route.RegionId] = time.Now() })
+				l.runLocked(func() { splitFailureTimes[route.RegionId] = time.Now() })
 				return nil
 			}
 			return err
@@ -97,12 +97,12 @@ func (l *leader) executeBalancePlan(planner *planner, plan balancePlan, splitFai
 	for _, steps := range stepsByServer {
 		group.Go(func() {
 			for _, step := range steps {
-				if query(l.tracker, func(c cluster) bool { return c.Settings.BalancerPaused }) {
+				if queryCluster(l.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
 					return
 				}
 				if err := step.execute(); err != nil && l.ctx.Err() == nil {
 					l.config.Logger.Info("a balancing step failed", "region", step.regionID, "error", err)
-					l.update(func() { l.exemptions[step.regionID] = time.Now().Add(failureExemption) })
+					l.runLocked(func() { l.exemptions[step.regionID] = time.Now().Add(failureExemption) })
 					return
 				}
 			}

@@ -181,7 +181,7 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 		if c.tracker.mirror.Sync(term) == nil {
 			leader := newLeader(term, c)
 			c.leader.Store(leader)
-			leader.run()
+			leader.runTerm()
 			c.leader.Store(nil)
 		}
 		cancel()

@@ -28,13 +28,13 @@ type logHealth struct {
 // maintainDeadLog repairs the log of an expired incarnation that owns no regions
 // while manifests reference it, and then deletes the log and the incarnation.
 func (l *leader) maintainDeadLog(ctx context.Context, incarnation uint64) error {
-	defer l.update(func() { delete(l.deadLogs, incarnation) })
+	defer l.runLocked(func() { delete(l.deadLogs, incarnation) })
 	nextRepair := time.Now().Add(logRepairDelay)
 	// Only live incarnations gain references, so an unreferenced log stays so.
-	for query(l.tracker, func(c cluster) bool { return len(c.regionsByLog[incarnation]) > 0 }) {
+	for queryCluster(l.tracker, func(c clusterView) bool { return len(c.regionsByLog[incarnation]) > 0 }) {
 		if !time.Now().Before(nextRepair) {
 			health := l.repairDeadLog(ctx, incarnation)
-			l.update(func() { l.deadLogs[incarnation] = health })
+			l.runLocked(func() { l.deadLogs[incarnation] = health })
 			nextRepair = time.Now().Add(logRepairInterval)
 		}
 		if !clock.Sleep(ctx, reconcileInterval) {

@@ -17,12 +17,12 @@ func (l *leader) fenceIncarnation(ctx context.Context, incarnation uint64, reaso
 	}
 	l.counters.fences.Add(1)
 	l.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
-	return l.tracker.waitUntil(ctx, func(c cluster) bool { return c.lifetimes[incarnation] == nil })
+	return l.tracker.waitUntil(ctx, func(c clusterView) bool { return c.lifetimes[incarnation] == nil })
 }
 
 // expireIncarnation returns when a fenced incarnation is marked as expired.
 func (l *leader) expireIncarnation(ctx context.Context, incarnation uint64) error {
-	if query(l.tracker, func(c cluster) bool { return c.isExpired(incarnation) }) {
+	if queryCluster(l.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 		return nil
 	}
 	if err := l.monitor.ConfirmExpiry(ctx, []uint64{incarnation}); err != nil {
@@ -32,7 +32,7 @@ func (l *leader) expireIncarnation(ctx context.Context, incarnation uint64) erro
 }
 
 // isExpired reports whether incarnation can no longer serve any region.
-func (c cluster) isExpired(incarnation uint64) bool {
+func (c clusterView) isExpired(incarnation uint64) bool {
 	record := c.Incarnations[incarnation]
 	return record == nil || record.State == pb.Incarnation_STATE_EXPIRED
 }

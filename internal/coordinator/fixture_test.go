@@ -110,7 +110,7 @@ func (f *fixture) listFileHolders(region *pb.RegionStatus) (names []string) {
 }
 
 func (f *fixture) countKeys(prefix string) int {
-	entries, _, err := metastore.List(f.t.Context(), f.Metastore, prefix)
+	entries, _, err := metastore.ListEntries(f.t.Context(), f.Metastore, prefix)
 	require.NoError(f.t, err)
 	return len(entries)
 }

@@ -73,7 +73,7 @@ func (c *Coordinator) handleListFileReferences(ctx context.Context, request *pb.
 	if err := c.tracker.mirror.Sync(ctx); err != nil {
 		return nil, err
 	}
-	files := query(c.tracker, func(c cluster) []*pb.StoredFile { return c.listFiles(request.ServerId) })
+	files := queryCluster(c.tracker, func(c clusterView) []*pb.StoredFile { return c.listFiles(request.ServerId) })
 	return &pb.ListFileReferencesResponse{Files: files}, nil
 }
 

@@ -31,7 +31,7 @@ type leader struct {
 	// counts the load that the others add.
 	planMutex sync.Mutex
 
-	// mutex guards the fields below. Never call tracker.view while holding it.
+	// mutex guards the fields below. Never call tracker.viewCluster while holding it.
 	mutex sync.Mutex
 	tasks map[taskID]bool
 	// recoveries and deadLogs are keyed by incarnation.
@@ -64,15 +64,15 @@ func newLeader(ctx context.Context, c *Coordinator) *leader {
 	}
 }
 
-// run reconciles until the term ends, and then waits for its tasks.
-func (l *leader) run() {
+// runTerm reconciles until the term ends, and then waits for its tasks.
+func (l *leader) runTerm() {
 	l.recordEvent("lead", "", "%s is the leader", l.config.Name)
 	l.goroutines.Go(l.runBalancer)
 	l.goroutines.Go(l.expireRequests)
 	for l.ctx.Err() == nil {
 		membershipChanged := l.tracker.membershipChanged.WatchNext()
 		suspects, suspectsChanged := l.monitor.GetSuspects()
-		l.tracker.view(func(c cluster) { l.reconcile(c, suspects) })
+		l.tracker.viewCluster(func(c clusterView) { l.startDueTasks(c, suspects) })
 		select {
 		case <-membershipChanged:
 		case <-suspectsChanged:
@@ -83,8 +83,8 @@ func (l *leader) run() {
 	l.goroutines.Wait()
 }
 
-// reconcile starts the tasks that the stored state calls for.
-func (l *leader) reconcile(c cluster, suspects []uint64) {
+// startDueTasks starts the tasks that the stored state calls for.
+func (l *leader) startDueTasks(c clusterView, suspects []uint64) {
 	for id, incarnation := range c.Incarnations {
 		switch isLive := incarnation.State == pb.Incarnation_STATE_LIVE; {
 		case isLive && !slices.Contains(suspects, id):
@@ -130,12 +130,12 @@ func (l *leader) startTask(kind string, id uint64, run func(ctx context.Context,
 		if err := run(l.ctx, id); err != nil && l.ctx.Err() == nil {
 			l.config.Logger.Warn("task failed and will be repeated", "task", kind, "id", id, "error", err)
 		}
-		l.update(func() { delete(l.tasks, task) })
+		l.runLocked(func() { delete(l.tasks, task) })
 	})
 }
 
-// update calls change under the leader's mutex.
-func (l *leader) update(change func()) {
+// runLocked calls change under the leader's mutex.
+func (l *leader) runLocked(change func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	change()
@@ -147,7 +147,7 @@ func (l *leader) recordEvent(kind, serverName, format string, arguments ...any) 
 		UnixMicroseconds: l.config.Clock.GetMicroseconds(), Kind: kind, Server: serverName, Message: fmt.Sprintf(format, arguments...),
 	}
 	l.config.Logger.Info(event.Message, "event", kind, "server", serverName)
-	l.update(func() { l.events = append(l.events[max(0, len(l.events)+1-maxEventCount):], event) })
+	l.runLocked(func() { l.events = append(l.events[max(0, len(l.events)+1-maxEventCount):], event) })
 }
 
 // getServerName returns the name of serverID, also for a removed server.
@@ -161,7 +161,7 @@ func (l *leader) getServerName(serverID uint64) string {
 // getLiveServer returns the server of a live incarnation and a context that
 // ends at its fence.
 func (l *leader) getLiveServer(incarnation uint64) (server *pb.Server, unfenced context.Context, err error) {
-	l.tracker.view(func(c cluster) {
+	l.tracker.viewCluster(func(c clusterView) {
 		if current := c.lifetimes[incarnation]; current != nil {
 			server, unfenced = c.Servers[c.Incarnations[incarnation].ServerId], current.ctx
 		}

@@ -22,7 +22,7 @@ func (l *leader) newPlanner() *planner {
 	suspects, _ := l.monitor.GetSuspects()
 	var servers []*pb.Server
 	var candidates []*candidate
-	l.tracker.view(func(c cluster) {
+	l.tracker.viewCluster(func(c clusterView) {
 		servers = l.tracker.directory.ListServers()
 		for _, server := range servers {
 			if server.Live && !slices.Contains(suspects, server.Incarnation) {
@@ -35,7 +35,7 @@ func (l *leader) newPlanner() *planner {
 		added.addRegions(addedLoads[serverID].regionCount, addedLoads[serverID].requestRate)
 		addedLoads[serverID] = added
 	}
-	l.update(func() {
+	l.runLocked(func() {
 		for _, progress := range l.recoveries {
 			for serverID, added := range progress.addedLoads {
 				addLoad(serverID, added)
@@ -45,7 +45,7 @@ func (l *leader) newPlanner() *planner {
 			addLoad(transition.targetID, load{regionCount: 1})
 		}
 		for _, candidate := range candidates {
-			candidate.isPreferred = candidate.State == pb.Server_STATE_ACTIVE && time.Since(l.impairmentTimes[candidate.Id]) > quarantineDuration
+			candidate.isPreferred = candidate.State == pb.Server_STATE_ACTIVE && time.Since(l.impairmentTimes[candidate.Id]) > impairmentExclusion
 		}
 	})
 	for _, candidate := range candidates {

@@ -137,13 +137,13 @@ func TestBatchesAreBoundedInCountAndBytes(t *testing.T) {
 	require.Equal(t, []batch{{0, 400}, {400, 401}, {401, 402}, {402, 403}}, divideIntoBatches(regions))
 }
 
-func TestReliefNeedsThreeHealthyMachinesInTheMajority(t *testing.T) {
+func TestUnloadingNeedsThreeHealthyMachinesInTheMajority(t *testing.T) {
 	for _, testCase := range []struct {
 		serverCount, impairedCount int
 		expected                   bool
 	}{{3, 1, false}, {4, 1, true}, {5, 2, true}, {6, 3, false}, {60, 60, false}} {
 		isHealthy := func(server *pb.Server) bool { return server.Id > uint64(testCase.impairedCount) }
-		require.Equal(t, testCase.expected, canRelieve(makeServers(testCase.serverCount), isHealthy), "%+v", testCase)
+		require.Equal(t, testCase.expected, hasHealthyMajority(makeServers(testCase.serverCount), isHealthy), "%+v", testCase)
 	}
 }
 
@@ -169,7 +169,7 @@ func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []ratedR
 		for _, region := range regions {
 			movable = append(movable, &balanceRegion{ratedRegion: region})
 		}
-		if plan = planBalance(makePlanner(servers, regions).preferred, movable, defaultSplitBytes, plan.isEvening); len(plan.moves) == 0 {
+		if plan = planBalance(makePlanner(servers, regions).preferred, movable, defaultSplitBytes, plan.isEqualizing); len(plan.moves) == 0 {
 			return moveCount
 		}
 		stepCounts := map[uint64]int{}

@@ -44,7 +44,7 @@ type recoveryProgress struct {
 //	       └─ recover log ─ plan ─ new owners replay ──┘
 func (l *leader) recoverIncarnation(ctx context.Context, incarnation uint64) error {
 	progress := recoveryProgress{startTime: time.Now()}
-	defer l.update(func() { delete(l.recoveries, incarnation) })
+	defer l.runLocked(func() { delete(l.recoveries, incarnation) })
 	if err := l.fenceIncarnation(ctx, incarnation, "a majority of coordinators suspects it"); err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (l *leader) recoverIncarnation(ctx context.Context, incarnation uint64) err
 		recovery := &recovery{
 			leader: l, incarnation: incarnation, serverName: l.getServerName(regions[0].Route.ServerId), progress: progress,
 		}
-		group.Go(func() error { return recovery.run(ctx, expired) })
+		group.Go(func() error { return recovery.reassignRegions(ctx, expired) })
 	}
 	return group.Wait()
 }
@@ -76,7 +76,7 @@ type recovery struct {
 	plan        recoveryPlan
 }
 
-func (r *recovery) run(ctx context.Context, expired <-chan struct{}) error {
+func (r *recovery) reassignRegions(ctx context.Context, expired <-chan struct{}) error {
 	r.publishProgress()
 	if err := r.repeatUntilDone(ctx, r.finalizeLog); err != nil {
 		return err
@@ -92,7 +92,7 @@ func (r *recovery) run(ctx context.Context, expired <-chan struct{}) error {
 }
 
 func (r *recovery) publishProgress() {
-	r.update(func() { r.recoveries[r.incarnation] = r.progress })
+	r.runLocked(func() { r.recoveries[r.incarnation] = r.progress })
 }
 
 // setAwaited records what blocks the recovery; empty means nothing.
@@ -109,7 +109,7 @@ func (r *recovery) setAwaited(awaited string) {
 func (r *recovery) repeatUntilDone(ctx context.Context, attempt func(context.Context) bool) error {
 	for {
 		changed := r.tracker.membershipChanged.WatchNext()
-		if query(r.tracker, func(c cluster) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
+		if queryCluster(r.tracker, func(c clusterView) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
 			return nil
 		}
 		if !clock.WaitForSignal(ctx, changed, recoveryRetryInterval) {
@@ -136,7 +136,7 @@ func (r *recovery) updatePlan() {
 	r.publishProgress()
 	regions := r.listRatedRegions(r.incarnation)
 	planner := r.newPlanner()
-	if time.Since(r.progress.startTime) < maxRestartWait && query(r.tracker, cluster.isRestarting) {
+	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.tracker, clusterView.isRestarting) {
 		regions = slices.DeleteFunc(regions, func(region ratedRegion) bool { return planner.isUnreachable(region.Route.ServerId) })
 	}
 	r.plan = planner.planRecovery(regions, r.plan)
@@ -153,7 +153,7 @@ func (r *recovery) updatePlan() {
 
 // isRestarting reports whether the cluster appears to be starting again after
 // an outage. The first servers to return would otherwise receive all regions.
-func (c cluster) isRestarting() bool {
+func (c clusterView) isRestarting() bool {
 	restartCount := 0
 	for _, restartTime := range c.restartTimes {
 		if time.Since(restartTime) < restartWindow {

@@ -123,7 +123,7 @@ func (l *leader) monitorIncarnation(ctx context.Context, incarnation uint64) err
 	// The random first delay spreads the polls of all servers over the interval.
 	for delay := rand.N(l.getReportInterval()); clock.Sleep(ctx, delay); delay = l.getReportInterval() {
 		if impairment, _ := l.fetchImpairment(ctx, incarnation, start); impairment != "" {
-			l.relieveImpairedServer(ctx, server, start)
+			l.unloadImpairedServer(ctx, server, start)
 		}
 	}
 	return nil
@@ -133,7 +133,7 @@ func (l *leader) monitorIncarnation(ctx context.Context, incarnation uint64) err
 func (l *leader) fetchSample(ctx context.Context, incarnation uint64) (*serverSample, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	revision := query(l.tracker, func(c cluster) int64 { return c.Revision })
+	revision := queryCluster(l.tracker, func(c clusterView) int64 { return c.Revision })
 	owned := l.tracker.listOwnedRegions(incarnation)
 	report, err := l.fetchReport(ctx, incarnation, &pb.ServerReportRequest{})
 	if err != nil {
@@ -158,7 +158,7 @@ func (l *leader) fetchReport(ctx context.Context, incarnation uint64, request *p
 func (l *leader) collectSamples(ctx context.Context, maxAge time.Duration) map[uint64]*serverSample {
 	samples := map[uint64]*serverSample{}
 	var outdated []uint64
-	l.tracker.view(func(c cluster) {
+	l.tracker.viewCluster(func(c clusterView) {
 		for incarnation, current := range c.lifetimes {
 			sample := l.reports.getSample(incarnation)
 			if sample != nil && time.Since(sample.time) < maxAge && sample.revision >= current.routeRevision && sample.closedRegionCount == 0 {

@@ -17,9 +17,9 @@ const (
 // errRepeat is returned by an attempt that made progress but is not finished.
 var errRepeat = errors.New("more steps remain")
 
-// retry calls attempt, with exponential backoff, until it succeeds, the request
+// retryOperation calls attempt, with exponential backoff, until it succeeds, the request
 // is at fault, or ctx ends. Each attempt must start from the current state.
-func retry(ctx context.Context, attempt func() error) error {
+func retryOperation(ctx context.Context, attempt func() error) error {
 	for delay := minRetryDelay; ; {
 		err := attempt()
 		switch code := rpc.GetCode(err); {

@@ -28,14 +28,14 @@ func (l *leader) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		status.MetastoreBytes = uint64(sizer.GetSizeBytes())
 	}
 	var awaitedIDs []uint64
-	l.tracker.view(func(c cluster) {
+	l.tracker.viewCluster(func(c clusterView) {
 		status.Settings = c.Settings
 		awaitedIDs = addServerStatus(status, c, samples)
 	})
 	if len(awaitedIDs) > 0 {
 		status.Awaited = append(status.Awaited, "files without a live copy await "+l.describeServers(awaitedIDs))
 	}
-	l.update(func() {
+	l.runLocked(func() {
 		status.Events = slices.Clone(l.events)
 		for _, progress := range l.recoveries {
 			status.Awaited = append(status.Awaited, progress.awaited)
@@ -53,7 +53,7 @@ func (l *leader) buildStatus(ctx context.Context) *pb.ClusterStatus {
 // addServerStatus fills in the servers and the counts, and returns the servers
 // that the files of live owners' regions wait for. The regions of a server
 // without a sample count as unavailable.
-func addServerStatus(status *pb.ClusterStatus, c cluster, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
+func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
 	status.RegionCount = uint64(len(c.Regions))
 	for incarnation, regionIDs := range c.regionsByOwner {
 		closedCount := len(regionIDs)
@@ -123,7 +123,7 @@ func (l *leader) listRegions(ctx context.Context, tableName string) (regions []*
 	samples := l.collectSamples(ctx, 0)
 	var transitions map[uint64]transition
 	var recoveries map[uint64]recoveryProgress
-	l.update(func() { transitions, recoveries = maps.Clone(l.transitions), maps.Clone(l.recoveries) })
+	l.runLocked(func() { transitions, recoveries = maps.Clone(l.transitions), maps.Clone(l.recoveries) })
 	for route := range snapshot.IterateRoutes(table.Id) {
 		sample := samples[route.Incarnation]
 		open := sample.getRegion(route.RegionId, route.Epoch)

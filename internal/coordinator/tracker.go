@@ -27,9 +27,9 @@ type tracker struct {
 	recordChanged, membershipChanged syncutil.Broadcast
 }
 
-// cluster is a consistent view of the stored state. It is valid only during the
+// clusterView is a consistent view of the stored state. It is valid only during the
 // call that received it; the records in it are immutable and may be kept.
-type cluster struct {
+type clusterView struct {
 	*metastore.State
 	*index
 	catalog *catalog.Snapshot
@@ -89,26 +89,26 @@ func buildDelta(state *metastore.State, changes *metastore.Changes, sinceVersion
 	return delta
 }
 
-// view calls read under the mirror's lock. read must not block or call view.
-func (t *tracker) view(read func(cluster)) {
-	t.mirror.View(func(state *metastore.State) { read(cluster{state, t.index, t.catalog.GetSnapshot()}) })
+// viewCluster calls read under the mirror's lock. read must not block or view again.
+func (t *tracker) viewCluster(read func(clusterView)) {
+	t.mirror.ViewState(func(state *metastore.State) { read(clusterView{state, t.index, t.catalog.GetSnapshot()}) })
 }
 
-// query returns the result of read on the current view.
-func query[Result any](t *tracker, read func(cluster) Result) (result Result) {
-	t.view(func(c cluster) { result = read(c) })
+// queryCluster returns the result of read on the current view.
+func queryCluster[Result any](t *tracker, read func(clusterView) Result) (result Result) {
+	t.viewCluster(func(c clusterView) { result = read(c) })
 	return result
 }
 
 // waitUntil returns when isDone holds. isDone runs after every manifest commit,
 // so it must be cheap.
-func (t *tracker) waitUntil(ctx context.Context, isDone func(cluster) bool) error {
-	return t.recordChanged.WaitUntil(ctx, func() bool { return query(t, isDone) })
+func (t *tracker) waitUntil(ctx context.Context, isDone func(clusterView) bool) error {
+	return t.recordChanged.WaitUntil(ctx, func() bool { return queryCluster(t, isDone) })
 }
 
 // listOwnedRegions returns the regions that name incarnation, sorted by id.
 func (t *tracker) listOwnedRegions(incarnation uint64) (regions []metastore.Region) {
-	t.view(func(c cluster) {
+	t.viewCluster(func(c clusterView) {
 		for _, regionID := range slices.Sorted(maps.Keys(c.regionsByOwner[incarnation])) {
 			regions = append(regions, c.Regions[regionID])
 		}
@@ -117,7 +117,7 @@ func (t *tracker) listOwnedRegions(incarnation uint64) (regions []metastore.Regi
 }
 
 // listFiles returns each distinct file that the manifests place on serverID.
-func (c cluster) listFiles(serverID uint64) (files []*pb.StoredFile) {
+func (c clusterView) listFiles(serverID uint64) (files []*pb.StoredFile) {
 	isListed := map[fileID]bool{}
 	for regionID := range c.regionsByHolder[serverID] {
 		for _, reference := range c.Regions[regionID].Manifest.Files {

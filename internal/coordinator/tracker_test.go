@@ -54,7 +54,7 @@ func TestManifestCommitUpdatesFileReferencesButNotTheCatalog(t *testing.T) {
 	regions := makeRegions(makeServers(3), 2)
 	tracker, state := loadTracker(makeServers(4), regions)
 	listFiles := func(serverID uint64) []*pb.StoredFile {
-		return cluster{State: state, index: tracker.index}.listFiles(serverID)
+		return clusterView{State: state, index: tracker.index}.listFiles(serverID)
 	}
 	require.Len(t, listFiles(3), 2)
 
@@ -116,7 +116,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 		{"plan and apply recovery", func() {
 			replaceRegions(tracker, state, makePlanner(dead, owned).planRecovery(owned, recoveryPlan{}).replacements...)
 		}},
-		{"file references", func() { cluster{State: state, index: tracker.index}.listFiles(2) }},
+		{"file references", func() { clusterView{State: state, index: tracker.index}.listFiles(2) }},
 		{"balance when even", func() { planBalance(makePlanner(servers, regions).preferred, movable, defaultSplitBytes, false) }},
 		{"balance with 20 new servers", func() { planBalance(makePlanner(joined, regions).preferred, movable, defaultSplitBytes, false) }},
 	} {

@@ -31,7 +31,7 @@ func newTarget(route *pb.Route) *pb.RegionTarget {
 // returns when the mirror shows its outcome.
 func (l *leader) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) (err error) {
 	started.startTime = time.Now()
-	l.update(func() {
+	l.runLocked(func() {
 		for _, route := range routes {
 			if other, exists := l.transitions[route.RegionId]; exists {
 				err = rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
@@ -45,7 +45,7 @@ func (l *leader) runTransition(ctx context.Context, started transition, routes [
 	if err != nil {
 		return err
 	}
-	defer l.update(func() {
+	defer l.runLocked(func() {
 		for _, route := range routes {
 			delete(l.transitions, route.RegionId)
 		}

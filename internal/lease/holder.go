@@ -94,9 +94,9 @@ func (h *Holder) WatchFenced() <-chan struct{} {
 	return h.fenced
 }
 
-// Surrender ends the lease and tells the grantors, so that recovery need not
+// SurrenderLease ends the lease and tells the grantors, so that recovery need not
 // wait for its expiry. It waits at most two heartbeat intervals for them.
-func (h *Holder) Surrender(ctx context.Context) {
+func (h *Holder) SurrenderLease(ctx context.Context) {
 	h.endLease()
 	ctx, cancel := context.WithTimeout(ctx, 2*h.config.Timing.HeartbeatInterval)
 	defer cancel()

@@ -105,7 +105,7 @@ func TestOnlyRegisteredIncarnationsGetGrants(t *testing.T) {
 func TestSurrenderSkipsTheLeaseWait(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
-		server.Surrender(c.Context())
+		server.SurrenderLease(c.Context())
 		require.False(c, server.IsValid())
 		require.Less(c, c.waitUntilSuspected(server)+c.expireServer(server), 15*time.Millisecond)
 	})

@@ -76,7 +76,7 @@ func (g *Grantor) followMetastore(ctx context.Context) error {
 // readClaim returns an empty claim at revision zero if the slot has none.
 func (g *Grantor) readClaim(ctx context.Context) (*pb.SlotClaim, int64, error) {
 	claim := &pb.SlotClaim{}
-	entry, err := metastore.Get(ctx, g.config.Metastore, g.getClaimKey())
+	entry, err := metastore.GetEntry(ctx, g.config.Metastore, g.getClaimKey())
 	if err == nil && entry.Revision != 0 {
 		err = metastore.DecodeValue(entry, claim)
 	}
@@ -84,7 +84,7 @@ func (g *Grantor) readClaim(ctx context.Context) (*pb.SlotClaim, int64, error) {
 }
 
 func (g *Grantor) writeClaim(ctx context.Context, claim *pb.SlotClaim, revision int64) error {
-	_, err := metastore.Commit(ctx, g.config.Metastore, &metastore.Txn{
+	_, err := metastore.CommitTxn(ctx, g.config.Metastore, &metastore.Txn{
 		Conditions: []*metastore.Condition{metastore.RequireRevision(g.getClaimKey(), revision)},
 		Puts:       []*metastore.Entry{metastore.NewPut(g.getClaimKey(), claim)},
 	})

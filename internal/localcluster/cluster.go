@@ -62,7 +62,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	existing, err := readDescription(cluster.directory)
 	if errors.Is(err, fs.ErrNotExist) {
-		existing, err = cluster.create(options)
+		existing, err = cluster.createDescription(options)
 	}
 	if err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func newCluster(options Options) (*Cluster, error) {
 	}, nil
 }
 
-func (c *Cluster) create(options Options) (*description, error) {
+func (c *Cluster) createDescription(options Options) (*description, error) {
 	options.CoordinatorCount = cmp.Or(options.CoordinatorCount, 3)
 	if options.ServerCount < 3 {
 		return nil, fmt.Errorf("server count is %d, expected at least 3: every write is stored on three servers", options.ServerCount)

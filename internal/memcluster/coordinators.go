@@ -56,7 +56,7 @@ func (m member) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResu
 		return nil, err
 	}
 	if interceptor := m.cluster.options.Interceptor; interceptor != nil {
-		return metastore.Intercept(m.cluster.Metastore, interceptor).Txn(ctx, txn)
+		return metastore.InterceptTxns(m.cluster.Metastore, interceptor).Txn(ctx, txn)
 	}
 	return m.cluster.Metastore.Txn(ctx, txn)
 }

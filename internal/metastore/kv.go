@@ -97,25 +97,25 @@ func RequirePresent(key string) *Condition {
 	return &Condition{Key: key, AnyRevision: true}
 }
 
-// Commit sends txn until one attempt has a definite result. It fails only if
+// CommitTxn sends txn until one attempt has a definite result. It fails only if
 // ctx ends or txn is invalid. A result that is not committed may follow an
 // attempt that did commit; callers tell the two apart through txn.Reads.
-func Commit(ctx context.Context, kv KV, txn *Txn) (*TxnResult, error) {
+func CommitTxn(ctx context.Context, kv KV, txn *Txn) (*TxnResult, error) {
 	return retryCall(ctx, func() (*TxnResult, error) { return kv.Txn(ctx, txn) })
 }
 
-// Get reads key, retrying until ctx ends. An absent key has revision zero.
-func Get(ctx context.Context, kv KV, key string) (*Entry, error) {
-	result, err := Commit(ctx, kv, &Txn{Reads: []string{key}})
+// GetEntry reads key, retrying until ctx ends. An absent key has revision zero.
+func GetEntry(ctx context.Context, kv KV, key string) (*Entry, error) {
+	result, err := CommitTxn(ctx, kv, &Txn{Reads: []string{key}})
 	if err != nil {
 		return nil, err
 	}
 	return result.Entries[0], nil
 }
 
-// List reads the entries that have prefix at one revision, in key order,
+// ListEntries reads the entries that have prefix at one revision, in key order,
 // retrying until ctx ends.
-func List(ctx context.Context, kv KV, prefix string) (entries []*Entry, revision int64, err error) {
+func ListEntries(ctx context.Context, kv KV, prefix string) (entries []*Entry, revision int64, err error) {
 	for {
 		request := &PageRequest{Prefix: prefix, Revision: revision, Limit: pageEntryCount}
 		if len(entries) > 0 {

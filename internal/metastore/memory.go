@@ -146,8 +146,8 @@ func (m *Memory) Watch(ctx context.Context, afterRevision int64, apply func([]Ev
 	}
 }
 
-// Compact makes lists and watches fail below the current revision.
-func (m *Memory) Compact() {
+// CompactHistory makes lists and watches fail below the current revision.
+func (m *Memory) CompactHistory() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.compactedRevision = m.revision
@@ -157,8 +157,8 @@ func (m *Memory) Compact() {
 // calls next now, later or never, and returns an error.
 type Interceptor func(ctx context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error)
 
-// Intercept returns a KV that passes each transaction of kv to interceptor.
-func Intercept(kv KV, interceptor Interceptor) KV {
+// InterceptTxns returns a KV that passes each transaction of kv to interceptor.
+func InterceptTxns(kv KV, interceptor Interceptor) KV {
 	return interceptedKV{kv, interceptor}
 }
 

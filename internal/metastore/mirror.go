@@ -45,7 +45,7 @@ func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Chang
 func (m *Mirror) Run(ctx context.Context) error {
 	for needsListing := true; ; {
 		if needsListing {
-			entries, revision, err := List(ctx, m.kv, "")
+			entries, revision, err := ListEntries(ctx, m.kv, "")
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -84,8 +84,8 @@ func (m *Mirror) applyEvents(events []Event, revision int64) error {
 	return nil
 }
 
-// View calls read under the read lock.
-func (m *Mirror) View(read func(*State)) {
+// ViewState calls read under the read lock.
+func (m *Mirror) ViewState(read func(*State)) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	read(&m.state)
@@ -93,13 +93,13 @@ func (m *Mirror) View(read func(*State)) {
 
 // Sync waits until the mirror includes every write that completed before the call.
 func (m *Mirror) Sync(ctx context.Context) error {
-	result, err := Commit(ctx, m.kv, &Txn{Reads: []string{idKey}})
+	result, err := CommitTxn(ctx, m.kv, &Txn{Reads: []string{idKey}})
 	if err != nil {
 		return err
 	}
 	var revision int64
 	if err := m.advanced.WaitUntil(ctx, func() bool {
-		m.View(func(state *State) { revision = state.Revision })
+		m.ViewState(func(state *State) { revision = state.Revision })
 		return revision >= result.Revision
 	}); err != nil {
 		return fmt.Errorf("mirror is at revision %d, expected %d: %w", revision, result.Revision, err)

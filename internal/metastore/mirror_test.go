@@ -45,7 +45,7 @@ func TestMirrorReportsOnlyWhatChanged(t *testing.T) {
 				require.NoError(t, store.FenceIncarnation(ctx, b.Incarnation))
 				require.NoError(t, store.UpdateSettings(ctx, func(settings *pb.Settings) { settings.BalancerPaused = true }))
 				if compacts {
-					kv.Compact()
+					kv.CompactHistory()
 				}
 				close(kv.release)
 				require.NoError(t, mirror.Sync(ctx))
@@ -61,7 +61,7 @@ func TestMirrorReportsOnlyWhatChanged(t *testing.T) {
 				require.Zero(t, changes.Tables[0].New)
 				require.Len(t, changes.Servers, 1)
 				require.False(t, changes.Servers[0].New.Live)
-				mirror.View(func(state *State) {
+				mirror.ViewState(func(state *State) {
 					require.Len(t, state.Regions, 2)
 					requireEqualRegions(t, idle, state.Regions[idle.Route.RegionId])
 					require.Equal(t, pb.Incarnation_STATE_FENCED, state.Incarnations[b.Incarnation].State)

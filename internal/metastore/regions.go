@@ -27,7 +27,7 @@ func (s *Store) GetRegions(ctx context.Context, regionIDs []uint64) ([]Region, e
 		for _, regionID := range batch {
 			txn.Reads = append(txn.Reads, FormatKey(routePrefix, regionID), FormatKey(manifestPrefix, regionID))
 		}
-		result, err := Commit(ctx, s.kv, txn)
+		result, err := CommitTxn(ctx, s.kv, txn)
 		if err != nil {
 			return nil, fmt.Errorf("read %d regions: %w", len(batch), err)
 		}
@@ -94,11 +94,11 @@ func (s *Store) CommitManifest(
 // commitOrRead commits txn, and reads keys only if a condition fails. The
 // failure rules out every other attempt, so the later read is conclusive.
 func (s *Store) commitOrRead(ctx context.Context, txn *Txn, keys []string) (*TxnResult, error) {
-	result, err := Commit(ctx, s.kv, txn)
+	result, err := CommitTxn(ctx, s.kv, txn)
 	if err != nil || result.Committed {
 		return result, err
 	}
-	if result, err = Commit(ctx, s.kv, &Txn{Reads: keys}); err != nil {
+	if result, err = CommitTxn(ctx, s.kv, &Txn{Reads: keys}); err != nil {
 		return nil, err
 	}
 	return &TxnResult{Revision: result.Revision, Entries: result.Entries}, nil

@@ -135,7 +135,7 @@ func TestMoveIsNotReportedRejectedAfterItCommitted(t *testing.T) {
 		a, b := registerServer(t, store, "a"), registerServer(t, store, "b")
 		region := createRegion(t, store, a)
 		// Before the second attempt, the target commits a flush and is fenced.
-		faulty := Intercept(store.kv, func(ctx context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error) {
+		faulty := InterceptTxns(store.kv, func(ctx context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error) {
 			result, err := next()
 			if len(txn.Puts) == 0 || !result.Committed {
 				return result, err

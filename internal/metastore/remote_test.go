@@ -43,11 +43,11 @@ func TestRemoteFailsOverAndFollowsReplacements(t *testing.T) {
 		registerServer(t, NewStore(remote), "a")
 		require.Less(t, time.Since(start), time.Second)
 
-		kv.Compact()
+		kv.CompactHistory()
 		_, err := remote.ListPage(ctx, &PageRequest{Revision: 1})
 		require.ErrorIs(t, err, ErrCompacted)
 
-		go roster.Follow(ctx, remote, membership.NewDirectory())
+		go roster.FollowStore(ctx, remote, membership.NewDirectory())
 		require.NoError(t, NewStore(kv).SetCoordinator(ctx, []*pb.Coordinator{{Name: "c", PeerAddress: "replacement:1"}}, 0))
 		time.Sleep(2 * rosterRefreshInterval)
 		fabric.CrashHost("healthy")

@@ -53,8 +53,8 @@ func (r *Roster) GetAddresses() []string {
 	return addresses
 }
 
-// Follow keeps the roster equal to the list stored in kv, until ctx ends.
-func (r *Roster) Follow(ctx context.Context, kv KV, servers *membership.Directory) {
+// FollowStore keeps the roster equal to the list stored in kv, until ctx ends.
+func (r *Roster) FollowStore(ctx context.Context, kv KV, servers *membership.Directory) {
 	for {
 		if coordinators, err := NewStore(kv).GetCoordinators(ctx); err == nil {
 			r.SetCoordinators(coordinators)

@@ -27,7 +27,7 @@ func (s *Store) RegisterServer(ctx context.Context, server *pb.Server) (*pb.Serv
 		registered, txn, err := s.prepareRegistration(ctx, server)
 		var result *TxnResult
 		if err == nil {
-			result, err = Commit(ctx, s.kv, txn)
+			result, err = CommitTxn(ctx, s.kv, txn)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("register server %q: %w", server.Name, err)
@@ -200,7 +200,7 @@ func changeRecord[Message any, Record record[Message]](
 			return err
 		}
 		txn.Conditions = append(txn.Conditions, RequireRevision(key, revision))
-		if result, err := Commit(ctx, kv, txn); err != nil || result.Committed {
+		if result, err := CommitTxn(ctx, kv, txn); err != nil || result.Committed {
 			return err
 		}
 	}

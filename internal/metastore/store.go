@@ -48,7 +48,7 @@ func (s *Store) GetClusterID(ctx context.Context) (uint64, error) {
 
 // AllocateID returns an id above every id that an earlier call returned.
 func (s *Store) AllocateID(ctx context.Context) (uint64, error) {
-	result, err := Commit(ctx, s.kv, &Txn{Puts: []*Entry{NewPut(idKey, &pb.Counter{})}})
+	result, err := CommitTxn(ctx, s.kv, &Txn{Puts: []*Entry{NewPut(idKey, &pb.Counter{})}})
 	return uint64(result.GetRevision()), err
 }
 
@@ -77,7 +77,7 @@ func drawRandomID() uint64 {
 }
 
 func getRecord[Message any, Record record[Message]](ctx context.Context, kv KV, key string) (Record, int64, error) {
-	entry, err := Get(ctx, kv, key)
+	entry, err := GetEntry(ctx, kv, key)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -86,7 +86,7 @@ func getRecord[Message any, Record record[Message]](ctx context.Context, kv KV, 
 }
 
 func listRecords[Message any, Record record[Message]](ctx context.Context, kv KV, prefix string) ([]Record, error) {
-	entries, _, err := List(ctx, kv, prefix)
+	entries, _, err := ListEntries(ctx, kv, prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func updateRecord[Message any, Record record[Message]](
 	}
 	var put *Entry
 	for txn := (&Txn{Reads: reads}); ; {
-		result, err := Commit(ctx, s.kv, txn)
+		result, err := CommitTxn(ctx, s.kv, txn)
 		if err != nil {
 			return nil, 0, fmt.Errorf("update metastore key %q: %w", key, err)
 		}
@@ -155,7 +155,7 @@ type nameBinding struct {
 }
 
 func (s *Store) resolveName(ctx context.Context, nameKey, recordPrefix string) (nameBinding, error) {
-	nameEntry, err := Get(ctx, s.kv, nameKey)
+	nameEntry, err := GetEntry(ctx, s.kv, nameKey)
 	if err != nil || nameEntry.Revision == 0 {
 		return nameBinding{nameEntry, &Entry{}}, err
 	}
@@ -163,7 +163,7 @@ func (s *Store) resolveName(ctx context.Context, nameKey, recordPrefix string) (
 	if err != nil {
 		return nameBinding{}, err
 	}
-	recordEntry, err := Get(ctx, s.kv, FormatKey(recordPrefix, id.Value))
+	recordEntry, err := GetEntry(ctx, s.kv, FormatKey(recordPrefix, id.Value))
 	return nameBinding{nameEntry, recordEntry}, err
 }
 

@@ -25,7 +25,7 @@ type faultyKV struct {
 
 func newFaultyKV(kv KV, commitsAtOnce bool) *faultyKV {
 	faulty := &faultyKV{attempts: map[*Txn]func() (*TxnResult, error){}}
-	faulty.KV = Intercept(kv, func(_ context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error) {
+	faulty.KV = InterceptTxns(kv, func(_ context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error) {
 		faulty.mutex.Lock()
 		defer faulty.mutex.Unlock()
 		if faulty.attempts[txn] != nil || len(txn.Puts)+len(txn.Deletes) == 0 {
@@ -189,7 +189,7 @@ func TestValidateTxnNamesTheCause(t *testing.T) {
 		{&Txn{Puts: []*Entry{{Key: "a", Value: make([]byte, MaxTxnBytes)}}}, "bytes, limit"},
 		{tooMany, "operationCount=4097"},
 	} {
-		_, err := Commit(t.Context(), NewMemory(), testCase.txn)
+		_, err := CommitTxn(t.Context(), NewMemory(), testCase.txn)
 		require.ErrorIs(t, err, ErrInvalid)
 		require.ErrorContains(t, err, testCase.expectedError)
 	}

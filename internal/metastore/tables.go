@@ -38,7 +38,7 @@ func (s *Store) CreateTable(ctx context.Context, definition *pb.Table) (Table, e
 		key := FormatKey(tablePrefix, table.Id)
 		txn := &Txn{Puts: []*Entry{NewPut(key, table)}, Reads: []string{key}}
 		binding.bindName(txn, table.Id)
-		result, err := Commit(ctx, s.kv, txn)
+		result, err := CommitTxn(ctx, s.kv, txn)
 		if err != nil {
 			return Table{}, fmt.Errorf("create table %q: %w", table.Name, err)
 		}
@@ -62,6 +62,6 @@ func (s *Store) UpdateTable(ctx context.Context, tableID uint64, update func(*pb
 
 // DeleteTable deletes a table's definition, if it exists, and frees its name.
 func (s *Store) DeleteTable(ctx context.Context, tableID uint64) error {
-	_, err := Commit(ctx, s.kv, &Txn{Deletes: []string{FormatKey(tablePrefix, tableID)}})
+	_, err := CommitTxn(ctx, s.kv, &Txn{Deletes: []string{FormatKey(tablePrefix, tableID)}})
 	return err
 }

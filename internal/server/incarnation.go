@@ -125,7 +125,7 @@ func (n *incarnation) run(stop context.Context) {
 	}
 	ctx, cancel = context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	n.holder.Surrender(ctx)
+	n.holder.SurrenderLease(ctx)
 	n.holder.Close()
 }
 

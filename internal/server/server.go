@@ -242,7 +242,7 @@ func (s *Server) startTasks(first *incarnation) {
 		cancel()
 		s.tasks.Wait()
 	})
-	s.tasks.Go(func() { s.roster.Follow(ctx, s.metastore.GetKV(), s.directory) })
+	s.tasks.Go(func() { s.roster.FollowStore(ctx, s.metastore.GetKV(), s.directory) })
 	s.tasks.Go(func() { s.followCatalog(ctx) })
 	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
 	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })

@@ -110,6 +110,6 @@ func (s *simulation) addLeader(node string) {
 	s.SetLeader(s.round.leaderName, node)
 	s.round.leaderName = node
 	if s.drawChance(2) {
-		s.Metastore.Compact()
+		s.Metastore.CompactHistory()
 	}
 }

@@ -55,7 +55,7 @@ func collectGarbage(ctx context.Context, environment Environment, store *replica
 		for _, incarnation := range incarnations {
 			txn.Reads = append(txn.Reads, formatStateKey(incarnation))
 		}
-		result, err := metastore.Commit(ctx, environment.Metastore, txn)
+		result, err := metastore.CommitTxn(ctx, environment.Metastore, txn)
 		if err != nil {
 			return err
 		}

@@ -86,7 +86,7 @@ func decodeState(entry *metastore.Entry) (storedState, error) {
 }
 
 func (e Environment) getState(ctx context.Context, incarnation uint64) (storedState, error) {
-	entry, err := metastore.Get(ctx, e.Metastore, formatStateKey(incarnation))
+	entry, err := metastore.GetEntry(ctx, e.Metastore, formatStateKey(incarnation))
 	if err != nil {
 		return storedState{}, fmt.Errorf("read the state of log %d: %w", incarnation, err)
 	}
@@ -99,7 +99,7 @@ func (e Environment) swapState(
 	ctx context.Context, incarnation uint64, state storedState, conditions ...*metastore.Condition,
 ) (current storedState, isCommitted bool, err error) {
 	key := formatStateKey(incarnation)
-	result, err := metastore.Commit(ctx, e.Metastore, &metastore.Txn{
+	result, err := metastore.CommitTxn(ctx, e.Metastore, &metastore.Txn{
 		Conditions: append(conditions, metastore.RequireRevision(key, state.revision)),
 		Puts:       []*metastore.Entry{metastore.NewPut(key, state.LogState)},
 		Reads:      []string{key},
@@ -154,7 +154,7 @@ func listServerIDs(closed []*pb.ClosedSegment, open []*pb.OpenSegment) (serverID
 // DeleteLog deletes the log of a fenced incarnation that no manifest
 // references. The stores then drop their copies.
 func DeleteLog(ctx context.Context, environment Environment, incarnation uint64) error {
-	if _, err := metastore.Commit(ctx, environment.Metastore, &metastore.Txn{Deletes: []string{formatStateKey(incarnation)}}); err != nil {
+	if _, err := metastore.CommitTxn(ctx, environment.Metastore, &metastore.Txn{Deletes: []string{formatStateKey(incarnation)}}); err != nil {
 		return fmt.Errorf("delete log %d: %w", incarnation, err)
 	}
 	return nil
@@ -162,7 +162,7 @@ func DeleteLog(ctx context.Context, environment Environment, incarnation uint64)
 
 // IsServerReferenced reports whether a segment of any log names serverID.
 func IsServerReferenced(ctx context.Context, environment Environment, serverID uint64) (bool, error) {
-	entries, _, err := metastore.List(ctx, environment.Metastore, statePrefix)
+	entries, _, err := metastore.ListEntries(ctx, environment.Metastore, statePrefix)
 	if err != nil {
 		return false, err
 	}

@@ -180,7 +180,7 @@ func (c *testCluster) writeKeys(slot, count int) {
 	c.Helper()
 	for range count {
 		put := &metastore.Entry{Key: metastore.FormatKey("test/", uint64(c.writeCount))}
-		_, err := metastore.Commit(c.getContext(), c.nodes[slot], &metastore.Txn{Puts: []*metastore.Entry{put}})
+		_, err := metastore.CommitTxn(c.getContext(), c.nodes[slot], &metastore.Txn{Puts: []*metastore.Entry{put}})
 		require.NoError(c, err)
 		c.writeCount++
 	}
@@ -188,7 +188,7 @@ func (c *testCluster) writeKeys(slot, count int) {
 
 func (c *testCluster) countKeys(slot int) int {
 	c.Helper()
-	entries, _, err := metastore.List(c.getContext(), c.nodes[slot], "test/")
+	entries, _, err := metastore.ListEntries(c.getContext(), c.nodes[slot], "test/")
 	require.NoError(c, err)
 	return len(entries)
 }

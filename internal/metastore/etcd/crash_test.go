@@ -89,7 +89,7 @@ func (c *processCluster) killProcesses(slots ...int) {
 func (c *processCluster) waitUntilAllServe() {
 	for _, coordinator := range c.coordinators {
 		remote := metastore.NewRemote(transport.TCP{}, metastore.NewRoster([]string{coordinator.PeerAddress}))
-		_, err := metastore.Get(c.getContext(), remote, "test/")
+		_, err := metastore.GetEntry(c.getContext(), remote, "test/")
 		remote.Close()
 		require.NoError(c, err, coordinator.Name)
 	}
@@ -121,7 +121,7 @@ func TestCrashesLoseNoWrite(t *testing.T) {
 				writers.Go(func() {
 					for clock.Sleep(ctx, time.Millisecond) {
 						key := metastore.FormatKey("test/", nextID.Add(1))
-						result, err := metastore.Commit(ctx, remote, &metastore.Txn{
+						result, err := metastore.CommitTxn(ctx, remote, &metastore.Txn{
 							Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
 							Puts:       []*metastore.Entry{{Key: key}}, Reads: []string{key},
 						})
@@ -135,7 +135,7 @@ func TestCrashesLoseNoWrite(t *testing.T) {
 			stopWriters()
 			writers.Wait()
 
-			entries, _, err := metastore.List(c.getContext(), remote, "test/")
+			entries, _, err := metastore.ListEntries(c.getContext(), remote, "test/")
 			require.NoError(t, err)
 			require.NotEmpty(t, entries)
 			for _, entry := range entries {

@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+
+	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
 // The names carry the layout's version; docs/formats/metastore.md describes it.
@@ -29,6 +31,7 @@ const (
 // disk is a coordinator's metastore directory. Each run of etcd gets a new
 // numbered member directory, and the earlier ones stay until it has caught up.
 type disk struct {
+	vfs.OS
 	directory string
 	logger    *slog.Logger
 	zapLogger *zap.Logger
@@ -121,13 +124,13 @@ func (d disk) createMember(fill func(directory string) error) (string, error) {
 	if err := fill(temporary); err != nil {
 		return "", err
 	}
-	if err := errors.Join(syncPath(datadir.ToSnapDir(temporary)), syncPath(temporary)); err != nil {
+	if err := errors.Join(d.SyncDirectory(datadir.ToSnapDir(temporary)), d.SyncDirectory(temporary)); err != nil {
 		return "", err
 	}
 	if err := os.Rename(temporary, directory); err != nil {
 		return "", err
 	}
-	return directory, errors.Join(syncPath(d.directory), syncPath(filepath.Dir(d.directory)))
+	return directory, errors.Join(d.SyncDirectory(d.directory), d.SyncDirectory(filepath.Dir(d.directory)))
 }
 
 // removeMembersExcept removes every member directory that keep does not name.
@@ -137,7 +140,7 @@ func (d disk) removeMembersExcept(keep string) error {
 		if directory != keep {
 			// The rename keeps a crash from leaving a log without its last files.
 			temporary := filepath.Join(d.directory, temporaryName)
-			err = errors.Join(err, os.RemoveAll(temporary), os.Rename(directory, temporary), syncPath(d.directory), os.RemoveAll(temporary))
+			err = errors.Join(err, os.RemoveAll(temporary), os.Rename(directory, temporary), d.SyncDirectory(d.directory), os.RemoveAll(temporary))
 		}
 	}
 	return err
@@ -149,13 +152,5 @@ func (d disk) hasServed() bool {
 }
 
 func (d disk) markServed() error {
-	return errors.Join(os.WriteFile(filepath.Join(d.directory, servedMarker), nil, fileutil.PrivateFileMode), syncPath(d.directory))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(os.WriteFile(filepath.Join(d.directory, servedMarker), nil, fileutil.PrivateFileMode), d.SyncDirectory(d.directory))
 }

@@ -111,7 +111,7 @@ func TestOldDiskLosesWritesWithoutTheGate(t *testing.T) {
 		defer started.stopServer()
 		instances = append(instances, started)
 	}
-	entries, _, err := metastore.List(c.getContext(), instances[0], "test/")
+	entries, _, err := metastore.ListEntries(c.getContext(), instances[0], "test/")
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
 }

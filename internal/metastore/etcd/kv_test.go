@@ -140,7 +140,7 @@ func TestMirrorFollowsAMemberThroughANewGroup(t *testing.T) {
 		c.stopNodes(1, 2)
 		c.startNodes(1, 2)
 		require.NoError(t, mirror.Sync(ctx))
-		mirror.View(func(state *metastore.State) { require.Len(t, state.Servers, serverCount) })
+		mirror.ViewState(func(state *metastore.State) { require.Len(t, state.Servers, serverCount) })
 	}
 	cancel()
 	require.NoError(t, <-result)

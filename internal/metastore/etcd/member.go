@@ -70,7 +70,7 @@ func NewMember(config Config) (*Member, error) {
 	m := &Member{
 		config:          config,
 		slot:            slot,
-		disk:            disk{config.Directory, config.Logger, newZapLogger(config.Logger)},
+		disk:            disk{directory: config.Directory, logger: config.Logger, zapLogger: newZapLogger(config.Logger)},
 		roster:          metastore.NewRoster(nil),
 		pool:            rpc.NewPool(config.Network),
 		membershipLock:  make(chan struct{}, 1),
@@ -97,7 +97,7 @@ func (m *Member) Run(ctx context.Context) error {
 	defer m.pool.Close()
 	defer follower.Wait()
 	defer cancel()
-	follower.Go(func() { m.roster.Follow(ctx, m, membership.NewDirectory()) })
+	follower.Go(func() { m.roster.FollowStore(ctx, m, membership.NewDirectory()) })
 	for {
 		voter, err := m.passGate(ctx)
 		if err == nil {
