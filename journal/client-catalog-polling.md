@@ -41,6 +41,16 @@ A probe is an empty frame that reads no catalog, and is not counted as a catalog
 
 A dead server's 133 routes touch every chunk of a client's range map, which was rebuilt boundary by boundary. A failover changes no bounds, so such a chunk now shares its keys and copies only its values: 168 to 198 µs instead of 740 to 872 µs (`BenchmarkFailoverUpdate`, three alternating runs, shared machine). That matters where one process simulates 150 clients that all get their answer at once.
 
+One run of a quarter of `herd.json` (15 servers, 1,000 clients, 7 generators with one thread each, 16 cores of a shared machine) had no failed request:
+
+| fault | catalog requests | longest read, ms | unaffected read p99, ms |
+| --- | --- | --- | --- |
+| kill | 1,000 | 965 | 40 |
+| pause | 978 | 1,582 | 10.6 |
+| cold start of all clients | 1,000 | 245 | 148 |
+
+The generators' send lag over the run had a p99 of 37 ms, so most of that tail is theirs.
+
 ## A cluster that is created again
 
 Table ids and catalog versions are etcd revisions, so a new cluster at the same addresses reuses them, and an old client could write to another table. Every request now carries the cluster id, at a cost of up to 10 bytes. Random table ids would have stopped the write too, but would have left the client waiting for versions that the new cluster has not reached.

@@ -24,7 +24,7 @@ A page never crosses a region, so a scan over tiny or empty regions cost one rou
 | Option | Result |
 | --- | --- |
 | A server continues into its next region | Not built: neighboring regions are rarely on one server. |
-| **Request up to 16 regions at once, from their cached boundaries** | Chosen. 201 regions take under 25 round trips of virtual time, with no extra request. |
+| **Request up to 16 regions at once, from their cached boundaries** | Chosen. 201 regions take under 25 round trips of virtual time, with no extra request. `regiondb scan --keys-only` over 2,000 regions of 100 rows takes 0.27, 0.34 and 0.27 s instead of 1.33, 1.11 and 1.11 s. |
 
 The scan's position still advances only by what a server reports. A prefetched page counts only if the position reaches exactly the key from which it was requested, so a stale boundary wastes a request and nothing else.
 The depth doubles while pages are under 64 KiB, so a scan of large regions holds no more memory than before.
