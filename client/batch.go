@@ -96,6 +96,10 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 		if entry.route, err = b.findRoute(wire.Target{Key: entry.key}); err != nil {
 			return frames, err
 		}
+		if err := entry.write.checkTarget(entry.route.target); err != nil {
+			entry.finishEntry(nil, err)
+			continue
+		}
 		frame := frames[entry.route.server.connection]
 		if frame == nil {
 			frame = &batchFrame{call: b.table.client.acquireCall()}

@@ -87,6 +87,9 @@ func (o *operation) sendUntilAnswered(current *call, method rpc.Method, target w
 		if destination, err = o.findRoute(target); err != nil {
 			break
 		}
+		if err = write.checkTarget(destination.target); err != nil {
+			break
+		}
 		current.request = encode(current.request[:0], destination.target)
 		current.sendRequest(destination.server.connection, method)
 		if err = o.awaitReply(current, &destination); err == nil {
@@ -174,7 +177,7 @@ func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, des
 func (o *operation) planRetry(destination *route, write *writeState, attemptErr error) (retryPlan, error) {
 	client := o.table.client
 	o.beginStall()
-	if write != nil && !write.recordFailure(attemptErr, &client.requestIDs) {
+	if write != nil && !write.recordFailure(destination.target, attemptErr, &client.requestIDs) {
 		return retryPlan{}, attemptErr
 	}
 	if err := client.router.checkRetryable(o.ctx, attemptErr); err != nil {

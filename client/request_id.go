@@ -60,6 +60,18 @@ type writeState struct {
 	isCallerID bool
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
 	mayHaveApplied bool
+	// clusterID and tableID are those of the latest attempt that failed.
+	clusterID, tableID uint64
+}
+
+// checkTarget refuses another attempt on a new table of the same name, because
+// only the dropped table knew whether the write had applied. A nil writeState is
+// a read.
+func (w *writeState) checkTarget(target wire.Target) error {
+	if w != nil && w.mayHaveApplied && (target.ClusterID != w.clusterID || target.TableID != w.tableID) {
+		return fmt.Errorf("%w: it was dropped and created again during the write", ErrTableNotFound)
+	}
+	return nil
 }
 
 // getID returns the id of the next attempt, and issues one if there is none.
@@ -73,7 +85,8 @@ func (w *writeState) getID(ids *requestIDSource) RequestID {
 // recordFailure notes a failed attempt and reports whether another one is safe.
 // An id that the region finds too old is replaced only if no attempt with it
 // can have applied.
-func (w *writeState) recordFailure(err error, ids *requestIDSource) (mayRetry bool) {
+func (w *writeState) recordFailure(target wire.Target, err error, ids *requestIDSource) (mayRetry bool) {
+	w.clusterID, w.tableID = target.ClusterID, target.TableID
 	if acceptedMicroseconds, found := wire.ParseRequestIDError(err); found {
 		ids.advanceTo(acceptedMicroseconds)
 		if w.mayHaveApplied = w.mayHaveApplied || w.isCallerID; w.mayHaveApplied {

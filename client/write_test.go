@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
@@ -41,6 +42,35 @@ func TestRetryDoesNotRestoreOverwrittenValue(t *testing.T) {
 		require.NoError(t, err)
 		requireValue(t, table, "x", "2")
 	})
+}
+
+func TestRetryDoesNotReachRecreatedTable(t *testing.T) {
+	for _, testCase := range []struct {
+		method rpc.Method
+		write  func(context.Context, *Table) error
+	}{
+		{wire.MethodMutate, func(ctx context.Context, table *Table) error {
+			_, err := table.Mutate(ctx, newSet("a", "retried"))
+			return err
+		}},
+		{wire.MethodMutate, func(ctx context.Context, table *Table) error {
+			_, err := table.MutateBatch(ctx, []*Mutation{newSet("a", "retried")})
+			return err
+		}},
+		{wire.MethodDeleteRange, func(ctx context.Context, table *Table) error { return table.DeleteRange(ctx, Range{}) }},
+	} {
+		runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+			cluster.dropNextReply(testCase.method, func() {
+				cluster.createTable(nil)
+				_, err := cluster.openTable("other", Config{}).Mutate(t.Context(), newSet("a", "new"))
+				assert.NoError(t, err)
+			})
+			err := testCase.write(t.Context(), table)
+			require.ErrorIs(t, err, ErrOutcomeUnknown)
+			require.ErrorIs(t, err, ErrTableNotFound)
+			requireValue(t, table, "a", "new")
+		})
+	}
 }
 
 func TestSlowClientClockCostsOneRetry(t *testing.T) {
