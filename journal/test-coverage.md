@@ -1,6 +1,6 @@
 # Which test covers which rule
 
-Two lists were checked against the tests: the rules of the design that each close a counter-example, and the faults that other stores of this design have shipped. A star marks a test that the audit added. Most additions repeat, on production servers, a scenario that had been tested only against a fake cluster or a single region. None of them found a bug.
+Two lists were checked against the tests: the safety rules, each of which prevents a known failure, and the bugs that similar stores have shipped. A star marks a test that the audit added. Most additions repeat, on production servers, a scenario that had been tested only against a fake cluster or a single region. None of them found a bug.
 
 ## Rules
 

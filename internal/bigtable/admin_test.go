@@ -15,7 +15,7 @@ import (
 )
 
 func (s stubs) modifyFamilies(ctx context.Context, modifications string) error {
-	_, err := s.admin.ModifyColumnFamilies(ctx, parse[adminpb.ModifyColumnFamiliesRequest]("name: %q %s", tableName, modifications))
+	_, err := s.admin.ModifyColumnFamilies(ctx, parseMessage[adminpb.ModifyColumnFamiliesRequest]("name: %q %s", tableName, modifications))
 	return err
 }
 
@@ -23,7 +23,7 @@ func (s stubs) requireRule(t *testing.T, familyName, expectedRule string) {
 	table, err := s.admin.GetTable(t.Context(), &adminpb.GetTableRequest{Name: tableName})
 	require.NoError(t, err)
 	actual := table.ColumnFamilies[familyName].GetGcRule()
-	require.True(t, proto.Equal(parse[adminpb.GcRule]("%s", expectedRule), actual), "rule is %v, expected %s", actual, expectedRule)
+	require.True(t, proto.Equal(parseMessage[adminpb.GcRule]("%s", expectedRule), actual), "rule is %v, expected %s", actual, expectedRule)
 }
 
 func TestGCRulesBecomeFamilyLimits(t *testing.T) {
@@ -75,7 +75,7 @@ func TestTableLifecycle(t *testing.T) {
 		ctx := t.Context()
 		_, err := f.admin.CreateTable(ctx, &adminpb.CreateTableRequest{Parent: instanceName, TableId: tableID})
 		requireStatus(t, codes.AlreadyExists, tableID, err)
-		created, err := f.admin.CreateTable(ctx, parse[adminpb.CreateTableRequest](`parent: %q table_id: "first" table { granularity: MICROS }`, instanceName))
+		created, err := f.admin.CreateTable(ctx, parseMessage[adminpb.CreateTableRequest](`parent: %q table_id: "first" table { granularity: MICROS }`, instanceName))
 		require.NoError(t, err)
 		require.Equal(t, adminpb.Table_MICROS, created.Granularity)
 
@@ -95,19 +95,19 @@ func TestTableLifecycle(t *testing.T) {
 		require.True(t, consistency.Consistent)
 
 		require.NoError(t, f.mutateRow(ctx, "k1", "mutations "+formatSetCell("1")))
-		_, err = f.admin.DropRowRange(ctx, parse[adminpb.DropRowRangeRequest](`name: %q row_key_prefix: ""`, tableName))
+		_, err = f.admin.DropRowRange(ctx, parseMessage[adminpb.DropRowRangeRequest](`name: %q row_key_prefix: ""`, tableName))
 		requireStatus(t, codes.InvalidArgument, "row_key_prefix", err)
 		for _, step := range []struct {
 			shouldDelete   bool
 			expectedValues []string
 		}{{false, []string{"1"}}, {true, nil}} {
-			_, err = f.admin.DropRowRange(ctx, parse[adminpb.DropRowRangeRequest](`name: %q delete_all_data_from_table: %t`, tableName, step.shouldDelete))
+			_, err = f.admin.DropRowRange(ctx, parseMessage[adminpb.DropRowRangeRequest](`name: %q delete_all_data_from_table: %t`, tableName, step.shouldDelete))
 			require.NoError(t, err)
 			require.Equal(t, step.expectedValues, f.readValues(t, ""))
 		}
 
 		setProtection := func(isProtected bool) {
-			operation, err := f.admin.UpdateTable(ctx, parse[adminpb.UpdateTableRequest](
+			operation, err := f.admin.UpdateTable(ctx, parseMessage[adminpb.UpdateTableRequest](
 				`table { name: %q deletion_protection: %t } update_mask { paths: "deletion_protection" }`, tableName, isProtected))
 			require.NoError(t, err)
 			require.True(t, operation.Done)

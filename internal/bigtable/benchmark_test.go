@@ -51,19 +51,19 @@ func BenchmarkCPU(b *testing.B) {
 	}
 	require.NoError(b, c.native.Flush(b.Context()))
 	for _, callerCount := range []int{1, 48} {
-		c.measure(b, "native-echo", callerCount, 1, c.echoNative)
-		c.measure(b, "native-get", callerCount, 1, c.getNative)
-		c.measure(b, "ping", callerCount, 1, pingAdapter)
-		c.measure(b, "get", callerCount, 1, getThroughAdapter)
+		c.measureCost(b, "native-echo", callerCount, 1, c.echoNative)
+		c.measureCost(b, "native-get", callerCount, 1, c.getNative)
+		c.measureCost(b, "ping", callerCount, 1, pingAdapter)
+		c.measureCost(b, "get", callerCount, 1, getThroughAdapter)
 	}
-	c.measure(b, "native-scan", 4, benchmarkScanSize, c.scanNative)
-	c.measure(b, "scan", 4, benchmarkScanSize, scanThroughAdapter)
-	c.measure(b, "native-write", 4, benchmarkBatchSize, c.writeNative)
-	c.measure(b, "write", 4, benchmarkBatchSize, writeThroughAdapter)
+	c.measureCost(b, "native-scan", 4, benchmarkScanSize, c.scanNative)
+	c.measureCost(b, "scan", 4, benchmarkScanSize, scanThroughAdapter)
+	c.measureCost(b, "native-write", 4, benchmarkBatchSize, c.writeNative)
+	c.measureCost(b, "write", 4, benchmarkBatchSize, writeThroughAdapter)
 }
 
-// measure runs call, which handles rowCount rows from the row with index first.
-func (c *costBenchmark) measure(b *testing.B, name string, callerCount, rowCount int, call func(ctx context.Context, server stubs, first int) error) {
+// measureCost runs call, which handles rowCount rows from the row with index first.
+func (c *costBenchmark) measureCost(b *testing.B, name string, callerCount, rowCount int, call func(ctx context.Context, server stubs, first int) error) {
 	b.Run(fmt.Sprintf("%s/callers=%d", name, callerCount), func(b *testing.B) {
 		serverStart, callerStart := c.getCPUTimes(b)
 		var callCount atomic.Int64

@@ -22,7 +22,7 @@ func TestBothAPIsShareCells(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		_, err := f.native.Mutate(t.Context(), client.NewMutation([]byte("k1")).SetAt("a", "q", 1234, []byte("native")))
 		require.NoError(t, err)
-		cells, err := f.readCells(t.Context(), parse[bigtablepb.ReadRowsRequest]("filter { timestamp_range_filter { start_timestamp_micros: 1234 } }"))
+		cells, err := f.readCells(t.Context(), parseMessage[bigtablepb.ReadRowsRequest]("filter { timestamp_range_filter { start_timestamp_micros: 1234 } }"))
 		require.NoError(t, err)
 		require.Equal(t, []readCell{{key: "k1", family: "a", qualifier: "q", timestamp: 1234, value: "native"}}, cells)
 
@@ -69,7 +69,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		} {
 			var err error
 			if testCase.read != "" {
-				_, err = f.readCells(t.Context(), parse[bigtablepb.ReadRowsRequest]("%s", testCase.read))
+				_, err = f.readCells(t.Context(), parseMessage[bigtablepb.ReadRowsRequest]("%s", testCase.read))
 			} else {
 				err = f.mutateRow(t.Context(), "k1", testCase.write)
 			}
@@ -106,7 +106,7 @@ func TestStatisticsShowWhatTheOwnerSelected(t *testing.T) {
 		_, err := f.native.MutateBatch(t.Context(), mutations)
 		require.NoError(t, err)
 
-		responses, err := receiveAll(f.data.ReadRows(t.Context(), parse[bigtablepb.ReadRowsRequest](`
+		responses, err := receiveAll(f.data.ReadRows(t.Context(), parseMessage[bigtablepb.ReadRowsRequest](`
 			table_name: %q request_stats_view: REQUEST_STATS_FULL rows_limit: 2 filter { chain {
 				filters { family_name_regex_filter: "a" } filters { column_qualifier_regex_filter: "q" }
 				filters { timestamp_range_filter { end_timestamp_micros: 3 } } filters { cells_per_column_limit_filter: 1 }

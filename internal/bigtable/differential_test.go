@@ -59,37 +59,37 @@ func generateExchange(g generator) (text string, send exchange) {
 	case choice < 15:
 		text = target + g.generateMutations("mutations", 1)
 		return text, func(ctx context.Context, s stubs) (any, error) {
-			_, err := s.data.MutateRow(ctx, parse[bigtablepb.MutateRowRequest]("%s", text))
+			_, err := s.data.MutateRow(ctx, parseMessage[bigtablepb.MutateRowRequest]("%s", text))
 			return nil, err
 		}
 	case choice < 25:
-		text = g.repeat(1, 8, func() string {
+		text = g.repeatText(1, 8, func() string {
 			return fmt.Sprintf(`entries { row_key: "%s" %s }`, g.generateKey(), g.generateMutations("mutations", 1))
 		})
 		return text, func(ctx context.Context, s stubs) (any, error) { return s.mutateRows(ctx, text) }
 	case choice < 40:
 		text = target + g.generateMutations("true_mutations", 1) + g.generateMutations("false_mutations", 0) +
-			g.choose("", "predicate_filter { "+g.generateRootFilter()+" }", "predicate_filter { "+g.generateColumnPredicate()+" }")
+			g.chooseOption("", "predicate_filter { "+g.generateRootFilter()+" }", "predicate_filter { "+g.generateColumnPredicate()+" }")
 		return text, func(ctx context.Context, s stubs) (any, error) {
-			response, err := s.data.CheckAndMutateRow(ctx, parse[bigtablepb.CheckAndMutateRowRequest]("%s", text))
+			response, err := s.data.CheckAndMutateRow(ctx, parseMessage[bigtablepb.CheckAndMutateRowRequest]("%s", text))
 			return response.GetPredicateMatched(), err
 		}
 	case choice < 43:
-		text = target + g.repeat(1, 4, func() string {
-			return g.choose(fmt.Sprintf(`rules { family_name: "a" column_qualifier: "count" increment_amount: %d }`, g.Int64()),
+		text = target + g.repeatText(1, 4, func() string {
+			return g.chooseOption(fmt.Sprintf(`rules { family_name: "a" column_qualifier: "count" increment_amount: %d }`, g.Int64()),
 				fmt.Sprintf(`rules { family_name: "%s" column_qualifier: "list" append_value: "%s" }`, g.generateFamily(), g.generateValue()))
 		})
 		return text, func(ctx context.Context, s stubs) (any, error) { return s.modifyRow(ctx, text) }
 	case choice < 44:
 		text = fmt.Sprintf(`name: %q row_key_prefix: "%s"`, tableName, g.generateKey())
 		return text, func(ctx context.Context, s stubs) (any, error) {
-			_, err := s.admin.DropRowRange(ctx, parse[adminpb.DropRowRangeRequest]("%s", text))
+			_, err := s.admin.DropRowRange(ctx, parseMessage[adminpb.DropRowRangeRequest]("%s", text))
 			return nil, err
 		}
 	default:
 		text = g.generateRead()
 		return text, func(ctx context.Context, s stubs) (any, error) {
-			cells, err := s.readCells(ctx, parse[bigtablepb.ReadRowsRequest]("%s", text))
+			cells, err := s.readCells(ctx, parseMessage[bigtablepb.ReadRowsRequest]("%s", text))
 			return sortWithinRows(cells), err
 		}
 	}
@@ -97,7 +97,7 @@ func generateExchange(g generator) (text string, send exchange) {
 
 // mutateRows returns the status code of each entry.
 func (s stubs) mutateRows(ctx context.Context, entries string) (entryCodes []int32, err error) {
-	request := parse[bigtablepb.MutateRowsRequest]("table_name: %q %s", tableName, entries)
+	request := parseMessage[bigtablepb.MutateRowsRequest]("table_name: %q %s", tableName, entries)
 	responses, err := receiveAll(s.data.MutateRows(ctx, request))
 	for _, response := range responses {
 		for _, entry := range response.Entries {
@@ -110,7 +110,7 @@ func (s stubs) mutateRows(ctx context.Context, entries string) (entryCodes []int
 // modifyRow returns the written values by column. It then replaces each written
 // column with a cell at time 0, because the servers' clocks differ.
 func (s stubs) modifyRow(ctx context.Context, text string) (map[string]string, error) {
-	request := parse[bigtablepb.ReadModifyWriteRowRequest]("%s", text)
+	request := parseMessage[bigtablepb.ReadModifyWriteRowRequest]("%s", text)
 	response, err := s.data.ReadModifyWriteRow(ctx, request)
 	if err != nil {
 		return nil, err
@@ -120,9 +120,9 @@ func (s stubs) modifyRow(ctx context.Context, text string) (map[string]string, e
 		for _, column := range family.Columns {
 			values[family.Name+":"+string(column.Qualifier)] = string(column.Cells[0].Value)
 			names := fmt.Sprintf("family_name: %q column_qualifier: %q", family.Name, column.Qualifier)
-			set := parse[bigtablepb.Mutation]("set_cell { %s }", names)
+			set := parseMessage[bigtablepb.Mutation]("set_cell { %s }", names)
 			set.GetSetCell().Value = column.Cells[0].Value
-			rewrite.Mutations = append(rewrite.Mutations, parse[bigtablepb.Mutation]("delete_from_column { %s }", names), set)
+			rewrite.Mutations = append(rewrite.Mutations, parseMessage[bigtablepb.Mutation]("delete_from_column { %s }", names), set)
 		}
 	}
 	_, err = s.data.MutateRow(ctx, rewrite)
@@ -148,7 +148,7 @@ func TestSelectionPreservesResult(t *testing.T) {
 		for seed := range uint64(*seedCount) {
 			g := generator{Rand: rand.New(rand.NewPCG(seed, 1))}
 			for range 200 {
-				request := parse[bigtablepb.MutateRowRequest](`table_name: %q row_key: "%s" %s`, tableName, g.generateKey(), g.generateMutations("mutations", 1))
+				request := parseMessage[bigtablepb.MutateRowRequest](`table_name: %q row_key: "%s" %s`, tableName, g.generateKey(), g.generateMutations("mutations", 1))
 				_, err := f.data.MutateRow(t.Context(), request)
 				require.NoError(t, err)
 			}
@@ -158,7 +158,7 @@ func TestSelectionPreservesResult(t *testing.T) {
 				rows = append(rows, stored.Clone())
 			}
 			for range requestsPerSeed {
-				request := parse[bigtablepb.ReadRowsRequest]("filter { %s }", g.generateRootFilter())
+				request := parseMessage[bigtablepb.ReadRowsRequest]("filter { %s }", g.generateRootFilter())
 				actual, err := f.readCells(t.Context(), request)
 				require.NoError(t, err)
 				require.Equal(t, filterWholeRows(t, request.Filter, rows), actual, "seed %d: %v", seed, request.Filter)

@@ -134,7 +134,7 @@ func TestCheckAndMutateIsAtomic(t *testing.T) {
 			workers.Go(func() {
 				for round := 0; round < roundCount && errs[worker] == nil; round++ {
 					var response *bigtablepb.CheckAndMutateRowResponse
-					response, errs[worker] = f.data.CheckAndMutateRow(t.Context(), parse[bigtablepb.CheckAndMutateRowRequest](
+					response, errs[worker] = f.data.CheckAndMutateRow(t.Context(), parseMessage[bigtablepb.CheckAndMutateRowRequest](
 						`table_name: %q row_key: "k1" predicate_filter { value_regex_filter: "%d:.*" } false_mutations %s`,
 						tableName, round, formatSetCell(fmt.Sprint(round, ":", worker))))
 					if !response.GetPredicateMatched() {

@@ -95,14 +95,14 @@ func (f *fixture) findOwner(key string) string {
 }
 
 func (s stubs) createTable(t testing.TB) {
-	_, err := s.admin.CreateTable(t.Context(), parse[adminpb.CreateTableRequest](`parent: %q table_id: %q
+	_, err := s.admin.CreateTable(t.Context(), parseMessage[adminpb.CreateTableRequest](`parent: %q table_id: %q
 		table { column_families { key: "a" value {} } column_families { key: "b" value {} } }
 		initial_splits { key: "k3" } initial_splits { key: "k6" }`, instanceName, tableID))
 	require.NoError(t, err)
 }
 
-// parse returns the message with the given text format.
-func parse[Message any, Pointer interface {
+// parseMessage returns the message with the given text format.
+func parseMessage[Message any, Pointer interface {
 	*Message
 	proto.Message
 }](format string, arguments ...any) Pointer {
@@ -114,7 +114,7 @@ func parse[Message any, Pointer interface {
 }
 
 func (s stubs) mutateRow(ctx context.Context, key, fields string) error {
-	_, err := s.data.MutateRow(ctx, parse[bigtablepb.MutateRowRequest](`table_name: %q row_key: %q %s`, tableName, key, fields))
+	_, err := s.data.MutateRow(ctx, parseMessage[bigtablepb.MutateRowRequest](`table_name: %q row_key: %q %s`, tableName, key, fields))
 	return err
 }
 
@@ -185,7 +185,7 @@ func decodeCells(responses []*bigtablepb.ReadRowsResponse) (committed []readCell
 
 // readValues returns the values that a request in text format reads.
 func (s stubs) readValues(t testing.TB, fields string) (values []string) {
-	cells, err := s.readCells(t.Context(), parse[bigtablepb.ReadRowsRequest]("%s", fields))
+	cells, err := s.readCells(t.Context(), parseMessage[bigtablepb.ReadRowsRequest]("%s", fields))
 	require.NoError(t, err)
 	for _, cell := range cells {
 		values = append(values, cell.value)

@@ -16,7 +16,7 @@ import (
 // maxReplyTime bounds the part of a call's timeout that is kept for its reply.
 const maxReplyTime = 500 * time.Millisecond
 
-// reserveReplyTime moves the deadline of ctx forward by up to a fifth. A write
+// reserveReplyTime shortens the timeout of ctx by up to a fifth. A write
 // then reports an unknown outcome before the caller's own timer reports
 // DeadlineExceeded, which clients retry.
 func reserveReplyTime(ctx context.Context) (context.Context, context.CancelFunc) {

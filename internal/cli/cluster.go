@@ -27,7 +27,7 @@ func newClusterCommand() *cobra.Command {
 
 	type cluster = *localcluster.Cluster
 	relay := &cobra.Command{Use: "relay", Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
-		loaded, err := localcluster.Load(f.directory)
+		loaded, err := localcluster.LoadCluster(f.directory)
 		if err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func newClusterCommand() *cobra.Command {
 	command.AddCommand(
 		f.newUpCommand(),
 		f.newSubcommand("down", "Stop every node", 0,
-			func(ctx context.Context, c cluster, _ []string) error { return c.Down(ctx) }),
+			func(ctx context.Context, c cluster, _ []string) error { return c.StopAll(ctx) }),
 		f.newSubcommand("start-node NAME", "Start a stopped node again", 1,
 			func(ctx context.Context, c cluster, names []string) error { return c.StartNode(ctx, names[0]) }),
 		f.newSubcommand("stop-node NAME", "Stop one node cleanly", 1,
@@ -50,9 +50,9 @@ func newClusterCommand() *cobra.Command {
 				return err
 			}),
 		f.newSubcommand("isolate NAME", "Cut a node off from all other nodes; clients still reach it", 1,
-			func(ctx context.Context, c cluster, names []string) error { return c.Isolate(ctx, names...) }),
+			func(ctx context.Context, c cluster, names []string) error { return c.IsolateNodes(ctx, names...) }),
 		f.newSubcommand("heal", "End all cuts", 0,
-			func(ctx context.Context, c cluster, _ []string) error { return c.Heal(ctx) }),
+			func(ctx context.Context, c cluster, _ []string) error { return c.RemoveCuts(ctx) }),
 		relay,
 	)
 	return command
@@ -64,7 +64,7 @@ func (f *clusterFlags) newSubcommand(
 	return &cobra.Command{
 		Use: use, Short: short, Args: requireArguments(argumentCount, argumentCount),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := localcluster.Load(f.directory)
+			cluster, err := localcluster.LoadCluster(f.directory)
 			if err != nil {
 				return err
 			}
@@ -86,7 +86,7 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 			defer cancel()
 			options.Directory, options.Relay = f.directory, !direct
-			cluster, err := localcluster.Up(ctx, options)
+			cluster, err := localcluster.StartCluster(ctx, options)
 			if err != nil {
 				return err
 			}

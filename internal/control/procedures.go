@@ -46,12 +46,12 @@ var (
 	GetServerReport = rpc.Procedure[*pb.ServerReportRequest, *pb.ServerReport]{Method: 48}
 	// PrepareRegions is a hint to replay or warm regions before their assignment.
 	PrepareRegions = rpc.Procedure[*pb.PrepareRegionsRequest, *pb.Empty]{Method: 49}
-	// TransferRegion returns when the move is committed.
-	TransferRegion = rpc.Procedure[*pb.TransferRegionRequest, *pb.Empty]{Method: 50}
-	// DivideRegion returns when the split is committed.
-	DivideRegion = rpc.Procedure[*pb.DivideRegionRequest, *pb.Empty]{Method: 51}
-	// JoinRegions returns when the merge is committed.
-	JoinRegions = rpc.Procedure[*pb.JoinRegionsRequest, *pb.Empty]{Method: 52}
+	// MoveRegion returns when the move is committed.
+	MoveRegion = rpc.Procedure[*pb.MoveRegionRequest, *pb.Empty]{Method: 50}
+	// SplitRegion returns when the split is committed.
+	SplitRegion = rpc.Procedure[*pb.SplitRegionRequest, *pb.Empty]{Method: 51}
+	// MergeRegions returns when the merge is committed.
+	MergeRegions = rpc.Procedure[*pb.MergeRegionsRequest, *pb.Empty]{Method: 52}
 	// MaintainRegions returns when the regions are flushed or compacted.
 	MaintainRegions = rpc.Procedure[*pb.MaintainRegionsRequest, *pb.Empty]{Method: 53}
 )

@@ -117,7 +117,7 @@ func (l *leader) executeSplit(ctx context.Context, request *pb.AdminRequest, key
 		if err != nil || bytes.Equal(region.Route.StartKey, key) {
 			return err
 		}
-		return l.splitRegion(ctx, region.Route, &pb.DivideRegionRequest{SplitKey: key}, "requested by an operator")
+		return l.splitRegion(ctx, region.Route, &pb.SplitRegionRequest{SplitKey: key}, "requested by an operator")
 	})
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func (l *leader) executeBalancePlan(planner *planner, plan balancePlan, splitFai
 			reason = "it is hot"
 		}
 		stepsByServer[route.ServerId] = append(stepsByServer[route.ServerId], step{route.RegionId, func() error {
-			err := l.splitRegion(l.ctx, route, &pb.DivideRegionRequest{ByLoad: split.byLoad}, reason)
+			err := l.splitRegion(l.ctx, route, &pb.SplitRegionRequest{ByLoad: split.byLoad}, reason)
 			if rpc.GetCode(err) == rpc.CodeInvalid {
 				l.runLocked(func() { splitFailureTimes[route.RegionId] = time.Now() })
 				return nil

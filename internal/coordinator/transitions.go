@@ -61,14 +61,14 @@ func (l *leader) runTransition(ctx context.Context, started transition, routes [
 // moveRegion makes one attempt to move region to target.
 func (l *leader) moveRegion(ctx context.Context, planner *planner, region metastore.Region, target *pb.Server, reason string) error {
 	route := region.Route
-	request := &pb.TransferRegionRequest{
+	request := &pb.MoveRegionRequest{
 		Region:           newTarget(route),
 		TargetServerId:   target.Id,
 		ReplicaServerIds: planner.selectCopyset(target.Id, region.Manifest.ReplicaServerIds, route.RegionId),
 	}
 	started := transition{description: "moving to " + target.Name, targetID: target.Id}
 	return l.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, route.Incarnation, control.TransferRegion.Call, request); err != nil {
+		if _, err := callServer(ctx, l, route.Incarnation, control.MoveRegion.Call, request); err != nil {
 			return err
 		}
 		l.counters.moves.Add(1)
@@ -78,10 +78,10 @@ func (l *leader) moveRegion(ctx context.Context, planner *planner, region metast
 }
 
 // splitRegion makes one attempt to split a region. It sets request.Region.
-func (l *leader) splitRegion(ctx context.Context, route *pb.Route, request *pb.DivideRegionRequest, reason string) error {
+func (l *leader) splitRegion(ctx context.Context, route *pb.Route, request *pb.SplitRegionRequest, reason string) error {
 	request.Region = newTarget(route)
 	return l.runTransition(ctx, transition{description: "splitting"}, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, route.Incarnation, control.DivideRegion.Call, request); err != nil {
+		if _, err := callServer(ctx, l, route.Incarnation, control.SplitRegion.Call, request); err != nil {
 			return err
 		}
 		l.counters.splits.Add(1)
@@ -92,9 +92,9 @@ func (l *leader) splitRegion(ctx context.Context, route *pb.Route, request *pb.D
 
 // mergeRegions makes one attempt to merge two adjacent regions of one owner.
 func (l *leader) mergeRegions(ctx context.Context, left, right *pb.Route) error {
-	request := &pb.JoinRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
+	request := &pb.MergeRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
 	return l.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, left.Incarnation, control.JoinRegions.Call, request); err != nil {
+		if _, err := callServer(ctx, l, left.Incarnation, control.MergeRegions.Call, request); err != nil {
 			return err
 		}
 		l.counters.merges.Add(1)

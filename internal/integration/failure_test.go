@@ -15,8 +15,8 @@ func TestKillingEveryProcessLosesNoAcknowledgedWrite(t *testing.T) {
 	load := f.startLoad()
 	require.NoError(t, f.table.FlushRegion(t.Context(), formatKey(0, 0)))
 	load.waitForProgress()
-	require.NoError(t, f.Kill())
-	load.stop()
+	require.NoError(t, f.KillAll())
+	load.stopWriters()
 	f.restartAll()
 	load.requireAcknowledgedRows()
 }
@@ -24,8 +24,8 @@ func TestKillingEveryProcessLosesNoAcknowledgedWrite(t *testing.T) {
 func TestCleanShutdownKeepsEveryWrite(t *testing.T) {
 	f := newFixture(t, localcluster.Options{ServerCount: 3, TLS: true})
 	load := f.startLoad()
-	load.stop()
-	require.NoError(t, f.Down(t.Context()))
+	load.stopWriters()
+	require.NoError(t, f.StopAll(t.Context()))
 	f.restartAll()
 	load.requireAcknowledgedRows()
 }
@@ -43,7 +43,7 @@ func TestServerLossAndEmptyDisksFailNoRequest(t *testing.T) {
 		require.NoError(t, f.StartNode(t.Context(), name))
 		f.waitUntilReplicated(4)
 	}
-	load.stop()
+	load.stopWriters()
 	load.requireAcknowledgedRows()
 }
 
@@ -56,7 +56,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 		f.waitUntilReplicated(4)
 		load.waitForProgress()
 	}
-	load.stop()
+	load.stopWriters()
 	load.requireAcknowledgedRows()
 }
 
@@ -73,7 +73,7 @@ func TestFormerOwnerAnswersNothingStale(t *testing.T) {
 		wake func(owner string) error
 	}{
 		{"pause", f.PauseNode, f.ResumeNode},
-		{"isolate", func(owner string) error { return f.Isolate(t.Context(), owner) }, func(string) error { return nil }},
+		{"isolate", func(owner string) error { return f.IsolateNodes(t.Context(), owner) }, func(string) error { return nil }},
 	}
 	for index, testCase := range testCases {
 		key := formatKey(index, 0)
@@ -93,7 +93,7 @@ func TestFormerOwnerAnswersNothingStale(t *testing.T) {
 		require.NoError(t, err, testCase.name)
 		require.Equal(t, "new", string(row.GetValue(family, "v")), testCase.name)
 
-		require.NoError(t, f.Heal(t.Context()))
+		require.NoError(t, f.RemoveCuts(t.Context()))
 		f.waitUntilReplicated(4)
 	}
 }
@@ -117,6 +117,6 @@ func TestMoveSplitAndMergeFailNoRequest(t *testing.T) {
 	for _, region := range regions {
 		require.NotEqual(t, "server-1", region.Server)
 	}
-	load.stop()
+	load.stopWriters()
 	load.requireAcknowledgedRows()
 }

@@ -140,8 +140,8 @@ func (l *load) waitForProgress() {
 	}
 }
 
-// stop requires that no request failed.
-func (l *load) stop() {
+// stopWriters requires that no request failed.
+func (l *load) stopWriters() {
 	l.cancel()
 	l.group.Wait()
 	require.NoError(l.fixture.t, errors.Join(l.errs[:]...))

@@ -18,7 +18,7 @@ import (
 	"syscall"
 )
 
-// Options describe a cluster. When Up restarts a cluster, it keeps the stored
+// Options describe a cluster. When StartCluster restarts one, it keeps the stored
 // options, except Executable and Detach.
 type Options struct {
 	Directory string `json:"-"`
@@ -53,9 +53,9 @@ type Cluster struct {
 	children map[string][]*child
 }
 
-// Up creates the cluster, or restarts the one in options.Directory. It returns
+// StartCluster creates the cluster, or restarts the one in options.Directory. It returns
 // when every server is live and every region is open.
-func Up(ctx context.Context, options Options) (*Cluster, error) {
+func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 	cluster, err := newCluster(options)
 	if err != nil {
 		return nil, err
@@ -70,15 +70,15 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	cluster.description.Store(existing)
 	if err := cluster.startAll(ctx); err != nil {
 		if !existing.Bootstrapped || !options.Detach {
-			err = errors.Join(err, cluster.Kill())
+			err = errors.Join(err, cluster.KillAll())
 		}
 		return nil, err
 	}
 	return cluster, nil
 }
 
-// Load returns the cluster in directory. Processes that it starts are detached.
-func Load(directory string) (*Cluster, error) {
+// LoadCluster returns the cluster in directory. Processes that it starts are detached.
+func LoadCluster(directory string) (*Cluster, error) {
 	cluster, err := newCluster(Options{Directory: directory, Detach: true})
 	if err != nil {
 		return nil, err
@@ -163,18 +163,18 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	return c.waitUntilAvailable(ctx)
 }
 
-// Down stops the cluster cleanly: the servers first, because they need the
+// StopAll stops the cluster cleanly: the servers first, because they need the
 // coordinators to close their logs. It kills what still runs when ctx ends.
-func (c *Cluster) Down(ctx context.Context) error {
-	return c.stopAll(ctx, syscall.SIGTERM)
+func (c *Cluster) StopAll(ctx context.Context) error {
+	return c.stopProcesses(ctx, syscall.SIGTERM)
 }
 
-// Kill sends SIGKILL to every process of the cluster.
-func (c *Cluster) Kill() error {
-	return c.stopAll(context.Background(), syscall.SIGKILL)
+// KillAll sends SIGKILL to every process of the cluster.
+func (c *Cluster) KillAll() error {
+	return c.stopProcesses(context.Background(), syscall.SIGKILL)
 }
 
-func (c *Cluster) stopAll(ctx context.Context, signal syscall.Signal) error {
+func (c *Cluster) stopProcesses(ctx context.Context, signal syscall.Signal) error {
 	current := c.description.Load()
 	return errors.Join(
 		c.stopNodes(ctx, signal, listNames(current.listNodes(RoleServer))...),

@@ -11,8 +11,8 @@ import (
 // Cut withholds the traffic that the node From sends to the node To.
 type Cut = relay.Cut
 
-// Isolate cuts each named node off from all other nodes. Clients still reach it.
-func (c *Cluster) Isolate(ctx context.Context, names ...string) error {
+// IsolateNodes cuts each named node off from all other nodes. Clients still reach it.
+func (c *Cluster) IsolateNodes(ctx context.Context, names ...string) error {
 	var cuts []Cut
 	for _, name := range names {
 		for _, other := range c.ListNodes() {
@@ -21,11 +21,11 @@ func (c *Cluster) Isolate(ctx context.Context, names ...string) error {
 			}
 		}
 	}
-	return c.Partition(ctx, cuts)
+	return c.AddCuts(ctx, cuts)
 }
 
-// Partition adds cuts to those in force.
-func (c *Cluster) Partition(ctx context.Context, cuts []Cut) error {
+// AddCuts adds cuts to those in force.
+func (c *Cluster) AddCuts(ctx context.Context, cuts []Cut) error {
 	for _, cut := range cuts {
 		for _, name := range []string{cut.From, cut.To} {
 			if _, err := c.GetNode(name); err != nil {
@@ -36,8 +36,8 @@ func (c *Cluster) Partition(ctx context.Context, cuts []Cut) error {
 	return c.sendToRelay(ctx, relay.Update{AddCuts: cuts})
 }
 
-// Heal removes all cuts.
-func (c *Cluster) Heal(ctx context.Context) error {
+// RemoveCuts removes all cuts.
+func (c *Cluster) RemoveCuts(ctx context.Context) error {
 	return c.sendToRelay(ctx, relay.Update{Heal: true})
 }
 

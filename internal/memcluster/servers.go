@@ -75,7 +75,7 @@ func (c *Cluster) AwaitServer(name string) error {
 
 // StopServer shuts a server down cleanly and returns the result of its Close.
 func (c *Cluster) StopServer(name string) error {
-	return c.removeProcess(name).stop()
+	return c.removeProcess(name).stopServer()
 }
 
 // KillServer ends a server's process; its disk keeps even unsynced data. For a
@@ -84,7 +84,7 @@ func (c *Cluster) KillServer(name string) {
 	c.Fabric.CrashHost(name)
 	c.Disks[name] = c.Disks[name].Kill()
 	killed := c.removeProcess(name)
-	c.killed.Go(func() { _ = killed.stop() }) // Without network and disk, it has no effect.
+	c.killed.Go(func() { _ = killed.stopServer() }) // Without network and disk, it has no effect.
 }
 
 func (c *Cluster) removeProcess(name string) *process {
@@ -93,7 +93,7 @@ func (c *Cluster) removeProcess(name string) *process {
 	return c.processes[name]
 }
 
-func (p *process) stop() error {
+func (p *process) stopServer() error {
 	p.cancelStart()
 	<-p.started
 	if p.server == nil {

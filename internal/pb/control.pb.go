@@ -212,8 +212,8 @@ func (x *PrepareRegionsRequest) GetWarmOnly() bool {
 	return false
 }
 
-// TransferRegionRequest asks the owner to hand a region to another server.
-type TransferRegionRequest struct {
+// MoveRegionRequest asks the owner to hand a region to another server.
+type MoveRegionRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Region         *RegionTarget          `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	TargetServerId uint64                 `protobuf:"varint,2,opt,name=target_server_id,json=targetServerId,proto3" json:"target_server_id,omitempty"`
@@ -223,20 +223,20 @@ type TransferRegionRequest struct {
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *TransferRegionRequest) Reset() {
-	*x = TransferRegionRequest{}
+func (x *MoveRegionRequest) Reset() {
+	*x = MoveRegionRequest{}
 	mi := &file_regiondb_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TransferRegionRequest) String() string {
+func (x *MoveRegionRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TransferRegionRequest) ProtoMessage() {}
+func (*MoveRegionRequest) ProtoMessage() {}
 
-func (x *TransferRegionRequest) ProtoReflect() protoreflect.Message {
+func (x *MoveRegionRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -248,34 +248,34 @@ func (x *TransferRegionRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TransferRegionRequest.ProtoReflect.Descriptor instead.
-func (*TransferRegionRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use MoveRegionRequest.ProtoReflect.Descriptor instead.
+func (*MoveRegionRequest) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *TransferRegionRequest) GetRegion() *RegionTarget {
+func (x *MoveRegionRequest) GetRegion() *RegionTarget {
 	if x != nil {
 		return x.Region
 	}
 	return nil
 }
 
-func (x *TransferRegionRequest) GetTargetServerId() uint64 {
+func (x *MoveRegionRequest) GetTargetServerId() uint64 {
 	if x != nil {
 		return x.TargetServerId
 	}
 	return 0
 }
 
-func (x *TransferRegionRequest) GetReplicaServerIds() []uint64 {
+func (x *MoveRegionRequest) GetReplicaServerIds() []uint64 {
 	if x != nil {
 		return x.ReplicaServerIds
 	}
 	return nil
 }
 
-// DivideRegionRequest asks the owner to split a region.
-type DivideRegionRequest struct {
+// SplitRegionRequest asks the owner to split a region.
+type SplitRegionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region *RegionTarget          `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// Empty lets the owner choose the key that halves the data, or the load.
@@ -285,20 +285,20 @@ type DivideRegionRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DivideRegionRequest) Reset() {
-	*x = DivideRegionRequest{}
+func (x *SplitRegionRequest) Reset() {
+	*x = SplitRegionRequest{}
 	mi := &file_regiondb_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DivideRegionRequest) String() string {
+func (x *SplitRegionRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DivideRegionRequest) ProtoMessage() {}
+func (*SplitRegionRequest) ProtoMessage() {}
 
-func (x *DivideRegionRequest) ProtoReflect() protoreflect.Message {
+func (x *SplitRegionRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -310,34 +310,34 @@ func (x *DivideRegionRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DivideRegionRequest.ProtoReflect.Descriptor instead.
-func (*DivideRegionRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SplitRegionRequest.ProtoReflect.Descriptor instead.
+func (*SplitRegionRequest) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *DivideRegionRequest) GetRegion() *RegionTarget {
+func (x *SplitRegionRequest) GetRegion() *RegionTarget {
 	if x != nil {
 		return x.Region
 	}
 	return nil
 }
 
-func (x *DivideRegionRequest) GetSplitKey() []byte {
+func (x *SplitRegionRequest) GetSplitKey() []byte {
 	if x != nil {
 		return x.SplitKey
 	}
 	return nil
 }
 
-func (x *DivideRegionRequest) GetByLoad() bool {
+func (x *SplitRegionRequest) GetByLoad() bool {
 	if x != nil {
 		return x.ByLoad
 	}
 	return false
 }
 
-// JoinRegionsRequest asks the owner of two adjacent regions to merge them.
-type JoinRegionsRequest struct {
+// MergeRegionsRequest asks the owner of two adjacent regions to merge them.
+type MergeRegionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Left          *RegionTarget          `protobuf:"bytes,1,opt,name=left,proto3" json:"left,omitempty"`
 	Right         *RegionTarget          `protobuf:"bytes,2,opt,name=right,proto3" json:"right,omitempty"`
@@ -345,20 +345,20 @@ type JoinRegionsRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *JoinRegionsRequest) Reset() {
-	*x = JoinRegionsRequest{}
+func (x *MergeRegionsRequest) Reset() {
+	*x = MergeRegionsRequest{}
 	mi := &file_regiondb_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *JoinRegionsRequest) String() string {
+func (x *MergeRegionsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*JoinRegionsRequest) ProtoMessage() {}
+func (*MergeRegionsRequest) ProtoMessage() {}
 
-func (x *JoinRegionsRequest) ProtoReflect() protoreflect.Message {
+func (x *MergeRegionsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -370,19 +370,19 @@ func (x *JoinRegionsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use JoinRegionsRequest.ProtoReflect.Descriptor instead.
-func (*JoinRegionsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use MergeRegionsRequest.ProtoReflect.Descriptor instead.
+func (*MergeRegionsRequest) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *JoinRegionsRequest) GetLeft() *RegionTarget {
+func (x *MergeRegionsRequest) GetLeft() *RegionTarget {
 	if x != nil {
 		return x.Left
 	}
 	return nil
 }
 
-func (x *JoinRegionsRequest) GetRight() *RegionTarget {
+func (x *MergeRegionsRequest) GetRight() *RegionTarget {
 	if x != nil {
 		return x.Right
 	}
@@ -816,16 +816,16 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"`\n" +
 	"\x15PrepareRegionsRequest\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x12\x1b\n" +
-	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\"\xa2\x01\n" +
-	"\x15TransferRegionRequest\x121\n" +
+	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\"\x9e\x01\n" +
+	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
-	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\"~\n" +
-	"\x13DivideRegionRequest\x121\n" +
+	"\x12replica_server_ids\x18\x03 \x03(\x04R\x10replicaServerIds\"}\n" +
+	"\x12SplitRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12\x1b\n" +
 	"\tsplit_key\x18\x02 \x01(\fR\bsplitKey\x12\x17\n" +
-	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"t\n" +
-	"\x12JoinRegionsRequest\x12-\n" +
+	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"u\n" +
+	"\x13MergeRegionsRequest\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x04left\x12/\n" +
 	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"g\n" +
 	"\x16MaintainRegionsRequest\x123\n" +
@@ -887,9 +887,9 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	(*PollCatalogRequest)(nil),         // 1: regiondb.v1.PollCatalogRequest
 	(*RegionTarget)(nil),               // 2: regiondb.v1.RegionTarget
 	(*PrepareRegionsRequest)(nil),      // 3: regiondb.v1.PrepareRegionsRequest
-	(*TransferRegionRequest)(nil),      // 4: regiondb.v1.TransferRegionRequest
-	(*DivideRegionRequest)(nil),        // 5: regiondb.v1.DivideRegionRequest
-	(*JoinRegionsRequest)(nil),         // 6: regiondb.v1.JoinRegionsRequest
+	(*MoveRegionRequest)(nil),          // 4: regiondb.v1.MoveRegionRequest
+	(*SplitRegionRequest)(nil),         // 5: regiondb.v1.SplitRegionRequest
+	(*MergeRegionsRequest)(nil),        // 6: regiondb.v1.MergeRegionsRequest
 	(*MaintainRegionsRequest)(nil),     // 7: regiondb.v1.MaintainRegionsRequest
 	(*RegionReport)(nil),               // 8: regiondb.v1.RegionReport
 	(*ServerReportRequest)(nil),        // 9: regiondb.v1.ServerReportRequest
@@ -902,10 +902,10 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
 	14, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
-	2,  // 1: regiondb.v1.TransferRegionRequest.region:type_name -> regiondb.v1.RegionTarget
-	2,  // 2: regiondb.v1.DivideRegionRequest.region:type_name -> regiondb.v1.RegionTarget
-	2,  // 3: regiondb.v1.JoinRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
-	2,  // 4: regiondb.v1.JoinRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
+	2,  // 1: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
+	2,  // 2: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
+	2,  // 3: regiondb.v1.MergeRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
+	2,  // 4: regiondb.v1.MergeRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
 	2,  // 5: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
 	2,  // 6: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
 	8,  // 7: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport

@@ -18,9 +18,9 @@ const maintenanceConcurrency = 8
 func (s *Server) registerControlHandlers(port *rpc.Server) {
 	control.GetServerReport.Handle(port, s.getReport)
 	control.PrepareRegions.Handle(port, s.prepareRegions)
-	control.TransferRegion.Handle(port, s.transferRegion)
-	control.DivideRegion.Handle(port, s.divideRegion)
-	control.JoinRegions.Handle(port, s.joinRegions)
+	control.MoveRegion.Handle(port, s.moveRegion)
+	control.SplitRegion.Handle(port, s.splitRegion)
+	control.MergeRegions.Handle(port, s.mergeRegions)
 	control.MaintainRegions.Handle(port, s.maintainRegions)
 }
 

@@ -23,9 +23,9 @@ const (
 	quiesceTimeout = 10 * time.Second
 )
 
-// transferRegion moves a region: it copies the files and warms the target while
+// moveRegion moves a region: it copies the files and warms the target while
 // it serves, and then hands the region over.
-func (s *Server) transferRegion(ctx context.Context, request *pb.TransferRegionRequest) (*pb.Empty, error) {
+func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) (*pb.Empty, error) {
 	target := s.directory.GetServer(request.TargetServerId)
 	if !target.GetLive() {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "move to server %d: it is not live", request.TargetServerId)
@@ -65,8 +65,8 @@ func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Ro
 	return nil
 }
 
-// divideRegion splits a region into two that share its files.
-func (s *Server) divideRegion(ctx context.Context, request *pb.DivideRegionRequest) (*pb.Empty, error) {
+// splitRegion splits a region into two that share its files.
+func (s *Server) splitRegion(ctx context.Context, request *pb.SplitRegionRequest) (*pb.Empty, error) {
 	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) (err error) {
 		parent, key := regions[0], request.SplitKey
 		if len(key) == 0 {
@@ -92,8 +92,8 @@ func (s *Server) divideRegion(ctx context.Context, request *pb.DivideRegionReque
 	})
 }
 
-// joinRegions merges two adjacent regions of this server.
-func (s *Server) joinRegions(ctx context.Context, request *pb.JoinRegionsRequest) (*pb.Empty, error) {
+// mergeRegions merges two adjacent regions of this server.
+func (s *Server) mergeRegions(ctx context.Context, request *pb.MergeRegionsRequest) (*pb.Empty, error) {
 	return s.runTransition([]*pb.RegionTarget{request.Left, request.Right}, func(regions []*ownedRegion) error {
 		left, right := regions[0].route, regions[1].route
 		if left.TableId != right.TableId || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey) {

@@ -92,7 +92,7 @@ func Run(t *testing.T, seed uint64, logOutput io.Writer) (recorded *history.Hist
 			s.checkRepair()
 		}
 	})
-	for _, violation := range checker.Check(recorded, checker.Options{}).Violations {
+	for _, violation := range checker.CheckHistory(recorded, checker.Options{}).Violations {
 		t.Errorf("%s: %s", violation.Promise, violation.Message)
 	}
 	return recorded

@@ -84,7 +84,7 @@ func runOnExistingCluster(ctx context.Context, options Options) (*Report, error)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	report, err := buildReport(recorded, checker.Check(recorded, checker.Options{}), options)
+	report, err := buildReport(recorded, checker.CheckHistory(recorded, checker.Options{}), options)
 	if err == nil && report.ViolationCount == 0 {
 		ctx, cancel := context.WithTimeout(ctx, dropTimeout)
 		defer cancel()
@@ -98,7 +98,7 @@ func runOnExistingCluster(ctx context.Context, options Options) (*Report, error)
 func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 	startCtx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	cluster, err := localcluster.Up(startCtx, localcluster.Options{
+	cluster, err := localcluster.StartCluster(startCtx, localcluster.Options{
 		Directory: options.Directory, Executable: options.Executable,
 		ServerCount: serverCount, MemoryMiB: serverMemoryMiB, Relay: true, ClockFaults: true,
 	})
@@ -106,7 +106,7 @@ func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	recorded, violations, err := runEpisodes(ctx, cluster, options)
-	if err = errors.Join(err, ctx.Err(), cluster.Kill()); err != nil {
+	if err = errors.Join(err, ctx.Err(), cluster.KillAll()); err != nil {
 		return nil, err
 	}
 	for _, node := range cluster.ListNodes() {
@@ -118,7 +118,7 @@ func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 			violations = append(violations, checker.Violation{Promise: checker.PromiseNoError, Message: fmt.Sprintf("%s logged %q", node.Name, line)})
 		}
 	}
-	result := checker.Check(recorded, checker.Options{MaxUnavailable: fault.MaxUnavailable})
+	result := checker.CheckHistory(recorded, checker.Options{MaxUnavailable: fault.MaxUnavailable})
 	result.Violations = append(violations, result.Violations...)
 	return buildReport(recorded, result, options)
 }

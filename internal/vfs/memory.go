@@ -82,7 +82,7 @@ func (m *Memory) Clone() *Memory {
 	cloneEntries := func(target, source map[string]*inode) {
 		for path, node := range source {
 			if inodes[node] == nil {
-				inodes[node] = node.clone()
+				inodes[node] = node.cloneContents()
 			}
 			target[path] = inodes[node]
 		}
@@ -115,7 +115,7 @@ func (m *Memory) Crash(random *rand.Rand) *Memory {
 			node = next.files[path]
 		}
 		if node != nil {
-			files[path] = node.clone()
+			files[path] = node.cloneContents()
 			files[path].discardUnsynced(survives)
 		}
 	}
@@ -165,7 +165,7 @@ func (m *Memory) CreateFile(path string) (file File, err error) {
 		if m.files[path] == nil {
 			m.files[path] = &inode{}
 		}
-		m.files[path].resize(0)
+		m.files[path].setSize(0)
 		file = &memoryFile{disk: m, path: path, node: m.files[path]}
 		return nil
 	})

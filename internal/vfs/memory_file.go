@@ -20,7 +20,7 @@ type inode struct {
 	syncedSectors map[int][]byte
 }
 
-func (n *inode) clone() *inode {
+func (n *inode) cloneContents() *inode {
 	return &inode{slices.Clone(n.data), n.syncedSize, maps.Clone(n.syncedSectors)}
 }
 
@@ -36,7 +36,7 @@ func (n *inode) saveSectors(start, end int) {
 	}
 }
 
-func (n *inode) resize(size int) {
+func (n *inode) setSize(size int) {
 	if size > len(n.data) {
 		n.data = append(n.data, make([]byte, size-len(n.data))...)
 		return
@@ -53,7 +53,7 @@ func (n *inode) markSynced() {
 // returns true for it.
 func (n *inode) discardUnsynced(survives func() bool) {
 	if !survives() {
-		n.resize(n.syncedSize)
+		n.setSize(n.syncedSize)
 	}
 	for offset := 0; offset < len(n.data); offset += sectorBytes {
 		sector := n.data[offset:min(offset+sectorBytes, len(n.data))]
@@ -101,7 +101,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 			return syscall.ENOSPC
 		}
 		f.node.saveSectors(int(offset), end)
-		f.node.resize(max(end, len(f.node.data)))
+		f.node.setSize(max(end, len(f.node.data)))
 		count = copy(f.node.data[offset:], data)
 		return nil
 	})
@@ -123,7 +123,7 @@ func (f *memoryFile) Sync() error {
 
 func (f *memoryFile) Truncate(sizeBytes int64) error {
 	return f.runOperation(OperationWrite, func() error {
-		f.node.resize(int(sizeBytes))
+		f.node.setSize(int(sizeBytes))
 		return nil
 	})
 }

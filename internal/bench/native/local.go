@@ -42,7 +42,7 @@ func StartLocal(ctx context.Context, w *workload.Workload, options localcluster.
 		return nil, fmt.Errorf("directory %s is not empty", options.Directory)
 	}
 	c.options = options
-	if c.processes, err = localcluster.Up(ctx, options); err == nil {
+	if c.processes, err = localcluster.StartCluster(ctx, options); err == nil {
 		c.Cluster, err = Attach(ctx, Target{Seeds: c.processes.GetSeeds(), CertificateDirectory: c.processes.GetCertificateDirectory()})
 	}
 	if err != nil {
@@ -57,7 +57,7 @@ func (c *LocalCluster) Close() (err error) {
 		c.admin.Close()
 	}
 	if c.processes != nil {
-		err = c.processes.Kill()
+		err = c.processes.KillAll()
 	}
 	if c.isTemporary {
 		err = errors.Join(err, os.RemoveAll(c.options.Directory))
@@ -112,7 +112,7 @@ func (c *LocalCluster) Isolate(ctx context.Context, name string) error {
 	c.isolationMutex.Lock()
 	defer c.isolationMutex.Unlock()
 	c.isolatedNodes[name] = true
-	return c.processes.Isolate(ctx, name)
+	return c.processes.IsolateNodes(ctx, name)
 }
 
 // Heal implements driver.Nodes. The relay can only remove all cuts, so those of
@@ -121,10 +121,10 @@ func (c *LocalCluster) Heal(ctx context.Context, name string) error {
 	c.isolationMutex.Lock()
 	defer c.isolationMutex.Unlock()
 	delete(c.isolatedNodes, name)
-	if err := c.processes.Heal(ctx); err != nil {
+	if err := c.processes.RemoveCuts(ctx); err != nil {
 		return err
 	}
-	return c.processes.Isolate(ctx, slices.Collect(maps.Keys(c.isolatedNodes))...)
+	return c.processes.IsolateNodes(ctx, slices.Collect(maps.Keys(c.isolatedNodes))...)
 }
 
 // AddServer implements driver.Nodes.

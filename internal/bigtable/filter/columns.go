@@ -31,8 +31,8 @@ func selectFamily(family string, qualifiers client.Range) columnSet {
 	return columnSet{{family, qualifiers}}
 }
 
-// intersect returns the columns in both sets, or s and false if that is too large.
-func (s columnSet) intersect(other columnSet) (result columnSet, isExact bool) {
+// intersectColumns returns the columns in both sets, or s and false if that is too large.
+func (s columnSet) intersectColumns(other columnSet) (result columnSet, isExact bool) {
 	if len(s)*len(other) > maxSelectorCount {
 		return s, false
 	}

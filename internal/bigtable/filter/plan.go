@@ -89,7 +89,7 @@ func (c chain) findColumns() (columns columnSet, isExact bool) {
 	for _, current := range c[:min(c.countMovable()+1, len(c))] {
 		if current.kind == kindColumn || current.kind == kindOther {
 			var isIncluded bool
-			columns, isIncluded = columns.intersect(current.columns)
+			columns, isIncluded = columns.intersectColumns(current.columns)
 			isExact = isExact && isIncluded
 		}
 	}

@@ -68,9 +68,9 @@ func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Clus
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	cluster, err := localcluster.Up(ctx, options)
+	cluster, err := localcluster.StartCluster(ctx, options)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Kill()) })
+	t.Cleanup(func() { require.NoError(t, cluster.KillAll()) })
 	return cluster
 }
 

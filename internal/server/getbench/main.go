@@ -63,11 +63,11 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	if err := os.Setenv("GOMAXPROCS", o.serverProcs); err != nil {
 		return err
 	}
-	cluster, err := localcluster.Up(ctx, o.cluster)
+	cluster, err := localcluster.StartCluster(ctx, o.cluster)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, cluster.Kill()) }()
+	defer func() { err = errors.Join(err, cluster.KillAll()) }()
 	credentials, err := security.Load(cluster.GetCertificateDirectory())
 	if err != nil {
 		return err

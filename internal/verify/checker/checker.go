@@ -29,7 +29,7 @@ const (
 	PromiseUndecided = "undecided"
 )
 
-// Options configure Check.
+// Options configure CheckHistory.
 type Options struct {
 	// RowTimeout bounds the check of one row. The default is one minute.
 	RowTimeout time.Duration
@@ -50,9 +50,9 @@ type Result struct {
 	LongestUnavailable time.Duration
 }
 
-// Check checks every promise. Its timeout needs real time, so call it outside
+// CheckHistory checks every promise. Its timeout needs real time, so call it outside
 // testing/synctest.
-func Check(recorded *history.History, options Options) Result {
+func CheckHistory(recorded *history.History, options Options) Result {
 	var result Result
 	report := func(promise string, operation *history.Operation, problem string) {
 		result.Violations = append(result.Violations, Violation{promise, problem + ": " + describeOperation(operation)})

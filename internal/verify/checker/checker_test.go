@@ -118,7 +118,7 @@ func TestCheckFindsExactlyTheBrokenPromises(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			require.Equal(t, testCase.expected, listPromises(Check(buildHistory(testCase.operations), Options{})))
+			require.Equal(t, testCase.expected, listPromises(CheckHistory(buildHistory(testCase.operations), Options{})))
 		})
 	}
 }
@@ -126,16 +126,16 @@ func TestCheckFindsExactlyTheBrokenPromises(t *testing.T) {
 func TestReadMayPrecedeConcurrentWrite(t *testing.T) {
 	recorded := buildHistory(operations{newPut("a", "new"), newGet("a", newPair("old"))})
 	recorded.Operations[4].Call = recorded.Operations[3].Call
-	require.Empty(t, Check(recorded, Options{}).Violations)
+	require.Empty(t, CheckHistory(recorded, Options{}).Violations)
 }
 
 func TestLongWaitBreaksAvailability(t *testing.T) {
 	recorded := buildHistory(operations{newGet("a", newPair("old"))})
 	recorded.Operations[3].Return += 30 * time.Second
-	result := Check(recorded, Options{MaxUnavailable: 30 * time.Second})
+	result := CheckHistory(recorded, Options{MaxUnavailable: 30 * time.Second})
 	require.Equal(t, []string{PromiseAvailability}, listPromises(result))
 	require.Equal(t, 31*time.Second, result.LongestUnavailable)
-	require.Empty(t, Check(recorded, Options{}).Violations)
+	require.Empty(t, CheckHistory(recorded, Options{}).Violations)
 }
 
 func TestTimeoutIsViolation(t *testing.T) {
@@ -146,5 +146,5 @@ func TestTimeoutIsViolation(t *testing.T) {
 	}
 	recorded := buildHistory(append(tested, newGet("a", history.Row{})))
 	recorded.Operations = append(recorded.Operations[:1], recorded.Operations[3:]...)
-	require.Equal(t, []string{PromiseUndecided}, listPromises(Check(recorded, Options{RowTimeout: 50 * time.Millisecond})))
+	require.Equal(t, []string{PromiseUndecided}, listPromises(CheckHistory(recorded, Options{RowTimeout: 50 * time.Millisecond})))
 }

@@ -27,7 +27,7 @@ var rowModel = porcupine.Model{
 		if next.isRead() {
 			return next.row == current, state
 		}
-		changed, result := current.Apply(next.mutation)
+		changed, result := current.ApplyMutation(next.mutation)
 		return next.operation.Outcome == history.OutcomeUnknown || result == next.operation.Result, changed
 	},
 }
@@ -72,7 +72,7 @@ func explainRow(key string, steps []porcupine.Operation, timeout time.Duration) 
 	for _, index := range order {
 		remaining[index].Input = nil
 		if applied := steps[index].Input.(*step); !applied.isRead() {
-			state, _ = state.Apply(applied.mutation)
+			state, _ = state.ApplyMutation(applied.mutation)
 			writtenValues[applied.mutation.Value] = true
 			writes = append(writes, describeOperation(applied.operation))
 		}

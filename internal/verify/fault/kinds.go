@@ -98,7 +98,7 @@ func (i *Injector) stepClock(_ context.Context, node string) (endFunction, error
 }
 
 func (i *Injector) isolateNode(ctx context.Context, node string) (endFunction, error) {
-	return i.cluster.Heal, i.cluster.Isolate(ctx, node)
+	return i.cluster.RemoveCuts, i.cluster.IsolateNodes(ctx, node)
 }
 
 // divideNodes divides the cluster into two sides, with node on the first.
@@ -150,5 +150,5 @@ func (i *Injector) applyCuts(ctx context.Context, senders, receivers []string, i
 		}
 	}
 	i.load.RecordEvent("cuts", fmt.Sprintf("from %v to %v, symmetric=%t", senders, receivers, isSymmetric))
-	return i.cluster.Heal, i.cluster.Partition(ctx, cuts)
+	return i.cluster.RemoveCuts, i.cluster.AddCuts(ctx, cuts)
 }

@@ -15,7 +15,7 @@ type Row struct {
 // Action is the type of a mutation.
 type Action string
 
-// The actions. Row.Apply defines them.
+// The actions. Row.ApplyMutation defines them.
 const (
 	ActionPut            Action = "put"
 	ActionReplace        Action = "replace"
@@ -45,8 +45,8 @@ type Result struct {
 	List      string `json:"list,omitempty"`
 }
 
-// Apply is the sequential specification of a row.
-func (r Row) Apply(mutation Mutation) (Row, Result) {
+// ApplyMutation is the sequential specification of a row.
+func (r Row) ApplyMutation(mutation Mutation) (Row, Result) {
 	var result Result
 	switch mutation.Action {
 	case ActionPut:

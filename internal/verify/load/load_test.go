@@ -33,7 +33,7 @@ func TestLoadRecordsEveryKindOfOperationAcrossFailover(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		recorded = running.Finish(ctx)
 	})
-	result := checker.Check(recorded, checker.Options{MaxUnavailable: 30 * time.Second})
+	result := checker.CheckHistory(recorded, checker.Options{MaxUnavailable: 30 * time.Second})
 	require.Empty(t, result.Violations)
 	require.Positive(t, result.LongestUnavailable)
 

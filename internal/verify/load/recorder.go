@@ -46,7 +46,7 @@ func (r *recorder) recordOperation(operation history.Operation, err error) {
 	case operation.Kind == history.KindMutate:
 		r.recentKeys[r.writeCount%recentKeyCount] = operation.Key
 		r.writeCount++
-		changed, _ := history.Row{Register: r.registers[operation.Key]}.Apply(operation.Mutation)
+		changed, _ := history.Row{Register: r.registers[operation.Key]}.ApplyMutation(operation.Mutation)
 		r.registers[operation.Key] = changed.Register
 	case operation.Kind == history.KindGet:
 		r.registers[operation.Key] = operation.Row.Register
