@@ -29,6 +29,10 @@ A page never crosses a region, so a scan over tiny or empty regions cost one rou
 The scan's position still advances only by what a server reports. A prefetched page counts only if the position reaches exactly the key from which it was requested, so a stale boundary wastes a request and nothing else.
 The depth doubles while pages are under 64 KiB, so a scan of large regions holds no more memory than before.
 
+## Printing
+
+`regiondb scan` printed 200,000 rows of eight cells in 3.2, 3.2 and 3.7 s. Appending to the output buffer, and formatting a timestamp once for the cells that share it, gives the same bytes in 1.05, 1.16 and 1.16 s.
+
 ## Other allocations
 
 | Change | Result |

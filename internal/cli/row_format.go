@@ -30,11 +30,19 @@ func (f rowFormat) printRow(output printer, row client.Row) error {
 		}
 		return err
 	}
-	_, err := output.output.WriteString(f.formatBytes(row.Key) + "\n")
-	for _, cell := range row.Cells {
-		output.printLine("  %s:%s=%s  @%s", escapeText(string(cell.Family)), f.formatBytes(cell.Qualifier), f.formatBytes(cell.Value),
-			time.UnixMicro(cell.Timestamp).UTC().Format("2006-01-02T15:04:05.000000Z"))
+	text := append(append(output.output.AvailableBuffer(), f.formatBytes(row.Key)...), '\n')
+	var timeText []byte
+	for index, cell := range row.Cells {
+		// Formatting a time costs more than the rest of a cell, and most cells share theirs.
+		if index == 0 || cell.Timestamp != row.Cells[index-1].Timestamp {
+			timeText = time.UnixMicro(cell.Timestamp).UTC().AppendFormat(timeText[:0], "2006-01-02T15:04:05.000000Z")
+		}
+		for _, part := range [...]string{"  ", escapeText(string(cell.Family)), ":", f.formatBytes(cell.Qualifier), "=", f.formatBytes(cell.Value), "  @"} {
+			text = append(text, part...)
+		}
+		text = append(append(text, timeText...), '\n')
 	}
+	_, err := output.output.Write(text)
 	return err
 }
 
