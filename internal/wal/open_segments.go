@@ -17,6 +17,10 @@ const (
 	segmentBytes = 8 << 20
 	// suspicionTimeout is how long a failed or lagging process is avoided.
 	suspicionTimeout = 30 * time.Second
+	// removalSuspicionAge ranks a server that is being removed among the suspects.
+	// One that lagged longer ago is used first, or the removal would never end on
+	// machines whose disks all lag now and then.
+	removalSuspicionAge = 2 * time.Second
 )
 
 // openSegment is the writer's side of a pb.OpenSegment.
@@ -96,14 +100,20 @@ func (o *openSegments) updateSuspects(servers []*pb.Server, ring *placement.Ring
 	for _, server := range servers {
 		switch suspect := o.suspects[server.Id]; {
 		case !server.Live:
+		case server.State == pb.Server_STATE_REMOVING && (suspect.processID != server.ProcessId || now.Sub(suspect.since) >= removalSuspicionAge):
+			current[server.Id] = suspicion{processID: server.ProcessId}
 		case suspect.processID == server.ProcessId && now.Sub(suspect.since) < suspicionTimeout:
 			current[server.Id] = suspect
-		case server.State == pb.Server_STATE_REMOVING:
-			current[server.Id] = suspicion{processID: server.ProcessId}
 		}
 	}
+	getAge := func(serverID uint64) time.Duration {
+		if since := current[serverID].since; !since.IsZero() {
+			return now.Sub(since)
+		}
+		return removalSuspicionAge
+	}
 	avoided := slices.SortedFunc(maps.Keys(current), func(a, b uint64) int {
-		return cmp.Or(current[a].since.Compare(current[b].since), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(getAge(b), getAge(a)), cmp.Compare(a, b))
 	})
 	for len(avoided) > 0 && o.selectServers(ring, avoided) == nil {
 		delete(current, avoided[0])
