@@ -153,10 +153,10 @@ func TestCrashesLoseNoWrite(t *testing.T) {
 // members several times, also while they are in the gate.
 func (c *processCluster) injectFaults(random *rand.Rand) {
 	for range *crashRoundCount {
-		victim := random.IntN(len(c.nodes))
-		c.killProcesses(victim)
-		oldDirectory := c.copyDisk(victim)
-		c.startProcess(victim)
+		crashedSlot := random.IntN(len(c.nodes))
+		c.killProcesses(crashedSlot)
+		oldDirectory := c.copyDisk(crashedSlot)
+		c.startProcess(crashedSlot)
 		c.waitUntilAllServe()
 		for step := range 3 {
 			time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
@@ -169,10 +169,10 @@ func (c *processCluster) injectFaults(random *rand.Rand) {
 			}
 			c.killProcesses(slots...)
 			for _, slot := range slots {
-				if slot == victim && step == 0 {
-					c.emptyDisk(victim)
-				} else if slot == victim {
-					c.nodes[victim].directory = oldDirectory
+				if slot == crashedSlot && step == 0 {
+					c.emptyDisk(crashedSlot)
+				} else if slot == crashedSlot {
+					c.nodes[crashedSlot].directory = oldDirectory
 				}
 				c.startProcess(slot)
 			}
