@@ -33,8 +33,9 @@ import (
 )
 
 const (
-	defaultEngineBytes = 512 << 20
-	defaultMaxLogBytes = 256 << 20
+	defaultEngineBytes  = 512 << 20
+	defaultMaxLogBytes  = 256 << 20
+	joinWarningInterval = 5 * time.Second
 	// catalogPollSpacing lets a burst of changes share one delta in a large cluster.
 	catalogPollSpacing = 300 * time.Microsecond
 )
@@ -182,7 +183,7 @@ func (s *Server) connectToCoordinators() {
 // joinCluster registers the process's first incarnation.
 func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	s.logger.Info("joining the cluster", "coordinators", s.config.Coordinators)
-	clusterID, err := s.metastore.GetClusterID(ctx)
+	clusterID, err := s.waitForClusterID(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -196,6 +197,19 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	}
 	s.serverID, s.clusterID = record.Id, clusterID
 	return record, nil
+}
+
+// waitForClusterID logs the cause for as long as no coordinator answers.
+func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, joinWarningInterval)
+		clusterID, err := s.metastore.GetClusterID(attemptContext)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return clusterID, err
+		}
+		s.logger.Warn("waiting for the coordinators", "error", err)
+	}
 }
 
 func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
