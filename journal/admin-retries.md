@@ -16,7 +16,7 @@ A leader can die after it has applied a request and before it replies. The calle
 
 The first attempt stores the route that the request addressed under `admin/<request id>`; the first writer wins. That turns the request into a goal that can be pursued any number of times: this boundary is absent, this region is not on that server, this table id is gone. It costs one write per request, and the records are deleted after one to two hours of one leader's term.
 
-Creations, alterations, grants, settings and server states instead create `admin/applied/<request id>` in the same transaction as the change, on the condition that it is absent.
+Creations, alterations, grants, settings and server states instead create `admin/outcome/<request id>` in the same transaction as the change, on the condition that it is absent. A refusal is stored there too: otherwise a late attempt of the first half of "drop if it exists, then create" would drop the new table.
 
 At first they kept the last 16 request ids in the table's record, and settings and server states kept none. That covered the caller's own retries, but not an attempt that a paused server forwards after the request has completed elsewhere. [The promise check](promise-check.md) saw such an attempt lower the TTL of a new table of the same name.
 

@@ -16,8 +16,8 @@ const (
 	// requestKeyPrefix holds, by request id, the route that a request addressed
 	// at its first attempt.
 	requestKeyPrefix = "admin/"
-	// markerKeyPrefix holds, by request id, the fact that a request made its change.
-	markerKeyPrefix = requestKeyPrefix + "applied/"
+	// markerKeyPrefix holds, by request id, the pb.AdminOutcome of a request.
+	markerKeyPrefix = requestKeyPrefix + "outcome/"
 	// requestRetention is the least time for which both kinds of record are kept.
 	requestRetention = time.Hour
 )
@@ -66,6 +66,9 @@ func (l *leader) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*p
 	default:
 		err = rpc.Errorf(rpc.CodeInvalid, "admin request has no known operation")
 	}
+	if hasMarker(request) {
+		err = l.settleOutcome(ctx, request, err)
+	}
 	if err == nil {
 		err = l.tracker.mirror.Sync(ctx)
 	}
@@ -82,6 +85,38 @@ func formatMarkerKey(request *pb.AdminRequest) string {
 // requests have reversed it.
 func (l *leader) getRequestStore(request *pb.AdminRequest) *metastore.Store {
 	return l.store.WithMarker(formatMarkerKey(request))
+}
+
+// hasMarker reports whether request makes its change through getRequestStore.
+func hasMarker(request *pb.AdminRequest) bool {
+	switch request.Operation.(type) {
+	case *pb.AdminRequest_CreateTable, *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
+		*pb.AdminRequest_SetSettings, *pb.AdminRequest_SetServerState, *pb.AdminRequest_AcceptDataLoss:
+		return true
+	default:
+		return false
+	}
+}
+
+// settleOutcome stores a refusal as the request's marker, so that no other
+// attempt can apply after it. It returns the stored refusal, or else attemptErr.
+func (l *leader) settleOutcome(ctx context.Context, request *pb.AdminRequest, attemptErr error) error {
+	key := formatMarkerKey(request)
+	txn := &metastore.Txn{Reads: []string{key}}
+	if isRefusal(attemptErr) {
+		refusal := &pb.AdminOutcome{Code: uint32(rpc.GetCode(attemptErr)), Message: []byte(attemptErr.Error())}
+		txn.Conditions, txn.Puts = []*metastore.Condition{metastore.RequireRevision(key, 0)}, []*metastore.Entry{metastore.NewPut(key, refusal)}
+	} else if attemptErr != nil && ctx.Err() != nil {
+		return attemptErr
+	}
+	result, err := metastore.CommitTxn(ctx, l.config.Metastore, txn)
+	if err != nil {
+		return rpc.Errorf(rpc.CodeOutcomeUnknown, "settle the outcome of the request: %w", err)
+	}
+	if stored := (&pb.AdminOutcome{}); metastore.DecodeValue(result.Entries[0], stored) == nil && stored.Code != 0 {
+		return rpc.Errorf(rpc.Code(stored.Code), "%s", stored.Message)
+	}
+	return attemptErr
 }
 
 // resolveOnce returns what resolve returned at the first attempt of requestID,

@@ -246,12 +246,15 @@ func (l *leader) dropTable(ctx context.Context, request *pb.AdminRequest) error 
 	if err != nil {
 		return err
 	}
-	_, err = l.store.UpdateTable(ctx, resolved.TableId, func(table *pb.Table) error {
+	table, err := l.getRequestStore(request).UpdateTable(ctx, resolved.TableId, func(table *pb.Table) error {
 		table.State = pb.Table_STATE_DROPPING
 		return nil
 	})
 	if err != nil && !errors.Is(err, metastore.ErrNotFound) {
 		return err
+	}
+	if err == nil && table.State != pb.Table_STATE_DROPPING {
+		return nil // An earlier attempt was refused, which settleOutcome reports.
 	}
 	return l.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[resolved.TableId].Table == nil })
 }

@@ -99,7 +99,7 @@ func TestRepeatedRequestsApplyOnce(t *testing.T) {
 		callTwice(&pb.AdminRequest{Operation: &pb.AdminRequest_DropTable{}}, recreate)
 		requireRegionCount(2)()
 
-		require.Equal(t, 7, f.countKeys("admin/"))
+		require.Equal(t, 8, f.countKeys("admin/"))
 	})
 }
 
@@ -154,6 +154,30 @@ func TestLateAttemptsChangeNothing(t *testing.T) {
 		requireNoChange()
 		complete(newCreateRequest(3))
 		requireNoChange()
+	})
+}
+
+func TestRefusedRequestStaysRefused(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 0, func(t *testing.T, f *fixture) {
+		requireRefusal := func(request *pb.AdminRequest, expected rpc.Code) {
+			_, err := f.callAdmin(request)
+			require.Equal(t, expected, rpc.GetCode(err), "%v: %v", request, err)
+		}
+		drop := &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_DropTable{}}
+		alter := &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_AlterTable{AlterTable: &pb.AlterTable{DropFamilies: []string{family}}}}
+		create := newCreateRequest(1)
+		requireRefusal(drop, rpc.CodeNotFound)
+		requireRefusal(alter, rpc.CodeNotFound)
+		_, err := f.callAdmin(newCreateRequest(2))
+		require.NoError(t, err)
+		requireRefusal(create, rpc.CodeAlreadyExists)
+
+		requireRefusal(drop, rpc.CodeNotFound)
+		requireRefusal(alter, rpc.CodeNotFound)
+		require.Equal(t, uint64(1), f.requireAllOpen()[0].Report.SchemaVersion)
+		require.NoError(t, f.table.Drop(t.Context()))
+		requireRefusal(create, rpc.CodeAlreadyExists)
+		require.Zero(t, f.countKeys("table/"))
 	})
 }
 

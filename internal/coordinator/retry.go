@@ -22,8 +22,8 @@ var errRepeat = errors.New("more steps remain")
 func retryOperation(ctx context.Context, attempt func() error) error {
 	for delay := minRetryDelay; ; {
 		err := attempt()
-		switch code := rpc.GetCode(err); {
-		case code == rpc.CodeOK, code == rpc.CodeInvalid, code == rpc.CodeNotFound, code == rpc.CodeAlreadyExists:
+		switch {
+		case err == nil, isRefusal(err):
 			return err
 		case errors.Is(err, errRepeat) && ctx.Err() == nil:
 			delay = minRetryDelay
@@ -33,4 +33,10 @@ func retryOperation(ctx context.Context, attempt func() error) error {
 			return rpc.Errorf(rpc.CodeOutcomeUnknown, "%w; last attempt: %v", ctx.Err(), err)
 		}
 	}
+}
+
+// isRefusal reports whether err is permanent, and caused by the request.
+func isRefusal(err error) bool {
+	code := rpc.GetCode(err)
+	return code == rpc.CodeInvalid || code == rpc.CodeNotFound || code == rpc.CodeAlreadyExists
 }

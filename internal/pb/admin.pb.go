@@ -361,6 +361,60 @@ func (x *AdminResponse) GetStatus() *ClusterStatus {
 	return nil
 }
 
+// AdminOutcome is the stored outcome of a request: empty if it made its change.
+type AdminOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Error code and message of the refusal.
+	Code          uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message       []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminOutcome) Reset() {
+	*x = AdminOutcome{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminOutcome) ProtoMessage() {}
+
+func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
+func (*AdminOutcome) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdminOutcome) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *AdminOutcome) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
 type CreateTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Families      []*Family              `protobuf:"bytes,1,rep,name=families,proto3" json:"families,omitempty"`
@@ -372,7 +426,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +438,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +451,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateTable) GetFamilies() []*Family {
@@ -434,7 +488,7 @@ type AlterTable struct {
 
 func (x *AlterTable) Reset() {
 	*x = AlterTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +500,7 @@ func (x *AlterTable) String() string {
 func (*AlterTable) ProtoMessage() {}
 
 func (x *AlterTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +513,7 @@ func (x *AlterTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
 func (*AlterTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AlterTable) GetSetFamilies() []*Family {
@@ -492,7 +546,7 @@ type RegionKey struct {
 
 func (x *RegionKey) Reset() {
 	*x = RegionKey{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +558,7 @@ func (x *RegionKey) String() string {
 func (*RegionKey) ProtoMessage() {}
 
 func (x *RegionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +571,7 @@ func (x *RegionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionKey.ProtoReflect.Descriptor instead.
 func (*RegionKey) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionKey) GetKey() []byte {
@@ -538,7 +592,7 @@ type MoveRegion struct {
 
 func (x *MoveRegion) Reset() {
 	*x = MoveRegion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +604,7 @@ func (x *MoveRegion) String() string {
 func (*MoveRegion) ProtoMessage() {}
 
 func (x *MoveRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +617,7 @@ func (x *MoveRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRegion.ProtoReflect.Descriptor instead.
 func (*MoveRegion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MoveRegion) GetKey() []byte {
@@ -591,7 +645,7 @@ type MaintainRegions struct {
 
 func (x *MaintainRegions) Reset() {
 	*x = MaintainRegions{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +657,7 @@ func (x *MaintainRegions) String() string {
 func (*MaintainRegions) ProtoMessage() {}
 
 func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +670,7 @@ func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRegions.ProtoReflect.Descriptor instead.
 func (*MaintainRegions) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MaintainRegions) GetKey() []byte {
@@ -644,7 +698,7 @@ type SetServerState struct {
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +710,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +723,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -696,7 +750,7 @@ type AcceptDataLoss struct {
 
 func (x *AcceptDataLoss) Reset() {
 	*x = AcceptDataLoss{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +762,7 @@ func (x *AcceptDataLoss) String() string {
 func (*AcceptDataLoss) ProtoMessage() {}
 
 func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +775,7 @@ func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLoss.ProtoReflect.Descriptor instead.
 func (*AcceptDataLoss) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptDataLoss) GetServer() string {
@@ -741,7 +795,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +807,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +820,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetGrant) GetClient() string {
@@ -800,7 +854,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +866,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +879,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionStatus) GetRoute() *Route {
@@ -883,7 +937,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +949,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +962,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServerStatus) GetServer() *Server {
@@ -957,7 +1011,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1023,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1036,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CoordinatorStatus) GetName() string {
@@ -1020,7 +1074,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1086,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1099,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Event) GetUnixMicroseconds() int64 {
@@ -1096,7 +1150,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1162,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1175,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1204,7 +1258,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1270,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1283,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -1270,7 +1324,10 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
-	"\x06status\x18\x03 \x01(\v2\x1a.regiondb.v1.ClusterStatusR\x06status\"\xe6\x01\n" +
+	"\x06status\x18\x03 \x01(\v2\x1a.regiondb.v1.ClusterStatusR\x06status\"<\n" +
+	"\fAdminOutcome\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"\xe6\x01\n" +
 	"\vCreateTable\x12/\n" +
 	"\bfamilies\x18\x01 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12\x1d\n" +
 	"\n" +
@@ -1363,66 +1420,67 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),      // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),     // 1: regiondb.v1.AdminResponse
-	(*CreateTable)(nil),       // 2: regiondb.v1.CreateTable
-	(*AlterTable)(nil),        // 3: regiondb.v1.AlterTable
-	(*RegionKey)(nil),         // 4: regiondb.v1.RegionKey
-	(*MoveRegion)(nil),        // 5: regiondb.v1.MoveRegion
-	(*MaintainRegions)(nil),   // 6: regiondb.v1.MaintainRegions
-	(*SetServerState)(nil),    // 7: regiondb.v1.SetServerState
-	(*AcceptDataLoss)(nil),    // 8: regiondb.v1.AcceptDataLoss
-	(*SetGrant)(nil),          // 9: regiondb.v1.SetGrant
-	(*RegionStatus)(nil),      // 10: regiondb.v1.RegionStatus
-	(*ServerStatus)(nil),      // 11: regiondb.v1.ServerStatus
-	(*CoordinatorStatus)(nil), // 12: regiondb.v1.CoordinatorStatus
-	(*Event)(nil),             // 13: regiondb.v1.Event
-	(*ClusterStatus)(nil),     // 14: regiondb.v1.ClusterStatus
-	(*ServerCounters)(nil),    // 15: regiondb.v1.ServerCounters
-	nil,                       // 16: regiondb.v1.CreateTable.AttributesEntry
-	nil,                       // 17: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                       // 18: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),             // 19: regiondb.v1.Empty
-	(*Settings)(nil),          // 20: regiondb.v1.Settings
-	(*Family)(nil),            // 21: regiondb.v1.Family
-	(Server_State)(0),         // 22: regiondb.v1.Server.State
-	(Right)(0),                // 23: regiondb.v1.Right
-	(*Route)(nil),             // 24: regiondb.v1.Route
-	(*RegionReport)(nil),      // 25: regiondb.v1.RegionReport
-	(*Server)(nil),            // 26: regiondb.v1.Server
+	(*AdminOutcome)(nil),      // 2: regiondb.v1.AdminOutcome
+	(*CreateTable)(nil),       // 3: regiondb.v1.CreateTable
+	(*AlterTable)(nil),        // 4: regiondb.v1.AlterTable
+	(*RegionKey)(nil),         // 5: regiondb.v1.RegionKey
+	(*MoveRegion)(nil),        // 6: regiondb.v1.MoveRegion
+	(*MaintainRegions)(nil),   // 7: regiondb.v1.MaintainRegions
+	(*SetServerState)(nil),    // 8: regiondb.v1.SetServerState
+	(*AcceptDataLoss)(nil),    // 9: regiondb.v1.AcceptDataLoss
+	(*SetGrant)(nil),          // 10: regiondb.v1.SetGrant
+	(*RegionStatus)(nil),      // 11: regiondb.v1.RegionStatus
+	(*ServerStatus)(nil),      // 12: regiondb.v1.ServerStatus
+	(*CoordinatorStatus)(nil), // 13: regiondb.v1.CoordinatorStatus
+	(*Event)(nil),             // 14: regiondb.v1.Event
+	(*ClusterStatus)(nil),     // 15: regiondb.v1.ClusterStatus
+	(*ServerCounters)(nil),    // 16: regiondb.v1.ServerCounters
+	nil,                       // 17: regiondb.v1.CreateTable.AttributesEntry
+	nil,                       // 18: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                       // 19: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),             // 20: regiondb.v1.Empty
+	(*Settings)(nil),          // 21: regiondb.v1.Settings
+	(*Family)(nil),            // 22: regiondb.v1.Family
+	(Server_State)(0),         // 23: regiondb.v1.Server.State
+	(Right)(0),                // 24: regiondb.v1.Right
+	(*Route)(nil),             // 25: regiondb.v1.Route
+	(*RegionReport)(nil),      // 26: regiondb.v1.RegionReport
+	(*Server)(nil),            // 27: regiondb.v1.Server
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
-	2,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
-	3,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	19, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	19, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
-	5,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
-	4,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
-	4,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
-	6,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	19, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	20, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
-	7,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
-	8,  // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
-	9,  // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	10, // 13: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	14, // 14: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	21, // 15: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	16, // 16: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	21, // 17: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	17, // 18: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	22, // 19: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	23, // 20: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	24, // 21: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	25, // 22: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	26, // 23: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	12, // 24: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	11, // 25: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	13, // 26: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	20, // 27: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	18, // 28: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	3,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
+	4,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
+	20, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	20, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	6,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
+	5,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
+	5,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
+	7,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
+	20, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	21, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	8,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
+	9,  // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
+	10, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
+	11, // 13: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	15, // 14: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	22, // 15: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	17, // 16: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	22, // 17: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	18, // 18: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	23, // 19: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	24, // 20: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	25, // 21: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	26, // 22: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	27, // 23: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	13, // 24: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	12, // 25: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	14, // 26: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	21, // 27: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	19, // 28: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
@@ -1452,14 +1510,14 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_AcceptDataLoss)(nil),
 		(*AdminRequest_SetGrant)(nil),
 	}
-	file_regiondb_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
