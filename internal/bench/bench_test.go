@@ -39,8 +39,8 @@ type scenario struct {
 	prepare func(*memoryStore)
 }
 
-// run executes the benchmark in virtual time.
-func (s scenario) run(t *testing.T) (result *report.Report, store *memoryStore) {
+// runBenchmark executes the benchmark in virtual time.
+func (s scenario) runBenchmark(t *testing.T) (result *report.Report, store *memoryStore) {
 	w, err := workload.Parse(fmt.Appendf(nil, `{"name": "test", "seed": 1, "cluster": {"servers": 8, "regions": 16},
 	  "data": {"meters": 96, "readings_per_meter": 6, "interval_seconds": 900, "columns": 8, "value_bytes": 11},
 	  "clients": 6, "warmup_seconds": 1, "duration_seconds": 20, "operations": [%s] %s}`, s.operations, s.extraFields))
@@ -63,7 +63,7 @@ func TestCorrectStorePassesWithAnyGeneratorCount(t *testing.T) {
 	const backlog = `, "backlog": {"region_fraction": 0.25, "files": 5, "overwrite_fraction": 0.1, "delete_fraction": 0.1}`
 	var readCounts []int64
 	for _, generatorCount := range []int{1, 3} {
-		result, store := scenario{operations: everyOperation, extraFields: backlog, generatorCount: generatorCount}.run(t)
+		result, store := scenario{operations: everyOperation, extraFields: backlog, generatorCount: generatorCount}.runBenchmark(t)
 		require.Empty(t, result.WrongExamples)
 		require.NoError(t, CheckReport(result))
 		require.Zero(t, result.FailedCount)
@@ -105,7 +105,7 @@ func TestDefectiveStoreFails(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		for _, generatorCount := range []int{1, 2} {
-			result, _ := scenario{operations: testCase.operations, generatorCount: generatorCount, prepare: func(s *memoryStore) { s.defect = testCase.defect }}.run(t)
+			result, _ := scenario{operations: testCase.operations, generatorCount: generatorCount, prepare: func(s *memoryStore) { s.defect = testCase.defect }}.runBenchmark(t)
 			require.ErrorContains(t, CheckReport(result), testCase.expectedError.Error())
 			require.Positive(t, result.FinalScan.WrongCount)
 			require.Greater(t, result.WrongCount, result.FinalScan.WrongCount, "the defect also shows during the run")
@@ -114,7 +114,7 @@ func TestDefectiveStoreFails(t *testing.T) {
 }
 
 func TestFailedReadsAreSlow(t *testing.T) {
-	result, _ := scenario{operations: `{"type": "get", "rate": 50}`, prepare: func(s *memoryStore) { s.defect = failsGets }}.run(t)
+	result, _ := scenario{operations: `{"type": "get", "rate": 50}`, prepare: func(s *memoryStore) { s.defect = failsGets }}.runBenchmark(t)
 	require.Positive(t, result.ReadCount)
 	require.Equal(t, result.ReadCount, result.FailedCount)
 	require.Equal(t, result.ReadCount, result.SlowReadCount)
@@ -123,7 +123,7 @@ func TestFailedReadsAreSlow(t *testing.T) {
 }
 
 func TestOverloadDoesNotSlowArrivals(t *testing.T) {
-	result, _ := scenario{operations: `{"type": "get", "rate": 100}`, prepare: func(s *memoryStore) { s.getLatency = 20 * time.Millisecond }}.run(t)
+	result, _ := scenario{operations: `{"type": "get", "rate": 100}`, prepare: func(s *memoryStore) { s.getLatency = 20 * time.Millisecond }}.runBenchmark(t)
 	require.InEpsilon(t, 2000, result.ReadCount, 0.1)
 	require.InEpsilon(t, 50, result.Operations["get"].AchievedRate, 0.01)
 	require.InEpsilon(t, 21_000, result.Reads.All.MaxMilliseconds, 0.2)
@@ -145,7 +145,7 @@ func requireKillMeasured(t *testing.T, result *report.Report) {
 }
 
 func TestKillIsMeasured(t *testing.T) {
-	result, _ := scenario{operations: readsAndWrites, extraFields: `, "faults": [{"at_seconds": 5.5, "action": "kill"}]`, generatorCount: 2}.run(t)
+	result, _ := scenario{operations: readsAndWrites, extraFields: `, "faults": [{"at_seconds": 5.5, "action": "kill"}]`, generatorCount: 2}.runBenchmark(t)
 	requireKillMeasured(t, result)
 }
 
@@ -155,9 +155,9 @@ func TestExternalKillIsMeasured(t *testing.T) {
 			Options: Options{UseFailoverTimes: useFailoverTimes}, operations: readsAndWrites, extraFields: `, "faults": [{"at_seconds": 5, "action": "kill"}]`,
 			prepare: func(s *memoryStore) {
 				s.isExternal = true
-				time.AfterFunc(trialStartDelay+time.Second+killAt, func() { _ = s.Kill("server-3") })
+				time.AfterFunc(trialStartDelay+time.Second+killAt, func() { _ = s.KillNode("server-3") })
 			},
-		}.run(t)
+		}.runBenchmark(t)
 		return result
 	}
 	requireKillMeasured(t, runExternal(5200*time.Millisecond, false))
@@ -176,7 +176,7 @@ func TestEveryFaultReachesTheCluster(t *testing.T) {
 	  {"at_seconds": 7, "action": "reset_clients"},
 	  {"at_seconds": 8, "action": "move_regions", "target": "scanned", "count": 5, "duration_seconds": 5},
 	  {"at_seconds": 8, "action": "split_regions", "target": "busiest", "count": 4, "duration_seconds": 5},
-	  {"at_seconds": 8, "action": "merge_regions", "count": 3}]`}.run(t)
+	  {"at_seconds": 8, "action": "merge_regions", "count": 3}]`}.runBenchmark(t)
 	require.NoError(t, CheckReport(result))
 	const bulkClientCount = 5 // four load steps and the final scan
 	require.Equal(t, map[string]int{
@@ -191,7 +191,7 @@ func TestEveryFaultReachesTheCluster(t *testing.T) {
 }
 
 func TestEchoTouchesNoData(t *testing.T) {
-	result, store := scenario{Options: Options{IsEcho: true}, operations: everyOperation}.run(t)
+	result, store := scenario{Options: Options{IsEcho: true}, operations: everyOperation}.runBenchmark(t)
 	require.Empty(t, store.rows)
 	require.Greater(t, store.calls["echo"], int(result.ReadCount))
 	require.Positive(t, result.ReadCount)
@@ -201,7 +201,7 @@ func TestSearchBracketsTheLimit(t *testing.T) {
 	result, _ := scenario{
 		Options: Options{ReadP99Limit: 50 * time.Millisecond}, operations: `{"type": "get", "rate": 20}`,
 		prepare: func(s *memoryStore) { s.getLatency = 10 * time.Millisecond },
-	}.run(t)
+	}.runBenchmark(t)
 	// An M/D/1 queue reaches five service times at p99 near 60% utilization.
 	require.InDelta(t, 60, result.Operations["get"].OfferedRate, 15)
 	require.LessOrEqual(t, result.Reads.Calm.P99Milliseconds, 50.0)

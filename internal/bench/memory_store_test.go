@@ -229,7 +229,7 @@ func (s *memoryStore) GetNodes() driver.Nodes {
 // failoverTime is how long the regions of a killed server are unavailable.
 const failoverTime = 2 * time.Second
 
-func (s *memoryStore) Kill(name string) error {
+func (s *memoryStore) KillNode(name string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.calls["kill"]++
@@ -240,10 +240,10 @@ func (s *memoryStore) Kill(name string) error {
 	return nil
 }
 
-func (s *memoryStore) Wipe(string) error                         { return s.countCall("wipe") }
-func (s *memoryStore) Start(context.Context, string) error       { return s.countCall("start") }
-func (s *memoryStore) Pause(string) error                        { return s.countCall("pause") }
-func (s *memoryStore) Resume(string) error                       { return s.countCall("resume") }
-func (s *memoryStore) Isolate(context.Context, string) error     { return s.countCall("isolate") }
-func (s *memoryStore) Heal(context.Context, string) error        { return s.countCall("heal") }
+func (s *memoryStore) WipeNode(string) error                     { return s.countCall("wipe") }
+func (s *memoryStore) StartNode(context.Context, string) error   { return s.countCall("start") }
+func (s *memoryStore) PauseNode(string) error                    { return s.countCall("pause") }
+func (s *memoryStore) ResumeNode(string) error                   { return s.countCall("resume") }
+func (s *memoryStore) IsolateNode(context.Context, string) error { return s.countCall("isolate") }
+func (s *memoryStore) HealNode(context.Context, string) error    { return s.countCall("heal") }
 func (s *memoryStore) AddServer(context.Context) (string, error) { return "added", s.countCall("add") }

@@ -27,9 +27,6 @@ func NewLocation(serverID uint64, version int64, cause pb.RouteCause) Location {
 // GetVersion returns the catalog version of the route's last change.
 func (l Location) GetVersion() int64 { return int64(l.stamp >> causeBits) }
 
-// GetCause returns the operation that made that change.
-func (l Location) GetCause() pb.RouteCause { return pb.RouteCause(l.stamp & (1<<causeBits - 1)) }
-
 // packLocations encodes ascending routes for pb.RouteUpdate. A start key that
 // equals the previous end key is omitted.
 func packLocations(entries iter.Seq[Entry[assignment]]) []byte {

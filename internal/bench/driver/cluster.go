@@ -89,15 +89,15 @@ type Cluster interface {
 
 // Nodes injects faults into the processes of a cluster.
 type Nodes interface {
-	Kill(name string) error
-	// Wipe empties the data directory of a killed node.
-	Wipe(name string) error
-	// Start starts a killed node again.
-	Start(ctx context.Context, name string) error
-	Pause(name string) error
-	Resume(name string) error
-	// Isolate cuts a node off from the other nodes, but not from clients.
-	Isolate(ctx context.Context, name string) error
-	Heal(ctx context.Context, name string) error
+	KillNode(name string) error
+	// WipeNode empties the data directory of a killed node.
+	WipeNode(name string) error
+	// StartNode starts a killed node again.
+	StartNode(ctx context.Context, name string) error
+	PauseNode(name string) error
+	ResumeNode(name string) error
+	// IsolateNode cuts a node off from the other nodes, but not from clients.
+	IsolateNode(ctx context.Context, name string) error
+	HealNode(ctx context.Context, name string) error
 	AddServer(ctx context.Context) (name string, err error)
 }

@@ -71,9 +71,9 @@ type Client interface {
 }
 
 // CallbackClient is an optional part of a Client, which a generator with one
-// thread uses for requests of one row. Its
-// methods do not block. Each calls onDone once, on another goroutine, after visit.
-// The arguments stay unchanged until then, and the callbacks do not block.
+// thread uses for requests of one row. Its methods do not block. Each calls
+// onDone once, on another goroutine, after visit. The arguments stay unchanged
+// until then, and the callbacks do not block.
 type CallbackClient interface {
 	StartGet(ctx context.Context, key []byte, columns [][]byte, visit RowVisitor, onDone func(error))
 	// StartGetFirst is Scan with a Limit of 1.

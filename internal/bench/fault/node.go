@@ -126,7 +126,7 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	ctx, cancel := context.WithDeadline(ctx, in.Clock.Origin.Add(endAt.ToDuration()+actionTimeout))
 	defer cancel()
 
-	undo := func() error { return nodes.Start(ctx, *name) }
+	undo := func() error { return nodes.StartNode(ctx, *name) }
 	switch record.Action {
 	case workload.AddServer:
 		*name, err = nodes.AddServer(ctx)
@@ -134,14 +134,14 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	case workload.Drain:
 		return in.Cluster.DrainServer(ctx, *name)
 	case workload.Kill:
-		return nodes.Kill(*name)
+		return nodes.KillNode(*name)
 	case workload.Pause:
-		err, undo = nodes.Pause(*name), func() error { return nodes.Resume(*name) }
+		err, undo = nodes.PauseNode(*name), func() error { return nodes.ResumeNode(*name) }
 	case workload.Isolate:
-		err, undo = nodes.Isolate(ctx, *name), func() error { return nodes.Heal(ctx, *name) }
+		err, undo = nodes.IsolateNode(ctx, *name), func() error { return nodes.HealNode(ctx, *name) }
 	default:
-		if err = nodes.Kill(*name); err == nil && record.Action == workload.Wipe {
-			err = nodes.Wipe(*name)
+		if err = nodes.KillNode(*name); err == nil && record.Action == workload.Wipe {
+			err = nodes.WipeNode(*name)
 		}
 	}
 	if err != nil {

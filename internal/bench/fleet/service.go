@@ -114,7 +114,7 @@ func (s *service) SetConfig(config generator.Config, _ *Empty) error {
 }
 
 func (s *service) LoadStep(step generator.LoadStep, _ *Empty) error {
-	return s.runPhase(func(g *generator.Generator) error { return g.Load(s.ctx, step) })
+	return s.runPhase(func(g *generator.Generator) error { return g.LoadRows(s.ctx, step) })
 }
 
 func (s *service) RunTrial(trial generator.Trial, usage *generator.Usage) error {
@@ -133,14 +133,14 @@ func (s *service) TakeProgress(_ Empty, progress *measure.Progress) error {
 
 func (s *service) SummarizeTrial(windows []measure.Window, summary *measure.Summary) error {
 	return s.runPhase(func(g *generator.Generator) error {
-		*summary = g.Summarize(windows)
+		*summary = g.SummarizeTrial(windows)
 		return nil
 	})
 }
 
 func (s *service) VerifyTable(_ Empty, verification *generator.Verification) error {
 	return s.runPhase(func(g *generator.Generator) (err error) {
-		*verification, err = g.Verify(s.ctx)
+		*verification, err = g.VerifyRows(s.ctx)
 		return err
 	})
 }

@@ -60,7 +60,7 @@ type dispatcher struct {
 	idleWorkers []*worker
 }
 
-func (d *dispatcher) run(ctx context.Context, schedule *traffic.Schedule) error {
+func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule) error {
 	defer d.shutDown()
 	var err error
 	burstSize := 0
@@ -79,12 +79,12 @@ func (d *dispatcher) run(ctx context.Context, schedule *traffic.Schedule) error 
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
-		d.dispatch(ctx, request)
+		d.dispatchRequest(ctx, request)
 	}
 	return nil
 }
 
-func (d *dispatcher) dispatch(ctx context.Context, request traffic.Request) {
+func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Request) {
 	if len(d.cohorts) == 0 || request.At >= d.cohorts[len(d.cohorts)-1].endAt {
 		d.startCohort(ctx, request.At)
 	}
@@ -125,7 +125,7 @@ func (d *dispatcher) startCohort(ctx context.Context, at time.Duration) {
 	// Clients that were reset finish their requests before they close.
 	for d.clientSets[0] != d.cohorts[0].clients {
 		retired := d.clientSets[0]
-		d.running.Go(func() { retired.close(d.yieldThread) })
+		d.running.Go(func() { retired.closeClients(d.yieldThread) })
 		d.clientSets = d.clientSets[1:]
 	}
 }
@@ -205,6 +205,6 @@ func (d *dispatcher) shutDown() {
 		c.cancel()
 	}
 	for _, set := range d.clientSets {
-		set.close(d.yieldThread)
+		set.closeClients(d.yieldThread)
 	}
 }

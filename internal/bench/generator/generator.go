@@ -57,8 +57,8 @@ func (g *Generator) TakeProgress() measure.Progress {
 	return g.recorder.Load().TakeProgress()
 }
 
-// Summarize returns the results of the latest trial.
-func (g *Generator) Summarize(windows []measure.Window) measure.Summary {
+// SummarizeTrial returns the results of the latest trial.
+func (g *Generator) SummarizeTrial(windows []measure.Window) measure.Summary {
 	return g.recorder.Load().Summarize(windows)
 }
 

@@ -29,8 +29,8 @@ type LoadStep struct {
 	IsBacklog bool
 }
 
-// Load writes the generator's share of a step.
-func (g *Generator) Load(ctx context.Context, step LoadStep) error {
+// LoadRows writes the generator's share of a step.
+func (g *Generator) LoadRows(ctx context.Context, step LoadStep) error {
 	g.oracle.SetHorizon(g.oracle.GetTime())
 	return g.processBlocks(ctx, step.Meters, func(ctx context.Context, client driver.Client, blocks iter.Seq[dataset.MeterRange]) error {
 		l := loader{Generator: g, client: client, batch: batch{dataset: g.dataset}}

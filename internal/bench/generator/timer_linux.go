@@ -40,16 +40,16 @@ func newPreciseTimer() (timer, error) {
 		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), t.file.Close())
 	}
 	t.yieldFile = os.NewFile(uintptr(descriptor), "eventfd")
-	t.armOnce, t.signalOnce = t.arm, t.signalPoller
+	t.armOnce, t.signalOnce = t.armTimer, t.signalPoller
 	if t.conn, err = t.file.SyscallConn(); err == nil {
 		t.yieldConn, err = t.yieldFile.SyscallConn()
 	}
 	return t, err
 }
 
-// arm reports whether the deadline has passed, and otherwise sets the timer.
+// armTimer reports whether the deadline has passed, and otherwise sets the timer.
 // Setting it clears earlier expirations, so the descriptor is never read.
-func (t *preciseTimer) arm(descriptor uintptr) bool {
+func (t *preciseTimer) armTimer(descriptor uintptr) bool {
 	remaining := time.Until(t.deadline)
 	if remaining <= 0 {
 		return true

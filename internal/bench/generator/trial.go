@@ -49,9 +49,9 @@ type clientSet struct {
 	clients []driver.Client
 }
 
-// close yields after each client, whose connections would otherwise all close
+// closeClients yields after each client, whose connections would otherwise all close
 // before the thread sends another request.
-func (s *clientSet) close(yieldThread func()) {
+func (s *clientSet) closeClients(yieldThread func()) {
 	for _, client := range s.clients {
 		client.Close()
 		yieldThread()
@@ -84,7 +84,7 @@ func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 		Generator: g, clock: traffic.Clock{Origin: origin}, timer: timer, recorder: recorder,
 		samplers: traffic.NewSamplers(w, trial.Servers), clientSets: clientSets, isSingleThreaded: runtime.GOMAXPROCS(0) == 1,
 	}
-	if err := d.run(ctx, traffic.NewSchedule(w, d.samplers, trial.Number, traffic.SelectAll)); err != nil {
+	if err := d.runSchedule(ctx, traffic.NewSchedule(w, d.samplers, trial.Number, traffic.SelectAll)); err != nil {
 		return Usage{}, err
 	}
 	usage := Usage{DroppedCount: d.droppedCount}

@@ -25,9 +25,9 @@ func (v *Verification) Merge(other *Verification) {
 	v.Violations.Merge(other.Violations)
 }
 
-// Verify scans the generator's meters and compares every row with what was
+// VerifyRows scans the generator's meters and compares every row with what was
 // acknowledged. The scans of all generators cover the key space exactly once.
-func (g *Generator) Verify(ctx context.Context) (Verification, error) {
+func (g *Generator) VerifyRows(ctx context.Context) (Verification, error) {
 	var (
 		mutex sync.Mutex
 		total Verification

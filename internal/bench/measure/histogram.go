@@ -31,12 +31,12 @@ func newDenseHistogram() denseHistogram {
 	return denseHistogram{hdrhistogram.New(1, maxMicroseconds, 2)}
 }
 
-func (d denseHistogram) record(latency time.Duration, count int64) {
+func (d denseHistogram) recordLatency(latency time.Duration, count int64) {
 	// The value is clamped to the trackable range, so recording cannot fail.
 	_ = d.RecordValues(min(max(0, latency.Microseconds()), maxMicroseconds), count)
 }
 
-func (d denseHistogram) export() Histogram {
+func (d denseHistogram) exportHistogram() Histogram {
 	sparse := Histogram{}
 	for _, bar := range d.Distribution() {
 		if bar.Count > 0 {
@@ -63,7 +63,7 @@ func (h Histogram) GetPercentiles() Percentiles {
 	}
 	dense := newDenseHistogram()
 	for microseconds, count := range h {
-		dense.record(time.Duration(microseconds)*time.Microsecond, count)
+		dense.recordLatency(time.Duration(microseconds)*time.Microsecond, count)
 	}
 	getMilliseconds := func(percentile float64) float64 { return float64(dense.ValueAtPercentile(percentile)) / 1000 }
 	return Percentiles{getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9), float64(dense.Max()) / 1000}

@@ -58,7 +58,7 @@ type operationLog struct {
 	rowCount, wrongCount int64
 }
 
-func (l *operationLog) append(added sample) {
+func (l *operationLog) appendSample(added sample) {
 	if l.sampleCount == len(l.chunks)*samplesPerChunk {
 		l.chunks = append(l.chunks, new([samplesPerChunk]sample))
 	}
@@ -139,11 +139,11 @@ func (r *Recorder) Record(request *traffic.Request, outcome *Outcome) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	log := &r.logs[request.OperationIndex]
-	log.append(added)
+	log.appendSample(added)
 	r.failures.Add(log.operation.Name, outcome.Failure)
 	r.violations.Add(log.operation.Name, outcome.Violation)
 	if request.At >= 0 {
-		r.lag.record(outcome.SentAt-request.At, 1)
+		r.lag.recordLatency(outcome.SentAt-request.At, 1)
 		log.rowCount += int64(outcome.RowCount)
 		if outcome.Violation != nil {
 			log.wrongCount++
@@ -187,12 +187,12 @@ func (r *Recorder) TakeProgress() Progress {
 		case log.operation.Type.IsSingleRowRead():
 			progress.ReadCount += count
 			for _, latency := range log.iterateSamples(log.reportedCount) {
-				readLatency.record(latency, 1)
+				readLatency.recordLatency(latency, 1)
 			}
 		case log.operation.Type.IsWrite():
 			progress.WriteCount += count
 		}
 	}
-	progress.ReadLatency = readLatency.export()
+	progress.ReadLatency = readLatency.exportHistogram()
 	return progress
 }

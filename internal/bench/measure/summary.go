@@ -60,18 +60,18 @@ type WindowSummary struct {
 func (r *Recorder) Summarize(windows []Window) Summary {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	summary := Summary{Windows: make([]WindowSummary, len(windows)), Lag: r.lag.export(), Failures: r.failures, Violations: r.violations}
+	summary := Summary{Windows: make([]WindowSummary, len(windows)), Lag: r.lag.exportHistogram(), Failures: r.failures, Violations: r.violations}
 	for index := range r.logs {
 		log := &r.logs[index]
-		summary.Operations = append(summary.Operations, log.summarize(r.duration, windows))
+		summary.Operations = append(summary.Operations, log.summarizeSamples(r.duration, windows))
 		for windowIndex := range windows {
-			summary.Windows[windowIndex].merge(log.summarizeWindow(&windows[windowIndex]))
+			summary.Windows[windowIndex].mergeSummary(log.summarizeWindow(&windows[windowIndex]))
 		}
 	}
 	return summary
 }
 
-func (l *operationLog) summarize(duration time.Duration, windows []Window) OperationSummary {
+func (l *operationLog) summarizeSamples(duration time.Duration, windows []Window) OperationSummary {
 	secondCount := int((duration + time.Second - 1) / time.Second)
 	summary := OperationSummary{RowCount: l.rowCount, WrongCount: l.wrongCount, Seconds: make([]SecondSummary, secondCount)}
 	calm, seconds := newDenseHistogram(), make([]denseHistogram, secondCount)
@@ -93,14 +93,14 @@ func (l *operationLog) summarize(duration time.Duration, windows []Window) Opera
 		if latency > SlowReadThreshold {
 			summary.SlowCount++
 		}
-		seconds[at/time.Second].record(latency, 1)
+		seconds[at/time.Second].recordLatency(latency, 1)
 		if !slices.ContainsFunc(windows, func(w Window) bool { return w.IsDisruption && w.Start <= at && at < w.End }) {
-			calm.record(latency, 1)
+			calm.recordLatency(latency, 1)
 		}
 	}
-	summary.Calm = calm.export()
+	summary.Calm = calm.exportHistogram()
 	for index, second := range seconds {
-		summary.Seconds[index].Latency = second.export()
+		summary.Seconds[index].Latency = second.exportHistogram()
 		summary.All.Merge(summary.Seconds[index].Latency)
 	}
 	return summary
@@ -121,30 +121,30 @@ func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
 			if window.isAffected(int(sample.meter)) {
 				affectedCount++
 			} else {
-				unaffected.record(latency, 1)
+				unaffected.recordLatency(latency, 1)
 			}
 		}
 	}
 	if isWrite {
 		return WindowSummary{MaxWriteLatency: maxLatency}
 	}
-	return WindowSummary{MaxReadLatency: maxLatency, UnaffectedReads: unaffected.export(), AffectedReadCount: affectedCount}
+	return WindowSummary{MaxReadLatency: maxLatency, UnaffectedReads: unaffected.exportHistogram(), AffectedReadCount: affectedCount}
 }
 
 // Merge adds the summary of another generator in the same trial.
 func (s *Summary) Merge(other *Summary) {
 	for index := range s.Operations {
-		s.Operations[index].merge(&other.Operations[index])
+		s.Operations[index].mergeSummary(&other.Operations[index])
 	}
 	for index := range s.Windows {
-		s.Windows[index].merge(other.Windows[index])
+		s.Windows[index].mergeSummary(other.Windows[index])
 	}
 	s.Lag.Merge(other.Lag)
 	s.Failures.Merge(other.Failures)
 	s.Violations.Merge(other.Violations)
 }
 
-func (s *OperationSummary) merge(other *OperationSummary) {
+func (s *OperationSummary) mergeSummary(other *OperationSummary) {
 	s.ScheduledCount += other.ScheduledCount
 	s.FailedCount += other.FailedCount
 	s.SlowCount += other.SlowCount
@@ -158,7 +158,7 @@ func (s *OperationSummary) merge(other *OperationSummary) {
 	}
 }
 
-func (s *WindowSummary) merge(other WindowSummary) {
+func (s *WindowSummary) mergeSummary(other WindowSummary) {
 	s.MaxReadLatency = max(s.MaxReadLatency, other.MaxReadLatency)
 	s.MaxWriteLatency = max(s.MaxWriteLatency, other.MaxWriteLatency)
 	s.UnaffectedReads.Merge(other.UnaffectedReads)

@@ -24,7 +24,7 @@ func (s *scratch) deliverRow(row client.Row, err error) {
 
 func (s *scratch) deliverResult(_ client.Result, err error) {
 	onDone := s.onDone
-	s.release()
+	s.returnToPool()
 	onDone(err)
 }
 

@@ -38,7 +38,7 @@ func acquireScratch() *scratch {
 	return s
 }
 
-func (s *scratch) release() { scratchPool.Put(s) }
+func (s *scratch) returnToPool() { scratchPool.Put(s) }
 
 func (s *scratch) selectColumns(qualifiers [][]byte) *client.Selection {
 	s.selection.Columns = s.selection.Columns[:0]
@@ -77,7 +77,7 @@ type tableClient struct {
 
 func (c *tableClient) Get(ctx context.Context, key []byte, columns [][]byte, visit driver.RowVisitor) error {
 	s := acquireScratch()
-	defer s.release()
+	defer s.returnToPool()
 	row, err := c.table.GetInto(ctx, key, s.selectColumns(columns), &s.buffer)
 	if err == nil {
 		visitRow(row, visit)
@@ -87,7 +87,7 @@ func (c *tableClient) Get(ctx context.Context, key []byte, columns [][]byte, vis
 
 func (c *tableClient) MultiGet(ctx context.Context, keys [][]byte, columns [][]byte, visit driver.RowVisitor) error {
 	s := acquireScratch()
-	defer s.release()
+	defer s.returnToPool()
 	rows, err := c.table.MultiGet(ctx, keys, s.selectColumns(columns))
 	for _, row := range rows {
 		visitRow(row, visit)
@@ -97,7 +97,7 @@ func (c *tableClient) MultiGet(ctx context.Context, keys [][]byte, columns [][]b
 
 func (c *tableClient) Scan(ctx context.Context, scan driver.Scan, visit driver.RowVisitor) error {
 	s := acquireScratch()
-	defer s.release()
+	defer s.returnToPool()
 	options := client.ScanOptions{Reverse: scan.Reverse, Limit: scan.Limit, Selection: s.selectColumns(scan.Columns)}
 	for row, err := range c.table.Scan(ctx, client.Range{Start: scan.Start, End: scan.End}, options) {
 		if err != nil {
@@ -110,7 +110,7 @@ func (c *tableClient) Scan(ctx context.Context, scan driver.Scan, visit driver.R
 
 func (c *tableClient) Write(ctx context.Context, mutations []driver.Mutation) (err error) {
 	s := acquireScratch()
-	defer s.release()
+	defer s.returnToPool()
 	for index, source := range mutations {
 		s.buildMutation(index, source)
 	}
@@ -130,7 +130,7 @@ func (c *tableClient) DeleteRange(ctx context.Context, start, end []byte) error 
 func (c *tableClient) Echo(ctx context.Context, key []byte, requestBytes, replyBytes int) error {
 	if replyBytes <= math.MaxUint16 {
 		s := acquireScratch()
-		defer s.release()
+		defer s.returnToPool()
 		return c.table.Echo(ctx, key, requestBytes, uint16(replyBytes), &s.buffer)
 	}
 	var group errgroup.Group

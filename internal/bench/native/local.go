@@ -90,34 +90,34 @@ func (c *LocalCluster) IsPageCacheExcluded() bool { return c.options.BypassPageC
 // GetNodes implements driver.Cluster.
 func (c *LocalCluster) GetNodes() driver.Nodes { return c }
 
-// Kill implements driver.Nodes.
-func (c *LocalCluster) Kill(name string) error { return c.processes.KillNode(name) }
+// KillNode implements driver.Nodes.
+func (c *LocalCluster) KillNode(name string) error { return c.processes.KillNode(name) }
 
-// Wipe implements driver.Nodes.
-func (c *LocalCluster) Wipe(name string) error { return c.processes.WipeNode(name) }
+// WipeNode implements driver.Nodes.
+func (c *LocalCluster) WipeNode(name string) error { return c.processes.WipeNode(name) }
 
-// Start implements driver.Nodes.
-func (c *LocalCluster) Start(ctx context.Context, name string) error {
+// StartNode implements driver.Nodes.
+func (c *LocalCluster) StartNode(ctx context.Context, name string) error {
 	return c.processes.StartNode(ctx, name)
 }
 
-// Pause implements driver.Nodes.
-func (c *LocalCluster) Pause(name string) error { return c.processes.PauseNode(name) }
+// PauseNode implements driver.Nodes.
+func (c *LocalCluster) PauseNode(name string) error { return c.processes.PauseNode(name) }
 
-// Resume implements driver.Nodes.
-func (c *LocalCluster) Resume(name string) error { return c.processes.ResumeNode(name) }
+// ResumeNode implements driver.Nodes.
+func (c *LocalCluster) ResumeNode(name string) error { return c.processes.ResumeNode(name) }
 
-// Isolate implements driver.Nodes.
-func (c *LocalCluster) Isolate(ctx context.Context, name string) error {
+// IsolateNode implements driver.Nodes.
+func (c *LocalCluster) IsolateNode(ctx context.Context, name string) error {
 	c.isolationMutex.Lock()
 	defer c.isolationMutex.Unlock()
 	c.isolatedNodes[name] = true
 	return c.processes.IsolateNodes(ctx, name)
 }
 
-// Heal implements driver.Nodes. The relay can only remove all cuts, so those of
+// HealNode implements driver.Nodes. The relay can only remove all cuts, so those of
 // the other isolated nodes are made again at once.
-func (c *LocalCluster) Heal(ctx context.Context, name string) error {
+func (c *LocalCluster) HealNode(ctx context.Context, name string) error {
 	c.isolationMutex.Lock()
 	defer c.isolationMutex.Unlock()
 	delete(c.isolatedNodes, name)

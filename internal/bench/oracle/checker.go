@@ -150,7 +150,7 @@ func (c *Checker) explainRow(initial *version, versions []version) bool {
 			if pendingCount -= c.explainColumns(&versions[index]); pendingCount == 0 {
 				return true
 			}
-			c.floors.raise(&versions[index], c.startedAt)
+			c.floors.raiseToVersion(&versions[index], c.startedAt)
 		}
 		if c.explainColumns(initial) == pendingCount {
 			return true
@@ -165,7 +165,7 @@ func (c *Checker) explainRow(initial *version, versions []version) bool {
 // visible and matches in all of them.
 func (c *Checker) explainColumns(v *version) (explainedCount int) {
 	for column, cell := range c.cells {
-		if !c.isPending[column] || !v.covers(column, len(c.cells)) {
+		if !c.isPending[column] || !v.containsColumn(column, len(c.cells)) {
 			continue
 		}
 		isMatch := cell == nil
@@ -177,7 +177,7 @@ func (c *Checker) explainColumns(v *version) (explainedCount int) {
 		}
 	}
 	for column, isPending := range c.isPending {
-		if isPending && v.covers(column, len(c.cells)) {
+		if isPending && v.containsColumn(column, len(c.cells)) {
 			c.isPending[column] = false
 			explainedCount++
 		}

@@ -62,7 +62,7 @@ type version struct {
 
 func (v *version) isDelete() bool { return v.columns.Count == 0 }
 
-func (v *version) covers(column, columnCount int) bool {
+func (v *version) containsColumn(column, columnCount int) bool {
 	return v.isDelete() || v.columns.Contains(column, columnCount)
 }
 

@@ -17,13 +17,13 @@ func (f floors) reset() {
 	}
 }
 
-// raise accounts for a version, given the start time of the read.
-func (f floors) raise(v *version, readStartedAt time.Duration) {
+// raiseToVersion accounts for a version, given the start time of the read.
+func (f floors) raiseToVersion(v *version, readStartedAt time.Duration) {
 	if v.acknowledgedAt >= readStartedAt {
 		return
 	}
 	for column := range f {
-		if v.covers(column, len(f)) {
+		if v.containsColumn(column, len(f)) {
 			f[column] = max(f[column], v.startedAt)
 		}
 	}
@@ -32,7 +32,7 @@ func (f floors) raise(v *version, readStartedAt time.Duration) {
 // isVisible reports whether the read may see v in at least one column.
 func (f floors) isVisible(v *version) bool {
 	for column, floor := range f {
-		if v.acknowledgedAt >= floor && v.covers(column, len(f)) {
+		if v.acknowledgedAt >= floor && v.containsColumn(column, len(f)) {
 			return true
 		}
 	}
@@ -52,7 +52,7 @@ func (m *meter) pruneVersions(horizon time.Duration, columnCount int) {
 		first := m.versions[start]
 		rowFloors.reset()
 		for end = start; end < len(m.versions) && m.versions[end].reading == first.reading; end++ {
-			rowFloors.raise(&m.versions[end], horizon)
+			rowFloors.raiseToVersion(&m.versions[end], horizon)
 		}
 		// Once a complete first version is settled, nothing older is visible.
 		isSettled := first.counter == 0 && int(first.columns.Count) == columnCount && first.acknowledgedAt < horizon

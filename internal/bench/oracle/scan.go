@@ -42,15 +42,15 @@ func (s *ScanChecker) CheckNext(key []byte, cells []driver.Cell) error {
 	row, isValid := s.checker.oracle.dataset.ParseKey(key)
 	isAdjacent := s.rowCount > 0 && row == dataset.Row{Meter: s.previous.Meter, Reading: s.previous.Reading + s.direction}
 	switch {
-	case isValid && isAdjacent && s.compare(row, s.scan.Last) <= 0 && !s.isAtLimit():
+	case isValid && isAdjacent && s.compareRows(row, s.scan.Last) <= 0 && !s.isAtLimit():
 		s.previous = row
 		s.rowCount++
 		return s.checker.CheckRow(row, cells)
-	case !isValid || s.compare(row, s.scan.First) < 0 || s.compare(row, s.scan.Last) > 0:
+	case !isValid || s.compareRows(row, s.scan.First) < 0 || s.compareRows(row, s.scan.Last) > 0:
 		return fmt.Errorf("key %q is outside the scan from %v to %v: %w", key, s.scan.First, s.scan.Last, ErrUnexpectedRow)
 	case s.rowCount > 0 && row == s.previous:
 		return fmt.Errorf("%v: %w", row, ErrDuplicateRow)
-	case s.rowCount > 0 && s.compare(row, s.previous) < 0:
+	case s.rowCount > 0 && s.compareRows(row, s.previous) < 0:
 		return fmt.Errorf("%v follows %v: %w", row, s.previous, ErrOutOfOrder)
 	case s.isAtLimit():
 		return fmt.Errorf("%v exceeds limit=%d: %w", row, s.scan.Limit, ErrUnexpectedRow)
@@ -76,7 +76,7 @@ func (s *ScanChecker) isAtLimit() bool {
 	return s.scan.Limit > 0 && s.rowCount == s.scan.Limit
 }
 
-func (s *ScanChecker) compare(left, right dataset.Row) int {
+func (s *ScanChecker) compareRows(left, right dataset.Row) int {
 	return left.Compare(right) * s.direction
 }
 

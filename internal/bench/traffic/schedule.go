@@ -28,8 +28,8 @@ type stream struct {
 	nextSeconds float64
 }
 
-// advance draws the next arrival. Bursts thin a process of the peak rate.
-func (s *stream) advance(endSeconds float64) {
+// drawNextArrival draws the next arrival. Bursts thin a process of the peak rate.
+func (s *stream) drawNextArrival(endSeconds float64) {
 	operation := s.sampler.Operation
 	peakFactor := 1.0
 	if operation.Burst != nil {
@@ -70,7 +70,7 @@ func NewSchedule(w *workload.Workload, samplers []*Sampler, trial int, isSelecte
 		if isSelected(sampler.Operation.Type) {
 			random := rand.New(rand.NewPCG(dataset.Hash(uint64(w.Seed), uint64(trial)), dataset.Hash(0, uint64(index))))
 			added := stream{index: index, sampler: sampler, random: random, nextSeconds: -float64(w.WarmupSeconds)}
-			added.advance(schedule.endSeconds)
+			added.drawNextArrival(schedule.endSeconds)
 			schedule.streams = append(schedule.streams, added)
 		}
 	}
@@ -100,6 +100,6 @@ func (s *Schedule) TakeNext() (Request, bool) {
 		RowCount:       first.sampler.sampleRowCount(first.random),
 		Seed:           first.random.Uint64(),
 	}
-	first.advance(s.endSeconds)
+	first.drawNextArrival(s.endSeconds)
 	return request, true
 }

@@ -19,13 +19,13 @@ type zipf struct {
 
 func newZipf(exponent float64) zipf {
 	z := zipf{exponent: exponent}
-	z.lowerBound = z.integrate(1.5) - 1
-	z.squeeze = 2 - z.invertIntegral(z.integrate(2.5)-math.Pow(2, -exponent))
+	z.lowerBound = z.computeIntegral(1.5) - 1
+	z.squeeze = 2 - z.invertIntegral(z.computeIntegral(2.5)-math.Pow(2, -exponent))
 	return z
 }
 
-// integrate returns the integral of t^-exponent from 1 to x.
-func (z *zipf) integrate(x float64) float64 {
+// computeIntegral returns the integral of t^-exponent from 1 to x.
+func (z *zipf) computeIntegral(x float64) float64 {
 	if z.exponent == 1 {
 		return math.Log(x)
 	}
@@ -41,12 +41,12 @@ func (z *zipf) invertIntegral(integral float64) float64 {
 
 // sampleIndex returns a rank minus one, in [0, rankCount).
 func (z *zipf) sampleIndex(random *rand.Rand, rankCount int) int {
-	upperBound := z.integrate(float64(rankCount) + 0.5)
+	upperBound := z.computeIntegral(float64(rankCount) + 0.5)
 	for {
 		integral := upperBound + random.Float64()*(z.lowerBound-upperBound)
 		x := z.invertIntegral(integral)
 		rank := min(max(1, math.Round(x)), float64(rankCount))
-		if rank-x <= z.squeeze || integral >= z.integrate(rank+0.5)-math.Pow(rank, -z.exponent) {
+		if rank-x <= z.squeeze || integral >= z.computeIntegral(rank+0.5)-math.Pow(rank, -z.exponent) {
 			return int(rank) - 1
 		}
 	}

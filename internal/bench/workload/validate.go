@@ -24,25 +24,25 @@ type validator struct {
 	errs   []error
 }
 
-func (v *validator) require(isValid bool, field string, value any, expected string) {
+func (v *validator) requireValid(isValid bool, field string, value any, expected string) {
 	if !isValid {
 		v.errs = append(v.errs, fmt.Errorf("%s%s=%v, expected %s", v.prefix, field, value, expected))
 	}
 }
 
 func requireBetween[T int | float64 | Seconds](v *validator, field string, value, low, high T) {
-	v.require(low <= value && value <= high, field, value, fmt.Sprintf("%v to %v", low, high))
+	v.requireValid(low <= value && value <= high, field, value, fmt.Sprintf("%v to %v", low, high))
 }
 
 func requireOneOf[T ~string](v *validator, field string, value T, allowed ...T) {
-	v.require(slices.Contains(allowed, value), field, fmt.Sprintf("%q", value), fmt.Sprintf("one of %q", allowed))
+	v.requireValid(slices.Contains(allowed, value), field, fmt.Sprintf("%q", value), fmt.Sprintf("one of %q", allowed))
 }
 
-func (w *Workload) validate() error {
+func (w *Workload) validateFields() error {
 	var v validator
-	v.require(w.Name != "", "name", `""`, "a name")
+	v.requireValid(w.Name != "", "name", `""`, "a name")
 	requireBetween(&v, "cluster.servers", w.Cluster.Servers, 1, 100_000)
-	v.require(w.Cluster.Regions >= 1 && w.Cluster.Regions <= w.Data.Meters, "cluster.regions", w.Cluster.Regions, "1 to data.meters")
+	v.requireValid(w.Cluster.Regions >= 1 && w.Cluster.Regions <= w.Data.Meters, "cluster.regions", w.Cluster.Regions, "1 to data.meters")
 	requireBetween(&v, "cluster.memory_mib_per_server", w.Cluster.MemoryMiBPerServer, 0, 1<<24)
 	requireBetween(&v, "data.meters", w.Data.Meters, 1, maxMeterCount)
 	requireBetween(&v, "data.interval_seconds", w.Data.IntervalSeconds, 1, maxSeconds*31)
@@ -58,7 +58,7 @@ func (w *Workload) validate() error {
 		requireBetween(&v, "backlog.overwrite_fraction", backlog.OverwriteFraction, 0, 1)
 		requireBetween(&v, "backlog.delete_fraction", backlog.DeleteFraction, 0, 1)
 	}
-	v.require(len(w.Operations) > 0, "operations", "[]", "at least one operation")
+	v.requireValid(len(w.Operations) > 0, "operations", "[]", "at least one operation")
 	for index := range w.Operations {
 		v.prefix = fmt.Sprintf("operations[%d].", index)
 		w.validateOperation(&v, index)
@@ -74,7 +74,7 @@ func (w *Workload) validateOperation(v *validator, index int) {
 	o := &w.Operations[index]
 	requireOneOf(v, "type", o.Type, Get, GetStatus, GetLatest, MultiGet, Scan, Append, PutStatus, Overwrite, DeleteRow, DeleteRange)
 	isDuplicate := slices.ContainsFunc(w.Operations[:index], func(other Operation) bool { return other.Name == o.Name })
-	v.require(!isDuplicate, "name", o.Name, "a name that no other operation has")
+	v.requireValid(!isDuplicate, "name", o.Name, "a name that no other operation has")
 	requireBetween(v, "rate", o.Rate, 0, maxRate)
 	requireBetween(v, "absent_fraction", o.AbsentFraction, 0, 1)
 	requireBetween(v, "columns", o.Columns, 1, w.Data.Columns)
@@ -89,7 +89,7 @@ func (w *Workload) validateOperation(v *validator, index int) {
 
 	// A field that the type ignores would misstate the traffic.
 	requireType := func(isSet bool, field string, value any, types ...OperationType) {
-		v.require(!isSet || slices.Contains(types, o.Type), field, value, fmt.Sprintf("only with type %q", types))
+		v.requireValid(!isSet || slices.Contains(types, o.Type), field, value, fmt.Sprintf("only with type %q", types))
 	}
 	requireType(o.Rows.Max > 1, "rows.max", o.Rows.Max, Scan, MultiGet, DeleteRange, Append)
 	requireType(o.AbsentFraction > 0, "absent_fraction", o.AbsentFraction, Get, GetStatus, GetLatest, MultiGet)
@@ -103,9 +103,9 @@ func (w *Workload) validateOperation(v *validator, index int) {
 
 func validateExponent(v *validator, field string, distribution Distribution, exponent float64) {
 	if distribution == Zipf {
-		v.require(exponent > 0 && exponent <= maxExponent, field, exponent, fmt.Sprintf("above 0 and at most %d", maxExponent))
+		v.requireValid(exponent > 0 && exponent <= maxExponent, field, exponent, fmt.Sprintf("above 0 and at most %d", maxExponent))
 	} else {
-		v.require(exponent == 0, field, exponent, "only with distribution zipf")
+		v.requireValid(exponent == 0, field, exponent, "only with distribution zipf")
 	}
 }
 
@@ -116,24 +116,24 @@ func validateMeters(v *validator, meters *Meters) {
 		requireBetween(v, "meters.shift_seconds", meters.ShiftSeconds, minPeriodSeconds, maxSeconds)
 	}
 	if meters.Distribution == Range {
-		v.require(meters.KeyFraction > 0 && meters.KeyFraction <= 1, "meters.key_fraction", meters.KeyFraction, "above 0 and at most 1")
+		v.requireValid(meters.KeyFraction > 0 && meters.KeyFraction <= 1, "meters.key_fraction", meters.KeyFraction, "above 0 and at most 1")
 		requireBetween(v, "meters.traffic_fraction", meters.TrafficFraction, 0, 1)
 	} else {
-		v.require(meters.KeyFraction == 0, "meters.key_fraction", meters.KeyFraction, "only with distribution range")
-		v.require(meters.TrafficFraction == 0, "meters.traffic_fraction", meters.TrafficFraction, "only with distribution range")
+		v.requireValid(meters.KeyFraction == 0, "meters.key_fraction", meters.KeyFraction, "only with distribution range")
+		v.requireValid(meters.TrafficFraction == 0, "meters.traffic_fraction", meters.TrafficFraction, "only with distribution range")
 	}
 }
 
 func (w *Workload) validateFault(v *validator, f *Fault) {
 	requireOneOf(v, "action", f.Action, Kill, Restart, Wipe, Pause, Isolate, Drain, AddServer, ResetClients, MoveRegions, SplitRegions, MergeRegions)
-	v.require(f.AtSeconds >= 0 && f.AtSeconds < w.DurationSeconds, "at_seconds", f.AtSeconds, "at least 0 and below duration_seconds")
+	v.requireValid(f.AtSeconds >= 0 && f.AtSeconds < w.DurationSeconds, "at_seconds", f.AtSeconds, "at least 0 and below duration_seconds")
 	requireBetween(v, "duration_seconds", f.DurationSeconds, 0, maxSeconds)
 	switch {
 	case f.Action.IsRegionAction():
 		requireOneOf(v, "target", f.Target, Random, Busiest, Scanned)
 		requireBetween(v, "count", f.Count, 1, 1_000_000)
 		hasScans := slices.ContainsFunc(w.Operations, func(o Operation) bool { return o.Type == Scan && o.Rate > 0 })
-		v.require(f.Target != Scanned || hasScans, "target", f.Target, "only with a scan operation")
+		v.requireValid(f.Target != Scanned || hasScans, "target", f.Target, "only with a scan operation")
 	case f.Action.IsNodeFailure():
 		requireOneOf(v, "target", f.Target, Random, Busiest, CoordinatorLeader)
 		requireBetween(v, "count", f.Count, 1, w.Cluster.Servers)

@@ -89,7 +89,7 @@ func Parse(content []byte) (*Workload, error) {
 		return nil, fmt.Errorf("unexpected content after the workload object at byte %d", decoder.InputOffset())
 	}
 	parsed.applyDefaults()
-	if err := parsed.validate(); err != nil {
+	if err := parsed.validateFields(); err != nil {
 		return nil, err
 	}
 	return &parsed, nil

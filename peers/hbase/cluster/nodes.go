@@ -49,9 +49,9 @@ func (c *Cluster) checkLive(ctx context.Context, servers ...*server) error {
 // GetNodes implements driver.Cluster.
 func (c *Cluster) GetNodes() driver.Nodes { return c }
 
-// Kill implements driver.Nodes. Like hbase-daemon.sh after a crash, it deletes
+// KillNode implements driver.Nodes. Like hbase-daemon.sh after a crash, it deletes
 // the RegionServer's znode, so that recovery need not wait for the session timeout.
-func (c *Cluster) Kill(name string) error {
+func (c *Cluster) KillNode(name string) error {
 	return c.applyToServer(name, func(s *server) error {
 		if err := signalProcesses(s.listProcesses(), syscall.SIGKILL); err != nil {
 			return err
@@ -60,13 +60,13 @@ func (c *Cluster) Kill(name string) error {
 	})
 }
 
-// Wipe implements driver.Nodes.
-func (c *Cluster) Wipe(name string) error {
+// WipeNode implements driver.Nodes.
+func (c *Cluster) WipeNode(name string) error {
 	return c.applyToServer(name, func(s *server) error { return os.RemoveAll(s.dataNode.directory) })
 }
 
-// Start implements driver.Nodes.
-func (c *Cluster) Start(ctx context.Context, name string) error {
+// StartNode implements driver.Nodes.
+func (c *Cluster) StartNode(ctx context.Context, name string) error {
 	return c.applyToServer(name, func(s *server) error {
 		if err := startProcesses(s.listProcesses()...); err != nil {
 			return err
@@ -75,23 +75,23 @@ func (c *Cluster) Start(ctx context.Context, name string) error {
 	})
 }
 
-// Pause implements driver.Nodes.
-func (c *Cluster) Pause(name string) error {
+// PauseNode implements driver.Nodes.
+func (c *Cluster) PauseNode(name string) error {
 	return c.applyToServer(name, func(s *server) error { return signalProcesses(s.listProcesses(), syscall.SIGSTOP) })
 }
 
-// Resume implements driver.Nodes. A RegionServer whose session has expired exits.
-func (c *Cluster) Resume(name string) error {
+// ResumeNode implements driver.Nodes. A RegionServer whose session has expired exits.
+func (c *Cluster) ResumeNode(name string) error {
 	return c.applyToServer(name, func(s *server) error { return signalProcesses(s.listProcesses(), syscall.SIGCONT) })
 }
 
-// Isolate is unsupported: clients and other nodes share a RegionServer's port.
-func (c *Cluster) Isolate(context.Context, string) error {
+// IsolateNode is unsupported: clients and other nodes share a RegionServer's port.
+func (c *Cluster) IsolateNode(context.Context, string) error {
 	return fmt.Errorf("isolate an HBase server: %w", errors.ErrUnsupported)
 }
 
-// Heal implements driver.Nodes.
-func (c *Cluster) Heal(ctx context.Context, name string) error { return c.Isolate(ctx, name) }
+// HealNode implements driver.Nodes.
+func (c *Cluster) HealNode(ctx context.Context, name string) error { return c.IsolateNode(ctx, name) }
 
 // AddServer implements driver.Nodes.
 func (c *Cluster) AddServer(ctx context.Context) (string, error) {
@@ -103,5 +103,5 @@ func (c *Cluster) AddServer(ctx context.Context) (string, error) {
 	added := c.newServer(formatServerName(len(c.servers)), ports[0])
 	c.servers = append(c.servers, added)
 	c.mutex.Unlock()
-	return added.name, c.Start(ctx, added.name)
+	return added.name, c.StartNode(ctx, added.name)
 }
