@@ -54,3 +54,14 @@ allocation per record and no switch.
 Syncing a growing file also writes metadata. Zeroing whole files ahead would cost each of 300 servers on one disk that
 much space and start-up time, so a file instead grows by 256 KiB of zeros inside the write that reaches its end, and
 finished files are recycled. Groups of 128 KiB or more skip the zeros. This part was not measured by itself.
+
+## In the whole system
+
+A profile of `kobalt-tenth` (1,300 writes/s per server) showed that the journal goroutine took 25% of the servers' CPU and the runtime's monitor thread, which takes the processor from each sync, 10%. With the sends and replies, replication was about half. So CPU was not plentiful at this rate, as I had assumed above.
+
+- **2 ms at every rate: kept** (5b8a1ce). Batches fell from 4,600 to 2,700 a second and syncs from 10,100 to 7,000; the first figures are from the shared machine. On an idle one, write p99 is 4.1 to 4.3 ms, which leaves no room for a longer interval. Two to seven writers in closed loops now wait 2 ms instead of 1.
+- **Releasing the processor at the start of `fdatasync`: removed.** `runtime.entersyscallblock` should have let the monitor thread sleep. The servers used 4.9 and 5.1 cores with it and 4.7 without; at ten times the rate, 11.2 to 11.4 with it and 11.3 without. The monitor still took 7%. Added in 0ad7968, removed in 7db1fef and 4c88af4.
+- **Batches aligned to the wall clock: not built.** Three appends would share a sync, but only where clocks agree within a fraction of a millisecond, which is to say on one machine.
+- **`O_DIRECT`: not built.** A recovery would read the log from the disk instead of the page cache.
+
+Pure acknowledgments, from `ss -ti` on one server at half the rate: 14% of the packets that it sends to clients, connection setup included, and one from the client for each reply. At a few requests a second per connection, no later request can carry that one, so three packets per request is the floor.
