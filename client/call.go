@@ -90,7 +90,7 @@ func (c *call) sendRequest(connection *rpc.Client, method rpc.Method) {
 
 // abandonRequest ends the call with reason, unless its reply has arrived.
 func (c *call) abandonRequest(connection *rpc.Client, reason error) error {
-	canceled, sent := c.pending.Abandon()
+	canceled, sent := c.pending.CancelCall()
 	if !canceled {
 		<-c.done
 		return c.err

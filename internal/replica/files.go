@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
@@ -106,10 +107,7 @@ func (s *Store) startFile() (*journalFile, vfs.File, error) {
 	}
 	s.files, s.activeFile = append(s.files, file), file
 	s.mutex.Unlock()
-	select {
-	case s.grown <- struct{}{}:
-	default:
-	}
+	syncutil.SendSignal(s.grown)
 
 	openFile := s.config.FS.CreateFile
 	if spare != nil {

@@ -211,7 +211,6 @@ func (w *journalWriter) finishGroup(offset int64, err error) {
 		if pending.span.GetSize() > 0 {
 			s.logs[pending.incarnation] = s.logs[pending.incarnation].addEntry(pending.incarnation, pending.span, w.file, offset+int64(pending.offset))
 			s.counters.AppendCount++
-			s.counters.AppendedBytes += pending.span.GetSize()
 		}
 	}
 	s.mutex.Unlock()

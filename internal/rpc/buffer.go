@@ -27,16 +27,16 @@ func acquireBuffer(capacityBytes int) *buffer {
 	return &buffer{make([]byte, 0, 1<<shift)}
 }
 
-func (b *buffer) release() {
+func (b *buffer) returnToPool() {
 	if shift := bits.Len(uint(cap(b.data))) - 1; shift <= maxBufferShift {
 		b.data = b.data[:0]
 		bufferPools[shift].Put(b)
 	}
 }
 
-// reserve returns b, or a larger replacement, with room for extraBytes. A nil
+// reserveBytes returns b, or a larger replacement, with room for extraBytes. A nil
 // b is empty.
-func (b *buffer) reserve(extraBytes int) *buffer {
+func (b *buffer) reserveBytes(extraBytes int) *buffer {
 	if b == nil {
 		return acquireBuffer(extraBytes)
 	}
@@ -45,7 +45,7 @@ func (b *buffer) reserve(extraBytes int) *buffer {
 	}
 	larger := acquireBuffer(len(b.data) + extraBytes)
 	larger.data = append(larger.data, b.data...)
-	b.release()
+	b.returnToPool()
 	return larger
 }
 

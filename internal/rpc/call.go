@@ -18,7 +18,6 @@ type AsyncHandler func(ctx context.Context, payload []byte) ([]byte, error)
 
 // Call is a request. It and its Payload are valid until the Handler returns.
 type Call struct {
-	Method  Method
 	Payload []byte
 	// Timeout is the time that the caller had left when it sent the request, or zero.
 	Timeout time.Duration
@@ -40,7 +39,7 @@ func (c *Call) GetConnectionContext() context.Context {
 // GetReplyBuffer returns an empty slice inside the output buffer. A payload
 // that is appended to it and passed to Reply is not copied.
 func (c *Call) GetReplyBuffer() []byte {
-	c.conn.replies = c.conn.replies.reserve(replyBatchBytes)
+	c.conn.replies = c.conn.replies.reserveBytes(replyBatchBytes)
 	data := c.conn.replies.data
 	return data[len(data)+headerBytes : len(data)+headerBytes]
 }
@@ -58,7 +57,7 @@ func (c *Call) Reply(payload []byte) {
 func (c *Call) ReplyError(err error) { c.appendReply(encodeError(err)) }
 
 func (c *Call) appendReply(code Code, payload []byte) {
-	replies := c.conn.replies.reserve(headerBytes + len(payload))
+	replies := c.conn.replies.reserveBytes(headerBytes + len(payload))
 	replies.data = appendFrame(replies.data, header{callID: c.id, kind: uint8(code)}, payload)
 	c.conn.replies = replies
 }
@@ -110,7 +109,7 @@ func (r Responder) sendReply(code Code, payload []byte) {
 	switch {
 	case r.conn.hasEnded.Load():
 	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code)}, payload):
-		r.conn.writer.flush()
+		r.conn.writer.flushQueue()
 	default:
 		r.conn.cancel()
 	}

@@ -58,7 +58,7 @@ func (c *Client) Call(ctx context.Context, method Method, payload []byte) ([]byt
 		return reply, err
 	case <-ctx.Done():
 	}
-	if canceled, sent := pending.Abandon(); canceled {
+	if canceled, sent := pending.CancelCall(); canceled {
 		return nil, c.newContextError(ctx.Err(), sent)
 	}
 	err := <-done
@@ -79,7 +79,7 @@ func (c *Client) sendRequest(request header, payload []byte, onReply func([]byte
 	if err != nil {
 		go onReply(nil, err)
 	} else if established {
-		pending.conn.writer.flush()
+		pending.conn.writer.flushQueue()
 	}
 	return pending
 }
@@ -140,7 +140,7 @@ func (c *Client) Disconnect() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current != nil {
-		c.current.fail(FailureCanceled, net.ErrClosed)
+		c.current.failConnection(FailureCanceled, net.ErrClosed)
 	}
 }
 
@@ -166,15 +166,9 @@ type PendingCall struct {
 	id   uint32
 }
 
-// Cancel reports whether it prevented the call's callback from running. The
-// peer may still execute the request.
-func (p PendingCall) Cancel() bool {
-	canceled, _ := p.Abandon()
-	return canceled
-}
-
-// Abandon is Cancel that also reports whether the peer may receive the request.
-func (p PendingCall) Abandon() (canceled, sent bool) {
+// CancelCall reports whether it prevented the call's callback from running, and
+// whether the peer may still receive and execute the request.
+func (p PendingCall) CancelCall() (canceled, sent bool) {
 	if p.conn == nil {
 		return false, false
 	}

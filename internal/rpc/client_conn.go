@@ -45,17 +45,17 @@ func (c *clientConn) runConnection() {
 	conn, err := c.client.network.Dial(dialContext, c.client.address)
 	cancel()
 	if err != nil {
-		c.fail(classifyConnectError(err, FailureUnreachable), err)
+		c.failConnection(classifyConnectError(err, FailureUnreachable), err)
 		return
 	}
 	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
 	if err := exchangeHandshake(conn); err != nil {
-		c.fail(classifyConnectError(err, FailureHandshake), err)
+		c.failConnection(classifyConnectError(err, FailureHandshake), err)
 		return
 	}
-	c.writer.attach(conn, c.failEstablished)
+	c.writer.attachConnection(conn, c.failEstablished)
 	c.markEstablished()
-	c.writer.flush()
+	c.writer.flushQueue()
 	c.failEstablished(readFrames(conn, c))
 }
 
@@ -116,8 +116,8 @@ func (c *clientConn) finishBatch() (needsEnd bool) {
 	return len(c.pending) > 0 || c.isWatched
 }
 
-// fail ends the connection. The first failure is the one reported.
-func (c *clientConn) fail(failure Failure, err error) {
+// failConnection ends the connection. The first failure is the one reported.
+func (c *clientConn) failConnection(failure Failure, err error) {
 	// A Code inside the cause would be mistaken for the answer to every pending call.
 	if codedError, ok := errors.AsType[*Error](err); ok {
 		err = errors.New(codedError.Message)
@@ -127,9 +127,9 @@ func (c *clientConn) fail(failure Failure, err error) {
 
 func (c *clientConn) failEstablished(err error) {
 	if isTimeout(err) {
-		c.fail(FailureTimeout, err)
+		c.failConnection(FailureTimeout, err)
 	} else {
-		c.fail(FailureReset, err)
+		c.failConnection(FailureReset, err)
 	}
 }
 

@@ -71,10 +71,10 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 		if parseErr != nil {
 			return false, parseErr
 		}
-		b = b.reserve(min(missingBytes, maxReadAheadBytes))
+		b = b.reserveBytes(min(missingBytes, maxReadAheadBytes))
 	}
 	if r.partial = b; len(b.data) == 0 {
-		b.release()
+		b.returnToPool()
 		r.partial = nil
 	}
 	return hasMore, err

@@ -121,7 +121,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 		c.identity = transport.GetIdentity(conn)
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
 		c.call.conn = c
-		c.writer.attach(conn, func(error) { cancel() })
+		c.writer.attachConnection(conn, func(error) { cancel() })
 		err = readFrames(conn, c)
 	}
 	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
@@ -158,7 +158,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 		return net.ErrClosed
 	}
 	call := &c.call
-	call.id, call.Method, call.Payload = h.callID, Method(h.kind), payload
+	call.id, call.Payload = h.callID, payload
 	call.Timeout = time.Duration(h.timeoutMilliseconds) * time.Millisecond
 	isStarting := c.server.isStarting.Load() // before the handler, which is stored first
 	switch handler := c.server.handlers[h.kind].Load(); {
@@ -184,9 +184,9 @@ func (c *serverConn) finishBatch() (needsEnd bool) {
 	switch {
 	case c.replies.getLength() > 0:
 		c.writer.enqueueBuffer(c.replies)
-		c.writer.flush()
+		c.writer.flushQueue()
 	case c.replies != nil:
-		c.replies.release()
+		c.replies.returnToPool()
 	}
 	c.replies = nil
 	return c.isWatched

@@ -27,7 +27,7 @@ type frameWriter struct {
 	progress chan struct{} // if not nil, closed when the write in progress ends
 }
 
-func (w *frameWriter) attach(conn net.Conn, onError func(error)) {
+func (w *frameWriter) attachConnection(conn net.Conn, onError func(error)) {
 	w.conn, w.onError = conn, onError
 	w.nonBlocking, _ = conn.(transport.NonBlockingWriter)
 }
@@ -39,7 +39,7 @@ func (w *frameWriter) enqueueFrame(h header, payload []byte) bool {
 	if w.unwrittenBytes.Load() >= maxQueuedBytes {
 		return false
 	}
-	w.queue = w.queue.reserve(headerBytes + len(payload))
+	w.queue = w.queue.reserveBytes(headerBytes + len(payload))
 	w.queue.data = appendFrame(w.queue.data, h, payload)
 	w.unwrittenBytes.Add(int64(headerBytes + len(payload)))
 	return true
@@ -54,13 +54,13 @@ func (w *frameWriter) enqueueBuffer(frames *buffer) {
 		w.queue = frames
 		return
 	}
-	w.queue = w.queue.reserve(len(frames.data))
+	w.queue = w.queue.reserveBytes(len(frames.data))
 	w.queue.data = append(w.queue.data, frames.data...)
-	frames.release()
+	frames.returnToPool()
 }
 
-// flush starts to write the queue unless a write is in progress.
-func (w *frameWriter) flush() {
+// flushQueue starts to write the queue unless a write is in progress.
+func (w *frameWriter) flushQueue() {
 	w.mutex.Lock()
 	batch := w.queue
 	if w.busy || batch == nil {
@@ -96,7 +96,7 @@ func (w *frameWriter) finishWrite(batch *buffer) *buffer {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.unwrittenBytes.Add(-int64(len(batch.data)))
-	batch.release()
+	batch.returnToPool()
 	if w.progress != nil {
 		close(w.progress)
 		w.progress = nil

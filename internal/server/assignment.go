@@ -166,7 +166,7 @@ func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot)
 			return
 		}
 		owned.isChangingSchema.Store(false)
-		n.server.changed.notifyAll()
+		n.server.changed.NotifyAll()
 		if n.index.Load().byID[owned.route.RegionId] == owned {
 			n.applyTable(owned, n.server.catalog.GetSnapshot())
 		}

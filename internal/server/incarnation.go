@@ -80,7 +80,7 @@ func (n *incarnation) openLog() {
 // until ctx ends or the metastore refuses.
 func (s *Server) runIncarnations(ctx context.Context, current *incarnation) error {
 	for {
-		current.run(ctx)
+		current.serveUntilFenced(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -94,12 +94,12 @@ func (s *Server) runIncarnations(ctx context.Context, current *incarnation) erro
 		current = s.newIncarnation(record)
 		current.openLog()
 		s.current.Store(current)
-		s.changed.notifyAll()
+		s.changed.NotifyAll()
 	}
 }
 
-// run serves until the incarnation is fenced or stop ends.
-func (n *incarnation) run(stop context.Context) {
+// serveUntilFenced serves until the incarnation is fenced or stop ends.
+func (n *incarnation) serveUntilFenced(stop context.Context) {
 	n.tasks.Go(n.followAssignments)
 	n.tasks.Go(n.trimLog)
 	n.tasks.Go(func() { n.repairer.Run(n.ctx) })

@@ -45,7 +45,8 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	}
 	regions := s.current.Load().index.Load().sorted
 	if len(request.Regions) > 0 {
-		s.changed.waitUntil(ctx, func() bool {
+		// After the timeout, the report lists the regions that are open.
+		_ = s.changed.WaitUntil(ctx, func() bool {
 			regions = nil
 			isComplete := true
 			for _, target := range request.Regions {

@@ -100,7 +100,7 @@ func (b *regionBounds) startsAfter(target *wire.Target) bool {
 // publishRegion makes an opened region serve. It closes the region instead if
 // the incarnation has ended.
 func (n *incarnation) publishRegion(owned *ownedRegion) {
-	defer n.server.changed.notifyAll()
+	defer n.server.changed.NotifyAll()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	delete(n.opening, owned.route.RegionId)
@@ -110,7 +110,7 @@ func (n *incarnation) publishRegion(owned *ownedRegion) {
 	}
 	// A retired parent or an earlier epoch may still await its removal.
 	regions := slices.DeleteFunc(slices.Clone(n.index.Load().sorted), func(other *ownedRegion) bool {
-		if overlaps(other.route, owned.route) {
+		if haveCommonKeys(other.route, owned.route) {
 			other.Close()
 			return true
 		}
@@ -119,7 +119,7 @@ func (n *incarnation) publishRegion(owned *ownedRegion) {
 	n.index.Store(newRegionIndex(append(regions, owned)))
 }
 
-func overlaps(a, b *pb.Route) bool {
+func haveCommonKeys(a, b *pb.Route) bool {
 	return a.TableId == b.TableId && !getRange(a).Intersect(getRange(b)).IsEmpty()
 }
 
@@ -130,7 +130,7 @@ func getRange(route *pb.Route) row.Range {
 // removeRegion closes a region that the metastore no longer assigns to this
 // incarnation at that epoch.
 func (n *incarnation) removeRegion(owned *ownedRegion) {
-	defer n.server.changed.notifyAll()
+	defer n.server.changed.NotifyAll()
 	owned.isRetired.Store(true)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -141,7 +141,7 @@ func (n *incarnation) removeRegion(owned *ownedRegion) {
 
 // closeRegions discards every region of an incarnation that has ended.
 func (n *incarnation) closeRegions() {
-	defer n.server.changed.notifyAll()
+	defer n.server.changed.NotifyAll()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, owned := range n.index.Swap(&regionIndex{}).sorted {

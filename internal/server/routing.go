@@ -80,7 +80,7 @@ func (s *Server) authorizeData(identity transport.Identity, tableID uint64, righ
 // awaitRegion returns nil when the state has changed and the request should be
 // tried again, and a redirect when the region is elsewhere.
 func (s *Server) awaitRegion(from *caller, target *wire.Target) error {
-	changed := s.changed.watchNext()
+	changed := s.changed.WatchNext()
 	owned := s.findRegion(target)
 	if snapshot := s.catalog.GetSnapshot(); owned == nil && snapshot.GetVersion() >= max(1, target.RouteVersion) &&
 		snapshot.FindTargetRoute(*target).GetServerId() != s.serverID {

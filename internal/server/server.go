@@ -27,6 +27,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/region"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 	"github.com/kobalt-grid/regiondb/internal/wal"
@@ -39,6 +40,9 @@ const (
 	// catalogPollSpacing lets a burst of changes share one delta in a large cluster.
 	catalogPollSpacing = 300 * time.Microsecond
 )
+
+// retryInterval is the pause before a failed background step is repeated.
+const retryInterval = 100 * time.Millisecond
 
 // Config describes a server process.
 type Config struct {
@@ -95,7 +99,7 @@ type Server struct {
 
 	current atomic.Pointer[incarnation]
 	// changed fires when the catalog, the incarnation or its regions change.
-	changed broadcast
+	changed syncutil.Broadcast
 
 	stopIncarnations context.CancelFunc
 	stopped          chan struct{}
@@ -120,14 +124,14 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		scanGate:   processors.NewGate(),
 		replayGate: processors.NewGate(),
 	}
-	if err := s.start(ctx); err != nil {
+	if err := s.startComponents(ctx); err != nil {
 		s.runCleanups()
 		return nil, fmt.Errorf("start server %s: %w", config.Record.Name, err)
 	}
 	return s, nil
 }
 
-func (s *Server) start(ctx context.Context) error {
+func (s *Server) startComponents(ctx context.Context) error {
 	// Everything that can fail locally comes before the registration, which
 	// fences a running server of the same name.
 	lock, err := lockDataDirectory(s.config.FS, s.config.DataDirectory)
@@ -294,7 +298,7 @@ func (s *Server) followCatalog(ctx context.Context) {
 			s.directory.SetServers(snapshot.ListServers())
 		}
 		s.engine.SetCompactionPaused(snapshot.GetSettings().CompactionPaused)
-		s.changed.notifyAll()
+		s.changed.NotifyAll()
 		clock.Sleep(ctx, s.directory.ScaleInterval(0, catalogPollSpacing))
 	}
 }

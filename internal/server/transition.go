@@ -195,5 +195,5 @@ func (n *incarnation) resumeRegions(regions []*ownedRegion) {
 		}
 	}
 	n.mutex.Unlock()
-	n.server.changed.notifyAll()
+	n.server.changed.NotifyAll()
 }

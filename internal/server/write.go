@@ -39,7 +39,7 @@ func (s *Server) handleMutate(call *rpc.Call) {
 	from := caller{identity: call.GetIdentity()}
 	owned, err := s.admitMutation(&from, &w.request, call.Payload)
 	if err == nil {
-		w.submit(owned, call.Detach())
+		w.submitToRegion(owned, call.Detach())
 		return
 	}
 	writePool.Put(w)
@@ -57,7 +57,7 @@ func (s *Server) serveQueuedMutate(from caller, payload []byte, responder rpc.Re
 		responder.ReplyError(err)
 		return
 	}
-	w.submit(owned, responder)
+	w.submitToRegion(owned, responder)
 }
 
 func (s *Server) admitMutation(from *caller, request *wire.MutateRequest, payload []byte) (*ownedRegion, error) {
@@ -74,7 +74,7 @@ func (s *Server) admitWrite(from *caller, target *wire.Target) (*ownedRegion, er
 	return s.admitRequest(from, target, pb.Right_RIGHT_WRITE, (*ownedRegion).isServing)
 }
 
-func (w *write) submit(owned *ownedRegion, responder rpc.Responder) {
+func (w *write) submitToRegion(owned *ownedRegion, responder rpc.Responder) {
 	if w.onDone == nil {
 		w.onDone = w.sendReply
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -76,10 +77,7 @@ func (m *metastoreModel) interceptTxn(
 
 // announceWrite gives a waiting trigger the time to inject its fault.
 func (m *metastoreModel) announceWrite() {
-	select {
-	case m.writes <- struct{}{}:
-	default:
-	}
+	syncutil.SendSignal(m.writes)
 	time.Sleep(m.random.drawDuration(maxMetastoreLatency))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -102,6 +103,6 @@ func (w *Writer) recordAudit(copies *copySet, segment *pb.ClosedSegment) {
 	w.counters.RepairedBytes += copies.copiedBytes
 	copies.copiedBytes = 0
 	if w.closed.setHolders(getSpan(segment), holders); w.closed.repairCount != w.closed.storedRepairCount {
-		sendSignal(w.wakeRegistrar)
+		syncutil.SendSignal(w.wakeRegistrar)
 	}
 }

@@ -34,13 +34,7 @@ func MaintainStore(ctx context.Context, environment Environment, store *replica.
 		if err := collectGarbage(ctx, environment, store); err != nil && ctx.Err() == nil {
 			environment.Logger.Warn("log garbage collection failed", "error", err)
 		}
-		if !clock.Sleep(ctx, minCollectionInterval) {
-			return
-		}
-		select {
-		case <-store.WatchGrowth():
-		case <-time.After(maxCollectionInterval):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, minCollectionInterval) || !clock.WaitForSignal(ctx, store.WatchGrowth(), maxCollectionInterval) {
 			return
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -86,7 +87,7 @@ func (w *Writer) planSegments() (segments []*openSegment) {
 	if slices.ContainsFunc(servers, func(server *pb.Server) bool { return server.Live && server.Incarnation == w.config.Incarnation }) {
 		w.open.planStandbys(servers, time.Now(), func(serverIDs []uint64) *openSegment { return w.newSegment(servers, serverIDs) })
 	}
-	sendSignal(w.wakeSender)
+	syncutil.SendSignal(w.wakeSender)
 
 	segments = slices.Clone(w.open.standbys)
 	addSegment := func(segment *openSegment) {
@@ -151,7 +152,7 @@ func (w *Writer) markRegistered(ctx context.Context, segments []*openSegment, re
 			w.goroutines.Go(func() { w.probeSegment(ctx, segment) })
 		}
 	}
-	sendSignal(w.wakeSender)
+	syncutil.SendSignal(w.wakeSender)
 }
 
 // probeSegment connects to the replicas of a new segment, so that a switch pays

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -86,8 +87,8 @@ func (w *Writer) checkProgress(now time.Time) {
 func (w *Writer) suspectReplica(segment *openSegment, index int, cause error) {
 	if w.open.addSuspect(segment.replicas[index], time.Now()) {
 		w.config.Logger.Debug("log replica is suspected", "server", segment.replicas[index].ServerId, "error", cause)
-		sendSignal(w.wakeSender)
-		sendSignal(w.wakeRegistrar)
+		syncutil.SendSignal(w.wakeSender)
+		syncutil.SendSignal(w.wakeRegistrar)
 	}
 }
 
@@ -97,7 +98,7 @@ func (w *Writer) selectSegment() {
 	if !w.open.activateStandby() {
 		return
 	}
-	sendSignal(w.wakeRegistrar)
+	syncutil.SendSignal(w.wakeRegistrar)
 	if previous != nil && w.open.hasSuspect(previous) {
 		w.counters.SwitchCount++
 		w.config.Logger.Info("log switched to a standby segment",
@@ -209,7 +210,7 @@ func (w *Writer) deliverResults() {
 	}
 	w.isDelivering = false
 	if w.isClosing {
-		sendSignal(w.drained)
+		syncutil.SendSignal(w.drained)
 	}
 }
 
@@ -218,9 +219,9 @@ func (w *Writer) closeBatch(durable *batch) {
 	w.closed.addRecords(durable.getSize(), durable.attempt.segment.replicas)
 	w.isStalled = false
 	if w.isWindowFull {
-		sendSignal(w.wakeSender)
+		syncutil.SendSignal(w.wakeSender)
 	}
 	if w.closed.endPosition-w.stored.ClosedPosition >= maxUnstoredBytes {
-		sendSignal(w.wakeRegistrar)
+		syncutil.SendSignal(w.wakeRegistrar)
 	}
 }

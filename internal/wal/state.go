@@ -1,24 +1,3 @@
-// Package wal is the replicated log: one per server incarnation, shared by its
-// regions. A position is a byte offset in the log.
-//
-// An open segment is three processes on distinct machines that the writer may
-// append to; one is active and the others are standbys. A closed segment is a
-// range of positions and the servers that hold it. One metastore record, the
-// log's state, lists both.
-//
-// Invariants:
-//   - A record is acknowledged only when all replicas of one open segment have
-//     synced it, and after every earlier record.
-//   - A record keeps its position. A switch sends every unacknowledged record
-//     again, so the acknowledged records have no gap.
-//   - The writer uses a segment only if it is in the stored state and in every
-//     state whose commit is still possible. Only a live incarnation commits.
-//   - A state omits a used segment only if it closes every record that was
-//     acknowledged there, and the writer ignores that segment's later replies.
-//   - Recovery needs, for each open segment, the seal of one registered process
-//     or the answers of all three servers. The log ends at the first gap in the
-//     union of the answers. The first stored decision wins.
-//   - An unreadable range is an error, never the end of the log.
 package wal
 
 import (

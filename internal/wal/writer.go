@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/placement"
 	"github.com/kobalt-grid/regiondb/internal/replica"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 const (
@@ -42,12 +43,10 @@ type Config struct {
 
 // Counters describe a writer's work.
 type Counters struct {
-	RecordCount   uint64
 	AppendedBytes uint64
 	BatchCount    uint64
 	// SwitchCount counts the active segments left because of a failure or lag.
 	SwitchCount   uint64
-	RefusedCount  uint64
 	RetainedBytes uint64
 	RepairedBytes uint64
 }
@@ -126,7 +125,6 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if err := w.checkAppend(len(payload)); err != nil {
-		w.counters.RefusedCount++
 		return 0, err
 	}
 	if len(w.queue) > 0 {
@@ -136,7 +134,7 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 		added := w.batchPool.Get().(*batch)
 		added.position, added.createdAt = w.nextPosition, time.Now()
 		w.queue = append(w.queue, added)
-		sendSignal(w.wakeSender)
+		syncutil.SendSignal(w.wakeSender)
 	}
 	last := w.queue[len(w.queue)-1]
 	record := replica.Record{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: payload}
@@ -144,7 +142,6 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 	last.frame = replica.AppendRecord(last.frame, w.config.Incarnation, position, record)
 	last.callbacks = append(last.callbacks, onDurable)
 	w.nextPosition += uint64(record.GetSize())
-	w.counters.RecordCount++
 	return position, nil
 }
 
@@ -177,7 +174,7 @@ func (w *Writer) Truncate(position uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.closed.truncateSegments(position) {
-		sendSignal(w.wakeRegistrar)
+		syncutil.SendSignal(w.wakeRegistrar)
 	}
 }
 
@@ -278,11 +275,4 @@ func (w *Writer) failWriter(reason string) {
 	}
 	w.mutex.Unlock()
 	w.deliverResults()
-}
-
-func sendSignal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

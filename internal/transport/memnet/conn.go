@@ -31,7 +31,7 @@ type segment struct {
 
 func (p *pipe) reset() {
 	p.segments, p.wasReset = nil, true
-	p.changed.notify()
+	p.changed.notifyAll()
 }
 
 type conn struct {
@@ -70,7 +70,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 				wakeTime = arrival
 			}
 		}
-		c.fabric.wait(&c.input.changed, nil, wakeTime)
+		c.fabric.waitForSignal(&c.input.changed, nil, wakeTime)
 	}
 }
 
@@ -85,7 +85,7 @@ func (p *pipe) readSegment(buffer []byte) (int, error) {
 		p.segments = p.segments[1:]
 	}
 	p.unreadBytes -= byteCount
-	p.changed.notify()
+	p.changed.notifyAll()
 	return byteCount, nil
 }
 
@@ -103,7 +103,7 @@ func (c *conn) Write(data []byte) (int, error) {
 		if c.output.readerClosed && !c.fabric.isBlocked(c.input.direction) {
 			return writtenBytes, syscall.EPIPE
 		}
-		c.fabric.wait(&c.output.changed, nil, c.writeDeadline)
+		c.fabric.waitForSignal(&c.output.changed, nil, c.writeDeadline)
 	}
 }
 
@@ -130,7 +130,7 @@ func (c *conn) sendSegment(data []byte) {
 	arrival := time.Now().Add(c.fabric.drawDelay(c.output.direction))
 	c.output.segments = append(c.output.segments, segment{data, arrival})
 	c.output.unreadBytes += len(data)
-	c.output.changed.notify()
+	c.output.changed.notifyAll()
 }
 
 func (c *conn) Close() error {
@@ -146,7 +146,7 @@ func (c *conn) closeLocked() {
 	}
 	c.fabric.conns = slices.DeleteFunc(c.fabric.conns, func(other *conn) bool { return other == c })
 	c.input.readerClosed = true
-	c.input.changed.notify()
+	c.input.changed.notifyAll()
 	c.sendSegment(nil)
 }
 
@@ -162,7 +162,7 @@ func (c *conn) SetReadDeadline(deadline time.Time) error {
 	c.fabric.mutex.Lock()
 	defer c.fabric.mutex.Unlock()
 	c.readDeadline = deadline
-	c.input.changed.notify()
+	c.input.changed.notifyAll()
 	return nil
 }
 
@@ -170,6 +170,6 @@ func (c *conn) SetWriteDeadline(deadline time.Time) error {
 	c.fabric.mutex.Lock()
 	defer c.fabric.mutex.Unlock()
 	c.writeDeadline = deadline
-	c.output.changed.notify()
+	c.output.changed.notifyAll()
 	return nil
 }

@@ -105,10 +105,10 @@ func (f *Fabric) Heal() {
 	for _, link := range f.links {
 		link.blocked = false
 	}
-	f.healed.notify()
+	f.healed.notifyAll()
 	for _, c := range slices.Clone(f.conns) {
-		c.input.changed.notify()
-		c.output.changed.notify()
+		c.input.changed.notifyAll()
+		c.output.changed.notifyAll()
 	}
 }
 
@@ -172,9 +172,9 @@ func (f *Fabric) drawDelay(d direction) time.Duration {
 	return delay.minimum + time.Duration(link.random.Int64N(int64(delay.maximum-delay.minimum)+1))
 }
 
-// wait releases the mutex until changed is notified, done is closed, or the
+// waitForSignal releases the mutex until changed is notified, done is closed, or the
 // deadline passes. A nil done and a zero deadline never fire.
-func (f *Fabric) wait(changed *signal, done <-chan struct{}, deadline time.Time) {
+func (f *Fabric) waitForSignal(changed *signal, done <-chan struct{}, deadline time.Time) {
 	if changed.channel == nil {
 		changed.channel = make(chan struct{})
 	}
@@ -197,7 +197,7 @@ func (f *Fabric) wait(changed *signal, done <-chan struct{}, deadline time.Time)
 // signal is a condition variable for Fabric.wait.
 type signal struct{ channel chan struct{} }
 
-func (s *signal) notify() {
+func (s *signal) notifyAll() {
 	if s.channel != nil {
 		close(s.channel)
 		s.channel = nil

@@ -70,10 +70,10 @@ func (h *Host) Dial(ctx context.Context, remoteAddress string) (net.Conn, error)
 	outbound, inbound := direction{h.name, name}, direction{name, h.name}
 	completion := time.Now().Add(f.drawDelay(outbound) + f.drawDelay(inbound))
 	for ctx.Err() == nil && time.Now().Before(completion) {
-		f.wait(&f.healed, ctx.Done(), completion)
+		f.waitForSignal(&f.healed, ctx.Done(), completion)
 	}
 	for ctx.Err() == nil && (f.isBlocked(outbound) || f.isBlocked(inbound)) {
-		f.wait(&f.healed, ctx.Done(), time.Time{})
+		f.waitForSignal(&f.healed, ctx.Done(), time.Time{})
 	}
 	remoteHost := f.hosts[name]
 	switch {
@@ -94,7 +94,7 @@ func (h *Host) Dial(ctx context.Context, remoteAddress string) (net.Conn, error)
 	f.conns = append(f.conns, client, server)
 	listener := remoteHost.listeners[port]
 	listener.backlog = append(listener.backlog, server)
-	listener.changed.notify()
+	listener.changed.notifyAll()
 	return client, nil
 }
 
@@ -116,7 +116,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			l.backlog = l.backlog[1:]
 			return accepted, nil
 		}
-		f.wait(&l.changed, nil, time.Time{})
+		f.waitForSignal(&l.changed, nil, time.Time{})
 	}
 	return nil, net.ErrClosed
 }
@@ -137,7 +137,7 @@ func (l *listener) closeLocked() {
 	for _, c := range l.backlog {
 		c.closeLocked()
 	}
-	l.changed.notify()
+	l.changed.notifyAll()
 }
 
 func (l *listener) Addr() net.Addr {

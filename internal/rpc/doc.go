@@ -1,0 +1,10 @@
+// Package rpc multiplexes calls over connections as length-prefixed frames.
+// docs/formats/frames.md specifies the bytes.
+//
+// Invariants:
+//   - Requests on one connection reach their handlers in send order.
+//   - No request is written before the server's handshake has arrived, and
+//     none is written twice.
+//   - Sending and replying never wait for the peer. Queues are bounded.
+//   - A frame's length is checked before memory is allocated for it.
+package rpc
