@@ -65,18 +65,19 @@ func TestInvalidCommandLinesFailBeforeConnecting(t *testing.T) {
 	// No case reaches a dial, and this address has no valid port.
 	t.Setenv("REGIONDB_CLUSTER", "localhost:none")
 	for commandLine, expectedMessage := range map[string]string{
-		"table craete t":             `unknown command "craete"`,
-		"table create t":             "at least one --family",
-		"get t":                      "got 1 arguments, expected: regiondb get TABLE ROW",
-		"get t r --cluster server-1": `seed "server-1" is not host:port`,
-		"get t 0g --hex":             `row key "0g" is not hexadecimal`,
-		"put t r m=1":                `cell "m=1" is not FAMILY:QUALIFIER=VALUE`,
-		"scan t --start b --end a":   "--start is the lower bound",
-		"scan t --limit -1":          "limit=-1 is negative",
-		"scan t --until 1970-01-01":  "--until 1970-01-01T00:00:00Z is not after",
-		"delete-range t --prefix=":   "expected either --all",
-		"region split t":             "expected --key",
-		"table grant t billing all":  `right is "all"`,
+		"table craete t":                        `unknown command "craete"`,
+		"table create t":                        "at least one --family",
+		"get t":                                 "got 1 arguments, expected: regiondb get TABLE ROW",
+		"get t r --cluster server-1":            `seed "server-1" is not host:port`,
+		"get t 0g --hex":                        `row key "0g" is not hexadecimal`,
+		"put t r m=1":                           `cell "m=1" is not FAMILY:QUALIFIER=VALUE`,
+		"scan t --start b --end a":              "--start is the lower bound",
+		"scan t --limit -1":                     "limit=-1 is negative",
+		"scan t --until 1970-01-01":             "--until 1970-01-01T00:00:00Z is not after",
+		"delete-range t --prefix=":              "expected either --all",
+		"server --data-dir d --coordinators c1": `--coordinators entry is "c1", expected HOST:PORT`,
+		"region split t":                        "expected --key",
+		"table grant t billing all":             `right is "all"`,
 	} {
 		_, err := executeCommand(t, strings.Fields(commandLine)...)
 		require.ErrorContains(t, err, expectedMessage, commandLine)

@@ -91,6 +91,10 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 				return err
 			}
 			seeds, scheme, output := cluster.GetSeeds(), "http", command.OutOrStdout()
+			if command.Flags().Changed("servers") && len(seeds) != options.ServerCount {
+				command.PrintErrf("warning: --servers is %d, but the cluster in %s has %d; cluster add-server adds one\n",
+					options.ServerCount, f.directory, len(seeds))
+			}
 			fmt.Fprintf(output, "# %d servers are ready.\n", len(seeds))
 			fmt.Fprintf(output, "export REGIONDB_CLUSTER=%s\n", strings.Join(seeds[:3], ","))
 			first := cluster.ListNodes()[0]

@@ -76,7 +76,7 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 	}
 	listener, err := network.Listen(f.peerListen)
 	if err != nil {
-		return err
+		return fmt.Errorf("--peer-listen: %w", err)
 	}
 	peerServer := rpc.NewServer(process.logger)
 	defer peerServer.Close()
@@ -97,13 +97,12 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 		}
 		return fmt.Errorf("joining the metastore; awaited: %s", cmp.Or(strings.Join(member.GetAwaited(), ", "), "nobody"))
 	}
-	stopHTTP, err := process.serveHTTP(console.Config{
-		Cluster: node, CheckHealth: checkHealth, Metrics: metrics.NewRegistry(node.SampleMetrics),
-	})
+	httpServer, err := process.startHTTPServer()
 	if err != nil {
 		return err
 	}
-	defer stopHTTP()
+	defer httpServer.Close()
+	httpServer.openConsole(console.Config{Cluster: node, CheckHealth: checkHealth, Metrics: metrics.NewRegistry(node.SampleMetrics)})
 	if err := member.Run(node.GetContext()); err != nil || ctx.Err() != nil {
 		return err
 	}

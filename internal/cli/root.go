@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ func NewRootCommand() *cobra.Command {
 		Short:         "A wide-column store with catalog-routed, merge-on-read regions",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+	}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		root.Version = build.Main.Version
 	}
 	root.AddCommand(
 		newStatusCommand(),

@@ -63,10 +63,26 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, address := range f.coordinators {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--coordinators entry is %q, expected HOST:PORT: %w", address, err)
+		}
+	}
 	engineBytes, err := applyMemoryBudget(f.memoryMiB)
 	if err != nil {
 		return err
 	}
+	// Every port opens before the server joins, which fences a running server of the same name.
+	bigtableListener, err := net.Listen("tcp", f.bigtableListen)
+	if err != nil {
+		return fmt.Errorf("--bigtable-listen: %w", err)
+	}
+	defer bigtableListener.Close()
+	httpServer, err := process.startHTTPServer()
+	if err != nil {
+		return err
+	}
+	defer httpServer.Close()
 	node, err := server.Start(ctx, server.Config{
 		Record: &pb.Server{
 			Name: f.name, MachineId: f.machineID, Rack: f.rack,
@@ -85,7 +101,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		return err
 	}
 	go processors.FollowLoad(ctx, node.ListGates()...)
-	return errors.Join(f.serveAdapters(ctx, process, node), node.Close())
+	return errors.Join(f.serveAdapters(ctx, process, node, bigtableListener, httpServer), node.Close())
 }
 
 func (f *serverFlags) getClientAddress(process *nodeProcess) string {
@@ -93,27 +109,21 @@ func (f *serverFlags) getClientAddress(process *nodeProcess) string {
 }
 
 // serveAdapters serves the ports that sit on top of the node until it stops.
-func (f *serverFlags) serveAdapters(ctx context.Context, process *nodeProcess, node *server.Server) error {
-	// The Bigtable port opens first, so that a healthy node has all its ports.
-	listener, err := net.Listen("tcp", f.bigtableListen)
-	if err != nil {
-		return fmt.Errorf("--bigtable-listen: %w", err)
-	}
-	adapter, err := bigtable.Start(listener, bigtable.Config{
+func (f *serverFlags) serveAdapters(
+	ctx context.Context, process *nodeProcess, node *server.Server, bigtableListener net.Listener, httpServer *httpServer,
+) error {
+	adapter, err := bigtable.Start(bigtableListener, bigtable.Config{
 		Node: node, TLS: process.credentials.NewListenConfig(), Logger: process.logger,
 		Client: client.Config{Seeds: []string{f.getClientAddress(process)}, TLS: process.credentials.NewDialConfig(), Clock: process.clock},
 	})
 	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	defer adapter.Close()
-	stopHTTP, err := process.serveHTTP(console.Config{
-		Cluster: node, CheckHealth: node.CheckHealth, Metrics: node.GetMetrics(), Latencies: node.GetLatencyMetrics(),
-	})
-	if err != nil {
 		return err
 	}
-	defer stopHTTP()
+	defer adapter.Close()
+	httpServer.openConsole(console.Config{
+		Cluster: node, CheckHealth: node.CheckHealth, Metrics: node.GetMetrics(), Latencies: node.GetLatencyMetrics(),
+	})
+	defer httpServer.Close()
 	select {
 	case <-ctx.Done():
 	case <-node.WatchStopped():

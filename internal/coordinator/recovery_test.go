@@ -312,3 +312,13 @@ func TestDeadLogIsRepairedWhileManifestsNeedIt(t *testing.T) {
 		f.requireRows()
 	})
 }
+
+func TestStatusNamesTooFewMachinesForWrites(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 0, func(t *testing.T, f *fixture) {
+		require.Empty(t, f.getStatus().Awaited)
+		f.KillServer("server-1")
+		f.waitUntil("the status names the machine count", func() bool {
+			return slices.Contains(f.getStatus().Awaited, "writes need live servers with 3 distinct machine ids, and there are 2")
+		})
+	})
+}

@@ -32,6 +32,10 @@ func (l *leader) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		status.Settings = c.Settings
 		awaitedIDs = addServerStatus(status, c, samples)
 	})
+	if machineCount := countLiveMachines(status.Servers); machineCount < placement.ReplicaCount {
+		status.Awaited = append(status.Awaited,
+			fmt.Sprintf("writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount))
+	}
 	if len(awaitedIDs) > 0 {
 		status.Awaited = append(status.Awaited, "files without a live copy await "+l.describeServers(awaitedIDs))
 	}
@@ -89,6 +93,16 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 	status.UnderReplicatedCount += max(reportedFileCount, uint64(len(degradedFiles)))
 	slices.Sort(awaitedIDs)
 	return slices.Compact(awaitedIDs)
+}
+
+func countLiveMachines(servers []*pb.ServerStatus) int {
+	machineIDs := map[string]bool{}
+	for _, status := range servers {
+		if status.Server.Live {
+			machineIDs[status.Server.MachineId] = true
+		}
+	}
+	return len(machineIDs)
 }
 
 func countLiveCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (count int) {

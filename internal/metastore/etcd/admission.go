@@ -77,7 +77,7 @@ func (m *Member) assignSlot(ctx context.Context, store *metastore.Store, request
 	}
 	if !request.Replace || int(request.Slot) == m.slot {
 		return rpc.Errorf(rpc.CodePermissionDenied,
-			"coordinator %s is at %s and %s, not %s and %s; stop it and use the replace option to take its slot",
+			"coordinator %s is at %s and %s, not %s and %s; stop it and pass --replace to take its slot",
 			caller.Name, occupant.PeerAddress, occupant.RaftAddress, caller.PeerAddress, caller.RaftAddress)
 	}
 	if err := store.SetCoordinator(ctx, request.Coordinators, int(request.Slot)); err != nil {

@@ -50,7 +50,7 @@ func TestBootstrapIsExplicit(t *testing.T) {
 	c.startNode(1, allowBootstrap)
 	c.waitUntilAwaiting(0, "coordinator-2 at coordinator-2:1 does not answer")
 	c.startNode(2)
-	c.waitUntilAwaiting(0, "coordinator-2:1 is empty and was started without the bootstrap option")
+	c.waitUntilAwaiting(0, "coordinator-2:1 is empty and was started without --bootstrap")
 	c.stopNodes(2)
 	c.startNode(2, allowBootstrap)
 	c.writeKeys(0, 5)

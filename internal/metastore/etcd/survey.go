@@ -168,7 +168,7 @@ func (s survey) selectSeed() (slot int, awaited []string) {
 	case hasServed && (isNew || len(empty) > 1 && !s.isRiskAccepted()):
 		awaited = empty
 	case isNew:
-		awaited = s.listMatching("is empty and was started without the bootstrap option",
+		awaited = s.listMatching("is empty and was started without --bootstrap",
 			func(report *pb.GateReport) bool { return !report.Bootstrap })
 	}
 	for index, answer := range s {
