@@ -1,17 +1,3 @@
-// Package cache is the block cache of a server.
-//
-// Blocks are appended to segments of 256 KiB, and a set-associative table of
-// 64-bit slots finds them, so the garbage collector sees one pointer per
-// segment. Eviction drops the oldest segment of a queue after moving the blocks
-// that gets have used since they were written.
-//
-// Invariants:
-//   - A returned block is never modified. Segments are not reused: the collector
-//     frees an evicted one when its last reader is done, so reads pin nothing.
-//   - Get takes no lock and does not allocate.
-//   - Blocks of scans displace at most a tenth of the blocks of gets.
-//   - Segments plus reserved bytes stay within the capacity, except that blocks
-//     always keep an eighth of it and each queue keeps its newest segment.
 package cache
 
 import (
@@ -22,7 +8,7 @@ import (
 // Key identifies a block. A key must always name the same bytes.
 type Key [3]uint64
 
-func (k *Key) hash() uint64 {
+func (k *Key) computeHash() uint64 {
 	high, low := bits.Mul64(k[0]^0x9e3779b97f4a7c15, k[1]^0xc2b2ae3d27d4eb4f)
 	high, low = bits.Mul64(high^low^k[2], 0xd6e8feb86659fd93)
 	high, low = bits.Mul64(high^low, 0xa0761d6478bd642f)
@@ -42,8 +28,8 @@ const (
 
 // Counters describe a cache.
 type Counters struct {
-	HitCount, MissCount, EvictedBytes       uint64
-	UsedBytes, ReservedBytes, CapacityBytes uint64
+	HitCount, MissCount, EvictedBytes uint64
+	UsedBytes, ReservedBytes          uint64
 }
 
 const (
@@ -78,7 +64,7 @@ func New(capacityBytes int64) *Cache {
 	}
 	cache := &Cache{shards: make([]shard, shardCount), capacity: capacityBytes}
 	for index := range cache.shards {
-		cache.shards[index].initialize(capacityBytes / int64(shardCount))
+		cache.shards[index].initializeSlots(capacityBytes / int64(shardCount))
 	}
 	return cache
 }
@@ -87,8 +73,8 @@ func (c *Cache) getShard(hash uint64) *shard { return &c.shards[int(hash>>16)&(l
 
 // Get returns the block, or nil if it is not cached.
 func (c *Cache) Get(key Key, priority Priority) []byte {
-	hash := key.hash()
-	slot, block := c.getShard(hash).find(&key, hash)
+	hash := key.computeHash()
+	slot, block := c.getShard(hash).findBlock(&key, hash)
 	stripe := &c.stripes[hash>>20%stripeCount]
 	if slot == nil {
 		stripe.missCount.Add(1)
@@ -107,8 +93,8 @@ func (c *Cache) Put(key Key, block []byte, priority Priority) []byte {
 	if len(block) > MaxBlockBytes {
 		return append([]byte(nil), block...)
 	}
-	hash := key.hash()
-	return c.getShard(hash).put(&key, hash, block, priority, c.getSegmentLimit())
+	hash := key.computeHash()
+	return c.getShard(hash).putBlock(&key, hash, block, priority, c.getSegmentLimit())
 }
 
 // Reserve charges memory that is held outside the cache, and evicts blocks to
@@ -119,7 +105,7 @@ func (c *Cache) Reserve(bytes int64) {
 	}
 	limit := c.getSegmentLimit()
 	for index := range c.shards {
-		c.shards[index].shrink(limit)
+		c.shards[index].shrinkToLimit(limit)
 	}
 }
 
@@ -149,7 +135,7 @@ func (c *Cache) getSegmentLimit() int64 {
 
 // GetCounters returns the current counters.
 func (c *Cache) GetCounters() Counters {
-	counters := Counters{CapacityBytes: uint64(c.capacity), ReservedBytes: uint64(max(c.reserved.Load(), 0))}
+	counters := Counters{ReservedBytes: uint64(max(c.reserved.Load(), 0))}
 	for index := range c.stripes {
 		counters.HitCount += c.stripes[index].hitCount.Load()
 		counters.MissCount += c.stripes[index].missCount.Load()

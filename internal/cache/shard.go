@@ -23,9 +23,9 @@ const (
 
 	// scanShare is the inverse of the part of a full shard that scans may claim.
 	scanShare = 10
-	// maxRescueCount bounds the segments whose referenced blocks one call moves,
+	// maxReinsertionCount bounds the segments whose referenced blocks one call moves,
 	// and so the time for which it holds the lock.
-	maxRescueCount = 4
+	maxReinsertionCount = 4
 )
 
 // A slot is zero, or has these fields from the highest bit down: 16 bits of hash
@@ -73,7 +73,7 @@ type shard struct {
 	generations []uint16
 }
 
-func (s *shard) initialize(capacityBytes int64) {
+func (s *shard) initializeSlots(capacityBytes int64) {
 	s.buckets = make([]bucket, max(capacityBytes/bytesPerSlot/slotsPerBucket, 64))
 	// Each queue's newest segment, and those of one eviction, may exceed the limit.
 	indexCount := min(capacityBytes/segmentBytes+8, indexMask+1)
@@ -97,8 +97,8 @@ func getEntrySize(block []byte) int {
 	return (entryHeaderBytes + len(block) + entryAlignment - 1) &^ (entryAlignment - 1)
 }
 
-// find returns the slot and the block of key, or nil.
-func (s *shard) find(key *Key, hash uint64) (*atomic.Uint64, []byte) {
+// findBlock returns the slot and the block of key, or nil.
+func (s *shard) findBlock(key *Key, hash uint64) (*atomic.Uint64, []byte) {
 	slots, tag := s.getBucket(hash), getTag(hash)
 	for index := range slots {
 		value := slots[index].Load()
@@ -116,14 +116,14 @@ func (s *shard) find(key *Key, hash uint64) (*atomic.Uint64, []byte) {
 	return nil, nil
 }
 
-func (s *shard) put(key *Key, hash uint64, block []byte, priority Priority, segmentLimit int64) []byte {
+func (s *shard) putBlock(key *Key, hash uint64, block []byte, priority Priority, segmentLimit int64) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slot, cached := s.find(key, hash); slot != nil {
+	if slot, cached := s.findBlock(key, hash); slot != nil {
 		return cached
 	}
 	cached := s.appendEntry(s.selectSlot(hash), key, hash, block, priority)
-	s.evict(segmentLimit)
+	s.evictSegments(segmentLimit)
 	return cached
 }
 
@@ -179,15 +179,15 @@ func (s *shard) allocateSegment() *segment {
 	return created
 }
 
-func (s *shard) shrink(segmentLimit int64) {
+func (s *shard) shrinkToLimit(segmentLimit int64) {
 	if s.segmentCount.Load() > segmentLimit {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.evict(segmentLimit)
+		s.evictSegments(segmentLimit)
 	}
 }
 
-func (s *shard) evict(segmentLimit int64) {
+func (s *shard) evictSegments(segmentLimit int64) {
 	segmentLimit = min(segmentLimit, int64(len(s.segments)-8))
 	for evictedCount := 0; s.segmentCount.Load() > segmentLimit; evictedCount++ {
 		priority := High
@@ -200,22 +200,22 @@ func (s *shard) evict(segmentLimit int64) {
 		}
 		victim := queue[0]
 		queue[0], s.queues[priority] = nil, queue[1:]
-		s.dropSegment(victim, evictedCount < maxRescueCount)
+		s.dropSegment(victim, evictedCount < maxReinsertionCount)
 	}
 }
 
-// dropSegment frees the slots of a segment. If mayRescue is set, it moves the
+// dropSegment frees the slots of a segment. If mayReinsert is set, it moves the
 // referenced blocks to the end of the High queue instead.
-func (s *shard) dropSegment(victim *segment, mayRescue bool) {
+func (s *shard) dropSegment(victim *segment, mayReinsert bool) {
 	for offset := 0; offset < victim.usedBytes; {
 		key, block := decodeEntry(victim.data[offset:])
-		hash := key.hash()
+		hash := key.computeHash()
 		published := getTag(hash)<<tagShift | victim.getLocation(offset)
 		slots := s.getBucket(hash)
 		for index := range slots {
 			switch value := slots[index].Load(); {
 			case value&^referencedBit != published:
-			case mayRescue && value&referencedBit != 0:
+			case mayReinsert && value&referencedBit != 0:
 				s.appendEntry(&slots[index], &key, hash, block, High)
 			default:
 				slots[index].Store(0)

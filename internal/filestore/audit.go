@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/placement"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 // audit is what the replicas of the owned regions reported at one time. It is immutable.
@@ -58,7 +59,7 @@ func (r *Repairer) auditRegions(ctx context.Context, regions []Region) *audit {
 			continue
 		}
 		calls.Go(func() {
-			response, err := checkCopies.call(ctx, r.store, readTimeout, &pb.CheckCopiesRequest{ServerId: server.Id, Files: files})
+			response, err := checkCopies.callWithTimeout(ctx, r.store, readTimeout, &pb.CheckCopiesRequest{ServerId: server.Id, Files: files})
 			a.hasAnswered, a.isMissing = err == nil, indexFiles(response.GetMissingFiles())
 			recordAvailability(response.GetIsImpaired())
 		})
@@ -98,10 +99,7 @@ func (r *Repairer) countIntactCopies(a *audit, file *pb.StoredFile) int {
 func (r *Repairer) CountUnderReplicatedFiles(manifest *pb.Manifest) (fileCount uint64) {
 	a := r.lastAudit.Load()
 	if !a.regionIDs[manifest.RegionId] {
-		select {
-		case r.auditRequests <- struct{}{}:
-		default:
-		}
+		syncutil.SendSignal(r.auditRequests)
 	}
 	for _, reference := range manifest.Files {
 		if r.countIntactCopies(a, reference.File) < placement.ReplicaCount {

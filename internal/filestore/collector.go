@@ -99,7 +99,7 @@ func (s *Store) removeHeldCandidates(ctx context.Context, candidates []candidate
 func (s *Store) fetchHolds(ctx context.Context, incarnation uint64) (map[fileID]bool, error) {
 	for _, server := range s.config.Membership.ListServers() {
 		if server.Incarnation == incarnation && server.Live {
-			response, err := listHolds.call(ctx, s, readTimeout, &pb.ListHoldsRequest{ServerId: server.Id, Incarnation: incarnation})
+			response, err := listHolds.callWithTimeout(ctx, s, readTimeout, &pb.ListHoldsRequest{ServerId: server.Id, Incarnation: incarnation})
 			return indexFiles(response.GetFiles()), err
 		}
 	}
@@ -144,8 +144,7 @@ func (s *Store) collectEntry(ctx context.Context, c candidate, isReferenced bool
 	})
 	if isDeleted {
 		err = errors.Join(err, s.disk.removeFile(e.id.formatCopyName()))
-		s.disk.handles.invalidate(e.id)
-		s.deletedCopyCount.Add(1)
+		s.disk.handles.invalidateHandle(e.id)
 	}
 	return err
 }

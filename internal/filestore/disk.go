@@ -94,11 +94,11 @@ func (d *disk) listNames() ([]string, error) {
 // readCopy fills buffer from the copy of id.
 func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
 	defer d.reads.beginRead().Add(-1)
-	h, err := d.handles.acquire(id)
+	h, err := d.handles.acquireHandle(id)
 	if err != nil {
 		return err
 	}
-	defer d.handles.release(h)
+	defer d.handles.releaseHandle(h)
 	byteCount, err := h.ReadAt(buffer, offset)
 	d.readCount.Add(1)
 	d.readBytes.Add(uint64(byteCount))
@@ -138,7 +138,7 @@ func (d *disk) installCopy(uploadName string, id fileID) error {
 	if err != nil {
 		return err
 	}
-	d.handles.invalidate(id)
+	d.handles.invalidateHandle(id)
 	return d.syncDirectory()
 }
 

@@ -26,7 +26,7 @@ type handle struct {
 	referenceCount int // the users, plus one while cached
 }
 
-func (c *handleCache) acquire(id fileID) (*handle, error) {
+func (c *handleCache) acquireHandle(id fileID) (*handle, error) {
 	c.mutex.Lock()
 	if h := c.handles[id]; h != nil {
 		h.referenceCount++
@@ -53,12 +53,12 @@ func (c *handleCache) acquire(id fileID) (*handle, error) {
 		}
 	}
 	c.mutex.Unlock()
-	c.release(evicted)
+	c.releaseHandle(evicted)
 	return h, nil
 }
 
-// release drops one reference to h, which may be nil.
-func (c *handleCache) release(h *handle) {
+// releaseHandle drops one reference to h, which may be nil.
+func (c *handleCache) releaseHandle(h *handle) {
 	if h == nil {
 		return
 	}
@@ -71,13 +71,13 @@ func (c *handleCache) release(h *handle) {
 	}
 }
 
-// invalidate makes the next acquire open the copy again.
-func (c *handleCache) invalidate(id fileID) {
+// invalidateHandle makes the next acquireHandle open the copy again.
+func (c *handleCache) invalidateHandle(id fileID) {
 	c.mutex.Lock()
 	c.invalidateCount++
 	h := c.removeLocked(id)
 	c.mutex.Unlock()
-	c.release(h)
+	c.releaseHandle(h)
 }
 
 func (c *handleCache) removeLocked(id fileID) *handle {
@@ -96,6 +96,6 @@ func (c *handleCache) closeAll() {
 	c.handles, c.recency, c.capacity = map[fileID]*handle{}, list.List{}, 0
 	c.mutex.Unlock()
 	for _, h := range handles {
-		c.release(h)
+		c.releaseHandle(h)
 	}
 }

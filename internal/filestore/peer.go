@@ -43,7 +43,7 @@ func newProcedure[Request addressedRequest, Response proto.Message](
 	return procedure[Request, Response]{rpc.Procedure[Request, Response]{Method: method}, serve}
 }
 
-func (p procedure[Request, Response]) register(s *Store, server *rpc.Server) {
+func (p procedure[Request, Response]) registerHandler(s *Store, server *rpc.Server) {
 	p.remote.Handle(server, func(ctx context.Context, request Request) (response Response, err error) {
 		if request.GetServerId() != s.config.ServerID {
 			return response, rpc.Errorf(rpc.CodeWrongServer, "request for server %d reached server %d", request.GetServerId(), s.config.ServerID)
@@ -52,10 +52,10 @@ func (p procedure[Request, Response]) register(s *Store, server *rpc.Server) {
 	})
 }
 
-// call runs request on the server that it names. It returns after timeout,
+// callWithTimeout runs request on the server that it names. It returns after timeout,
 // even from a stuck local disk, and as soon as a peer is known to be dead.
 // The request must not be modified afterwards.
-func (p procedure[Request, Response]) call(ctx context.Context, s *Store, timeout time.Duration, request Request) (response Response, err error) {
+func (p procedure[Request, Response]) callWithTimeout(ctx context.Context, s *Store, timeout time.Duration, request Request) (response Response, err error) {
 	serverID := request.GetServerId()
 	process := s.getProcessKey(serverID)
 	callContext, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
@@ -66,7 +66,7 @@ func (p procedure[Request, Response]) call(ctx context.Context, s *Store, timeou
 	}
 	results := make(chan result, 1)
 	s.startGoroutine(func() {
-		response, err := p.dispatch(callContext, s, request)
+		response, err := p.dispatchRequest(callContext, s, request)
 		results <- result{response, err}
 	})
 	for err == nil {
@@ -96,7 +96,7 @@ func (p procedure[Request, Response]) call(ctx context.Context, s *Store, timeou
 	return response, fmt.Errorf("server %d: %w", serverID, err)
 }
 
-func (p procedure[Request, Response]) dispatch(ctx context.Context, s *Store, request Request) (response Response, err error) {
+func (p procedure[Request, Response]) dispatchRequest(ctx context.Context, s *Store, request Request) (response Response, err error) {
 	if request.GetServerId() == s.config.ServerID {
 		return p.serve(s, ctx, request)
 	}

@@ -109,7 +109,7 @@ func (s *Store) ensureCopies(ctx context.Context, f filePlan, holder uint64, fai
 			continue
 		}
 		request := &pb.CheckCopiesRequest{ServerId: targetID, Files: []*pb.FileKey{getFileID(f.file).encodeKey()}, HolderIncarnation: holder}
-		response, err := checkCopies.call(ctx, s, holdTimeout, request)
+		response, err := checkCopies.callWithTimeout(ctx, s, holdTimeout, request)
 		failedIDs[targetID] = err != nil
 		if len(response.GetMissingFiles()) > 0 {
 			err = s.copyFile(ctx, f.file, joinServerIDs(f.file.ReplicaServerIds, f.serverIDs), targetID, true)

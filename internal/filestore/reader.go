@@ -102,7 +102,7 @@ func (s *Store) sortSources(serverIDs []uint64) []uint64 {
 func (s *Store) readReplica(ctx context.Context, serverID uint64, id fileID, buffer []byte, offset uint64) error {
 	for chunk := range slices.Chunk(buffer, chunkBytes) {
 		request := &pb.ReadChunkRequest{ServerId: serverID, File: id.encodeKey(), Offset: offset, Length: uint32(len(chunk))}
-		response, err := readChunk.call(ctx, s, readTimeout, request)
+		response, err := readChunk.callWithTimeout(ctx, s, readTimeout, request)
 		if err != nil {
 			return err
 		}
@@ -138,7 +138,7 @@ func (s *Store) transferChunks(ctx context.Context, file *pb.StoredFile, sourceI
 			return true, err
 		}
 		isLast = offset+chunkBytes >= file.SizeBytes
-		_, err := writeChunk.call(ctx, s, writeTimeout, &pb.WriteChunkRequest{
+		_, err := writeChunk.callWithTimeout(ctx, s, writeTimeout, &pb.WriteChunkRequest{
 			ServerId: targetID, File: id.encodeKey(), UploadId: uploadID, Offset: offset, Data: data,
 			IsLast: isLast, Checksum: file.Checksum, IsThrottled: isThrottled,
 		})

@@ -12,8 +12,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 )
 
-// handOverDuration is the time that a move has after Relocate before repair resumes.
-const handOverDuration = 30 * time.Second
+// repairDelayAfterRelocation is the time that a move has after Relocate before repair resumes.
+const repairDelayAfterRelocation = 30 * time.Second
 
 // Relocate copies a region's files to replicaServerIDs, which need not include
 // this server, and commits them as its replica set. A file that is being
@@ -41,7 +41,7 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 		}
 	}
 	r.store.startGoroutine(func() {
-		clock.Sleep(r.store.ctx, handOverDuration)
+		clock.Sleep(r.store.ctx, repairDelayAfterRelocation)
 		r.addRelocations(regionID, -1)
 	})
 	return nil

@@ -132,7 +132,7 @@ func TestRelocateIsNotUndoneAndUpdatesOpenReaders(t *testing.T) {
 		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(owner.repairer.Relocate(t.Context(), region, []uint64{4, 5, 9})))
 		require.NoError(t, owner.repairer.Relocate(t.Context(), region, []uint64{4, 5, 6}))
 		region.flushFile(100, nil)
-		time.Sleep(handOverDuration - time.Second)
+		time.Sleep(repairDelayAfterRelocation - time.Second)
 		require.ElementsMatch(t, []uint64{4, 5, 6}, region.requireConverged())
 		require.Empty(t, c.listNames(2))
 		require.Empty(t, c.listNames(3))

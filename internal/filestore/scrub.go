@@ -99,7 +99,7 @@ func (s *Store) scrubCopy(file *pb.StoredFile, throttle func(byteCount int)) {
 
 func (s *Store) verifyCopy(file *pb.StoredFile, throttle func(byteCount int)) error {
 	id := getFileID(file)
-	s.disk.handles.invalidate(id) // an open handle would hide an unlinked copy
+	s.disk.handles.invalidateHandle(id) // an open handle would hide an unlinked copy
 	buffer := make([]byte, min(chunkBytes, file.SizeBytes))
 	var checksum uint32
 	for offset := uint64(0); offset < file.SizeBytes; offset += chunkBytes {
@@ -111,7 +111,6 @@ func (s *Store) verifyCopy(file *pb.StoredFile, throttle func(byteCount int)) er
 			return err
 		}
 		checksum = crc32.Update(checksum, castagnoliTable, chunk)
-		s.scrubbedBytes.Add(uint64(len(chunk)))
 		throttle(len(chunk))
 	}
 	if checksum != file.Checksum {

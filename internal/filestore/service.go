@@ -21,10 +21,10 @@ var (
 
 // Register serves the store to its peers.
 func (s *Store) Register(server *rpc.Server) {
-	writeChunk.register(s, server)
-	readChunk.register(s, server)
-	checkCopies.register(s, server)
-	listHolds.register(s, server)
+	writeChunk.registerHandler(s, server)
+	readChunk.registerHandler(s, server)
+	checkCopies.registerHandler(s, server)
+	listHolds.registerHandler(s, server)
 }
 
 func checkChunkLength(length int) error {

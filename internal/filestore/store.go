@@ -1,16 +1,3 @@
-// Package filestore keeps immutable files on three machines.
-// docs/formats/file-store.md specifies the directory and the messages.
-//
-// Invariants:
-//   - A copy gets its final name only after it is complete, matches the file's
-//     checksum and is synced.
-//   - An incarnation adds a server to a file's replica list only while it
-//     holds the file, and after that server has durably recorded it as a holder.
-//     The writer is recorded by the file's name.
-//   - A copy is deleted only if every recorded holder was seen to have released
-//     it or to be fenced, no manifest read after that places it here, and no
-//     local reader pins it.
-//   - Bytes that cannot be read or verified are an error, never an empty result.
 package filestore
 
 import (
@@ -75,12 +62,10 @@ type Counters struct {
 	DiskReadCount, DiskReadBytes, DiskWrittenBytes uint64
 	// RemoteReadCount counts reads that a peer served in place of the local copy.
 	RemoteReadCount uint64
-	// SubstitutionCount counts copies of new files made after a replica failed.
-	SubstitutionCount uint64
 	// CopiedBytes counts the bytes sent for substitution, repair and relocation.
-	CopiedBytes                                       uint64
-	DamagedCopyCount, ScrubbedBytes, DeletedCopyCount uint64
-	CopyCount                                         uint64
+	CopiedBytes      uint64
+	DamagedCopyCount uint64
+	CopyCount        uint64
 }
 
 // Store is one process's copies and its access to those of its peers. It
@@ -97,8 +82,7 @@ type Store struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	remoteReadCount, substitutionCount, copiedBytes   atomic.Uint64
-	damagedCopyCount, scrubbedBytes, deletedCopyCount atomic.Uint64
+	remoteReadCount, copiedBytes, damagedCopyCount atomic.Uint64
 
 	mutex          sync.Mutex
 	incarnation    uint64
@@ -152,15 +136,12 @@ func (s *Store) GetImpairment() string {
 // GetCounters returns the current counters.
 func (s *Store) GetCounters() Counters {
 	counters := Counters{
-		DiskReadCount:     s.disk.readCount.Load(),
-		DiskReadBytes:     s.disk.readBytes.Load(),
-		DiskWrittenBytes:  s.disk.writtenBytes.Load(),
-		RemoteReadCount:   s.remoteReadCount.Load(),
-		SubstitutionCount: s.substitutionCount.Load(),
-		CopiedBytes:       s.copiedBytes.Load(),
-		DamagedCopyCount:  s.damagedCopyCount.Load(),
-		ScrubbedBytes:     s.scrubbedBytes.Load(),
-		DeletedCopyCount:  s.deletedCopyCount.Load(),
+		DiskReadCount:    s.disk.readCount.Load(),
+		DiskReadBytes:    s.disk.readBytes.Load(),
+		DiskWrittenBytes: s.disk.writtenBytes.Load(),
+		RemoteReadCount:  s.remoteReadCount.Load(),
+		CopiedBytes:      s.copiedBytes.Load(),
+		DamagedCopyCount: s.damagedCopyCount.Load(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

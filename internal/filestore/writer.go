@@ -146,7 +146,7 @@ func (w *writer) replicateChunk(newRequest func(serverID uint64) *pb.WriteChunkR
 	results, start := make(chan result), time.Now()
 	for _, serverID := range w.activeIDs {
 		go func() {
-			_, err := writeChunk.call(ctx, w.store, writeTimeout, newRequest(serverID))
+			_, err := writeChunk.callWithTimeout(ctx, w.store, writeTimeout, newRequest(serverID))
 			results <- result{serverID, err}
 		}()
 	}
@@ -216,7 +216,7 @@ func (w *writer) Finish(ctx context.Context) (*pb.StoredFile, error) {
 
 func (w *writer) copyToSubstitute(file *pb.StoredFile, serverID uint64) error {
 	// The short timeout of this call detects a silent substitute early.
-	response, err := checkCopies.call(w.ctx, w.store, readTimeout, &pb.CheckCopiesRequest{ServerId: serverID})
+	response, err := checkCopies.callWithTimeout(w.ctx, w.store, readTimeout, &pb.CheckCopiesRequest{ServerId: serverID})
 	if err != nil {
 		return err
 	}
@@ -227,7 +227,6 @@ func (w *writer) copyToSubstitute(file *pb.StoredFile, serverID uint64) error {
 		return err
 	}
 	w.activeIDs = append(w.activeIDs, serverID)
-	w.store.substitutionCount.Add(1)
 	return nil
 }
 

@@ -27,9 +27,9 @@ type arena struct {
 	sizeBytes int64
 }
 
-// allocate returns zeroed memory. An allocation of over an eighth of the
+// allocateBytes returns zeroed memory. An allocation of over an eighth of the
 // largest chunk gets a chunk of its own, which bounds the unused space.
-func (a *arena) allocate(size int) (address, []byte) {
+func (a *arena) allocateBytes(size int) (address, []byte) {
 	paddedSize := (size + alignment - 1) &^ (alignment - 1)
 	if paddedSize > maxChunkBytes/8 {
 		allocated := a.addChunk(paddedSize)

@@ -13,8 +13,8 @@ type hashIndex struct {
 	sizeBytes int64
 }
 
-// find returns the node of key in rows, or nil.
-func (h *hashIndex) find(rows *skiplist, key []byte, keyHash uint64) *node {
+// findNode returns the node of key in rows, or nil.
+func (h *hashIndex) findNode(rows *skiplist, key []byte, keyHash uint64) *node {
 	current := h.slots.Load()
 	if current == nil {
 		return nil
@@ -33,7 +33,7 @@ func (h *hashIndex) find(rows *skiplist, key []byte, keyHash uint64) *node {
 	}
 }
 
-func (h *hashIndex) add(keyHash uint64, location address) {
+func (h *hashIndex) addNode(keyHash uint64, location address) {
 	var slots []atomic.Uint64
 	if current := h.slots.Load(); current != nil {
 		slots = *current

@@ -24,9 +24,9 @@ type insertionHints struct {
 	prefixLength, confidence int
 }
 
-// exchange makes location the hint for the prefix of key, and returns the previous
+// exchangeHint makes location the hint for the prefix of key, and returns the previous
 // hint or zero.
-func (h *insertionHints) exchange(key []byte, location address) address {
+func (h *insertionHints) exchangeHint(key []byte, location address) address {
 	if h.keyCount++; h.keyCount < minHintedKeyCount || h.prefixLength == 0 || len(key) < h.prefixLength {
 		return 0
 	}
@@ -41,9 +41,9 @@ func (h *insertionHints) exchange(key []byte, location address) address {
 	return address(previous)
 }
 
-// observe votes for the shortest prefix that key shares with lower but not with
+// observeInsertion votes for the shortest prefix that key shares with lower but not with
 // upper, unless the current one does as well.
-func (h *insertionHints) observe(lower, key, upper []byte) {
+func (h *insertionHints) observeInsertion(lower, key, upper []byte) {
 	shortest, longest := row.GetCommonPrefixLength(key, upper)+1, row.GetCommonPrefixLength(key, lower)
 	switch {
 	case shortest > longest:

@@ -1,16 +1,3 @@
-// Package memtable holds a region's recent writes in memory, sorted by key.
-//
-// Every write adds an immutable version to its key. A version is the write
-// folded into the versions before it, so a row that was overwritten 100,000
-// times is read from one version. A row too large to copy on every write is a
-// chain of versions whose sizes at least double, so the chain stays logarithmic.
-//
-// Invariants:
-//   - One goroutine at a time writes, with strictly increasing timestamps.
-//   - Readers take no lock. A Snapshot sees exactly the writes whose timestamp
-//     is at most its readPoint, provided that those writes have returned.
-//   - A chain never spans a range tombstone that covers its key.
-//   - Returned bytes never change.
 package memtable
 
 import (
@@ -80,9 +67,9 @@ func (m *Memtable) FindMiddleKey() []byte { return m.rows.findMiddleKey() }
 // not be a result of combiner.
 func (m *Memtable) Put(delta *row.Delta, retention merge.Retention, combiner *merge.Combiner) {
 	keyHash := merge.HashKey(delta.Key)
-	existing := m.index.find(&m.rows, delta.Key, keyHash)
+	existing := m.index.findNode(&m.rows, delta.Key, keyHash)
 	if existing == nil {
-		m.index.add(keyHash, m.rows.insert(delta.Key, m.addVersion(delta, retention.Now, 0, 0)))
+		m.index.addNode(keyHash, m.rows.insertKey(delta.Key, m.addVersion(delta, retention.Now, 0, 0)))
 		return
 	}
 	previous := address(existing.newestVersion.Load())
@@ -110,14 +97,14 @@ func (m *Memtable) Put(delta *row.Delta, retention merge.Retention, combiner *me
 
 // DeleteRange records the deletion of keys, which is not empty, at timestamp.
 func (m *Memtable) DeleteRange(keys row.Range, timestamp int64) {
-	tombstones := m.rangeTombstones.Load().add(keys.Clone(), timestamp)
+	tombstones := m.rangeTombstones.Load().addRange(keys.Clone(), timestamp)
 	m.rangeTombstoneBytes += int64(len(keys.Start) + len(keys.End) + len(tombstones.ranges)*rangeTombstoneBytes)
 	m.rangeTombstones.Store(tombstones)
 }
 
 func (m *Memtable) addVersion(delta *row.Delta, timestamp int64, previous, base address) address {
 	layout := m.internLayout(delta.Layout)
-	location, memory := m.versions.allocate(versionBytes + len(delta.Data) + len(delta.Tombstones))
+	location, memory := m.versions.allocateBytes(versionBytes + len(delta.Data) + len(delta.Tombstones))
 	*m.getVersion(location) = version{
 		timestamp: timestamp, minTimestamp: delta.MinTimestamp, previous: previous, base: base, layout: layout,
 		dataLength: uint32(len(delta.Data)), tombstonesLength: uint32(len(delta.Tombstones)), flags: delta.Flags,
@@ -150,7 +137,7 @@ func (m *Memtable) internLayout(layout []byte) layoutReference {
 	if len(layout) == 0 {
 		return layoutReference{}
 	}
-	location, memory := m.versions.allocate(len(layout))
+	location, memory := m.versions.allocateBytes(len(layout))
 	copy(memory, layout)
 	added := layoutReference{location, uint32(len(layout))}
 	m.layouts[m.nextLayoutIndex] = added

@@ -16,8 +16,8 @@ import (
 
 type testTable struct {
 	Memtable
-	retention       merge.Retention
-	builder, folder merge.Combiner
+	retention             merge.Retention
+	builder, foldCombiner merge.Combiner
 }
 
 func newTestTable() *testTable {
@@ -27,7 +27,7 @@ func newTestTable() *testTable {
 func (t *testTable) putCell(key, qualifier, value string) {
 	t.retention.Now++
 	operations := []row.Operation{{Kind: row.SetCell, Family: []byte("f"), Qualifier: []byte(qualifier), Timestamp: row.ServerTimestamp, Value: []byte(value)}}
-	t.Put(t.builder.BuildDelta([]byte(key), operations, t.retention.Now, t.retention), t.retention, &t.folder)
+	t.Put(t.builder.BuildDelta([]byte(key), operations, t.retention.Now, t.retention), t.retention, &t.foldCombiner)
 }
 
 func (t *testTable) newQuery(readPoint int64) *merge.Query {

@@ -20,8 +20,8 @@ type rangeTombstones struct {
 	previous   *rangeTombstones
 }
 
-// add returns the state after the deletion of keys at timestamp.
-func (t *rangeTombstones) add(keys row.Range, timestamp int64) *rangeTombstones {
+// addRange returns the state after the deletion of keys at timestamp.
+func (t *rangeTombstones) addRange(keys row.Range, timestamp int64) *rangeTombstones {
 	capacity := len(t.getRanges()) + 2
 	next := &rangeTombstones{
 		timestamp: timestamp, previous: t,

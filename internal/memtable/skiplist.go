@@ -111,10 +111,10 @@ func (s *skiplist) isPredecessor(location address, key []byte) bool {
 	return bytes.Compare(lower.getKey(), key) < 0 && (upper == nil || bytes.Compare(key, upper.getKey()) < 0)
 }
 
-// insert adds a key that is absent.
-func (s *skiplist) insert(key []byte, firstVersion address) address {
+// insertKey adds a key that is absent.
+func (s *skiplist) insertKey(key []byte, firstVersion address) address {
 	if s.head.Load() == 0 {
-		head, _ := s.arena.allocate(nodeBytes + maxHeight*linkBytes)
+		head, _ := s.arena.allocateBytes(nodeBytes + maxHeight*linkBytes)
 		for level := range s.path {
 			s.path[level] = head
 		}
@@ -122,35 +122,35 @@ func (s *skiplist) insert(key []byte, firstVersion address) address {
 	}
 	// Each level holds a quarter of the nodes of the level below.
 	height := min(1+bits.TrailingZeros64(rand.Uint64())/2, maxHeight)
-	location, _ := s.arena.allocate(nodeBytes + height*linkBytes + len(key))
+	location, _ := s.arena.allocateBytes(nodeBytes + height*linkBytes + len(key))
 	inserted := s.getNode(location)
 	inserted.keyLength, inserted.height = uint16(len(key)), uint16(height)
 	copy(inserted.getKey(), key)
 	inserted.newestVersion.Store(uint32(firstVersion))
 	if !s.isSequential || !s.isPredecessor(s.path[0], key) {
 		// A node of height one changes no upper level, so it leaves path valid.
-		if hint := s.hints.exchange(key, location); height == 1 && hint != s.path[0] && s.isPredecessor(hint, key) {
+		if hint := s.hints.exchangeHint(key, location); height == 1 && hint != s.path[0] && s.isPredecessor(hint, key) {
 			s.isSequential = false
-			s.link(location, []address{hint})
+			s.linkNode(location, []address{hint})
 			return location
 		}
 		s.updatePath(key)
 	}
-	s.link(location, s.path[:height])
+	s.linkNode(location, s.path[:height])
 	return location
 }
 
 func (s *skiplist) updatePath(key []byte) {
 	previous := s.path[0]
 	if lower, upper := s.findNeighbors(key, &s.path); lower != nil && upper != nil {
-		s.hints.observe(lower.getKey(), key, upper.getKey())
+		s.hints.observeInsertion(lower.getKey(), key, upper.getKey())
 	}
 	s.isSequential = s.path[0] == previous
 }
 
-// link publishes the node at location after its predecessor at each level, and
+// linkNode publishes the node at location after its predecessor at each level, and
 // replaces the predecessors by it.
-func (s *skiplist) link(location address, predecessors []address) {
+func (s *skiplist) linkNode(location address, predecessors []address) {
 	inserted := s.getNode(location)
 	if predecessors[0] != address(s.head.Load()) {
 		inserted.previous.Store(uint32(predecessors[0]))

@@ -21,7 +21,7 @@ func TestHintedInsertionsKeepEveryLevelSorted(t *testing.T) {
 		for offset := range runLength {
 			if key := fmt.Sprintf("%04d#%010d", id, time+offset); !isPresent[key] {
 				isPresent[key] = true
-				rows.insert([]byte(key), 0)
+				rows.insertKey([]byte(key), 0)
 			}
 		}
 	}

@@ -56,7 +56,7 @@ func (s *Snapshot) NewIterator(request *merge.Request) merge.Iterator {
 }
 
 func (s *Snapshot) findNode(request *merge.Request) *node {
-	return s.table.index.find(&s.table.rows, request.Key, request.KeyHash)
+	return s.table.index.findNode(&s.table.rows, request.Key, request.KeyHash)
 }
 
 // findVersion returns the version of owner at the read point, or nil.
@@ -103,7 +103,7 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 }
 
 func (i *iterator) Next() (*row.Delta, error) {
-	i.advance()
+	i.advanceNode()
 	return i.loadVisible(), nil
 }
 
@@ -113,7 +113,7 @@ func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
 
 func (i *iterator) Close() { *i = iterator{} }
 
-func (i *iterator) advance() {
+func (i *iterator) advanceNode() {
 	if rows := &i.snapshot.table.rows; i.isReverse {
 		i.node = rows.getPrevious(i.node)
 	} else {
@@ -125,7 +125,7 @@ func (i *iterator) advance() {
 // that exists at the read point. A row under a range tombstone is returned as
 // a row tombstone, so that the merge counts it against its bound on work.
 func (i *iterator) loadVisible() *row.Delta {
-	for ; i.node != nil; i.advance() {
+	for ; i.node != nil; i.advanceNode() {
 		if i.version = i.snapshot.findVersion(i.node); i.version == nil {
 			continue
 		}

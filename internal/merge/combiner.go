@@ -60,7 +60,7 @@ func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTime
 	if c.builder.BuildOrdered(key, operations, serverTimestamp, &c.result) {
 		return &c.result
 	}
-	c.configure(retention, &row.Selection{})
+	c.setRules(retention, &row.Selection{})
 	c.items = c.items[:0]
 	isComplete := false
 	for index := range operations {
@@ -84,12 +84,12 @@ func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTime
 
 // Fold returns the net effect of one or more deltas, given newest first.
 func (c *Combiner) Fold(deltas []row.Delta, retention Retention) *row.Delta {
-	c.configure(retention, &row.Selection{})
-	return c.combine(deltas, false)
+	c.setRules(retention, &row.Selection{})
+	return c.combineDeltas(deltas, false)
 }
 
-// configure sets the rules of the calls that follow.
-func (c *Combiner) configure(retention Retention, selection *row.Selection) {
+// setRules sets the rules of the calls that follow.
+func (c *Combiner) setRules(retention Retention, selection *row.Selection) {
 	hasAllColumns := selection.HasAllColumns()
 	if retention.Schema != c.retention.Schema || !hasAllColumns || !c.hasAllColumns {
 		for index := range c.plans {
@@ -99,9 +99,9 @@ func (c *Combiner) configure(retention Retention, selection *row.Selection) {
 	c.retention, c.selection, c.hasAllColumns = retention, *selection, hasAllColumns
 }
 
-// combine merges deltas, given newest first. isComplete states that nothing
+// combineDeltas merges deltas, given newest first. isComplete states that nothing
 // older exists, which makes the result Complete and its tombstones needless.
-func (c *Combiner) combine(deltas []row.Delta, isComplete bool) *row.Delta {
+func (c *Combiner) combineDeltas(deltas []row.Delta, isComplete bool) *row.Delta {
 	for index := range deltas {
 		if deltas[index].Flags&row.Complete != 0 {
 			deltas, isComplete = deltas[:index+1], true

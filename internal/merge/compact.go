@@ -35,16 +35,16 @@ func Compact(ctx context.Context, inputs, older []Source, retention Retention, o
 	request := Request{Selection: &row.Selection{}, MayBlock: true, Access: AccessBulk}
 	compaction := compaction{older: older, output: output, lookup: request}
 	compaction.lookup.Access, compaction.lookup.RefusesWideRow = AccessScan, true
-	compaction.combiner.configure(retention, request.Selection)
+	compaction.combiner.setRules(retention, request.Selection)
 
 	var merger merger
-	defer merger.close()
-	if err := merger.open(inputs, nil, &request); err != nil {
+	defer merger.closeSources()
+	if err := merger.openSources(inputs, nil, &request); err != nil {
 		return err
 	}
 	if len(older) > 0 {
 		var tombstones [][]row.Range
-		for _, input := range merger.covers {
+		for _, input := range merger.tombstoneSets {
 			tombstones = append(tombstones, input.tombstones)
 		}
 		output.SetRangeTombstones(UniteRanges(tombstones...))
@@ -53,7 +53,7 @@ func Compact(ctx context.Context, inputs, older []Source, retention Retention, o
 		if rowCount%cancelCheckInterval == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if hasRow, err := merger.next(); !hasRow || err != nil {
+		if hasRow, err := merger.advanceRow(); !hasRow || err != nil {
 			return err
 		}
 		if len(merger.deltas) == 0 {
@@ -89,7 +89,7 @@ func (c *compaction) writeRow(deltas []row.Delta, isCovered bool) error {
 			return c.output.Add(result)
 		}
 	}
-	result := c.combiner.combine(deltas, holderCount == 0)
+	result := c.combiner.combineDeltas(deltas, holderCount == 0)
 	if len(result.Data) == 0 && len(result.Tombstones) == 0 && (holderCount == 0 || result.Flags&row.Complete == 0) {
 		return nil
 	}
@@ -129,7 +129,7 @@ func (c *compaction) completeRow(deltas []row.Delta) *row.Delta {
 		c.hasLookupFailed = !errors.Is(err, ErrWideRow)
 		return nil
 	}
-	if result := c.combiner.combine(c.deltas, true); result.GetSize() <= maxCompletedRowBytes {
+	if result := c.combiner.combineDeltas(c.deltas, true); result.GetSize() <= maxCompletedRowBytes {
 		return result
 	}
 	return nil

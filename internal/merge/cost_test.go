@@ -20,12 +20,12 @@ func newBacklog(t *testing.T) *store {
 	files := newStore(t, &pb.Family{Name: "f", MaxVersions: 1})
 	for fileIndex := range backlogFileCount {
 		for device := range deviceCount {
-			files.mutate(fmt.Sprintf("%04d#%04d", device, fileIndex), newSetCell("f", "q", 1, "v"))
-			files.mutate(fmt.Sprintf("%04d#status", device),
+			files.mutateRow(fmt.Sprintf("%04d#%04d", device, fileIndex), newSetCell("f", "q", 1, "v"))
+			files.mutateRow(fmt.Sprintf("%04d#status", device),
 				newSetCell("f", fmt.Sprint(2*fileIndex%8), int64(fileIndex), "v"), newSetCell("f", fmt.Sprint(2*fileIndex%8+1), int64(fileIndex), "v"))
 		}
-		files.flush()
-		files.compact(0, 1)
+		files.flushMemtable()
+		files.compactFiles(0, 1)
 	}
 	return files
 }
@@ -96,16 +96,16 @@ func TestCachedGetDoesNotAllocate(t *testing.T) {
 func newSingleFile(t *testing.T, rowCount int) *store {
 	files := newStore(t, &pb.Family{Name: "f"})
 	for index := range rowCount {
-		files.mutate(fmt.Sprintf("%06d", index), newSetCell("f", "q", 1, "v"))
+		files.mutateRow(fmt.Sprintf("%06d", index), newSetCell("f", "q", 1, "v"))
 	}
-	files.flush()
+	files.flushMemtable()
 	return files
 }
 
 func TestRangeTombstoneIsSkippedBySeek(t *testing.T) {
 	files := newSingleFile(t, 20_000)
 	files.deleteRange(newRange("000001", "019999"))
-	files.flush()
+	files.flushMemtable()
 	for _, reverse := range []bool{false, true} {
 		require.Len(t, files.scanRows(row.Range{}, reverse, merge.Limits{}, nil), 2)
 		require.Equal(t, 1, files.reader.Stats.SkippedCount)
@@ -116,14 +116,14 @@ func TestRangeTombstoneIsSkippedBySeek(t *testing.T) {
 func TestPageOfDeletedRowsIsBounded(t *testing.T) {
 	files := newSingleFile(t, 5000)
 	for index := range 5000 {
-		files.mutate(fmt.Sprintf("%06d", index), row.Operation{Kind: row.DeleteRow})
+		files.mutateRow(fmt.Sprintf("%06d", index), row.Operation{Kind: row.DeleteRow})
 	}
-	files.flush()
+	files.flushMemtable()
 	rows, resumeKey := files.scanPage(row.Range{}, false, merge.Limits{DeltaCount: 1000}, nil)
 	require.Empty(t, rows)
 	require.Equal(t, "000499\x00", string(resumeKey))
 
-	files.compact(0, 2)
+	files.compactFiles(0, 2)
 	_, resumeKey = files.scanPage(row.Range{}, false, merge.Limits{DeltaCount: 1}, nil)
 	require.Nil(t, resumeKey)
 }
@@ -138,22 +138,22 @@ func TestUnselectedRowsBoundThePageButAreNotSkippedEntries(t *testing.T) {
 
 func TestPartialCompactionKeepsTombstones(t *testing.T) {
 	files := newSingleFile(t, 4)
-	files.mutate("000000", row.Operation{Kind: row.DeleteRow})
-	files.mutate("000001", row.Operation{Kind: row.DeleteFamily, Family: []byte("f")})
-	files.flush()
+	files.mutateRow("000000", row.Operation{Kind: row.DeleteRow})
+	files.mutateRow("000001", row.Operation{Kind: row.DeleteFamily, Family: []byte("f")})
+	files.flushMemtable()
 	files.deleteRange(newRange("000002", "000003"))
-	files.flush()
-	files.compact(0, 2)
+	files.flushMemtable()
+	files.compactFiles(0, 2)
 	require.Equal(t, []string{"000003 f:q@1=v"}, files.scanRows(row.Range{}, false, merge.Limits{}, nil))
 }
 
 func TestUnreadableFileFailsReadsButNotFlush(t *testing.T) {
 	files := newSingleFile(t, 1)
-	files.mutate("000000", row.Operation{Kind: row.DeleteRow})
-	files.flush()
+	files.mutateRow("000000", row.Operation{Kind: row.DeleteRow})
+	files.flushMemtable()
 	readErr := errors.New("input/output error")
 	files.files[0].ReadErr = readErr
-	files.compact(0, 1)
+	files.compactFiles(0, 1)
 
 	var page row.PageBuilder
 	require.ErrorIs(t, files.reader.Get(files.newQuery(nil), []byte("absent"), &page), readErr)
@@ -170,9 +170,9 @@ func TestNarrowReadOfWideRowReadsFewFragments(t *testing.T) {
 		columns = append(columns, newSetCell("f", fmt.Sprintf("%06d", index), 1, fmt.Sprint(index)))
 		versions = append(versions, newSetCell("f", "q", int64(index), fmt.Sprint(index)))
 	}
-	files.mutate("columns", columns...)
-	files.mutate("versions", versions...)
-	files.flush()
+	files.mutateRow("columns", columns...)
+	files.mutateRow("versions", versions...)
+	files.flushMemtable()
 	require.Equal(t, []string{"columns f:030000@1=30000 f:030001@1=30001"},
 		files.getRows("columns", &row.Selection{Qualifiers: newRange("030000", "030002")}))
 	require.Equal(t, []string{"versions f:q@49999=49999"}, files.getRows("versions", &row.Selection{MaxVersions: 1}))

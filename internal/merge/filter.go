@@ -29,7 +29,7 @@ func GetFilterLineOffset(hash, filterBytes uint64) uint64 {
 // filterMask has the bits that one hash sets in its line.
 type filterMask [FilterLineBytes / 8]uint64
 
-func (m *filterMask) reset(hash uint64) {
+func (m *filterMask) resetHash(hash uint64) {
 	fields := hash * 0x9e3779b97f4a7c15
 	for word := range m {
 		m[word] = 1<<(fields>>58) | 1<<(fields>>52&63)
@@ -48,7 +48,7 @@ func BuildFilter(hashes []uint64) Filter {
 	filter := make(Filter, (len(hashes)/filterKeysPerLine+1)*FilterLineBytes)
 	var mask filterMask
 	for _, hash := range hashes {
-		mask.reset(hash)
+		mask.resetHash(hash)
 		line := filter.getLine(hash)
 		for word, bits := range mask {
 			binary.LittleEndian.PutUint64(line[8*word:], binary.LittleEndian.Uint64(line[8*word:])|bits)
@@ -65,7 +65,7 @@ func (f Filter) getLine(hash uint64) *[FilterLineBytes]byte {
 // source.
 func (r *Request) SetKey(key []byte) {
 	r.Key, r.KeyHash = key, HashKey(key)
-	r.filterMask.reset(r.KeyHash)
+	r.filterMask.resetHash(r.KeyHash)
 }
 
 // MatchesFilterLine returns false only if the filter that line is from lacks Key.

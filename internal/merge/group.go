@@ -15,8 +15,8 @@ func NewGroup(sources []Source, retention Retention) Source {
 	return &group{sources: sources, retention: retention}
 }
 
-// fold returns a delta that owns its bytes, as the Source contract requires.
-func (g *group) fold(combiner *Combiner, deltas []row.Delta) (row.Delta, error) {
+// foldDeltas returns a delta that owns its bytes, as the Source contract requires.
+func (g *group) foldDeltas(combiner *Combiner, deltas []row.Delta) (row.Delta, error) {
 	var result row.Delta
 	_, err := result.Decode(combiner.Fold(deltas, g.retention).Append(nil))
 	return result, err
@@ -27,7 +27,7 @@ func (g *group) Get(request *Request, deltas []row.Delta) ([]row.Delta, error) {
 	if len(ownDeltas) == 0 {
 		return deltas, err
 	}
-	result, err := g.fold(&Combiner{}, ownDeltas)
+	result, err := g.foldDeltas(&Combiner{}, ownDeltas)
 	return append(deltas, result), err
 }
 
@@ -68,13 +68,13 @@ type groupIterator struct {
 }
 
 func (i *groupIterator) Seek(key []byte) (*row.Delta, error) {
-	i.merger.close()
+	i.merger.closeSources()
 	if i.request.Reverse {
 		i.request.Keys.End = key
 	} else {
 		i.request.Keys.Start = key
 	}
-	if err := i.merger.open(i.group.sources, nil, &i.request); err != nil {
+	if err := i.merger.openSources(i.group.sources, nil, &i.request); err != nil {
 		return nil, err
 	}
 	return i.Next()
@@ -83,7 +83,7 @@ func (i *groupIterator) Seek(key []byte) (*row.Delta, error) {
 // Next yields an empty delta for a hidden row, so that the caller's limit on
 // work also covers the work of the group.
 func (i *groupIterator) Next() (*row.Delta, error) {
-	hasRow, err := i.merger.next()
+	hasRow, err := i.merger.advanceRow()
 	if !hasRow || err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (i *groupIterator) Next() (*row.Delta, error) {
 		i.delta = row.Delta{Row: row.Row{Key: append([]byte(nil), i.merger.key...)}}
 		return &i.delta, nil
 	}
-	i.delta, err = i.group.fold(&i.combiner, i.merger.deltas)
+	i.delta, err = i.group.foldDeltas(&i.combiner, i.merger.deltas)
 	return &i.delta, err
 }
 
@@ -99,4 +99,4 @@ func (i *groupIterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
 	return append(deltas, i.delta), nil
 }
 
-func (i *groupIterator) Close() { i.merger.close() }
+func (i *groupIterator) Close() { i.merger.closeSources() }

@@ -29,22 +29,22 @@ type merger struct {
 	// tombstoneCursor had the last row tombstone, and the tombstoneStreak before it.
 	tombstoneCursor, tombstoneStreak int
 
-	covers []cover
-	// Until the merge reaches fence, the cursors from firstHidden on are hidden by
+	tombstoneSets []tombstoneSet
+	// Until the merge reaches nextBoundary, the cursors from firstHidden on are hidden by
 	// a range tombstone that extends to the boundary hiddenUntil.
-	fence       []byte
-	firstHidden int
-	hiddenUntil []byte
+	nextBoundary []byte
+	firstHidden  int
+	hiddenUntil  []byte
 }
 
-// cover is the range tombstones of one source and the first cursor older than it.
-type cover struct {
+// tombstoneSet is the range tombstones of one source and the first cursor older than it.
+type tombstoneSet struct {
 	tombstones  []row.Range
 	firstCursor int
 }
 
-// orient returns the boundaries of keys in the order that the merge meets them.
-func (m *merger) orient(keys row.Range) (near, far []byte) {
+// orderBoundaries returns the boundaries of keys in the order that the merge meets them.
+func (m *merger) orderBoundaries(keys row.Range) (near, far []byte) {
 	if m.reverse {
 		return keys.End, keys.Start
 	}
@@ -59,11 +59,11 @@ func (m *merger) hasReached(key, boundary []byte) bool {
 // errTailReached ends a merge that needs a row of the sources that tail outlines.
 var errTailReached = errors.New("merge reached the omitted sources")
 
-// open positions the merger before the first row. Call close even if it fails.
+// openSources positions the merger before the first row. Call closeSources even if it fails.
 // tail is nil, or outlines older sources that are omitted from sources.
-func (m *merger) open(sources []Source, tail Outliner, request *Request) error {
+func (m *merger) openSources(sources []Source, tail Outliner, request *Request) error {
 	m.sources, m.request, m.reverse, m.stats = sources, request, request.Reverse, Stats{}
-	m.cursors, m.covers = slices.Grow(m.cursors[:0], len(sources)+1), m.covers[:0]
+	m.cursors, m.tombstoneSets = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0]
 	for index, source := range sources {
 		if err := m.addCursor(index, source); err != nil {
 			return err
@@ -78,8 +78,8 @@ func (m *merger) open(sources []Source, tail Outliner, request *Request) error {
 		m.cursors = append(m.cursors, cursor{})
 	}
 	m.tombstoneCursor, m.tombstoneStreak = 0, 0
-	m.build()
-	m.updateFence(m.getNextKey())
+	m.buildOrder()
+	m.updateNextBoundary(m.getNextKey())
 	return nil
 }
 
@@ -90,7 +90,7 @@ func (m *merger) addCursor(sourceIndex int, source Outliner) error {
 	if err := source.GetOutline(m.request, outline); err != nil {
 		return err
 	}
-	near, far := m.orient(m.request.Keys)
+	near, far := m.orderBoundaries(m.request.Keys)
 	hasBound := len(outline.Bound) > 0
 	hasRows := !outline.HasNoRows && (!hasBound || !m.hasReached(outline.Bound, far))
 	if hasRows {
@@ -98,7 +98,7 @@ func (m *merger) addCursor(sourceIndex int, source Outliner) error {
 		next.key, next.sourceIndex = outline.Bound, sourceIndex
 	}
 	if len(outline.RangeTombstones) > 0 {
-		m.covers = append(m.covers, cover{tombstones: outline.RangeTombstones, firstCursor: len(m.cursors)})
+		m.tombstoneSets = append(m.tombstoneSets, tombstoneSet{tombstones: outline.RangeTombstones, firstCursor: len(m.cursors)})
 	}
 	if hasRows && (!hasBound || len(near) > 0 && !m.hasReached(outline.Bound, near)) {
 		return m.seekCursor(next, near)
@@ -106,7 +106,7 @@ func (m *merger) addCursor(sourceIndex int, source Outliner) error {
 	return nil
 }
 
-func (m *merger) close() {
+func (m *merger) closeSources() {
 	for index := range m.cursors {
 		current := &m.cursors[index]
 		if current.iterator != nil {
@@ -135,11 +135,11 @@ func (c *cursor) setDelta(delta *row.Delta, err error) error {
 	return err
 }
 
-// updateFence finds the range tombstones at key and the nearest boundary ahead.
-func (m *merger) updateFence(key []byte) {
-	_, m.fence = m.orient(m.request.Keys)
+// updateNextBoundary finds the range tombstones at key and the nearest boundary ahead.
+func (m *merger) updateNextBoundary(key []byte) {
+	_, m.nextBoundary = m.orderBoundaries(m.request.Keys)
 	m.firstHidden = math.MaxInt
-	for _, candidate := range m.covers {
+	for _, candidate := range m.tombstoneSets {
 		index, isCovered := searchRanges(candidate.tombstones, key)
 		if m.reverse && !isCovered {
 			index--
@@ -147,12 +147,12 @@ func (m *merger) updateFence(key []byte) {
 		if index < 0 || index == len(candidate.tombstones) {
 			continue
 		}
-		boundary, far := m.orient(candidate.tombstones[index])
+		boundary, far := m.orderBoundaries(candidate.tombstones[index])
 		if isCovered {
 			boundary = far
 		}
-		if len(boundary) > 0 && !m.hasReached(boundary, m.fence) {
-			m.fence = boundary
+		if len(boundary) > 0 && !m.hasReached(boundary, m.nextBoundary) {
+			m.nextBoundary = boundary
 		}
 		if isCovered {
 			// Older sources are hidden here, so their tombstones do not matter.
@@ -165,25 +165,25 @@ func (m *merger) updateFence(key []byte) {
 // getNextKey returns a key that no remaining row precedes, or nil at the end.
 func (m *merger) getNextKey() []byte { return m.cursors[m.winner].key }
 
-// isAtEnd reports whether no row remains. If it returns false, the fence is
+// isAtEnd reports whether no row remains. If it returns false, nextBoundary is
 // ahead of the winner.
 func (m *merger) isAtEnd() bool {
 	key := m.getNextKey()
 	if key == nil {
 		return true
 	}
-	if !m.hasReached(key, m.fence) {
+	if !m.hasReached(key, m.nextBoundary) {
 		return false
 	}
-	if _, far := m.orient(m.request.Keys); m.hasReached(key, far) {
+	if _, far := m.orderBoundaries(m.request.Keys); m.hasReached(key, far) {
 		return true
 	}
-	m.updateFence(key)
+	m.updateNextBoundary(key)
 	return false
 }
 
-// next moves to the next row and reports whether there is one.
-func (m *merger) next() (bool, error) {
+// advanceRow moves to the next row and reports whether there is one.
+func (m *merger) advanceRow() (bool, error) {
 	for !m.isAtEnd() {
 		// A bound is not a row: a page that ended at one might barely advance.
 		if m.cursors[m.winner].iterator != nil {
@@ -192,7 +192,7 @@ func (m *merger) next() (bool, error) {
 		if err := m.seekWinner(); err != nil {
 			return false, err
 		}
-		m.reorder(1)
+		m.restoreOrder(1)
 	}
 	return false, nil
 }
@@ -201,7 +201,7 @@ func (m *merger) next() (bool, error) {
 // opens it.
 func (m *merger) seekWinner() error {
 	winner := &m.cursors[m.winner]
-	boundary, _ := m.orient(m.request.Keys)
+	boundary, _ := m.orderBoundaries(m.request.Keys)
 	if m.winner >= m.firstHidden {
 		if boundary = m.hiddenUntil; len(boundary) == 0 {
 			return winner.setDelta(nil, nil)
@@ -242,7 +242,7 @@ func (m *merger) collectDeltas() error {
 		if err != nil {
 			return err
 		}
-		if m.reorder(1); string(m.getNextKey()) != string(m.key) {
+		if m.restoreOrder(1); string(m.getNextKey()) != string(m.key) {
 			return nil
 		}
 	}

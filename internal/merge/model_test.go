@@ -126,9 +126,9 @@ func TestMergeMatchesModel(t *testing.T) {
 				start := g.IntN(len(files.sources))
 				switch end := start + 1 + g.IntN(len(files.sources)-start); g.IntN(8) {
 				case 0:
-					files.compact(start, end)
+					files.compactFiles(start, end)
 				case 1, 2:
-					files.compact(0, 1)
+					files.compactFiles(0, 1)
 				case 3:
 					files.sources = slices.Replace(files.sources, start, end, merge.NewGroup(slices.Clone(files.sources[start:end]), files.retention))
 				}
@@ -144,7 +144,7 @@ func writeRandomFile(t *testing.T, g *generator, files *store, expected *model.T
 	files.retention.Now += 1 + g.Int64N(4)
 	expected.AdvanceClock(files.retention.Now)
 	mutate := func(key string, operations []row.Operation) {
-		files.mutate(key, operations...)
+		files.mutateRow(key, operations...)
 		_, err := expected.Mutate(key, &row.Mutation{Operations: operations})
 		require.NoError(t, err)
 	}
@@ -164,7 +164,7 @@ func writeRandomFile(t *testing.T, g *generator, files *store, expected *model.T
 		}
 		mutate(g.drawKey(), g.drawOperations(files.retention.Now))
 	}
-	files.flush()
+	files.flushMemtable()
 }
 
 func compareRandomReads(t *testing.T, g *generator, files *store, expected *model.Table) {

@@ -22,13 +22,13 @@ type cursor struct {
 	outline     Outline
 }
 
-// abbreviatedBytes is the number of key bytes in a contender.
+// abbreviatedBytes is the number of key bytes in a sortKey.
 const abbreviatedBytes = 15
 
-// contender is a cursor with its key as a 128-bit integer that ascends in the
+// sortKey is a cursor with its key as a 128-bit integer that ascends in the
 // merge's direction: the bytes after the queue's prefix, padded with zeros, and
 // then one more than their count. Only longer keys need a byte comparison.
-type contender struct {
+type sortKey struct {
 	high, low uint64
 	cursor    int
 }
@@ -43,18 +43,18 @@ type cursorQueue struct {
 	reverse bool
 	// prefix is common to the keys of all cursors. It only shrinks.
 	prefix []byte
-	order  []contender
+	order  []sortKey
 	// winner is order[0].cursor.
 	winner int
 	// winStreak counts the consecutive moves after which the winner stayed first.
 	winStreak int
 }
 
-// abbreviate returns the contender of a cursor whose key is nil or has the prefix.
-func (q *cursorQueue) abbreviate(index int) contender {
+// buildSortKey returns the sortKey of a cursor whose key is nil or has the prefix.
+func (q *cursorQueue) buildSortKey(index int) sortKey {
 	key := q.cursors[index].key
 	if key == nil {
-		return contender{high: math.MaxUint64, low: math.MaxUint64, cursor: index}
+		return sortKey{high: math.MaxUint64, low: math.MaxUint64, cursor: index}
 	}
 	var high, low uint64
 	switch suffix := key[len(q.prefix):]; {
@@ -73,11 +73,11 @@ func (q *cursorQueue) abbreviate(index int) contender {
 	if q.reverse {
 		high, low = ^high, ^low
 	}
-	return contender{high: high, low: low, cursor: index}
+	return sortKey{high: high, low: low, cursor: index}
 }
 
-// precedes reports whether left comes first.
-func (q *cursorQueue) precedes(left, right contender) bool {
+// isBefore reports whether left comes first.
+func (q *cursorQueue) isBefore(left, right sortKey) bool {
 	if left.high != right.high {
 		return left.high < right.high
 	}
@@ -97,8 +97,8 @@ func (q *cursorQueue) breakTie(leftIndex, rightIndex int) bool {
 	return leftIndex < rightIndex
 }
 
-// build sorts the cursors. There must be at least one.
-func (q *cursorQueue) build() {
+// buildOrder chooses the prefix and sorts the cursors. There must be at least one.
+func (q *cursorQueue) buildOrder() {
 	q.prefix = nil
 	for index := range q.cursors {
 		// A longer prefix than keys of this length need would shrink more often.
@@ -124,17 +124,17 @@ func (q *cursorQueue) sortCursors() {
 		if !q.reverse {
 			index = len(q.order) - 1 - position
 		}
-		q.insert(position, q.abbreviate(index))
+		q.insertCursor(position, q.buildSortKey(index))
 	}
 	q.winner, q.winStreak = q.order[0].cursor, 0
 }
 
-// insert replaces order[position] by moved and sorts it among those that follow.
-func (q *cursorQueue) insert(position int, moved contender) {
+// insertCursor replaces order[position] by moved and sorts it among those that follow.
+func (q *cursorQueue) insertCursor(position int, moved sortKey) {
 	const linearProbeCount = 2
 	order := q.order
 	for range linearProbeCount {
-		if position+1 == len(order) || q.precedes(moved, order[position+1]) {
+		if position+1 == len(order) || q.isBefore(moved, order[position+1]) {
 			order[position] = moved
 			return
 		}
@@ -144,7 +144,7 @@ func (q *cursorQueue) insert(position int, moved contender) {
 	rest := order[position+1:]
 	var precedingCount int
 	if len(q.cursors[moved.cursor].key)-len(q.prefix) > abbreviatedBytes {
-		precedingCount = sort.Search(len(rest), func(index int) bool { return q.precedes(moved, rest[index]) })
+		precedingCount = sort.Search(len(rest), func(index int) bool { return q.isBefore(moved, rest[index]) })
 	} else {
 		precedingCount = countPreceding(rest, moved)
 	}
@@ -152,9 +152,9 @@ func (q *cursorQueue) insert(position int, moved contender) {
 	order[position+precedingCount] = moved
 }
 
-// countPreceding is a binary search for a contender that holds its whole key. It
+// countPreceding is a binary search for a sortKey that holds its whole key. It
 // has no branch on the keys, which interleaved sources would mispredict.
-func countPreceding(sorted []contender, moved contender) (count int) {
+func countPreceding(sorted []sortKey, moved sortKey) (count int) {
 	for length := len(sorted); length > 0; length /= 2 {
 		middle := &sorted[count+length/2]
 		_, borrow := bits.Sub64(uint64(middle.cursor), uint64(moved.cursor), 0)
@@ -165,15 +165,15 @@ func countPreceding(sorted []contender, moved contender) (count int) {
 	return count
 }
 
-// reorder restores the order after the first movedCount cursors have advanced.
-func (q *cursorQueue) reorder(movedCount int) {
+// restoreOrder restores the order after the first movedCount cursors have advanced.
+func (q *cursorQueue) restoreOrder(movedCount int) {
 	for position := movedCount - 1; position >= 0; position-- {
 		index := q.order[position].cursor
 		if key := q.cursors[index].key; key != nil && !bytes.HasPrefix(key, q.prefix) {
 			q.sortCursors()
 			return
 		}
-		q.insert(position, q.abbreviate(index))
+		q.insertCursor(position, q.buildSortKey(index))
 	}
 	if q.winStreak++; q.order[0].cursor != q.winner {
 		q.winner, q.winStreak = q.order[0].cursor, 0

@@ -62,12 +62,12 @@ type Reader struct {
 	resumeKey []byte
 }
 
-func (r *Reader) configure(query *Query) {
+func (r *Reader) setQuery(query *Query) {
 	selection := query.Selection
 	if selection == nil {
 		selection = &row.Selection{}
 	}
-	r.combiner.configure(query.Retention, selection)
+	r.combiner.setRules(query.Retention, selection)
 	r.combiner.selection.SortColumns()
 	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock}
 }
@@ -84,7 +84,7 @@ func (r *Reader) Get(query *Query, key []byte, page *row.PageBuilder) error {
 // GetRow returns the row with the given key, or nil if it has no selected cell.
 // The row is valid until the reader's next call.
 func (r *Reader) GetRow(query *Query, key []byte) (*row.Row, error) {
-	r.configure(query)
+	r.setQuery(query)
 	r.request.SetKey(key)
 	var err error
 	r.deltas, r.Stats.SourceCount, err = getDeltas(query.Sources, &r.request, r.deltas[:0], query.Outcomes)
@@ -145,7 +145,7 @@ func (r *Reader) resolveRow(deltas []row.Delta) *row.Row {
 	if len(deltas) == 0 {
 		return nil
 	}
-	result := &r.combiner.combine(deltas, true).Row
+	result := &r.combiner.combineDeltas(deltas, true).Row
 	if len(result.Data) == 0 {
 		return nil
 	}

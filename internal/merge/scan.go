@@ -40,14 +40,14 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	limits.RowCount = cmp.Or(limits.RowCount, math.MaxInt32)
 	limits.Bytes = min(cmp.Or(limits.Bytes, defaultPageBytes), maxPageBytes)
 	limits.DeltaCount = cmp.Or(limits.DeltaCount, defaultDeltaCount)
-	r.configure(query)
+	r.setQuery(query)
 	r.request.Keys, r.request.Reverse = keys, reverse
 	if limits.RowCount > maxShortScanRowCount {
 		r.request.Access = AccessScan
 	}
 
 	merger := &r.merger
-	defer merger.close()
+	defer merger.closeSources()
 	err = errTailReached
 	if query.TailCount > 0 && r.request.Access == AccessPoint {
 		err = r.mergePage(query.Sources[:len(query.Sources)-query.TailCount], query.Tail, limits, page)
@@ -79,8 +79,8 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 // mergePage leaves page unchanged if it fails.
 func (r *Reader) mergePage(sources []Source, tail Outliner, limits Limits, page *row.PageBuilder) error {
 	initialPage := *page
-	r.merger.close()
-	err := r.merger.open(sources, tail, &r.request)
+	r.merger.closeSources()
+	err := r.merger.openSources(sources, tail, &r.request)
 	if err == nil {
 		err = r.fillPage(limits, page)
 	}
@@ -107,7 +107,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 				continue
 			}
 		}
-		if hasRow, err := merger.next(); !hasRow || err != nil {
+		if hasRow, err := merger.advanceRow(); !hasRow || err != nil {
 			return err
 		}
 		result := r.resolveRow(merger.deltas)
@@ -124,7 +124,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 }
 
 // copyRun lets the winner copy its rows into page as they are stored, up to the
-// runner-up's key or the fence. If the winner has no streak, the runner-up is a
+// runner-up's key or nextBoundary. If the winner has no streak, the runner-up is a
 // row tombstone and the run goes on through it. It reports false if the next row needs a merge.
 func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 	merger := &r.merger
@@ -173,7 +173,7 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 	}
 	merger.key = run.LastKey
 	merger.stats.SkippedCount += run.SkippedCount
-	merger.reorder(cursorCount)
+	merger.restoreOrder(cursorCount)
 	return true, nil
 }
 
@@ -187,11 +187,11 @@ func (m *merger) isTombstoneNext() bool {
 	return delta != nil && isRowTombstone(delta)
 }
 
-// getRunKeys returns the keys before the fence and before every cursor but the
+// getRunKeys returns the keys before nextBoundary and before every cursor but the
 // first cursorCount.
 func (r *Reader) getRunKeys(cursorCount int) row.Range {
 	merger := &r.merger
-	boundary := merger.fence
+	boundary := merger.nextBoundary
 	if key := merger.getKey(cursorCount); key != nil && !merger.hasReached(key, boundary) {
 		if boundary = key; merger.reverse {
 			r.runBound = row.AppendSuccessor(r.runBound[:0], key)

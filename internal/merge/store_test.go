@@ -40,7 +40,7 @@ func newStore(t require.TestingT, families ...*pb.Family) *store {
 	}
 }
 
-func (s *store) mutate(key string, operations ...row.Operation) {
+func (s *store) mutateRow(key string, operations ...row.Operation) {
 	delta := new(merge.Combiner).BuildDelta([]byte(key), operations, s.retention.Now, s.retention)
 	s.pending[key] = slices.Insert(s.pending[key], 0, *delta)
 }
@@ -64,8 +64,8 @@ func (s *store) writeFile(write func(*sstable.Writer)) merge.Source {
 	return file.Open(row.Range{}, s.cache)
 }
 
-// flush writes the pending deltas as they are, without looking at older files.
-func (s *store) flush() {
+// flushMemtable writes the pending deltas as they are, without looking at older files.
+func (s *store) flushMemtable() {
 	s.sources = slices.Insert(s.sources, 0, s.writeFile(func(writer *sstable.Writer) {
 		var combiner merge.Combiner
 		for _, key := range slices.Sorted(maps.Keys(s.pending)) {
@@ -76,8 +76,8 @@ func (s *store) flush() {
 	s.pending, s.pendingTombstones = map[string][]row.Delta{}, nil
 }
 
-// compact replaces sources[start:end] by one file.
-func (s *store) compact(start, end int) {
+// compactFiles replaces sources[start:end] by one file.
+func (s *store) compactFiles(start, end int) {
 	s.sources = slices.Replace(s.sources, start, end, s.writeFile(func(writer *sstable.Writer) {
 		require.NoError(s.t, merge.Compact(context.Background(), s.sources[start:end], s.sources[end:], s.retention, writer))
 	}))

@@ -30,7 +30,7 @@ func (l *discardLog) Append(_, _, sequence uint64, _ []byte, onDurable func(erro
 	return sequence, nil
 }
 
-func (l *discardLog) sync() {
+func (l *discardLog) syncRecords() {
 	for _, onDurable := range l.callbacks {
 		onDurable(nil)
 	}
@@ -78,7 +78,7 @@ func (l *meterLoader) writeReading(meter, reading int, idStep uint64) {
 	l.nextID += idStep
 	l.Mutate(newRequestID(startTime, l.nextID), l.formatKey(meter, reading), &l.mutation, l.done)
 	if len(l.log.callbacks) == 256 {
-		l.log.sync()
+		l.log.syncRecords()
 	}
 }
 
@@ -87,7 +87,7 @@ func (l *meterLoader) writeSlice(firstReading, readingCount int) {
 	for index := range meterCount * readingCount {
 		l.writeReading(index/readingCount, firstReading+index%readingCount, 1)
 	}
-	l.log.sync()
+	l.log.syncRecords()
 }
 
 func newBenchmarkFixture(b testing.TB) *regiontest.Fixture {
@@ -109,12 +109,12 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportAllocs()
 			for index := 1; b.Loop(); index++ {
 				if writeRow(loader, index); index%loadRowCount == 0 {
-					loader.log.sync()
+					loader.log.syncRecords()
 					loader.Close()
 					loader = newMeterLoader(b, fixture)
 				}
 			}
-			loader.log.sync()
+			loader.log.syncRecords()
 		})
 	}
 }
@@ -167,7 +167,7 @@ func BenchmarkGet(b *testing.B) {
 	for range 100_000 {
 		loader.writeReading(0, readingCount, 1)
 	}
-	loader.log.sync()
+	loader.log.syncRecords()
 	for name, drawRow := range map[string]func() (meter, reading int){
 		"file":             func() (int, int) { return rand.IntN(meterCount), rand.IntN(readingCount) },
 		"memtable":         func() (int, int) { return rand.IntN(meterCount), readingCount + rand.IntN(readingCount) },
@@ -194,13 +194,13 @@ func BenchmarkScanPastDeletes(b *testing.B) {
 		loader := newMeterLoader(b, fixture)
 		loader.writeSlice(0, readingCount)
 		loader.writeReading(meterCount, 0, 1)
-		loader.log.sync()
+		loader.log.syncRecords()
 		require.NoError(b, loader.Flush(b.Context()))
 		// The tombstones stay in the memtable, where only the cost of reads reveals them.
 		for index := range meterCount * readingCount {
 			loader.Mutate(row.RequestID{}, loader.formatKey(index/readingCount, index%readingCount), &row.Mutation{Operations: []row.Operation{deleteRow()}}, loader.done)
 		}
-		loader.log.sync()
+		loader.log.syncRecords()
 		fixture.Engine.SetCompactionPaused(false)
 		start := time.Now()
 		pageCount, scanTime := loader.scanFirstRow(b)

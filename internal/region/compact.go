@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 // Compact flushes, and then merges all files into one.
@@ -13,20 +14,20 @@ func (r *Region) Compact(ctx context.Context) error {
 	if err := r.Flush(ctx); err != nil {
 		return err
 	}
-	return r.compact(ctx, selectAllFiles)
+	return r.compactSelectedFiles(ctx, selectAllFiles)
 }
 
-// compact replaces the files that selectFiles returns by their merge. Only the
-// holder of compactionToken removes files, so their indexes stay valid.
-func (r *Region) compact(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval) error {
+// compactSelectedFiles replaces the files that selectFiles returns by their merge. Only the
+// holder of compactionLock removes files, so their indexes stay valid.
+func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval) error {
 	if selectFiles(r.GetManifest()).isEmpty() {
 		return nil
 	}
-	if err := r.acquireToken(ctx, r.compactionToken); err != nil {
+	if err := r.acquireLock(ctx, r.compactionLock); err != nil {
 		return err
 	}
-	defer r.compactionToken.release()
-	jobContext, cancel := r.bindContext(ctx)
+	defer r.compactionLock.releaseLock()
+	jobContext, cancel := syncutil.MergeContexts(ctx, r.lifetime)
 	defer cancel()
 	r.mutex.Lock()
 	r.cancelCompaction = cancel
@@ -50,7 +51,7 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	if set == nil {
 		return ErrClosed
 	}
-	defer set.release()
+	defer set.releaseReference()
 	inputs := selectFiles(set.manifest)
 	if inputs.isEmpty() {
 		return nil
@@ -59,7 +60,7 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
 	}
 	for _, input := range set.files[inputs.start:inputs.end] {
-		if err := input.readRequests(requestFloor, job.requests.add); err != nil {
+		if err := input.readRequests(requestFloor, job.requests.addEntry); err != nil {
 			return err
 		}
 	}
@@ -67,7 +68,7 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	if err != nil {
 		return err
 	}
-	defer output.release()
+	defer output.releaseFile()
 	err = r.commitChange(ctx, change{output: output, update: func(manifest *pb.Manifest) {
 		manifest.Files = slices.Replace(manifest.Files, inputs.start, inputs.end, output.listReferences()...)
 		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)

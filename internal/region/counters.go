@@ -82,7 +82,7 @@ func (r *Region) GetReport() *pb.RegionReport {
 }
 
 func (r *Region) countRead(key []byte, stats merge.Stats) {
-	r.keySample.offer(r.counters.readCount.Add(1), key)
+	r.keySample.offerKey(r.counters.readCount.Add(1), key)
 	r.counters.mergedSourceCount.Add(uint64(stats.SourceCount))
 	if stats.SourceCount > freeSourceCount || stats.SkippedCount > 0 {
 		r.counters.skippedEntryCount.Add(uint64(stats.SkippedCount))

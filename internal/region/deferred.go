@@ -62,7 +62,7 @@ func (r *Region) executeDeferredWrites() {
 // discards the resolution if the schema changed meanwhile.
 func (r *Region) resolveWithoutMutex(deferred *write) error {
 	set, _ := r.acquireSources()
-	defer set.release()
+	defer set.releaseReference()
 	timestamp := r.getNextTimestamp()
 	r.mutex.Unlock()
 	resolved, err := r.engine.resolveMutation(set, timestamp, deferred.key, deferred.mutation, true)

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cache"
 	"github.com/kobalt-grid/regiondb/internal/clock"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/vfs"
 )
 
@@ -82,7 +83,7 @@ func NewEngine(config Config) *Engine {
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	e.readScratches.New = func() any { return &readScratch{} }
 	e.writeScratches.New = func() any { return &writeScratch{} }
-	e.workers.Go((&scheduler{engine: e, results: make(chan jobResult)}).run)
+	e.workers.Go((&scheduler{engine: e, results: make(chan jobResult)}).scheduleJobs)
 	return e
 }
 
@@ -98,7 +99,7 @@ func (e *Engine) Close() {
 // SetCompactionPaused stops or resumes the start of automatic compactions.
 func (e *Engine) SetCompactionPaused(isPaused bool) {
 	e.isCompactionPaused.Store(isPaused)
-	e.wakeScheduler()
+	syncutil.SendSignal(e.wakeups)
 }
 
 // GetOldestUnflushedPosition returns the lowest log position that an open
@@ -115,7 +116,7 @@ func (e *Engine) GetOldestUnflushedPosition(nextPosition uint64) uint64 {
 // replaces the previous position, which may be of an earlier log.
 func (e *Engine) FlushBefore(position uint64) {
 	if e.flushPosition.Swap(position) != position {
-		e.wakeScheduler()
+		syncutil.SendSignal(e.wakeups)
 	}
 }
 
@@ -152,13 +153,6 @@ func (e *Engine) removeRegion(r *Region) {
 	}
 }
 
-func (e *Engine) wakeScheduler() {
-	select {
-	case e.wakeups <- struct{}{}:
-	default:
-	}
-}
-
 func (e *Engine) getBudget(percent int64) int64 { return e.config.MemoryBytes * percent / 100 }
 
 // chargeBuffer accounts for the growth of buffer, and wakes the scheduler when
@@ -171,7 +165,7 @@ func (e *Engine) chargeBuffer(buffer *writeBuffer) {
 	buffer.chargedBytes += growth
 	hasCrossed := func(size, threshold int64) bool { return size >= threshold && size-growth < threshold }
 	if hasCrossed(e.memtableBytes.Add(growth), e.getBudget(flushPercent)) || hasCrossed(buffer.chargedBytes, e.config.FlushBytes) {
-		e.wakeScheduler()
+		syncutil.SendSignal(e.wakeups)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // skippedCount and any that precede a schema change. Tiering would not choose
 // such an interval among files as small as a test's.
 func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int) error {
-	return r.compact(ctx, func(manifest *pb.Manifest) fileInterval {
+	return r.compactSelectedFiles(ctx, func(manifest *pb.Manifest) fileInterval {
 		start := min(max(skippedCount, selectPrecedingFiles(manifest).end), len(manifest.Files))
 		return fileInterval{start, min(start+count, len(manifest.Files))}
 	})

@@ -7,23 +7,24 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/memtable"
 	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/syncutil"
 )
 
 // Flush returns when every earlier write is in a committed file.
-func (r *Region) Flush(ctx context.Context) error { return r.flush(ctx, false) }
+func (r *Region) Flush(ctx context.Context) error { return r.flushMemtables(ctx, false) }
 
-func (r *Region) flush(ctx context.Context, isPaced bool) error {
-	if err := r.acquireToken(ctx, r.flushToken); err != nil {
+func (r *Region) flushMemtables(ctx context.Context, isPaced bool) error {
+	if err := r.acquireLock(ctx, r.flushLock); err != nil {
 		return err
 	}
-	defer r.flushToken.release()
+	defer r.flushLock.releaseLock()
 	return r.flushBuffers(ctx, isPaced)
 }
 
 // flushBuffers first retries a failed flush, so that at most one buffer is ever
-// frozen. The caller holds flushToken.
+// frozen. The caller holds flushLock.
 func (r *Region) flushBuffers(ctx context.Context, isPaced bool) error {
-	ctx, cancel := r.bindContext(ctx)
+	ctx, cancel := syncutil.MergeContexts(ctx, r.lifetime)
 	defer cancel()
 	err := r.flushFrozenBuffer(ctx, isPaced)
 	if err == nil {
@@ -58,7 +59,7 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	if set == nil {
 		return ErrClosed
 	}
-	defer set.release()
+	defer set.releaseReference()
 	frozen := set.frozen
 	if err != nil || frozen == nil {
 		return err
@@ -71,14 +72,14 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	job := fileJob{
 		set: set, inputs: []merge.Source{&snapshot}, olderCount: len(set.files), timestamp: frozen.lastTimestamp, isPaced: isPaced,
 	}
-	if err := decodeRequestBlock(frozen.requests.data, requestFloor, job.requests.add); err != nil {
+	if err := decodeRequestBlock(frozen.requests.data, requestFloor, job.requests.addEntry); err != nil {
 		return err
 	}
 	output, err := r.writeFile(ctx, &job)
 	if err != nil {
 		return err
 	}
-	defer output.release()
+	defer output.releaseFile()
 	err = r.commitChange(ctx, change{output: output, isFlush: true, update: func(manifest *pb.Manifest) {
 		manifest.Files = append(manifest.Files, output.listReferences()...)
 		manifest.FlushedSequence = frozen.lastSequence

@@ -57,7 +57,7 @@ func (h *harness) setRegion(opened *regiontest.Region, err error) {
 	h.region = opened
 }
 
-func (h *harness) apply(key string, operations ...row.Operation) row.Result {
+func (h *harness) applyOperations(key string, operations ...row.Operation) row.Result {
 	h.t.Helper()
 	result, err := h.region.Apply(row.RequestID{}, []byte(key), &row.Mutation{Operations: operations})
 	require.NoError(h.t, err)
@@ -71,8 +71,8 @@ type reply struct {
 	err    error
 }
 
-// submit starts a write and waits until nothing more can happen without time passing.
-func (h *harness) submit(id row.RequestID, key string, operations ...row.Operation) *reply {
+// submitMutation starts a write and waits until nothing more can happen without time passing.
+func (h *harness) submitMutation(id row.RequestID, key string, operations ...row.Operation) *reply {
 	outcome := &reply{}
 	h.region.Mutate(id, []byte(key), &row.Mutation{Operations: operations}, func(result row.Result, err error) {
 		*outcome = reply{true, result, err}
@@ -84,22 +84,22 @@ func (h *harness) submit(id row.RequestID, key string, operations ...row.Operati
 func (h *harness) putRows(start, end int, value string) {
 	h.t.Helper()
 	for index := start; index < end; index++ {
-		h.apply(formatKey(index), setCell("q", value))
+		h.applyOperations(formatKey(index), setCell("q", value))
 	}
 }
 
-func (h *harness) flush() {
+func (h *harness) flushRegion() {
 	h.t.Helper()
 	require.NoError(h.t, h.region.Flush(h.t.Context()))
 }
 
-func (h *harness) compact() {
+func (h *harness) compactRegion() {
 	h.t.Helper()
 	require.NoError(h.t, h.region.Compact(h.t.Context()))
 }
 
-// restart crashes the server, dropping what is unsynced, and recovers the region.
-func (h *harness) restart() {
+// restartRegion crashes the server, dropping what is unsynced, and recovers the region.
+func (h *harness) restartRegion() {
 	h.t.Helper()
 	h.CollectGarbage()
 	h.Crash(0)
@@ -117,7 +117,7 @@ func (h *harness) advanceTime(duration time.Duration) {
 
 func (h *harness) getFileCount() int { return len(h.region.GetManifest().Files) }
 
-func (h *harness) get(key string) []row.Cell {
+func (h *harness) getCells(key string) []row.Cell {
 	h.t.Helper()
 	return getCells(h.t, h.region, key)
 }
@@ -126,7 +126,7 @@ func (h *harness) get(key string) []row.Cell {
 func (h *harness) getValues(key string) string {
 	h.t.Helper()
 	var values []string
-	for _, cell := range h.get(key) {
+	for _, cell := range h.getCells(key) {
 		values = append(values, string(cell.Value))
 	}
 	return strings.Join(values, " ")

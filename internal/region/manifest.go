@@ -30,10 +30,10 @@ func (r *Region) UpdateManifest(ctx context.Context, update func(*pb.Manifest)) 
 // commitChange commits a change and then publishes it to reads. Once ctx has
 // ended, no commit starts; one that has started ends only with the region.
 func (r *Region) commitChange(ctx context.Context, committed change) error {
-	if err := r.acquireToken(ctx, r.commitToken); err != nil {
+	if err := r.acquireLock(ctx, r.commitLock); err != nil {
 		return err
 	}
-	defer r.commitToken.release()
+	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
 	manifest, err := r.manifest, errors.Join(r.closeCause, ctx.Err())
 	if err == nil && r.isQuiesced {

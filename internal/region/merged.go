@@ -63,7 +63,7 @@ func (r *Region) mergeFilesInMemory(ctx context.Context, maxBytes int64) error {
 	if set == nil {
 		return ErrClosed
 	}
-	defer set.release()
+	defer set.releaseReference()
 	start, expectedBytes, err := set.selectMergedFiles(maxBytes)
 	if err != nil || len(set.files)-start < minMergedFileCount {
 		return err
@@ -79,7 +79,7 @@ func (r *Region) mergeFilesInMemory(ctx context.Context, maxBytes int64) error {
 		return err
 	}
 	output := newFile(nil, reader)
-	defer output.release()
+	defer output.releaseReference()
 	r.setMergedFile(&mergedFile{output: output, inputs: set.files[start:], schema: set.schema, sizeBytes: sizeBytes})
 	return nil
 }
@@ -105,7 +105,7 @@ func (r *Region) setMergedFile(merged *mergedFile) {
 	defer r.mutex.Unlock()
 	if previous := r.sources.Load(); previous != nil {
 		r.sources.Store(r.engine.newSourceSet(previous.manifest, previous.active, previous.frozen, previous.files, merged))
-		previous.release()
+		previous.releaseReference()
 	}
 }
 

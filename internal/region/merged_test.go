@@ -17,11 +17,11 @@ import (
 // one of them and delete another.
 func (h *harness) writeBacklog() {
 	h.putRows(0, 1000, strings.Repeat("v", 200))
-	h.flush()
+	h.flushRegion()
 	for index := range 20 {
-		h.apply(formatKey(index), setCell("q", fmt.Sprint(index)))
-		h.apply(formatKey(500+index), deleteRow())
-		h.flush()
+		h.applyOperations(formatKey(index), setCell("q", fmt.Sprint(index)))
+		h.applyOperations(formatKey(500+index), deleteRow())
+		h.flushRegion()
 	}
 }
 
@@ -29,7 +29,7 @@ func (h *harness) writeBacklog() {
 func (h *harness) readBacklog() {
 	require.Len(h.t, listKeys(h.t, h.region), 980)
 	require.Equal(h.t, "7", h.getValues(formatKey(7)))
-	require.Empty(h.t, h.get(formatKey(507)))
+	require.Empty(h.t, h.getCells(formatKey(507)))
 	h.advanceTime(time.Second)
 }
 
@@ -56,8 +56,8 @@ func TestBacklogIsMergedInMemoryWhileItIsRead(t *testing.T) {
 		counters := h.Engine.GetCounters()
 		require.Greater(h.t, counters.Cache.ReservedBytes, counters.MergedBytes)
 
-		h.apply(formatKey(7), setCell("q", "7"))
-		h.flush()
+		h.applyOperations(formatKey(7), setCell("q", "7"))
+		h.flushRegion()
 		h.readBacklog()
 		require.Equal(h.t, []string{"memtable", "file 0-22", "21 files, merged in memory"}, h.listSourceNames())
 
@@ -73,7 +73,7 @@ func TestOnlyTheNewestFilesAreMergedIfMemoryIsShort(t *testing.T) {
 		h.readBacklog()
 		require.Equal(h.t, []string{"memtable", "20 files, merged in memory", "file 0-1"}, h.listSourceNames())
 		h.readBacklog()
-		h.compact()
+		h.compactRegion()
 		require.Zero(h.t, h.Engine.GetCounters().MergedBytes)
 		h.readBacklog()
 	})

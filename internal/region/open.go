@@ -32,7 +32,7 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 	})
 	r := &Region{
 		engine: e, id: route.RegionId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
-		pauseToken: make(token, 1), compactionToken: make(token, 1), flushToken: make(token, 1), commitToken: make(token, 1),
+		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
 		manifest: manifest, epoch: route.Epoch, closeCause: ErrClosed,
 		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, requests: requestTable{floor: manifest.RequestFloor},
 	}
@@ -53,7 +53,7 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 // loadState runs before the region is shared, so it needs no mutex.
 func (r *Region) loadState(ctx context.Context, logs LogReader) error {
 	for _, listed := range r.sources.Load().files {
-		if err := listed.readRequests(r.requests.floor, r.requests.add); err != nil {
+		if err := listed.readRequests(r.requests.floor, r.requests.addEntry); err != nil {
 			return err
 		}
 	}
@@ -78,7 +78,7 @@ func (r *Region) replayLog(ctx context.Context, logs LogReader, source *pb.LogSo
 			}
 			r.engine.config.Logger.Warn("records of an earlier log are lost", "region", r.id, "first", r.sequence+1, "last", sequence-1)
 		}
-		if err := replayed.decode(payload); err != nil {
+		if err := replayed.decodePayload(payload); err != nil {
 			return fmt.Errorf("record with sequence=%d: %w", sequence, err)
 		}
 		r.applyRecord(sequence, &replayed, &combiner)

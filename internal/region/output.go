@@ -39,12 +39,12 @@ func (o *outputFile) listReferences() []*pb.FileReference {
 	return []*pb.FileReference{o.file.reference}
 }
 
-// release lets the file be collected unless a manifest has it or may get it.
-func (o *outputFile) release() {
+// releaseFile lets the file be collected unless a manifest has it or may get it.
+func (o *outputFile) releaseFile() {
 	if o == nil {
 		return
 	}
-	o.file.release()
+	o.file.releaseReference()
 	if !o.mayBeCommittedLater {
 		o.writer.Release()
 	}
@@ -84,7 +84,7 @@ func (r *Region) writeFile(ctx context.Context, job *fileJob) (output *outputFil
 		ExpiryTimestamp: estimateExpiry(retention, properties),
 	})
 	if err := written.reader.Warm(ctx); err != nil {
-		written.release()
+		written.releaseReference()
 		return nil, err
 	}
 	return &outputFile{file: written, writer: destination.writer}, nil

@@ -15,13 +15,13 @@ type pendingReply struct {
 	result          encodedResult
 }
 
-func (p pendingReply) reply(err error) {
+func (p pendingReply) sendReply(err error) {
 	switch {
 	case p.done == nil:
 	case err != nil:
 		p.done(row.Result{}, err)
 	default:
-		p.done(p.result.decode())
+		p.done(p.result.decodeResult())
 	}
 }
 
@@ -34,9 +34,9 @@ type pendingQueue struct {
 
 func (q *pendingQueue) isEmpty() bool { return q.count == 0 }
 
-func (q *pendingQueue) peek() *pendingReply { return &q.replies[q.first] }
+func (q *pendingQueue) peekReply() *pendingReply { return &q.replies[q.first] }
 
-func (q *pendingQueue) push(pushed pendingReply) {
+func (q *pendingQueue) pushReply(pushed pendingReply) {
 	if q.count == len(q.replies) {
 		grown := make([]pendingReply, max(2*q.count, 2))
 		copy(grown[copy(grown, q.replies[q.first:]):], q.replies[:q.first])
@@ -46,15 +46,15 @@ func (q *pendingQueue) push(pushed pendingReply) {
 	q.count++
 }
 
-func (q *pendingQueue) pop() pendingReply {
+func (q *pendingQueue) popReply() pendingReply {
 	popped := q.replies[q.first]
 	q.replies[q.first] = pendingReply{}
 	q.first, q.count = (q.first+1)&(len(q.replies)-1), q.count-1
 	return popped
 }
 
-// shrink frees the ring that a burst of writes has left.
-func (q *pendingQueue) shrink() {
+// shrinkRing frees the ring that a burst of writes has left.
+func (q *pendingQueue) shrinkRing() {
 	const maxIdleLength = 64
 	if q.isEmpty() && len(q.replies) > maxIdleLength {
 		*q = pendingQueue{}
@@ -66,10 +66,10 @@ func (q *pendingQueue) shrink() {
 func (r *Region) replyInOrderAndUnlock(reply pendingReply) {
 	if reply.recordTimestamp == 0 && r.pending.isEmpty() {
 		r.mutex.Unlock()
-		reply.reply(nil)
+		reply.sendReply(nil)
 		return
 	}
-	r.pending.push(reply)
+	r.pending.pushReply(reply)
 	r.mutex.Unlock()
 }
 
@@ -84,16 +84,16 @@ func (r *Region) completeRecord(err error) {
 		r.mutex.Unlock()
 		return
 	}
-	completed := r.pending.pop()
+	completed := r.pending.popReply()
 	r.readPoint.Store(completed.recordTimestamp)
 	var dependents []pendingReply
-	for !r.pending.isEmpty() && r.pending.peek().recordTimestamp == 0 {
-		dependents = append(dependents, r.pending.pop())
+	for !r.pending.isEmpty() && r.pending.peekReply().recordTimestamp == 0 {
+		dependents = append(dependents, r.pending.popReply())
 	}
 	r.mutex.Unlock()
-	completed.reply(nil)
+	completed.sendReply(nil)
 	for _, dependent := range dependents {
-		dependent.reply(nil)
+		dependent.sendReply(nil)
 	}
 }
 

@@ -154,15 +154,15 @@ func (c *comparison) drawRowRequest() *request {
 	return &request{id: newRequestID(c.now, c.Uint64()), key: key, mutation: c.drawMutation(c.schema, c.model.GetDigest(string(key)))}
 }
 
-func (c *comparison) execute(executed *request) {
+func (c *comparison) executeRequest(executed *request) {
 	c.applyToModel(executed)
 	require.Equal(c.t, executed.result, <-c.sendRequest(executed), "%+v", executed.mutation)
 }
 
-func (c *comparison) writeRow() { c.execute(c.drawRowRequest()) }
+func (c *comparison) writeRow() { c.executeRequest(c.drawRowRequest()) }
 
 func (c *comparison) deleteRange() {
-	c.execute(&request{id: newRequestID(c.now, c.Uint64()), keys: c.drawRange()})
+	c.executeRequest(&request{id: newRequestID(c.now, c.Uint64()), keys: c.drawRange()})
 }
 
 // retryRequest expects the original's reply and, as the model is not told, no effect.
@@ -335,7 +335,7 @@ func (c *comparison) crashServer() {
 	}
 	for _, retried := range lost {
 		c.advanceClock(stepTime)
-		c.execute(retried)
+		c.executeRequest(retried)
 	}
 	c.advanceClock(stepTime)
 	c.compareReads()

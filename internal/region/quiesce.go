@@ -13,18 +13,18 @@ import (
 // without logs, and commits nothing more until Resume. After an error the
 // region is not quiesced.
 func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
-	if err := r.acquirePauseToken(ctx); err != nil {
+	if err := r.acquirePauseLock(ctx); err != nil {
 		return nil, err
 	}
 	err := r.pauseWrites(ctx)
 	if err == nil {
-		err = r.acquireToken(ctx, r.commitToken)
+		err = r.acquireLock(ctx, r.commitLock)
 	}
 	if err != nil {
 		r.resumeWrites()
 		return nil, err
 	}
-	defer r.commitToken.release()
+	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isQuiesced = true
@@ -44,15 +44,15 @@ func (r *Region) Resume() {
 	}
 }
 
-// acquirePauseToken must be followed by resumeWrites unless it fails.
-func (r *Region) acquirePauseToken(ctx context.Context) error {
+// acquirePauseLock must be followed by resumeWrites unless it fails.
+func (r *Region) acquirePauseLock(ctx context.Context) error {
 	r.mutex.Lock()
 	isQuiesced := r.isQuiesced
 	r.mutex.Unlock()
 	if isQuiesced {
 		return ErrUnavailable
 	}
-	return r.acquireToken(ctx, r.pauseToken)
+	return r.acquireLock(ctx, r.pauseLock)
 }
 
 // pauseWrites leaves the memtables empty and no compaction able to commit. It
@@ -69,10 +69,10 @@ func (r *Region) pauseWrites(ctx context.Context) error {
 		}
 	}
 	// A scheduled flush may have started; wait for it before writes pause.
-	if err := r.acquireToken(ctx, r.flushToken); err != nil {
+	if err := r.acquireLock(ctx, r.flushLock); err != nil {
 		return err
 	}
-	defer r.flushToken.release()
+	defer r.flushLock.releaseLock()
 	r.mutex.Lock()
 	r.isPaused = true
 	if r.cancelCompaction != nil {
@@ -86,5 +86,5 @@ func (r *Region) resumeWrites() {
 	r.mutex.Lock()
 	r.isPaused = false
 	r.mutex.Unlock()
-	r.pauseToken.release()
+	r.pauseLock.releaseLock()
 }

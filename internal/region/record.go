@@ -31,7 +31,7 @@ type record struct {
 	keys      row.Range
 }
 
-func (r *record) append(buffer []byte) []byte {
+func (r *record) appendEncoding(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, recordVersion, byte(r.kind)), uint64(r.timestamp))
 	buffer = row.AppendBytes(append(buffer, r.id[:]...), r.result)
 	switch r.kind {
@@ -44,8 +44,8 @@ func (r *record) append(buffer []byte) []byte {
 	}
 }
 
-// decode reads a record that aliases payload.
-func (r *record) decode(payload []byte) error {
+// decodePayload reads a record that aliases payload.
+func (r *record) decodePayload(payload []byte) error {
 	decoder := row.NewDecoder(payload)
 	if version := decoder.ReadUvarint(); version != recordVersion {
 		return fmt.Errorf("log record has version=%d, expected %d: %w", version, recordVersion, row.ErrMalformed)
@@ -93,7 +93,7 @@ func encodeRejection(reason error) encodedResult {
 	return append([]byte{resultRejection}, reason.Error()...)
 }
 
-func (e encodedResult) decode() (result row.Result, err error) {
+func (e encodedResult) decodeResult() (result row.Result, err error) {
 	switch {
 	case len(e) == 0:
 	case e[0] == resultRejection:

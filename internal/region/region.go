@@ -40,9 +40,8 @@ type Region struct {
 	counters  regionCounters
 	keySample keySample
 
-	// Each token admits one holder, who may perform I/O. They are acquired in
-	// this order.
-	pauseToken, compactionToken, flushToken, commitToken token
+	// These locks are acquired in this order.
+	pauseLock, compactionLock, flushLock, commitLock cancelableLock
 
 	// schedule belongs to the engine's scheduler.
 	schedule regionSchedule
@@ -101,7 +100,7 @@ func (r *Region) Close() {
 	r.requests = requestTable{}
 	r.failAndUnlock(ErrClosed)
 	r.endLifetime()
-	set.release()
+	set.releaseReference()
 	r.engine.removeRegion(r)
 }
 
@@ -112,7 +111,7 @@ func (r *Region) failAndUnlock(cause error) {
 	r.pending = pendingQueue{}
 	r.mutex.Unlock()
 	for !abandoned.isEmpty() {
-		abandoned.pop().reply(fmt.Errorf("write to region %d: %s: %w", r.id, cause.Error(), ErrOutcomeUnknown))
+		abandoned.popReply().sendReply(fmt.Errorf("write to region %d: %s: %w", r.id, cause.Error(), ErrOutcomeUnknown))
 	}
 }
 
@@ -129,7 +128,7 @@ func (r *Region) Warm(ctx context.Context) error {
 	if set == nil {
 		return ErrClosed
 	}
-	defer set.release()
+	defer set.releaseReference()
 	for _, listed := range slices.Backward(set.files) {
 		if err := listed.reader.Warm(ctx); err != nil {
 			return fmt.Errorf("warm region %d: %w", r.id, err)
@@ -152,12 +151,13 @@ func (r *Region) checkContains(key []byte) error {
 	return nil
 }
 
-// token is a mutex that may be held across I/O and whose wait can be canceled.
-type token chan struct{}
+// cancelableLock is a mutex that may be held across I/O and whose wait can be
+// canceled.
+type cancelableLock chan struct{}
 
-func (r *Region) acquireToken(ctx context.Context, acquired token) error {
+func (r *Region) acquireLock(ctx context.Context, lock cancelableLock) error {
 	select {
-	case acquired <- struct{}{}:
+	case lock <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -166,14 +166,4 @@ func (r *Region) acquireToken(ctx context.Context, acquired token) error {
 	}
 }
 
-func (t token) release() { <-t }
-
-// bindContext returns a context that ends with ctx or with the region.
-func (r *Region) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stop := context.AfterFunc(r.lifetime, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
-	}
-}
+func (l cancelableLock) releaseLock() { <-l }

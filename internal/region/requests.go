@@ -67,8 +67,8 @@ type resultKey struct {
 	member uint64
 }
 
-// find returns the result of an applied id, or an error if it cannot tell.
-func (t *requestTable) find(id row.RequestID) (result []byte, isApplied bool, err error) {
+// findResult returns the result of an applied id, or an error if it cannot tell.
+func (t *requestTable) findResult(id row.RequestID) (result []byte, isApplied bool, err error) {
 	entry := newRequestEntry(id, nil)
 	switch issueTime := entry.group.issueTime; {
 	case issueTime > maxIssueTime:
@@ -98,7 +98,7 @@ func (t *requestTable) assignIssueTime(id row.RequestID, now int64) row.RequestI
 	return id
 }
 
-func (t *requestTable) add(entry requestEntry) {
+func (t *requestTable) addEntry(entry requestEntry) {
 	if entry.group.issueTime < t.floor {
 		return
 	}
@@ -131,9 +131,9 @@ func (t *requestTable) findBucket(group requestGroup) (index int, exists bool) {
 	return index, index < len(t.buckets) && t.buckets[index].number == number
 }
 
-// expire ages the buckets by elapsed and raises the floor past every bucket
+// expireEntries ages the buckets by elapsed and raises the floor past every bucket
 // that has been idle for window. It returns the remaining memory.
-func (t *requestTable) expire(elapsed, window time.Duration) (sizeBytes int64) {
+func (t *requestTable) expireEntries(elapsed, window time.Duration) (sizeBytes int64) {
 	expiredCount := 0
 	for index, bucket := range t.buckets {
 		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + cap(bucket.results))
@@ -153,7 +153,7 @@ type requestBlock struct {
 	lastGroup requestGroup
 }
 
-func (b *requestBlock) add(entry requestEntry) {
+func (b *requestBlock) addEntry(entry requestEntry) {
 	if entry.group == b.lastGroup && len(entry.result) == 0 {
 		members := b.data[len(b.data)-9:]
 		binary.LittleEndian.PutUint64(members, binary.LittleEndian.Uint64(members)|entry.members)

@@ -47,7 +47,7 @@ func isDependent(operation *row.Operation) bool {
 func (e *Engine) resolveMutation(set *sourceSet, timestamp int64, key []byte, mutation *row.Mutation, mayBlock bool) (*resolution, error) {
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
-	scratch.prepare(set, timestamp, selectDependencies(mutation), mayBlock)
+	scratch.prepareQuery(set, timestamp, selectDependencies(mutation), mayBlock)
 	current, err := scratch.reader.GetRow(&scratch.query, key)
 	if err != nil {
 		return nil, err

@@ -19,10 +19,10 @@ import (
 
 func TestOldLogDoesNotRestoreDeletedRow(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("r", setCell("q", "v"))
+		h.applyOperations("r", setCell("q", "v"))
 		h.setRegion(h.Move(h.region))
-		h.apply("r", deleteRow())
-		h.compact()
+		h.applyOperations("r", deleteRow())
+		h.compactRegion()
 		require.Zero(h.t, h.getFileCount())
 		h.setRegion(h.Move(h.region))
 		h.Crash(0)
@@ -34,38 +34,38 @@ func TestOldLogDoesNotRestoreDeletedRow(t *testing.T) {
 func TestPartialCompactionKeepsTombstones(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for index := range 20_000 {
-			h.apply(formatKey(index), setCell("q", fmt.Sprintf("%x", uint64(index)*0x9e3779b97f4a7c15)))
+			h.applyOperations(formatKey(index), setCell("q", fmt.Sprintf("%x", uint64(index)*0x9e3779b97f4a7c15)))
 		}
-		h.flush()
-		h.apply(formatKey(7), deleteRow())
+		h.flushRegion()
+		h.applyOperations(formatKey(7), deleteRow())
 		for index := range 4 {
-			h.apply(fmt.Sprint("small", index), setCell("q", "v"))
-			h.flush()
+			h.applyOperations(fmt.Sprint("small", index), setCell("q", "v"))
+			h.flushRegion()
 		}
 		largeFile := h.region.GetManifest().Files[0].File.Number
 		h.Engine.SetCompactionPaused(false)
 		h.advanceTime(time.Second)
 		require.Equal(h.t, 2, h.getFileCount())
 		require.Equal(h.t, largeFile, h.region.GetManifest().Files[0].File.Number)
-		require.Empty(h.t, h.get(formatKey(7)))
-		h.restart()
-		require.Empty(h.t, h.get(formatKey(7)))
+		require.Empty(h.t, h.getCells(formatKey(7)))
+		h.restartRegion()
+		require.Empty(h.t, h.getCells(formatKey(7)))
 	})
 }
 
 func TestSurplusVersionNeverReturnsAndDeleteHidesNoLaterWrite(t *testing.T) {
 	runWithRegion(t, region.Config{}, &pb.Family{MaxVersions: 2}, func(h *harness) {
 		for version := range int64(3) {
-			h.apply("r", setVersion("q", version+1, fmt.Sprint("v", version+1)))
-			h.flush()
+			h.applyOperations("r", setVersion("q", version+1, fmt.Sprint("v", version+1)))
+			h.flushRegion()
 		}
-		h.apply("r", row.Operation{Kind: row.DeleteColumn, Family: []byte("f"), Qualifier: []byte("q"), TimeRange: row.TimeRange{Start: 3}})
-		h.apply("s", deleteRow())
-		h.apply("s", setVersion("q", 0, "later"))
+		h.applyOperations("r", row.Operation{Kind: row.DeleteColumn, Family: []byte("f"), Qualifier: []byte("q"), TimeRange: row.TimeRange{Start: 3}})
+		h.applyOperations("s", deleteRow())
+		h.applyOperations("s", setVersion("q", 0, "later"))
 		for range 2 {
 			require.Equal(h.t, "v2", h.getValues("r"))
 			require.Equal(h.t, "later", h.getValues("s"))
-			h.compact()
+			h.compactRegion()
 		}
 	})
 }
@@ -74,7 +74,7 @@ func TestRangeDeletionSurvivesFlushCompactionAndSplit(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for start := 0; start < 400; start += 80 {
 			h.putRows(start, start+80, "old")
-			h.flush()
+			h.flushRegion()
 		}
 		_, err := h.region.ApplyDeleteRange(row.RequestID{}, row.Range{Start: []byte(formatKey(100)), End: []byte(formatKey(300))})
 		require.NoError(h.t, err)
@@ -93,17 +93,17 @@ func TestRangeDeletionSurvivesFlushCompactionAndSplit(t *testing.T) {
 		require.NoError(h.t, left.Compact(h.t.Context()))
 		h.setRegion(h.Merge(left, right))
 		require.Equal(h.t, expectedKeys, listKeys(h.t, h.region))
-		h.compact()
+		h.compactRegion()
 		require.Equal(h.t, expectedKeys, listKeys(h.t, h.region))
 	})
 }
 
 func TestSplitIncludesInheritedRecords(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("a", setCell("q", "v"))
-		h.restart()
-		h.apply("z", setCell("q", "v"))
-		h.restart()
+		h.applyOperations("a", setCell("q", "v"))
+		h.restartRegion()
+		h.applyOperations("z", setCell("q", "v"))
+		h.restartRegion()
 		left, right, err := h.Split(h.region, []byte("m"))
 		require.NoError(h.t, err)
 		require.Equal(h.t, [][]string{{"a"}, {"z"}}, [][]string{listKeys(h.t, left), listKeys(h.t, right)})
@@ -117,7 +117,7 @@ func TestLogIsKeptUntilFlushCommits(t *testing.T) {
 		h.Engine.FlushBefore(h.Log.GetNextPosition())
 		synctest.Wait()
 		h.putRows(10, 20, "v")
-		h.restart()
+		h.restartRegion()
 		require.Len(h.t, listKeys(h.t, h.region), 20)
 		require.Equal(h.t, 1, h.Files.GetPinnedCount(), "the abandoned commit may still reference its file")
 	})
@@ -126,7 +126,7 @@ func TestLogIsKeptUntilFlushCommits(t *testing.T) {
 func TestFlushWaitsForPendingWrites(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.Log.Suspend()
-		h.submit(row.RequestID{}, "r", setCell("q", "v"))
+		h.submitMutation(row.RequestID{}, "r", setCell("q", "v"))
 		h.Engine.FlushBefore(h.Log.GetNextPosition())
 		synctest.Wait()
 		require.Zero(h.t, h.getFileCount())
@@ -138,19 +138,19 @@ func TestFlushWaitsForPendingWrites(t *testing.T) {
 
 func TestRaisedLimitsRestoreNothing(t *testing.T) {
 	runWithRegion(t, region.Config{}, &pb.Family{MaxVersions: 1, TtlMicroseconds: 10 * second}, func(h *harness) {
-		h.apply("expired", setCell("q", "v"))
-		h.flush()
+		h.applyOperations("expired", setCell("q", "v"))
+		h.flushRegion()
 		h.advanceTime(5 * time.Second)
 		for _, value := range []string{"v1", "v2"} {
-			h.apply("r", setCell("q", value))
-			h.flush()
+			h.applyOperations("r", setCell("q", value))
+			h.flushRegion()
 		}
 		h.advanceTime(6 * time.Second)
 		require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{MaxVersions: 5})))
-		h.apply("r", setCell("q", "v3"))
-		h.apply("backfill", setVersion("q", 1, "v"))
+		h.applyOperations("r", setCell("q", "v3"))
+		h.applyOperations("backfill", setVersion("q", 1, "v"))
 		h.advanceTime(time.Minute)
-		for _, next := range []func(){h.restart, h.compact, func() {}} {
+		for _, next := range []func(){h.restartRegion, h.compactRegion, func() {}} {
 			require.Equal(h.t, "v3 v2", h.getValues("r"))
 			require.Equal(h.t, []string{"backfill", "r"}, listKeys(h.t, h.region))
 			next()
@@ -161,7 +161,7 @@ func TestRaisedLimitsRestoreNothing(t *testing.T) {
 
 func TestRecreatedFamilyIsEmpty(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("r", setCell("q", "v"))
+		h.applyOperations("r", setCell("q", "v"))
 		require.NoError(h.t, h.region.SetSchema(h.t.Context(), &pb.Schema{Version: 2}))
 		require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(3, &pb.Family{MaxVersions: 1})))
 		require.Empty(h.t, listKeys(h.t, h.region))
@@ -173,7 +173,7 @@ func TestQuiesceAbortsCompactionAndStopsCommits(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for index := range 4 {
 			h.putRows(index, index+1, "v")
-			h.flush()
+			h.flushRegion()
 		}
 		h.Files.SetFinishHook(func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
 		h.Engine.SetCompactionPaused(false)
@@ -186,10 +186,10 @@ func TestQuiesceAbortsCompactionAndStopsCommits(t *testing.T) {
 		require.Len(h.t, manifest.Files, 5)
 		require.Equal(h.t, 5, h.getFileCount())
 		require.Len(h.t, listKeys(h.t, h.region), 5)
-		require.ErrorIs(h.t, h.submit(row.RequestID{}, "r", setCell("q", "v")).err, region.ErrUnavailable)
+		require.ErrorIs(h.t, h.submitMutation(row.RequestID{}, "r", setCell("q", "v")).err, region.ErrUnavailable)
 		require.ErrorIs(h.t, h.region.UpdateManifest(h.t.Context(), func(*pb.Manifest) {}), region.ErrUnavailable)
 		h.region.Resume()
-		h.apply("r", setCell("q", "v"))
+		h.applyOperations("r", setCell("q", "v"))
 		h.advanceTime(time.Second)
 		require.Equal(h.t, 1, h.getFileCount())
 	})
@@ -211,18 +211,18 @@ func TestFailedCommitEndsWrites(t *testing.T) {
 		h.putRows(0, 1, "v")
 		h.SetCommitHook(func(context.Context) error { return regiontest.ErrFenced })
 		require.ErrorIs(h.t, h.region.Flush(h.t.Context()), region.ErrClosed)
-		require.ErrorIs(h.t, h.submit(row.RequestID{}, "r", setCell("q", "v")).err, region.ErrClosed)
+		require.ErrorIs(h.t, h.submitMutation(row.RequestID{}, "r", setCell("q", "v")).err, region.ErrClosed)
 		require.Zero(h.t, h.Engine.GetOldestUnflushedPosition(h.Log.GetNextPosition()))
 	})
 }
 
 func TestViewOutlivesCompaction(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("r", setCell("q", "old"))
-		h.flush()
+		h.applyOperations("r", setCell("q", "old"))
+		h.flushRegion()
 		view := h.region.AcquireView()
-		h.apply("r", setCell("q", "new"))
-		h.compact()
+		h.applyOperations("r", setCell("q", "new"))
+		h.compactRegion()
 		h.CollectGarbage()
 		var page row.PageBuilder
 		require.NoError(h.t, view.Get([]byte("r"), nil, &page, true))
@@ -258,8 +258,8 @@ func TestStartRejectsManifestThatChangedAfterOpen(t *testing.T) {
 		noRecords := replayFunc(func(func(uint64, []byte) error) error { return nil })
 		speculative, err := h.Engine.Open(h.t.Context(), &pb.Route{Epoch: 2}, h.region.GetManifest(), noRecords)
 		require.NoError(h.t, err)
-		h.apply("r", setCell("q", strings.Repeat("v", 10)))
-		h.flush()
+		h.applyOperations("r", setCell("q", strings.Repeat("v", 10)))
+		h.flushRegion()
 		manifest := proto.CloneOf(h.region.GetManifest())
 		manifest.Logs = append(manifest.Logs, &pb.LogSource{Epoch: 2})
 		require.ErrorContains(h.t, speculative.Start(2, manifest, h.Log, nil), "has changed")

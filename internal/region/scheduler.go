@@ -92,7 +92,7 @@ func (r *Region) getBufferState() bufferState {
 	return state
 }
 
-func (s *scheduler) run() {
+func (s *scheduler) scheduleJobs() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
@@ -128,8 +128,8 @@ func (s *scheduler) advanceTime() {
 		r.advanceClock()
 		r.dropIdleMergedFile()
 		r.mutex.Lock()
-		requestBytes += r.requests.expire(tickInterval, window)
-		r.pending.shrink()
+		requestBytes += r.requests.expireEntries(tickInterval, window)
+		r.pending.shrinkRing()
 		r.mutex.Unlock()
 	}
 	s.engine.requestBytes.Store(requestBytes)
@@ -182,7 +182,7 @@ func (s *scheduler) startFlushes(regions []*Region) {
 			excessBytes -= next.sizeBytes
 			// Writes would be refused if a flush that frees memory waited for reads.
 			isPaced := engine.memtableBytes.Load() < engine.getBudget((flushPercent+refusalPercent)/2)
-			s.startJob(next.region, flushJob, func() error { return next.region.flush(engine.lifetime, isPaced) })
+			s.startJob(next.region, flushJob, func() error { return next.region.flushMemtables(engine.lifetime, isPaced) })
 		}
 	}
 }
@@ -223,13 +223,13 @@ func (r *Region) planCompaction(manifest *pb.Manifest) compactionPlan {
 
 func (r *Region) runCompaction(needsFlush bool) error {
 	if needsFlush {
-		if err := r.flush(r.engine.lifetime, true); err != nil {
+		if err := r.flushMemtables(r.engine.lifetime, true); err != nil {
 			return err
 		}
 		defer r.counters.avoidableReadCost.Store(0)
 	}
-	// The files may have changed, so the plan is made again under the token.
-	return r.compact(r.engine.lifetime, func(manifest *pb.Manifest) fileInterval { return r.planCompaction(manifest).inputs })
+	// The files may have changed, so the plan is made again under compactionLock.
+	return r.compactSelectedFiles(r.engine.lifetime, func(manifest *pb.Manifest) fileInterval { return r.planCompaction(manifest).inputs })
 }
 
 func (s *scheduler) startJob(r *Region, kind jobKind, run func() error) {

@@ -21,7 +21,7 @@ func TestFailingFlushesBoundMemoryAndAreRetried(t *testing.T) {
 		h.Files.SetFinishHook(func(context.Context) error { return errInjected })
 		acceptedCount, acceptedBeforeRefusal := 0, 0
 		for index := range 5000 {
-			if err := h.submit(row.RequestID{}, formatKey(index), setCell("q", strings.Repeat("v", 1000))).err; err == nil {
+			if err := h.submitMutation(row.RequestID{}, formatKey(index), setCell("q", strings.Repeat("v", 1000))).err; err == nil {
 				acceptedCount++
 			} else if require.ErrorIs(h.t, err, region.ErrOverloaded); acceptedBeforeRefusal == 0 {
 				acceptedBeforeRefusal = acceptedCount
@@ -56,7 +56,7 @@ func TestInheritedLogsAreFlushedAndIdleRegionsPinNothing(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for _, rowCount := range []int{0, 5} {
 			h.putRows(0, rowCount, "v")
-			h.restart()
+			h.restartRegion()
 			h.advanceTime(time.Second)
 			require.Len(h.t, h.region.GetManifest().Logs, 1)
 			require.Equal(h.t, min(rowCount, 1), h.getFileCount())
@@ -71,18 +71,18 @@ func TestObsoleteDataIsReclaimedWithoutOperator(t *testing.T) {
 	for name, makeObsolete := range map[string]func(*harness){
 		"row tombstones": func(h *harness) {
 			for index := range rowCount * 9 / 10 {
-				h.apply(formatKey(index), deleteRow())
+				h.applyOperations(formatKey(index), deleteRow())
 			}
-			h.flush()
+			h.flushRegion()
 		},
 		"range tombstone": func(h *harness) {
 			_, err := h.region.ApplyDeleteRange(row.RequestID{}, row.Range{Start: []byte(formatKey(rowCount / 10))})
 			require.NoError(h.t, err)
-			h.flush()
+			h.flushRegion()
 		},
 		"unflushed tombstones that scans pay for": func(h *harness) {
 			for index := range rowCount * 9 / 10 {
-				h.apply(formatKey(index), deleteRow())
+				h.applyOperations(formatKey(index), deleteRow())
 			}
 			for range 300 {
 				listKeys(h.t, h.region)
@@ -106,7 +106,7 @@ func TestObsoleteDataIsReclaimedWithoutOperator(t *testing.T) {
 					return storedBytes
 				}
 				h.putRows(0, rowCount, "v")
-				h.flush()
+				h.flushRegion()
 				initialBytes := getStoredBytes()
 				makeObsolete(h)
 				h.Engine.SetCompactionPaused(false)
@@ -124,8 +124,8 @@ func TestObsoleteDataIsReclaimedWithoutOperator(t *testing.T) {
 func TestRowInEveryFileIsReadFromFewSources(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for index := range 32 {
-			h.apply("status", setCell(fmt.Sprint(index%8), fmt.Sprint(index)))
-			h.flush()
+			h.applyOperations("status", setCell(fmt.Sprint(index%8), fmt.Sprint(index)))
+			h.flushRegion()
 		}
 		require.NotZero(h.t, h.Engine.GetCounters().CompactionDebtBytes)
 		require.Equal(h.t, "24 25 26 27 28 29 30 31", h.getValues("status"))
@@ -158,10 +158,10 @@ func TestFindSplitKey(t *testing.T) {
 		}
 		h.putRows(0, 10_000, "v")
 		requireKeyBetween(false, 2000, 8000)
-		h.flush()
+		h.flushRegion()
 		requireKeyBetween(false, 4000, 6000)
 		for index := range 5000 {
-			h.get(formatKey(9000 + index%999))
+			h.getCells(formatKey(9000 + index%999))
 		}
 		requireKeyBetween(true, 9200, 9800)
 	})
@@ -171,9 +171,9 @@ func TestStartedRegionLoadsItsIndexesAndFilters(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for file := range 3 {
 			h.putRows(100*file, 100*file+100, "v")
-			h.flush()
+			h.flushRegion()
 		}
-		h.restart()
+		h.restartRegion()
 		h.advanceTime(time.Second)
 		readCount := h.Files.GetReadCount()
 		require.Equal(h.t, "v", h.getValues(formatKey(0)))

@@ -21,7 +21,7 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	if schema.Version <= r.GetManifest().Schema.Version {
 		return nil
 	}
-	if err := r.acquirePauseToken(ctx); err != nil {
+	if err := r.acquirePauseLock(ctx); err != nil {
 		return err
 	}
 	defer r.resumeWrites()
@@ -29,7 +29,7 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 		return nil
 	}
 	// The manifest has room for one group.
-	if err := r.compact(ctx, selectPrecedingFiles); err != nil {
+	if err := r.compactSelectedFiles(ctx, selectPrecedingFiles); err != nil {
 		return err
 	}
 	if err := r.pauseWrites(ctx); err != nil {

@@ -70,7 +70,7 @@ func newFile(reference *pb.FileReference, reader *sstable.Reader) *file {
 	return opened
 }
 
-func (f *file) release() {
+func (f *file) releaseReference() {
 	if f.referenceCount.Add(-1) == 0 {
 		f.reader.Close()
 	}
@@ -145,13 +145,13 @@ func (s *sourceSet) listFileSources(start, end int) []merge.Source {
 	return append(sources, merge.NewGroup(preceding, merge.Retention{Schema: change.PreviousSchema, Now: change.Timestamp}))
 }
 
-func (s *sourceSet) release() {
+func (s *sourceSet) releaseReference() {
 	if s.referenceCount.Add(-1) == 0 {
 		for _, listed := range s.files {
-			listed.release()
+			listed.releaseReference()
 		}
 		if s.merged != nil {
-			s.merged.output.release()
+			s.merged.output.releaseReference()
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (r *Region) acquireSources() (*sourceSet, int64) {
 		if readPoint := r.readPoint.Load(); r.sources.Load() == set {
 			return set, readPoint
 		}
-		set.release()
+		set.releaseReference()
 	}
 }
 
@@ -179,7 +179,7 @@ func (r *Region) replaceSources(manifest *pb.Manifest, active, frozen *writeBuff
 	previous := r.sources.Load()
 	r.sources.Store(r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files), previous.merged))
 	r.manifest = manifest
-	previous.release()
+	previous.releaseReference()
 }
 
 func getBounds(reference *pb.FileReference) row.Range {

@@ -19,8 +19,8 @@ type keySample struct {
 	nextIndex int
 }
 
-// offer keeps the key of every keySampleInterval-th request. It never waits.
-func (s *keySample) offer(requestNumber uint64, key []byte) {
+// offerKey keeps the key of every keySampleInterval-th request. It never waits.
+func (s *keySample) offerKey(requestNumber uint64, key []byte) {
 	if requestNumber%keySampleInterval != 0 || !s.mutex.TryLock() {
 		return
 	}
@@ -48,7 +48,7 @@ func (r *Region) FindSplitKey(byLoad bool) ([]byte, error) {
 	if set == nil {
 		return nil, ErrClosed
 	}
-	defer set.release()
+	defer set.releaseReference()
 	// A memtable is about this many times larger than its file.
 	const memtableExpansion = 4
 	candidates := []weightedKey{{set.active.table.FindMiddleKey(), uint64(r.getBufferState().activeBytes) / memtableExpansion}}

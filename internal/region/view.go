@@ -47,7 +47,7 @@ func (r *Region) AcquireView() View {
 // Release unpins the view.
 func (v *View) Release() {
 	if v.sources != nil {
-		v.sources.release()
+		v.sources.releaseReference()
 		v.sources = nil
 	}
 }
@@ -105,7 +105,7 @@ func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch,
 		return nil, err
 	}
 	scratch := v.region.engine.readScratches.Get().(*readScratch)
-	scratch.prepare(v.sources, v.readPoint, selection, mayBlock)
+	scratch.prepareQuery(v.sources, v.readPoint, selection, mayBlock)
 	if v.Trace != nil {
 		scratch.query.Outcomes = make([]merge.Outcome, len(scratch.query.Sources))
 	}
@@ -122,8 +122,8 @@ func (v *View) finishRead(scratch *readScratch, key []byte, err error) {
 	v.region.engine.releaseReadScratch(scratch)
 }
 
-// prepare sets the query to a read of set at readPoint.
-func (s *readScratch) prepare(set *sourceSet, readPoint int64, selection *row.Selection, mayBlock bool) {
+// prepareQuery sets the query to a read of set at readPoint.
+func (s *readScratch) prepareQuery(set *sourceSet, readPoint int64, selection *row.Selection, mayBlock bool) {
 	s.snapshots[0].Reset(&set.active.table, readPoint)
 	sources := append(s.query.Sources[:0], &s.snapshots[0])
 	if set.frozen != nil {

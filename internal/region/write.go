@@ -29,11 +29,11 @@ type write struct {
 
 // writeScratch is the reusable state of one write.
 type writeScratch struct {
-	builder, folder merge.Combiner
-	prebuilder      row.Builder
-	prebuilt        row.Delta
-	record          record
-	payload         []byte
+	builder, foldCombiner merge.Combiner
+	prebuilder            row.Builder
+	prebuilt              row.Delta
+	record                record
+	payload               []byte
 }
 
 // Mutate applies mutation to one row. It never blocks, and reads its arguments
@@ -124,7 +124,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		if id.GetIssueTime() == 0 {
 			id = r.requests.assignIssueTime(id, r.getNextTimestamp())
 		}
-		result, isApplied, err := r.requests.find(id)
+		result, isApplied, err := r.requests.findResult(id)
 		if err != nil {
 			return pendingReply{}, err
 		}
@@ -148,7 +148,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		return pendingReply{}, err
 	}
 	if writeCount := r.counters.writeCount.Add(1); executed.mutation != nil {
-		r.keySample.offer(writeCount, executed.key)
+		r.keySample.offerKey(writeCount, executed.key)
 	}
 	return pendingReply{done: executed.done, result: built.result, recordTimestamp: built.timestamp}, nil
 }
@@ -205,7 +205,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 // appendRecord logs and applies scratch.record. The caller holds the mutex, and
 // queues a reply with the record's timestamp before it unlocks.
 func (r *Region) appendRecord(scratch *writeScratch) error {
-	scratch.payload = scratch.record.append(scratch.payload[:0])
+	scratch.payload = scratch.record.appendEncoding(scratch.payload[:0])
 	if len(scratch.payload) > maxRecordBytes {
 		return fmt.Errorf("mutation and its result need a log record of %d bytes, limit %d: %w", len(scratch.payload), maxRecordBytes, ErrInvalid)
 	}
@@ -215,7 +215,7 @@ func (r *Region) appendRecord(scratch *writeScratch) error {
 	}
 	active := r.sources.Load().active
 	active.firstPosition = min(active.firstPosition, position)
-	r.applyRecord(r.sequence+1, &scratch.record, &scratch.folder)
+	r.applyRecord(r.sequence+1, &scratch.record, &scratch.foldCombiner)
 	return nil
 }
 
@@ -231,8 +231,8 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	}
 	if !applied.id.IsZero() {
 		entry := newRequestEntry(applied.id, applied.result)
-		r.requests.add(entry)
-		active.requests.add(entry)
+		r.requests.addEntry(entry)
+		active.requests.addEntry(entry)
 	}
 	r.sequence, r.timestamp = sequence, max(r.timestamp, applied.timestamp)
 	active.lastSequence, active.lastTimestamp = r.sequence, r.timestamp
@@ -256,6 +256,6 @@ func (r *Region) advanceClock() {
 	defer r.engine.writeScratches.Put(scratch)
 	scratch.record = record{timestamp: timestamp}
 	if r.appendRecord(scratch) == nil {
-		r.pending.push(pendingReply{recordTimestamp: timestamp})
+		r.pending.pushReply(pendingReply{recordTimestamp: timestamp})
 	}
 }

@@ -25,7 +25,7 @@ var errInjected = errors.New("injected failure")
 
 func TestWriteIsInvisibleUntilDurableAndVisibleWhenAcknowledged(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("r", setCell("q", "old"))
+		h.applyOperations("r", setCell("q", "old"))
 		h.Log.Suspend()
 		var valuesAtReply string
 		h.region.Mutate(row.RequestID{}, []byte("r"), &row.Mutation{Operations: []row.Operation{setCell("q", "new")}},
@@ -38,12 +38,12 @@ func TestWriteIsInvisibleUntilDurableAndVisibleWhenAcknowledged(t *testing.T) {
 
 func TestReadModifyWriteSeesPendingWritesAndWaitsForThem(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("r", appendValue("deleted"))
+		h.applyOperations("r", appendValue("deleted"))
 		h.Log.Suspend()
 		h.region.DeleteRange(row.RequestID{}, row.Range{}, func([]byte, error) {})
-		h.submit(row.RequestID{}, "r", appendValue("a"))
-		appended := h.submit(row.RequestID{}, "r", appendValue("b"))
-		rejected := h.submit(row.RequestID{}, "r", incrementValue())
+		h.submitMutation(row.RequestID{}, "r", appendValue("a"))
+		appended := h.submitMutation(row.RequestID{}, "r", appendValue("b"))
+		rejected := h.submitMutation(row.RequestID{}, "r", incrementValue())
 		require.False(h.t, appended.isDone || rejected.isDone)
 		h.Log.Resume()
 		require.Equal(h.t, "ab", string(appended.result.Cells[0].Value))
@@ -53,14 +53,14 @@ func TestReadModifyWriteSeesPendingWritesAndWaitsForThem(t *testing.T) {
 
 func TestWritesKeepTheirOrderBehindFileRead(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("r", appendValue("a"))
+		h.applyOperations("r", appendValue("a"))
 		h.setRegion(h.Move(h.region))
-		h.restart()
+		h.restartRegion()
 		diskReady := make(chan struct{})
 		h.Files.SetReadHook(func() error { <-diskReady; return nil })
-		first := h.submit(row.RequestID{}, "r", appendValue("b"))
-		h.submit(row.RequestID{}, "r", setCell("q", "x"))
-		last := h.submit(row.RequestID{}, "r", appendValue("y"))
+		first := h.submitMutation(row.RequestID{}, "r", appendValue("b"))
+		h.submitMutation(row.RequestID{}, "r", setCell("q", "x"))
+		last := h.submitMutation(row.RequestID{}, "r", appendValue("y"))
 		require.False(h.t, first.isDone)
 		close(diskReady)
 		synctest.Wait()
@@ -71,11 +71,11 @@ func TestWritesKeepTheirOrderBehindFileRead(t *testing.T) {
 
 func TestUnreadableRowIsNotTreatedAsAbsent(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
-		h.apply("r", incrementValue())
-		h.flush()
-		h.restart()
+		h.applyOperations("r", incrementValue())
+		h.flushRegion()
+		h.restartRegion()
 		h.Files.SetReadHook(func() error { return errInjected })
-		require.ErrorIs(h.t, h.submit(row.RequestID{}, "r", incrementValue()).err, region.ErrUnavailable)
+		require.ErrorIs(h.t, h.submitMutation(row.RequestID{}, "r", incrementValue()).err, region.ErrUnavailable)
 		view := h.region.AcquireView()
 		defer view.Release()
 		require.ErrorIs(h.t, view.Get([]byte("r"), nil, &row.PageBuilder{}, true), errInjected)
@@ -86,21 +86,21 @@ func TestDuplicateWaitsForItsOriginal(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.Log.Suspend()
 		id := newRequestID(startTime, 1)
-		h.submit(id, "r", appendValue("a"))
-		duplicate := h.submit(id, "r", appendValue("a"))
+		h.submitMutation(id, "r", appendValue("a"))
+		duplicate := h.submitMutation(id, "r", appendValue("a"))
 		require.False(h.t, duplicate.isDone)
 		h.Log.Crash(0)
 		require.ErrorIs(h.t, duplicate.err, region.ErrOutcomeUnknown)
-		require.ErrorIs(h.t, h.submit(id, "r", appendValue("a")).err, region.ErrClosed)
+		require.ErrorIs(h.t, h.submitMutation(id, "r", appendValue("a")).err, region.ErrClosed)
 	})
 }
 
 func TestLateRetryDoesNotRestoreOverwrittenValue(t *testing.T) {
 	for name, interrupt := range map[string]func(*harness){
 		"nothing":    func(*harness) {},
-		"recovery":   (*harness).restart,
+		"recovery":   (*harness).restartRegion,
 		"move":       func(h *harness) { h.setRegion(h.Move(h.region)) },
-		"compaction": func(h *harness) { h.flush(); h.putRows(0, 1, "v"); h.compact(); h.restart() },
+		"compaction": func(h *harness) { h.flushRegion(); h.putRows(0, 1, "v"); h.compactRegion(); h.restartRegion() },
 		"split and merge": func(h *harness) {
 			left, right, err := h.Split(h.region, []byte("m"))
 			require.NoError(h.t, err)
@@ -114,12 +114,12 @@ func TestLateRetryDoesNotRestoreOverwrittenValue(t *testing.T) {
 					Operations: []row.Operation{setCell("q", "3")},
 				}
 				for attempt := range 2 {
-					require.NoError(h.t, h.submit(newRequestID(startTime, 1), "x", setCell("q", "1")).err)
+					require.NoError(h.t, h.submitMutation(newRequestID(startTime, 1), "x", setCell("q", "1")).err)
 					result, err := h.region.Apply(newRequestID(startTime, 2), []byte("x"), conditional)
 					require.NoError(h.t, err)
 					require.False(h.t, result.Matched)
 					if attempt == 0 {
-						h.apply("x", setCell("q", "2"))
+						h.applyOperations("x", setCell("q", "2"))
 						interrupt(h)
 					}
 				}
@@ -132,16 +132,16 @@ func TestLateRetryDoesNotRestoreOverwrittenValue(t *testing.T) {
 func TestForgottenRequestIDIsRefusedAcrossRestart(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		id := newRequestID(startTime, 1)
-		h.submit(id, "r", appendValue("a"))
+		h.submitMutation(id, "r", appendValue("a"))
 		h.advanceTime(time.Minute)
-		require.NoError(h.t, h.submit(id, "r", appendValue("a")).err)
+		require.NoError(h.t, h.submitMutation(id, "r", appendValue("a")).err)
 		h.advanceTime(time.Minute)
 		require.Zero(h.t, h.Engine.GetCounters().RequestBytes)
-		h.compact()
-		h.restart()
+		h.compactRegion()
+		h.restartRegion()
 		var stale *region.StaleRequestError
-		require.ErrorAs(h.t, h.submit(id, "r", appendValue("a")).err, &stale)
-		require.NoError(h.t, h.submit(newRequestID(stale.RegionTime, 2), "r", appendValue("b")).err)
+		require.ErrorAs(h.t, h.submitMutation(id, "r", appendValue("a")).err, &stale)
+		require.NoError(h.t, h.submitMutation(newRequestID(stale.RegionTime, 2), "r", appendValue("b")).err)
 		require.Equal(h.t, "ab", h.getValues("r"))
 	})
 }
@@ -154,9 +154,9 @@ func TestRequestIDWithoutIssueTimeAppliesOncePerWindow(t *testing.T) {
 			expectedValue string
 		}{{0, "a"}, {time.Minute, "a"}, {2 * time.Minute, "aa"}, {0, "aa"}} {
 			h.advanceTime(step.elapsed)
-			h.compact()
-			h.restart()
-			require.NoError(h.t, h.submit(id, "r", appendValue("a")).err)
+			h.compactRegion()
+			h.restartRegion()
+			require.NoError(h.t, h.submitMutation(id, "r", appendValue("a")).err)
 			require.Equal(h.t, step.expectedValue, h.getValues("r"))
 		}
 	})
@@ -169,7 +169,7 @@ func TestWrongClocksDoNotBreakDeduplication(t *testing.T) {
 			h.clock.AddDuration(step)
 			h.advanceTime(time.Second)
 			for _, id := range ids {
-				require.NoError(h.t, h.submit(id, "r", appendValue("a")).err)
+				require.NoError(h.t, h.submitMutation(id, "r", appendValue("a")).err)
 			}
 		}
 		require.Equal(h.t, "aaa", h.getValues("r"))
@@ -179,19 +179,19 @@ func TestWrongClocksDoNotBreakDeduplication(t *testing.T) {
 func TestTimestampsAndExpiryNeverGoBackwards(t *testing.T) {
 	for _, isFlushed := range []bool{false, true} {
 		runWithRegion(t, region.Config{}, &pb.Family{MaxVersions: 1, TtlMicroseconds: 5 * second}, func(h *harness) {
-			h.apply("expired", setCell("q", "v"))
+			h.applyOperations("expired", setCell("q", "v"))
 			h.advanceTime(4 * time.Second)
 			require.Equal(h.t, "v", h.getValues("expired"))
-			h.apply("r", setCell("q", "old"))
+			h.applyOperations("r", setCell("q", "old"))
 			h.advanceTime(2 * time.Second)
 			require.Empty(h.t, h.getValues("expired"))
 			if isFlushed {
-				h.flush()
+				h.flushRegion()
 			}
 			h.clock.SetMicroseconds(startTime - 3600*second)
-			h.restart()
+			h.restartRegion()
 			require.Empty(h.t, h.getValues("expired"))
-			h.apply("r", setCell("q", "new"))
+			h.applyOperations("r", setCell("q", "new"))
 			require.Equal(h.t, "new", h.getValues("r"))
 		})
 	}
@@ -201,10 +201,10 @@ func TestRefusedWriteHasNoEffect(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		id := newRequestID(startTime, 1)
 		h.Log.SetAppendError(errInjected)
-		require.ErrorIs(h.t, h.submit(id, "r", appendValue("a")).err, region.ErrUnavailable)
+		require.ErrorIs(h.t, h.submitMutation(id, "r", appendValue("a")).err, region.ErrUnavailable)
 		h.Log.SetAppendError(nil)
-		require.NoError(h.t, h.submit(id, "r", appendValue("b")).err)
-		h.restart()
+		require.NoError(h.t, h.submitMutation(id, "r", appendValue("b")).err)
+		h.restartRegion()
 		require.Equal(h.t, "b", h.getValues("r"))
 	})
 }
@@ -213,13 +213,13 @@ func TestBadRequestsAreRejected(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.setRegion(h.CreateRegion(row.Range{Start: []byte("c"), End: []byte("m")}, newSchema(1, &pb.Family{})))
 		noID := row.RequestID{}
-		require.ErrorIs(h.t, h.submit(noID, "m", setCell("q", "v")).err, region.ErrOutOfRange)
-		require.ErrorIs(h.t, h.submit(noID, "", setCell("q", "v")).err, region.ErrInvalid)
-		require.ErrorIs(h.t, h.submit(noID, "d", row.Operation{Kind: row.DeleteFamily, Family: []byte("g")}).err, region.ErrUnknownFamily)
-		require.ErrorIs(h.t, h.submit(newRequestID(1<<63-1, 1), "d", setCell("q", "v")).err, region.ErrInvalid)
-		h.apply("d", appendValue(strings.Repeat("v", row.MaxValueBytes)))
-		require.ErrorIs(h.t, h.submit(noID, "d", setCell("other", "v"), appendValue("v")).err, region.ErrInvalid)
-		require.Len(h.t, h.get("d"), 1)
+		require.ErrorIs(h.t, h.submitMutation(noID, "m", setCell("q", "v")).err, region.ErrOutOfRange)
+		require.ErrorIs(h.t, h.submitMutation(noID, "", setCell("q", "v")).err, region.ErrInvalid)
+		require.ErrorIs(h.t, h.submitMutation(noID, "d", row.Operation{Kind: row.DeleteFamily, Family: []byte("g")}).err, region.ErrUnknownFamily)
+		require.ErrorIs(h.t, h.submitMutation(newRequestID(1<<63-1, 1), "d", setCell("q", "v")).err, region.ErrInvalid)
+		h.applyOperations("d", appendValue(strings.Repeat("v", row.MaxValueBytes)))
+		require.ErrorIs(h.t, h.submitMutation(noID, "d", setCell("other", "v"), appendValue("v")).err, region.ErrInvalid)
+		require.Len(h.t, h.getCells("d"), 1)
 
 		view := h.region.AcquireView()
 		defer view.Release()

@@ -101,7 +101,7 @@ func (m *Mutation) Validate() error {
 		}
 		for index := range operations {
 			operation := &operations[index]
-			if err := operation.validate(); err != nil {
+			if err := operation.validateFields(); err != nil {
 				return fmt.Errorf("operation %d: %w", index, err)
 			}
 			size += len(operation.Family) + len(operation.Qualifier) + len(operation.Value)
@@ -126,7 +126,7 @@ func (m *Mutation) validateCondition() error {
 	}
 }
 
-func (o *Operation) validate() error {
+func (o *Operation) validateFields() error {
 	switch {
 	case o.Kind < SetCell || o.Kind > Append:
 		return fmt.Errorf("unknown operation kind %d: %w", o.Kind, ErrInvalid)
@@ -135,7 +135,7 @@ func (o *Operation) validate() error {
 	case o.Timestamp < ServerTimestamp:
 		return fmt.Errorf("timestamp %d is negative: %w", o.Timestamp, ErrInvalid)
 	}
-	if err := o.TimeRange.validate(); err != nil {
+	if err := o.TimeRange.validateBounds(); err != nil {
 		return err
 	}
 	return validateColumn(o.Family, o.Qualifier, o.Value)
@@ -163,7 +163,7 @@ func appendOperations(buffer []byte, operations []Operation) []byte {
 			buffer = binary.AppendUvarint(buffer, uint64(operation.Timestamp-ServerTimestamp))
 			buffer = AppendBytes(buffer, operation.Value)
 		case DeleteColumn:
-			buffer = operation.TimeRange.append(buffer)
+			buffer = operation.TimeRange.appendEncoding(buffer)
 		case Increment:
 			buffer = binary.AppendUvarint(buffer, uint64(operation.Amount))
 		case Append:

@@ -99,14 +99,14 @@ func (r TimeRange) Contains(timestamp int64) bool {
 // IsUnbounded reports whether the range contains every timestamp.
 func (r TimeRange) IsUnbounded() bool { return r == TimeRange{} }
 
-func (r TimeRange) validate() error {
+func (r TimeRange) validateBounds() error {
 	if r.Start < 0 || r.End < 0 || (r.End != 0 && r.End < r.Start) {
 		return fmt.Errorf("time range [%d, %d) is negative or inverted: %w", r.Start, r.End, ErrInvalid)
 	}
 	return nil
 }
 
-func (r TimeRange) append(buffer []byte) []byte {
+func (r TimeRange) appendEncoding(buffer []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Start)), uint64(r.End))
 }
 

@@ -101,7 +101,7 @@ func (s *Selection) Validate() error {
 	if err := validateSize("qualifier bound length", boundLength, 0, MaxQualifierBytes+1); err != nil {
 		return err
 	}
-	return s.TimeRange.validate()
+	return s.TimeRange.validateBounds()
 }
 
 func validateSelectorCount(count int) error {
@@ -121,7 +121,7 @@ func (s *Selection) Append(buffer []byte) []byte {
 	for _, column := range s.Columns {
 		buffer = AppendBytes(AppendBytes(buffer, column.Family), column.Qualifier)
 	}
-	buffer = s.TimeRange.append(s.Qualifiers.Append(buffer))
+	buffer = s.TimeRange.appendEncoding(s.Qualifiers.Append(buffer))
 	return appendBool(binary.AppendUvarint(buffer, uint64(s.MaxVersions)), s.KeysOnly)
 }
 

@@ -42,8 +42,8 @@ type block struct {
 	layoutCount int
 }
 
-// reset points the block at a payload that validateBlock has accepted.
-func (b *block) reset(payload []byte) {
+// resetPayload points the block at a payload that validateBlock has accepted.
+func (b *block) resetPayload(payload []byte) {
 	count := int(binary.LittleEndian.Uint16(payload))
 	b.payload, b.count, b.layoutCount = payload, count, int(payload[2])
 	b.minTimestamp = int64(binary.LittleEndian.Uint64(payload[3:]))
@@ -62,7 +62,7 @@ func validateBlock(payload []byte) error {
 		return errMalformedBlock
 	}
 	var b block
-	b.reset(payload)
+	b.resetPayload(payload)
 	for index := range layoutCount + count {
 		if end := b.getOffset(index + 1); end < b.getOffset(index) || end > len(payload) {
 			return errMalformedBlock
@@ -97,8 +97,8 @@ func (b *block) decodeDelta(position int, delta *row.Delta) {
 	delta.Layout = b.payload[b.getOffset(layoutIndex):b.getOffset(layoutIndex+1)]
 }
 
-// find returns the position of key, or -1.
-func (b *block) find(key []byte, hash uint64) int {
+// findKey returns the position of key, or -1.
+func (b *block) findKey(key []byte, hash uint64) int {
 	for position := 0; ; position++ {
 		distance := bytes.IndexByte(b.hashes[position:], byte(hash))
 		if distance < 0 {
@@ -110,8 +110,8 @@ func (b *block) find(key []byte, hash uint64) int {
 	}
 }
 
-// search returns the position of the first entry at or above key, or count.
-func (b *block) search(key []byte) int {
+// findLowerBound returns the position of the first entry at or above key, or count.
+func (b *block) findLowerBound(key []byte) int {
 	low, high := 0, b.count
 	for low < high {
 		if middle := int(uint(low+high) / 2); bytes.Compare(b.getKey(middle), key) < 0 {
@@ -135,7 +135,7 @@ func (b *blockBuilder) getSize() int {
 	return len(b.layouts) + len(b.entries) + blockEntryBytes*len(b.hashes)
 }
 
-func (b *blockBuilder) add(delta *row.Delta, hash uint64) {
+func (b *blockBuilder) addDelta(delta *row.Delta, hash uint64) {
 	if len(b.hashes) == 0 {
 		b.minTimestamp = math.MaxInt64
 	}
@@ -166,8 +166,8 @@ func (b *blockBuilder) internLayout(layout []byte) byte {
 	return byte(len(b.layoutStarts) - 1)
 }
 
-// finish appends the block's payload and empties the builder.
-func (b *blockBuilder) finish(buffer []byte) []byte {
+// finishBlock appends the block's payload and empties the builder.
+func (b *blockBuilder) finishBlock(buffer []byte) []byte {
 	buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(b.hashes))), byte(len(b.layoutStarts)))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(b.minTimestamp))
 	buffer = append(append(append(buffer, b.hashes...), b.flags...), b.layoutIndexes...)

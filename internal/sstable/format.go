@@ -1,14 +1,3 @@
-// Package sstable writes and reads immutable sorted files of row deltas. The byte
-// layout is in docs/formats/files.md.
-//
-// Invariants:
-//   - Every byte is covered by a checksum that is verified before its first use.
-//   - A file has at most one entry per key. A wide row's entry points to
-//     fragments outside the data blocks, so its neighbours never read it.
-//   - A Reader shows no row and no range tombstone outside its key bounds.
-//   - What a Reader keeps in memory is charged to the cache: the metadata block
-//     and, as far as the cache grants it, the index and filter partitions that
-//     gets have used. Other partitions are cached like data blocks.
 package sstable
 
 import (
@@ -56,7 +45,7 @@ type handle struct {
 
 func (h handle) getEnd() uint64 { return h.offset + uint64(h.length) }
 
-func (h handle) append(buffer []byte) []byte {
+func (h handle) appendEncoding(buffer []byte) []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(buffer, h.offset), h.length)
 }
 
@@ -119,7 +108,7 @@ func markCorrupt(err error) error {
 type Properties struct {
 	// RowCount counts deltas, and TombstoneCount those that have a tombstone or
 	// no cell.
-	RowCount, TombstoneCount, RangeTombstoneCount uint64
+	RowCount, TombstoneCount uint64
 	// DataBytes is the size of the deltas before compression.
 	DataBytes uint64
 	// MinTimestamp and MaxTimestamp are zero if the file has no cell.
@@ -161,19 +150,19 @@ func readRanges(decoder *row.Decoder) []row.Range {
 	return ranges
 }
 
-func (m *metadata) append(buffer, topIndex []byte) []byte {
+func (m *metadata) appendEncoding(buffer, topIndex []byte) []byte {
 	for _, value := range []uint64{
 		m.RowCount, m.TombstoneCount, m.DataBytes, uint64(m.MinTimestamp), uint64(m.MaxTimestamp),
 		m.filterBytes / merge.FilterLineBytes, m.filterOffset, uint64(m.suffixes.prefixLength),
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	buffer = row.AppendBytes(row.AppendBytes(m.sideBlock.append(buffer), m.FirstKey), m.LastKey)
+	buffer = row.AppendBytes(row.AppendBytes(m.sideBlock.appendEncoding(buffer), m.FirstKey), m.LastKey)
 	buffer = appendRanges(appendRanges(buffer, m.suffixes.intervals), m.rangeTombstones)
 	return row.AppendBytes(row.AppendBytes(buffer, topIndex), m.filter)
 }
 
-func (m *metadata) decode(payload []byte) error {
+func (m *metadata) decodePayload(payload []byte) error {
 	decoder := row.NewDecoder(payload)
 	m.RowCount, m.TombstoneCount, m.DataBytes = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	m.MinTimestamp, m.MaxTimestamp = decoder.ReadInt64(), decoder.ReadInt64()
@@ -181,7 +170,6 @@ func (m *metadata) decode(payload []byte) error {
 	m.suffixes.prefixLength = int(min(decoder.ReadUvarint(), maxPrefixLength))
 	m.sideBlock, m.FirstKey, m.LastKey = decodeHandle(decoder.ReadFixed(handleBytes)), decoder.ReadBytes(), decoder.ReadBytes()
 	m.suffixes.intervals, m.rangeTombstones = readRanges(&decoder), readRanges(&decoder)
-	m.RangeTombstoneCount = uint64(len(m.rangeTombstones))
 	topIndex := decoder.ReadBytes()
 	m.filter = decoder.ReadBytes()
 	if err := decoder.Finish("metadata block"); err != nil {
@@ -193,6 +181,6 @@ func (m *metadata) decode(payload []byte) error {
 	if err := validateIndex(topIndex); err != nil {
 		return err
 	}
-	m.topIndex.reset(topIndex)
+	m.topIndex.resetPayload(topIndex)
 	return nil
 }

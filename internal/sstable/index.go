@@ -30,8 +30,8 @@ const (
 	indexEntryBytes  = 8 + handleBytes + 4
 )
 
-// reset points the index at a payload that validateIndex has accepted.
-func (x *index) reset(payload []byte) {
+// resetPayload points the index at a payload that validateIndex has accepted.
+func (x *index) resetPayload(payload []byte) {
 	x.count = int(binary.LittleEndian.Uint32(payload))
 	prefixEnd := indexHeaderBytes + int(binary.LittleEndian.Uint32(payload[4:]))
 	x.prefix, x.abbreviations = payload[indexHeaderBytes:prefixEnd], payload[prefixEnd:]
@@ -51,7 +51,7 @@ func validateIndex(payload []byte) error {
 		return errMalformedIndex
 	}
 	var x index
-	x.reset(payload)
+	x.resetPayload(payload)
 	for position := range x.count {
 		if end := x.getSuffixEnd(position); end < x.getSuffixEnd(position-1) || end > len(x.suffixes) {
 			return errMalformedIndex
@@ -69,8 +69,8 @@ func (x *index) getSuffixEnd(position int) int {
 
 func (x *index) getHandle(position int) handle { return decodeHandle(x.handles[handleBytes*position:]) }
 
-// abbreviate returns the first eight bytes of suffix, padded with zeros.
-func abbreviate(suffix []byte) uint64 {
+// abbreviateSuffix returns the first eight bytes of suffix, padded with zeros.
+func abbreviateSuffix(suffix []byte) uint64 {
 	if len(suffix) >= 8 {
 		return binary.BigEndian.Uint64(suffix)
 	}
@@ -79,8 +79,8 @@ func abbreviate(suffix []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-// search returns the position of the first entry at or above key, or count.
-func (x *index) search(key []byte) int {
+// findLowerBound returns the position of the first entry at or above key, or count.
+func (x *index) findLowerBound(key []byte) int {
 	if !bytes.HasPrefix(key, x.prefix) {
 		if bytes.Compare(key, x.prefix) < 0 {
 			return 0
@@ -88,7 +88,7 @@ func (x *index) search(key []byte) int {
 		return x.count
 	}
 	suffix := key[len(x.prefix):]
-	target := abbreviate(suffix)
+	target := abbreviateSuffix(suffix)
 	low, high := 0, x.count
 	for low < high {
 		middle := int(uint(low+high) / 2)
@@ -117,10 +117,10 @@ func appendIndex(buffer []byte, entries []indexEntry) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(entries)))
 	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(prefix))), prefix...)
 	for _, entry := range entries {
-		buffer = binary.LittleEndian.AppendUint64(buffer, abbreviate(entry.lastKey[len(prefix):]))
+		buffer = binary.LittleEndian.AppendUint64(buffer, abbreviateSuffix(entry.lastKey[len(prefix):]))
 	}
 	for _, entry := range entries {
-		buffer = entry.block.append(buffer)
+		buffer = entry.block.appendEncoding(buffer)
 	}
 	suffixEnd := 0
 	for _, entry := range entries {

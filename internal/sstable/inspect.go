@@ -40,9 +40,9 @@ func (r *Reader) Warm(ctx context.Context) error {
 	}
 	end := file.topIndex.count
 	if len(r.bounds.End) > 0 {
-		end = min(end, file.topIndex.search(r.bounds.End)+1)
+		end = min(end, file.topIndex.findLowerBound(r.bounds.End)+1)
 	}
-	for position := file.topIndex.search(r.bounds.Start); position < end && ctx.Err() == nil; position++ {
+	for position := file.topIndex.findLowerBound(r.bounds.Start); position < end && ctx.Err() == nil; position++ {
 		if err := r.loadPartition(file, position, merge.AccessPoint, true, &index{}); err != nil {
 			return err
 		}
@@ -125,7 +125,7 @@ func (r *Reader) FindMiddleKey() ([]byte, error) {
 		return nil, err
 	}
 	var rows block
-	rows.reset(payload)
+	rows.resetPayload(payload)
 	return r.findInnerKey(rows.getKey(rows.count / 2))
 }
 

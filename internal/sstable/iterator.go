@@ -75,7 +75,7 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if i.readAheadCount = scanReadAheadCount; i.request.Access == merge.AccessPoint {
 		i.readAheadCount = 1
 	}
-	i.partitionPosition = top.search(key)
+	i.partitionPosition = top.findLowerBound(key)
 	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
 		i.partitionPosition = top.count
 		return i.enterNextPartition()
@@ -86,11 +86,11 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if err := i.loadPartition(); err != nil {
 		return nil, err
 	}
-	i.blockPosition = min(i.partition.search(key), i.partition.count-1)
+	i.blockPosition = min(i.partition.findLowerBound(key), i.partition.count-1)
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
-	if i.position = i.block.search(key); reverse {
+	if i.position = i.block.findLowerBound(key); reverse {
 		i.position--
 	}
 	return i.decodeCurrent()
@@ -176,7 +176,7 @@ func (i *iterator) loadBlock() error {
 			return err
 		}
 	}
-	i.block.reset(payload)
+	i.block.resetPayload(payload)
 	return nil
 }
 

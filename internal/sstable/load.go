@@ -148,7 +148,7 @@ func (r *Reader) loadPartition(file *metadata, position int, access merge.Access
 	if err != nil {
 		return err
 	}
-	if partition.reset(payload); partition.count == 0 {
+	if partition.resetPayload(payload); partition.count == 0 {
 		return r.wrapError(errMalformedIndex)
 	}
 	return nil
@@ -171,7 +171,7 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 		return nil, err
 	}
 	file := new(metadata)
-	payload, err := r.loadBlock(decodeHandle(footer), merge.AccessBulk, true, file.decode)
+	payload, err := r.loadBlock(decodeHandle(footer), merge.AccessBulk, true, file.decodePayload)
 	if err != nil {
 		return nil, err
 	}

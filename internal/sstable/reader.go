@@ -98,7 +98,7 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 // locateBlock returns the first data block whose last key is not below key. The
 // handle is zero if there is none.
 func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, mayBlock bool) (handle, error) {
-	position := file.topIndex.search(key)
+	position := file.topIndex.findLowerBound(key)
 	if position == file.topIndex.count {
 		return handle{}, nil
 	}
@@ -106,7 +106,7 @@ func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, ma
 	if err := r.loadPartition(file, position, access, mayBlock, &partition); err != nil {
 		return handle{}, err
 	}
-	return partition.getHandle(min(partition.search(key), partition.count-1)), nil
+	return partition.getHandle(min(partition.findLowerBound(key), partition.count-1)), nil
 }
 
 func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
@@ -119,8 +119,8 @@ func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, delt
 		return deltas, err
 	}
 	var rows block
-	rows.reset(payload)
-	position := rows.find(request.Key, request.KeyHash)
+	rows.resetPayload(payload)
+	position := rows.findKey(request.Key, request.KeyHash)
 	if position < 0 {
 		return deltas, nil
 	}

@@ -165,7 +165,7 @@ func TestPropertiesAndSideBlock(t *testing.T) {
 	properties, err := source.GetProperties()
 	require.NoError(t, err)
 	require.Equal(t, sstable.Properties{
-		RowCount: 4, TombstoneCount: 1, RangeTombstoneCount: 1, DataBytes: uint64(3*newDelta(0, 8).GetSize() + 1),
+		RowCount: 4, TombstoneCount: 1, DataBytes: uint64(3*newDelta(0, 8).GetSize() + 1),
 		MinTimestamp: 1, MaxTimestamp: 5, FirstKey: formatKey(0), LastKey: []byte("z"),
 	}, properties)
 	sideBlock, err := source.ReadSideBlock()

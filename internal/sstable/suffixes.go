@@ -61,14 +61,14 @@ func (s *suffixSummary) appendLowerBound(bound, start []byte) []byte {
 	if s.prefixLength == 0 || len(start) < s.prefixLength {
 		return bound
 	}
-	if index, isContained := s.search(start[s.prefixLength:]); !isContained && index < len(s.intervals) {
+	if index, isContained := s.findInterval(start[s.prefixLength:]); !isContained && index < len(s.intervals) {
 		return append(append(bound, start[:s.prefixLength]...), s.intervals[index].Start...)
 	}
 	return bound
 }
 
-// search returns the index of the first interval that is not below suffix.
-func (s *suffixSummary) search(suffix []byte) (index int, isContained bool) {
+// findInterval returns the index of the first interval that is not below suffix.
+func (s *suffixSummary) findInterval(suffix []byte) (index int, isContained bool) {
 	for index := range s.intervals {
 		if bytes.Compare(s.intervals[index].End, suffix) >= 0 {
 			return index, bytes.Compare(s.intervals[index].Start, suffix) <= 0
@@ -77,12 +77,12 @@ func (s *suffixSummary) search(suffix []byte) (index int, isContained bool) {
 	return len(s.intervals), false
 }
 
-// add widens the summary to contain key.
-func (s *suffixSummary) add(key []byte) {
+// addKey widens the summary to contain key.
+func (s *suffixSummary) addKey(key []byte) {
 	if s.prefixLength == 0 || len(key) < s.prefixLength {
 		return
 	}
-	if _, isContained := s.search(key[s.prefixLength:]); !isContained {
+	if _, isContained := s.findInterval(key[s.prefixLength:]); !isContained {
 		suffix := bytes.Clone(key[s.prefixLength:])
 		s.addInterval(row.Range{Start: suffix, End: suffix})
 	}
@@ -92,7 +92,7 @@ func (s *suffixSummary) add(key []byte) {
 // intervals it joins the two whose gap is the narrowest, judged by their common
 // prefix.
 func (s *suffixSummary) addInterval(added row.Range) {
-	start, _ := s.search(added.Start)
+	start, _ := s.findInterval(added.Start)
 	end := start
 	for ; end < len(s.intervals) && bytes.Compare(s.intervals[end].Start, added.End) <= 0; end++ {
 		added = row.Range{Start: selectLesser(added.Start, s.intervals[end].Start), End: selectGreater(added.End, s.intervals[end].End)}
@@ -119,22 +119,22 @@ type suffixSummaryBuilder struct {
 	branchCounts [maxPrefixLength + 1]int
 }
 
-func (b *suffixSummaryBuilder) add(previousKey, key []byte) {
+func (b *suffixSummaryBuilder) addKey(previousKey, key []byte) {
 	if b.hasSelected {
-		b.summary.add(key)
+		b.summary.addKey(key)
 		return
 	}
 	if len(previousKey) > 0 {
 		b.branchCounts[min(row.GetCommonPrefixLength(previousKey, key), maxPrefixLength)]++
 	}
 	if b.sample = row.AppendBytes(b.sample, key); len(b.sample) >= maxKeySampleBytes {
-		b.finish()
+		b.finishSummary()
 	}
 }
 
-// finish splits the keys at the first byte where none branch after several have:
+// finishSummary splits the keys at the first byte where none branch after several have:
 // the delimiter, or the constant high bytes of the field, that follows an id.
-func (b *suffixSummaryBuilder) finish() suffixSummary {
+func (b *suffixSummaryBuilder) finishSummary() suffixSummary {
 	prefixCount := 1
 	for length := 0; length < maxPrefixLength && !b.hasSelected; length++ {
 		if b.branchCounts[length] == 0 && prefixCount >= minPrefixCount {
@@ -144,7 +144,7 @@ func (b *suffixSummaryBuilder) finish() suffixSummary {
 		prefixCount += b.branchCounts[length]
 	}
 	for sample := row.NewDecoder(b.sample); !sample.IsEmpty(); {
-		b.summary.add(sample.ReadBytes())
+		b.summary.addKey(sample.ReadBytes())
 	}
 	b.sample, b.hasSelected = nil, true
 	return b.summary

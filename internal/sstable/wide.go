@@ -40,7 +40,7 @@ func appendDirectory(buffer, tombstones []byte, spans []span) []byte {
 		if listed.isDirectory {
 			header |= 1
 		}
-		buffer = binary.AppendUvarint(listed.block.append(buffer), header)
+		buffer = binary.AppendUvarint(listed.block.appendEncoding(buffer), header)
 		for _, name := range [][]byte{listed.first.Family, listed.first.Qualifier, listed.last.Family, listed.last.Qualifier} {
 			buffer = row.AppendBytes(buffer, name)
 		}
@@ -48,7 +48,7 @@ func appendDirectory(buffer, tombstones []byte, spans []span) []byte {
 	return buffer
 }
 
-func (s *span) read(decoder *row.Decoder) {
+func (s *span) readBounds(decoder *row.Decoder) {
 	s.block = decodeHandle(decoder.ReadFixed(handleBytes))
 	header := decoder.ReadUvarint()
 	s.precedingCount, s.isDirectory = header>>1, header&1 != 0
@@ -78,7 +78,7 @@ func (w *Writer) writeWideRow(delta *row.Delta) *row.Delta {
 	}
 	root := w.writeBlock(appendDirectory(nil, delta.Tombstones, spans), true)
 	return &row.Delta{
-		Row:   row.Row{Key: delta.Key, MinTimestamp: delta.MinTimestamp, Data: root.append(nil)},
+		Row:   row.Row{Key: delta.Key, MinTimestamp: delta.MinTimestamp, Data: root.appendEncoding(nil)},
 		Flags: row.Indirect | delta.Flags&row.Complete,
 	}
 }
@@ -156,7 +156,7 @@ func (r *Reader) appendFragments(request *merge.Request, directory handle, hasOn
 	tombstones = spans.ReadBytes()
 	var current span
 	for err == nil && !spans.IsEmpty() {
-		switch current.read(&spans); {
+		switch current.readBounds(&spans); {
 		case hasOneFamily && !request.Selection.Qualifiers.EndsAfter(current.first.Qualifier):
 			return deltas, tombstones, nil
 		case !current.isSelected(request.Selection):

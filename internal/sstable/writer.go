@@ -58,14 +58,14 @@ func (w *Writer) Add(delta *row.Delta) error {
 	if w.err != nil {
 		return w.err
 	}
-	w.suffixes.add(properties.LastKey, delta.Key)
+	w.suffixes.addKey(properties.LastKey, delta.Key)
 	w.updateProperties(delta)
 	hash := merge.HashKey(delta.Key)
 	w.hashes = append(w.hashes, hash)
 	if delta.GetSize() > maxInlineDeltaBytes {
 		delta = w.writeWideRow(delta)
 	}
-	w.block.add(delta, hash)
+	w.block.addDelta(delta, hash)
 	if w.block.getSize() >= w.blockBytes || len(w.block.layoutStarts) == maxLayoutCount {
 		w.finishDataBlock()
 	}
@@ -98,7 +98,7 @@ func (w *Writer) updateProperties(delta *row.Delta) {
 }
 
 func (w *Writer) finishDataBlock() {
-	w.payload = w.block.finish(w.payload[:0])
+	w.payload = w.block.finishBlock(w.payload[:0])
 	entry := indexEntry{lastKey: bytes.Clone(w.metadata.LastKey), block: w.writeBlock(w.payload, true)}
 	if w.partition = append(w.partition, entry); len(w.partition) == indexEntriesPerPartition {
 		w.finishPartition()
@@ -157,10 +157,9 @@ func (w *Writer) Finish() (Properties, error) {
 	if len(w.sideBlock) > 0 {
 		w.metadata.sideBlock = w.writeBlock(w.sideBlock, true)
 	}
-	w.metadata.suffixes = w.suffixes.finish()
-	w.metadata.RangeTombstoneCount = uint64(len(w.metadata.rangeTombstones))
-	metadataBlock := w.writeBlock(w.metadata.append(nil, appendIndex(nil, w.partitions)), true)
-	w.writeBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.append(nil), formatVersion), magic...), false)
+	w.metadata.suffixes = w.suffixes.finishSummary()
+	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, appendIndex(nil, w.partitions)), true)
+	w.writeBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), formatVersion), magic...), false)
 	w.flushBuffer()
 	return w.metadata.Properties, w.err
 }

@@ -114,13 +114,13 @@ func newSliceDataset(name string, fileCount int) dataset {
 		keys := newKeyGenerator(0)
 		for file := range fileCount {
 			writeReadings(target, keys, file*readingsPerFile, (file+1)*readingsPerFile)
-			target.flush()
+			target.flushMemtable()
 		}
 		if fileCount > 1 {
 			for index := range meterCount * (readingCount / 2) {
 				target.deleteRow(keys.formatReadingKey(index/(readingCount/2), index%(readingCount/2)*2+1))
 			}
-			target.flush()
+			target.flushMemtable()
 		}
 	}
 	drawLiveKey := func(keys *keyGenerator) []byte {
@@ -169,7 +169,7 @@ func newBacklogDataset(name string, fileCount int) dataset {
 					target.deleteRow(keys.formatReadingKey(meter, reading))
 				}
 			}
-			target.flush()
+			target.flushMemtable()
 		}
 		writeReadings(target, keys, historyCount+fileCount, historyCount+fileCount+1)
 		for meter := range meterCount {
@@ -201,7 +201,7 @@ func newCellDataset(name string, rowCount, columnCount, versionCount, readCount 
 					target.putCell(keys.formatStatusKey(meter), formatDigits(qualifier, cell/versionCount), int64(1+cell%versionCount), value)
 				}
 			}
-			target.flush()
+			target.flushMemtable()
 		}
 	}
 	start, end := make([]byte, 7), make([]byte, 7)

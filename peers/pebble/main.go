@@ -16,13 +16,13 @@ import (
 )
 
 // store is an engine under test. A read returns the number of rows and leaves
-// them, encoded for a reply, in a buffer that listCells decodes.
+// them, encoded for a reply, in a buffer that listValues decodes.
 type store interface {
 	// putRow writes columns of the reading values, which has columnCount of them.
 	putRow(key, values []byte, firstColumn, columnCount int)
 	putCell(key, qualifier []byte, timestamp int64, value []byte)
 	deleteRow(key []byte)
-	flush()
+	flushMemtable()
 
 	// getRow and scanRows read the first columnCount columns of readings.
 	getRow(key []byte, columnCount int) int

@@ -58,7 +58,7 @@ func (s *pebbleStore) putCell(key, qualifier []byte, timestamp int64, value []by
 
 func (s *pebbleStore) deleteRow(key []byte) { checkError(s.database.Delete(key, pebble.NoSync)) }
 
-func (s *pebbleStore) flush() { checkError(s.database.Flush()) }
+func (s *pebbleStore) flushMemtable() { checkError(s.database.Flush()) }
 
 func (s *pebbleStore) appendRow(key, values []byte, columnCount int) {
 	s.reply = row.AppendBytes(row.AppendBytes(s.reply, key), values[:columnCount*valueBytes])

@@ -79,7 +79,7 @@ func (s *regionStore) deleteRow(key []byte) {
 	s.applyOperations(key, []row.Operation{{Kind: row.DeleteRow}})
 }
 
-func (s *regionStore) flush() { checkError(s.region.Flush(context.Background())) }
+func (s *regionStore) flushMemtable() { checkError(s.region.Flush(context.Background())) }
 
 // waitUntilMerged scans until the engine has merged a backlog in memory.
 func (s *regionStore) waitUntilMerged() {

@@ -1,0 +1,12 @@
+// Package sstable writes and reads immutable sorted files of row deltas. The byte
+// layout is in docs/formats/files.md.
+//
+// Invariants:
+//   - Every byte is covered by a checksum that is verified before its first use.
+//   - A file has at most one entry per key. A wide row's entry points to
+//     fragments outside the data blocks, so its neighbours never read it.
+//   - A Reader shows no row and no range tombstone outside its key bounds.
+//   - What a Reader keeps in memory is charged to the cache: the metadata block
+//     and, as far as the cache grants it, the index and filter partitions that
+//     gets have used. Other partitions are cached like data blocks.
+package sstable
