@@ -29,7 +29,7 @@ const (
 
 	sampleRowCount  = 300
 	wideRowIndex    = 1
-	wideColumnCount = 500
+	wideColumnCount = 800
 )
 
 var sampleFamilies = []client.Family{{Name: "latest", MaxVersions: 1}, {Name: "versions", MaxVersions: 3}}
