@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -11,7 +12,13 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/internal/metastore"
 )
+
+// supersededExitStatus tells a supervisor not to restart the server, which would
+// undo its removal or fence its successor.
+const supersededExitStatus = 3
 
 // Run executes the process's command line and returns its exit status. The
 // first SIGINT or SIGTERM ends the command's context, and a second one ends the
@@ -20,11 +27,15 @@ func Run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "regiondb:", err)
-		return 1
+	err := NewRootCommand().ExecuteContext(ctx)
+	if err == nil {
+		return 0
 	}
-	return 0
+	fmt.Fprintln(os.Stderr, "regiondb:", err)
+	if errors.Is(err, metastore.ErrSuperseded) {
+		return supersededExitStatus
+	}
+	return 1
 }
 
 // NewRootCommand returns the command tree.

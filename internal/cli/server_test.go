@@ -4,9 +4,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/localcluster"
+	"github.com/kobalt-grid/regiondb/internal/localcluster/localclustertest"
 )
 
 func TestServerReportsPortInUseWithoutCoordinators(t *testing.T) {
@@ -26,4 +31,30 @@ func TestHealthCheckFailsUntilServerHasJoined(t *testing.T) {
 	new(httpServer).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/healthz", nil))
 	require.Equal(t, http.StatusServiceUnavailable, response.Code)
 	require.Contains(t, response.Body.String(), "coordinators")
+}
+
+func TestMain(m *testing.M) { localclustertest.RunTests(m) }
+
+func TestRemovedServerExitsWithItsOwnStatus(t *testing.T) {
+	cluster := localclustertest.StartCluster(t, localcluster.Options{ServerCount: 4, CoordinatorCount: 1})
+	require.NoError(t, cluster.StopNode(t.Context(), "server-4"))
+	node, err := cluster.GetNode("server-4")
+	require.NoError(t, err)
+	coordinator, err := cluster.GetNode("coordinator-1")
+	require.NoError(t, err)
+	process := exec.CommandContext(t.Context(), localclustertest.BuildExecutable(t), "server",
+		"--name", node.Name, "--machine-id", node.Name, "--data-dir", node.DataDirectory, "--coordinators", coordinator.Address,
+		"--listen", node.Address, "--peer-listen", node.Peer.Listen, "--bigtable-listen", node.BigtableAddress, "--http-listen", node.HTTPAddress)
+	require.NoError(t, process.Start())
+	administrator, err := cluster.OpenClient()
+	require.NoError(t, err)
+	defer administrator.Close()
+	require.Eventually(t, func() bool {
+		response, err := http.Get("http://" + node.HTTPAddress + "/healthz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}, time.Minute, 10*time.Millisecond)
+
+	require.NoError(t, administrator.RemoveServer(t.Context(), node.Name))
+	require.Error(t, process.Wait())
+	require.Equal(t, supersededExitStatus, process.ProcessState.ExitCode())
 }
