@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -17,7 +19,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/bench/measure"
 	"github.com/kobalt-grid/regiondb/internal/bench/report"
 	"github.com/kobalt-grid/regiondb/internal/bench/workload"
-	"github.com/kobalt-grid/regiondb/internal/processors"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
@@ -93,7 +94,9 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	if f.generatorIndex < 0 || f.generatorIndex >= f.generatorCount {
 		return fmt.Errorf("--generator-index=%d, expected at least 0 and below --generators=%d", f.generatorIndex, f.generatorCount)
 	}
-	go processors.FollowLoad(ctx)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxGeneratorThreadCount))
+	}
 	store, err := backend.OpenStore(ctx)
 	if err != nil {
 		return err

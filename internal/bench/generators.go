@@ -24,6 +24,9 @@ const (
 	// ratePerGenerator requests a second.
 	coresPerGenerator = 4
 	ratePerGenerator  = 45_000
+	// maxGeneratorThreadCount leaves idle threads for scans, collections and a slow
+	// host. It is fixed, because each change of GOMAXPROCS stops the world.
+	maxGeneratorThreadCount = 2 * coresPerGenerator
 	// A generator with one thread and callbacks is planned for these rates of
 	// requests or of rows (journal/load-generator.md).
 	requestRatePerThread = 24_000

@@ -10,30 +10,38 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"syscall"
 	"time"
 )
 
 const (
-	// minCount lets requests proceed beside one system call or background job.
-	minCount       = 2
+	// minCount is the least count that gives the garbage collector a dedicated
+	// worker. It leaves a processor to poll the network beside one full Gate.
+	minCount       = 4
 	sampleInterval = 50 * time.Millisecond
-	// saturatedUtilization in one sample means that the demand is unknown.
-	saturatedUtilization = 0.95
 	// targetUtilization bounds the mean over windowSampleCount samples.
-	targetUtilization = 0.75
-	windowSampleCount = 10
+	targetUtilization = 0.6
+	windowSampleCount = 20
+	// A sample is delayed if over maxDelayedFraction of the goroutines that became
+	// runnable waited at least maxSchedulingDelay for a processor.
+	maxSchedulingDelay = time.Millisecond
+	maxDelayedFraction = 0.05
+	// minUtilization limits growth from delay. On an oversubscribed machine every
+	// sample is delayed, and further processors would only add spinning threads.
+	minUtilization = 0.25
 )
 
 // FollowLoad adjusts GOMAXPROCS until ctx ends, up to the runtime's default. It
 // returns at once if the environment sets GOMAXPROCS. A backlog at one of gates
-// counts as saturation.
+// doubles the count.
 func FollowLoad(ctx context.Context, gates ...*Gate) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	policy := newPolicy(runtime.GOMAXPROCS(0))
+	var delays delayMeter
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for sampledAt, cpuTime := time.Now(), getCPUTime(); ; {
@@ -45,8 +53,11 @@ func FollowLoad(ctx context.Context, gates ...*Gate) {
 		}
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
 		sampledAt, cpuTime = time.Now(), getCPUTime()
-		busyCores := float64(cpuTime-previousCPUTime) / float64(max(sampledAt.Sub(previousSampledAt), sampleInterval))
-		policy.addSample(busyCores, slices.ContainsFunc(gates, (*Gate).HasBacklog))
+		policy.addSample(sample{
+			busyCores:  float64(cpuTime-previousCPUTime) / float64(max(sampledAt.Sub(previousSampledAt), sampleInterval)),
+			isDelayed:  delays.takeDelayedFraction() > maxDelayedFraction,
+			hasBacklog: slices.ContainsFunc(gates, (*Gate).HasBacklog),
+		})
 	}
 }
 
@@ -56,8 +67,38 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// policy grows the count at the first saturated sample, and otherwise sets it
-// from the mean of a window. A window removes at most a quarter of it.
+// delayMeter reads the runtime's histogram of scheduling delays. Unlike CPU time,
+// it shows a shortage of processors when the host takes cycles from each of them.
+type delayMeter struct {
+	samples                  [1]metrics.Sample
+	totalCount, delayedCount uint64
+}
+
+// takeDelayedFraction returns the fraction of the delays since the previous call
+// that reached maxSchedulingDelay.
+func (m *delayMeter) takeDelayedFraction() float64 {
+	m.samples[0].Name = "/sched/latencies:seconds"
+	metrics.Read(m.samples[:])
+	histogram := m.samples[0].Value.Float64Histogram()
+	previousTotalCount, previousDelayedCount := m.totalCount, m.delayedCount
+	m.totalCount, m.delayedCount = 0, 0
+	for index, count := range histogram.Counts {
+		m.totalCount += count
+		if histogram.Buckets[index] >= maxSchedulingDelay.Seconds() {
+			m.delayedCount += count
+		}
+	}
+	return float64(m.delayedCount-previousDelayedCount) / float64(max(m.totalCount-previousTotalCount, 1))
+}
+
+// sample describes one sampleInterval.
+type sample struct {
+	busyCores             float64
+	isDelayed, hasBacklog bool
+}
+
+// policy grows the count at the first sample with a delay or a backlog, and
+// otherwise sets it from the mean of a window. A window removes at most a quarter.
 type policy struct {
 	count, maxCount int
 	sampleCount     int
@@ -68,13 +109,15 @@ func newPolicy(maxCount int) *policy {
 	return &policy{count: min(minCount, maxCount), maxCount: maxCount}
 }
 
-// addSample takes the number of cores that were busy in the last interval.
-func (p *policy) addSample(busyCores float64, hasBacklog bool) {
+func (p *policy) addSample(s sample) {
 	p.sampleCount++
-	p.busyCoreSum += busyCores
+	p.busyCoreSum += s.busyCores
+	usefulCount := int(s.busyCores / minUtilization)
 	switch {
-	case hasBacklog || busyCores >= saturatedUtilization*float64(p.count):
-		p.startWindow(p.count + (p.count+1)/2)
+	case s.hasBacklog:
+		p.startWindow(2 * p.count)
+	case s.isDelayed && usefulCount >= p.count:
+		p.startWindow(min(2*p.count, usefulCount))
 	case p.sampleCount == windowSampleCount:
 		p.startWindow(max(int(math.Ceil(p.busyCoreSum/windowSampleCount/targetUtilization)), p.count*3/4))
 	}

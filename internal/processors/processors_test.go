@@ -2,46 +2,80 @@ package processors
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// applyDemand feeds sampleCount samples of a load that needs demandCores.
-func applyDemand(p *policy, demandCores float64, sampleCount int) {
+// applyDemand feeds sampleCount samples of a load that needs demandCores, on a
+// host that gives each processor hostFraction of a core.
+func applyDemand(p *policy, demandCores, hostFraction float64, sampleCount int) {
 	for range sampleCount {
-		p.addSample(min(demandCores, float64(p.count)), false)
+		availableCores := hostFraction * float64(p.count)
+		p.addSample(sample{busyCores: min(demandCores, availableCores), isDelayed: demandCores >= availableCores})
 	}
 }
 
 func TestCountFollowsDemand(t *testing.T) {
 	p := newPolicy(32)
-	applyDemand(p, 0.1, 2*windowSampleCount)
+	applyDemand(p, 0.1, 1, 2*windowSampleCount)
 	require.Equal(t, minCount, p.count)
 
-	applyDemand(p, 100, 7)
-	require.Equal(t, 32, p.count, "saturation must not wait for the end of a window")
+	applyDemand(p, 100, 1, 3)
+	require.Equal(t, 32, p.count, "growth must not wait for the end of a window")
 
-	applyDemand(p, 5, 7*windowSampleCount)
-	require.Equal(t, 7, p.count)
+	applyDemand(p, 5, 1, 7*windowSampleCount)
+	require.Equal(t, 9, p.count)
 
-	applyDemand(p, 0, 5*windowSampleCount)
+	applyDemand(p, 0, 1, 5*windowSampleCount)
+	require.Equal(t, minCount, p.count)
+}
+
+func TestCountGrowsWhileTheHostTakesHalfOfEachCore(t *testing.T) {
+	p := newPolicy(32)
+	applyDemand(p, 6, 0.5, 2)
+	require.Equal(t, 16, p.count)
+}
+
+func TestDelayWithoutCPUTimeAddsNoProcessors(t *testing.T) {
+	p := newPolicy(32)
+	for range 3 * windowSampleCount {
+		p.addSample(sample{busyCores: 0.5, isDelayed: true})
+	}
 	require.Equal(t, minCount, p.count)
 }
 
 func TestCountNeverExceedsTheRuntimeDefault(t *testing.T) {
 	p := newPolicy(1)
 	require.Equal(t, 1, p.count)
-	applyDemand(p, 100, 2*windowSampleCount)
+	applyDemand(p, 100, 1, 2*windowSampleCount)
 	require.Equal(t, 1, p.count)
 }
 
 func TestBacklogGrowsTheCount(t *testing.T) {
 	p := newPolicy(32)
-	p.addSample(0.1, true)
-	require.Greater(t, p.count, minCount)
+	p.addSample(sample{busyCores: 0.1, hasBacklog: true})
+	require.Equal(t, 2*minCount, p.count)
+}
+
+func TestDelayMeterSeesGoroutinesThatWaitForAProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var meter delayMeter
+	meter.takeDelayedFraction()
+	var goroutines sync.WaitGroup
+	for range 256 { // The runtime records one delay in eight.
+		goroutines.Go(func() {
+			for start := time.Now(); time.Since(start) < maxSchedulingDelay/4; {
+				continue
+			}
+		})
+	}
+	goroutines.Wait()
+	require.Greater(t, meter.takeDelayedFraction(), maxDelayedFraction)
 }
 
 func TestGateAdmitsHalfOfTheCurrentProcessors(t *testing.T) {
