@@ -27,7 +27,7 @@ The owner is the only writer of its manifest, so it repairs. It keeps no state b
 
 ## Page cache
 
-`BypassPageCache` evicts the surrounding 2 to 4 MiB after each read and write, which also covers read-ahead. Direct I/O would need aligned buffers in every caller.
+`BypassPageCache` first evicted the surrounding 2 to 4 MiB after each read and write, which the table measures. It now reads with direct I/O; see [larger-than-memory.md](larger-than-memory.md).
 
 | 256 MiB file, one run, busy machine | default | bypass |
 | --- | --- | --- |

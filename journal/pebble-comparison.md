@@ -80,3 +80,25 @@ Misses:
 - A status row is slower than in Pebble. Its two-column update is merged with the stored row at each read, whereas the
   Pebble driver reads and rewrites the whole row when it writes.
 - A column range of a wide row is twice as slow as in Pebble.
+
+## On a machine with no other user
+
+`go run . -duration 100ms -rounds 15` on a 32-vCPU AMD EPYC, beside cluster benchmarks on other cores, without
+[merging in memory](merged-backlog.md). Each figure is Pebble's median over regiondb's in one run.
+
+| Case | 2ae91f2 | d67b5f0 |
+| --- | --- | --- |
+| 1 file, get | 2.4, 2.4 | 2.5, 2.4, 2.4 |
+| 31 files, deletes, get | 8.3, 9.7 | 10.0, 8.5, 8.6 |
+| 1 file, scan | 5.5, 4.7 | 3.6, 4.6, 4.1 |
+| 31 files, deletes, scan | 3.3, 3.3 | 2.8, 3.3, 3.1 |
+| Status row | 0.35, 0.34 | 0.55, 0.54, 0.60 |
+| 10 of 200,000 columns | 0.51, 0.50 | 0.73, 0.71, 0.66 |
+| Newest of 1,000 versions | 2.2, 2.0 | 1.7, 1.7, 1.7 |
+
+The four goals hold in every run, but no change widened them. Removing a nil check that read the first byte of a cache
+segment gained nothing measurable; a get remains a chain of cache misses. The two scan ratios fell although regiondb's own
+times did not rise (24-38 against 33-37 ns, and 127-204 against 171-210), and the same holds for many versions (22-38 against 33-35 µs).
+
+An update that only overwrites existing columns is now merged without a sort, which took a status row from 2.9 to 1.7 µs.
+It still reads two sources where Pebble's driver reads one. [wide-rows.md](wide-rows.md) has the column ranges.

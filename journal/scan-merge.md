@@ -48,4 +48,5 @@ a search of all cursors and a rebuild; that was estimated at 45 ns a row for 31 
 removes it.
 
 A backlog scan therefore costs seven to ten times the engine time of its control, which is a `memmove`. It reads three
-entries for each row that it returns, and no merge avoids that; only compaction does.
+entries for each row that it returns, and no merge avoids that; only compaction does, on disk or
+[in memory](merged-backlog.md).

@@ -25,3 +25,16 @@ second were measured together.
 
 The second. A column range is still twice as slow as in Pebble, because cells within a fragment and spans within a
 directory are searched linearly. In exchange the files are half the size. A compaction holds one whole row in memory.
+
+## Later changes
+
+Local medians on an overloaded machine, where the second layout took 52 and 63 µs.
+
+| Change | 10 of 200,000 columns | Newest of 1,000 versions | Stored MiB |
+| --- | --- | --- | --- |
+| Fragments of 32 cells | 33 µs | 82 µs | 8.3 and 6.7 |
+| Fragments of 32 columns or 96 cells; a directory's search ends at the selection's end | about 33 µs | as before | 8.3 and 6.0 |
+
+Small fragments deepened the tree of a long history, so the limit counts columns. Touching every cache line of a
+directory, an index partition or a block header before searching it gained 3 to 10% in some pairs of runs and lost in
+others, and was dropped. What remains is five cache lookups in each of the four files.
