@@ -1,0 +1,68 @@
+# Journal
+
+One entry for each key decision: the problem, every option tried with its numbers, and the reason for the choice. Entries describe the code as it was when they were written; [the docs](../README.md#documentation) describe it as it is.
+
+## Engine
+
+- [Memtable: folded versions, a skiplist and a hash index](memtable.md)
+- [The cost of a write in the engine](write-path.md)
+- [Gets: filters, complete rows and pinned partitions](get-filters.md)
+- [Scans: packed rows, runs and the order of cursors](scan-merge.md)
+- [Short scans over many files](short-scans.md)
+- [Wide rows and long histories](wide-rows.md)
+- [Block cache: segments that the collector frees](block-cache.md)
+- [Choosing compactions](compaction-policy.md)
+- [A backlog of files, merged in memory](merged-backlog.md)
+- [Pacing flushes and compactions](background-pacing.md)
+- [The read point is a logged timestamp](region-clock.md)
+- [Request ids that need no correct clock](request-ids.md)
+- [Raising a limit without restoring cells](schema-changes.md)
+
+## Replication
+
+- [The log is one byte stream; segments are only metadata](log-segments-and-recovery.md)
+- [One journal per store, and paced batches](log-group-commit.md)
+- [Replicating and collecting files](file-store.md)
+- [Replica sets from a ring of copysets](copysets.md)
+
+## Coordination
+
+- [The metastore's start gate](start-gate.md)
+- [Metastore writes with unknown outcomes](unknown-outcomes.md)
+- [Leases and failure detection](leases.md)
+- [The order of recovery](recovery-order.md)
+- [Opening regions without a command](opening-regions.md)
+- [When the balancer acts](balancer.md)
+- [Retrying administrative requests](admin-retries.md)
+
+## Network and clients
+
+- [Control messages use frames, not gRPC](control-over-frames.md)
+- [The cost of one unbatched request](rpc-read-path.md)
+- [How many processors a node uses](processor-share.md)
+- [The catalog's range map](catalog-range-map.md)
+- [When a client's catalog poll returns](client-catalog-polling.md)
+- [How the client hands out rows](client-row-decoding.md)
+- [The client's share of a scan](client-scans.md)
+- [The Bigtable adapter](bigtable-adapter.md)
+- [Import: sorted runs instead of hash shards](bulk-import.md)
+
+## Correctness checks
+
+- [Checking the promises from outside](promise-checking.md)
+- [The seeded simulation](simulation.md)
+- [An independent check of the promises](promise-check.md)
+- [Faults on separate machines](machine-faults.md)
+- [Which test covers which rule](test-coverage.md)
+- [Cutting a local node off without privileges](local-partitions.md)
+
+## Measurements
+
+- [The load generator](load-generator.md)
+- [The baseline](baseline.md)
+- [Load per server core](server-capacity.md)
+- [Data ten times the memory budget](larger-than-memory.md)
+- [The engine against Pebble](pebble-comparison.md)
+- [A fair HBase to compare with](hbase-comparison.md)
+- [The main job on 60 machines](sixty-servers.md)
+- [A thousand machines](thousand-servers.md)

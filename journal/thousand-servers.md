@@ -1,0 +1,49 @@
+# A thousand machines
+
+All machines were virtual, on an overlay network whose tunnels run on each machine's own cores. Every run used TLS.
+
+## One-core coordinators collapse
+
+The rehearsal ran 960 server processes on 24 machines against five one-core coordinators. A local test had put such a coordinator at 20 to 27% of its core, which was the wrong guide: on this network the tunnel and the hypervisor took three to four times as much as the process.
+
+| Version | Outcome |
+| --- | --- |
+| Heartbeats every 150 ms: 6,400 a second per coordinator | The machines were 100% busy, with regiondb getting 20%. etcd lost its leader. `status` did not answer once in 205 s. |
+| Rates scaled with the cluster, below | Still saturated for over 50 s after the start, while a coordinator accepted 97,000 connections for 4,800 that it needed. It then settled at 68% of the machine, 14% of it in regiondb. |
+| The same code on four-core coordinators | All 960 servers were live after 4 s. |
+
+The changes were made together and not measured one by one:
+
+- A grantor sets the heartbeat interval so that it receives at most 1,600 a second. The lease grows by twice as much, to 1.8 s at 960 servers.
+- A holder keeps one heartbeat outstanding per grantor, and doubles its reconnection timeout.
+- A grantor spends at most a quarter of its time reading the allow-list. It had reread 960 records every 5 ms during a mass start.
+- Catalog polls and roster reads slow down with the server count.
+
+A restarted grantor must outwait its predecessor's longest lease. Always assuming 1.8 s would have doubled that wait in small clusters, and a test caught it. The slot's claim now records when leases were first scaled.
+
+The connection storm remains. TCP attempts time out after 1 s and dials after 5 s, and are repeated at once, which gives quick recovery from a partition and also keeps an overloaded machine overloaded. The real run therefore used four-core coordinators.
+
+## Other findings of the rehearsal
+
+- The preload started four workers per server, each with a batch scattered over 900 servers, and ran a 4 GiB generator out of memory. Workers are now limited by the processor count.
+- A table flush is bound by etcd at about 4,000 manifest commits a second, or 32 s for 130,000 regions. The preload's three flushes are most of its time.
+- After 21 failures the balancer made about 2,000 moves to even the counts to within one. It now copies files only between servers whose counts differ by 5%. A first version applied that tolerance to all moves and stopped refilling a returned server from its own files, which a test caught. The gain was not measured: the real run, with 121 departures and 120 returns, still made 6,655 moves.
+- The 20 killed servers happened to include a whole copyset, a chance of about 2%. Its regions waited, `status` named the three machines, and nothing was lost when they returned.
+
+## The run
+
+`workloads/thousand.json` at 3a791af: 959 one-core servers, 35 one-core generators, five four-core coordinators and one four-core benchmark leader. [docs/performance.md](../docs/performance.md#a-thousand-machines) has the figures.
+
+The cut took effect 12 s after it was requested, so the report matched it with no fault, counted its 100 fences as false failovers and included it in the calm percentiles. The cut's figures come from the coordinator's log: fences in two adjacent seconds, and the last reassignment 6 s after the first fence. Three copysets lay wholly inside the cut. Their 552 regions waited until it ended, and two gets timed out on them.
+
+The etcd leader changed three times during the mass start, and not afterwards.
+
+The run also compacted 20,201 small regions in 150 s. The cause was not traced; regions of 18 KB make any compaction look cheap to the read-triggered policy, and each costs a manifest commit.
+
+## What breaks first at 10,000 servers
+
+By extrapolation, the coordinators, in this order:
+
+1. **Heartbeats.** The interval stops growing at 600 ms, so each coordinator would receive 17,000 a second and hold 70,000 connections. Leases would need an aggregating tier, or a longer lease and a slower recovery.
+2. **Manifest commits.** Flushes at the utility's rate per server come to about 1,300 a second, and compactions add to that, against the 4,000 measured. Servers would have to commit several regions in one transaction.
+3. **Memory.** Every coordinator mirrors every manifest: 1 GB at 130,000 regions with three files each. Every server holds the whole catalog.
