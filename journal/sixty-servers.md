@@ -35,3 +35,5 @@ One four-core, 16 GiB machine owned 133 regions with 100 million rows of 200 byt
 Gets were uniform, and 98% of block lookups missed the cache. Inside the server, 64% took under 0.5 ms, 95% under 2 ms, 98.5% under 4 ms and 99.6% under 8 ms, while compaction worked off 4 GB of debt on the same disk.
 
 The owner was then killed, and its restart failed because the script started it before the old process had released the directory. With two machines left, writes were refused as they must be, and reads returned only over 16 s, although the assignment took 0.14 s. The final scan was cut short.
+
+The survivors had refused 1.7 million writes in that run. Every waiting write retries up to four times a second, which is more than these machines' tunnels carry, so the retries probably starved the replay. A repeat on one shared machine with 40 million rows and three survivors, had reads and writes back in 1.6 s and a right final scan. That fits the explanation and does not prove it. A longer back-off for long stalls was not tried.
