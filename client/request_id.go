@@ -53,6 +53,10 @@ func getNextID(id RequestID) RequestID {
 	return id
 }
 
+// errTableReplaced is not an ErrTableNotFound: the new table may have existed
+// throughout the write, whose first attempt used a cached route of the old one.
+var errTableReplaced = errors.New("an attempt was sent to a table that was dropped and created again")
+
 // writeState follows one write across its attempts.
 type writeState struct {
 	id RequestID
@@ -69,7 +73,7 @@ type writeState struct {
 // a read.
 func (w *writeState) checkTarget(target wire.Target) error {
 	if w != nil && w.mayHaveApplied && (target.ClusterID != w.clusterID || target.TableID != w.tableID) {
-		return fmt.Errorf("%w: it was dropped and created again during the write", ErrTableNotFound)
+		return errTableReplaced
 	}
 	return nil
 }

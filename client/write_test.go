@@ -67,7 +67,7 @@ func TestRetryDoesNotReachRecreatedTable(t *testing.T) {
 			})
 			err := testCase.write(t.Context(), table)
 			require.ErrorIs(t, err, ErrOutcomeUnknown)
-			require.ErrorIs(t, err, ErrTableNotFound)
+			require.NotErrorIs(t, err, ErrNotFound, "the table exists")
 			requireValue(t, table, "a", "new")
 		})
 	}
