@@ -45,7 +45,7 @@ At 33,000 requests a second (shared, one run each):
 | 4 × 1 | 73 | 1.28 | 2.21 |
 | 4 × 2 | 108 | 0.52 | 1.31 |
 
-Idle threads spin in Go's scheduler, and with one thread a scan's check delays sends. The default is four threads per 45,000 requests a second.
+Idle threads spin in Go's scheduler, and with one thread a scan's check delays sends. The default is one process per 45,000 requests a second, with up to eight threads ([processor-share.md](processor-share.md)).
 
 At 330,000 a second, beside six servers on the idle machine:
 

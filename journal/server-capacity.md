@@ -3,6 +3,7 @@
 ## Problem
 
 The goal is `kobalt-tenth --rate-scale 10`, 330,000 requests a second, with a read p99 of 5 ms on 12 cores of server CPU. **The rate is held on about that CPU, but the latency is missed.**
+Since 8e465cc the read p99 is 14 to 16 ms on 13.4 to 13.8 cores ([processor-share.md](processor-share.md)).
 
 ## Measurements
 
