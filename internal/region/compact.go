@@ -59,8 +59,9 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	job := fileJob{
 		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
 	}
+	addRequest := skipDuplicateEntries(job.requests.addEntry)
 	for _, input := range set.files[inputs.start:inputs.end] {
-		if err := input.readRequests(requestFloor, job.requests.addEntry); err != nil {
+		if err := input.readRequests(requestFloor, addRequest); err != nil {
 			return err
 		}
 	}

@@ -20,3 +20,15 @@ func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int)
 func (r *Region) MergeFilesInMemory(ctx context.Context, maxBytes int64) error {
 	return r.mergeFilesInMemory(ctx, maxBytes)
 }
+
+// CountStoredRequestEntries returns the number of entries in the request blocks of the region's files.
+func (r *Region) CountStoredRequestEntries() (entryCount int, err error) {
+	set, _ := r.acquireSources()
+	defer set.releaseReference()
+	for _, listed := range set.files {
+		if err := listed.readRequests(0, func(requestEntry) { entryCount++ }); err != nil {
+			return 0, err
+		}
+	}
+	return entryCount, nil
+}

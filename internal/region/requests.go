@@ -172,6 +172,24 @@ func (b *requestBlock) addEntry(entry requestEntry) {
 	}
 }
 
+// skipDuplicateEntries returns a visitor that passes on each entry that has a new
+// id. Both halves of a split keep all ids, so without it every split, merge and
+// compaction would double a region's request blocks.
+func skipDuplicateEntries(visit func(requestEntry)) func(requestEntry) {
+	type entryKey struct {
+		group     requestGroup
+		hasResult bool
+	}
+	visitedMembers := map[entryKey]uint64{}
+	return func(entry requestEntry) {
+		key := entryKey{entry.group, len(entry.result) > 0}
+		if members := visitedMembers[key]; entry.members&^members != 0 {
+			visitedMembers[key] = members | entry.members
+			visit(entry)
+		}
+	}
+}
+
 // decodeRequestBlock calls visit for each entry of data at or above floor.
 func decodeRequestBlock(data []byte, floor int64, visit func(requestEntry)) error {
 	if len(data) == 0 {

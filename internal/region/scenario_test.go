@@ -265,3 +265,30 @@ func TestStartRejectsManifestThatChangedAfterOpen(t *testing.T) {
 		require.ErrorContains(h.t, speculative.Start(2, manifest, h.Log, nil), "has changed")
 	})
 }
+
+func TestSplitsAndMergesDoNotMultiplyRequestIDs(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		submitWrites := func() {
+			for index := range int64(100) {
+				require.NoError(h.t, h.submitMutation(newRequestID(startTime+index, 1), "a", setCell("q", fmt.Sprint(index))).err)
+				increment := h.submitMutation(newRequestID(startTime+index, 2), "z", incrementValue())
+				require.NoError(h.t, increment.err)
+				require.EqualValues(h.t, index+1, increment.result.Cells[0].Value[7])
+			}
+		}
+		submitWrites()
+		for range 8 {
+			left, right, err := h.Split(h.region, []byte("m"))
+			require.NoError(h.t, err)
+			require.NoError(h.t, left.Compact(h.t.Context()))
+			require.NoError(h.t, right.Compact(h.t.Context()))
+			h.setRegion(h.Merge(left, right))
+			h.compactRegion()
+		}
+		entryCount, err := h.region.CountStoredRequestEntries()
+		require.NoError(h.t, err)
+		require.Equal(h.t, 200, entryCount)
+		h.restartRegion()
+		submitWrites() // Each is a duplicate, and returns its original's result.
+	})
+}
