@@ -15,9 +15,19 @@ func (c *Cluster) KillNode(names ...string) error {
 	return c.stopNodes(context.Background(), syscall.SIGKILL, names...)
 }
 
-// PauseNode freezes the node's process.
+// pauseTimeout bounds the wait for a system call that a signal cannot interrupt.
+const pauseTimeout = 30 * time.Second
+
+// PauseNode freezes the node's process, and returns when its files no longer change.
 func (c *Cluster) PauseNode(name string) error {
-	return c.applyToProcess(name, func(pid int) error { return syscall.Kill(pid, syscall.SIGSTOP) })
+	return c.applyToProcess(name, func(pid int) error {
+		if err := syscall.Kill(pid, syscall.SIGSTOP); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
+		defer cancel()
+		return waitUntil(ctx, func() error { return checkStopped(pid) })
+	})
 }
 
 // ResumeNode continues a paused process.

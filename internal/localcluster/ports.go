@@ -7,15 +7,31 @@ import (
 	"net"
 )
 
-// Nodes keep their ports across restarts, so ports come from below the
+// Nodes keep their ports across restarts, so ports come from outside the
 // ephemeral range, where no outgoing connection takes them. They are allocated
 // in blocks. A block is in use while any of its ports is bound, which protects
 // the ports of a stopped node from other clusters.
 const (
-	firstPort      = 10000
-	portBlockSize  = 32
-	portBlockCount = 700
+	firstPort     = 10000
+	endPort       = 32768
+	portBlockSize = 32
 )
+
+// listPortBlocks returns the first port of each block outside the ephemeral
+// range [firstEphemeral, lastEphemeral], or of every block if there is none.
+func listPortBlocks(firstEphemeral, lastEphemeral int) []int {
+	var all, outside []int
+	for port := firstPort; port+portBlockSize <= endPort; port += portBlockSize {
+		all = append(all, port)
+		if port+portBlockSize <= firstEphemeral || port > lastEphemeral {
+			outside = append(outside, port)
+		}
+	}
+	if len(outside) == 0 {
+		return all
+	}
+	return outside
+}
 
 // portAllocator hands out loopback addresses. It binds the first port of each
 // block that it takes, until releaseBlocks.
@@ -37,10 +53,11 @@ func (a *portAllocator) allocateAddresses(addresses ...*string) error {
 }
 
 func (a *portAllocator) reserveBlock() error {
-	for _, block := range rand.Perm(portBlockCount) {
+	blocks := listPortBlocks(readEphemeralPortRange())
+	for _, block := range rand.Perm(len(blocks)) {
 		addresses := make([]string, portBlockSize)
 		for index := range addresses {
-			addresses[index] = fmt.Sprintf("127.0.0.1:%d", firstPort+block*portBlockSize+index)
+			addresses[index] = fmt.Sprintf("127.0.0.1:%d", blocks[block]+index)
 		}
 		reservation, err := net.Listen("tcp", addresses[0])
 		if err != nil {
