@@ -46,7 +46,7 @@ None was in the storage engine, the replay of logs or the leases. The three that
 | `node remove` did not end in 90 s, in two runs on a busy machine. | A log writer that suspected too many peers of lagging took back the leaving server first. This was inferred from the stored segments. | Suspicions older than 2 s go first. `TestServerBeingRemovedReplacesOnlyARecentSuspect`. The next 7 runs ended. |
 | Cells were read up to 6.6 s after their expiry, in runs with outages of that length. | A closed region's clock stands still. | The docs now say so. |
 
-The third fix has a cost. A client with a dropped table's route, whose connection breaks before the refusal arrives, now gets "outcome unknown" where a retry would have been safe. The check first counted that error as a violation. It now sends such a write again, and still requires exactly one effect; the rows of such a batch or range delete leave the check and are counted.
+The third fix has a cost. A client with a dropped table's route, whose connection breaks before the refusal arrives, now gets "outcome unknown" where a retry would have been safe. The check first counted that error as a violation, and then sent such a write again; see the review below.
 
 ## Counts after the fixes
 
@@ -65,6 +65,46 @@ Two complete runs of under four minutes each, on a shared machine.
 | Backups restored | 52 | 53 |
 | Longest get or write | 8.0 s | 5.5 s |
 
+## The repetition on the final code
+
+A second model, which had written neither the code nor the check, reviewed and extended it.
+
+**The exception for dropped tables was too wide.** For single writes it was as strict as the docs. But it excused the error from any call, any number of times, and the rows of a batch or range delete left the check for the rest of the run. It now excuses one error per client and drop. A single write with the full timeout must have had no effect, and batches and range deletes are sent again and stay in the check. No run below reached this case, so the new code is unexercised.
+
+| Added | Check |
+| --- | --- |
+| `MutateRow`, `MutateRows`, `CheckAndMutateRow`, `DropRowRange` and every delete | Three writers with the model, through Google's Go client with its write retries off, under all faults. A server's `Unavailable` must have no effect. After an unknown outcome a row gets no further write, and may change only once. |
+| Idempotency tokens | Half of the `MutateRow` and `MutateRows` calls have one, and are resent through any server, also after a success. |
+| Bigtable rights over TLS | Fifteen calls after each change of a grant. |
+| Backups | A failed backup is a violation, unless it began while every server was down. |
+
+The one failed backup of seed 21 recurred with that seed. It began after all five servers were killed, and a new client gives up when no seed accepts a connection, as documented.
+
+| Finding | Cause | Fix and test |
+| --- | --- | --- |
+| Seed 33: three servers with about 2 GB each lost their leases again and again, for minutes and without a fault. A range delete timed out. | Both halves of a split keep all request ids, and a compaction concatenated its inputs' ids. Each split, merge and compaction doubled them, which compression hid on disk. A profile of the stuck cluster showed a compaction decoding them. | A compaction drops duplicates. `TestSplitsAndMergesDoNotMultiplyRequestIDs` had 51,200 entries for 200 ids after eight rounds. Comparing file sizes would hardly have shown it: 2,002 and 2,007 bytes. |
+| Seed 31: a write got `ErrTableNotFound`, with "outcome unknown", for a table that existed throughout the call. | It had used a route of the dropped table of that name. | The error now matches only `ErrOutcomeUnknown`. `TestRetryDoesNotReachRecreatedTable` |
+
+Two more failures were in the check, and their corrections change no assertion. In seed 32 it asked for the status through addresses that it had itself changed. In seed 44 it restarted a killed server that then found its port in use, probably because the last thread was still closing sockets; it now waits for the exit.
+
+| On commit `ef94863` | Seed 43 | Seed 44 |
+| --- | --- | --- |
+| Wrong answers and lost writes | 0 | 0 |
+| Scenarios passed | 7 of 7 | 6 of 7; the seventh after that correction |
+| Reads and writes | 380,453 | 386,172 |
+| Rows compared with the model, absent ones included | 962,426 | 929,435 |
+| Faults and procedures | 75 | 71 |
+| Moves, splits, merges, flushes and compactions | 3,638 | 3,464 |
+| Acknowledged `MutateRow`; `MutateRows` | 15,588; 7,095 | 14,337; 6,582 |
+| Acknowledged `CheckAndMutateRow`; `DropRowRange` | 8,778; 516 | 7,918; 489 |
+| Resent tokens | 5,370 | 4,838 |
+| Bigtable row writes with an unknown outcome; definite failures | 870; 14 | 894; 15 |
+| Bigtable calls rightly allowed; rightly denied; ended by a fault or timeout | 1,112; 1,493; 13 | 930; 1,202; 24 |
+| Backups restored; begun with all servers down | 60; 0 | 64; 1 |
+| Longest native get or write | 7.4 s | 8.9 s |
+
+The scenario that failed in seed 33 passes on that commit. Seeds 41 and 42 passed just before the last fix, so a pass alone says little about that bug; its test does.
+
 ## Not covered
 
-Power loss, clock steps, full disks, partial partitions, peak load, the Bigtable API's writes other than appends, and its rights. An administrative request that a node holds for over an hour can still apply again.
+Power loss, clock steps, full disks, partial partitions, peak load, and Bigtable's schema changes under faults. An administrative request that a node holds for over an hour can still apply again.
