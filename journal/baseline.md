@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `220184f6c14f` is the first on which the whole system ran the benchmark. All figures are from an otherwise idle virtual machine with 32 AMD EPYC cores, which held six servers, three coordinators and the generators. No reply was wrong in any run.
+Commit `220184f6c14f`, tagged `baseline`, is the first on which the whole system ran the benchmark. All figures are from an otherwise idle virtual machine with 32 AMD EPYC cores, which held six servers, three coordinators and the generators. No reply was wrong in any run.
 
 `regiondb bench --workload workloads/kobalt-tenth.json`, calm latencies in milliseconds:
 

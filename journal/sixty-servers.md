@@ -22,6 +22,16 @@ The echo's p99 was 37 ms, and 8.1% of its requests took over 10 ms. regiondb's c
 
 In all three runs, reads of regions that the lost server did not own had a p99 of 460 to 490 ms in the fault's window. The count fits its 12 peers stalling for about 0.6 s while they replay. This was not traced on these machines.
 
+8e465cc then made nodes start with four processors and grow on scheduling delay ([processor-share.md](processor-share.md)). The kill, before and after, on different sets of machines:
+
+| Commit | Calm read p50, p99; the echo's, ms | Slow reads; the echo's share | Longest read, ms | Unaffected p99, ms | Generator cores |
+| --- | --- | --- | --- | --- | --- |
+| d4908e4 | 3.3, 21; 2.8, 37 | 8.8%; 8.1% | 1,638 | 473 | 29 |
+| e2cbf3b | 7.3, 82; 5.0, 57 | 35%; 21% | 1,303 | 48 | 42 |
+| a0e5f94, generators with `GOMAXPROCS=1`, 59 servers | 5.1, 27; 3.9, 25 | 19%; 14% | 1,188 | 29 | 29 |
+
+In the second row, two generators with four threads each competed with the tunnel for four cores.
+
 ## Scaling
 
 At the utility's load per server, a server used 0.68, 0.68 and 0.67 cores in clusters of 6, 20 and 59, with a read p99 of 8, 12 and 19 ms.
