@@ -60,6 +60,7 @@ One entry for each key decision: the problem, every option tried with its number
 
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
+- [Final measurements](final-measurements.md)
 - [Load per server core](server-capacity.md)
 - [Data ten times the memory budget](larger-than-memory.md)
 - [The engine against Pebble](pebble-comparison.md)
