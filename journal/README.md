@@ -60,10 +60,10 @@ One entry for each key decision: the problem, every option tried with its number
 
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
-- [Final measurements](final-measurements.md)
 - [Load per server core](server-capacity.md)
 - [Data ten times the memory budget](larger-than-memory.md)
 - [The engine against Pebble](pebble-comparison.md)
 - [A fair HBase to compare with](hbase-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)
 - [A thousand machines](thousand-servers.md)
+- [Final measurements](final-measurements.md)
