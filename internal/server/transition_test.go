@@ -80,6 +80,11 @@ func TestOwnerOnAnEmptyDiskReusesNoFileID(t *testing.T) {
 		f.KillServer(owner)
 		delete(f.Disks, owner)
 		f.StartServer(owner)
+		require.Equal(t, []string{"row000=first"}, f.scanTable())
+		// Recovery may choose its target before the restarted server has registered.
+		if f.findOwner("row000") != owner {
+			require.NoError(t, f.table.MoveRegion(ctx, []byte("row000"), owner))
+		}
 		f.mutateRow(newPut("z", "second"))
 		require.NoError(t, f.table.Flush(ctx))
 
