@@ -22,7 +22,8 @@ type recoveryPlan struct {
 
 // planRecovery chooses new owners for the regions of a dead incarnation, busiest
 // first. A region keeps its owner of the previous plan, which may have replayed
-// it already. A server that has restarted takes its own regions back.
+// it already. Otherwise a preferred server that has restarted takes its own
+// regions back.
 func (p *planner) planRecovery(regions []ratedRegion, previous recoveryPlan) recoveryPlan {
 	previousOwners := map[uint64]*pb.Route{}
 	for _, region := range previous.replacements {
