@@ -28,3 +28,9 @@ The first version filled every server that was below the mean. When one of 60 se
 Planning one pass for 1,000 servers and 130,000 regions takes 31 ms when the cluster is even and 40 ms with 20 new servers (one core of a shared machine). At that size a pass runs every 10 s, which is also the interval between one server's reports, so the leader decodes at most 100 reports a second.
 
 A pass ends when its last move does, so one slow copy delays the next pass. Drains and recoveries are separate tasks and do not wait.
+
+## Moves after a burst had ended
+
+In `scan-only.json` the balancer moved 30 to 56 of 120 regions, several seconds after the table's load had finished, and even at 1% of the scan rate. A server's first report is its baseline, so the servers that reported before the 1.6 s load counted it and the others did not. The smoothed rate then kept them hot for 20 s. Any short burst on one server has the same effect, and each move costs a flush, a copy and a cold cache.
+
+A server is now hot only if both its smoothed rate and the rate of its latest report are. Taking the lower of the two as its rate was rejected: reports are up to 2 s apart, so when a uniform load stops, the servers that have not yet reported would look hot.

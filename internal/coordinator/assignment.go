@@ -26,6 +26,8 @@ func (l *load) addRegions(regionCount int, requestRate float64) {
 type candidate struct {
 	*pb.Server
 	load
+	// rateChange is the latest request rate minus the smoothed one.
+	rateChange float64
 	// isPreferred is false for a server that is draining or was recently
 	// impaired. Such a server receives a region only in a recovery that has no
 	// alternative.

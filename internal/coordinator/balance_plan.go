@@ -80,6 +80,8 @@ type balancer struct {
 	isPlanned   map[*balanceRegion]bool
 	meanCount   float64
 	meanRate    float64
+	// meanRateChange is the mean rateChange of the servers.
+	meanRateChange float64
 }
 
 // planBalance plans one pass over servers and their movable regions. wasEqualizing
@@ -94,6 +96,7 @@ func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint
 		server := &balanceServer{candidate: candidate}
 		b.servers, b.serversByID[server.Id] = append(b.servers, server), server
 		total.addRegions(server.regionCount, server.requestRate)
+		b.meanRateChange += server.rateChange / float64(len(servers))
 	}
 	b.meanCount, b.meanRate = float64(total.regionCount)/float64(len(servers)), total.requestRate/float64(len(servers))
 	for _, region := range regions {
@@ -108,7 +111,7 @@ func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint
 	for _, server := range b.servers {
 		slices.SortStableFunc(server.owned, func(a, b *balanceRegion) int { return cmp.Compare(b.requestRate, a.requestRate) })
 		b.planSplits(server, splitBytes)
-		if b.isHot(server.requestRate) {
+		if b.isStillHot(server) {
 			b.planLoadMoves(server)
 		}
 	}
@@ -118,8 +121,16 @@ func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint
 	return b.balancePlan
 }
 
-func (b *balancer) isHot(requestRate float64) bool {
-	return requestRate > max(hotRateFactor*b.meanRate, b.meanRate+minExcessRate)
+func getHotThreshold(meanRate float64) float64 {
+	return max(hotRateFactor*meanRate, meanRate+minExcessRate)
+}
+
+func (b *balancer) isHot(requestRate float64) bool { return requestRate > getHotThreshold(b.meanRate) }
+
+// isStillHot reports whether server is hot by its smoothed rate and by its latest
+// one. The smoothed rate alone stays high long after a burst has ended.
+func (b *balancer) isStillHot(server *balanceServer) bool {
+	return b.isHot(server.requestRate) && server.requestRate+server.rateChange > getHotThreshold(b.meanRate+b.meanRateChange)
 }
 
 func (b *balancer) isCountUneven(server *balanceServer) bool {
@@ -131,7 +142,7 @@ func (b *balancer) isCountUneven(server *balanceServer) bool {
 func (b *balancer) planSplits(server *balanceServer, splitBytes uint64) {
 	splitCount := 0
 	for _, region := range server.owned {
-		byLoad := b.isHot(server.requestRate) && region.requestRate > max(b.meanRate, minExcessRate/2)
+		byLoad := b.isStillHot(server) && region.requestRate > max(b.meanRate, minExcessRate/2)
 		if region.canSplit && splitCount < maxSplitsPerServer && (byLoad || region.sizeBytes > splitBytes) {
 			b.splits = append(b.splits, plannedSplit{region, byLoad})
 			b.isPlanned[region] = true

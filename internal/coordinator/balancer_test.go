@@ -66,3 +66,24 @@ func TestBalancerSpreadsHotRange(t *testing.T) {
 		f.requireRows()
 	})
 }
+
+func TestBalancerIgnoresBurstThatHasEnded(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.pauseBalancer()
+		time.Sleep(10 * time.Second)
+		var hotKeys [][]byte
+		for index := range 1000 {
+			hotKeys = append(hotKeys, formatKey(index%keysPerRegion))
+		}
+		for range 100 {
+			_, err := f.table.MultiGet(t.Context(), hotKeys, nil)
+			require.NoError(t, err)
+		}
+		time.Sleep(4 * time.Second)
+		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{}))
+		time.Sleep(time.Minute)
+		counters := f.getLeaderCounters()
+		require.Zero(t, counters.MoveCount+counters.SplitCount)
+	})
+}

@@ -52,6 +52,7 @@ func (l *leader) newPlanner() *planner {
 		candidate.addRegions(addedLoads[candidate.Id].regionCount, addedLoads[candidate.Id].requestRate)
 		if sample := l.reports.getSample(candidate.Incarnation); sample != nil {
 			candidate.addRegions(0, sample.requestRate)
+			candidate.rateChange = sample.rateChange
 		}
 	}
 	return newPlanner(servers, candidates)

@@ -30,7 +30,7 @@ func makePlanner(servers []*pb.Server, regions []ratedRegion) *planner {
 	var candidates []*candidate
 	for _, server := range servers {
 		if server.Live {
-			candidates = append(candidates, &candidate{server, loads[server.Id], server.State == pb.Server_STATE_ACTIVE})
+			candidates = append(candidates, &candidate{Server: server, load: loads[server.Id], isPreferred: server.State == pb.Server_STATE_ACTIVE})
 		}
 	}
 	return newPlanner(servers, candidates)

@@ -41,6 +41,8 @@ type serverSample struct {
 	// revision is the mirror's revision before the report was requested.
 	revision    int64
 	requestRate float64
+	// rateChange is the rate since the previous report minus the smoothed requestRate.
+	rateChange float64
 	// closedRegionCount counts the assigned regions that were not open.
 	closedRegionCount        int
 	underReplicatedFileCount uint64
@@ -66,6 +68,7 @@ func buildSample(report *pb.ServerReport, owned []metastore.Region, previous *se
 				// The plain average applies until the history spans the time constant.
 				weight := max(1-math.Exp(-elapsed/rateTimeConstant.Seconds()), elapsed/now.Sub(last.firstSeen).Seconds())
 				current.requestRate += weight * (rate - last.requestRate)
+				sample.rateChange += rate - current.requestRate
 			}
 		}
 		sample.regions[region.RegionId] = current
