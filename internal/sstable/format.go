@@ -4,10 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/row"
@@ -17,24 +13,16 @@ import (
 var ErrCorrupt = errors.New("corrupt sorted file")
 
 const (
-	formatVersion = 1
+	// Every file of version 1 is also valid in version 2.
+	formatVersion = 2
 	magic         = "regiondb"
 	// The footer is an uncompressed block: metadata handle, version and magic.
 	footerBytes = handleBytes + 4 + len(magic) + trailerBytes
-	// A block's trailer is its codec and its checksum.
-	trailerBytes = 5
-	handleBytes  = 12
-	// maxDecodedBytes bounds the allocation that a block's header can cause.
-	maxDecodedBytes = 1 << 30
+	handleBytes = 12
 	// A filter above maxResidentFilterBytes is split by line number, so a probe
 	// finds its partition without a search.
 	maxResidentFilterBytes = 256 << 10
 	filterPartitionBytes   = 4 << 10
-)
-
-const (
-	codecNone = iota
-	codecS2
 )
 
 // handle locates a stored block, trailer included.
@@ -55,46 +43,6 @@ func decodeHandle(input []byte) handle {
 		return handle{}
 	}
 	return handle{offset: binary.LittleEndian.Uint64(input), length: binary.LittleEndian.Uint32(input[8:])}
-}
-
-// computeChecksum is seeded with the offset, so that a misplaced block fails it.
-func computeChecksum(content []byte, offset uint64) uint32 {
-	return crc32.Update(uint32(offset), crc32.MakeTable(crc32.Castagnoli), content)
-}
-
-// appendStoredBlock appends payload and a trailer. It compresses if mayCompress
-// is set and that saves an eighth.
-func appendStoredBlock(buffer, payload []byte, offset uint64, mayCompress bool) []byte {
-	start, codec := len(buffer), byte(codecNone)
-	if mayCompress {
-		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(payload)))
-		if encoded := s2.Encode(buffer[start:cap(buffer)], payload); len(encoded) < len(payload)-len(payload)/8 {
-			payload, codec = encoded, codecS2
-		}
-	}
-	buffer = append(append(buffer, payload...), codec)
-	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], offset))
-}
-
-func verifyStoredBlock(stored []byte, offset uint64) error {
-	end := len(stored) - 4
-	if end < 1 || binary.LittleEndian.Uint32(stored[end:]) != computeChecksum(stored[:end], offset) {
-		return fmt.Errorf("block at offset %d, length %d: checksum mismatch: %w", offset, len(stored), ErrCorrupt)
-	}
-	return nil
-}
-
-// decodeStoredBlock returns the payload of a verified block in buffer's memory.
-func decodeStoredBlock(buffer, stored []byte) ([]byte, error) {
-	content, codec := stored[:len(stored)-trailerBytes], stored[len(stored)-trailerBytes]
-	if codec == codecNone {
-		return append(buffer[:0], content...), nil
-	}
-	if length, err := s2.DecodedLen(content); err != nil || codec != codecS2 || length > maxDecodedBytes {
-		return nil, fmt.Errorf("block with codec %d and decoded length %d: %w", codec, length, ErrCorrupt)
-	}
-	payload, err := s2.Decode(buffer, content)
-	return payload, markCorrupt(err)
 }
 
 func markCorrupt(err error) error {

@@ -11,7 +11,7 @@ import (
 
 func TestUnknownVersionIsNamed(t *testing.T) {
 	footer := append(binary.LittleEndian.AppendUint32(handle{}.appendEncoding(nil), formatVersion+1), magic...)
-	require.ErrorContains(t, validateFooter(footer), "format version is 2, expected 1")
+	require.ErrorContains(t, validateFooter(footer), "format version is 3, expected 1 to 2")
 }
 
 // FuzzBlockDecoders checks that a payload which passes validation is safe to use.

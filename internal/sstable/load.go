@@ -197,8 +197,8 @@ func validateFooter(footer []byte) error {
 	if len(footer) != footerBytes-trailerBytes || string(footer[handleBytes+4:]) != magic {
 		return fmt.Errorf("footer lacks the magic %q: %w", magic, ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint32(footer[handleBytes:]); version != formatVersion {
-		return fmt.Errorf("file format version is %d, expected %d", version, formatVersion)
+	if version := binary.LittleEndian.Uint32(footer[handleBytes:]); version == 0 || version > formatVersion {
+		return fmt.Errorf("file format version is %d, expected 1 to %d", version, formatVersion)
 	}
 	return nil
 }

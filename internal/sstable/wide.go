@@ -70,13 +70,13 @@ func (w *Writer) writeWideRow(delta *row.Delta) *row.Delta {
 		var parents []span
 		for children := range slices.Chunk(spans, directoryFanout) {
 			parent := children[0]
-			parent.block = w.writeBlock(appendDirectory(nil, nil, children), true)
+			parent.block = w.writeBlock(appendDirectory(nil, nil, children))
 			parent.isDirectory, parent.last = true, children[len(children)-1].last
 			parents = append(parents, parent)
 		}
 		spans = parents
 	}
-	root := w.writeBlock(appendDirectory(nil, delta.Tombstones, spans), true)
+	root := w.writeBlock(appendDirectory(nil, delta.Tombstones, spans))
 	return &row.Delta{
 		Row:   row.Row{Key: delta.Key, MinTimestamp: delta.MinTimestamp, Data: root.appendEncoding(nil)},
 		Flags: row.Indirect | delta.Flags&row.Complete,
@@ -96,7 +96,7 @@ func (w *Writer) writeFragments(source *row.Row) (spans []span) {
 			var part row.Delta
 			builder.Build(nil, &part)
 			w.payload = part.Append(w.payload[:0])
-			current.block = w.writeBlock(w.payload, true)
+			current.block = w.writeBlock(w.payload)
 			spans, size, cellCount, columnCount = append(spans, current), 0, 0, 0
 			builder.Reset()
 		}

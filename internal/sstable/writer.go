@@ -26,6 +26,7 @@ type Writer struct {
 	buffer  []byte
 	offset  uint64
 	payload []byte
+	encoder blockEncoder
 
 	block      blockBuilder
 	partition  []indexEntry
@@ -99,7 +100,7 @@ func (w *Writer) updateProperties(delta *row.Delta) {
 
 func (w *Writer) finishDataBlock() {
 	w.payload = w.block.finishBlock(w.payload[:0])
-	entry := indexEntry{lastKey: bytes.Clone(w.metadata.LastKey), block: w.writeBlock(w.payload, true)}
+	entry := indexEntry{lastKey: bytes.Clone(w.metadata.LastKey), block: w.writeEncodedBlock(w.payload, w.encoder.compressDataBlock)}
 	if w.partition = append(w.partition, entry); len(w.partition) == indexEntriesPerPartition {
 		w.finishPartition()
 	}
@@ -108,17 +109,25 @@ func (w *Writer) finishDataBlock() {
 func (w *Writer) finishPartition() {
 	w.payload = appendIndex(w.payload[:0], w.partition)
 	lastKey := w.partition[len(w.partition)-1].lastKey
-	w.partitions = append(w.partitions, indexEntry{lastKey: lastKey, block: w.writeBlock(w.payload, true)})
+	w.partitions = append(w.partitions, indexEntry{lastKey: lastKey, block: w.writeBlock(w.payload)})
 	w.partition = w.partition[:0]
 }
 
-func (w *Writer) writeBlock(payload []byte, mayCompress bool) handle {
+func (w *Writer) writeBlock(payload []byte) handle {
+	return w.writeEncodedBlock(payload, w.encoder.compressBlock)
+}
+
+// writeEncodedBlock stores payload as it is if compress is nil.
+func (w *Writer) writeEncodedBlock(payload []byte, compress func([]byte) ([]byte, byte)) handle {
 	if len(payload) > maxDecodedBytes {
 		w.err = cmp.Or(w.err, fmt.Errorf("write block of %d bytes: limit is %d", len(payload), maxDecodedBytes))
 		return handle{}
 	}
-	start := len(w.buffer)
-	w.buffer = appendStoredBlock(w.buffer, payload, w.offset, mayCompress && !w.isUncompressed)
+	start, codec := len(w.buffer), byte(0)
+	if compress != nil && !w.isUncompressed {
+		payload, codec = compress(payload)
+	}
+	w.buffer = appendStoredBlock(w.buffer, payload, codec, w.offset)
 	written := handle{offset: w.offset, length: uint32(len(w.buffer) - start)}
 	if w.offset = written.getEnd(); len(w.buffer) >= writeBufferBytes {
 		w.flushBuffer()
@@ -141,7 +150,7 @@ func (w *Writer) writeFilter() {
 		return
 	}
 	for partition := range slices.Chunk(filter, filterPartitionBytes) {
-		w.writeBlock(partition, false)
+		w.writeEncodedBlock(partition, nil)
 	}
 }
 
@@ -155,11 +164,11 @@ func (w *Writer) Finish() (Properties, error) {
 	}
 	w.writeFilter()
 	if len(w.sideBlock) > 0 {
-		w.metadata.sideBlock = w.writeBlock(w.sideBlock, true)
+		w.metadata.sideBlock = w.writeBlock(w.sideBlock)
 	}
 	w.metadata.suffixes = w.suffixes.finishSummary()
-	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, appendIndex(nil, w.partitions)), true)
-	w.writeBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), formatVersion), magic...), false)
+	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, appendIndex(nil, w.partitions)))
+	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), formatVersion), magic...), nil)
 	w.flushBuffer()
 	return w.metadata.Properties, w.err
 }
