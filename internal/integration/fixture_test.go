@@ -30,13 +30,13 @@ func TestMain(m *testing.M) { localclustertest.RunTests(m) }
 // fixture is a cluster with one table, split so that each writer has a region.
 type fixture struct {
 	*localcluster.Cluster
-	t       *testing.T
+	t       testing.TB
 	options localcluster.Options
 	client  *client.Client
 	table   *client.Table
 }
 
-func newFixture(t *testing.T, options localcluster.Options) *fixture {
+func newFixture(t testing.TB, options localcluster.Options) *fixture {
 	options.Directory, options.Executable = t.TempDir(), localclustertest.BuildExecutable(t)
 	f := &fixture{Cluster: localclustertest.StartCluster(t, options), t: t, options: options}
 	f.client = f.openClient()
