@@ -87,6 +87,15 @@ func (c *Cache) Get(key Key, priority Priority) []byte {
 	return block
 }
 
+// AdmitScanBlock reports whether a block that a scan has missed is worth a Put:
+// the cache has free memory, or a scan missed the same block recently. Every Put
+// into a full cache turns as many bytes into garbage.
+func (c *Cache) AdmitScanBlock(key Key) bool {
+	hash := key.computeHash()
+	shard := c.getShard(hash)
+	return shard.segmentCount.Load() < c.getSegmentLimit() || shard.recordScanMiss(hash)
+}
+
 // Put returns an immutable copy of block, and caches it unless it is larger than
 // MaxBlockBytes.
 func (c *Cache) Put(key Key, block []byte, priority Priority) []byte {

@@ -113,3 +113,20 @@ func TestConcurrentEvictionNeverReturnsWrongBlock(t *testing.T) {
 		require.NotZero(t, blocks.GetCounters().EvictedBytes)
 	}
 }
+
+func TestFullCacheAdmitsScanBlockAtItsSecondMiss(t *testing.T) {
+	const blockCount = 200
+	blocks := cache.New(capacityBytes)
+	countAdmitted := func(start int) (admittedCount int) {
+		for number := start; number < start+blockCount; number++ {
+			if blocks.AdmitScanBlock(newKey(number)) {
+				admittedCount++
+			}
+		}
+		return admittedCount
+	}
+	require.Equal(t, blockCount, countAdmitted(0))
+	readBlocks(blocks, 0, 2*blockCapacity, cache.High)
+	require.Zero(t, countAdmitted(2*blockCapacity))
+	require.Greater(t, countAdmitted(2*blockCapacity), blockCount*8/10)
+}

@@ -21,6 +21,9 @@ const (
 	bytesPerSlot   = 1 << 10
 	slotsPerBucket = 8
 
+	// A shard remembers one missed block of a scan per bytesPerScanMiss of capacity.
+	bytesPerScanMiss = 8 << 10
+
 	// scanShare is the inverse of the part of a full shard that scans may claim.
 	scanShare = 10
 	// maxReinsertionCount bounds the segments whose referenced blocks one call moves,
@@ -58,6 +61,8 @@ type segment struct {
 type shard struct {
 	buckets  []bucket
 	segments []atomic.Pointer[segment]
+	// scanMisses is a direct-mapped table of hash tags.
+	scanMisses []atomic.Uint32
 	// The padding keeps the writers' fields off the cache line that Get reads.
 	_ [64]byte
 
@@ -75,6 +80,7 @@ type shard struct {
 
 func (s *shard) initializeSlots(capacityBytes int64) {
 	s.buckets = make([]bucket, max(capacityBytes/bytesPerSlot/slotsPerBucket, 64))
+	s.scanMisses = make([]atomic.Uint32, max(capacityBytes/bytesPerScanMiss, 64))
 	// Each queue's newest segment, and those of one eviction, may exceed the limit.
 	indexCount := min(capacityBytes/segmentBytes+8, indexMask+1)
 	s.segments = make([]atomic.Pointer[segment], indexCount)
@@ -82,6 +88,12 @@ func (s *shard) initializeSlots(capacityBytes int64) {
 
 func (s *shard) getBucket(hash uint64) *bucket {
 	return &s.buckets[hash>>32*uint64(len(s.buckets))>>32]
+}
+
+// recordScanMiss reports whether the table still held an earlier miss of hash.
+func (s *shard) recordScanMiss(hash uint64) bool {
+	tag := uint32(getTag(hash))
+	return s.scanMisses[hash>>32*uint64(len(s.scanMisses))>>32].Swap(tag) == tag
 }
 
 func getTag(hash uint64) uint64 { return hash&0xffff | 1 }

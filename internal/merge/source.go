@@ -44,7 +44,8 @@ type Request struct {
 }
 
 // Source is a sorted set of row deltas and range tombstones. The bytes that a
-// source returns never change afterwards, even when its iterator moves.
+// source returns never change afterwards, even when its iterator moves. Only the
+// bytes from an iterator with AccessScan may be reused, after its Close.
 type Source interface {
 	// Get appends the deltas of request.Key, newest first and none Indirect. If
 	// one of the source's range tombstones covers the key, the last is Complete.

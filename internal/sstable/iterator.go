@@ -15,6 +15,8 @@ const (
 	// scan seeks again for each page.
 	scanReadAheadCount = 8
 	readAheadGrowth    = 4
+	// maxBorrowedCount exceeds the blocks of a page, unless it skips many large rows.
+	maxBorrowedCount = 256
 )
 
 // iterator walks top index, partition and block in one direction.
@@ -38,6 +40,8 @@ type iterator struct {
 	locations      []handle
 	readAheadCount int
 	scratch        []byte
+	// borrowed holds, until Close, the payloads that the cache did not admit.
+	borrowed []*[]byte
 	// projectedData is the Data of the last projected row.
 	projectedData []byte
 	// touchedSum keeps the compiler from removing touchCacheLines.
@@ -45,6 +49,8 @@ type iterator struct {
 }
 
 var iteratorPool = sync.Pool{New: func() any { return new(iterator) }}
+
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewIterator implements merge.Source.
 func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
@@ -57,7 +63,11 @@ func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
 }
 
 func (i *iterator) Close() {
-	i.reader, i.request, i.file = nil, nil, nil
+	for _, payload := range i.borrowed {
+		payloadPool.Put(payload)
+	}
+	clear(i.borrowed)
+	i.reader, i.request, i.file, i.borrowed = nil, nil, nil, i.borrowed[:0]
 	iteratorPool.Put(i)
 }
 
@@ -172,12 +182,25 @@ func (i *iterator) loadBlock() error {
 			}
 		}
 		stored := i.window[location.offset-i.locations[0].offset:][:location.length]
-		if payload, err = i.reader.decodeBlock(&i.scratch, stored, location, i.request.Access, validateBlock); err != nil {
+		if payload, err = i.decodeMissedBlock(stored, location); err != nil {
 			return err
 		}
 	}
 	i.block.resetPayload(payload)
 	return nil
+}
+
+// decodeMissedBlock returns a payload that is valid at least until Close.
+func (i *iterator) decodeMissedBlock(stored []byte, location handle) ([]byte, error) {
+	reader, access := i.reader, i.request.Access
+	if access != merge.AccessScan || reader.cache.AdmitScanBlock(reader.getCacheKey(location)) {
+		return reader.decodeBlock(&i.scratch, stored, location, access, validateBlock)
+	}
+	buffer := payloadPool.Get().(*[]byte)
+	if len(i.borrowed) < maxBorrowedCount {
+		i.borrowed = append(i.borrowed, buffer)
+	}
+	return reader.decodePayload(buffer, stored, location, validateBlock)
 }
 
 // readAhead fills the window with the current block and some that follow it.

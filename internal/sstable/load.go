@@ -90,19 +90,25 @@ func (r *Reader) readStoredBlocks(buffer []byte, locations ...handle) ([]byte, e
 // unless access is AccessBulk.
 func (r *Reader) decodeBlock(scratch *[]byte, stored []byte, location handle, access merge.Access, validate func([]byte) error) ([]byte, error) {
 	if access == merge.AccessBulk {
-		scratch = new([]byte)
+		return r.decodePayload(new([]byte), stored, location, validate)
 	}
-	payload, err := decodeStoredBlock(*scratch, stored)
-	if *scratch = payload; err == nil && validate != nil {
+	payload, err := r.decodePayload(scratch, stored, location, validate)
+	if err != nil {
+		return nil, err
+	}
+	return r.cache.Put(r.getCacheKey(location), payload, getPriority(access)), nil
+}
+
+// decodePayload returns the payload of a verified block in the memory of buffer.
+func (r *Reader) decodePayload(buffer *[]byte, stored []byte, location handle, validate func([]byte) error) ([]byte, error) {
+	payload, err := decodeStoredBlock(*buffer, stored)
+	if *buffer = payload; err == nil && validate != nil {
 		err = validate(payload)
 	}
 	if err != nil {
 		return nil, r.wrapError(fmt.Errorf("offset %d: %w", location.offset, err))
 	}
-	if access == merge.AccessBulk {
-		return payload, nil
-	}
-	return r.cache.Put(r.getCacheKey(location), payload, getPriority(access)), nil
+	return payload, nil
 }
 
 // pinnedBlock is nil, or a payload that its Reader holds until it is closed.
