@@ -6,6 +6,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/pb"
 )
 
+// SmallRegionFileCount flushes of a few rows start a compaction.
+const SmallRegionFileCount = smallRegionFileCount
+
 // CompactNewerFiles compacts up to count files, leaving out the oldest
 // skippedCount and any that precede a schema change. Tiering would not choose
 // such an interval among files as small as a test's.

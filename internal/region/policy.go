@@ -18,6 +18,11 @@ const (
 	tierGrowthFactor = 3
 	// minTierFileBytes is the size that smaller files count as.
 	minTierFileBytes = 64 << 10
+	// A region below smallRegionBytes has no tier until it has smallRegionFileCount
+	// files. Its compaction costs mostly a commit and three file copies, and every
+	// failover or move adds a file. The count is below backlogFileCount.
+	smallRegionBytes     = 128 << 10
+	smallRegionFileCount = 10
 	// A region is compacted fully when tombstones hide 1/hiddenShare of it, and
 	// a file is rewritten when 1/expiredShare of it has expired.
 	hiddenShare  = 4
@@ -83,6 +88,9 @@ func selectPrecedingFiles(manifest *pb.Manifest) fileInterval {
 
 // selectTier returns the tier with the most files.
 func selectTier(files []*pb.FileReference) (best fileInterval) {
+	if len(files) < smallRegionFileCount && sumReferencedBytes(files) < smallRegionBytes {
+		return fileInterval{}
+	}
 	for start := range files {
 		var totalBytes, largestBytes uint64
 		for end := start + 1; end <= len(files); end++ {

@@ -43,3 +43,12 @@ func TestRegionWhoseReadsPayMostIsCompactedFirst(t *testing.T) {
 	require.Greater(t, planCompaction(newManifest(12), 0, 0).priority, planCompaction(newManifest(6), 0, 0).priority)
 	require.Greater(t, planCompaction(newManifest(6), 0, 1e8).priority, planCompaction(newManifest(12), 0, 0).priority)
 }
+
+func TestSmallRegionWaitsForMoreFiles(t *testing.T) {
+	planFiles := func(fileCount int, sizeBytes uint64) fileInterval {
+		return planCompaction(&pb.Manifest{Files: slices.Repeat([]*pb.FileReference{newReference(sizeBytes)}, fileCount)}, 0, 0).inputs
+	}
+	require.Equal(t, fileInterval{0, 4}, planFiles(4, 40<<10))
+	require.Zero(t, planFiles(9, 6<<10))
+	require.Equal(t, fileInterval{0, 10}, planFiles(10, 6<<10))
+}

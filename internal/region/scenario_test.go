@@ -170,8 +170,9 @@ func TestRecreatedFamilyIsEmpty(t *testing.T) {
 }
 
 func TestQuiesceAbortsCompactionAndStopsCommits(t *testing.T) {
+	const tierCount = region.SmallRegionFileCount
 	runWithDefaultRegion(t, func(h *harness) {
-		for index := range 4 {
+		for index := range tierCount {
 			h.putRows(index, index+1, "v")
 			h.flushRegion()
 		}
@@ -179,13 +180,13 @@ func TestQuiesceAbortsCompactionAndStopsCommits(t *testing.T) {
 		h.Engine.SetCompactionPaused(false)
 		synctest.Wait()
 		h.Files.SetFinishHook(nil)
-		h.putRows(4, 5, "v")
+		h.putRows(tierCount, tierCount+1, "v")
 		manifest, err := h.region.Quiesce(h.t.Context())
 		require.NoError(h.t, err)
 		h.advanceTime(time.Minute)
-		require.Len(h.t, manifest.Files, 5)
-		require.Equal(h.t, 5, h.getFileCount())
-		require.Len(h.t, listKeys(h.t, h.region), 5)
+		require.Len(h.t, manifest.Files, tierCount+1)
+		require.Equal(h.t, tierCount+1, h.getFileCount())
+		require.Len(h.t, listKeys(h.t, h.region), tierCount+1)
 		require.ErrorIs(h.t, h.submitMutation(row.RequestID{}, "r", setCell("q", "v")).err, region.ErrUnavailable)
 		require.ErrorIs(h.t, h.region.UpdateManifest(h.t.Context(), func(*pb.Manifest) {}), region.ErrUnavailable)
 		h.region.Resume()
