@@ -21,6 +21,9 @@ const (
 	stuckWriteDuration = 10 * time.Second
 	probeInterval      = 5 * time.Second
 	probeName          = "probe." + uploadExtension
+	// maxConcurrentReadCount fills the queue of an SSD. Each read blocks a thread,
+	// and the runtime ends a process that has 10,000.
+	maxConcurrentReadCount = 128
 )
 
 // disk performs the store's local I/O and tracks the health of the device.
@@ -29,6 +32,7 @@ type disk struct {
 	directory       string
 	bypassPageCache bool
 	handles         handleCache
+	readSlots       chan struct{}
 
 	readCount, readBytes, writtenBytes atomic.Uint64
 	reads                              readTracker
@@ -64,6 +68,7 @@ func (r *readTracker) checkProgress() {
 
 func newDisk(config Config) *disk {
 	d := &disk{fs: config.FS, directory: config.Directory, bypassPageCache: config.BypassPageCache, writeStarts: map[*time.Time]struct{}{}}
+	d.readSlots = make(chan struct{}, maxConcurrentReadCount)
 	d.handles.capacity = cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles)
 	d.handles.handles = map[fileID]*handle{}
 	d.handles.open = d.openCopy
@@ -93,6 +98,8 @@ func (d *disk) listNames() ([]string, error) {
 
 // readCopy fills buffer from the copy of id.
 func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
+	d.readSlots <- struct{}{}
+	defer func() { <-d.readSlots }()
 	defer d.reads.beginRead().Add(-1)
 	h, err := d.handles.acquireHandle(id)
 	if err != nil {

@@ -5,9 +5,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
@@ -191,4 +193,30 @@ func TestNewerDirectoryFormatIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = Open(Config{FS: disk, Directory: testDirectory})
 	require.ErrorContains(t, err, "1-1.v2 has format v2, expected v1")
+}
+
+func TestBlockedReadsAreBounded(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		file := c.addRegion(1, 2, 3).flushFile(10, nil)
+		reader := c.nodes[1].store.OpenFile(file)
+		defer reader.Close()
+		var startedCount atomic.Int64
+		unblocked := make(chan struct{})
+		c.nodes[1].disk.SetFault(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationRead {
+				startedCount.Add(1)
+				<-unblocked
+			}
+			return nil
+		})
+		var reads errgroup.Group
+		for range 3 * maxConcurrentReadCount {
+			reads.Go(func() error { return c.readRange(reader, file, 0, 10) })
+		}
+		synctest.Wait()
+		blockedCount := startedCount.Load()
+		close(unblocked)
+		require.NoError(t, reads.Wait())
+		require.EqualValues(t, maxConcurrentReadCount, blockedCount)
+	})
 }
