@@ -25,14 +25,24 @@ type requestQueue struct {
 	queuedBytes atomic.Int64
 }
 
+// reserveBytes reports false, and reserves nothing, if the queue is full.
+func (q *requestQueue) reserveBytes(byteCount int64) bool {
+	isReserved := q.queuedBytes.Add(byteCount) <= maxQueuedBytes
+	if !isReserved {
+		q.releaseBytes(byteCount)
+	}
+	return isReserved
+}
+
+func (q *requestQueue) releaseBytes(byteCount int64) { q.queuedBytes.Add(-byteCount) }
+
 // queuedHandler answers through responder, then or later.
 type queuedHandler func(from caller, payload []byte, responder rpc.Responder)
 
 // enqueueCall runs handler in its own goroutine, or refuses the call.
 func (s *Server) enqueueCall(call *rpc.Call, handler queuedHandler) {
 	cost := int64(len(call.Payload) + queuedRequestOverhead)
-	if s.queue.queuedBytes.Add(cost) > maxQueuedBytes {
-		s.queue.queuedBytes.Add(-cost)
+	if !s.queue.reserveBytes(cost) {
 		s.metrics.refusals.Inc()
 		call.ReplyError(errQueueFull)
 		return
@@ -40,7 +50,7 @@ func (s *Server) enqueueCall(call *rpc.Call, handler queuedHandler) {
 	from := caller{identity: call.GetIdentity(), ctx: call.GetConnectionContext(), holdDeadline: time.Now().Add(holdTimeout)}
 	payload, responder := slices.Clone(call.Payload), call.Detach()
 	s.queue.goroutines.Go(func() {
-		defer s.queue.queuedBytes.Add(-cost)
+		defer s.queue.releaseBytes(cost)
 		handler(from, payload, responder)
 	})
 }

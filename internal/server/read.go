@@ -116,28 +116,6 @@ func (r *reader) appendGet(reply, payload []byte) ([]byte, error) {
 	return r.page.GetBuffer(), nil
 }
 
-func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
-	var err error
-	if r.entries, err = wire.DecodeBatch(r.entries[:0], payload); err != nil {
-		return reply, err
-	}
-	if len(r.entries) > maxInlineRows && !r.from.mayBlock() {
-		return reply, region.ErrWouldBlock
-	}
-	for _, entry := range r.entries {
-		if len(reply) > wire.MaxBatchReplyBytes {
-			break // The client sends the unanswered entries again.
-		}
-		var mark int
-		reply, mark = wire.BeginOutcome(reply)
-		if reply, err = r.appendGet(reply, entry); errors.Is(err, region.ErrWouldBlock) {
-			return reply, err
-		}
-		reply = wire.EndOutcome(reply, mark, err)
-	}
-	return reply, nil
-}
-
 func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 	request := &r.scan
 	if err := request.Decode(payload); err != nil {

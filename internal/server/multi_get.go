@@ -1,0 +1,76 @@
+package server
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/region"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// maxConcurrentGetCount bounds the file reads that one multi-get has in flight.
+const maxConcurrentGetCount = 32
+
+// appendMultiGet reads cached rows in turn. From a row that would block, it reads
+// a window of rows concurrently. It may omit the last outcomes, and the client
+// sends those entries again.
+func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
+	var err error
+	if r.entries, err = wire.DecodeBatch(r.entries[:0], payload); err != nil {
+		return reply, err
+	}
+	from := r.from
+	if len(r.entries) > maxInlineRows && !from.mayBlock() {
+		return reply, region.ErrWouldBlock
+	}
+	r.from = caller{identity: from.identity}
+	for entries := r.entries; len(entries) > 0 && len(reply) <= wire.MaxBatchReplyBytes; {
+		if extended, isAnswered := r.appendGetOutcome(reply, entries[0]); isAnswered {
+			reply, entries = extended, entries[1:]
+			continue
+		}
+		if !from.mayBlock() {
+			return reply, region.ErrWouldBlock
+		}
+		reply, entries = r.server.appendConcurrentGets(reply, from, entries)
+	}
+	return reply, nil
+}
+
+// appendGetOutcome reports false if the get would block.
+func (r *reader) appendGetOutcome(reply, entry []byte) (extended []byte, isAnswered bool) {
+	reply, mark := wire.BeginOutcome(reply)
+	reply, err := r.appendGet(reply, entry)
+	if errors.Is(err, region.ErrWouldBlock) {
+		return nil, false
+	}
+	return wire.EndOutcome(reply, mark, err), true
+}
+
+// appendConcurrentGets reads the first entries, and appends their outcomes until
+// reply is full. Its goroutines count against the queue's limit.
+func (s *Server) appendConcurrentGets(reply []byte, from caller, entries [][]byte) (extended []byte, rest [][]byte) {
+	getCount := min(len(entries), maxConcurrentGetCount)
+	if cost := int64(getCount * queuedRequestOverhead); s.queue.reserveBytes(cost) {
+		defer s.queue.releaseBytes(cost)
+	} else {
+		getCount = 1
+	}
+	outcomes := make([][]byte, getCount)
+	var gets sync.WaitGroup
+	for index, entry := range entries[:getCount] {
+		gets.Go(func() {
+			r := readerPool.Get().(*reader)
+			defer readerPool.Put(r)
+			r.server, r.from = s, from
+			outcomes[index], _ = r.appendGetOutcome(nil, entry)
+		})
+	}
+	gets.Wait()
+	for _, outcome := range outcomes {
+		if len(reply) <= wire.MaxBatchReplyBytes {
+			reply = append(reply, outcome...)
+		}
+	}
+	return reply, entries[getCount:]
+}
