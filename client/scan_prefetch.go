@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/kobalt-grid/regiondb/internal/catalog"
 	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (c *scanCursor) fillPrefetchQueue(ctx context.Context) {
 		if len(p.queue) > 0 {
 			keys = p.queue[len(p.queue)-1].keys
 		}
-		keys, found := c.skipRegion(keys)
+		keys, found := c.table.skipRegion(keys, c.options.Reverse)
 		if !found {
 			return
 		}
@@ -61,20 +62,23 @@ func (c *scanCursor) fillPrefetchQueue(ctx context.Context) {
 }
 
 // skipRegion returns keys without the cached region in which their scan begins.
-func (c *scanCursor) skipRegion(keys Range) (rest Range, found bool) {
-	table, found := c.table.client.router.cache.Load().tables[c.table.name]
-	if !found {
-		return keys, false
-	}
-	position := wire.NewRangeTarget(keys, c.options.Reverse)
-	region, found := table.locations.Find(position.Key, position.Before)
+func (t *Table) skipRegion(keys Range, reverse bool) (rest Range, found bool) {
+	region, found := t.findCachedRegion(wire.NewRangeTarget(keys, reverse))
 	boundary := region.End
-	if c.options.Reverse {
+	if reverse {
 		boundary, keys.End = region.Start, region.Start
 	} else {
 		keys.Start = boundary
 	}
 	return keys, found && len(boundary) > 0 && !keys.IsEmpty()
+}
+
+func (t *Table) findCachedRegion(position wire.Target) (region catalog.Entry[catalog.Location], found bool) {
+	table, found := t.client.router.cache.Load().tables[t.name]
+	if !found {
+		return region, false
+	}
+	return table.locations.Find(position.Key, position.Before)
 }
 
 // takePrefetch removes the requests that the scan has reached, and returns the

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -100,31 +99,4 @@ func (t *Table) Increment(ctx context.Context, key []byte, family, qualifier str
 		return 0, t.wrapError("increment row", key, fmt.Errorf("%w: the reply holds no 64-bit integer", ErrOutcomeUnknown))
 	}
 	return int64(binary.BigEndian.Uint64(result.Cells[0].Value)), nil
-}
-
-// DeleteRange deletes the rows in keys, one region after another. The zero Range
-// deletes every row. An error after the first region matches [ErrOutcomeUnknown].
-func (t *Table) DeleteRange(ctx context.Context, keys Range) error {
-	if err := keys.Validate(); err != nil {
-		return t.wrapError("delete rows from", keys.Start, err)
-	}
-	// progress.mayHaveApplied is set once a part of the range is deleted.
-	for progress := (writeState{}); !keys.IsEmpty(); progress.mayHaveApplied = true {
-		var write writeState
-		deletedEnd, _, err := t.sendRouted(ctx, wire.MethodDeleteRange, wire.Target{Key: keys.Start}, &write, nil,
-			func(payload []byte, target wire.Target) []byte {
-				request := wire.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: keys}
-				return request.Append(payload)
-			})
-		switch {
-		case err != nil:
-			return t.wrapError("delete rows from", keys.Start, progress.markOutcome(err))
-		case len(deletedEnd) == 0:
-			return nil
-		case bytes.Compare(deletedEnd, keys.Start) <= 0:
-			return t.wrapError("delete rows from", keys.Start, fmt.Errorf("%w: the reply ends at %.64q", ErrOutcomeUnknown, deletedEnd))
-		}
-		keys.Start = deletedEnd
-	}
-	return nil
 }
