@@ -20,6 +20,8 @@ type batchEntry struct {
 	key   []byte
 	write *writeState // nil for a read
 	route route       // of the last attempt
+	// isRepeat is set if the last attempt's frame had an earlier write of key.
+	isRepeat bool
 
 	isDone bool
 	reply  []byte
@@ -29,6 +31,7 @@ type batchEntry struct {
 // batchFrame is one request to one server.
 type batchFrame struct {
 	call    *call
+	method  rpc.Method
 	entries []*batchEntry
 }
 
@@ -39,6 +42,8 @@ type batch struct {
 	method  rpc.Method
 	entries []batchEntry
 	encode  func(payload []byte, index int, target wire.Target) []byte
+	// refusesSequences is set once a server lacks wire.MethodMutateSequence.
+	refusesSequences bool
 
 	// retryRoute and retry belong to the round's entry that is due first.
 	retryRoute *route
@@ -78,19 +83,21 @@ func (e *batchEntry) finishEntry(reply []byte, err error) {
 	}
 }
 
-// buildFrames encodes the next attempts of the entries from index first. A write
-// is held back until the earlier writes of its row are done, to keep their order.
+// buildFrames encodes the next attempts of the entries from index first. To keep
+// their order, the unfinished writes of a row are sent in one frame without a gap.
 func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 	frames := map[*rpc.Client]*batchFrame{}
-	writtenKeys := map[string]bool{}
+	// rowFrames has the frame of each row's latest write, or nil if that is held back.
+	rowFrames := map[string]*batchFrame{}
 	var id RequestID
 	for index := first; index < min(first+batchWindowSize, len(b.entries)); index++ {
 		entry := &b.entries[index]
-		if entry.isDone || writtenKeys[string(entry.key)] {
+		if entry.isDone {
 			continue
 		}
-		if entry.write != nil {
-			writtenKeys[string(entry.key)] = true
+		rowFrame, isRepeat := rowFrames[string(entry.key)]
+		if isRepeat && (rowFrame == nil || b.refusesSequences) {
+			continue
 		}
 		var err error
 		if entry.route, err = b.findRoute(wire.Target{Key: entry.key}); err != nil {
@@ -101,13 +108,22 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			continue
 		}
 		frame := frames[entry.route.server.connection]
-		if frame == nil {
-			frame = &batchFrame{call: b.table.client.acquireCall()}
+		if frame == nil && !isRepeat {
+			frame = &batchFrame{call: b.table.client.acquireCall(), method: b.method}
 			frame.call.request = frame.call.request[:0]
 			frames[entry.route.server.connection] = frame
 		}
-		if len(frame.entries) == wire.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
+		if isRepeat && frame != rowFrame || len(frame.entries) == wire.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
+			frame = nil
+		}
+		if entry.write != nil {
+			rowFrames[string(entry.key)] = frame
+		}
+		if frame == nil {
 			continue
+		}
+		if entry.isRepeat = isRepeat; isRepeat {
+			frame.method = wire.MethodMutateSequence
 		}
 		if entry.write != nil && entry.write.id.IsZero() {
 			if id.IsZero() {
@@ -127,7 +143,7 @@ func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
 	b.retryRoute = nil
 	if shouldSend {
 		for connection, frame := range frames {
-			frame.call.sendRequest(connection, b.method)
+			frame.call.sendRequest(connection, frame.method)
 		}
 		for _, frame := range frames {
 			b.receiveFrame(frame)
@@ -141,15 +157,24 @@ func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
 func (b *batch) receiveFrame(frame *batchFrame) {
 	var outcomes [][]byte
 	frameErr := b.awaitReply(frame.call, &frame.entries[0].route)
+	if frame.method == wire.MethodMutateSequence && rpc.GetCode(frameErr) == rpc.CodeInvalid {
+		b.refusesSequences = true
+		return
+	}
 	if frameErr == nil {
 		outcomes, frameErr = decodeOutcomes(frame)
 	}
 	for index, entry := range frame.entries {
 		var reply []byte
 		err := frameErr
-		if err == nil && index >= len(outcomes) {
+		switch {
+		case err != nil:
+		case index >= len(outcomes):
 			return // The reply reached its size limit.
-		} else if err == nil {
+		case entry.isRepeat && wire.IsSkippedOutcome(outcomes[index]):
+			entry.write.discardUnusedID()
+			continue
+		default:
 			reply, err = wire.DecodeOutcome(outcomes[index])
 		}
 		if err == nil {

@@ -86,6 +86,13 @@ func (w *writeState) getID(ids *requestIDSource) RequestID {
 	return w.id
 }
 
+// discardUnusedID lets the next attempt have a current id, if that is safe.
+func (w *writeState) discardUnusedID() {
+	if !w.mayHaveApplied && !w.isCallerID {
+		w.id = RequestID{}
+	}
+}
+
 // recordFailure notes a failed attempt and reports whether another one is safe.
 // An id that the region finds too old is replaced only if no attempt with it
 // can have applied.

@@ -132,6 +132,7 @@ func TestDeadlineIsOutcomeUnknownOnlyAfterSending(t *testing.T) {
 	})
 }
 
+// The fake servers lack wire.MethodMutateSequence, as those of the first release do.
 func TestBatchKeepsRowOrderAndReportsEachRowThroughFailover(t *testing.T) {
 	runWithCluster(t, formatKeys(40, 50), func(t *testing.T, cluster *fakeCluster, table *Table) {
 		keys := formatKeys(2000, 1)
@@ -192,6 +193,31 @@ func TestDeleteRangeRetryAfterMergeNeitherSkipsNorRepeats(t *testing.T) {
 		require.NoError(t, table.DeleteRange(t.Context(), Range{Start: []byte("b"), End: []byte("f")}))
 		require.Equal(t, []string{"a", "b2", "f"}, scanKeys(t, table, Range{}, ScanOptions{}, nil))
 		require.NoError(t, table.DeleteRange(t.Context(), Range{}))
+		require.Empty(t, scanKeys(t, table, Range{}, ScanOptions{}, nil))
+	})
+}
+
+func TestDeleteRangeVisitsRegionsConcurrently(t *testing.T) {
+	const regionCount = 500
+	runWithCluster(t, formatKeys(regionCount-1, 2), func(t *testing.T, cluster *fakeCluster, table *Table) {
+		keys := formatKeys(2*regionCount-1, 1)
+		cluster.putRows(keys...)
+		start := time.Now()
+		require.NoError(t, table.DeleteRange(t.Context(), Range{Start: []byte(keys[2]), End: []byte(keys[len(keys)-1])}))
+		require.Less(t, time.Since(start), 10*time.Millisecond, "virtual time; a round trip takes at least 0.2 ms")
+		require.Equal(t, regionCount-1, cluster.getRequestCount(wire.MethodDeleteRange))
+		require.Equal(t, []string{keys[0], keys[1], keys[len(keys)-1]}, scanKeys(t, table, Range{}, ScanOptions{}, nil))
+	})
+}
+
+func TestDeleteRangeDoesNotDivideRegionAtStaleBoundary(t *testing.T) {
+	runWithCluster(t, []string{"b", "c", "d", "e", "f"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		cluster.putRows("a", "b", "c", "d", "e", "f")
+		requireValue(t, table, "a", "a")
+		// Server 2 owned both "b" and "f", so it redirects neither.
+		cluster.assignRange("b", "", 2, pb.RouteCause_ROUTE_CAUSE_MERGE)
+		require.NoError(t, table.DeleteRange(t.Context(), Range{}))
+		require.Equal(t, 2, cluster.getRequestCount(wire.MethodDeleteRange))
 		require.Empty(t, scanKeys(t, table, Range{}, ScanOptions{}, nil))
 	})
 }

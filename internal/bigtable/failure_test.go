@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
 func TestCallsWaitForFailover(t *testing.T) {
@@ -43,9 +45,11 @@ func TestUnknownOutcomePrecedesDeadline(t *testing.T) {
 
 		ctx, cancel = context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		entryCodes, err := f.mutateRows(ctx, fmt.Sprintf(`entries { row_key: "k2" mutations %s } entries { row_key: "k2" mutations %[1]s }`, formatSetCell("2")))
+		deletes := strings.Repeat(`entries { row_key: "k2" mutations { delete_from_row {} } }`, wire.MaxBatchSize-1)
+		entryCodes, err := f.mutateRows(ctx, deletes+strings.Repeat(fmt.Sprintf(`entries { row_key: "k2" mutations %s }`, formatSetCell("2")), 2))
 		require.NoError(t, err)
-		require.Equal(t, []int32{int32(codes.Unknown), int32(codes.Unavailable)}, entryCodes, "the second entry was never sent")
+		require.Equal(t, append(slices.Repeat([]int32{int32(codes.Unknown)}, wire.MaxBatchSize), int32(codes.Unavailable)), entryCodes,
+			"the entry after the first full frame was never sent")
 
 		f.Fabric.Heal()
 		require.Equal(t, []string{"1", "2"}, f.readValues(t, ""))

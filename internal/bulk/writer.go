@@ -144,7 +144,7 @@ type batchSender struct {
 }
 
 // buildBatch sets mutations from the first records, and returns the others.
-// Records of one key share a mutation, which saves a round trip for each.
+// Records of one key share a mutation, which saves a log record for each.
 func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpan, error) {
 	if s.mutations = s.mutations[:0]; s.hasLargeMutation {
 		s.mutations, s.hasLargeMutation = nil, false

@@ -39,16 +39,19 @@ type writeScratch struct {
 // Mutate applies mutation to one row. It never blocks, and reads its arguments
 // only during the call. Writes to a region apply in call order. done runs once,
 // with no lock held, inside the call or later; it must not block.
-func (r *Region) Mutate(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) {
+//
+// isLogged reports that the mutation is in the log, so that no later write to r
+// survives without it. Otherwise it was refused, or is deferred and may still be.
+func (r *Region) Mutate(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) (isLogged bool) {
 	err := r.checkKey(key)
 	if err == nil {
 		err = mutation.Validate()
 	}
 	if err != nil {
 		done(row.Result{}, err)
-		return
+		return false
 	}
-	r.submitWrite(&write{id: id, key: key, mutation: mutation, done: done})
+	return r.submitWrite(&write{id: id, key: key, mutation: mutation, done: done})
 }
 
 // DeleteRange deletes the part of keys in the region, which must contain
@@ -71,7 +74,7 @@ func (r *Region) DeleteRange(id row.RequestID, keys row.Range, done func(endKey 
 	}})
 }
 
-func (r *Region) submitWrite(submitted *write) {
+func (r *Region) submitWrite(submitted *write) (isLogged bool) {
 	scratch := r.engine.writeScratches.Get().(*writeScratch)
 	defer r.engine.writeScratches.Put(scratch)
 	submitted.delta = scratch.prebuildDelta(submitted)
@@ -80,10 +83,11 @@ func (r *Region) submitWrite(submitted *write) {
 	if len(r.deferred) == 0 {
 		reply, err = r.executeWrite(submitted, scratch)
 	}
-	if err != nil && errors.Is(err, ErrWouldBlock) {
+	if isLogged = err == nil; !isLogged && errors.Is(err, ErrWouldBlock) {
 		err = r.deferWrite(submitted)
 	}
 	r.finishWriteAndUnlock(submitted, reply, err)
+	return isLogged
 }
 
 // prebuildDelta encodes the most common mutations before the mutex is taken. The

@@ -75,6 +75,7 @@ func TestEveryDamagedRequestGetsAReply(t *testing.T) {
 		for method, payload := range [][]byte{
 			wire.MethodGet: get, wire.MethodExplainGet: get, wire.MethodMultiGet: encodeBatch(get, 2), wire.MethodScan: encodeScan(target, 10),
 			wire.MethodMutate: put, wire.MethodMutateBatch: encodeBatch(put, 2), wire.MethodDeleteRange: encodeDeleteRange(target, row.Range{}),
+			wire.MethodMutateSequence: encodeBatch(put, 2),
 		} {
 			for index := range 8 * len(payload) {
 				damaged := slices.Clone(payload)

@@ -120,48 +120,6 @@ func checkResultFits(replyLength int, result []byte) error {
 	return nil
 }
 
-func (s *Server) handleMutateBatch(call *rpc.Call) { s.enqueueCall(call, s.serveMutateBatch) }
-
-// serveMutateBatch submits every entry before it waits, so that they share syncs.
-func (s *Server) serveMutateBatch(from caller, payload []byte, responder rpc.Responder) {
-	entries, err := wire.DecodeBatch(nil, payload)
-	if err != nil {
-		responder.ReplyError(err)
-		return
-	}
-	type outcome struct {
-		result []byte
-		err    error
-	}
-	outcomes := make([]outcome, len(entries))
-	var pending sync.WaitGroup
-	var request wire.MutateRequest
-	for index, entry := range entries {
-		outcome := &outcomes[index]
-		owned, err := s.admitMutation(&from, &request, entry)
-		if err != nil {
-			outcome.err = err
-			continue
-		}
-		pending.Add(1)
-		owned.Mutate(request.ID, request.Target.Key, &request.Mutation, func(result row.Result, err error) {
-			outcome.result, outcome.err = result.Append(nil), owned.checkWriteOutcome(err)
-			pending.Done()
-		})
-	}
-	pending.Wait()
-	var reply []byte
-	for _, outcome := range outcomes {
-		var mark int
-		reply, mark = wire.BeginOutcome(reply)
-		if outcome.err = cmp.Or(outcome.err, checkResultFits(len(reply), outcome.result)); outcome.err == nil {
-			reply = append(reply, outcome.result...)
-		}
-		reply = wire.EndOutcome(reply, mark, outcome.err)
-	}
-	responder.Reply(reply)
-}
-
 func (s *Server) handleDeleteRange(call *rpc.Call) { s.enqueueCall(call, s.serveDeleteRange) }
 
 func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Responder) {

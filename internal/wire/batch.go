@@ -67,6 +67,13 @@ func EndOutcome(reply []byte, mark int, err error) []byte {
 	return EndEntry(reply, mark)
 }
 
+// AppendSkippedOutcome appends the outcome of an entry of MethodMutateSequence
+// that was not attempted, because an earlier one for its key may not have applied.
+func AppendSkippedOutcome(reply []byte) []byte { return EndEntry(BeginEntry(reply)) }
+
+// IsSkippedOutcome reports whether outcome is from AppendSkippedOutcome.
+func IsSkippedOutcome(outcome []byte) bool { return len(outcome) == 0 }
+
 // DecodeOutcome returns the reply or the error in an entry of a batch reply.
 func DecodeOutcome(outcome []byte) ([]byte, error) {
 	decoder := row.NewDecoder(outcome)

@@ -20,6 +20,8 @@ const (
 	MethodExplainGet  rpc.Method = 7 // GetRequest; an explanation and a page
 	MethodEcho        rpc.Method = 8 // see HandleEcho
 	MethodProbe       rpc.Method = 9 // empty; empty, or CodeUnavailable if the catalog may be stale
+	// MethodMutateSequence is MethodMutateBatch with several entries for one key.
+	MethodMutateSequence rpc.Method = 10
 )
 
 // The methods with protobuf payloads.

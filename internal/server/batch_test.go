@@ -1,0 +1,114 @@
+package server_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/server"
+	"github.com/kobalt-grid/regiondb/internal/wire"
+)
+
+// requireOrderedAppends appends to an absent row, or one with an empty value, in
+// one batch. Each append follows a put of fillerBytes to another row.
+func (f *fixture) requireOrderedAppends(key string, appendCount, fillerBytes int) {
+	var mutations []*client.Mutation
+	var expected []byte
+	filler := strings.Repeat("x", fillerBytes)
+	for index := range appendCount {
+		suffix := fmt.Appendf(nil, "%d;", index)
+		expected = append(expected, suffix...)
+		mutations = append(mutations, newPut(fmt.Sprint("filler", index), filler), client.NewMutation([]byte(key)).Append(family, qualifier, suffix))
+	}
+	_, err := f.table.MutateBatch(f.t.Context(), mutations)
+	require.NoError(f.t, err)
+	require.Equal(f.t, string(expected), f.getValue(key))
+}
+
+func TestRepeatedRowSharesLogSyncs(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		// The first append is deferred, because it reads a file.
+		f.mutateRow(newPut("a", ""))
+		require.NoError(t, f.table.Flush(t.Context()))
+		f.Fabric.SetDelay(time.Millisecond, time.Millisecond)
+		start := time.Now()
+		f.requireOrderedAppends("a", 1000, 0)
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+	})
+}
+
+func TestRepeatedRowKeepsOrderWhenWritesAreRefused(t *testing.T) {
+	options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 2 << 20 }}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		f.requireOrderedAppends("a", 500, 8<<10)
+		require.NotZero(t, f.client.GetCounters().RetryCount)
+	})
+}
+
+func TestRepeatedRowKeepsOrderThroughSplitAndFailover(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.Fabric.SetDelay(time.Millisecond, 2*time.Millisecond)
+		var faults sync.WaitGroup
+		faults.Go(func() {
+			assert.NoError(t, f.table.SplitRegion(t.Context(), []byte("b")))
+			f.KillServer(f.findOwner("a"))
+		})
+		for index := range 30 {
+			f.requireOrderedAppends(fmt.Sprint("a", index), 200, 0)
+		}
+		faults.Wait()
+		require.NotZero(t, f.client.GetCounters().RetryCount)
+	})
+}
+
+func TestSequenceSkipsOnlyTheRowOfARefusedEntry(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		encodeEntry := func(key, familyName, value string) []byte {
+			return encodeBatch(encodePut(f.newTarget(key), familyName, []byte(value)), 1)
+		}
+		reply, err := f.connectToServer(f.findOwner("a")).Call(t.Context(), wire.MethodMutateSequence, slices.Concat(
+			encodeEntry("a", family, "1"), encodeEntry("a", "missing", "2"), encodeEntry("a", family, "3"), encodeEntry("a", family, "4"),
+			encodeEntry("b", family, "5"), encodeEntry("b", family, "6")))
+		require.NoError(t, err)
+		outcomes, err := wire.DecodeBatch(nil, reply)
+		require.NoError(t, err)
+		_, err = wire.DecodeOutcome(outcomes[1])
+		require.Equal(t, rpc.CodeNotFound, rpc.GetCode(err))
+		require.True(t, wire.IsSkippedOutcome(outcomes[2]) && wire.IsSkippedOutcome(outcomes[3]))
+		require.Equal(t, []string{"a=1", "b=6"}, f.scanTable())
+
+		results, _ := f.table.MutateBatch(t.Context(), []*client.Mutation{newPut("a", "7").Set("missing", qualifier, nil), newPut("a", "8")})
+		require.ErrorIs(t, results[0].Err, client.ErrNotFound)
+		require.NoError(t, results[1].Err)
+		require.Equal(t, "8", f.getValue("a"))
+	})
+}
+
+func TestUncachedMultiGetKeepsOrderAcrossReplyLimit(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		const rowCount, copyCount = 3 * wire.MaxBatchReplyBytes / (100 << 10), 100 << 10 / len("row000")
+		var keys [][]byte
+		for index := range rowCount {
+			key := fmt.Sprintf("row%03d", rowCount-index)
+			f.mutateRow(newPut(key, strings.Repeat(key, copyCount)))
+			keys = append(keys, []byte(key), []byte(key+"absent"))
+		}
+		require.NoError(t, f.table.Flush(t.Context()))
+		rows, err := f.table.MultiGet(t.Context(), keys, nil)
+		require.NoError(t, err)
+		for index := 0; index < len(keys); index += 2 {
+			require.Equal(t, copyCount, bytes.Count(rows[index].GetValue(family, qualifier), keys[index]))
+			require.False(t, rows[index+1].Exists())
+		}
+	})
+}
