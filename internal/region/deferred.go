@@ -54,7 +54,9 @@ func (r *Region) executeDeferredWrites() {
 		r.deferred[0] = nil
 		r.deferred, r.deferredBytes = r.deferred[1:], r.deferredBytes-next.sizeBytes
 		isLast = len(r.deferred) == 0
-		r.finishWriteAndUnlock(next, reply, err)
+		r.recordOutcome(next, reply, err)
+		r.mutex.Unlock()
+		next.sendImmediateReply()
 	}
 }
 

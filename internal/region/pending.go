@@ -61,16 +61,14 @@ func (q *pendingQueue) shrinkRing() {
 	}
 }
 
-// replyInOrderAndUnlock delivers reply once its own record and every earlier
-// one is durable. The caller holds the mutex.
-func (r *Region) replyInOrderAndUnlock(reply pendingReply) {
+// queueReply has reply delivered once its own record and every earlier one is
+// durable. It reports false if they are already. The caller holds the mutex.
+func (r *Region) queueReply(reply pendingReply) bool {
 	if reply.recordTimestamp == 0 && r.pending.isEmpty() {
-		r.mutex.Unlock()
-		reply.sendReply(nil)
-		return
+		return false
 	}
 	r.pending.pushReply(reply)
-	r.mutex.Unlock()
+	return true
 }
 
 // completeRecord is the log's callback for the oldest pending record.
@@ -101,11 +99,12 @@ func (r *Region) completeRecord(err error) {
 func (r *Region) waitUntilDurable(ctx context.Context) error {
 	outcome := make(chan error, 1)
 	r.mutex.Lock()
-	if err := r.closeCause; err != nil {
-		r.mutex.Unlock()
+	err := r.closeCause
+	isQueued := err == nil && r.queueReply(pendingReply{done: func(_ row.Result, err error) { outcome <- err }})
+	r.mutex.Unlock()
+	if !isQueued {
 		return err
 	}
-	r.replyInOrderAndUnlock(pendingReply{done: func(_ row.Result, err error) { outcome <- err }})
 	select {
 	case err := <-outcome:
 		return err

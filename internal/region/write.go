@@ -24,7 +24,13 @@ type write struct {
 	resolution *resolution
 	// delta is nil, or the effect of mutation; see prebuildDelta.
 	delta     *row.Delta
+	scratch   *writeScratch
 	sizeBytes int
+
+	// The outcome; see recordOutcome.
+	refusal  error
+	reply    pendingReply
+	isQueued bool
 }
 
 // writeScratch is the reusable state of one write.
@@ -39,19 +45,43 @@ type writeScratch struct {
 // Mutate applies mutation to one row. It never blocks, and reads its arguments
 // only during the call. Writes to a region apply in call order. done runs once,
 // with no lock held, inside the call or later; it must not block.
-//
-// isLogged reports that the mutation is in the log, so that no later write to r
-// survives without it. Otherwise it was refused, or is deferred and may still be.
-func (r *Region) Mutate(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) (isLogged bool) {
+func (r *Region) Mutate(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) {
+	r.submitWrites([]write{r.newRowWrite(id, key, mutation, done)})
+}
+
+// MaxGroupSize bounds the time for which MutateGroup holds the region's mutex.
+const MaxGroupSize = 32
+
+// RowWrite holds the arguments of Mutate.
+type RowWrite struct {
+	ID       row.RequestID
+	Key      []byte
+	Mutation *row.Mutation
+	Done     func(row.Result, error)
+	// MutateGroup sets IsLogged if the mutation is in the log, so that no later write
+	// to the region survives without it. Otherwise it was refused, or may still be.
+	IsLogged bool
+}
+
+// MutateGroup is Mutate for each of at most MaxGroupSize writes. It takes the mutex
+// once, because handing it from one processor to another costs more than a write.
+func (r *Region) MutateGroup(group []RowWrite) {
+	var writes [MaxGroupSize]write
+	for index, member := range group {
+		writes[index] = r.newRowWrite(member.ID, member.Key, member.Mutation, member.Done)
+	}
+	r.submitWrites(writes[:len(group)])
+	for index := range group {
+		group[index].IsLogged = writes[index].reply.done != nil
+	}
+}
+
+func (r *Region) newRowWrite(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) write {
 	err := r.checkKey(key)
 	if err == nil {
 		err = mutation.Validate()
 	}
-	if err != nil {
-		done(row.Result{}, err)
-		return false
-	}
-	return r.submitWrite(&write{id: id, key: key, mutation: mutation, done: done})
+	return write{id: id, key: key, mutation: mutation, done: done, refusal: err}
 }
 
 // DeleteRange deletes the part of keys in the region, which must contain
@@ -62,7 +92,7 @@ func (r *Region) DeleteRange(id row.RequestID, keys row.Range, done func(endKey 
 		done(nil, err)
 		return
 	}
-	r.submitWrite(&write{id: id, keys: keys.Intersect(r.keys).Clone(), done: func(result row.Result, err error) {
+	r.submitWrites([]write{{id: id, keys: keys.Intersect(r.keys).Clone(), done: func(result row.Result, err error) {
 		switch {
 		case err != nil:
 			done(nil, err)
@@ -71,23 +101,36 @@ func (r *Region) DeleteRange(id row.RequestID, keys row.Range, done func(endKey 
 		default:
 			done(result.Cells[0].Value, nil)
 		}
-	}})
+	}}})
 }
 
-func (r *Region) submitWrite(submitted *write) (isLogged bool) {
-	scratch := r.engine.writeScratches.Get().(*writeScratch)
-	defer r.engine.writeScratches.Put(scratch)
-	submitted.delta = scratch.prebuildDelta(submitted)
+func (r *Region) submitWrites(writes []write) {
+	for index := range writes {
+		if submitted := &writes[index]; submitted.refusal == nil {
+			submitted.scratch = r.engine.writeScratches.Get().(*writeScratch)
+			submitted.delta = submitted.scratch.prebuildDelta(submitted)
+		}
+	}
 	r.mutex.Lock()
-	reply, err := pendingReply{}, ErrWouldBlock
-	if len(r.deferred) == 0 {
-		reply, err = r.executeWrite(submitted, scratch)
+	for index := range writes {
+		if submitted := &writes[index]; submitted.refusal == nil {
+			reply, err := pendingReply{}, ErrWouldBlock
+			if len(r.deferred) == 0 {
+				reply, err = r.executeWrite(submitted, submitted.scratch)
+			}
+			if err != nil && errors.Is(err, ErrWouldBlock) {
+				err = r.deferWrite(submitted)
+			}
+			r.recordOutcome(submitted, reply, err)
+		}
 	}
-	if isLogged = err == nil; !isLogged && errors.Is(err, ErrWouldBlock) {
-		err = r.deferWrite(submitted)
+	r.mutex.Unlock()
+	for index := range writes {
+		if scratch := writes[index].scratch; scratch != nil {
+			r.engine.writeScratches.Put(scratch)
+		}
+		writes[index].sendImmediateReply()
 	}
-	r.finishWriteAndUnlock(submitted, reply, err)
-	return isLogged
 }
 
 // prebuildDelta encodes the most common mutations before the mutex is taken. The
@@ -102,18 +145,22 @@ func (s *writeScratch) prebuildDelta(submitted *write) *row.Delta {
 	return delta
 }
 
-// finishWriteAndUnlock delivers a refusal at once, and reply when every earlier
-// record is durable. The zero reply means that the write is deferred.
-func (r *Region) finishWriteAndUnlock(finished *write, reply pendingReply, refusal error) {
-	switch {
-	case refusal != nil:
-		r.mutex.Unlock()
+// recordOutcome queues reply if it must wait for the log. The zero reply without a
+// refusal means that the write is deferred. The caller holds the mutex.
+func (r *Region) recordOutcome(finished *write, reply pendingReply, refusal error) {
+	if finished.refusal = refusal; refusal != nil {
 		r.counters.refusedWriteCount.Add(1)
-		finished.done(row.Result{}, refusal)
-	case reply.done == nil:
-		r.mutex.Unlock()
-	default:
-		r.replyInOrderAndUnlock(reply)
+	} else if finished.reply = reply; reply.done != nil {
+		finished.isQueued = r.queueReply(reply)
+	}
+}
+
+// sendImmediateReply delivers a refusal, or a reply that recordOutcome did not queue.
+func (w *write) sendImmediateReply() {
+	if w.refusal != nil {
+		w.done(row.Result{}, w.refusal)
+	} else if !w.isQueued {
+		w.reply.sendReply(nil)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/region"
 	"github.com/kobalt-grid/regiondb/internal/row"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/wire"
@@ -13,11 +14,23 @@ import (
 type mutationBatch struct {
 	server  *Server
 	from    caller
-	request wire.MutateRequest
 	pending sync.WaitGroup
 	// latestWrites holds the last entry of each key. It is nil if keys are distinct.
 	latestWrites map[string]*batchWrite
+	group        *writeGroup
 }
+
+// writeGroup collects consecutive entries for one region.
+type writeGroup struct {
+	size      int
+	writes    [region.MaxGroupSize]*batchWrite
+	rowWrites [region.MaxGroupSize]region.RowWrite
+	// requests is a ring, so that the next entry is decoded beside those of a full group.
+	requests     [region.MaxGroupSize + 1]wire.MutateRequest
+	requestIndex int
+}
+
+var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
 
 // batchWrite is one entry of a mutationBatch.
 type batchWrite struct {
@@ -42,11 +55,13 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 		responder.ReplyError(err)
 		return
 	}
-	b.from = from
+	b.from, b.group = from, writeGroupPool.Get().(*writeGroup)
 	writes := make([]batchWrite, len(entries))
 	for index, entry := range entries {
-		b.submitEntry(&writes[index], entry)
+		b.addEntry(&writes[index], entry)
 	}
+	b.submitGroup()
+	writeGroupPool.Put(b.group)
 	b.pending.Wait()
 	var reply []byte
 	for index := range writes {
@@ -55,8 +70,9 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 	responder.Reply(reply)
 }
 
-func (b *mutationBatch) submitEntry(w *batchWrite, entry []byte) {
-	request := &b.request
+func (b *mutationBatch) addEntry(w *batchWrite, entry []byte) {
+	group := b.group
+	request := &group.requests[group.requestIndex]
 	if w.err = request.Decode(entry); w.err != nil {
 		return
 	}
@@ -75,16 +91,37 @@ func (b *mutationBatch) submitEntry(w *batchWrite, entry []byte) {
 	if w.isSkipped = previous != nil && previous.region != w.region; w.isSkipped {
 		return
 	}
-	b.pending.Add(1)
-	w.isLogged = w.region.Mutate(request.ID, request.Target.Key, &request.Mutation, func(result row.Result, err error) {
-		w.result, w.err = result.Append(nil), w.region.checkWriteOutcome(err)
-		b.pending.Done()
-	})
+	if group.size == region.MaxGroupSize || group.size > 0 && group.writes[0].region != w.region {
+		b.submitGroup()
+	}
+	group.writes[group.size] = w
+	group.rowWrites[group.size] = region.RowWrite{
+		ID: request.ID, Key: request.Target.Key, Mutation: &request.Mutation,
+		Done: func(result row.Result, err error) {
+			w.result, w.err = result.Append(nil), w.region.checkWriteOutcome(err)
+			b.pending.Done()
+		},
+	}
+	group.size, group.requestIndex = group.size+1, (group.requestIndex+1)%len(group.requests)
+}
+
+func (b *mutationBatch) submitGroup() {
+	group := b.group
+	if group.size == 0 {
+		return
+	}
+	b.pending.Add(group.size)
+	group.writes[0].region.MutateGroup(group.rowWrites[:group.size])
+	for index := range group.size {
+		group.writes[index].isLogged = group.rowWrites[index].IsLogged
+		group.writes[index], group.rowWrites[index] = nil, region.RowWrite{}
+	}
+	group.size = 0
 }
 
 // waitUntilLogged reports false if w may never reach the log.
 func (b *mutationBatch) waitUntilLogged(w *batchWrite) bool {
-	if w.isLogged || w.isSkipped {
+	if b.submitGroup(); w.isLogged || w.isSkipped {
 		return w.isLogged
 	}
 	b.pending.Wait()
