@@ -93,8 +93,7 @@ func (r *Reader) mergePage(sources []Source, tail Outliner, limits Limits, page 
 func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	merger := &r.merger
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes
-	selection := &r.combiner.selection
-	mayCopyRuns := !selection.KeysOnly && selection.TimeRange.End == 0
+	mayCopyRuns := r.combiner.selection.TimeRange.End == 0
 	// unselectedCount is the work that yielded no row, besides the skipped entries.
 	unselectedCount := 0
 	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+unselectedCount < limits.DeltaCount {
@@ -156,7 +155,11 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 		return false, nil
 	}
 	run.MaxRowCount, run.Page, run.LastKey = maxRowCount, page, nil
-	page.SetLayout(plan.keptLayout)
+	if run.KeysOnly = r.combiner.selection.KeysOnly; run.KeysOnly {
+		page.SetLayout(nil)
+	} else {
+		page.SetLayout(plan.keptLayout)
+	}
 	var err error
 	if cursorCount == 1 {
 		err = winner.setDelta(copier.CopyRun(run))

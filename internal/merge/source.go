@@ -115,7 +115,9 @@ type Run struct {
 	// IsKept is nil, or selects columns as for row.Row.AppendProjectedData. The
 	// rows must then have one timestamp each.
 	IsKept []bool
-	Page   *row.PageBuilder
+	// KeysOnly copies each row without its cells.
+	KeysOnly bool
+	Page     *row.PageBuilder
 	// CopyRun sets LastKey to the last key that it passed, and SkippedCount to
 	// the number of row tombstones among them.
 	LastKey      []byte

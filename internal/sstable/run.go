@@ -97,6 +97,10 @@ func (i *iterator) prepareRun(run *merge.Run) (keys row.Range, isBlockInRange bo
 // direction.
 func (i *iterator) copyRows(run *merge.Run, start, end int) {
 	switch {
+	case run.KeysOnly:
+		for position := start; position != end; position += i.step {
+			run.Page.AppendRecord(&row.Row{Key: i.block.getKey(position)})
+		}
 	case run.IsKept != nil:
 		for position := start; position != end; position += i.step {
 			var projected row.Row
