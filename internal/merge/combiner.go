@@ -138,17 +138,11 @@ func (c *Combiner) addItems(delta *row.Delta, age int32) {
 		maxVersions = c.selection.MaxVersions
 	}
 	var cells row.CellReader
-	var remainingCount uint32
-	isNewColumn := true
-	for cells.Reset(&delta.Row); cells.Next(); isNewColumn = !cells.HasOlderVersion {
-		if isNewColumn {
-			if remainingCount = 0; c.hasAllColumns || c.selection.HasColumn(cells.Cell.GetColumn()) {
-				remainingCount = maxVersions
-			}
-		}
-		if remainingCount > 0 {
-			remainingCount--
+	for cells.Reset(&delta.Row); cells.NextColumn(c.selection.Qualifiers); {
+		isSelected := c.hasAllColumns || c.selection.HasColumn(cells.Cell.GetColumn())
+		for count := uint32(1); isSelected; count++ {
 			c.items = append(c.items, item{Cell: cells.Cell, age: age, kind: cellItem})
+			isSelected = count < maxVersions && cells.HasOlderVersion && cells.Next()
 		}
 	}
 }

@@ -41,6 +41,10 @@ type Decoder struct {
 // NewDecoder returns a decoder at the start of input.
 func NewDecoder(input []byte) Decoder { return Decoder{input: input} }
 
+// resetInput is NewDecoder in place: a copy of a struct that was just written field
+// by field waits for those stores.
+func (d *Decoder) resetInput(input []byte) { d.input, d.offset, d.isTruncated = input, 0, false }
+
 // IsEmpty reports whether no input remains.
 func (d *Decoder) IsEmpty() bool { return d.offset >= len(d.input) }
 

@@ -149,7 +149,8 @@ func (b *Builder) BuildOrdered(key []byte, operations []Operation, serverTimesta
 func (b *Builder) Load(source *Row) {
 	b.Reset()
 	b.layout = append(b.layout, source.Layout...)
-	for data := NewDecoder(source.Data); !data.IsEmpty(); {
+	var data Decoder
+	for data.resetInput(source.Data); !data.IsEmpty(); {
 		_, offset, value := data.readCell()
 		b.appendCell(source.MinTimestamp+offset, value)
 	}

@@ -138,7 +138,10 @@ type ColumnReader struct {
 }
 
 // Reset positions the reader before the first column of layout.
-func (r *ColumnReader) Reset(layout []byte) { *r = ColumnReader{layout: NewDecoder(layout)} }
+func (r *ColumnReader) Reset(layout []byte) {
+	r.Column.Family = nil
+	r.layout.resetInput(layout)
+}
 
 // Next advances to the next column and reports whether there is one.
 func (r *ColumnReader) Next() bool {
@@ -169,7 +172,7 @@ type CellReader struct {
 // Reset positions the reader before the first cell of source.
 func (r *CellReader) Reset(source *Row) {
 	r.columns.Reset(source.Layout)
-	r.data = NewDecoder(source.Data)
+	r.data.resetInput(source.Data)
 	r.minTimestamp = source.MinTimestamp
 	r.HasOlderVersion = false
 }
@@ -186,6 +189,43 @@ func (r *CellReader) Next() bool {
 	r.HasOlderVersion, offset, r.Cell.Value = r.data.readCell()
 	r.Cell.Timestamp = r.minTimestamp + offset
 	return !r.data.isTruncated
+}
+
+// NextColumn advances to the newest cell of the next column whose qualifier is in
+// qualifiers, and reports whether there is one. It does not read the cells after the
+// last such column, so Err does not apply.
+func (r *CellReader) NextColumn(qualifiers Range) bool {
+	skippedCount := 0
+	if r.HasOlderVersion {
+		skippedCount++
+	}
+	// A column costs one comparison below the range, and none above it.
+	for isAbove := false; r.columns.Next(); skippedCount++ {
+		column := &r.columns.Column
+		if isAbove = isAbove && !r.columns.IsNewFamily; isAbove || len(qualifiers.Start) > 0 && bytes.Compare(column.Qualifier, qualifiers.Start) < 0 {
+			continue
+		}
+		if isAbove = !qualifiers.EndsAfter(column.Qualifier); !isAbove {
+			r.data.skipColumns(skippedCount)
+			// HasOlderVersion keeps Next in this column.
+			r.Cell.Family, r.Cell.Qualifier, r.HasOlderVersion = column.Family, column.Qualifier, true
+			return r.Next()
+		}
+	}
+	return false
+}
+
+// skipColumns passes the cells of count columns of Row.Data.
+func (d *Decoder) skipColumns(count int) {
+	for count > 0 {
+		header := d.ReadUvarint()
+		if header&cellHasTimestamp != 0 {
+			d.ReadUvarint()
+		}
+		if d.ReadFixed(header >> cellFlagBits); header&cellHasOlderVersion == 0 {
+			count--
+		}
+	}
 }
 
 // readCell reads one cell of Row.Data. timestampOffset is relative to Row.MinTimestamp.

@@ -1,8 +1,10 @@
 package sstable
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/merge"
@@ -148,7 +150,7 @@ func (r *Reader) appendFragments(request *merge.Request, directory handle, hasOn
 	if depth == maxDirectoryDepth {
 		return deltas, nil, r.wrapError(fmt.Errorf("wide row has more than %d levels: %w", depth, ErrCorrupt))
 	}
-	payload, err := r.loadBlock(directory, request.Access, request.MayBlock, nil)
+	payload, err := r.loadWideBlock(request, directory)
 	if err != nil {
 		return deltas, nil, err
 	}
@@ -157,6 +159,7 @@ func (r *Reader) appendFragments(request *merge.Request, directory handle, hasOn
 	var current span
 	for err == nil && !spans.IsEmpty() {
 		switch current.readBounds(&spans); {
+		case hasOneFamily && bytes.Compare(current.last.Qualifier, request.Selection.Qualifiers.Start) < 0:
 		case hasOneFamily && !request.Selection.Qualifiers.EndsAfter(current.first.Qualifier):
 			return deltas, tombstones, nil
 		case !current.isSelected(request.Selection):
@@ -174,10 +177,19 @@ func (r *Reader) appendFragments(request *merge.Request, directory handle, hasOn
 }
 
 func (r *Reader) loadFragment(request *merge.Request, location handle, part *row.Delta) error {
-	payload, err := r.loadBlock(location, request.Access, request.MayBlock, nil)
+	payload, err := r.loadWideBlock(request, location)
 	if err != nil {
 		return err
 	}
 	_, err = part.Decode(payload)
 	return r.wrapError(markCorrupt(err))
+}
+
+// loadWideBlock overlaps the processor cache misses of a directory or fragment, which
+// are parsed field by field. The rest of a large one is mostly values.
+func (r *Reader) loadWideBlock(request *merge.Request, location handle) ([]byte, error) {
+	const maxTouchedBytes = 1 << 10
+	payload, err := r.loadBlock(location, request.Access, request.MayBlock, nil)
+	runtime.KeepAlive(touchCacheLines(payload[:min(len(payload), maxTouchedBytes)]))
+	return payload, err
 }

@@ -152,7 +152,7 @@ func printResult(datasetName, operationName string, results [][]float64) {
 		fmt.Print(" |")
 	}
 	if len(medians) > 1 {
-		fmt.Printf(" %.1f |", medians[1]/medians[0])
+		fmt.Printf(" %.2f |", medians[1]/medians[0])
 	}
 	fmt.Println()
 }
