@@ -79,6 +79,19 @@ func TestPageRoundTrip(t *testing.T) {
 	})
 }
 
+func TestNextColumnReturnsNewestCellsInRange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cells, qualifiers := drawCells(t), row.Range{Start: drawBytes(t, 0, 1), End: drawBytes(t, 0, 1)}
+		var reader row.CellReader
+		var actual []row.Cell
+		for reader.Reset(&buildDelta(nil, cells).Row); reader.NextColumn(qualifiers); {
+			actual = append(actual, reader.Cell)
+		}
+		cells = slices.CompactFunc(cells, func(a, b row.Cell) bool { return a.GetColumn().Compare(b.GetColumn()) == 0 })
+		requireEqualCells(t, slices.DeleteFunc(cells, func(cell row.Cell) bool { return !qualifiers.Contains(cell.Qualifier) }), actual)
+	})
+}
+
 func TestDigestDistinguishesCells(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		first, second := buildDelta([]byte("a"), drawCells(t)), buildDelta([]byte("a"), drawCells(t))
@@ -203,6 +216,10 @@ func FuzzDecoders(f *testing.F) {
 			_, expectedErr := reader.Row.AppendCells(nil)
 			_, err := unpacker.UnpackCells(&reader.Row, nil)
 			require.Equal(t, expectedErr == nil, err == nil)
+			var cells row.CellReader
+			for cells.Reset(&reader.Row); cells.NextColumn(exampleSelection.Qualifiers); {
+				require.True(t, exampleSelection.Qualifiers.Contains(cells.Cell.Qualifier))
+			}
 		}
 	})
 }
