@@ -1,10 +1,9 @@
 package memtable
 
 import (
-	"bytes"
-	"sort"
 	"unsafe"
 
+	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
 
@@ -64,6 +63,6 @@ func (t *rangeTombstones) isHidden(key []byte, timestamp int64) bool {
 	if t == nil {
 		return false
 	}
-	index := sort.Search(len(t.ranges), func(index int) bool { return t.ranges[index].EndsAfter(key) })
-	return index < len(t.ranges) && bytes.Compare(t.ranges[index].Start, key) <= 0 && t.timestamps[index] > timestamp
+	index, isCovered := merge.SearchRanges(t.ranges, key)
+	return isCovered && t.timestamps[index] > timestamp
 }

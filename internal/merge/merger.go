@@ -140,7 +140,7 @@ func (m *merger) updateNextBoundary(key []byte) {
 	_, m.nextBoundary = m.orderBoundaries(m.request.Keys)
 	m.firstHidden = math.MaxInt
 	for _, candidate := range m.tombstoneSets {
-		index, isCovered := searchRanges(candidate.tombstones, key)
+		index, isCovered := SearchRanges(candidate.tombstones, key)
 		if m.reverse && !isCovered {
 			index--
 		}

@@ -26,15 +26,9 @@ func UniteRanges(lists ...[]row.Range) []row.Range {
 	return united
 }
 
-// IsCovered reports whether one of the sorted, disjoint tombstones contains key.
-func IsCovered(tombstones []row.Range, key []byte) bool {
-	_, isCovered := searchRanges(tombstones, key)
-	return isCovered
-}
-
-// searchRanges returns the index of the first range that ends after key, and
-// whether that range contains key.
-func searchRanges(ranges []row.Range, key []byte) (index int, isCovered bool) {
+// SearchRanges returns the index of the first of the sorted, disjoint ranges that ends
+// after key, and whether that range contains key.
+func SearchRanges(ranges []row.Range, key []byte) (index int, isCovered bool) {
 	index = sort.Search(len(ranges), func(index int) bool { return ranges[index].EndsAfter(key) })
 	return index, index < len(ranges) && bytes.Compare(ranges[index].Start, key) <= 0
 }

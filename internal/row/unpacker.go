@@ -37,13 +37,10 @@ func (u *Unpacker) UnpackCells(source *Row, cells []Cell) ([]Cell, error) {
 	for index := 0; index < len(u.columns); {
 		cells = slices.Grow(cells, 1)[:len(cells)+1]
 		// Assigning fields in place avoids copying a Cell that was just written.
-		cell, column, header := &cells[len(cells)-1], &u.columns[index], data.ReadUvarint()
-		cell.Family, cell.Qualifier, cell.Timestamp = column.Family, column.Qualifier, source.MinTimestamp
-		if header&cellHasTimestamp != 0 {
-			cell.Timestamp += int64(data.ReadUvarint())
-		}
-		cell.Value = data.ReadFixed(header >> cellFlagBits)
-		if header&cellHasOlderVersion == 0 {
+		cell, column := &cells[len(cells)-1], &u.columns[index]
+		hasOlderVersion, offset, value := data.readCell()
+		cell.Family, cell.Qualifier, cell.Timestamp, cell.Value = column.Family, column.Qualifier, source.MinTimestamp+offset, value
+		if !hasOlderVersion {
 			index++
 		}
 	}

@@ -89,7 +89,7 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 	if mayContain {
 		deltas, err = r.appendStoredDeltas(file, request, deltas)
 	}
-	if len(file.rangeTombstones) > 0 && merge.IsCovered(file.rangeTombstones, request.Key) {
+	if _, isCovered := merge.SearchRanges(file.rangeTombstones, request.Key); isCovered {
 		deltas = append(deltas, row.Delta{Row: row.Row{Key: request.Key}, Flags: row.Complete})
 	}
 	return deltas, err
