@@ -10,7 +10,7 @@ import (
 // CopyRun implements merge.RunCopier. It stops at the end of the block.
 func (i *iterator) CopyRun(run *merge.Run) (*row.Delta, error) {
 	rows, maxRowCount := &i.block, run.MaxRowCount
-	keys, isBlockInRange, notCopyable := i.prepareRun(run)
+	end, notCopyable := i.prepareRun(run)
 	// The caller has checked the timestamp of the current row only.
 	if rows.minTimestamp < run.MinTimestamp {
 		maxRowCount = 1
@@ -19,11 +19,10 @@ func (i *iterator) CopyRun(run *merge.Run) (*row.Delta, error) {
 	// The rows from pending to just before position are yet to be copied.
 	pending, position := i.position, i.position+i.step
 	run.SkippedCount = 0
-	for rowCount := 1; uint(position) < uint(rows.count) && rowCount < maxRowCount; position += i.step {
+	for rowCount := 1; position != end && rowCount < maxRowCount; position += i.step {
 		flags := rows.flags[position]
 		hasCells := flags&entryHasNoCells == 0
-		if hasCells && (flags&notCopyable != 0 || rows.layoutIndexes[position] != layoutIndex) ||
-			!isBlockInRange && !keys.Contains(rows.getKey(position)) {
+		if hasCells && (flags&notCopyable != 0 || rows.layoutIndexes[position] != layoutIndex) {
 			break
 		}
 		if hasCells {
@@ -47,15 +46,17 @@ func (i *iterator) CopyUndeleted(run *merge.Run, newer merge.Iterator) (delta, n
 		return nil, nil, nil
 	}
 	if deletes.file.isClipped {
-		run.Keys = run.Keys.Intersect(deletes.reader.bounds)
+		if run.Keys = run.Keys.Intersect(deletes.reader.bounds); !run.Keys.Contains(i.delta.Key) {
+			return nil, nil, nil
+		}
 	}
-	keys, isBlockInRange, notCopyable := i.prepareRun(run)
+	end, notCopyable := i.prepareRun(run)
 	layoutIndex := rows.layoutIndexes[i.position]
 	run.SkippedCount = 0
-	for rowCount := 0; rowCount < run.MaxRowCount && uint(i.position) < uint(rows.count) && deletes.isAtRowTombstone(); i.position += i.step {
+	for rowCount := 0; rowCount < run.MaxRowCount && i.position != end && deletes.isAtRowTombstone(); i.position += i.step {
 		key := rows.getKey(i.position)
 		order := bytes.Compare(key, deletes.block.getKey(deletes.position)) * i.step
-		if order > 0 || !isBlockInRange && !keys.Contains(key) {
+		if order > 0 {
 			break
 		}
 		if order == 0 {
@@ -79,18 +80,38 @@ func (i *iterator) isAtRowTombstone() bool {
 	return uint(i.position) < uint(i.block.count) && i.block.flags[i.position] == byte(row.Complete)|entryHasNoCells
 }
 
-// prepareRun returns the keys of run within the reader's bounds, whether they
-// include the rest of the block, and the flags of rows that need a merge.
-func (i *iterator) prepareRun(run *merge.Run) (keys row.Range, isBlockInRange bool, notCopyable byte) {
-	keys, notCopyable = run.Keys, byte(row.MultiVersion|row.Indirect)|entryHasTombstones
+// prepareRun returns the position at which run leaves its keys, the reader's bounds
+// or the block, and the flags of rows that need a merge. The current row is in the run.
+func (i *iterator) prepareRun(run *merge.Run) (end int, notCopyable byte) {
+	keys, notCopyable := run.Keys, byte(row.MultiVersion|row.Indirect)|entryHasTombstones
 	if run.IsKept != nil {
 		notCopyable |= byte(row.MultiTimestamp)
 	}
 	if i.file.isClipped {
 		keys = keys.Intersect(i.reader.bounds)
 	}
-	lastKey := i.block.getKey(i.block.count - 1 - i.getFirstPosition(i.block.count))
-	return keys, keys.Contains(i.delta.Key) && keys.Contains(lastKey), notCopyable
+	if i.step > 0 {
+		return i.position + i.countRowsBefore(keys.End, i.block.count-i.position), notCopyable
+	}
+	return i.position - i.countRowsBefore(keys.Start, i.position+1), notCopyable
+}
+
+// countRowsBefore returns how many of maxCount rows, from the current one on, the
+// iterator passes before boundary. It searches exponentially, since most runs are short.
+func (i *iterator) countRowsBefore(boundary []byte, maxCount int) int {
+	if len(boundary) == 0 {
+		return maxCount
+	}
+	low, high := 1, maxCount
+	for low < high {
+		distance := min(2*low-1, (low+high)/2)
+		if bytes.Compare(i.block.getKey(i.position+distance*i.step), boundary) < 0 == (i.step > 0) {
+			low = distance + 1
+		} else {
+			high = distance
+		}
+	}
+	return low
 }
 
 // copyRows appends the rows from start to just before end in the iterator's
