@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// Key identifies a block. A key must always name the same bytes.
+// Key identifies a block by its file, in two words, and its offset. A key must always name the same bytes.
 type Key [3]uint64
 
 func (k *Key) computeHash() uint64 {
@@ -36,6 +36,7 @@ const (
 	maxShardCount = 16
 	minShardBytes = 32 << 20
 	stripeCount   = 64
+	extentBytes   = 128 << 10
 	// pinnedShare is the inverse of the part of the capacity that Pin grants.
 	pinnedShare = 2
 )
@@ -69,12 +70,17 @@ func New(capacityBytes int64) *Cache {
 	return cache
 }
 
-func (c *Cache) getShard(hash uint64) *shard { return &c.shards[int(hash>>16)&(len(c.shards)-1)] }
+// getShard keeps the blocks of one extent together. A scan then appends them to one
+// segment, and the next scan reads consecutive memory.
+func (c *Cache) getShard(key Key) *shard {
+	key[2] /= extentBytes
+	return &c.shards[int(key.computeHash()>>16)&(len(c.shards)-1)]
+}
 
 // Get returns the block, or nil if it is not cached.
 func (c *Cache) Get(key Key, priority Priority) []byte {
 	hash := key.computeHash()
-	slot, block := c.getShard(hash).findBlock(&key, hash)
+	slot, block := c.getShard(key).findBlock(&key, hash)
 	stripe := &c.stripes[hash>>20%stripeCount]
 	if slot == nil {
 		stripe.missCount.Add(1)
@@ -87,13 +93,27 @@ func (c *Cache) Get(key Key, priority Priority) []byte {
 	return block
 }
 
+// PrefetchCount is the most keys that one Prefetch takes.
+const PrefetchCount = 8
+
+// Prefetch loads the table entries of keys into the processor's cache. These loads
+// overlap, whereas each Get would wait for its own.
+func (c *Cache) Prefetch(keys []Key) {
+	var buckets [PrefetchCount]*bucket
+	for index, key := range keys {
+		buckets[index] = c.getShard(key).getBucket(key.computeHash())
+	}
+	for _, slots := range buckets[:len(keys)] {
+		slots[0].Load()
+	}
+}
+
 // AdmitScanBlock reports whether a block that a scan has missed is worth a Put:
 // the cache has free memory, or a scan missed the same block recently. Every Put
 // into a full cache turns as many bytes into garbage.
 func (c *Cache) AdmitScanBlock(key Key) bool {
-	hash := key.computeHash()
-	shard := c.getShard(hash)
-	return shard.segmentCount.Load() < c.getSegmentLimit() || shard.recordScanMiss(hash)
+	shard := c.getShard(key)
+	return shard.segmentCount.Load() < c.getSegmentLimit() || shard.recordScanMiss(key.computeHash())
 }
 
 // Put returns an immutable copy of block, and caches it unless it is larger than
@@ -103,7 +123,7 @@ func (c *Cache) Put(key Key, block []byte, priority Priority) []byte {
 		return append([]byte(nil), block...)
 	}
 	hash := key.computeHash()
-	return c.getShard(hash).putBlock(&key, hash, block, priority, c.getSegmentLimit())
+	return c.getShard(key).putBlock(&key, hash, block, priority, c.getSegmentLimit())
 }
 
 // Reserve charges memory that is held outside the cache, and evicts blocks to

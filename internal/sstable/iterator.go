@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/cache"
 	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/row"
 )
@@ -140,10 +141,23 @@ func (i *iterator) enterBlock() (*row.Delta, error) {
 		return nil, err
 	}
 	if i.request.Access == merge.AccessScan {
+		i.prefetchLookups()
 		i.touchedSum += touchCacheLines(i.block.payload)
 	}
 	i.position = i.getFirstPosition(i.block.count)
 	return i.decodeCurrent()
+}
+
+// prefetchLookups prepares the cache's lookups of the next blocks, a group at a time.
+func (i *iterator) prefetchLookups() {
+	if i.blockPosition%cache.PrefetchCount != 0 || i.reader.content != nil {
+		return
+	}
+	keys := make([]cache.Key, 0, cache.PrefetchCount)
+	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(keys) < cap(keys); position += i.step {
+		keys = append(keys, i.reader.getCacheKey(i.partition.getHandle(position)))
+	}
+	i.reader.cache.Prefetch(keys)
 }
 
 // touchCacheLines reads one byte of each processor cache line. These loads
