@@ -14,7 +14,8 @@ import (
 )
 
 // By default, pages double in size between these bounds: a caller that stops
-// early wastes little, and a long scan needs few round trips.
+// early wastes little, and a long scan needs few round trips. A scan with a
+// limit has said how much it needs, and starts at the largest size.
 const (
 	firstPageBytes   = 128 << 10
 	largestPageBytes = 512 << 10
@@ -56,7 +57,11 @@ func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.
 		if keys.IsEmpty() {
 			return
 		}
-		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, firstPageBytes)}
+		pageBytes := firstPageBytes
+		if options.Limit > 0 {
+			pageBytes = largestPageBytes
+		}
+		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
 		if first := cursor.fetchPage(ctx); first.isLast {
 			first.yieldRows(yield)
 		} else {
