@@ -30,3 +30,15 @@ func TestManualStepsBackwards(t *testing.T) {
 	manual.AddDuration(-time.Millisecond)
 	require.EqualValues(t, 4000, manual.GetMicroseconds())
 }
+
+func TestTicksOfDifferentCallersCoincide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.True(t, clock.WaitForTick(t.Context(), time.Second))
+		start := time.Now()
+		time.Sleep(130 * time.Millisecond)
+		require.True(t, clock.WaitForTick(t.Context(), 50*time.Millisecond))
+		require.Equal(t, 150*time.Millisecond, time.Since(start))
+		require.True(t, clock.WaitForTick(t.Context(), 50*time.Millisecond))
+		require.Equal(t, 200*time.Millisecond, time.Since(start))
+	})
+}

@@ -20,3 +20,18 @@ func WaitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 	}
 	return ctx.Err() == nil
 }
+
+// tickOrigin is the monotonic time from which all ticks count. It is a whole
+// second, so that ticks in virtual time are the same in every run.
+var tickOrigin = func() time.Time {
+	now := time.Now()
+	return now.Add(-time.Duration(now.Nanosecond()))
+}()
+
+// WaitForTick waits until the process's next multiple of interval, and reports
+// whether ctx is still active. Periodic work that uses it shares wake-ups, which
+// are most of an idle process's CPU time.
+func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	phase := (time.Since(tickOrigin)%interval + interval) % interval // virtual time precedes tickOrigin
+	return Sleep(ctx, interval-phase)
+}

@@ -175,7 +175,7 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 // ctx ends.
 func (c *Coordinator) waitForLeadership(ctx context.Context, expected bool) bool {
 	for c.config.Metastore.IsLeader() != expected && ctx.Err() == nil {
-		clock.Sleep(ctx, leadershipPollInterval)
+		clock.WaitForTick(ctx, leadershipPollInterval)
 	}
 	return ctx.Err() == nil
 }

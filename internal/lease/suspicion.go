@@ -29,7 +29,7 @@ const (
 // measureSilence adds one tick of silence to every holder until ctx ends. A
 // paused or starved grantor misses ticks, and so suspects later, not sooner.
 func (g *Grantor) measureSilence(ctx context.Context) {
-	for clock.Sleep(ctx, silenceTickInterval) {
+	for clock.WaitForTick(ctx, silenceTickInterval) {
 		g.mutex.Lock()
 		// A grantor that reaches neither the holders nor the metastore is cut
 		// off itself. Its evidence would fence healthy servers after the cut.

@@ -14,47 +14,46 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/clock"
 )
 
 const (
-	// minCount is the least count that gives the garbage collector a dedicated
-	// worker. It leaves a processor to poll the network beside one full Gate.
-	minCount       = 4
 	sampleInterval = 50 * time.Millisecond
-	// targetUtilization bounds the mean over windowSampleCount samples.
+	// Below idleCores, samples would be a large part of the process's work.
+	idleCores          = 0.1
+	idleSampleInterval = 250 * time.Millisecond
+	// targetUtilization bounds the mean over windowDuration.
 	targetUtilization = 0.6
-	windowSampleCount = 20
+	windowDuration    = time.Second
 	// A sample is delayed if over maxDelayedFraction of the goroutines that became
 	// runnable waited at least maxSchedulingDelay for a processor.
 	maxSchedulingDelay = time.Millisecond
 	maxDelayedFraction = 0.05
 	// minUtilization limits growth from delay. On an oversubscribed machine every
-	// sample is delayed, and further processors would only add spinning threads.
-	minUtilization = 0.25
+	// sample is delayed, and further threads would only wait for the kernel.
+	minUtilization = 0.5
 )
 
-// FollowLoad adjusts GOMAXPROCS until ctx ends, up to the runtime's default. It
-// returns at once if the environment sets GOMAXPROCS. A backlog at one of gates
-// doubles the count.
-func FollowLoad(ctx context.Context, gates ...*Gate) {
+// FollowLoad adjusts GOMAXPROCS until ctx ends, between minCount and the
+// runtime's default. It returns at once if the environment sets GOMAXPROCS. A
+// backlog at one of gates doubles the count.
+func FollowLoad(ctx context.Context, minCount int, gates ...*Gate) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	policy := newPolicy(runtime.GOMAXPROCS(0))
+	policy := newPolicy(minCount, runtime.GOMAXPROCS(0))
 	var delays delayMeter
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
 	for sampledAt, cpuTime := time.Now(), getCPUTime(); ; {
 		runtime.GOMAXPROCS(policy.count) // stops the world only for a change
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if !clock.WaitForTick(ctx, policy.interval) {
 			return
 		}
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
 		sampledAt, cpuTime = time.Now(), getCPUTime()
 		policy.addSample(sample{
-			busyCores:  float64(cpuTime-previousCPUTime) / float64(max(sampledAt.Sub(previousSampledAt), sampleInterval)),
+			duration:   max(sampledAt.Sub(previousSampledAt), sampleInterval),
+			cpuTime:    cpuTime - previousCPUTime,
 			isDelayed:  delays.takeDelayedFraction() > maxDelayedFraction,
 			hasBacklog: slices.ContainsFunc(gates, (*Gate).HasBacklog),
 		})
@@ -91,38 +90,45 @@ func (m *delayMeter) takeDelayedFraction() float64 {
 	return float64(m.delayedCount-previousDelayedCount) / float64(max(m.totalCount-previousTotalCount, 1))
 }
 
-// sample describes one sampleInterval.
+// sample describes the process during duration.
 type sample struct {
-	busyCores             float64
+	duration, cpuTime     time.Duration
 	isDelayed, hasBacklog bool
 }
+
+func (s sample) getBusyCores() float64 { return float64(s.cpuTime) / float64(s.duration) }
 
 // policy grows the count at the first sample with a delay or a backlog, and
 // otherwise sets it from the mean of a window. A window removes at most a quarter.
 type policy struct {
-	count, maxCount int
-	sampleCount     int
-	busyCoreSum     float64
+	count, minCount, maxCount int
+	interval                  time.Duration // until the next sample
+	window                    sample
 }
 
-func newPolicy(maxCount int) *policy {
-	return &policy{count: min(minCount, maxCount), maxCount: maxCount}
+func newPolicy(minCount, maxCount int) *policy {
+	p := &policy{minCount: minCount, maxCount: maxCount, interval: sampleInterval}
+	p.startWindow(minCount)
+	return p
 }
 
 func (p *policy) addSample(s sample) {
-	p.sampleCount++
-	p.busyCoreSum += s.busyCores
-	usefulCount := int(s.busyCores / minUtilization)
+	p.window.duration += s.duration
+	p.window.cpuTime += s.cpuTime
+	if p.interval = sampleInterval; s.getBusyCores() < idleCores && !s.hasBacklog {
+		p.interval = idleSampleInterval
+	}
+	usefulCount := int(s.getBusyCores()/minUtilization) + 1
 	switch {
 	case s.hasBacklog:
 		p.startWindow(2 * p.count)
 	case s.isDelayed && usefulCount >= p.count:
 		p.startWindow(min(2*p.count, usefulCount))
-	case p.sampleCount == windowSampleCount:
-		p.startWindow(max(int(math.Ceil(p.busyCoreSum/windowSampleCount/targetUtilization)), p.count*3/4))
+	case p.window.duration >= windowDuration:
+		p.startWindow(max(int(math.Ceil(p.window.getBusyCores()/targetUtilization)), p.count*3/4))
 	}
 }
 
 func (p *policy) startWindow(count int) {
-	*p = policy{count: min(max(count, minCount), p.maxCount), maxCount: p.maxCount}
+	p.count, p.window = min(max(count, p.minCount), p.maxCount), sample{}
 }

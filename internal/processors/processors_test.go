@@ -11,21 +11,30 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const (
+	minCount          = 2
+	windowSampleCount = int(windowDuration / sampleInterval)
+)
+
+func newSample(busyCores float64, isDelayed bool) sample {
+	return sample{duration: sampleInterval, cpuTime: time.Duration(busyCores * float64(sampleInterval)), isDelayed: isDelayed}
+}
+
 // applyDemand feeds sampleCount samples of a load that needs demandCores, on a
 // host that gives each processor hostFraction of a core.
 func applyDemand(p *policy, demandCores, hostFraction float64, sampleCount int) {
 	for range sampleCount {
 		availableCores := hostFraction * float64(p.count)
-		p.addSample(sample{busyCores: min(demandCores, availableCores), isDelayed: demandCores >= availableCores})
+		p.addSample(newSample(min(demandCores, availableCores), demandCores >= availableCores))
 	}
 }
 
 func TestCountFollowsDemand(t *testing.T) {
-	p := newPolicy(32)
+	p := newPolicy(minCount, 32)
 	applyDemand(p, 0.1, 1, 2*windowSampleCount)
 	require.Equal(t, minCount, p.count)
 
-	applyDemand(p, 100, 1, 3)
+	applyDemand(p, 100, 1, 4)
 	require.Equal(t, 32, p.count, "growth must not wait for the end of a window")
 
 	applyDemand(p, 5, 1, 7*windowSampleCount)
@@ -36,30 +45,39 @@ func TestCountFollowsDemand(t *testing.T) {
 }
 
 func TestCountGrowsWhileTheHostTakesHalfOfEachCore(t *testing.T) {
-	p := newPolicy(32)
-	applyDemand(p, 6, 0.5, 2)
-	require.Equal(t, 16, p.count)
+	p := newPolicy(minCount, 32)
+	applyDemand(p, 6, 0.5, windowSampleCount)
+	require.Equal(t, 13, p.count, "the least count that supplies over 6 cores")
 }
 
 func TestDelayWithoutCPUTimeAddsNoProcessors(t *testing.T) {
-	p := newPolicy(32)
+	p := newPolicy(minCount, 32)
 	for range 3 * windowSampleCount {
-		p.addSample(sample{busyCores: 0.5, isDelayed: true})
+		p.addSample(newSample(0.9, true))
 	}
 	require.Equal(t, minCount, p.count)
 }
 
 func TestCountNeverExceedsTheRuntimeDefault(t *testing.T) {
-	p := newPolicy(1)
+	p := newPolicy(minCount, 1)
 	require.Equal(t, 1, p.count)
 	applyDemand(p, 100, 1, 2*windowSampleCount)
 	require.Equal(t, 1, p.count)
 }
 
 func TestBacklogGrowsTheCount(t *testing.T) {
-	p := newPolicy(32)
-	p.addSample(sample{busyCores: 0.1, hasBacklog: true})
+	p := newPolicy(minCount, 32)
+	p.addSample(sample{duration: sampleInterval, hasBacklog: true})
 	require.Equal(t, 2*minCount, p.count)
+	require.Equal(t, sampleInterval, p.interval)
+}
+
+func TestIdleProcessIsSampledLessOften(t *testing.T) {
+	p := newPolicy(minCount, 32)
+	p.addSample(newSample(idleCores/2, false))
+	require.Equal(t, idleSampleInterval, p.interval)
+	p.addSample(newSample(2*idleCores, false))
+	require.Equal(t, sampleInterval, p.interval)
 }
 
 func TestDelayMeterSeesGoroutinesThatWaitForAProcessor(t *testing.T) {

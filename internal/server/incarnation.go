@@ -141,7 +141,7 @@ func (n *incarnation) startTask(task func()) {
 // above its cap.
 func (n *incarnation) trimLog() {
 	engine := n.server.engine
-	for clock.Sleep(n.ctx, logTrimInterval) {
+	for clock.WaitForTick(n.ctx, logTrimInterval) {
 		position := engine.GetOldestUnflushedPosition(n.log.GetNextPosition())
 		// Regions that were closed unflushed no longer count in position, but
 		// their records must stay. They are closed only after ctx has ended.

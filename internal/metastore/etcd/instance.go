@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	tickInterval = 30 * time.Millisecond
+	tickInterval = 50 * time.Millisecond
 	// electionTimeout is the lower end of Raft's random range; the upper is twice that.
-	electionTimeout = 10 * tickInterval
+	electionTimeout = 6 * tickInterval
 
 	quotaBytes          = 8 << 30
 	historyRetention    = time.Minute

@@ -38,7 +38,7 @@ func (m *Member) superviseVoter(ctx context.Context, voter *instance) error {
 			m.setAwaited(answers.listSilent())
 			interval = maxPollInterval
 		}
-		if !clock.Sleep(ctx, interval) {
+		if !clock.WaitForTick(ctx, interval) {
 			return nil
 		}
 	}
