@@ -7,19 +7,12 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
 )
 
 // A codec is a set of these flags. Version 1 has no codecTransposed.
 const (
 	codecS2 = 1 << iota
 	codecTransposed
-	codecZstd
-)
-
-var (
-	zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
-	zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes))
 )
 
 const (
@@ -56,8 +49,7 @@ func (e *blockEncoder) compressDataBlock(payload []byte) (content []byte, codec 
 	isSample := e.dataBlockCount%codecSampleInterval == 0
 	e.dataBlockCount++
 	if !isSample && !e.isTransposing {
-		e.compressed = zstdEncoder.EncodeAll(payload, e.compressed[:0])
-		return e.compressed, codecZstd
+		return e.compressBlock(payload)
 	}
 	e.transposed = e.appendTransposed(e.transposed[:0], payload)
 	if isSample {
@@ -115,10 +107,6 @@ func decodeStoredBlock(buffer, stored []byte) (_ []byte, err error) {
 }
 
 func decompressBlock(buffer, content []byte, codec byte) ([]byte, error) {
-	if codec == codecZstd {
-		payload, err := zstdDecoder.DecodeAll(content, buffer[:0])
-		return payload, markCorrupt(err)
-	}
 	if codec == 0 {
 		return append(buffer[:0], content...), nil
 	}
