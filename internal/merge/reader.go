@@ -163,24 +163,3 @@ func appendRow(page *row.PageBuilder, result *row.Row) error {
 	page.AppendRow(result)
 	return nil
 }
-
-// CompleteDelta returns delta merged with the row in the query's sources, or delta
-// itself if that row is large or unreadable.
-func (r *Reader) CompleteDelta(query *Query, delta *row.Delta) *row.Delta {
-	const maxRowBytes = 512
-	r.setQuery(query)
-	r.request.SetKey(delta.Key)
-	r.request.RefusesWideRow = true
-	var err error
-	if r.deltas, _, err = getDeltas(query.Sources, &r.request, append(r.deltas[:0], *delta), nil); err != nil {
-		return delta
-	}
-	if len(r.deltas) == 1 {
-		r.deltas[0].Flags |= row.Complete
-		return &r.deltas[0]
-	}
-	if result := r.combiner.combineDeltas(r.deltas, true); result.GetSize() <= maxRowBytes {
-		return result
-	}
-	return delta
-}

@@ -276,10 +276,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	active := set.active
 	switch applied.kind {
 	case recordDelta:
-		scratch := r.engine.readScratches.Get().(*readScratch)
-		defer r.engine.releaseReadScratch(scratch)
-		scratch.prepareQuery(set, applied.timestamp, nil, true)
-		active.table.Put(scratch.reader.CompleteDelta(&scratch.query, &applied.delta), merge.Retention{Schema: set.schema, Now: applied.timestamp}, combiner)
+		active.table.Put(&applied.delta, merge.Retention{Schema: set.schema, Now: applied.timestamp}, combiner)
 	case recordDeleteRange:
 		active.table.DeleteRange(applied.keys, applied.timestamp)
 	}
