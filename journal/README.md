@@ -10,6 +10,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Scans: packed rows, runs and the order of cursors](scan-merge.md)
 - [Short scans over many files](short-scans.md)
 - [Wide rows and long histories](wide-rows.md)
+- [Stored bytes: transposed blocks](stored-bytes.md)
 - [Block cache: segments that the collector frees](block-cache.md)
 - [Choosing compactions](compaction-policy.md)
 - [A backlog of files, merged in memory](merged-backlog.md)

@@ -39,3 +39,18 @@ a schema change, the flush's wait for the log, the frozen memtable's hold on the
 
 The model comparison at first missed the dropped tombstones. Its files are so small that every tier began at the oldest
 file. It now also compacts random intervals, and catches that.
+
+## Small regions
+
+[The run on a thousand machines](thousand-servers.md) compacted 20,201 regions of 18 KB. The read trigger was suspected, wrongly: its fixed cost is the price of 130,000 extra sources. The load leaves three files, a failover or a move flushes a fourth, and files below 64 KiB count as equal, so they were a tier. `thousand.json` scaled to 8 servers and 1,080 regions shows it, one local run each:
+
+| Policy | Fault | Flushes | Compactions | Sources per read |
+| --- | --- | --- | --- | --- |
+| Before | none | 0 | 0 | 1.01 |
+| Before | one server of 135 regions killed | 135 | 135 | 1.01 |
+| A tier of files below 64 KiB needs ten | the same | 135 | 0 | 1.01 |
+| A region below 128 KiB needs ten files | the same | 149 | 0 | 1.01 |
+
+The second rule was chosen. The first also delays the small flushes of a large region, whose scans pay for them, and `verify` relies on exactly those compactions to test tombstones. Under the second a small region compacts once in nine flushes instead of once in three, and the other triggers are unchanged.
+
+Ten minutes of the soak test passed before, and with transposed blocks and the first rule, which delays more: about 100 compactions a minute, 31 files and 1.07 sources per read in both. `backlog.json` holds compaction, and had 0.90 sources per read before and 0.88 after, at 30% of its rate. The run on a thousand machines was not repeated.

@@ -102,3 +102,32 @@ times did not rise (24-38 against 33-37 ns, and 127-204 against 171-210), and th
 
 An update that only overwrites existing columns is now merged without a sort, which took a status row from 2.9 to 1.7 µs.
 It still reads two sources where Pebble's driver reads one. [wide-rows.md](wide-rows.md) has the column ranges.
+
+## The status row
+
+About 40% of this get overlays the update on the stored row, and 25% finds that row. So a free overlay would only draw level. Local timings on a shared machine, as Pebble's time over regiondb's:
+
+| Attempt | Ratio | Outcome |
+| --- | --- | --- |
+| Before | 0.51-0.6 | |
+| Overlay in one pass, without a list of cells | 0.5-0.6 | No gain |
+| Copy the untouched cells as they are | 0.7-0.8 | Works only while the row's lowest timestamp survives, as it does in this benchmark. A row whose columns are updated in turn would fall back to the sort |
+| Search the index without branches | 0.55-0.62 | A get on one file fell from 1.9-2.1 to 1.8-1.9 |
+| Reset the decoders in place | 0.53-0.62 | Kept; within the noise |
+| Merge each write with its stored row, as Pebble's driver does (baa96dd, removed in 179903a) | 2.2-2.4 | An overwrite took 7.6-9.1 µs instead of 4.1-4.8; an append's cost was within the noise |
+| The same, only if the block is cached | no gain | The benchmark's blocks are not cached when it writes |
+
+Merging at the write wins this case, but moves a lookup and possibly a disk read under the region's mutex, and the main job has three writes for each get of a status row. Writes stay blind, and Pebble keeps the case.
+
+Three alternating runs on a dedicated machine, with the data sets side by side on separate cores:
+
+| Case | d0ee11e | 5157463 |
+| --- | --- | --- |
+| 1 file, stored bytes | 1.05 | 2.45 |
+| 1 file, get | 2.2, 2.5, 2.6 | 2.3, 2.3, 2.3 |
+| 31 files, deletes, get | 10.4, 9.7, 10.5 | 10.8, 9.0, 8.4 |
+| 1 file, scan | 5.3, 4.4, 5.3 | 4.1, 4.6, 4.0 |
+| 31 files, deletes, scan | 2.9, 2.9, 2.8 | 3.1, 2.8, 2.7 |
+| Status row | 0.60, 0.61, 0.56 | 0.56, 0.66, 0.66 |
+| 10 of 200,000 columns | 0.62, 0.76, 0.62 | 0.95, 0.91, 0.95 |
+| Newest of 1,000 versions | 1.8, 1.5, 1.8 | 1.5, 1.6, 1.6 |

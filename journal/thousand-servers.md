@@ -38,7 +38,7 @@ The cut took effect 12 s after it was requested, so the report matched it with n
 
 The etcd leader changed three times during the mass start, and not afterwards.
 
-The run also compacted 20,201 small regions in 150 s. The cause was not traced; regions of 18 KB make any compaction look cheap to the read-triggered policy, and each costs a manifest commit.
+The run also compacted 20,201 small regions in 150 s, each with a manifest commit. The guess was the read trigger; [the cause](compaction-policy.md#small-regions) was the flush after each failover or move.
 
 ## What breaks first at 10,000 servers
 

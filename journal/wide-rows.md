@@ -38,3 +38,21 @@ Local medians on an overloaded machine, where the second layout took 52 and 63 Â
 Small fragments deepened the tree of a long history, so the limit counts columns. Touching every cache line of a
 directory, an index partition or a block header before searching it gained 3 to 10% in some pairs of runs and lost in
 others, and was dropped. What remains is five cache lookups in each of the four files.
+
+## Skipping instead of decoding
+
+A profile put a quarter of a column range's time in cells that it did not select: each was decoded, and compared with both ends of the range. Pebble's time over regiondb's, in three or four local runs on an overloaded machine; each line includes those above it.
+
+| Change | 10 of 200,000 columns |
+| --- | --- |
+| Before | 0.69-0.79 |
+| Scan the layout alone, with one comparison below the range and none above it | 0.7-0.9 |
+| One comparison for a directory's span below the range | 0.85-0.95 |
+| Touch a fragment's cache lines before parsing it | 0.89-1.04 |
+| And a directory's (0a4e905) | 0.87-1.16 |
+
+Dropped, each tried on top of the last line: a fan-out of 40 (0.70-0.72), 12 (0.87-1.00) or 8 (0.87-1.02); fragments of 16 columns (0.88-0.94); a path for one-byte lengths in the decoder (0.86-1.00).
+
+On a dedicated machine the ratio went from 0.62, 0.76 and 0.62 to 0.95, 0.91 and 0.95, so Pebble still wins. The newest of 1,000 versions went from 1.54-1.80 to 1.46-1.64, and eight local pairs showed no difference. A quarter of the remaining time is the 20 lookups in the block cache. A binary search in larger directories would save four of them for a second directory format, and was not built.
+
+The same skipping helps a row of 100,000 cells that is still in the memtable (`BenchmarkLargeRow` in `internal/integration`, one local run): ten columns take 1.8 ms instead of 4.1, and the newest version 0.19 ms instead of 1.8. Ten old versions by time range still take 10 ms, also in a file. Skipping newer versions there would change what `max_versions` counts.
