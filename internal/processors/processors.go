@@ -24,7 +24,7 @@ const (
 	idleCores          = 0.1
 	idleSampleInterval = 250 * time.Millisecond
 	// targetUtilization bounds the mean over windowDuration.
-	targetUtilization = 0.6
+	targetUtilization = 0.8
 	windowDuration    = time.Second
 	// A sample is delayed if over maxDelayedFraction of the goroutines that became
 	// runnable waited at least maxSchedulingDelay for a processor.
@@ -32,7 +32,7 @@ const (
 	maxDelayedFraction = 0.05
 	// minUtilization limits growth from delay. On an oversubscribed machine every
 	// sample is delayed, and further threads would only wait for the kernel.
-	minUtilization = 0.5
+	minUtilization = 0.6
 )
 
 // FollowLoad adjusts GOMAXPROCS until ctx ends, between minCount and the

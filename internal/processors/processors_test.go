@@ -34,20 +34,20 @@ func TestCountFollowsDemand(t *testing.T) {
 	applyDemand(p, 0.1, 1, 2*windowSampleCount)
 	require.Equal(t, minCount, p.count)
 
-	applyDemand(p, 100, 1, 4)
+	applyDemand(p, 100, 1, 5)
 	require.Equal(t, 32, p.count, "growth must not wait for the end of a window")
 
 	applyDemand(p, 5, 1, 7*windowSampleCount)
-	require.Equal(t, 9, p.count)
+	require.Equal(t, 7, p.count)
 
 	applyDemand(p, 0, 1, 5*windowSampleCount)
 	require.Equal(t, minCount, p.count)
 }
 
-func TestCountGrowsWhileTheHostTakesHalfOfEachCore(t *testing.T) {
+func TestCountGrowsWhileTheHostTakesAThirdOfEachCore(t *testing.T) {
 	p := newPolicy(minCount, 32)
-	applyDemand(p, 6, 0.5, windowSampleCount)
-	require.Equal(t, 13, p.count, "the least count that supplies over 6 cores")
+	applyDemand(p, 6, 0.65, windowSampleCount)
+	require.Equal(t, 10, p.count, "the least count that supplies over 6 cores")
 }
 
 func TestDelayWithoutCPUTimeAddsNoProcessors(t *testing.T) {
