@@ -96,11 +96,11 @@ func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompl
 		}
 		return nil
 	}
-	entries, err := catalog.UnpackLocations(packed)
+	locations, err := catalog.UpdateLocations(table.locations, packed)
 	if err != nil {
 		return err
 	}
-	table.locations = table.locations.Update(entries)
+	table.locations = locations
 	if isCompleteDelta {
 		table.version = max(table.version, update.Version)
 	}

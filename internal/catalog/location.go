@@ -45,22 +45,47 @@ func packLocations(entries iter.Seq[Entry[assignment]]) []byte {
 	return append(binary.AppendUvarint(nil, count), packed...)
 }
 
-// UnpackLocations decodes the routes of a pb.RouteUpdate. The keys alias packed.
-func UnpackLocations(packed []byte) ([]Entry[Location], error) {
+// UpdateLocations returns locations with the packed routes of a pb.RouteUpdate.
+func UpdateLocations(locations *RangeMap[Location], packed []byte) (*RangeMap[Location], error) {
+	if len(locations.chunks) == 0 { // a first load is large, and needs no merge
+		builder := mapBuilder[Location]{result: &RangeMap[Location]{}}
+		var end []byte
+		err := unpackLocations(packed, func(entry Entry[Location]) {
+			if !bytes.Equal(end, entry.Start) {
+				builder.addBoundary(end, Location{})
+			}
+			builder.addBoundary(entry.Start, entry.Value)
+			end = entry.End
+		})
+		if len(end) > 0 {
+			builder.addBoundary(end, Location{})
+		}
+		builder.flushBoundaries()
+		return builder.result, err
+	}
+	var entries []Entry[Location]
+	err := unpackLocations(packed, func(entry Entry[Location]) { entries = append(entries, entry) })
+	return locations.Update(entries), err
+}
+
+// unpackLocations visits the routes, which are ascending and disjoint. Their keys
+// alias packed.
+func unpackLocations(packed []byte, visit func(Entry[Location])) error {
 	var previousEnd []byte
 	decoder := row.NewDecoder(packed)
-	entries := make([]Entry[Location], decoder.ReadCount())
-	for index := range entries {
+	for index := range decoder.ReadCount() {
 		keys := decoder.ReadRange()
+		isOverlapping := index > 0 && len(previousEnd) == 0 || len(keys.Start) > 0 && bytes.Compare(keys.Start, previousEnd) < 0
 		if len(keys.Start) == 0 {
 			keys.Start = previousEnd
 		}
 		location := Location{decoder.ReadUvarint(), decoder.ReadUvarint()}
-		if keys.IsEmpty() || location.GetVersion() == 0 {
-			return nil, fmt.Errorf("packed route %d has version=%d and range [%.64q, %.64q): %w",
-				index, location.GetVersion(), keys.Start, keys.End, row.ErrMalformed)
+		if isOverlapping || keys.IsEmpty() || location.GetVersion() == 0 {
+			return fmt.Errorf("packed route %d has version=%d and range [%.64q, %.64q) after end key %.64q: %w",
+				index, location.GetVersion(), keys.Start, keys.End, previousEnd, row.ErrMalformed)
 		}
-		entries[index], previousEnd = Entry[Location]{keys.Start, keys.End, location}, keys.End
+		visit(Entry[Location]{keys.Start, keys.End, location})
+		previousEnd = keys.End
 	}
-	return entries, decoder.Finish("packed routes")
+	return decoder.Finish("packed routes")
 }

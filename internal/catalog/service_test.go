@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/row"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/transport"
 	"github.com/kobalt-grid/regiondb/internal/wire"
@@ -69,20 +71,22 @@ func TestPollEndsOnlyWithDepartureOrTimeout(t *testing.T) {
 				update, err := NewService(ServiceConfig{Replica: replica}).pollRoutes(t.Context(), request)
 				require.NoError(t, err)
 				require.Equal(t, testCase.expectedDuration, time.Since(start))
-				entries, err := UnpackLocations(update.Routes[testTableID])
-				require.NoError(t, err)
-				require.Len(t, entries, testCase.expectedRouteCount)
+				require.Len(t, listLocations(t, update), testCase.expectedRouteCount)
 			})
 		})
 	}
 }
 
+func listLocations(t *testing.T, update *pb.RouteUpdate) []Entry[Location] {
+	locations, err := UpdateLocations(&RangeMap[Location]{}, update.Routes[testTableID])
+	require.NoError(t, err)
+	return slices.Collect(locations.IterateSince(0))
+}
+
 func TestRedirectCarriesRouteBeforeKey(t *testing.T) {
 	redirect := newTestReplica(t).GetSnapshot().NewRedirectError(wire.Target{TableID: testTableID, Key: []byte("c"), Before: true})
 	update := ParseRedirectError(redirect)
-	entries, err := UnpackLocations(update.Routes[testTableID])
-	require.NoError(t, err)
-	require.Equal(t, []Entry[Location]{{[]byte("b"), []byte("c"), NewLocation(2, 5, pb.RouteCause_ROUTE_CAUSE_CREATE)}}, entries)
+	require.Equal(t, []Entry[Location]{{[]byte("b"), []byte("c"), NewLocation(2, 5, pb.RouteCause_ROUTE_CAUSE_CREATE)}}, listLocations(t, update))
 	require.EqualValues(t, 2, update.Servers[0].Id)
 }
 
@@ -90,18 +94,24 @@ func TestRedirectWithoutVersionIsIgnored(t *testing.T) {
 	require.Nil(t, ParseRedirectError(rpc.Errorf(rpc.CodeWrongServer, "region is closed")))
 }
 
-func FuzzUnpackLocations(f *testing.F) {
-	entries := []Entry[assignment]{convertToEntry(newRoute(1, "a", "b", 1, 5)), convertToEntry(newRoute(2, "b", "", 2, 6))}
-	f.Add(packLocations(new(RangeMap[assignment]).Update(entries).IterateSince(0)))
+func FuzzFirstLoadEqualsUpdate(f *testing.F) {
+	for _, bounds := range [][4]string{{"a", "b", "b", ""}, {"", "b", "c", "d"}} {
+		entries := []Entry[assignment]{
+			convertToEntry(newRoute(1, bounds[0], bounds[1], 1, 5)), convertToEntry(newRoute(2, bounds[2], bounds[3], 2, 6)),
+		}
+		f.Add(packLocations(slices.Values(entries)))
+		slices.Reverse(entries)
+		f.Add(packLocations(slices.Values(entries)))
+	}
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		entries, err := UnpackLocations(packed)
+		loaded, err := UpdateLocations(&RangeMap[Location]{}, packed)
 		if err != nil {
+			require.ErrorIs(t, err, row.ErrMalformed)
 			return
 		}
-		locations := new(RangeMap[Location]).Update(append([]Entry[Location]{}, entries...))
-		for _, entry := range entries {
-			actual, _ := locations.Find(entry.Start, false)
-			require.GreaterOrEqual(t, actual.Value.GetVersion(), entry.Value.GetVersion())
-		}
+		var entries []Entry[Location]
+		require.NoError(t, unpackLocations(packed, func(entry Entry[Location]) { entries = append(entries, entry) }))
+		expected := new(RangeMap[Location]).Update(entries)
+		require.Equal(t, slices.Collect(expected.IterateSince(-1)), slices.Collect(loaded.IterateSince(-1)))
 	})
 }
