@@ -31,6 +31,9 @@ const (
 	// requests or of rows (journal/load-generator.md).
 	requestRatePerThread = 24_000
 	rowRatePerThread     = 2_000_000
+	// spareThreadFactor adds such generators, up to half of the cores, because
+	// one that is nearly always busy recovers slowly from each scan.
+	spareThreadFactor = 1.5
 	// connectionFraction of a process's descriptors may be connections to servers.
 	connectionFraction = 0.9
 )
@@ -89,7 +92,7 @@ func (f *commandFlags) planGenerators() (count int, isSingleThreaded bool, err e
 	for _, operation := range w.Operations {
 		threadCount += f.RateScale * operation.GetMeanRate(w.DurationSeconds) * (1.0/requestRatePerThread + operation.Rows.GetMean()/rowRatePerThread)
 	}
-	count = chooseCount(threadCount, coreCount/2)
+	count = chooseCount(max(threadCount, min(spareThreadFactor*threadCount, coreCount/2)), coreCount/2)
 	if f.hasCallbackClients && float64(count) >= max(threadCount, coreCount/coresPerGenerator) {
 		return count, true, nil
 	}

@@ -79,6 +79,7 @@ func (l *leader) measureTrial(ctx context.Context, trial generator.Trial, clock 
 	running.Go(func() { measured.History = monitor.Run(ctx, l.cluster, w, clock) })
 	running.Go(func() { maintenanceErrors = l.maintainRegions(ctx, w, clock) })
 	running.Go(func() { l.followProgress(ctx, w, clock) })
+	running.Go(func() { measured.StolenCPUSeconds = monitor.MeasureStealTime(ctx, w, clock) })
 	if measured.Usage, err = l.fleet.RunTrial(ctx, trial); err != nil {
 		cancel()
 	}

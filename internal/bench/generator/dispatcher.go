@@ -17,6 +17,9 @@ const (
 	maxWorkerCount = 100_000
 	// maxBurstSize bounds the late requests that are sent before replies are read.
 	maxBurstSize = 32
+	// minSingleThreadedSleep lets requests share a timer, which costs a fifth of
+	// a request on a virtual machine. The delay counts in their latencies.
+	minSingleThreadedSleep = 150 * time.Microsecond
 	// cohortDuration is the precision of timeouts and of the oracle's horizon.
 	cohortDuration = 50 * time.Millisecond
 )
@@ -70,7 +73,7 @@ func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule
 		}
 		// Long gaps are slept in steps, to notice a cancellation.
 		for wakeAt := d.clock.GetTime(); wakeAt < request.At && err == nil && ctx.Err() == nil; {
-			wakeAt = min(request.At, wakeAt+cohortDuration)
+			wakeAt = min(max(request.At, wakeAt+d.getMinSleep()), wakeAt+cohortDuration)
 			err, burstSize = d.timer.sleepUntil(d.clock.Origin.Add(wakeAt)), 0
 		}
 		if burstSize++; burstSize%maxBurstSize == 0 {
@@ -82,6 +85,13 @@ func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule
 		d.dispatchRequest(ctx, request)
 	}
 	return nil
+}
+
+func (d *dispatcher) getMinSleep() time.Duration {
+	if d.isSingleThreaded {
+		return minSingleThreadedSleep
+	}
+	return 0
 }
 
 func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Request) {

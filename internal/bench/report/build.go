@@ -18,12 +18,17 @@ const (
 	maxLagFraction     = 0.25
 )
 
+// maxStolenCores is the steal time per second at which tails describe the host.
+const maxStolenCores = 0.25
+
 // Trial is everything that was measured in one trial.
 type Trial struct {
 	Workload *workload.Workload
 	Summary  measure.Summary
 	Usage    generator.Usage
 	History  monitor.History
+	// StolenCPUSeconds is the steal time of the leader's machine in the measured window.
+	StolenCPUSeconds float64
 	// Faults corresponds to Summary.Windows.
 	Faults []fault.Record
 }
@@ -44,6 +49,7 @@ func Build(trial *Trial) *Report {
 		ReroutedScanCounts:            trial.Usage.Reroutes,
 		ClientCPUSeconds:              trial.Usage.CPUSeconds,
 		GeneratorLagP99Milliseconds:   trial.Summary.Lag.GetPercentiles().P99Milliseconds,
+		StolenCPUSeconds:              trial.StolenCPUSeconds,
 
 		ServerCPUSeconds: counters[driver.CPUSeconds],
 		ServerPeakRSSMiB: trial.History.GetPeakRSSBytes() / (1 << 20),
@@ -59,6 +65,9 @@ func Build(trial *Trial) *Report {
 	r.addOperations(trial)
 	r.addFaults(trial)
 	r.assessGenerator(trial.Usage.DroppedCount)
+	if stolenCores := r.StolenCPUSeconds / r.DurationSeconds; stolenCores > maxStolenCores {
+		r.AddNote("The hypervisor withheld %.1f cores from this machine, and the latencies include those stalls.", stolenCores)
+	}
 	if warmupFailedCount := trial.Summary.Failures.Count - r.FailedCount; warmupFailedCount > 0 {
 		r.AddNote("%d operations failed during the warm-up.", warmupFailedCount)
 	}

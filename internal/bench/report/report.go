@@ -45,6 +45,7 @@ type Report struct {
 	GeneratorCount              int     `json:"generator_count"`
 	GeneratorLagP99Milliseconds float64 `json:"generator_lag_p99_ms"`
 	IsGeneratorLimited          bool    `json:"generator_limited"`
+	StolenCPUSeconds            float64 `json:"stolen_cpu_seconds"`
 
 	Preload   Preload   `json:"preload"`
 	FinalScan FinalScan `json:"final_scan"`

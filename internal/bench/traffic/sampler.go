@@ -45,6 +45,7 @@ func NewSamplers(w *workload.Workload, servers ServerMeters) []*Sampler {
 			Operation: operation, workload: w, servers: servers, rankStride: int(rankStride),
 			meterZipf: newZipf(operation.Meters.Exponent), ageZipf: newZipf(operation.Age.Exponent),
 		}
+		samplers[index].meterZipf.setRankCount(w.Data.Meters)
 	}
 	return samplers
 }
@@ -54,7 +55,7 @@ func (s *Sampler) SampleMeter(random *rand.Rand, at time.Duration) int {
 	meterCount := s.workload.Data.Meters
 	switch s.Operation.Meters.Distribution {
 	case workload.Zipf:
-		return (s.meterZipf.sampleIndex(random, meterCount)*s.rankStride + s.getHotOffset(at, meterCount)) % meterCount
+		return (s.meterZipf.sampleIndex(random)*s.rankStride + s.getHotOffset(at, meterCount)) % meterCount
 	case workload.Range:
 		hot := s.getHotRange(at)
 		hotCount := hot.End - hot.Start
@@ -101,7 +102,9 @@ func (s *Sampler) SampleReading(random *rand.Rand, readingCount int) int {
 		return 0
 	}
 	if s.Operation.Age.Distribution == workload.Zipf {
-		return readingCount - 1 - s.ageZipf.sampleIndex(random, readingCount)
+		ages := s.ageZipf
+		ages.setRankCount(readingCount)
+		return readingCount - 1 - ages.sampleIndex(random)
 	}
 	return random.IntN(readingCount)
 }

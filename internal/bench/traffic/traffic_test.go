@@ -49,9 +49,10 @@ func TestZipfMatchesItsDensity(t *testing.T) {
 	const rankCount, sampleCount = 20, 400_000
 	for _, exponent := range []float64{0.8, 1, 1.1, 3} {
 		z, random := newZipf(exponent), rand.New(rand.NewPCG(1, 2))
+		z.setRankCount(rankCount)
 		var counts [rankCount]float64
 		for range sampleCount {
-			counts[z.sampleIndex(random, rankCount)]++
+			counts[z.sampleIndex(random)]++
 		}
 		var total float64
 		for index := range rankCount {
