@@ -68,3 +68,5 @@ One entry for each key decision: the problem, every option tried with its number
 - [The main job on 60 machines](sixty-servers.md)
 - [A thousand machines](thousand-servers.md)
 - [Final measurements](final-measurements.md)
+- [Client calls that the workloads do not stress](client-paths.md)
+- [Scanned rows per server core](scan-cost.md)

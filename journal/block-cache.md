@@ -28,3 +28,9 @@ transparent huge pages gave, as the fastest of 41 rounds on a shared machine, 1,
 file, 2,234 against 2,962 on 31 files, and 19 ns a row against 20 for a scan. The medians of an earlier run showed no
 gain on 31 files. At best that is 0.7 µs of the 20 µs that a get costs a server, and a huge-page fault can wait for
 memory compaction while the shard is locked. It was an uncommitted five-line experiment and was dropped.
+
+## Admitting the blocks of scans
+
+Each block that enters a full cache turns as many bytes into garbage. A cold scan paid for a segment's allocation, its page faults, a copy and the collection, for blocks that nobody read again.
+
+A full cache now admits a scan's block only at its second miss, which a direct-mapped table of tags remembers (0.05% of the capacity). Until then the iterator decodes it into a pooled buffer that it returns when it closes. Admitting a random eighth would need no table, but a range with a few blocks missing costs the same reads as a cold one, so it was not built. [The effect on gets](larger-than-memory.md#why-scans-delayed-cached-gets) is recorded there.

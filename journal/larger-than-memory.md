@@ -49,3 +49,37 @@ TTL of a minute and 32 MiB. Local figures at 2ae91f2; 18 minutes at 664b3c6 were
 
 `BenchmarkScanPastDeletes` reads past a million deleted rows in 62 pages of 6 to 8 ms. After 3.2 to 3.7 s of such reads the
 engine has compacted them away, and the read takes under 2 µs (local, three runs).
+
+## Why scans delayed cached gets
+
+The cause was the load generator. At d67b5f0 it sized its processor count by CPU time, like a node, and ran on two. A scan's rows take milliseconds to decode and check, so a scan occupied the threads that send the gets and read their replies.
+
+The test was d67b5f0 on a smaller table (4.9 million rows, 128 MiB), with one side fixed at eight processors. These are single runs on a busy machine, so only the factor within a run means anything. Each p99 is the median over seconds.
+
+| Fixed at eight processors | Cached get p99 with scans; without, ms | Factor |
+| --- | --- | --- |
+| Nothing, two runs | 5.9; 2.1 and 3.1; 0.96 | 2.8, 3.2 |
+| The servers | 6.3; 2.8 | 2.3 |
+| The generator | 2.4; 3.3 | 0.7 |
+| Both | 3.5; 2.5 | 1.4 |
+
+Generators have had eight threads since 8e465cc, and the workload had not been run since. My first guess was the servers' floor of two processors, which that commit also raised; the second row refutes it.
+
+The servers' share was garbage: every scanned block entered the cache and displaced another. [A full cache now admits a scan's block at its second miss](block-cache.md#admitting-the-blocks-of-scans). Three alternating local runs, with 6.5 million rows, 128 MiB and a floor of two processors:
+
+| | Before | After |
+| --- | --- | --- |
+| Factor | 1.36, 1.97, 1.21 | 0.99, 1.19, 1.05 |
+| Allocated by the servers, GB | 1.86, 1.61, 1.63 | 0.62, 1.15, 0.55 |
+| Time in scan pages, s | 4.1, 4.5, 3.8 | 3.1, 3.7, 3.6 |
+
+The whole workload, one run each on a 32-vCPU AMD EPYC machine with no other user, and no wrong reply:
+
+| | 22a2969 | 4fe2645 |
+| --- | --- | --- |
+| Cached get p99 without scans; with them, ms | 0.87; 1.40 | 1.07; 1.54 |
+| Factor | 1.6 | 1.4 |
+| Allocated by the servers, GB | 2.8 | 0.9 |
+| Peak memory, MiB | 239 | 243 |
+
+Both are within the goal of double. The later commit's p99 is higher in both phases. Its floor is two processors instead of four, which may be the reason; one run does not show it.
