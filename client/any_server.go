@@ -23,6 +23,10 @@ const (
 	probeInterval = 400 * time.Millisecond
 	// suspicionDuration is how long after a failure a server is chosen last.
 	suspicionDuration = 10 * time.Second
+	// maxLookupBackoff and maxRefusalBackoff bound the delays between attempts. The
+	// second is long, because a refusal costs a busy server as much as a get.
+	maxLookupBackoff  = 250 * time.Millisecond
+	maxRefusalBackoff = 2 * time.Second
 )
 
 // listCandidates returns the connections for a request that any server can
@@ -84,7 +88,7 @@ func (r *router) callAnyServer(ctx context.Context, attemptTimeout time.Duration
 			attemptTimeout *= 2
 		}
 		select {
-		case <-time.After(computeBackoff(time.Since(start))):
+		case <-time.After(computeBackoff(time.Since(start), maxLookupBackoff)):
 		case <-ctx.Done():
 			return newContextError(ctx, lastErr)
 		}
@@ -142,10 +146,10 @@ func (r *router) checkRetryable(ctx context.Context, attemptErr error) error {
 	return nil
 }
 
-// computeBackoff limits nominalDelay to between 1 and 250 ms and adds jitter.
+// computeBackoff limits nominalDelay to between 1 ms and maxDelay, and adds jitter.
 // Callers pass a share of the time for which they have been failing, so a short
 // interruption adds little latency and a long one little load.
-func computeBackoff(nominalDelay time.Duration) time.Duration {
-	delay := min(max(nominalDelay, time.Millisecond), 250*time.Millisecond)
+func computeBackoff(nominalDelay, maxDelay time.Duration) time.Duration {
+	delay := min(max(nominalDelay, time.Millisecond), maxDelay)
 	return delay*3/4 + rand.N(delay/2)
 }

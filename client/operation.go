@@ -186,7 +186,7 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 	o.lastErr = attemptErr
 	client.retryCount.Add(1)
 	if client.router.absorbClusterIDError(destination.target.ClusterID, attemptErr) == nil {
-		return retryPlan{computeBackoff(time.Since(o.stallTime)), false}, nil
+		return retryPlan{computeBackoff(time.Since(o.stallTime), maxLookupBackoff), false}, nil
 	}
 	if update := catalog.ParseRedirectError(attemptErr); update != nil {
 		client.redirectCount.Add(1)
@@ -202,13 +202,13 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 		o.hasRedialed = true // Only a new connection shows whether the server is gone.
 		return retryPlan{}, nil
 	case failure != rpc.FailureNone && destination.target.TableID == wire.SystemTableID:
-		return retryPlan{computeBackoff(stallDuration), true}, nil
+		return retryPlan{computeBackoff(stallDuration, maxLookupBackoff), true}, nil
 	case failure != rpc.FailureNone:
 		return retryPlan{redialInterval, true}, nil
 	case rpc.GetCode(attemptErr) == rpc.CodeOverloaded:
-		return retryPlan{computeBackoff(stallDuration), false}, nil
+		return retryPlan{computeBackoff(stallDuration, maxRefusalBackoff), false}, nil
 	default:
-		return retryPlan{computeBackoff(stallDuration / 4), stallDuration >= silenceTimeout}, nil
+		return retryPlan{computeBackoff(stallDuration/4, maxRefusalBackoff), stallDuration >= silenceTimeout}, nil
 	}
 }
 
