@@ -109,7 +109,9 @@ func (r Responder) sendReply(code Code, payload []byte) {
 	switch {
 	case r.conn.hasEnded.Load():
 	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code)}, payload):
-		r.conn.writer.flushQueue()
+		if !r.conn.isInBatch.Load() {
+			r.conn.writer.flushQueue()
+		}
 	default:
 		r.conn.cancel()
 	}

@@ -56,7 +56,7 @@ func (c *clientConn) runConnection() {
 	c.writer.attachConnection(conn, c.failEstablished)
 	c.markEstablished()
 	c.writer.flushQueue()
-	c.failEstablished(readFrames(conn, c))
+	c.failEstablished(readFrames(conn, c, nil))
 }
 
 // markEstablished drops the requests that were canceled during the dial, whose

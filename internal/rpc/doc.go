@@ -6,5 +6,7 @@
 //   - No request is written before the server's handshake has arrived, and
 //     none is written twice.
 //   - Sending and replying never wait for the peer. Queues are bounded.
+//   - On a fair server, a connection's backlog delays other goroutines by a few
+//     turns of about 30 requests, however many connections have one.
 //   - A frame's length is checked before memory is allocated for it.
 package rpc

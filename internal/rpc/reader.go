@@ -8,6 +8,9 @@ import (
 
 const (
 	readBytes = 64 << 10
+	// turnBytes is about 30 small requests: what a connection that takes turns
+	// may handle before the other runnable goroutines.
+	turnBytes = 2 << 10
 	// blockingReadBytes is what an idle connection holds if it cannot read without blocking.
 	blockingReadBytes = 4 << 10
 	// maxReadAheadBytes bounds the memory that a header alone can claim.
@@ -25,15 +28,20 @@ type frameHandler interface {
 	finishBatch() (needsEnd bool)
 }
 
+// turnTaker yields the processor after each turnBytes of a connection's frames.
+type turnTaker interface{ yieldTurn() }
+
 // frameReader splits a stream into frames.
 type frameReader struct {
-	handler frameHandler
-	partial *buffer // an incomplete frame, or nil
+	handler      frameHandler
+	turnTaker    turnTaker // or nil
+	partial      *buffer   // an incomplete frame, or nil
+	missingBytes int       // a lower bound of what partial lacks
 }
 
 // readFrames passes frames to handler until conn or handler fails.
-func readFrames(conn net.Conn, handler frameHandler) error {
-	r := &frameReader{handler: handler}
+func readFrames(conn net.Conn, handler frameHandler, turnTaker turnTaker) error {
+	r := &frameReader{handler: handler, turnTaker: turnTaker}
 	read, capacityBytes := conn.Read, blockingReadBytes
 	readAvailable := func() (err error) {
 		for hasMore := true; hasMore && err == nil; {
@@ -42,7 +50,9 @@ func readFrames(conn net.Conn, handler frameHandler) error {
 		return err
 	}
 	if nonBlocking, ok := conn.(transport.NonBlockingReader); ok {
-		read, capacityBytes = nonBlocking.TryRead, readBytes
+		if read = nonBlocking.TryRead; turnTaker == nil {
+			capacityBytes = readBytes
+		}
 		return nonBlocking.WatchReadable(readAvailable)
 	}
 	for {
@@ -61,17 +71,23 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 		b = acquireBuffer(capacityBytes)
 	}
 	space := b.data[len(b.data):cap(b.data)]
+	if r.turnTaker != nil {
+		space = space[:min(len(space), r.missingBytes+turnBytes)]
+	}
 	byteCount, err := read(space)
 	if byteCount > 0 {
 		b.data = b.data[:len(b.data)+byteCount]
-		var missingBytes int
 		var parseErr error
-		b.data, missingBytes, parseErr = parseFrames(b.data, r.handler)
+		bufferedBytes := len(b.data)
+		b.data, r.missingBytes, parseErr = parseFrames(b.data, r.handler)
 		hasMore = r.handler.finishBatch() || byteCount == len(space) || len(b.data) > 0
 		if parseErr != nil {
 			return false, parseErr
 		}
-		b = b.reserveBytes(min(missingBytes, maxReadAheadBytes))
+		if r.turnTaker != nil && byteCount == len(space) && len(b.data) < bufferedBytes {
+			r.turnTaker.yieldTurn()
+		}
+		b = b.reserveBytes(min(r.missingBytes, maxReadAheadBytes))
 	}
 	if r.partial = b; len(b.data) == 0 {
 		b.returnToPool()

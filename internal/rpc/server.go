@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const (
 	replyBatchBytes = 32 << 10
 	// pauseBacklogBytes is the reply backlog at which a connection's requests wait.
 	pauseBacklogBytes = 1 << 20
+	// maxYieldingCount keeps the run queue short. A goroutine that is preempted
+	// with a mutex locked would otherwise wait behind every busy connection.
+	maxYieldingCount = 4
 )
 
 // Server dispatches requests to handlers. It is safe for concurrent use.
@@ -28,6 +32,8 @@ type Server struct {
 	handlers        [256]atomic.Pointer[Handler]
 	connectionCount atomic.Int64
 	isStarting      atomic.Bool
+	// turnSlots is nil, or a semaphore for the connections in the run queue.
+	turnSlots chan struct{}
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -39,6 +45,15 @@ type Server struct {
 func NewServer(logger *slog.Logger) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Server{logger: logger, ctx: ctx, cancel: cancel}
+}
+
+// NewFairServer returns a server whose connections yield after a few pipelined
+// requests. Their backlog then cannot starve the process's other connections,
+// such as those of replication and leases; see journal/overload.md.
+func NewFairServer(logger *slog.Logger) *Server {
+	s := NewServer(logger)
+	s.turnSlots = make(chan struct{}, maxYieldingCount)
+	return s
 }
 
 // Handle sets or replaces the handler of method.
@@ -122,7 +137,11 @@ func (s *Server) serveConnection(conn net.Conn) {
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
 		c.call.conn = c
 		c.writer.attachConnection(conn, func(error) { cancel() })
-		err = readFrames(conn, c)
+		var turnTaker turnTaker
+		if s.turnSlots != nil {
+			turnTaker = c
+		}
+		err = readFrames(conn, c, turnTaker)
 	}
 	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
 }
@@ -137,6 +156,8 @@ type serverConn struct {
 	detachedCount atomic.Int32
 	// hasEnded follows ctx, whose Err costs two cache misses for each request.
 	hasEnded atomic.Bool
+	// isInBatch promises that the reader will soon flush the writer's queue.
+	isInBatch atomic.Bool
 
 	// Only the reader uses these fields.
 	call      Call
@@ -149,6 +170,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 		c.finishBatch()
 	}
 	if c.writer.unwrittenBytes.Load() > pauseBacklogBytes {
+		c.finishBatch()
 		c.writer.waitForBacklog(pauseBacklogBytes, c.ctx.Done())
 		if err := c.ctx.Err(); err != nil {
 			return err
@@ -157,6 +179,7 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	if c.hasEnded.Load() {
 		return net.ErrClosed
 	}
+	c.isInBatch.Store(true)
 	call := &c.call
 	call.id, call.Payload = h.callID, payload
 	call.Timeout = time.Duration(h.timeoutMilliseconds) * time.Millisecond
@@ -184,10 +207,21 @@ func (c *serverConn) finishBatch() (needsEnd bool) {
 	switch {
 	case c.replies.getLength() > 0:
 		c.writer.enqueueBuffer(c.replies)
-		c.writer.flushQueue()
 	case c.replies != nil:
 		c.replies.returnToPool()
 	}
 	c.replies = nil
+	c.isInBatch.Store(false)
+	c.writer.flushQueue()
 	return c.isWatched
+}
+
+// yieldTurn also collects the detached replies that arrive meanwhile. The log
+// delivers all of those on one goroutine, which a write for each would overload.
+func (c *serverConn) yieldTurn() {
+	c.isInBatch.Store(true)
+	c.server.turnSlots <- struct{}{}
+	runtime.Gosched()
+	<-c.server.turnSlots
+	c.finishBatch()
 }

@@ -15,7 +15,7 @@ import (
 
 // serveClients registers every method of the client port.
 func (s *Server) serveClients(listener net.Listener) {
-	port := rpc.NewServer(s.logger)
+	port := rpc.NewFairServer(s.logger)
 	port.Handle(wire.MethodGet, s.handleGet)
 	port.Handle(wire.MethodMultiGet, s.handleMultiGet)
 	port.Handle(wire.MethodScan, s.handleScan)
