@@ -11,13 +11,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
-const (
-	// maxPendingCalls bounds the unanswered calls of one client.
-	maxPendingCalls = 1 << 16
-	// From minCoalescedCalls unanswered calls, a request waits for its
-	// predecessors anyway, and shares a write with its successors.
-	minCoalescedCalls = 64
-)
+// maxPendingCalls bounds the unanswered calls of one client.
+const maxPendingCalls = 1 << 16
 
 // Client calls one address over one connection, which it dials on first use
 // and again after a failure. It never retries a call. It is safe for
@@ -80,38 +75,32 @@ func (c *Client) Send(method Method, payload []byte, onReply func(payload []byte
 }
 
 func (c *Client) sendRequest(request header, payload []byte, onReply func([]byte, error)) PendingCall {
-	pending, pendingCount, established, err := c.enqueueRequest(request, payload, onReply)
-	switch {
-	case err != nil:
+	pending, established, err := c.enqueueRequest(request, payload, onReply)
+	if err != nil {
 		go onReply(nil, err)
-	case !established:
-	case pendingCount < minCoalescedCalls:
+	} else if established {
 		pending.conn.writer.flushQueue()
-	default:
-		pending.conn.writer.flushQueueLater()
 	}
 	return pending
 }
 
-func (c *Client) enqueueRequest(
-	request header, payload []byte, onReply func([]byte, error),
-) (pending PendingCall, pendingCount int, established bool, err error) {
+func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]byte, error)) (pending PendingCall, established bool, err error) {
 	if err := checkPayloadSize(len(payload)); err != nil {
-		return PendingCall{}, 0, false, err
+		return PendingCall{}, false, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	conn, err := c.getConnLocked()
 	if err != nil {
-		return PendingCall{}, 0, false, err
+		return PendingCall{}, false, err
 	}
 	request.callID = conn.allocateCallID()
 	if len(conn.pending) >= maxPendingCalls || !conn.writer.enqueueFrame(request, payload) {
-		return PendingCall{}, 0, false, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
+		return PendingCall{}, false, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
 			c.address, len(conn.pending), conn.writer.unwrittenBytes.Load())
 	}
 	conn.pending[request.callID] = onReply
-	return PendingCall{conn, request.callID}, len(conn.pending), conn.established, nil
+	return PendingCall{conn, request.callID}, conn.established, nil
 }
 
 func (c *Client) getConnLocked() (*clientConn, error) {

@@ -82,17 +82,6 @@ func (w *frameWriter) flushQueue() {
 	}
 }
 
-// flushQueueLater is flushQueue on another goroutine, so that the frames that
-// follow at once share the write.
-func (w *frameWriter) flushQueueLater() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if !w.busy && w.queue != nil {
-		w.busy = true
-		go func() { w.writeBacklog(w.takeQueue(), 0) }()
-	}
-}
-
 func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 	for ; batch != nil; batch, writtenBytes = w.finishWrite(batch), 0 {
 		if _, err := w.conn.Write(batch.data[writtenBytes:]); err != nil {
@@ -104,15 +93,10 @@ func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 
 // finishWrite releases a written batch and returns the next, or nil.
 func (w *frameWriter) finishWrite(batch *buffer) *buffer {
-	w.unwrittenBytes.Add(-int64(len(batch.data)))
-	batch.returnToPool()
-	return w.takeQueue()
-}
-
-// takeQueue returns the next batch of a busy writer, or nil and makes it idle.
-func (w *frameWriter) takeQueue() *buffer {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.unwrittenBytes.Add(-int64(len(batch.data)))
+	batch.returnToPool()
 	if w.progress != nil {
 		close(w.progress)
 		w.progress = nil
