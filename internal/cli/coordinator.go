@@ -49,7 +49,7 @@ func newCoordinatorCommand() *cobra.Command {
 }
 
 func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
-	go processors.FollowLoad(ctx, 1)
+	go processors.FollowLoad(ctx, func() int { return 1 })
 	process, err := f.newProcess(f.raftListen)
 	if err != nil {
 		return err

@@ -100,7 +100,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go processors.FollowLoad(ctx, 2, node.ListGates()...) // one polls the network beside a full gate
+	go processors.FollowLoad(ctx, node.GetMinProcessorCount, node.ListGates()...)
 	return errors.Join(f.serveAdapters(ctx, process, node, bigtableListener, httpServer), node.Close())
 }
 

@@ -35,14 +35,14 @@ const (
 	minUtilization = 0.6
 )
 
-// FollowLoad adjusts GOMAXPROCS until ctx ends, between minCount and the
+// FollowLoad adjusts GOMAXPROCS until ctx ends, between getMinCount and the
 // runtime's default. It returns at once if the environment sets GOMAXPROCS. A
 // backlog at one of gates doubles the count.
-func FollowLoad(ctx context.Context, minCount int, gates ...*Gate) {
+func FollowLoad(ctx context.Context, getMinCount func() int, gates ...*Gate) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	policy := newPolicy(minCount, runtime.GOMAXPROCS(0))
+	policy := newPolicy(getMinCount(), runtime.GOMAXPROCS(0))
 	var delays delayMeter
 	for sampledAt, cpuTime := time.Now(), getCPUTime(); ; {
 		runtime.GOMAXPROCS(policy.count) // stops the world only for a change
@@ -51,6 +51,7 @@ func FollowLoad(ctx context.Context, minCount int, gates ...*Gate) {
 		}
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
 		sampledAt, cpuTime = time.Now(), getCPUTime()
+		policy.setMinCount(getMinCount())
 		policy.addSample(sample{
 			duration:   max(sampledAt.Sub(previousSampledAt), sampleInterval),
 			cpuTime:    cpuTime - previousCPUTime,
@@ -126,6 +127,12 @@ func (p *policy) addSample(s sample) {
 		p.startWindow(min(2*p.count, usefulCount))
 	case p.window.duration >= windowDuration:
 		p.startWindow(max(int(math.Ceil(p.window.getBusyCores()/targetUtilization)), p.count*3/4))
+	}
+}
+
+func (p *policy) setMinCount(minCount int) {
+	if p.minCount = minCount; p.count < min(minCount, p.maxCount) {
+		p.startWindow(minCount)
 	}
 }
 

@@ -122,3 +122,14 @@ func TestGateAdmitsHalfOfTheCurrentProcessors(t *testing.T) {
 		require.False(t, gate.HasBacklog())
 	})
 }
+
+func TestCountFollowsChangedMinimum(t *testing.T) {
+	p := newPolicy(minCount, 6)
+	p.setMinCount(8)
+	require.Equal(t, 6, p.count)
+	applyDemand(p, 0.2, 1, 3*windowSampleCount)
+	require.Equal(t, 6, p.count)
+	p.setMinCount(minCount)
+	applyDemand(p, 0.2, 1, 4*windowSampleCount)
+	require.Equal(t, minCount, p.count)
+}

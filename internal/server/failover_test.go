@@ -266,3 +266,15 @@ func TestSplitKeepsUnflushedRowsWhenItsOwnerIsKilled(t *testing.T) {
 		})
 	}
 }
+
+func TestTakeoverRaisesTheProcessorCountBriefly(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("a", "1"))
+		f.KillServer(f.findOwner("a"))
+		require.Equal(t, "1", f.getValue("a"))
+		owner := f.Servers[f.findOwner("a")]
+		require.Equal(t, 8, owner.GetMinProcessorCount())
+		time.Sleep(2 * time.Second)
+		require.Equal(t, 2, owner.GetMinProcessorCount())
+	})
+}

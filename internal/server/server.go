@@ -96,6 +96,8 @@ type Server struct {
 	diskFreeBytes  atomic.Int64
 	// Scans may wait for a file while they hold a slot, so replays have their own gate.
 	scanGate, replayGate *processors.Gate
+	// takeoverTime is when the server last prepared a failed server's regions, or nil.
+	takeoverTime atomic.Pointer[time.Time]
 
 	current atomic.Pointer[incarnation]
 	// changed fires when the catalog, the incarnation or its regions change.
