@@ -20,8 +20,8 @@ type batchEntry struct {
 	key   []byte
 	write *writeState // nil for a read
 	route route       // of the last attempt
-	// isRepeat is set if the last attempt's frame had an earlier write of key.
-	isRepeat bool
+	// hasPredecessor is set if the last attempt's frame had an earlier write of key.
+	hasPredecessor bool
 
 	isDone bool
 	reply  []byte
@@ -31,8 +31,13 @@ type batchEntry struct {
 // batchFrame is one request to one server.
 type batchFrame struct {
 	call    *call
-	method  rpc.Method
 	entries []*batchEntry
+}
+
+// framePosition locates a write in its round. frame is nil if the write is held back.
+type framePosition struct {
+	frame *batchFrame
+	index int
 }
 
 // batch completes its entries in rounds. A round sends at most one frame to each
@@ -42,8 +47,6 @@ type batch struct {
 	method  rpc.Method
 	entries []batchEntry
 	encode  func(payload []byte, index int, target wire.Target) []byte
-	// refusesSequences is set once a server lacks wire.MethodMutateSequence.
-	refusesSequences bool
 
 	// retryRoute and retry belong to the round's entry that is due first.
 	retryRoute *route
@@ -87,16 +90,15 @@ func (e *batchEntry) finishEntry(reply []byte, err error) {
 // their order, the unfinished writes of a row are sent in one frame without a gap.
 func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 	frames := map[*rpc.Client]*batchFrame{}
-	// rowFrames has the frame of each row's latest write, or nil if that is held back.
-	rowFrames := map[string]*batchFrame{}
+	latestWrites := map[string]framePosition{}
 	var id RequestID
 	for index := first; index < min(first+batchWindowSize, len(b.entries)); index++ {
 		entry := &b.entries[index]
 		if entry.isDone {
 			continue
 		}
-		rowFrame, isRepeat := rowFrames[string(entry.key)]
-		if isRepeat && (rowFrame == nil || b.refusesSequences) {
+		predecessor, hasPredecessor := latestWrites[string(entry.key)]
+		if hasPredecessor && predecessor.frame == nil {
 			continue
 		}
 		var err error
@@ -108,30 +110,32 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			continue
 		}
 		frame := frames[entry.route.server.connection]
-		if frame == nil && !isRepeat {
-			frame = &batchFrame{call: b.table.client.acquireCall(), method: b.method}
+		if frame == nil && !hasPredecessor {
+			frame = &batchFrame{call: b.table.client.acquireCall()}
 			frame.call.request = frame.call.request[:0]
 			frames[entry.route.server.connection] = frame
 		}
-		if isRepeat && frame != rowFrame || len(frame.entries) == wire.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
-			frame = nil
-		}
-		if entry.write != nil {
-			rowFrames[string(entry.key)] = frame
-		}
-		if frame == nil {
+		if hasPredecessor && frame != predecessor.frame || len(frame.entries) == wire.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
+			if entry.write != nil {
+				latestWrites[string(entry.key)] = framePosition{}
+			}
 			continue
 		}
-		if entry.isRepeat = isRepeat; isRepeat {
-			frame.method = wire.MethodMutateSequence
-		}
-		if entry.write != nil && entry.write.id.IsZero() {
-			if id.IsZero() {
-				id = b.table.client.requestIDs.issueID()
-			}
-			entry.write.id, id = id, getNextID(id)
-		}
 		payload, mark := wire.BeginEntry(frame.call.request)
+		if entry.write != nil {
+			if entry.write.id.IsZero() {
+				if id.IsZero() {
+					id = b.table.client.requestIDs.issueID()
+				}
+				entry.write.id, id = id, getNextID(id)
+			}
+			distance := 0
+			if entry.hasPredecessor = hasPredecessor; hasPredecessor {
+				distance = len(frame.entries) - predecessor.index
+			}
+			payload = wire.AppendPredecessorDistance(payload, distance)
+			latestWrites[string(entry.key)] = framePosition{frame, len(frame.entries)}
+		}
 		frame.call.request = wire.EndEntry(b.encode(payload, index, entry.route.target), mark)
 		frame.entries = append(frame.entries, entry)
 	}
@@ -143,7 +147,7 @@ func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
 	b.retryRoute = nil
 	if shouldSend {
 		for connection, frame := range frames {
-			frame.call.sendRequest(connection, frame.method)
+			frame.call.sendRequest(connection, b.method)
 		}
 		for _, frame := range frames {
 			b.receiveFrame(frame)
@@ -157,10 +161,6 @@ func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
 func (b *batch) receiveFrame(frame *batchFrame) {
 	var outcomes [][]byte
 	frameErr := b.awaitReply(frame.call, &frame.entries[0].route)
-	if frame.method == wire.MethodMutateSequence && rpc.GetCode(frameErr) == rpc.CodeInvalid {
-		b.refusesSequences = true
-		return
-	}
 	if frameErr == nil {
 		outcomes, frameErr = decodeOutcomes(frame)
 	}
@@ -171,7 +171,7 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 		case err != nil:
 		case index >= len(outcomes):
 			return // The reply reached its size limit.
-		case entry.isRepeat && wire.IsSkippedOutcome(outcomes[index]):
+		case entry.hasPredecessor && wire.IsSkippedOutcome(outcomes[index]):
 			entry.write.discardUnusedID()
 			continue
 		default:

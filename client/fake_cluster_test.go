@@ -98,13 +98,24 @@ func (c *fakeCluster) startServer(serverID uint64) {
 			c.requests[batchMethod]++
 			c.mutex.Unlock()
 			entries, err := wire.DecodeBatch(nil, payload)
-			for _, entry := range entries {
+			isApplied := make([]bool, len(entries))
+			for index, entry := range entries {
 				if len(reply) > wire.MaxBatchReplyBytes {
 					break
 				}
+				if method == wire.MethodMutate {
+					distance, request, err := wire.DecodePredecessorDistance(entry, index)
+					if err != nil {
+						return nil, err
+					}
+					if entry = request; distance > 0 && !isApplied[index-distance] {
+						reply = wire.AppendSkippedOutcome(reply)
+						continue
+					}
+				}
 				extended, mark := wire.BeginOutcome(reply)
 				outcome, err := c.handleRequest(serverID, method, entry)
-				reply = wire.EndOutcome(append(extended, outcome...), mark, err)
+				reply, isApplied[index] = wire.EndOutcome(append(extended, outcome...), mark, err), err == nil
 			}
 			return reply, err
 		})

@@ -132,7 +132,6 @@ func TestDeadlineIsOutcomeUnknownOnlyAfterSending(t *testing.T) {
 	})
 }
 
-// The fake servers lack wire.MethodMutateSequence, as those of the first release do.
 func TestBatchKeepsRowOrderAndReportsEachRowThroughFailover(t *testing.T) {
 	runWithCluster(t, formatKeys(40, 50), func(t *testing.T, cluster *fakeCluster, table *Table) {
 		keys := formatKeys(2000, 1)

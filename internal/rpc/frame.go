@@ -13,7 +13,7 @@ const MaxPayloadBytes = 64 << 20
 
 const (
 	protocolMagic    = "RGDB"
-	protocolVersion  = 1
+	protocolVersion  = 2
 	handshakeTimeout = 10 * time.Second
 
 	headerBytes            = 12

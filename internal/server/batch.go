@@ -15,9 +15,8 @@ type mutationBatch struct {
 	server  *Server
 	from    caller
 	pending sync.WaitGroup
-	// latestWrites holds the last entry of each key. It is nil if keys are distinct.
-	latestWrites map[string]*batchWrite
-	group        *writeGroup
+	writes  []batchWrite
+	group   *writeGroup
 }
 
 // writeGroup collects consecutive entries for one region.
@@ -45,41 +44,39 @@ func (s *Server) handleMutateBatch(call *rpc.Call) {
 	s.enqueueCall(call, (&mutationBatch{server: s}).serveBatch)
 }
 
-func (s *Server) handleMutateSequence(call *rpc.Call) {
-	s.enqueueCall(call, (&mutationBatch{server: s, latestWrites: map[string]*batchWrite{}}).serveBatch)
-}
-
 func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Responder) {
 	entries, err := wire.DecodeBatch(nil, payload)
 	if err != nil {
 		responder.ReplyError(err)
 		return
 	}
-	b.from, b.group = from, writeGroupPool.Get().(*writeGroup)
-	writes := make([]batchWrite, len(entries))
+	b.from, b.writes, b.group = from, make([]batchWrite, len(entries)), writeGroupPool.Get().(*writeGroup)
 	for index, entry := range entries {
-		b.addEntry(&writes[index], entry)
+		b.addEntry(index, entry)
 	}
 	b.submitGroup()
 	writeGroupPool.Put(b.group)
 	b.pending.Wait()
 	var reply []byte
-	for index := range writes {
-		reply = writes[index].appendOutcome(reply)
+	for index := range b.writes {
+		reply = b.writes[index].appendOutcome(reply)
 	}
 	responder.Reply(reply)
 }
 
-func (b *mutationBatch) addEntry(w *batchWrite, entry []byte) {
-	group := b.group
+func (b *mutationBatch) addEntry(index int, entry []byte) {
+	w, group := &b.writes[index], b.group
 	request := &group.requests[group.requestIndex]
-	if w.err = request.Decode(entry); w.err != nil {
+	distance, payload, err := wire.DecodePredecessorDistance(entry, index)
+	if w.err = err; err != nil {
+		return
+	}
+	if w.err = request.Decode(payload); w.err != nil {
 		return
 	}
 	var previous *batchWrite
-	if b.latestWrites != nil {
-		previous = b.latestWrites[string(request.Target.Key)]
-		b.latestWrites[string(request.Target.Key)] = w
+	if distance > 0 {
+		previous = &b.writes[index-distance]
 	}
 	if w.isSkipped = previous != nil && !b.waitUntilLogged(previous); w.isSkipped {
 		return

@@ -71,20 +71,22 @@ func TestRepeatedRowKeepsOrderThroughSplitAndFailover(t *testing.T) {
 	})
 }
 
-func TestSequenceSkipsOnlyTheRowOfARefusedEntry(t *testing.T) {
+func TestBatchSkipsOnlyTheRowOfARefusedEntry(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
-		encodeEntry := func(key, familyName, value string) []byte {
-			return encodeBatch(encodePut(f.newTarget(key), familyName, []byte(value)), 1)
+		encodeEntry := func(distance int, key, familyName, value string) []byte {
+			return encodeBatch(append(wire.AppendPredecessorDistance(nil, distance), encodePut(f.newTarget(key), familyName, []byte(value))...), 1)
 		}
-		reply, err := f.connectToServer(f.findOwner("a")).Call(t.Context(), wire.MethodMutateSequence, slices.Concat(
-			encodeEntry("a", family, "1"), encodeEntry("a", "missing", "2"), encodeEntry("a", family, "3"), encodeEntry("a", family, "4"),
-			encodeEntry("b", family, "5"), encodeEntry("b", family, "6")))
+		reply, err := f.connectToServer(f.findOwner("a")).Call(t.Context(), wire.MethodMutateBatch, slices.Concat(
+			encodeEntry(0, "a", family, "1"), encodeEntry(1, "a", "missing", "2"), encodeEntry(1, "a", family, "3"), encodeEntry(0, "b", family, "4"),
+			encodeEntry(2, "a", family, "5"), encodeEntry(2, "b", family, "6"), encodeEntry(7, "c", family, "7")))
 		require.NoError(t, err)
 		outcomes, err := wire.DecodeBatch(nil, reply)
 		require.NoError(t, err)
 		_, err = wire.DecodeOutcome(outcomes[1])
 		require.Equal(t, rpc.CodeNotFound, rpc.GetCode(err))
-		require.True(t, wire.IsSkippedOutcome(outcomes[2]) && wire.IsSkippedOutcome(outcomes[3]))
+		require.True(t, wire.IsSkippedOutcome(outcomes[2]) && wire.IsSkippedOutcome(outcomes[4]))
+		_, err = wire.DecodeOutcome(outcomes[6])
+		require.ErrorContains(t, err, "predecessor distance of at most 6")
 		require.Equal(t, []string{"a=1", "b=6"}, f.scanTable())
 
 		results, _ := f.table.MutateBatch(t.Context(), []*client.Mutation{newPut("a", "7").Set("missing", qualifier, nil), newPut("a", "8")})

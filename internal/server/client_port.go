@@ -22,7 +22,6 @@ func (s *Server) serveClients(listener net.Listener) {
 	port.Handle(wire.MethodExplainGet, s.handleExplainGet)
 	port.Handle(wire.MethodMutate, s.handleMutate)
 	port.Handle(wire.MethodMutateBatch, s.handleMutateBatch)
-	port.Handle(wire.MethodMutateSequence, s.handleMutateSequence)
 	port.Handle(wire.MethodDeleteRange, s.handleDeleteRange)
 	port.Handle(wire.MethodEcho, wire.HandleEcho)
 	wire.Admin.Handle(port, s.handleAdmin)

@@ -74,8 +74,7 @@ func TestEveryDamagedRequestGetsAReply(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 0))
 		for method, payload := range [][]byte{
 			wire.MethodGet: get, wire.MethodExplainGet: get, wire.MethodMultiGet: encodeBatch(get, 2), wire.MethodScan: encodeScan(target, 10),
-			wire.MethodMutate: put, wire.MethodMutateBatch: encodeBatch(put, 2), wire.MethodDeleteRange: encodeDeleteRange(target, row.Range{}),
-			wire.MethodMutateSequence: encodeBatch(put, 2),
+			wire.MethodMutate: put, wire.MethodMutateBatch: encodeBatch(append(wire.AppendPredecessorDistance(nil, 0), put...), 2), wire.MethodDeleteRange: encodeDeleteRange(target, row.Range{}),
 		} {
 			for index := range 8 * len(payload) {
 				damaged := slices.Clone(payload)
@@ -99,7 +98,7 @@ func TestMalformedStreamEndsOnlyItsConnection(t *testing.T) {
 		oversizedHeader := append(binary.LittleEndian.AppendUint32(nil, rpc.MaxPayloadBytes+1), make([]byte, 8)...)
 		for name, stream := range map[string]string{
 			"other protocol": "GET / HTTP/1.1\r\n\r\n", "other version": "RGDB\x63\x00\x00\x00", "no handshake": "",
-			"oversized frame": "RGDB\x01\x00\x00\x00" + string(oversizedHeader),
+			"oversized frame": "RGDB\x02\x00\x00\x00" + string(oversizedHeader),
 		} {
 			connection, err := f.Fabric.GetHost(memcluster.ClientHost).Dial(t.Context(), owner+memcluster.ClientPort)
 			require.NoError(t, err)

@@ -33,6 +33,21 @@ func EndEntry(batch []byte, mark int) []byte {
 	return batch
 }
 
+// AppendPredecessorDistance begins an entry of MethodMutateBatch. The entry applies
+// only after the one that is distance entries earlier. A distance of 0 names none.
+func AppendPredecessorDistance(batch []byte, distance int) []byte {
+	return binary.AppendUvarint(batch, uint64(distance))
+}
+
+// DecodePredecessorDistance divides the entry at index of a MethodMutateBatch.
+func DecodePredecessorDistance(entry []byte, index int) (distance int, request []byte, err error) {
+	value, length := binary.Uvarint(entry)
+	if length <= 0 || value > uint64(index) {
+		return 0, nil, rpc.Errorf(rpc.CodeInvalid, "batch entry %d lacks a predecessor distance of at most %d", index, index)
+	}
+	return int(value), entry[length:], nil
+}
+
 // DecodeBatch appends the entries of a batch, or of its reply, to entries.
 func DecodeBatch(entries [][]byte, payload []byte) ([][]byte, error) {
 	for index := 0; len(payload) > 0; index++ {
@@ -67,8 +82,8 @@ func EndOutcome(reply []byte, mark int, err error) []byte {
 	return EndEntry(reply, mark)
 }
 
-// AppendSkippedOutcome appends the outcome of an entry of MethodMutateSequence
-// that was not attempted, because an earlier one for its key may not have applied.
+// AppendSkippedOutcome appends the outcome of an entry that was not attempted,
+// because its predecessor may not have applied.
 func AppendSkippedOutcome(reply []byte) []byte { return EndEntry(BeginEntry(reply)) }
 
 // IsSkippedOutcome reports whether outcome is from AppendSkippedOutcome.

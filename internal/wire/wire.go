@@ -15,13 +15,11 @@ const (
 	MethodMultiGet    rpc.Method = 2 // a batch of GetRequest; outcomes
 	MethodScan        rpc.Method = 3 // ScanRequest; a page and a ScanTrailer
 	MethodMutate      rpc.Method = 4 // MutateRequest; a row.Result
-	MethodMutateBatch rpc.Method = 5 // a batch of MutateRequest; outcomes
+	MethodMutateBatch rpc.Method = 5 // a batch of predecessor distance and MutateRequest; outcomes
 	MethodDeleteRange rpc.Method = 6 // DeleteRangeRequest; the end of the deleted range
 	MethodExplainGet  rpc.Method = 7 // GetRequest; an explanation and a page
 	MethodEcho        rpc.Method = 8 // see HandleEcho
 	MethodProbe       rpc.Method = 9 // empty; empty, or CodeUnavailable if the catalog may be stale
-	// MethodMutateSequence is MethodMutateBatch with several entries for one key.
-	MethodMutateSequence rpc.Method = 10
 )
 
 // The methods with protobuf payloads.

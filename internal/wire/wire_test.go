@@ -127,5 +127,8 @@ func FuzzDecode(f *testing.F) {
 		_, _, _ = DecodeExplanation(payload)
 		_, _ = DecodeBatch(nil, payload)
 		_, _ = DecodeOutcome(payload)
+		if distance, _, err := DecodePredecessorDistance(payload, 3); err == nil {
+			require.Contains(t, []int{0, 1, 2, 3}, distance)
+		}
 	})
 }
