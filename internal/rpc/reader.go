@@ -8,8 +8,8 @@ import (
 
 const (
 	readBytes = 64 << 10
-	// turnBytes is about 30 small requests: what a connection that takes turns
-	// may handle before the other runnable goroutines.
+	// turnBytes is about 30 small requests: what a fair server's connection reads
+	// before it yields to the other runnable goroutines.
 	turnBytes = 2 << 10
 	// blockingReadBytes is what an idle connection holds if it cannot read without blocking.
 	blockingReadBytes = 4 << 10
@@ -28,20 +28,19 @@ type frameHandler interface {
 	finishBatch() (needsEnd bool)
 }
 
-// turnTaker yields the processor after each turnBytes of a connection's frames.
-type turnTaker interface{ yieldTurn() }
-
 // frameReader splits a stream into frames.
 type frameReader struct {
 	handler      frameHandler
-	turnTaker    turnTaker // or nil
-	partial      *buffer   // an incomplete frame, or nil
-	missingBytes int       // a lower bound of what partial lacks
+	yieldTurn    func()  // or nil
+	partial      *buffer // an incomplete frame, or nil
+	missingBytes int     // a lower bound of what partial lacks
 }
 
-// readFrames passes frames to handler until conn or handler fails.
-func readFrames(conn net.Conn, handler frameHandler, turnTaker turnTaker) error {
-	r := &frameReader{handler: handler, turnTaker: turnTaker}
+// readFrames passes frames to handler until conn or handler fails. If yieldTurn is
+// not nil, a read is limited to turnBytes beyond the incomplete frame, and yieldTurn
+// follows each full read that completed a frame.
+func readFrames(conn net.Conn, handler frameHandler, yieldTurn func()) error {
+	r := &frameReader{handler: handler, yieldTurn: yieldTurn}
 	read, capacityBytes := conn.Read, blockingReadBytes
 	readAvailable := func() (err error) {
 		for hasMore := true; hasMore && err == nil; {
@@ -50,7 +49,7 @@ func readFrames(conn net.Conn, handler frameHandler, turnTaker turnTaker) error 
 		return err
 	}
 	if nonBlocking, ok := conn.(transport.NonBlockingReader); ok {
-		if read = nonBlocking.TryRead; turnTaker == nil {
+		if read = nonBlocking.TryRead; yieldTurn == nil {
 			capacityBytes = readBytes
 		}
 		return nonBlocking.WatchReadable(readAvailable)
@@ -71,21 +70,21 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 		b = acquireBuffer(capacityBytes)
 	}
 	space := b.data[len(b.data):cap(b.data)]
-	if r.turnTaker != nil {
+	if r.yieldTurn != nil {
 		space = space[:min(len(space), r.missingBytes+turnBytes)]
 	}
 	byteCount, err := read(space)
 	if byteCount > 0 {
 		b.data = b.data[:len(b.data)+byteCount]
+		isFullRead, bufferedBytes := byteCount == len(space), len(b.data)
 		var parseErr error
-		bufferedBytes := len(b.data)
 		b.data, r.missingBytes, parseErr = parseFrames(b.data, r.handler)
-		hasMore = r.handler.finishBatch() || byteCount == len(space) || len(b.data) > 0
+		hasMore = r.handler.finishBatch() || isFullRead || len(b.data) > 0
 		if parseErr != nil {
 			return false, parseErr
 		}
-		if r.turnTaker != nil && byteCount == len(space) && len(b.data) < bufferedBytes {
-			r.turnTaker.yieldTurn()
+		if hasHandledFrame := len(b.data) < bufferedBytes; r.yieldTurn != nil && isFullRead && hasHandledFrame {
+			r.yieldTurn()
 		}
 		b = b.reserveBytes(min(r.missingBytes, maxReadAheadBytes))
 	}
