@@ -6,7 +6,7 @@
 
 ## Method
 
-`go run ./internal/rpc/echobench -rate R -procs P`: two processes on loopback, 4,000 connections, Poisson arrivals, a 40-byte request and a 200-byte reply, 1.2 s a case. The machine was an otherwise idle virtual one with 32 AMD EPYC cores. P is the server's GOMAXPROCS. Figures are server CPU in microseconds per request, as median (range) of three alternating runs.
+`go run ./internal/rpc/echobench -rate R -procs P` (last in commit 79db94f): two processes on loopback, 4,000 connections, Poisson arrivals, a 40-byte request and a 200-byte reply, 1.2 s a case. The machine was an otherwise idle virtual one with 32 AMD EPYC cores. P is the server's GOMAXPROCS. Figures are server CPU in microseconds per request, as median (range) of three alternating runs.
 
 | reader | P | 5,000/s | 40,000/s | 100,000/s |
 | --- | --- | --- | --- | --- |

@@ -22,10 +22,7 @@ const (
 
 func (s *Store) runCollector() {
 	for {
-		interval := s.config.CollectionInterval
-		if interval == 0 {
-			interval = s.config.Membership.ScaleInterval(minCollectionInterval, collectionIntervalPerServer)
-		}
+		interval := s.config.Membership.ScaleInterval(minCollectionInterval, collectionIntervalPerServer)
 		if !clock.Sleep(s.ctx, interval/2+rand.N(interval)) {
 			return
 		}

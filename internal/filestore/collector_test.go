@@ -35,7 +35,12 @@ func TestCopyIsDeletedWhenReleasedUnreferencedAndUnpinned(t *testing.T) {
 		reader.Close()
 		time.Sleep(collectionDuration)
 		require.Empty(t, c.listNames(1))
-		require.Zero(t, c.nodes[1].store.GetCounters().CopyCount)
+		store := c.nodes[1].store
+		store.mutex.Lock()
+		defer store.mutex.Unlock()
+		for id, remaining := range store.entries {
+			require.Equal(t, copyAbsent, remaining.state, "file %v", id)
+		}
 	})
 }
 

@@ -52,12 +52,9 @@ type Config struct {
 	// CopyBytesPerSecond limits the repair and relocation traffic into this
 	// server. Zero selects 64 MiB/s.
 	CopyBytesPerSecond int
-	// CollectionInterval is the mean time between garbage collections. Zero
-	// selects 10 s, or more in a large cluster.
-	CollectionInterval time.Duration
 }
 
-// Counters are cumulative, except CopyCount.
+// Counters are cumulative.
 type Counters struct {
 	DiskReadCount, DiskReadBytes, DiskWrittenBytes uint64
 	// RemoteReadCount counts reads that a peer served in place of the local copy.
@@ -65,7 +62,6 @@ type Counters struct {
 	// CopiedBytes counts the bytes sent for substitution, repair and relocation.
 	CopiedBytes      uint64
 	DamagedCopyCount uint64
-	CopyCount        uint64
 }
 
 // Store is one process's copies and its access to those of its peers. It
@@ -135,7 +131,7 @@ func (s *Store) GetImpairment() string {
 
 // GetCounters returns the current counters.
 func (s *Store) GetCounters() Counters {
-	counters := Counters{
+	return Counters{
 		DiskReadCount:    s.disk.readCount.Load(),
 		DiskReadBytes:    s.disk.readBytes.Load(),
 		DiskWrittenBytes: s.disk.writtenBytes.Load(),
@@ -143,14 +139,6 @@ func (s *Store) GetCounters() Counters {
 		CopiedBytes:      s.copiedBytes.Load(),
 		DamagedCopyCount: s.damagedCopyCount.Load(),
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, e := range s.entries {
-		if e.state != copyAbsent {
-			counters.CopyCount++
-		}
-	}
-	return counters
 }
 
 // Close stops the background work and fails the calls in progress.

@@ -22,7 +22,7 @@ type Operation int
 const (
 	OperationOpen   Operation = iota // CreateFile, OpenFile
 	OperationRead                    // ReadAt, GetSize, ListDirectory, GetFreeBytes
-	OperationWrite                   // Write, WriteAt, Truncate
+	OperationWrite                   // Write, WriteAt
 	OperationSync                    // Sync, SyncDirectory
 	OperationModify                  // RemoveFile, RenameFile, CreateDirectory, LockDirectory
 )

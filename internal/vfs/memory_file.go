@@ -121,13 +121,6 @@ func (f *memoryFile) Sync() error {
 	})
 }
 
-func (f *memoryFile) Truncate(sizeBytes int64) error {
-	return f.runOperation(OperationWrite, func() error {
-		f.node.setSize(int(sizeBytes))
-		return nil
-	})
-}
-
 func (f *memoryFile) GetSize() (sizeBytes int64, err error) {
 	err = f.runOperation(OperationRead, func() error {
 		sizeBytes = int64(len(f.node.data))

@@ -56,7 +56,6 @@ type File interface {
 	// Sync makes the file's contents and size durable (fdatasync). After an
 	// error, the unsynced contents are undefined, even if a later Sync succeeds.
 	Sync() error
-	Truncate(sizeBytes int64) error
 	GetSize() (int64, error)
 	// DropCache advises the operating system to evict the clean cached pages
 	// of a range. A length of zero extends to the end of the file.

@@ -43,8 +43,7 @@ func TestImplementationsAgree(t *testing.T) {
 			require.NoError(t, disk.CreateDirectory(directory))
 			require.NoError(t, disk.CreateDirectory(directory))
 
-			file := writeFile(t, disk, oldPath, []byte("abcdef"))
-			require.NoError(t, file.Truncate(3))
+			file := writeFile(t, disk, oldPath, []byte("abc"))
 			_, err = file.WriteAt([]byte("z"), 4)
 			require.NoError(t, err)
 			require.NoError(t, file.Sync())
