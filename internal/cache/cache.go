@@ -5,7 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// Key identifies a block by its file, in two words, and its offset. A key must always name the same bytes.
+// Key identifies a block by its file, in two words, and its offset. A key must
+// always name the same bytes.
 type Key [3]uint64
 
 func (k *Key) computeHash() uint64 {

@@ -19,8 +19,8 @@ type Location struct {
 	stamp    uint64 // version, then cause
 }
 
-// NewLocation returns the location of a route with these fields.
-func NewLocation(serverID uint64, version int64, cause pb.RouteCause) Location {
+// newLocation returns the location of a route with these fields.
+func newLocation(serverID uint64, version int64, cause pb.RouteCause) Location {
 	return Location{serverID, uint64(version)<<causeBits | uint64(cause)}
 }
 
@@ -37,7 +37,7 @@ func packLocations(entries iter.Seq[Entry[assignment]]) []byte {
 		if bytes.Equal(entry.Start, previousEnd) {
 			entry.Start = nil
 		}
-		location := NewLocation(entry.Value.serverID, entry.Value.version, entry.Value.cause)
+		location := newLocation(entry.Value.serverID, entry.Value.version, entry.Value.cause)
 		packed = row.Range{Start: entry.Start, End: entry.End}.Append(packed)
 		packed = binary.AppendUvarint(binary.AppendUvarint(packed, location.ServerID), location.stamp)
 		previousEnd = entry.End

@@ -114,9 +114,9 @@ func BenchmarkUpdate(b *testing.B) {
 func BenchmarkFailoverUpdate(b *testing.B) {
 	var all, moved []Entry[Location]
 	for index := range 8000 {
-		entry := Entry[Location]{fmt.Appendf(nil, "%010d", index), fmt.Appendf(nil, "%010d", index+1), NewLocation(uint64(index%60), 1, 0)}
+		entry := Entry[Location]{fmt.Appendf(nil, "%010d", index), fmt.Appendf(nil, "%010d", index+1), newLocation(uint64(index%60), 1, 0)}
 		all = append(all, entry)
-		if entry.Value = NewLocation(1, 2, 0); index%60 == 0 {
+		if entry.Value = newLocation(1, 2, 0); index%60 == 0 {
 			moved = append(moved, entry)
 		}
 	}

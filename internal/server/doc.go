@@ -17,5 +17,6 @@
 //   - Handlers never block a connection. A request that must wait takes a slot of
 //     a bounded queue, or is refused.
 //
-// To follow a request, start at handleGet in read.go or handleMutate in write.go.
+// To follow a request, start at handleGet or handleScan in read.go, or at
+// handleMutate in write.go. client_port.go lists every method.
 package server

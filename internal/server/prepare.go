@@ -14,18 +14,6 @@ import (
 // preparedLifetime is how long a speculative replay waits for its assignment.
 const preparedLifetime = 5 * time.Second
 
-// GetMinProcessorCount returns the least GOMAXPROCS that the server needs now.
-// After a takeover, the requests that waited for it arrive together and miss the
-// cache, which is over before a measurement of the load could react.
-func (s *Server) GetMinProcessorCount() int {
-	// Of the calm count, one polls the network beside a full gate.
-	const calmCount, takeoverCount, takeoverDuration = 2, 8, 2 * time.Second
-	if start := s.takeoverTime.Load(); start != nil && time.Since(*start) < takeoverDuration {
-		return takeoverCount
-	}
-	return calmCount
-}
-
 // preparedRegion is a replay that started before the region was assigned.
 type preparedRegion struct {
 	// result receives the region, or nil when the replay failed.

@@ -5,6 +5,8 @@
 //   - Every byte is covered by a checksum that is verified before its first use.
 //   - A file has at most one entry per key. A wide row's entry points to
 //     fragments outside the data blocks, so its neighbours never read it.
+//   - Bytes that a Reader returns never change, except that a scan's iterator
+//     reuses, after its Close, the blocks that the cache did not admit.
 //   - A Reader shows no row and no range tombstone outside its key bounds.
 //   - What a Reader keeps in memory is charged to the cache: the metadata block
 //     and, as far as the cache grants it, the index and filter partitions that

@@ -1,0 +1,205 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/catalog"
+	"github.com/kobalt-grid/regiondb/internal/control"
+	"github.com/kobalt-grid/regiondb/internal/filestore"
+	"github.com/kobalt-grid/regiondb/internal/lease"
+	"github.com/kobalt-grid/regiondb/internal/membership"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/processors"
+	"github.com/kobalt-grid/regiondb/internal/region"
+	"github.com/kobalt-grid/regiondb/internal/replica"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wal"
+)
+
+const (
+	defaultEngineBytes  = 512 << 20
+	defaultMaxLogBytes  = 256 << 20
+	joinWarningInterval = 5 * time.Second
+)
+
+// Start joins the cluster and returns a server that accepts requests. It waits
+// for the coordinators until ctx ends; ctx does not affect the running server.
+func Start(ctx context.Context, config Config) (*Server, error) {
+	config.EngineBytes = cmp.Or(config.EngineBytes, defaultEngineBytes)
+	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	s := &Server{
+		config:     config,
+		logger:     config.Logger,
+		processID:  rand.Uint64(),
+		roster:     metastore.NewRoster(config.Coordinators),
+		catalog:    catalog.NewReplica(),
+		directory:  membership.NewDirectory(),
+		stopped:    make(chan struct{}),
+		scanGate:   processors.NewGate(),
+		replayGate: processors.NewGate(),
+	}
+	if err := s.startComponents(ctx); err != nil {
+		s.runCleanups()
+		return nil, fmt.Errorf("start server %s: %w", config.Record.Name, err)
+	}
+	return s, nil
+}
+
+func (s *Server) startComponents(ctx context.Context) error {
+	// Everything that can fail locally comes before the registration, which
+	// fences a running server of the same name.
+	lock, err := lockDataDirectory(s.config.FS, s.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { lock.Close() })
+	clientListener, err := s.config.ClientNetwork.Listen(s.config.ClientListenAddress)
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { clientListener.Close() })
+	peerListener, err := s.config.PeerNetwork.Listen(s.config.PeerListenAddress)
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { peerListener.Close() })
+	peerServer := rpc.NewServer(s.logger)
+	s.addCleanup(peerServer.Close)
+	lease.RegisterProbe(peerServer, s.processID)
+	peerServer.SetStarting(true)
+	peerServer.Serve(peerListener)
+
+	s.connectToCoordinators()
+	record, err := s.joinCluster(ctx)
+	if err != nil {
+		return err
+	}
+	first := s.newIncarnation(record)
+	s.addCleanup(first.holder.Close)
+	if err := s.openStorage(peerServer); err != nil {
+		return err
+	}
+	first.openLog()
+	s.current.Store(first)
+	s.metrics = newMetrics(s)
+	s.registerControlHandlers(peerServer)
+	peerServer.SetStarting(false)
+	s.serveClients(clientListener)
+	s.startTasks(first)
+	return nil
+}
+
+func (s *Server) connectToCoordinators() {
+	remote := metastore.NewRemote(s.config.PeerNetwork, s.roster)
+	s.addCleanup(remote.Close)
+	s.metastore = metastore.NewStore(remote)
+	s.controlPool = rpc.NewPool(s.config.PeerNetwork)
+	s.addCleanup(s.controlPool.Close)
+	s.coordinators = control.NewClient(s.controlPool, s.roster.GetAddresses)
+}
+
+// joinCluster registers the process's first incarnation.
+func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
+	s.logger.Info("joining the cluster", "coordinators", s.config.Coordinators)
+	clusterID, err := s.waitForClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := claimDataDirectory(s.config.FS, s.config.DataDirectory, clusterID, s.config.Record.Name); err != nil {
+		return nil, err
+	}
+	record := proto.CloneOf(s.config.Record)
+	record.ProcessId = s.processID
+	if record, err = s.metastore.RegisterServer(ctx, record); err != nil {
+		return nil, err
+	}
+	s.serverID, s.clusterID = record.Id, clusterID
+	return record, nil
+}
+
+// waitForClusterID logs the cause for as long as no coordinator answers.
+func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, joinWarningInterval)
+		clusterID, err := s.metastore.GetClusterID(attemptContext)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return clusterID, err
+		}
+		s.logger.Warn("waiting for the coordinators", "error", err)
+	}
+}
+
+func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
+	logPool := rpc.NewPool(s.config.PeerNetwork)
+	s.addCleanup(logPool.Close)
+	s.logEnvironment = wal.Environment{
+		Metastore: s.metastore.GetKV(), Directory: s.directory, Pool: logPool, Logger: s.logger,
+	}
+	s.logReader = wal.NewReader(s.logEnvironment, s.replayGate)
+	s.segments, err = replica.Open(replica.Config{
+		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "log"),
+		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger,
+	})
+	if err != nil {
+		return err
+	}
+	s.addCleanup(func() { s.segments.Close() })
+	s.segments.Register(peerServer)
+
+	s.files, err = filestore.Open(filestore.Config{
+		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "files"),
+		ServerID: s.serverID, Membership: s.directory, Network: s.config.PeerNetwork, Logger: s.logger,
+		ListReferences: s.coordinators.ListFileReferences, IsFenced: s.isFenced,
+		BypassPageCache: s.config.BypassPageCache,
+	})
+	if err != nil {
+		return err
+	}
+	s.addCleanup(s.files.Close)
+	s.files.Register(peerServer)
+
+	s.engine = region.NewEngine(region.Config{
+		MemoryBytes: s.config.EngineBytes, FlushBytes: s.config.FlushBytes,
+		Files: s.files, Clock: s.config.Clock, Logger: s.logger,
+	})
+	s.addCleanup(s.engine.Close)
+	s.addCleanup(peerServer.Close) // Its handlers must end before the stores close.
+	return nil
+}
+
+func (s *Server) startTasks(first *incarnation) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.addCleanup(func() {
+		cancel()
+		s.tasks.Wait()
+	})
+	s.tasks.Go(func() { s.roster.FollowStore(ctx, s.metastore.GetKV(), s.directory) })
+	s.tasks.Go(func() { s.followCatalog(ctx) })
+	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
+	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })
+
+	incarnationContext, stopIncarnations := context.WithCancel(ctx)
+	s.stopIncarnations = stopIncarnations
+	s.tasks.Go(func() {
+		defer close(s.stopped)
+		s.stopErr = s.runIncarnations(incarnationContext, first)
+	})
+}
+
+func (s *Server) isFenced(ctx context.Context, incarnation uint64) (bool, error) {
+	record, err := s.metastore.GetIncarnation(ctx, incarnation)
+	if errors.Is(err, metastore.ErrNotFound) {
+		return true, nil
+	}
+	return err == nil && record.State != pb.Incarnation_STATE_LIVE, err
+}
