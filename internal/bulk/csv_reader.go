@@ -11,6 +11,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/kobalt-grid/regiondb/client"
 )
 
@@ -101,7 +103,7 @@ func (r *csvReader) readRecord() ([]string, error) {
 func (r *csvReader) parseFields(record []string) error {
 	nameCount := len(r.header.names)
 	if len(record) < nameCount || countNames(parseNames(record[nameCount:])) > 0 {
-		return fmt.Errorf("has %d fields, expected the %d of the header %s", len(record), nameCount, formatNames(r.header.names))
+		return fmt.Errorf("has %s, expected the %d of the header %s", english.Plural(len(record), "field", ""), nameCount, formatNames(r.header.names))
 	}
 	r.fields = r.fields[:0]
 	for index, text := range record[:nameCount] {

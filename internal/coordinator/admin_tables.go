@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
@@ -56,7 +57,7 @@ func (l *leader) createTable(ctx context.Context, request *pb.AdminRequest, crea
 		if err != nil {
 			return err
 		}
-		l.recordEvent("create", "", "created table %s with %d regions", table.Name, len(startKeys))
+		l.recordEvent("create", "", "created table %s with %s", table.Name, english.Plural(len(startKeys), "region", ""))
 		return nil
 	})
 	if err == nil {
@@ -174,6 +175,9 @@ func (l *leader) alterTable(ctx context.Context, request *pb.AdminRequest, alter
 			}
 			return applyAlteration(table, alter)
 		})
+		if err == nil && altered.Schema.Version > appliedVersion {
+			l.recordEvent("alter", "", "changed table %s to schema version %d", table.Name, altered.Schema.Version)
+		}
 		return convertNotFound(err, table.Id)
 	})
 	if err != nil {
@@ -263,6 +267,7 @@ func (l *leader) dropTable(ctx context.Context, request *pb.AdminRequest) error 
 // first waits until their owners have closed them, so that no write to the old
 // table is acknowledged after its name is free.
 func (l *leader) deleteTable(ctx context.Context, tableID uint64) error {
+	name := queryCluster(l.tracker, func(c clusterView) string { return c.Tables[tableID].GetName() })
 	err := retryOperation(ctx, func() error {
 		if err := l.tracker.mirror.Sync(ctx); err != nil {
 			return err
@@ -292,6 +297,7 @@ func (l *leader) deleteTable(ctx context.Context, tableID uint64) error {
 	if err := l.store.DeleteTable(ctx, tableID); err != nil {
 		return err
 	}
+	l.recordEvent("drop", "", "dropped table %s", name)
 	return l.tracker.mirror.Sync(ctx)
 }
 

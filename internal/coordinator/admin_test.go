@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -271,6 +272,23 @@ func TestDroppedTableRefusesWritesOfStaleClients(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrTableNotFound)
 		}
 		f.waitUntil("the dead incarnation is deleted", func() bool { return f.countKeys("incarnation/") == 3 })
+	})
+}
+
+func TestStatusListsEachChangeOfATable(t *testing.T) {
+	runCluster(t, memcluster.Options{}, 1, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "added", MaxVersions: 1}}}))
+		require.NoError(t, f.table.Drop(t.Context()))
+		synctest.Wait()
+		status, err := f.client.GetStatus(t.Context())
+		require.NoError(t, err)
+		var messages []string
+		for _, event := range status.Events {
+			messages = append(messages, event.Message)
+		}
+		require.Subset(t, messages, []string{
+			"created table " + tableName + " with 1 region", "changed table " + tableName + " to schema version 2", "dropped table " + tableName,
+		})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
@@ -198,8 +199,8 @@ func (r *recovery) assignRegions(ctx context.Context) bool {
 				return err
 			}
 			r.counters.recoveredRegions.Add(uint64(len(replacement.New)))
-			r.recordEvent("assign", r.serverName, "reassigned %d regions %d ms after the start of recovery",
-				len(replacement.New), time.Since(r.progress.startTime).Milliseconds())
+			r.recordEvent("assign", r.serverName, "reassigned %s %d ms after the start of recovery",
+				english.Plural(len(replacement.New), "region", ""), time.Since(r.progress.startTime).Milliseconds())
 			return nil
 		})
 	}
