@@ -276,7 +276,7 @@ func TestDroppedTableRefusesWritesOfStaleClients(t *testing.T) {
 }
 
 func TestStatusListsEachChangeOfATable(t *testing.T) {
-	runCluster(t, memcluster.Options{}, 1, func(t *testing.T, f *fixture) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "added", MaxVersions: 1}}}))
 		require.NoError(t, f.table.Drop(t.Context()))
 		synctest.Wait()
