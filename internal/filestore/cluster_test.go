@@ -99,7 +99,7 @@ func (c *testCluster) startNode(id uint64, disk *vfs.Memory) {
 		record.Incarnation, record.ProcessId, record.Live = c.lastIncarnation, c.lastIncarnation, true
 		store.SetIncarnation(record.Incarnation)
 	})
-	repairer := NewRepairer(store, func() []Region { return c.listRegions(id) }, 0)
+	repairer := NewRepairer(store, func() []Region { return c.listRegions(id) })
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { repairer.Run(ctx) })

@@ -13,11 +13,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/placement"
 )
 
-// DefaultGracePeriod is the time for which an unavailable replica may return
-// before its copies are rebuilt elsewhere.
-const DefaultGracePeriod = 30 * time.Second
-
 const (
+	// repairGracePeriod is the time for which an unavailable replica may return
+	// before its copies are rebuilt elsewhere.
+	repairGracePeriod = 30 * time.Second
 	// Audits follow a change of membership, and otherwise recur at
 	// idleAuditInterval, or at busyAuditInterval while repairs are due.
 	minAuditInterval  = 200 * time.Millisecond
@@ -44,7 +43,6 @@ type Region interface {
 type Repairer struct {
 	store         *Store
 	listRegions   func() []Region
-	gracePeriod   time.Duration
 	lastAudit     atomic.Pointer[audit]
 	auditRequests chan struct{}
 
@@ -53,11 +51,10 @@ type Repairer struct {
 	relocationCounts map[uint64]int
 }
 
-// NewRepairer returns a repairer for the regions that listRegions returns. A
-// gracePeriod of zero selects DefaultGracePeriod.
-func NewRepairer(store *Store, listRegions func() []Region, gracePeriod time.Duration) *Repairer {
+// NewRepairer returns a repairer for the regions that listRegions returns.
+func NewRepairer(store *Store, listRegions func() []Region) *Repairer {
 	r := &Repairer{
-		store: store, listRegions: listRegions, gracePeriod: cmp.Or(gracePeriod, DefaultGracePeriod),
+		store: store, listRegions: listRegions,
 		auditRequests: make(chan struct{}, 1), relocationCounts: map[uint64]int{},
 	}
 	r.lastAudit.Store(&audit{})
@@ -131,7 +128,7 @@ func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *pl
 		p.minCopyCount = min(p.minCopyCount, r.countIntactCopies(a, reference.File))
 	}
 	targetIDs := ring.SelectReplicas(ownerID, knownIDs, a.isUnavailable, manifest.RegionId)
-	gracePeriod := r.gracePeriod
+	gracePeriod := repairGracePeriod
 	if p.minCopyCount <= 1 {
 		gracePeriod /= lastCopyGraceDivisor
 	}

@@ -17,10 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/transport/memnet"
 )
 
-var (
-	timing = Timing{}.applyDefaults()
-	logger = slog.New(slog.DiscardHandler)
-)
+var logger = slog.New(slog.DiscardHandler)
 
 // testCluster has three grantors on hosts c0 to c2, a monitor on host "leader",
 // and a metastore on host "metastore". Durations are simulated.

@@ -10,7 +10,7 @@
 //   - A holder counts a grant from when it sent the heartbeat, less a drift
 //     margin; a grantor counts it from when it replied. Both use monotonic time.
 //   - A grantor grants only to incarnations that a linearizable read found live,
-//     and only within MembershipTimeout of a read that found its own slot claim.
+//     and only within membershipTimeout of a read that found its own slot claim.
 //   - A grantor confirms an expiry only after it stopped granting to the
 //     incarnation, found it fenced in a read that also found its own claim, and
 //     saw every grant of its slot expire, those of earlier processes included.

@@ -29,7 +29,6 @@ type GrantorConfig struct {
 	// the local metastore member rejoins.
 	Metastore metastore.KV
 	Network   transport.Network
-	Timing    Timing
 	Logger    *slog.Logger
 }
 
@@ -44,7 +43,7 @@ type Grantor struct {
 
 	mutex sync.Mutex
 	// timing is scaled to the allow-list, and grantReply encodes it.
-	timing     Timing
+	timing     grantTiming
 	grantReply []byte
 	// grantees holds the allow-list, and former members until their grants expire.
 	grantees map[uint64]*grantee
@@ -74,13 +73,12 @@ type grantee struct {
 
 // NewGrantor returns a grantor that grants once Run has read the metastore.
 func NewGrantor(config GrantorConfig) *Grantor {
-	config.Timing = config.Timing.applyDefaults()
 	slot := &pb.GrantorSlot{Index: uint32(config.Slot), Count: uint32(config.SlotCount)}
 	return &Grantor{
 		config:          config,
 		processID:       rand.Uint64(),
 		slot:            slot,
-		timing:          config.Timing,
+		timing:          computeTiming(0),
 		fenceReply:      encodeMessage(&pb.Grant{Slot: slot}),
 		refreshRequests: make(chan struct{}, 1),
 		grantees:        map[uint64]*grantee{},
@@ -145,11 +143,11 @@ func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) ([]byte, error) {
 	switch {
 	case holder.isFenced:
 		return g.fenceReply, nil
-	case now.Sub(g.refreshTime) >= g.config.Timing.MembershipTimeout:
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "grantor has not read the metastore for %v", g.config.Timing.MembershipTimeout)
+	case now.Sub(g.refreshTime) >= membershipTimeout:
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "grantor has not read the metastore for %v", membershipTimeout)
 	}
 	// An earlier grant may be longer, if the cluster has shrunk.
-	holder.expiry = now.Add(max(g.timing.Lease, holder.expiry.Sub(now)))
+	holder.expiry = now.Add(max(g.timing.lease, holder.expiry.Sub(now)))
 	return g.grantReply, nil
 }
 

@@ -28,7 +28,6 @@ type HolderConfig struct {
 	Roster      *metastore.Roster
 	// Network carries the holder's own connections, which no other traffic shares.
 	Network transport.Network
-	Timing  Timing
 	Logger  *slog.Logger
 }
 
@@ -51,7 +50,6 @@ type Holder struct {
 
 // StartHolder starts to send heartbeats.
 func StartHolder(config HolderConfig) *Holder {
-	config.Timing = config.Timing.applyDefaults()
 	h := &Holder{
 		config:       config,
 		pool:         rpc.NewPool(config.Network),
@@ -60,7 +58,7 @@ func StartHolder(config HolderConfig) *Holder {
 		stopped:      make(chan struct{}),
 		slotExpiries: map[uint32]time.Duration{},
 	}
-	h.interval.Store(int64(config.Timing.HeartbeatInterval))
+	h.interval.Store(int64(baseHeartbeatInterval))
 	go h.sendHeartbeats()
 	return h
 }
@@ -98,7 +96,7 @@ func (h *Holder) WatchFenced() <-chan struct{} {
 // wait for its expiry. It waits at most two heartbeat intervals for them.
 func (h *Holder) SurrenderLease(ctx context.Context) {
 	h.endLease()
-	ctx, cancel := context.WithTimeout(ctx, 2*h.config.Timing.HeartbeatInterval)
+	ctx, cancel := context.WithTimeout(ctx, 2*baseHeartbeatInterval)
 	defer cancel()
 	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID, Surrender: true})
 	var calls sync.WaitGroup
@@ -163,7 +161,7 @@ func (h *Holder) sendHeartbeat(link *grantorLink, payload []byte) {
 	if link.isOutstanding.Swap(true) {
 		// A new connection recovers sooner than the retransmissions of a silent
 		// one. The timeout doubles, because each handshake costs the grantor.
-		if now-link.sendTime >= h.config.Timing.SilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings) {
+		if now-link.sendTime >= baseSilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings) {
 			link.reconnectCount.Add(1)
 			link.client.Disconnect()
 		}
@@ -193,7 +191,7 @@ func (h *Holder) handleReply(sendTime time.Duration, reply []byte, err error) {
 	if h.slotExpiries == nil {
 		return
 	}
-	h.interval.Store(max(grant.HeartbeatIntervalNanoseconds, int64(h.config.Timing.HeartbeatInterval)))
+	h.interval.Store(max(grant.HeartbeatIntervalNanoseconds, int64(baseHeartbeatInterval)))
 	slot, duration := grant.Slot.GetIndex(), time.Duration(grant.LeaseNanoseconds)
 	h.slotExpiries[slot] = max(h.slotExpiries[slot], sendTime+duration-duration*driftMarginPercent/100)
 	expiries := slices.Sorted(maps.Values(h.slotExpiries))

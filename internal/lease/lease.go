@@ -1,9 +1,7 @@
 package lease
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,50 +26,34 @@ const (
 	// pollDuration is the longest that a grantor holds a poll for suspects.
 	pollDuration = 250 * time.Millisecond
 	retryDelay   = 25 * time.Millisecond
-	// With the default timing, heartbeats slow down from 240 servers on, and
-	// reach 600 ms, with a lease of 1.8 s, at 960 (journal/thousand-servers.md).
+	// Heartbeats slow down from 240 servers on, and reach 600 ms, with a lease
+	// of 1.8 s, at 960 (journal/thousand-servers.md).
 	heartbeatRateLimit = 1600
 	maxSlowdown        = 4
 )
 
-// Timing holds the protocol's durations in a small cluster. A zero field selects its default.
-// Lease and MembershipTimeout must be equal on all coordinators.
-type Timing struct {
-	// Lease is the duration of a grant; 900 ms.
-	Lease time.Duration
-	// HeartbeatInterval is the period of renewals; 150 ms.
-	HeartbeatInterval time.Duration
-	// SilenceTimeout is how long a grantor waits for a heartbeat before it
-	// suspects the holder; 1.5 s.
-	SilenceTimeout time.Duration
-	// MembershipTimeout is how long a grantor grants without reading the
-	// metastore; 10 s.
-	MembershipTimeout time.Duration
-}
+// The protocol's durations in a small cluster. baseLease and membershipTimeout must be
+// equal on all coordinators.
+const (
+	baseLease             = 900 * time.Millisecond
+	baseHeartbeatInterval = 150 * time.Millisecond
+	// baseSilenceTimeout is how long a grantor waits for a heartbeat before it
+	// suspects the holder.
+	baseSilenceTimeout = 1500 * time.Millisecond
+	// membershipTimeout is how long a grantor grants without reading the metastore.
+	membershipTimeout = 10 * time.Second
+)
 
-func (t Timing) applyDefaults() Timing {
-	return Timing{
-		Lease:             cmp.Or(t.Lease, 900*time.Millisecond),
-		HeartbeatInterval: cmp.Or(t.HeartbeatInterval, 150*time.Millisecond),
-		SilenceTimeout:    cmp.Or(t.SilenceTimeout, 1500*time.Millisecond),
-		MembershipTimeout: cmp.Or(t.MembershipTimeout, 10*time.Second),
-	}
-}
+// grantTiming holds the durations that depend on the number of holders.
+type grantTiming struct{ lease, heartbeatInterval, silenceTimeout time.Duration }
 
-// scaleTo lengthens the durations for holderCount servers, so that a grantor
+// computeTiming lengthens the base durations for holderCount servers, so that a grantor
 // receives at most heartbeatRateLimit heartbeats a second, up to maxSlowdown.
-func (t Timing) scaleTo(holderCount int) Timing {
+func computeTiming(holderCount int) grantTiming {
 	interval := time.Duration(holderCount) * time.Second / heartbeatRateLimit
-	extension := min(max(interval, t.HeartbeatInterval), maxSlowdown*t.HeartbeatInterval) - t.HeartbeatInterval
-	t.HeartbeatInterval += extension
-	t.Lease += 2 * extension
-	t.SilenceTimeout += 2 * extension
-	return t
-}
-
-// getLongestLease bounds the grants of a grantor at any cluster size.
-func (t Timing) getLongestLease() time.Duration {
-	return t.scaleTo(math.MaxInt32).Lease
+	interval = min(max(interval, baseHeartbeatInterval), maxSlowdown*baseHeartbeatInterval)
+	extension := 2 * (interval - baseHeartbeatInterval)
+	return grantTiming{lease: baseLease + extension, heartbeatInterval: interval, silenceTimeout: baseSilenceTimeout + extension}
 }
 
 func getMajority(slot *pb.GrantorSlot) int {

@@ -29,8 +29,8 @@ func TestKilledServerIsSuspectedAtOnceAndExpiresAfterItsLease(t *testing.T) {
 		c.killProcess("s")
 		require.Less(c, c.waitUntilSuspected(server), 15*time.Millisecond)
 		duration := c.expireServer(server)
-		require.Greater(c, duration, timing.Lease-timing.HeartbeatInterval-15*time.Millisecond)
-		require.LessOrEqual(c, duration, timing.Lease)
+		require.Greater(c, duration, baseLease-baseHeartbeatInterval-15*time.Millisecond)
+		require.LessOrEqual(c, duration, baseLease)
 	})
 }
 
@@ -50,7 +50,7 @@ func TestSilentServerIsSuspectedAndLearnsOfItsFence(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
 		c.fabric.Isolate("s")
-		require.InDelta(c, timing.SilenceTimeout, c.waitUntilSuspected(server), float64(timing.HeartbeatInterval))
+		require.InDelta(c, baseSilenceTimeout, c.waitUntilSuspected(server), float64(baseHeartbeatInterval))
 		require.False(c, server.IsValid())
 		require.Less(c, c.expireServer(server), 15*time.Millisecond)
 		c.fabric.Heal()
@@ -62,7 +62,7 @@ func TestLapsedLeaseIsRenewed(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
 		c.fabric.Isolate("s")
-		c.requireThroughout(timing.Lease+100*time.Millisecond, "no suspects", c.hasNoSuspects)
+		c.requireThroughout(baseLease+100*time.Millisecond, "no suspects", c.hasNoSuspects)
 		require.False(c, server.IsValid())
 		c.fabric.Heal()
 		require.NoError(c, server.WaitUntilValid(c.Context()))
@@ -73,9 +73,9 @@ func TestGrantCountsFromTheSendTime(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
 		for slot := range 3 {
-			c.fabric.SetLinkDelay(fmt.Sprint("c", slot), "s", timing.Lease, timing.Lease)
+			c.fabric.SetLinkDelay(fmt.Sprint("c", slot), "s", baseLease, baseLease)
 		}
-		time.Sleep(timing.Lease)
+		time.Sleep(baseLease)
 		c.requireThroughout(3*time.Second, "late grants give no lease", server.isInvalid)
 	})
 }
@@ -160,7 +160,7 @@ func (c *testCluster) restrictToSlotZero() {
 	c.fabric.Block("s", "c2")
 	c.fabric.Block("leader", "c1")
 	c.fabric.Block("c1", "metastore") // c1 goes on granting
-	time.Sleep(timing.Lease)
+	time.Sleep(baseLease)
 }
 
 func TestRestartedGrantorWaitsForItsEarlierGrants(t *testing.T) {
@@ -188,8 +188,8 @@ func TestRestartedGrantorWaitsForTheLongerLeasesOfALargeCluster(t *testing.T) {
 		c.killProcess("c0")
 		c.fabric.Block("s", "c0")
 		c.startGrantor(0, "c0")
-		require.Equal(c, int64(maxSlowdown*timing.HeartbeatInterval), server.interval.Load())
-		require.GreaterOrEqual(c, c.expireServer(server), 2*timing.Lease)
+		require.Equal(c, int64(maxSlowdown*baseHeartbeatInterval), server.interval.Load())
+		require.GreaterOrEqual(c, c.expireServer(server), 2*baseLease)
 		require.False(c, server.IsValid())
 	})
 }
@@ -228,7 +228,7 @@ func TestReplacementWaitsUntilItsPredecessorStopsGranting(t *testing.T) {
 		time.Sleep(time.Second)
 		c.killProcess("new")
 		c.startGrantor(0, "new")
-		require.Less(c, c.expireServer(c.startServer("later")), 2*timing.Lease)
+		require.Less(c, c.expireServer(c.startServer("later")), 2*baseLease)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/clock"
@@ -97,9 +98,9 @@ func (g *Grantor) getClaimKey() string {
 
 // claimSlot stores this process as the slot's grantor and sets inheritedExpiry.
 // A predecessor on this machine is dead, but one elsewhere may go on granting
-// for MembershipTimeout.
+// for membershipTimeout.
 func (g *Grantor) claimSlot(ctx context.Context) error {
-	self, timing := g.config.Coordinator, g.config.Timing
+	self := g.config.Coordinator
 	var inheritedDuration time.Duration
 	for {
 		claim, revision, err := g.readClaim(ctx)
@@ -113,13 +114,13 @@ func (g *Grantor) claimSlot(ctx context.Context) error {
 			return err
 		}
 		if revision != 0 {
-			inheritedDuration = timing.Lease
+			inheritedDuration = baseLease
 			if claim.HasScaledLeases {
-				inheritedDuration = timing.getLongestLease()
+				inheritedDuration = computeTiming(math.MaxInt32).lease
 			}
 			if claim.IsReplacement || claim.PeerAddress != self.PeerAddress || claim.MachineId != self.MachineId {
 				claim.IsReplacement = true
-				inheritedDuration += timing.MembershipTimeout + timing.MembershipTimeout*driftMarginPercent/100
+				inheritedDuration += membershipTimeout + membershipTimeout*driftMarginPercent/100
 			}
 		}
 		claim.ProcessId, claim.PeerAddress, claim.MachineId = g.processID, self.PeerAddress, self.MachineId
@@ -168,10 +169,10 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	if claim.ProcessId != g.processID {
 		return fmt.Errorf("a process at %s claimed the slot", claim.PeerAddress)
 	}
-	timing := g.config.Timing.scaleTo(len(servers))
-	if timing != g.config.Timing && !claim.HasScaledLeases {
+	timing := computeTiming(len(servers))
+	if timing.lease > baseLease && !claim.HasScaledLeases {
 		// A successor must know of longer leases before one is granted.
-		g.applyRefresh(ctx, current, startTime, servers, g.config.Timing)
+		g.applyRefresh(ctx, current, startTime, servers, computeTiming(0))
 		claim.HasScaledLeases = true
 		return g.writeClaim(ctx, claim, revision)
 	}
@@ -183,11 +184,11 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	return nil
 }
 
-func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime time.Time, servers []*pb.Server, timing Timing) {
+func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime time.Time, servers []*pb.Server, timing grantTiming) {
 	g.mutex.Lock()
 	g.refreshTime, g.timing = startTime, timing
 	g.grantReply = encodeMessage(&pb.Grant{
-		Slot: g.slot, LeaseNanoseconds: int64(g.timing.Lease), HeartbeatIntervalNanoseconds: int64(g.timing.HeartbeatInterval),
+		Slot: g.slot, LeaseNanoseconds: int64(g.timing.lease), HeartbeatIntervalNanoseconds: int64(g.timing.heartbeatInterval),
 	})
 	for _, server := range servers {
 		current.live[server.Incarnation] = true

@@ -33,7 +33,7 @@ func (g *Grantor) measureSilence(ctx context.Context) {
 		g.mutex.Lock()
 		// A grantor that reaches neither the holders nor the metastore is cut
 		// off itself. Its evidence would fence healthy servers after the cut.
-		isIsolated := time.Since(g.heartbeatTime) > 2*g.timing.HeartbeatInterval &&
+		isIsolated := time.Since(g.heartbeatTime) > 2*g.timing.heartbeatInterval &&
 			time.Since(g.refreshTime) > 2*refreshInterval
 		for _, holder := range g.grantees {
 			holder.silence += silenceTickInterval
@@ -53,7 +53,7 @@ func (g *Grantor) measureSilence(ctx context.Context) {
 func (g *Grantor) updateSuspects() {
 	var suspects []uint64
 	for incarnation, holder := range g.grantees {
-		if holder.isSurrendered || holder.process == processDead || holder.silence > g.timing.SilenceTimeout {
+		if holder.isSurrendered || holder.process == processDead || holder.silence > g.timing.silenceTimeout {
 			suspects = append(suspects, incarnation)
 		}
 	}

@@ -73,7 +73,7 @@ func (n *incarnation) openLog() {
 			regions = append(regions, owned.Region)
 		}
 		return regions
-	}, filestore.DefaultGracePeriod)
+	})
 }
 
 // runIncarnations takes a new incarnation whenever the current one is fenced,

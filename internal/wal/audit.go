@@ -63,7 +63,7 @@ func (w *Writer) auditSegments(ctx context.Context, previousSilentSince map[uint
 	}
 	mayReturn := func(serverID uint64) bool {
 		since, isSilent := silentSince[serverID]
-		return isSilent && time.Since(since) < w.config.RepairGracePeriod
+		return isSilent && time.Since(since) < repairGracePeriod
 	}
 
 	for _, segment := range segments {

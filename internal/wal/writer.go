@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,8 +24,9 @@ const (
 	// should give up its regions.
 	refusalTimeout    = 2 * time.Second
 	impairmentTimeout = 5 * time.Second
-
-	defaultRepairGracePeriod = 15 * time.Second
+	// repairGracePeriod is how long a server may be down before its copies are
+	// rebuilt elsewhere.
+	repairGracePeriod = 15 * time.Second
 )
 
 // Config holds the parameters of NewWriter.
@@ -36,9 +36,6 @@ type Config struct {
 	ServerID    uint64
 	// Store is the server's own store.
 	Store *replica.Store
-	// RepairGracePeriod is how long a server may be down before its copies are
-	// rebuilt elsewhere. Zero means 15 s.
-	RepairGracePeriod time.Duration
 }
 
 // Counters describe a writer's work.
@@ -96,7 +93,6 @@ type Writer struct {
 // NewWriter starts a writer and returns at once. Append refuses until the
 // directory lists the incarnation as live and a segment is registered.
 func NewWriter(config Config) *Writer {
-	config.RepairGracePeriod = cmp.Or(config.RepairGracePeriod, defaultRepairGracePeriod)
 	config.Logger = config.Logger.With("log", config.Incarnation)
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &Writer{

@@ -254,7 +254,7 @@ func TestPeerThatReturnsWithinTheGracePeriodCausesNoCopy(t *testing.T) {
 		peer := log.listActiveNodes()[1]
 		c.killNode(peer)
 		c.fenceNode(peer)
-		time.Sleep(defaultRepairGracePeriod / 2)
+		time.Sleep(repairGracePeriod / 2)
 		require.Positive(c, log.GetHealth().UnderReplicatedCount)
 		c.startNode(peer)
 		c.waitUntil("copies are verified", func() bool { return log.GetHealth().UnderReplicatedCount == 0 })
