@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -24,6 +25,14 @@ func writeTemporaryFile(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "splits.txt")
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
+}
+
+func TestVersionIsNewestReleaseInChangelog(t *testing.T) {
+	changelog, err := os.ReadFile("../../CHANGELOG.md")
+	require.NoError(t, err)
+	release := regexp.MustCompile(`(?m)^## v(.+)$`).FindStringSubmatch(string(changelog))
+	require.NotNil(t, release)
+	require.Equal(t, "regiondb version "+release[1]+"\n", requireSuccess(t, "--version"))
 }
 
 func TestSplitFileVariantsGiveSameKeys(t *testing.T) {
@@ -67,7 +76,7 @@ func TestInvalidCommandLinesFailBeforeConnecting(t *testing.T) {
 	for commandLine, expectedMessage := range map[string]string{
 		"table craete t":                        `unknown command "craete"`,
 		"table create t":                        "at least one --family",
-		"get t":                                 "got 1 arguments, expected: regiondb get TABLE ROW",
+		"get t":                                 "got 1 argument, expected: regiondb get TABLE ROW",
 		"get t r --cluster server-1":            `seed "server-1" is not host:port`,
 		"get t 0g --hex":                        `row key "0g" is not hexadecimal`,
 		"put t r m=1":                           `cell "m=1" is not FAMILY:QUALIFIER=VALUE`,

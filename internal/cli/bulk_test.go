@@ -16,7 +16,7 @@ func checkBulkCommands(t *testing.T) {
 	input := writeTemporaryFile(t, "Meter ID;Time;note\r\n42;15.03.2024 14:30;=1+1\r\nTotal;;1\r\n")
 	importCommand := "import readings " + input + " --key {meter_id:10}#{time:unix}"
 	requireFailure(t, importCommand, "line 3")
-	requireFailure(t, importCommand+" --skip-bad-lines --dry-run", "checked 1 rows")
+	requireFailure(t, importCommand+" --skip-bad-lines --dry-run", "checked 1 row in")
 	require.Empty(t, requireSuccess(t, "scan readings"))
 	requireFailure(t, importCommand+" --skip-bad-lines", "bad lines skipped: 1")
 	requireFailure(t, "import absent "+input, "regiondb table create absent")

@@ -35,12 +35,14 @@ func newClusterCommand() *cobra.Command {
 	}}
 	command.AddCommand(
 		f.newUpCommand(),
-		f.newSubcommand("down", "Stop every node", 0,
+		f.newSubcommand("down", "Stop every node and keep the data", 0,
 			func(ctx context.Context, c cluster, _ []string) error { return c.StopAll(ctx) }),
 		f.newSubcommand("start-node NAME", "Start a stopped node again", 1,
 			func(ctx context.Context, c cluster, names []string) error { return c.StartNode(ctx, names[0]) }),
 		f.newSubcommand("stop-node NAME", "Stop one node cleanly", 1,
 			func(ctx context.Context, c cluster, names []string) error { return c.StopNode(ctx, names[0]) }),
+		f.newSubcommand("kill-node NAME", "End one node with SIGKILL, as in a crash", 1,
+			func(_ context.Context, c cluster, names []string) error { return c.KillNode(names[0]) }),
 		f.newSubcommand("add-server", "Create and start one more server", 0,
 			func(ctx context.Context, c cluster, _ []string) error {
 				node, err := c.AddServer(ctx)
@@ -79,9 +81,10 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 	options := localcluster.Options{Detach: true}
 	var direct bool
 	command := &cobra.Command{
-		Use:   "up",
-		Short: "Create a cluster, or restart the one in --dir with its data, addresses and options",
-		Args:  cobra.NoArgs,
+		Use:     "up",
+		Short:   "Create a cluster, or restart the one in --dir with its data, addresses and options",
+		Example: `  eval "$(regiondb cluster up --dir /tmp/regiondb)"`,
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 			defer cancel()
@@ -95,7 +98,6 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 				command.PrintErrf("warning: --servers is %d, but the cluster in %s has %d; cluster add-server adds one\n",
 					options.ServerCount, f.directory, len(seeds))
 			}
-			fmt.Fprintf(output, "# %d servers are ready.\n", len(seeds))
 			fmt.Fprintf(output, "export REGIONDB_CLUSTER=%s\n", strings.Join(seeds[:3], ","))
 			first := cluster.ListNodes()[0]
 			if certificates := cluster.GetCertificateDirectory(); certificates != "" {
@@ -104,7 +106,8 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 			} else {
 				fmt.Fprintf(output, "export BIGTABLE_EMULATOR_HOST=%s\n", first.BigtableAddress)
 			}
-			fmt.Fprintf(output, "# Console: %s://%s/\n", scheme, first.HTTPAddress)
+			// Standard output is for eval, which would hide this line.
+			command.PrintErrf("%d servers are ready; console: %s://%s/\n", len(seeds), scheme, first.HTTPAddress)
 			return nil
 		},
 	}

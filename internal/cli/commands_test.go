@@ -32,7 +32,8 @@ func decodeOutput[Value any](t *testing.T, commandLine string) (value Value) {
 }
 
 func TestClientCommandsOverTLS(t *testing.T) {
-	cluster := localclustertest.StartCluster(t, localcluster.Options{ServerCount: 4, TLS: true})
+	directory := t.TempDir()
+	cluster := localclustertest.StartCluster(t, localcluster.Options{Directory: directory, ServerCount: 4, TLS: true})
 	t.Setenv("REGIONDB_CLUSTER", strings.Join(cluster.GetSeeds(), ","))
 	t.Setenv("REGIONDB_CERTS", cluster.GetCertificateDirectory())
 	require.JSONEq(t, `{"compaction_paused":false,"balancer_paused":true}`, requireSuccess(t, "settings --balancer-paused --json"))
@@ -40,6 +41,17 @@ func TestClientCommandsOverTLS(t *testing.T) {
 	t.Run("rows", checkRowCommands)
 	t.Run("bulk data", checkBulkCommands)
 	t.Run("regions and nodes", checkRegionAndNodeCommands)
+	t.Run("killed server", func(t *testing.T) { checkKilledServer(t, directory) })
+}
+
+func checkKilledServer(t *testing.T, clusterDirectory string) {
+	requireSuccess(t, "table create failover --family m")
+	requireSuccess(t, "put failover a m:x=1")
+	owner := decodeOutput[[]map[string]any](t, "region list failover --json")[0]["server"].(string)
+	requireFailure(t, "cluster kill-node server-9 --dir "+clusterDirectory, "server-9")
+	requireSuccess(t, "cluster kill-node "+owner+" --dir "+clusterDirectory)
+	require.Contains(t, requireSuccess(t, "get failover a"), "m:x=1")
+	require.Regexp(t, owner+` .* - +dead`, requireSuccess(t, "status"))
 }
 
 func checkTableCommands(t *testing.T) {

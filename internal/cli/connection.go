@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -92,7 +93,7 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 func requireArguments(minCount, maxCount int) cobra.PositionalArgs {
 	return func(command *cobra.Command, arguments []string) error {
 		if len(arguments) < minCount || (maxCount >= 0 && len(arguments) > maxCount) {
-			return fmt.Errorf("got %d arguments, expected: %s", len(arguments), command.UseLine())
+			return fmt.Errorf("got %s, expected: %s", english.Plural(len(arguments), "argument", ""), command.UseLine())
 		}
 		return nil
 	}

@@ -69,7 +69,11 @@ func (f *nodeFlags) newProcess(listenAddresses ...string) (*nodeProcess, error) 
 		return nil, err
 	}
 	listenAddresses = append(listenAddresses, f.peerListen, f.httpListen)
-	return process, security.CheckListenAddresses(process.credentials, f.insecure, listenAddresses...)
+	if err := security.CheckListenAddresses(process.credentials, f.insecure, listenAddresses...); err != nil {
+		return nil, err
+	}
+	process.logger.Info("starting", "version", version)
+	return process, nil
 }
 
 // getAdvertisedAddress replaces a wildcard host with the host name.

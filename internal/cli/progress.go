@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -72,7 +73,7 @@ func (d *progressDisplay) stopDisplay() {
 // describeRate returns, for example, "1,000 rows in 2.00s (500 rows/s)".
 func (d *progressDisplay) describeRate(rowCount int64) string {
 	seconds := time.Since(d.startTime).Seconds()
-	return fmt.Sprintf("%s rows in %.2fs (%s rows/s)", humanize.Comma(rowCount), seconds, humanize.Comma(int64(float64(rowCount)/seconds)))
+	return fmt.Sprintf("%s in %.2fs (%s rows/s)", english.Plural(int(rowCount), "row", ""), seconds, humanize.Comma(int64(float64(rowCount)/seconds)))
 }
 
 // countingReader adds the bytes that it reads to count.

@@ -8,13 +8,15 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 )
+
+// version is the newest release in CHANGELOG.md.
+const version = "0.2.0"
 
 // supersededExitStatus tells a supervisor not to restart the server, which would
 // undo its removal or fence its successor.
@@ -43,34 +45,23 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "regiondb",
 		Short:         "A wide-column store with catalog-routed, merge-on-read regions",
+		Version:       version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		root.Version = build.Main.Version
-	}
-	root.AddCommand(
-		newStatusCommand(),
-		newSettingsCommand(),
-		newTableCommand(),
-		newPutCommand(),
-		newGetCommand(),
-		newScanCommand(),
-		newDeleteCommand(),
-		newDeleteRangeCommand(),
-		newImportCommand(),
-		newExportCommand(),
-		newBackupCommand(),
-		newRestoreCommand(),
-		newRegionCommand(),
-		newNodeCommand(),
-		newServerCommand(),
-		newCoordinatorCommand(),
-		newClusterCommand(),
-		newCertificatesCommand(),
-		newBenchCommand(),
-		newVerifyCommand(),
-		newDemoCommand(),
-	)
+	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newDeleteCommand(), newDeleteRangeCommand())
+	addHelpGroup(root, "Bulk data:", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
+	addHelpGroup(root, "Administration:", newStatusCommand(), newSettingsCommand(), newTableCommand(), newRegionCommand(), newNodeCommand())
+	addHelpGroup(root, "Deployment:", newClusterCommand(), newServerCommand(), newCoordinatorCommand(), newCertificatesCommand())
+	addHelpGroup(root, "Load and fault tests:", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	return root
+}
+
+// addHelpGroup adds commands to root, whose help lists them under title.
+func addHelpGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
 }

@@ -31,7 +31,7 @@ func newStatusCommand() *cobra.Command {
 func printStatus(output printer, status *client.Status) {
 	output.printLine("servers:           %d of %d live", status.LiveServerCount, len(status.Servers))
 	output.printLine("regions:           %d, %d unavailable", status.RegionCount, status.UnavailableRegionCount)
-	output.printLine("under-replicated:  %d files and log segments", status.UnderReplicatedCount)
+	output.printLine("under-replicated:  %d (files and log segments)", status.UnderReplicatedCount)
 	printSettings(output, status.Settings)
 	for _, awaited := range status.Awaited {
 		output.printLine("waiting:           %s", escapeText(awaited))
@@ -42,9 +42,12 @@ func printStatus(output printer, status *client.Status) {
 		coordinators = append(coordinators, []any{coordinator.Name, coordinator.Address, describeCoordinator(coordinator, status.Leader)})
 	}
 	for _, server := range status.Servers {
+		diskFree := "-"
+		if server.Live {
+			diskFree = humanize.IBytes(server.DiskFreeBytes)
+		}
 		servers = append(servers, []any{
-			server.Name, server.Address, server.MachineID, server.RegionCount, int(server.RequestRate),
-			humanize.IBytes(server.DiskFreeBytes), describeServer(server),
+			server.Name, server.Address, server.MachineID, server.RegionCount, int(server.RequestRate), diskFree, describeServer(server),
 		})
 	}
 	for _, event := range status.Events[max(len(status.Events)-printedEventCount, 0):] {
