@@ -71,11 +71,13 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 			for index := range entries[first:] {
 				entries[first+index].finishEntry(nil, err)
 			}
-		case b.retryRoute != nil:
-			b.waitForRetry(b.retryRoute, b.retry)
-		default: // The default timeout bounds a stall, not a long batch.
+		case entries[first].isDone && b.ctx.Err() == nil:
+			// The default timeout and the backoff follow the stall of the first unfinished
+			// entry. A long batch that progresses has some refusal in most rounds.
 			b.releaseContext()
 			b.operation = operation{table: t, ctx: ctx}
+		case b.retryRoute != nil:
+			b.waitForRetry(b.retryRoute, b.retry)
 		}
 	}
 }

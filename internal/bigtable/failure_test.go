@@ -46,7 +46,8 @@ func TestUnknownOutcomePrecedesDeadline(t *testing.T) {
 		ctx, cancel = context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		deletes := strings.Repeat(`entries { row_key: "k2" mutations { delete_from_row {} } }`, wire.MaxBatchSize-1)
-		entryCodes, err := f.mutateRows(ctx, deletes+strings.Repeat(fmt.Sprintf(`entries { row_key: "k2" mutations %s }`, formatSetCell("2")), 2))
+		entryCodes, err := f.mutateRows(ctx, deletes+fmt.Sprintf(`entries { row_key: "k2" mutations %s } entries { row_key: "k2" mutations %s }`,
+			formatSetCell("2"), formatSetCell("unsent")))
 		require.NoError(t, err)
 		require.Equal(t, append(slices.Repeat([]int32{int32(codes.Unknown)}, wire.MaxBatchSize), int32(codes.Unavailable)), entryCodes,
 			"the entry after the first full frame was never sent")

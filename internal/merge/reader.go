@@ -20,6 +20,8 @@ type Query struct {
 	TailCount int
 	// Outcomes is nil, or has one zero element per source for the read to fill.
 	Outcomes []Outcome
+	// RefusesWideRow is as in Request.
+	RefusesWideRow bool
 }
 
 // Outcome is what a read did with one source.
@@ -69,7 +71,7 @@ func (r *Reader) setQuery(query *Query) {
 	}
 	r.combiner.setRules(query.Retention, selection)
 	r.combiner.selection.SortColumns()
-	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock}
+	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, RefusesWideRow: query.RefusesWideRow}
 }
 
 // Get appends the row with the given key to page, if it has a selected cell.

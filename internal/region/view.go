@@ -14,6 +14,8 @@ import (
 type View struct {
 	// Trace, if set, receives what each read did with each source.
 	Trace *Trace
+	// RefusesWideRow makes Get return merge.ErrWideRow instead of reading a row of many blocks.
+	RefusesWideRow bool
 
 	region    *Region
 	sources   *sourceSet
@@ -106,6 +108,7 @@ func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch,
 	}
 	scratch := v.region.engine.readScratches.Get().(*readScratch)
 	scratch.prepareQuery(v.sources, v.readPoint, selection, mayBlock)
+	scratch.query.RefusesWideRow = v.RefusesWideRow
 	if v.Trace != nil {
 		scratch.query.Outcomes = make([]merge.Outcome, len(scratch.query.Sources))
 	}

@@ -2,10 +2,13 @@ package server_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/rpc"
 	"github.com/kobalt-grid/regiondb/internal/server"
+	"github.com/kobalt-grid/regiondb/internal/vfs"
 	"github.com/kobalt-grid/regiondb/internal/wire"
 )
 
@@ -52,6 +56,44 @@ func TestRepeatedRowKeepsOrderWhenWritesAreRefused(t *testing.T) {
 	runCluster(t, options, func(t *testing.T, f *fixture) {
 		f.requireOrderedAppends("a", 500, 8<<10)
 		require.NotZero(t, f.client.GetCounters().RetryCount)
+	})
+}
+
+func TestRefusalsDoNotTimeOutBatchThatProgresses(t *testing.T) {
+	const mutationCount = 10000
+	for name, rowCount := range map[string]int{"one row": 1, "distinct rows": mutationCount} {
+		t.Run(name, func(t *testing.T) {
+			options := memcluster.Options{ConfigureServer: func(config *server.Config) { config.EngineBytes = 2 << 20 }}
+			runCluster(t, options, func(t *testing.T, f *fixture) {
+				var mutations []*client.Mutation
+				for index := range mutationCount {
+					mutations = append(mutations, newPut(fmt.Sprint("row", index%rowCount), strings.Repeat("x", 4<<10)))
+				}
+				_, err := f.table.MutateBatch(t.Context(), mutations)
+				require.NoError(t, err)
+				require.NotZero(t, f.client.GetCounters().RetryCount)
+			})
+		})
+	}
+}
+
+// A write that follows one with an unknown outcome could apply before it.
+func TestDefaultTimeoutEndsUnsentWritesOfBatch(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		config := f.GetClientConfig()
+		config.Timeout = time.Second
+		writer, err := client.Open(config)
+		require.NoError(t, err)
+		defer writer.Close()
+		_, err = writer.Table(tableName).Mutate(t.Context(), newPut("a", "1"))
+		require.NoError(t, err)
+
+		f.Fabric.Isolate(memcluster.ClientHost)
+		defer time.AfterFunc(config.Timeout*3/2, f.Fabric.Heal).Stop()
+		results, _ := writer.Table(tableName).MutateBatch(t.Context(), slices.Repeat([]*client.Mutation{newPut("a", "2")}, wire.MaxBatchSize+1))
+		require.ErrorIs(t, results[0].Err, client.ErrOutcomeUnknown)
+		require.ErrorIs(t, results[wire.MaxBatchSize].Err, context.DeadlineExceeded)
+		require.NotErrorIs(t, results[wire.MaxBatchSize].Err, client.ErrOutcomeUnknown)
 	})
 }
 
@@ -112,5 +154,32 @@ func TestUncachedMultiGetKeepsOrderAcrossReplyLimit(t *testing.T) {
 			require.Equal(t, copyCount, bytes.Count(rows[index].GetValue(family, qualifier), keys[index]))
 			require.False(t, rows[index+1].Exists())
 		}
+	})
+}
+
+func TestMultiGetReadsEachWideRowOnce(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		const rowCount = 16
+		value := make([]byte, wire.MaxBatchReplyBytes/2)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value) // A small file would be resident.
+		var keys [][]byte
+		for index := range rowCount {
+			keys = append(keys, fmt.Append(nil, "row", index))
+			f.mutateRow(newPut(string(keys[index]), string(value)))
+		}
+		require.NoError(t, f.table.Compact(t.Context()))
+		var readCount atomic.Int64
+		f.Disks[f.findOwner("row")].SetFault(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OperationRead {
+				readCount.Add(1)
+			}
+			return nil
+		})
+		rows, err := f.table.MultiGet(t.Context(), keys, nil)
+		require.NoError(t, err)
+		for _, stored := range rows {
+			require.Len(t, stored.GetValue(family, qualifier), len(value))
+		}
+		require.LessOrEqual(t, readCount.Load(), int64(3*rowCount), "a row has an entry, a directory and one fragment")
 	})
 }

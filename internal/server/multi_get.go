@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/region"
 	"github.com/kobalt-grid/regiondb/internal/wire"
 )
@@ -32,24 +33,42 @@ func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
 		if !from.mayBlock() {
 			return reply, region.ErrWouldBlock
 		}
-		reply, entries = r.server.appendConcurrentGets(reply, from, entries)
+		reply, entries = r.appendConcurrentGets(reply, from, entries)
 	}
 	return reply, nil
 }
 
-// appendGetOutcome reports false if the get would block.
+// appendGetOutcome reports false if the get would block or has refused a wide row.
 func (r *reader) appendGetOutcome(reply, entry []byte) (extended []byte, isAnswered bool) {
 	reply, mark := wire.BeginOutcome(reply)
 	reply, err := r.appendGet(reply, entry)
-	if errors.Is(err, region.ErrWouldBlock) {
+	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, merge.ErrWideRow) {
 		return nil, false
 	}
 	return wire.EndOutcome(reply, mark, err), true
 }
 
 // appendConcurrentGets reads the first entries, and appends their outcomes until
-// reply is full. Its goroutines count against the queue's limit.
-func (s *Server) appendConcurrentGets(reply []byte, from caller, entries [][]byte) (extended []byte, rest [][]byte) {
+// reply is full. It reads wide rows in turn, because one of them can fill the reply,
+// and the others would be held in memory only to be discarded.
+func (r *reader) appendConcurrentGets(reply []byte, from caller, entries [][]byte) (extended []byte, rest [][]byte) {
+	outcomes := r.server.readNarrowRows(from, entries)
+	nonBlockingCaller := r.from
+	r.from = from
+	for index := 0; index < len(outcomes) && len(reply) <= wire.MaxBatchReplyBytes; index++ {
+		if outcomes[index] != nil {
+			reply = append(reply, outcomes[index]...)
+		} else {
+			reply, _ = r.appendGetOutcome(reply, entries[index])
+		}
+	}
+	r.from = nonBlockingCaller
+	return reply, entries[len(outcomes):]
+}
+
+// readNarrowRows returns the outcomes of the first entries, with nil for a wide row.
+// Its goroutines count against the queue's limit.
+func (s *Server) readNarrowRows(from caller, entries [][]byte) [][]byte {
 	getCount := min(len(entries), maxConcurrentGetCount)
 	if cost := int64(getCount * queuedRequestOverhead); s.queue.reserveBytes(cost) {
 		defer s.queue.releaseBytes(cost)
@@ -62,15 +81,11 @@ func (s *Server) appendConcurrentGets(reply []byte, from caller, entries [][]byt
 		gets.Go(func() {
 			r := readerPool.Get().(*reader)
 			defer readerPool.Put(r)
-			r.server, r.from = s, from
+			r.server, r.from, r.refusesWideRow = s, from, true
 			outcomes[index], _ = r.appendGetOutcome(nil, entry)
+			r.refusesWideRow = false
 		})
 	}
 	gets.Wait()
-	for _, outcome := range outcomes {
-		if len(reply) <= wire.MaxBatchReplyBytes {
-			reply = append(reply, outcome...)
-		}
-	}
-	return reply, entries[getCount:]
+	return outcomes
 }

@@ -27,6 +27,8 @@ type reader struct {
 	scan   wire.ScanRequest
 	page   row.PageBuilder
 	trace  *region.Trace
+	// refusesWideRow is set during one of a multi-get's concurrent gets.
+	refusesWideRow bool
 	// entries and buffer are scratch space for a batch and a queued reply.
 	entries [][]byte
 	buffer  []byte
@@ -107,7 +109,7 @@ func (r *reader) appendGet(reply, payload []byte) ([]byte, error) {
 	}
 	defer view.Release()
 	start := time.Now()
-	view.Trace = r.trace
+	view.Trace, view.RefusesWideRow = r.trace, r.refusesWideRow
 	r.page.Reset(reply)
 	if err := view.Get(request.Target.Key, &request.Selection, &r.page, r.from.mayBlock()); err != nil {
 		return reply, translateError(err)

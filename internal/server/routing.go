@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/merge"
 	"github.com/kobalt-grid/regiondb/internal/pb"
 	"github.com/kobalt-grid/regiondb/internal/region"
 	"github.com/kobalt-grid/regiondb/internal/row"
@@ -133,7 +134,7 @@ func translateError(err error) error {
 			return rpc.Errorf(mapping.code, "%w", err)
 		}
 	}
-	if errors.Is(err, region.ErrWouldBlock) {
+	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, merge.ErrWideRow) {
 		return err
 	}
 	// What remains is an unreadable file. Another attempt may find a replica.
