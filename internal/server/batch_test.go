@@ -169,7 +169,7 @@ func TestMultiGetReadsEachWideRowOnce(t *testing.T) {
 		}
 		require.NoError(t, f.table.Compact(t.Context()))
 		var readCount atomic.Int64
-		f.Disks[f.findOwner("row")].SetFault(func(operation vfs.Operation, path string) error {
+		f.Disks[f.findOwner("row")].SetFault(func(operation vfs.Operation, _ string) error {
 			if operation == vfs.OperationRead {
 				readCount.Add(1)
 			}
