@@ -33,6 +33,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Leases and failure detection](leases.md)
 - [The order of recovery](recovery-order.md)
 - [Opening regions without a command](opening-regions.md)
+- [A cold cache after a failover](cold-failover.md)
 - [When the balancer acts](balancer.md)
 - [Retrying administrative requests](admin-retries.md)
 
@@ -41,10 +42,13 @@ One entry for each key decision: the problem, every option tried with its number
 - [Control messages use frames, not gRPC](control-over-frames.md)
 - [The cost of one unbatched request](rpc-read-path.md)
 - [How many processors a node uses](processor-share.md)
+- [The CPU time of an idle node](idle-cost.md)
+- [Overload](overload.md)
 - [The catalog's range map](catalog-range-map.md)
 - [When a client's catalog poll returns](client-catalog-polling.md)
 - [How the client hands out rows](client-row-decoding.md)
 - [The client's share of a scan](client-scans.md)
+- [Client calls that the workloads do not stress](client-paths.md)
 - [The Bigtable adapter](bigtable-adapter.md)
 - [Import: sorted runs instead of hash shards](bulk-import.md)
 
@@ -63,10 +67,10 @@ One entry for each key decision: the problem, every option tried with its number
 - [The baseline](baseline.md)
 - [Load per server core](server-capacity.md)
 - [Data ten times the memory budget](larger-than-memory.md)
+- [Scanned rows per server core](scan-cost.md)
 - [The engine against Pebble](pebble-comparison.md)
 - [A fair HBase to compare with](hbase-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)
 - [A thousand machines](thousand-servers.md)
 - [Final measurements](final-measurements.md)
-- [Client calls that the workloads do not stress](client-paths.md)
-- [Scanned rows per server core](scan-cost.md)
+- [The tail of unaffected reads in a herd](herd.md)

@@ -24,3 +24,7 @@ Local timings on a shared, loaded 32-core machine.
 | Update of one route in 130,000 | 97 µs, 117 KB; one chunk and the chunk index are copied |
 | Memory of a client with 8,000 routes and one connection | 262 KB |
 | Garbage of a cold start, client and server together | 4.7 MB at first; 1.9 MB after sending the route count ahead, presizing the slices and encoding a batch once per snapshot. The wall time, about 5 ms, did not change. |
+
+## The first load
+
+A client's first load decoded every route into a slice, sorted it and merged it into an empty map: 1.2 ms for 8,000 routes, which 4,000 cold clients pay within a tenth of a second. It now streams the routes into chunks. `BenchmarkColdStart`, which includes connections and the server, allocates 0.68 MB instead of 1.20, and takes 1.5 to 1.9 ms instead of 1.9 to 2.1 (idle machine, three alternating runs).

@@ -90,3 +90,15 @@ A request still costs 40 µs at 330,000 a second. In a profile at 99,000 a secon
 - Descriptors were planned with a quarter to spare for a client reset. On a slow machine the new clients took them all, the old ones could not finish their requests and so never closed, and 40,000 requests failed. A workload with a reset now gets twice the descriptors.
 - Generators started in the leader's session. Linux divides the CPU between sessions first and each server has its own, so on a full machine 16 generators together had the share of one server, and lagged by 31 s. Each now has its own session.
 - A counter that fell was taken for a restart. Two overlapping samples can be answered in reverse order, and one run then reported 5.4 million writes for 0.6 million. A restart now also needs a new process start time.
+
+## Headroom on one thread
+
+Planned at 24,000 requests a second, a single-threaded generator was 88% busy, and at `--rate-scale 7` its lag p99 was 19 to 27 ms while 11 cores were idle. Collections were not the cause: a run had at most one per generator. Three changes were measured together:
+
+- Up to half of the cores, there is one generator per 16,000 requests a second.
+- A sleep lasts at least 150 µs. Setting the timer, which leaves the virtual machine, was 4% of the CPU.
+- The bound of the meters' Zipf distribution is computed once. Every generator draws the whole schedule, which fell from 7.6% to 5.5% of its CPU.
+
+Lag p99 at `--rate-scale 7` is now 3.4 to 4.3 ms (idle machine, three runs). At `--rate-scale 10` the generators use 12.1 to 12.8 cores instead of 13.1 to 13.6.
+
+Identical runs had a get p99 of 0.6 ms and of 90 ms within one minute, with 0.1 and 10 cores of steal time. The report therefore states the steal time.

@@ -55,3 +55,19 @@ The change does not prevent a collapse when the machine cannot supply the CPU. O
 
 Generator lag was of the same size or larger in each. In the last row the only generator got 1.1 to 1.2 cores, and it needs about 3.
 Linux divides a contended machine between sessions, so one generator has the share of one busy loop. With `--generators 4` the same case gave 30 ms. That is not the default, because with four generators a scan checks the freshness of only one row in four ([load-generator.md](load-generator.md)).
+
+## Back to two processors
+
+Since 71c45a7 a server starts with two processors and a coordinator with one ([idle-cost.md](idle-cost.md)), and a takeover raises the count in advance ([cold-failover.md](cold-failover.md)). That keeps what four had gained in a failover without paying for it all the time: locally, `kobalt-tenth` used 4.7 cores on two processors and 5.5 on four, with a get p99 of 0.60 and 0.64 ms.
+
+At `--rate-scale 10` the old policy reached eight processors, and the servers' threads then spent 20 to 27 seconds a second in the kernel's run queue, against 2 with two processors. The delay that made the count grow was the kernel's. Growth by delay now stops at 60% utilization instead of 25%, and the mean aims for 80% instead of 60%.
+
+I hoped that a still lower count would meet the capacity goal. It does not. Three runs each on an otherwise idle machine, at d9bcb0c:
+
+| Rate scale | Processors | Server cores | Get p99, ms |
+| --- | --- | --- | --- |
+| 10 | 2 | 9.9–10.4 | 65–89 |
+| 10 | 3 | 12.1–12.5 | 14–22 |
+| 10 | by load (3071057) | 12.4–13.3 | 11–15, and 93 on a contended host |
+| 7 | 2 | 9.6–10.4 | 13–27 |
+| 7 | by load | 11.7–12.3 | 6.6–9.4 |

@@ -52,3 +52,23 @@ Two small changes followed the profile, and were not timed by themselves. Packin
 The goal of 1.3 is missed in plaintext. A cached get allocates nothing (`TestCachedGetAllocatesNothing`).
 
 With 3,000 connections that had each served requests, a server held about 12 KiB of stack and heap per connection, and 7 after a collection had shrunk the stacks. TLS adds about 10 KiB. The heap's part is estimated from a sampled profile.
+
+## A second attempt
+
+At `--rate-scale 10`, servers and generators keep 26 of the 32 virtual cores busy. `/proc/*/schedstat` showed the servers' threads waiting 12 to 27 seconds a second for a core while 5 to 9 cores were idle: this kernel packs waking threads onto busy cores. The generators' threads waited 1 to 2.
+
+Three runs each on an otherwise idle machine at 71c45a7, with the variants as uncommitted switches. Steal time varied from 0 to 21 s a run.
+
+| Variant | Get p99, ms | Generator lag p99, ms | Server cores |
+| --- | --- | --- | --- |
+| The commit before | 13–17 | 8–10 | 13.2–13.7 |
+| Fewer processors ([processor-share.md](processor-share.md)) | 11–17 | 7–13 | 12.9–13.0 |
+| Also generators and servers pinned to separate cores | 23–145 | 16–142 | 12.7–13.3 |
+| Pinned, with transparent huge pages for the heap | 29–113 | 26–111 | 13.1–13.3 |
+| Pinned, with time slices of 0.3 ms and Reno instead of BBR | 16–253 | 9–249 | 12.9–13.4 |
+
+Pinning made the lag worse, which showed that each generator was 88% busy and recovered slowly from any stall. One local run each: 20 and 24 generators instead of 15 gave a p99 of 43 and 47 ms instead of 26, since they take the servers' cores; slices of 0.1 ms changed nothing.
+
+The generators then got cheaper ([load-generator.md](load-generator.md)). In three alternating runs, 22a2969 had a read p99 of 11 to 26 ms on 12.9 to 13.7 cores, and 3071057 had 11, 15 and 93 ms on 12.4 to 13.3. **No gain is shown.**
+
+A server's profile is now 40% socket calls, 12% gets, 9% applying writes, 8% the scheduler, 6% newest-reading and range scans and 6% the journal. An engine that cost nothing would leave about the echo's figures above, a p99 of 3.5 ms, so the goal of 5 ms needs generators on other machines. The same server does far more when requests pipeline: 190,000 a second on four cores ([overload.md](overload.md)).

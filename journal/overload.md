@@ -1,0 +1,63 @@
+# Overload
+
+## Problem
+
+Overload of the servers alone had never been measured, because on one machine the generators starve first. `workloads/overload.json` sends 198,000 operations a second for 10 s, and then 33,000, to six servers and three coordinators that share four cores:
+
+```sh
+eval "$(taskset -c 0-3 regiondb cluster up --dir cluster --servers 6 --direct)"
+taskset -c 4-31 regiondb bench --cluster "$REGIONDB_CLUSTER" --workload workloads/overload.json --generators 16
+```
+
+The cluster collapsed, and stayed collapsed after the burst. No reply was wrong, but writes fell to a few thousand a second and 390,000 operations timed out.
+
+## Cause
+
+A profile showed 45% of the servers' CPU in writes that the log refused. The loop was:
+
+1. Each of 400 connections had a backlog, and its goroutine handled 64 KiB at a time, until the runtime preempted it after 10 ms. One pass over the run queue took seconds.
+2. The goroutines of replication waited in the same queue, several times for each batch. The log's oldest record passed 2 s, and the log refused writes.
+3. Clients repeated every refused write within 250 ms, and each refusal took its own system call. That kept the backlog.
+
+## Options
+
+Local runs on a shared machine, one each unless stated. Each row includes the rows above it.
+
+| Change | Gets a second in the burst | Appends a second in the burst | Failed | After the burst |
+| --- | --- | --- | --- | --- |
+| None | 66,000–116,000 | 0–17,000 | 392,451 | no recovery in 10 s |
+| Backoff up to 2 s after a refusal; refusals of one read share a write | 16,000–89,000 | 1,000–10,000 | 0 | no recovery in 10 s |
+| A connection yields after 2 KiB (two runs) | 68,000–130,000 | 2,000–35,000 | 0 | reads in 4 to 10 s or more, writes not; one false failover |
+| Detached replies wait for a yielding connection's next turn | 72,000–138,000 | 8,000–30,000 | 0 | no recovery; one false failover |
+| **At most four connections yield at once; the others are parked** (two runs) | 100,000–123,000 | 10,000–89,000 | 0 | normal in 2 s |
+
+I expected the longer backoff to be enough. It only ended the timeouts.
+
+Yielding alone left about 400 goroutines in the run queue, and a pass took 80 to 280 ms. An execution trace showed why that hurt writes: a goroutine that was preempted with a region's or the log's mutex locked waited a whole pass, and the goroutine that delivers the log's results spent 2.3 of 3 s on those mutexes. The two false failovers were not traced; a log record older than 5 s, which counts as an impairment, is the likely cause.
+
+Parking the connections on a semaphore keeps the run queue short. The slot is held only across the yield, so it limits no parallelism and a slow peer cannot hold it. The gain of collecting detached replies was not shown by itself, and was not measured again beside the semaphore.
+
+A connection without a backlog never yields, so a calm server does no extra work. A large frame is still read in large pieces.
+
+| Not built | Reason |
+| --- | --- |
+| Refusing reads early | A refusal costs as much as a cached get, because both are mostly TCP. |
+| A retry budget or a window for each server in the client | The backlog waits in socket buffers at no cost, and pipelined requests are three times cheaper than single ones. |
+
+## Result
+
+An otherwise idle machine with 32 AMD EPYC cores, three alternating runs.
+
+| | 22a2969 | 3071057 |
+| --- | --- | --- |
+| Operations a second in the burst, mean | 106,000–128,000 | 189,000–191,000 |
+| Read p99 of the run, s | 7.4–15.9 | 0.9–1.6 |
+| Failed operations | 374,468–487,703 | 0 |
+| Get p99 in the second second after the burst, ms | 7,800–15,300 | 3–5 |
+| Wrong replies, false failovers | 0 | 0 |
+
+The longer backoff had a cost that I missed: a large batch that met refusals while it progressed waited 2 s for each round, and timed out. The [promise check](promise-check.md) found it.
+
+## Coalescing a client's requests
+
+A burst of 20,000 `StartGet` calls from one goroutine takes 430 to 460 ms, nearly all of it one `sendto` each. Handing the write to another goroutine behind 64 unanswered calls gave 360 to 520 ms: the servers keep up, so the threshold is never reached. A threshold low enough to be reached would add a wake-up to ordinary concurrent calls. `MultiGet` and `MutateBatch` serve that case. Added in a2072cb, removed in 34c2d2a.
