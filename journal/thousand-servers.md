@@ -15,7 +15,7 @@ The rehearsal ran 960 server processes on 24 machines against five one-core coor
 The changes were made together and not measured one by one:
 
 - A grantor sets the heartbeat interval so that it receives at most 1,600 a second. The lease grows by twice as much, to 1.8 s at 960 servers.
-- A holder keeps one heartbeat outstanding per grantor, and doubles its reconnection timeout.
+- A holder keeps one heartbeat outstanding per grantor, and doubles its reconnection timeout. (It later [sent every third](promise-check.md#the-release-check) while a reply is missing.)
 - A grantor spends at most a quarter of its time reading the allow-list. It had reread 960 records every 5 ms during a mass start.
 - Catalog polls and roster reads slow down with the server count.
 

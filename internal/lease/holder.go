@@ -19,7 +19,11 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/transport"
 )
 
-const maxReconnectDoublings = 2
+const (
+	maxReconnectDoublings = 2
+	// unansweredIntervalFactor lengthens the heartbeat interval while a reply is missing.
+	unansweredIntervalFactor = 3
+)
 
 // HolderConfig configures a Holder.
 type HolderConfig struct {
@@ -146,25 +150,30 @@ func (h *Holder) sendHeartbeats() {
 	}
 }
 
-// grantorLink has at most one heartbeat outstanding, so that an overloaded
-// grantor receives fewer of them, not more.
+// grantorLink slows down while a heartbeat is outstanding, so that an overloaded
+// grantor receives fewer of them. It does not stop, because an overloaded holder
+// may only be late to read the reply.
 type grantorLink struct {
 	client        *rpc.Client
 	isOutstanding atomic.Bool
-	sendTime      time.Duration
+	// sendTime is that of the latest heartbeat, and waitStart that of the first since a reply.
+	sendTime, waitStart time.Duration
 	// reconnectCount counts the reconnections since the last reply.
 	reconnectCount atomic.Int32
 }
 
 func (h *Holder) sendHeartbeat(link *grantorLink, payload []byte) {
 	now := time.Since(h.origin)
-	if link.isOutstanding.Swap(true) {
+	switch {
+	case !link.isOutstanding.Swap(true):
+		link.waitStart = now
+	case now-link.waitStart >= baseSilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings):
 		// A new connection recovers sooner than the retransmissions of a silent
 		// one. The timeout doubles, because each handshake costs the grantor.
-		if now-link.sendTime >= baseSilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings) {
-			link.reconnectCount.Add(1)
-			link.client.Disconnect()
-		}
+		link.reconnectCount.Add(1)
+		link.client.Disconnect()
+		return
+	case now-link.sendTime < unansweredIntervalFactor*time.Duration(h.interval.Load()):
 		return
 	}
 	link.sendTime = now

@@ -69,6 +69,20 @@ func TestLapsedLeaseIsRenewed(t *testing.T) {
 	})
 }
 
+// An overloaded holder sends on time, because a timer's goroutine runs next, but
+// reads its replies late.
+func TestHolderThatReadsNoReplyIsSuspectedOnlyAfterItReconnects(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		server := c.startValidServer("s")
+		for slot := range 3 {
+			c.fabric.Block(fmt.Sprint("c", slot), "s")
+		}
+		c.requireThroughout(baseSilenceTimeout+baseLease, "no suspects", c.hasNoSuspects)
+		require.False(c, server.IsValid())
+		require.Less(c, c.waitUntilSuspected(server), baseLease)
+	})
+}
+
 func TestGrantCountsFromTheSendTime(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")

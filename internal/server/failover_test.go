@@ -69,6 +69,27 @@ func TestLapsedLeaseHoldsReadsUntilItIsRenewed(t *testing.T) {
 	})
 }
 
+func TestLapsedLeaseHoldsFewRequests(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		const requestCount = 1000
+		f.putRows(1, "v")
+		owner := f.findOwner("row000")
+		f.Fabric.Partition([]string{owner}, coordinatorNames)
+		f.waitUntil("the lease lapses", func() bool { return f.Servers[owner].CheckHealth() != nil })
+		time.AfterFunc(100*time.Millisecond, f.Fabric.Heal)
+		connection, codes := f.connectToServer(owner), make(chan rpc.Code, requestCount)
+		for range requestCount {
+			connection.Send(wire.MethodGet, encodeGet(f.newTarget("row000")), func(_ []byte, err error) { codes <- rpc.GetCode(err) })
+		}
+		counts := map[rpc.Code]int{}
+		for range requestCount {
+			counts[<-codes]++
+		}
+		require.InDelta(t, 256, counts[rpc.CodeOK], 2)
+		require.Equal(t, requestCount, counts[rpc.CodeOK]+counts[rpc.CodeUnavailable])
+	})
+}
+
 func TestRegionIsUnavailableUntilItsWholeLogIsRead(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		expectedRows := f.putRows(20, "unflushed")

@@ -14,6 +14,9 @@ const (
 	maxQueuedBytes = 128 << 20
 	// queuedRequestOverhead accounts for a goroutine, and bounds their number.
 	queuedRequestOverhead = 8 << 10
+	// maxLapsedQueuedBytes bounds the requests that wait for a lapsed lease. More
+	// goroutines would delay the one that reads the grant, until the server is fenced.
+	maxLapsedQueuedBytes = 256 * queuedRequestOverhead
 )
 
 var errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "the server's request queue is full (%d bytes)", maxQueuedBytes)
@@ -41,6 +44,11 @@ type queuedHandler func(from caller, payload []byte, responder rpc.Responder)
 
 // enqueueCall runs handler in its own goroutine, or refuses the call.
 func (s *Server) enqueueCall(call *rpc.Call, handler queuedHandler) {
+	if s.queue.queuedBytes.Load() >= maxLapsedQueuedBytes && !s.current.Load().holder.IsValid() {
+		s.metrics.refusals.Inc()
+		call.ReplyError(errLeaseLapsed)
+		return
+	}
 	cost := int64(len(call.Payload) + queuedRequestOverhead)
 	if !s.queue.reserveBytes(cost) {
 		s.metrics.refusals.Inc()
