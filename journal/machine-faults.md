@@ -7,6 +7,8 @@ Killing a process keeps its page cache, so only a power loss tests that syncs ar
 | 42be8e9 | `bench`, `backlog.json` at 30% | Power loss on all 6 servers and 3 coordinators; one server cut off | 0 wrong, 0 failed; the final scan of 8.9 million rows was right |
 | 5b48b02 | `verify --cluster`, 170 s, 130,543 operations | Power loss on one server, on three within 1 s, and on all machines; a partition of one coordinator and two servers; a one-way cut; a disk limited to 10 operations a second; a clock step of -90 s; a destroyed machine | 0 violations; longest wait 8.3 s |
 | e2cbf3b | `verify --cluster`, 125 s, 88,970 operations, five coordinators | Power loss on one server, on three at once, and on all machines; a partition of two coordinators and two servers; a destroyed machine | 0 violations; longest wait 7.7 s |
+| 3071057 | `verify --cluster`, 130 s, 87,215 operations, six servers, five coordinators | Power loss on one server, on three within 1 s, and on all machines; a partition of two coordinators and two servers; a one-way cut; a destroyed machine | 0 violations; longest wait 7.1 s |
+| 383043b | The same with another seed, 89,514 operations | The same | 0 violations; longest wait 8.0 s |
 
 ## The last sweeps
 
