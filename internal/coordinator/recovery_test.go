@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/metastore"
 	"github.com/kobalt-grid/regiondb/internal/pb"
@@ -205,6 +206,47 @@ func TestAcceptedDataLossNeedsEveryHolderAndSurvivesTheLeader(t *testing.T) {
 		f.waitUntilHealthy()
 		f.writeRows("after the loss")
 		f.requireRows()
+	})
+}
+
+// acceptLossAndRestart declares the data of stopped servers lost, and starts them on empty disks at once.
+func (f *fixture) acceptLossAndRestart(names []string) {
+	for _, name := range names {
+		f.waitUntilFenced(name)
+		require.NoError(f.t, f.client.AcceptDataLoss(f.t.Context(), name))
+	}
+	for _, name := range names {
+		delete(f.Disks, name)
+		f.SpawnServer(name)
+	}
+	f.waitUntilHealthy()
+	f.writeRows("after the loss")
+	f.requireRows()
+}
+
+func TestAcceptedLossOfFinalLogSurvivesRestartOfItsServers(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 6, func(t *testing.T, f *fixture) {
+		f.writeRows("logged")
+		// Two machines cannot flush, so the regions keep needing the final log.
+		f.KillServer("server-1")
+		f.requireRows()
+		f.KillServer("server-2")
+		f.KillServer("server-3")
+		f.StartServer("server-4")
+		config := f.GetClientConfig()
+		config.Seeds = []string{"server-4" + memcluster.ClientPort}
+		var err error
+		f.client, err = client.Open(config)
+		require.NoError(t, err)
+		defer f.client.Close()
+		f.acceptLossAndRestart([]string{"server-1", "server-2", "server-3"})
+	})
+}
+
+func TestAcceptedLossOfFilesSurvivesRestartOfTheirServers(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(_ *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.acceptLossAndRestart(killFirstRegionsHolders(f))
 	})
 }
 

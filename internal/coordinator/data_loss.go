@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/clock"
+	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/wal"
+)
+
+// maxAbandonmentWait bounds the wait for the recoveries that apply an accepted
+// loss, because they may await other servers.
+const maxAbandonmentWait = 5 * time.Second
+
+// acceptDataLoss records that recovery need not wait for a server that is down.
+// It applies the loss before it returns, because the server's next start ends the record.
+func (l *leader) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, name string) error {
+	server, err := l.findServer(name)
+	if err != nil {
+		return err
+	}
+	err = l.getRequestStore(request).UpdateServer(ctx, server.Id, func(server *pb.Server) error {
+		if server.Live {
+			return rpc.Errorf(rpc.CodeInvalid, "server %q is live; only the data of a stopped server can be declared lost", name)
+		}
+		server.DataLossAccepted = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.recordEvent("accept-data-loss", name, "an operator declared the copies on %s lost", name)
+	if err := l.tracker.mirror.Sync(ctx); err != nil {
+		return err
+	}
+	isPending := func(c clusterView) bool { return c.hasUnexpiredFence() || len(c.listOwnersOfLostFiles(server.Id)) > 0 }
+	for deadline := time.Now().Add(maxAbandonmentWait); queryCluster(l.tracker, isPending) && time.Now().Before(deadline); {
+		if !clock.Sleep(ctx, recoveryRetryInterval) {
+			return ctx.Err()
+		}
+	}
+	return l.abandonLogRecords(ctx)
+}
+
+func (c clusterView) hasUnexpiredFence() bool {
+	for id, incarnation := range c.Incarnations {
+		if incarnation.State != pb.Incarnation_STATE_LIVE && !c.isExpired(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// abandonLogRecords drops, from the dead logs that regions need, the records whose
+// every copy is declared lost.
+func (l *leader) abandonLogRecords(ctx context.Context) error {
+	var incarnations []uint64
+	l.tracker.viewCluster(func(c clusterView) {
+		for id := range c.Incarnations {
+			if c.isExpired(id) && len(c.regionsByLog[id]) > 0 {
+				incarnations = append(incarnations, id)
+			}
+		}
+	})
+	for _, incarnation := range incarnations {
+		err := wal.Recover(ctx, l.logs, incarnation)
+		for errors.Is(err, metastore.ErrConflict) {
+			err = wal.Recover(ctx, l.logs, incarnation)
+		}
+		if _, isAwaiting := errors.AsType[*wal.AwaitError](err); err != nil && !isAwaiting && !errors.Is(err, metastore.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+// abandonFiles fences the live owners of regions with a file whose every copy is
+// declared lost. Their recovery removes the file from the manifest.
+func (l *leader) abandonFiles(ctx context.Context, serverID uint64) error {
+	for incarnation := range queryCluster(l.tracker, func(c clusterView) map[uint64]bool { return c.listOwnersOfLostFiles(serverID) }) {
+		if err := l.fenceIncarnation(ctx, incarnation, "it must reopen a region without a lost file"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listOwnersOfLostFiles returns the incarnations that own a region on serverID with a
+// file whose every copy is declared lost.
+func (c clusterView) listOwnersOfLostFiles(serverID uint64) map[uint64]bool {
+	owners := map[uint64]bool{}
+	for regionID := range c.regionsByHolder[serverID] {
+		for _, reference := range c.Regions[regionID].Manifest.Files {
+			if isReadable, awaitedIDs := inspectCopies(reference.File, c.Servers); !isReadable && len(awaitedIDs) == 0 {
+				owners[c.Regions[regionID].Route.Incarnation] = true
+			}
+		}
+	}
+	return owners
+}
