@@ -2,6 +2,7 @@ package region
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,8 @@ import (
 type LogReader interface {
 	// Replay calls apply for the region's records after afterSequence, in order.
 	Replay(ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply func(sequence uint64, payload []byte) error) error
+	// HasLostRecords reports whether an operator accepted the loss of a part of the log.
+	HasLostRecords(ctx context.Context, source *pb.LogSource) (bool, error)
 }
 
 // Open loads the region of route and replays the logs of manifest, except that
@@ -70,13 +73,19 @@ func (r *Region) replayLog(ctx context.Context, logs LogReader, source *pb.LogSo
 	var combiner merge.Combiner
 	var replayed record
 	previousSequence := r.sequence
-	return logs.Replay(ctx, source, r.id, previousSequence, func(sequence uint64, payload []byte) error {
+	var gapErr error
+	err := logs.Replay(ctx, source, r.id, previousSequence, func(sequence uint64, payload []byte) error {
 		if sequence != r.sequence+1 {
-			// The end of an earlier log is missing only if an operator accepted its loss.
-			if sequence <= r.sequence || r.sequence != previousSequence || source == r.manifest.Logs[0] {
-				return fmt.Errorf("record has sequence=%d, expected %d", sequence, r.sequence+1)
+			err := fmt.Errorf("record has sequence=%d, expected %d", sequence, r.sequence+1)
+			if sequence <= r.sequence {
+				return err
 			}
-			r.engine.config.Logger.Warn("records of an earlier log are lost", "region", r.id, "first", r.sequence+1, "last", sequence-1)
+			// The end of an earlier log is missing only if an operator accepted its loss.
+			if r.sequence != previousSequence || source == r.manifest.Logs[0] {
+				gapErr = err
+			} else {
+				r.engine.config.Logger.Warn("records of an earlier log are lost", "region", r.id, "first", r.sequence+1, "last", sequence-1)
+			}
 		}
 		if err := replayed.decodePayload(payload); err != nil {
 			return fmt.Errorf("record with sequence=%d: %w", sequence, err)
@@ -84,6 +93,14 @@ func (r *Region) replayLog(ctx context.Context, logs LogReader, source *pb.LogSo
 		r.applyRecord(sequence, &replayed, &combiner)
 		return nil
 	})
+	if err != nil || gapErr == nil {
+		return errors.Join(gapErr, err)
+	}
+	if hasLostRecords, err := logs.HasLostRecords(ctx, source); !hasLostRecords {
+		return errors.Join(gapErr, err)
+	}
+	r.engine.config.Logger.Warn("records of a log are lost", "region", r.id, "gap", gapErr)
+	return nil
 }
 
 // hasSameContent reports whether started, less its last log, describes the

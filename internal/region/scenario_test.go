@@ -241,6 +241,36 @@ func (f replayFunc) Replay(_ context.Context, _ *pb.LogSource, _, _ uint64, appl
 	return f(apply)
 }
 
+func (replayFunc) HasLostRecords(context.Context, *pb.LogSource) (bool, error) { return false, nil }
+
+// logWithLoss is a log whose loss of records an operator accepted.
+type logWithLoss struct{ replayFunc }
+
+func (logWithLoss) HasLostRecords(context.Context, *pb.LogSource) (bool, error) { return true, nil }
+
+func TestOpenSkipsMissingRecordsOnlyAfterAcceptedLoss(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		h.putRows(0, 3, "v")
+		manifest := h.region.GetManifest()
+		source := manifest.Logs[0]
+		withoutSecond := replayFunc(func(apply func(uint64, []byte) error) error {
+			return regiontest.Logs{source.Incarnation: h.Log}.Replay(h.t.Context(), source, h.region.Route.RegionId, 0, func(sequence uint64, payload []byte) error {
+				if sequence == 2 {
+					return nil
+				}
+				return apply(sequence, payload)
+			})
+		})
+		_, err := h.Engine.Open(h.t.Context(), &pb.Route{Epoch: 2}, manifest, withoutSecond)
+		require.ErrorContains(h.t, err, "sequence=3, expected 2")
+
+		opened, err := h.Engine.Open(h.t.Context(), &pb.Route{Epoch: 2}, manifest, logWithLoss{withoutSecond})
+		require.NoError(h.t, err)
+		defer opened.Close()
+		require.Equal(h.t, []string{formatKey(0), formatKey(2)}, listKeys(h.t, &regiontest.Region{Region: opened, Route: h.region.Route}))
+	})
+}
+
 func TestOpenFailsUnlessReplayIsComplete(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		for expectedError, logs := range map[string]replayFunc{

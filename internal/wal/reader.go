@@ -76,6 +76,23 @@ func (r *Reader) Replay(
 	return nil
 }
 
+// HasLostRecords reports whether Recover has dropped records that precede others of
+// the source's final log.
+func (r *Reader) HasLostRecords(ctx context.Context, source *pb.LogSource) (bool, error) {
+	state, err := r.environment.getState(ctx, source.Incarnation)
+	if err != nil {
+		return false, err
+	}
+	position := state.StartPosition
+	for _, segment := range state.ClosedSegments {
+		if segment.StartPosition > position {
+			return true, nil
+		}
+		position = max(position, segment.EndPosition)
+	}
+	return false, nil
+}
+
 func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *pb.ClosedSegment, filter *pb.RecordFilter) (fetched segmentRecords) {
 	// All regions ask the same server, which loads the segment once; the choice varies by segment.
 	first := int(segment.StartPosition % 101 % uint64(len(segment.ServerIds)))

@@ -161,6 +161,26 @@ func TestAcceptedLossEndsTheWait(t *testing.T) {
 	})
 }
 
+func TestHasLostRecordsFindsDroppedSegment(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(20, 1<<20)
+		log.truncateLog(1 << 20)
+		require.NoError(c, log.closeWriter(c.Context()))
+		reader, source := NewReader(c.coordinator, processors.NewGate()), &pb.LogSource{Incarnation: log.incarnation}
+		for _, expected := range []bool{false, true} {
+			hasLostRecords, err := reader.HasLostRecords(c.Context(), source)
+			require.NoError(c, err)
+			require.Equal(c, expected, hasLostRecords)
+			state, err := c.coordinator.getState(c.Context(), log.incarnation)
+			require.NoError(c, err)
+			state.ClosedSegments = state.ClosedSegments[1:]
+			_, _, err = c.coordinator.swapState(c.Context(), log.incarnation, state)
+			require.NoError(c, err)
+		}
+	})
+}
+
 func TestPowerLossOfAllMachines(t *testing.T) {
 	for seed := range uint64(10) {
 		runCluster(t, 5, seed, func(c *testCluster) {

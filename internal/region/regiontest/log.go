@@ -138,3 +138,6 @@ func (l Logs) Replay(_ context.Context, source *pb.LogSource, regionID, afterSeq
 	}
 	return nil
 }
+
+// HasLostRecords implements region.LogReader.
+func (Logs) HasLostRecords(context.Context, *pb.LogSource) (bool, error) { return false, nil }
