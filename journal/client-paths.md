@@ -61,3 +61,5 @@ The gain is 16%. In a second trace the log's callback still waited 0.44 s per se
 - A burst from one goroutine sends one system call per request, about 25 µs each on this machine. `MultiGet` and `MutateBatch` are 3 to 6 times as fast.
 - A projection saves bytes but no time: the server decodes each row instead of copying blocks.
 - One row of 100,000 cells, in one run on a busy machine: all cells take 65 to 116 ms. From a file, ten columns or the newest version take 0.1 ms, but ten old versions by time range take 5 ms, because fragments have no timestamp bounds. From the memtable those took 3.6, 1.2 and 3.8 ms, before 0a4e905 made it skip columns.
+
+[The release check](promise-check.md#the-release-check) later changed two of these paths: a batch's backoff follows its first unfinished entry, and a multi-get reads wide rows in turn.

@@ -108,3 +108,63 @@ The scenario that failed in seed 33 passes on that commit. Seeds 41 and 42 passe
 ## Not covered
 
 Power loss, clock steps, full disks, partial partitions, peak load, and Bigtable's schema changes under faults. An administrative request that a node holds for over an hour can still apply again.
+
+## The release check
+
+A third model repeated the check for v0.2.0. It read the changes since 22a2969 for counter-examples, and added these checks. All but the last three run under every fault above.
+
+| Promise | Check | Change to a scratch copy that it caught |
+| --- | --- | --- |
+| The mutations of one row in a batch apply in order, at most once | Up to 1,500 entries on up to six rows, through both APIs, with invalid entries, short timeouts, lost replies, and requests that arrive up to 3 s after their connection failed. Each adds a version with a unique token. | The server ignores the predecessor. A skipped entry always gets a new id. |
+| A range delete is atomic in a region that exists throughout, and applies once | Ranges of up to 100 regions, from clients with stale routes. Observers rewrite each part as it vanishes. | Boundaries are not confirmed. Each attempt has a new id. |
+| Files of version 2, copied runs, multi-gets | 42,000 rows with equal, mixed, empty and wide values; 500,000 on servers with 128 MiB, where the cache is full and writes are refused. | The mask ignores some elements. A block's buffer is reused early. A multi-get omits outcomes. |
+| Every reply is flushed | Bursts of up to 1,000 calls on idle connections, and readers that stall for up to 1 s. | No flush after a turn. |
+| The upgrade in the changelog | 22a2969 runs the load with faults, and is stopped or killed. Table digests must match after the start and after a compaction, and the load goes on. | None was tried. |
+| Overload costs no answer and no lease | `workloads/overload.json` beside the load, with six servers on four or two cores. | It failed unchanged; see below. |
+
+### Findings
+
+None was a wrong answer, or the loss of a write within [the assumptions](../docs/guarantees.md#assumptions).
+
+| Finding | Cause | Fix and test |
+| --- | --- | --- |
+| A batch under memory pressure timed out, although every round progressed. 8,000 puts of 4 KiB took 9 to 10 s of simulated time at 22a2969, and now failed. | Only a round without a refusal ended the stall, so the backoff grew to 2 s. | The stall is that of the first unfinished entry: 0.3 s. `TestRefusalsDoNotTimeOutBatchThatProgresses` |
+| After the default timeout, a batch's unsent writes were sent and could overtake those of unknown outcome. | They got a new timeout. | The same change. `TestDefaultTimeoutEndsUnsentWritesOfBatch` |
+| A multi-get of 40 uncached rows of 4 MiB allocated 7.5 GB, against 0.5 before. | It read 32 rows at once, and discarded those beyond the reply's limit. | Wide rows are read in turn: 0.6 GB. `TestMultiGetReadsEachWideRowOnce` |
+| Overload on two contended cores fenced silent servers in three runs of four. | After a lapse each request became a goroutine, with up to 5,000 runnable. The grant waited behind them, and no heartbeat was sent until it was read. | At most 256 requests wait, and every third heartbeat is sent regardless. `TestLapsedLeaseHoldsFewRequests`, `TestHolderThatReadsNoReplyIsSuspectedOnlyAfterItReconnects` |
+| Seed 201: after the loss of three disks and `accept-data-loss`, 30 regions waited for ever. | A final log dropped its lost records up to 15 s later, and the servers' restart ended the acceptance first. Files had the same race. | The command applies the loss before it returns. `TestAcceptedLossOfFinalLogSurvivesRestartOfItsServers`, `TestAcceptedLossOfFilesSurvivesRestartOfTheirServers` |
+| Seed 207: in the same scenario, 17 regions never opened. | Replay refused a gap inside one log, even after its loss was accepted. | It accepts the gap if the log's segments have one. `TestOpenSkipsMissingRecordsOnlyAfterAcceptedLoss`, `TestHasLostRecordsFindsDroppedSegment` |
+
+The first three came from reading. The two parts of the fourth fix were measured only together.
+
+### Not fixed
+
+- Overload can still fence a server. After the fix, one of two runs on two contended cores had a fence, for a log record that was unacknowledged for 5 s. With busy loops that left each server 0.12 cores, one pair of runs had 11 fences before and 2 after. The one run on four cores had none, before the fix.
+- Simulation seed 820958 fails on 8d7872c. With one live machine, recovery made a log tail final with one copy, and that disk was then rolled back, so two regions waited. The guarantees state this case.
+- `accept-data-loss` waits at most 5 s for the removal of lost files. If that is blocked and the server starts first, the command must be repeated.
+- A batch's mutation with an unknown outcome can apply after later ones of its row, if its retry was refused as invalid and a delayed attempt is then valid. This was found by reading, and the docs now say so.
+
+### Counts
+
+The last fix changes only a replay that meets a gap, so the complete runs were repeated only in part. The machine was shared, with load averages of 80 or more on 32 cores.
+
+| | 8d7872c | 6abeb78, the final code |
+| --- | --- | --- |
+| This check, 11 scenarios a seed | Seeds 205 to 208: 43 of 44 passed; the other is the last finding | Seeds 213 and 214: 22 of 22 passed. The overrides alone passed with seeds 201, 207 and 209 to 212, none of which dropped log records. |
+| `regiondb verify`, 60 s, every fourth seed through the Bigtable API | Seeds 82001 to 82024: 672,808 operations, 0 violations, longest wait 7.0 s | Seeds 83001 to 83024: 465,408 operations, 0 violations, longest wait 14.6 s |
+| Simulation | Seeds 820001 to 822400: one failed, see above | Seeds 830001 to 832000: all passed |
+
+| Seeds 205 to 208 | |
+| --- | --- |
+| Wrong answers and lost writes | 0 |
+| Rows compared with a model | 40 million |
+| Faults and procedures; region actions | 316; 33,911 |
+| Entries of batches that repeat a row: acknowledged, failed, unknown | 5,785,719; 469,317; 938,798 |
+| Late requests; refused writes; deletes of many regions | 1,494; 34,238; 1,746 |
+| Multi-gets of the large table; pipelined calls | 31,900; 3,723,718 |
+| Backups restored; table digests after an upgrade | 246; 100 |
+| Longest get; write; batch that repeats a row | 11.8 s; 12.7 s; 27.9 s |
+
+Earlier commits passed the complete check with seeds 106, 107 and 202 to 204, `verify` with 12 seeds, and 1,500 simulation seeds. Three scenarios passed with the race detector in the nodes. Backups of each release were restored by the other once.
+
+This check still covers no power loss, clock step, full disk or partial partition; `verify` and the simulation do. Nothing here combined overload with faults, used separate machines, or ran Google's Python or Java client. Overload was not repeated after 259c224.
