@@ -1,5 +1,7 @@
 # Final measurements
 
+The first sections are of release 0.1.0, and [the last](#release-020) of 0.2.0.
+
 Every run was on an idle 32-core machine: a virtual one, whose host had other tenants. "Host wait" is the time in seconds that its processors waited for the host's during a run; latency rises with it.
 No run had a wrong reply. Outside the searches, none had a failed request or a false failover. Latencies are in milliseconds, over calm time.
 
@@ -74,3 +76,64 @@ In `herd.json`, with 4,000 clients, none contacted a coordinator. The report mar
 | Cold start | 1,407, 1,404 | 840 | 5,948 |
 
 `go run ./internal/server/getbench -executable BINARY`, three rounds: an echo cost 17.1, 16.1 and 14.9 µs of server CPU, and a get 18.6, 18.3 and 22.7. The ratios are 1.09, 1.14 and 1.52.
+
+## Release 0.2.0
+
+Here "steal" is the report's steal time of the measured window, in seconds. The baseline does not report it. No run had a wrong reply, and only `--rate-scale 20` had failed requests.
+
+### Baseline, HBase and regiondb
+
+Three rounds on one machine, each in this order: the baseline, `peers/hbase/compare hbase`, and `peers/hbase/compare regiondb` at 56b4905. All had 8 GiB per server. The last three rows are at 8d7872c with default settings, on another machine.
+
+| System | Steal | Read p50 / p99 / p99.9 | Get p99 before the kill | Append p99 | Scan p99 | Slow reads | Longest read, write | Unaffected read p99 | Server cores | Lag p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 220184f | | 0.65 / 3.06 / 54.8 | | 7.5 | 22.3 | 7,328 | 892, 891 | 6.1 | 5.77 | 1.59 |
+| HBase | 69 | 0.76 / 3,015 / 4,882 | | 3,310 | 4,424 | 231,131 | 12,403, 12,331 | 144 | 14.2 | 25 |
+| 56b4905 | 1 | 0.40 / 1.15 / 2.80 | 1.11 | 4.3 | 11.8 | 4,087 | 811, 811 | 3.0 | 4.55 | 0.58 |
+| 220184f | | 0.48 / 1.53 / 19.7 | | 5.3 | 21.9 | 5,827 | 860, 859 | 2.4 | 5.23 | 0.75 |
+| HBase | 1 | 0.68 / 3,801 / 7,012 | 2.34 | 3,981 | 4,260 | 253,948 | 13,373, 13,188 | 120 | 14.3 | 50 |
+| 56b4905 | 21 | 0.40 / 1.32 / 3.81 | 1.25 | 5.1 | 12.1 | 3,458 | 826, 820 | 4.4 | 4.86 | 0.65 |
+| 220184f | | 0.72 / 3.26 / 62.2 | | 7.8 | 24.2 | 9,063 | 949, 939 | 15.4 | 6.16 | 1.82 |
+| HBase | 125 | 1.14 / 9,110 / 11,338 | 4.42 | 8,978 | 10,158 | 388,492 | 18,295, 18,601 | 147 | 15.0 | 256 |
+| 56b4905 | 1 | 0.39 / 1.19 / 3.36 | 1.15 | 4.3 | 11.8 | 3,576 | 803, 806 | 3.1 | 4.45 | 0.61 |
+| 8d7872c | 1 | 0.38 / 1.12 / 2.22 | | 4.2 | 12.8 | 3,689 | 807, 804 | 3.7 | 4.40 | 0.57 |
+| 8d7872c | 3 | 0.40 / 1.22 / 3.42 | | 6.3 | 13.8 | 4,072 | 807, 797 | 4.2 | 4.66 | 0.60 |
+| 8d7872c | 1 | 0.39 / 1.14 / 2.13 | | 4.2 | 12.5 | 4,225 | 927, 921 | 5.6 | 4.49 | 0.59 |
+
+In the first round, HBase's search ended with a RegionServer's stack trace, so that round has no search or scan of it. The cause was not found. The host was busier in HBase's first and third main runs than in any of regiondb's.
+
+Each search trial is thousands of operations a second and the read p99; the best one is bold.
+
+| System | Trials | Server cores at the best | Per core |
+| --- | --- | --- | --- |
+| 56b4905 | 33: 1.0; 66: 1.3; 132: 2.5; 264: 6.4; 187: 3.4; **222: 4.7**; 242: 5.2 | 11.2 | 19,836 |
+| HBase | 33: 69; **16.5: 2.5**; 23: 6.7; 20: 6.1; 18: 6.0 | 8.98 | 1,838 |
+| 56b4905, contended host | 33: 1.1; 66: 2.3; 132: 5.5; 93: 4.0; 111: 5.4; **102: 3.2** | 8.42 | 12,084 |
+| HBase | 33: 9.2; 16.5: 1.8; 23: 2.2; 28: 2.9; **30: 3.3** | 12.02 | 2,519 |
+| 56b4905 | 33: 0.9; 66: 1.1; 132: 2.6; 264: 7.7; 187: 4.2; **222: 4.4**; 242: 5.6 | 11.39 | 19,501 |
+
+Scanned rows per core-second were 2,096,518, 1,814,971 and 2,108,198, against HBase's 187,430 and 231,592.
+
+### The other workloads
+
+Three runs each at 8d7872c. `scan-churn.json` ran for 30 s, and `backlog.json`, its control and the higher rates for 8 s.
+
+| Workload | Steal | Read p99 | Scan p50 / p99 | Server cores | Lag p99 |
+| --- | --- | --- | --- | --- | --- |
+| `scan-churn.json` | 0 | 1.34, 1.38, 1.30 | 8.1, 8.1, 7.9 / 12.0, 11.7, 11.9 | 4.2 | 0.6 |
+| `backlog.json` | 0–1 | 1.11, 1.13, 1.21 | 12.0, 12.0, 12.4 / 22.7, 17.4, 20.0 | 4.3–4.5 | 0.6 |
+| Its control | 0 | 1.15, 1.32, 1.18 | 7.1, 7.6, 7.7 / 11.9, 12.2, 11.5 | 4.4–4.6 | 0.6 |
+| `--rate-scale 10` | 1, 13, 2 | 11.8, 14.6, 10.8 | 6.1, 8.1, 6.4 / 94, 70, 47 | 13.1, 12.9, 12.9 | 6.6, 5.3, 4.4 |
+| `--rate-scale 14`, one run | 9 | 114 | 37 / 500 | 11.9 | 45 |
+| `--rate-scale 20`, one run, 27,922 failed | 0 | 26,345 | | 5.4 | 24,248 |
+| `herd.json` | 34, 113, 26 | 10.7, 12.0, 10.7 | 11.2, 11.7, 10.7 / | 15.2–15.4 | 420, 424, 242 |
+
+| Fault in `herd.json` | Longest read | Unaffected read p99 | Catalog requests |
+| --- | --- | --- | --- |
+| Kill | 1,358, 1,134, 1,129 | 266, 142, 141 | 5,492, 4,013, 4,028 |
+| Pause | 1,682, 1,711, 1,811 | 8.3, 8.3, 8.6 | 1,899, 1,904, 1,904 |
+| Cold start | 1,535, 1,938, 1,092 | 1,122, 1,376, 770 | 7,063, 6,936, 5,762 |
+
+The kill's p99 is above the 74 ms of the single run of 0.1.0. Local runs of 22a2969 on a shortened workload gave 98 to 191 ms, so a regression is neither shown nor excluded. Get p99 in `scan-churn.json` and `backlog.json` is 0.2 to 0.4 ms above that release's single runs, probably from the minimum of two processors.
+
+In `getbench`, an echo cost 14.0, 12.5 and 12.6 µs, and a get 16.7, 16.2 and 16.5. Both are cheaper than before, the echo more so.

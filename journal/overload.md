@@ -42,7 +42,7 @@ A connection without a backlog never yields, so a calm server does no extra work
 | Not built | Reason |
 | --- | --- |
 | Refusing reads early | A refusal costs as much as a cached get, because both are mostly TCP. |
-| A retry budget or a window for each server in the client | The backlog waits in socket buffers at no cost, and pipelined requests are three times cheaper than single ones. |
+| A retry budget or a window for each server in the client | The backlog waits in socket buffers at no cost, and a pipelined request costs half as much as a single one. |
 
 ## Result
 
@@ -53,7 +53,7 @@ An otherwise idle machine with 32 AMD EPYC cores, three alternating runs.
 | Operations a second in the burst, mean | 106,000–128,000 | 189,000–191,000 |
 | Read p99 of the run, s | 7.4–15.9 | 0.9–1.6 |
 | Failed operations | 374,468–487,703 | 0 |
-| Get p99 in the second second after the burst, ms | 7,800–15,300 | 3–5 |
+| Get p99 from 1 to 2 s after the burst, ms | 8,400–15,300 | 3–5 |
 | Wrong replies, false failovers | 0 | 0 |
 
 The longer backoff had a cost that I missed: a large batch that met refusals while it progressed waited 2 s for each round, and timed out. The [promise check](promise-check.md) found it.
