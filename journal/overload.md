@@ -56,6 +56,8 @@ An otherwise idle machine with 32 AMD EPYC cores, three alternating runs.
 | Get p99 from 1 to 2 s after the burst, ms | 8,400–15,300 | 3–5 |
 | Wrong replies, false failovers | 0 | 0 |
 
+One local run of the final code, 6abeb78, had no failed operation or false failover, and a read p99 of 2.1 s. With half the cores, servers lost their leases until 259c224, and can still be fenced for a lagging log; the [promise check](promise-check.md) has those runs.
+
 The longer backoff had a cost that I missed: a large batch that met refusals while it progressed waited 2 s for each round, and timed out. The [promise check](promise-check.md) found it.
 
 ## Coalescing a client's requests

@@ -165,6 +165,8 @@ The last fix changes only a replay that meets a gap, so the complete runs were r
 | Backups restored; table digests after an upgrade | 246; 100 |
 | Longest get; write; batch that repeats a row | 11.8 s; 12.7 s; 27.9 s |
 
+Seeds 7301 and 7302 then passed on the final code too, with the nine default scenarios each.
+
 Earlier commits passed the complete check with seeds 106, 107 and 202 to 204, `verify` with 12 seeds, and 1,500 simulation seeds. Three scenarios passed with the race detector in the nodes. Backups of each release were restored by the other once.
 
 This check still covers no power loss, clock step, full disk or partial partition; `verify` and the simulation do. Nothing here combined overload with faults, used separate machines, or ran Google's Python or Java client. Overload was not repeated after 259c224.
