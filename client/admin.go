@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // adminProbeTimeout is the silence after which a change is sent to another server.
@@ -35,7 +35,7 @@ func (c *Client) applyChange(ctx context.Context, request *pb.AdminRequest) erro
 	var write writeState
 	err := c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
 		err := callWhileResponsive(ctx, func(ctx context.Context) error {
-			_, err := wire.Admin.Call(ctx, connection, request)
+			_, err := clientrpc.Admin.Call(ctx, connection, request)
 			return err
 		}, func(ctx context.Context) bool {
 			return rpc.GetFailure(probeServer(ctx, connection, adminProbeTimeout)) == rpc.FailureNone

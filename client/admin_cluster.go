@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // Status is the coordinator leader's view of the cluster.
@@ -75,7 +75,7 @@ type Event struct {
 
 // GetStatus returns the state of the nodes, regions and replication.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	response, err := callLookup(ctx, c, wire.Admin, &pb.AdminRequest{Operation: &pb.AdminRequest_GetStatus{GetStatus: &pb.Empty{}}})
+	response, err := callLookup(ctx, c, clientrpc.Admin, &pb.AdminRequest{Operation: &pb.AdminRequest_GetStatus{GetStatus: &pb.Empty{}}})
 	if err != nil {
 		return Status{}, fmt.Errorf("get status: %w", err)
 	}
@@ -165,7 +165,7 @@ func (c *Client) AcceptDataLoss(ctx context.Context, name string) error {
 func (c *Client) GetServerCounters(ctx context.Context, address string) (map[string]float64, error) {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
-	response, err := wire.GetCounters.Call(ctx, c.router.pool.GetClient(address), &pb.Empty{})
+	response, err := clientrpc.GetCounters.Call(ctx, c.router.pool.GetClient(address), &pb.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("get counters of %s: %w", address, cmp.Or(c.router.checkRetryable(ctx, err), error(kindError{err, ErrUnavailable})))
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // Region describes the region of the keys in [StartKey, EndKey). The sizes and
@@ -36,7 +36,7 @@ type Region struct {
 // leader, so it is for operators and not for routing.
 func (t *Table) ListRegions(ctx context.Context) ([]Region, error) {
 	request := &pb.AdminRequest{Table: t.name, Operation: &pb.AdminRequest_ListRegions{ListRegions: &pb.Empty{}}}
-	response, err := callLookup(ctx, t.client, wire.Admin, request)
+	response, err := callLookup(ctx, t.client, clientrpc.Admin, request)
 	if err != nil {
 		return nil, fmt.Errorf("list regions of table %q: %w", t.name, err)
 	}

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // Family is a column family and its retention limits.
@@ -107,7 +107,7 @@ func (t *Table) Grant(ctx context.Context, clientName string, right Right) error
 
 // ListTables returns the tables that the client may read, sorted by name.
 func (c *Client) ListTables(ctx context.Context) ([]TableInfo, error) {
-	response, err := callLookup(ctx, c, wire.ListTables, &pb.Empty{})
+	response, err := callLookup(ctx, c, clientrpc.ListTables, &pb.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("list tables: %w", err)
 	}

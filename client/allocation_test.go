@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/transport"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const constantPageRowCount, constantBatchSize = 1000, 500
@@ -54,17 +54,17 @@ func startConstantServer(t testing.TB) string {
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
 	catalog.NewService(catalog.ServiceConfig{Replica: replica}).Register(server)
 	for method, reply := range map[rpc.Method][]byte{
-		wire.MethodGet:    buildPage(1),
-		wire.MethodMutate: new(Result).Append(nil),
-		wire.MethodScan:   wire.AppendScanTrailer(buildPage(constantPageRowCount), wire.ScanTrailer{IsEnd: true}),
+		rpc.MethodGet:    buildPage(1),
+		rpc.MethodMutate: new(Result).Append(nil),
+		rpc.MethodScan:   clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true}),
 	} {
 		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
 	}
-	for method, outcome := range map[rpc.Method][]byte{wire.MethodMultiGet: buildPage(1), wire.MethodMutateBatch: new(Result).Append(nil)} {
+	for method, outcome := range map[rpc.Method][]byte{rpc.MethodMultiGet: buildPage(1), rpc.MethodMutateBatch: new(Result).Append(nil)} {
 		var reply []byte
 		for range constantBatchSize {
-			extended, mark := wire.BeginOutcome(reply)
-			reply = wire.EndOutcome(append(extended, outcome...), mark, nil)
+			extended, mark := clientrpc.BeginOutcome(reply)
+			reply = clientrpc.EndOutcome(append(extended, outcome...), mark, nil)
 		}
 		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
 	}

@@ -10,9 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
 const (
@@ -108,7 +107,7 @@ func runAttempt(ctx context.Context, timeout time.Duration, connection *rpc.Clie
 // catalog.
 func probeServer(ctx context.Context, connection *rpc.Client, timeout time.Duration) error {
 	return runAttempt(ctx, timeout, connection, func(ctx context.Context, connection *rpc.Client) error {
-		_, err := connection.Call(ctx, wire.MethodProbe, nil)
+		_, err := connection.Call(ctx, rpc.MethodProbe, nil)
 		return err
 	})
 }

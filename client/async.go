@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
 // StartGet is [Table.Get] with a callback, which saves a goroutine and its
@@ -16,8 +16,8 @@ import (
 //     is valid until it returns.
 //   - The end of ctx may be noticed up to 200 ms late.
 func (t *Table) StartGet(ctx context.Context, key []byte, selection *Selection, onDone func(Row, error)) {
-	a := t.acquireAsyncCall(ctx, wire.MethodGet, wire.Target{Key: key})
-	a.get, a.onRow = wire.GetRequest{Target: a.target, Selection: getSelection(selection)}, onDone
+	a := t.acquireAsyncCall(ctx, rpc.MethodGet, clientrpc.Target{Key: key})
+	a.get, a.onRow = clientrpc.GetRequest{Target: a.target, Selection: getSelection(selection)}, onDone
 	a.startRequest(a.get.Validate())
 }
 
@@ -28,8 +28,8 @@ func (t *Table) StartGetFirst(ctx context.Context, keys Range, reverse bool, sel
 		go onDone(Row{}, nil)
 		return
 	}
-	a := t.acquireAsyncCall(ctx, wire.MethodScan, wire.NewRangeTarget(keys, reverse))
-	a.scan = wire.ScanRequest{Range: keys, Reverse: reverse, MaxRows: 1, MaxBytes: firstPageBytes, Selection: getSelection(selection)}
+	a := t.acquireAsyncCall(ctx, rpc.MethodScan, clientrpc.NewRangeTarget(keys, reverse))
+	a.scan = clientrpc.ScanRequest{Range: keys, Reverse: reverse, MaxRows: 1, MaxBytes: firstPageBytes, Selection: getSelection(selection)}
 	a.onRow = onDone
 	a.startRequest(a.scan.Validate())
 }
@@ -37,8 +37,8 @@ func (t *Table) StartGetFirst(ctx context.Context, keys Range, reverse bool, sel
 // StartMutate is [Table.Mutate] with a callback. The result's cells are valid
 // until onDone returns. See [Table.StartGet] for the rules.
 func (t *Table) StartMutate(ctx context.Context, mutation *Mutation, onDone func(Result, error)) {
-	a := t.acquireAsyncCall(ctx, wire.MethodMutate, wire.Target{Key: mutation.key})
-	a.mutate, a.onResult = wire.MutateRequest{Target: a.target, Mutation: mutation.mutation}, onDone
+	a := t.acquireAsyncCall(ctx, rpc.MethodMutate, clientrpc.Target{Key: mutation.key})
+	a.mutate, a.onResult = clientrpc.MutateRequest{Target: a.target, Mutation: mutation.mutation}, onDone
 	a.write = mutation.newWriteState()
 	a.startRequest(a.mutate.Validate())
 }
@@ -46,7 +46,7 @@ func (t *Table) StartMutate(ctx context.Context, mutation *Mutation, onDone func
 // StartEcho is [Table.Echo] with a callback, which receives an absent row. See
 // [Table.StartGet] for the rules.
 func (t *Table) StartEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(Row, error)) {
-	a := t.acquireAsyncCall(ctx, wire.MethodEcho, wire.Target{Key: key})
+	a := t.acquireAsyncCall(ctx, rpc.MethodEcho, clientrpc.Target{Key: key})
 	a.echo, a.onRow = echoRequest{requestBytes, replyBytes}, onDone
 	a.startRequest(nil)
 }
@@ -71,20 +71,20 @@ type asyncCall struct {
 type asyncRequest struct {
 	operation
 	method      rpc.Method
-	target      wire.Target
+	target      clientrpc.Target
 	destination route
 	write       writeState
 
-	get    wire.GetRequest
-	scan   wire.ScanRequest
-	mutate wire.MutateRequest
+	get    clientrpc.GetRequest
+	scan   clientrpc.ScanRequest
+	mutate clientrpc.MutateRequest
 	echo   echoRequest
 
 	onRow    func(Row, error)
 	onResult func(Result, error)
 }
 
-func (t *Table) acquireAsyncCall(ctx context.Context, method rpc.Method, target wire.Target) (a *asyncCall) {
+func (t *Table) acquireAsyncCall(ctx context.Context, method rpc.Method, target clientrpc.Target) (a *asyncCall) {
 	if a = t.client.idleAsyncCalls.takeItem(); a == nil {
 		a = &asyncCall{call: newCall()}
 		a.onReply = a.handleFirstReply
@@ -114,15 +114,15 @@ func (a *asyncCall) startRequest(validationErr error) {
 	a.call.pending = connection.Send(a.method, a.call.request, a.onReply)
 }
 
-func (a *asyncCall) encodeRequest(payload []byte, target wire.Target) []byte {
+func (a *asyncCall) encodeRequest(payload []byte, target clientrpc.Target) []byte {
 	switch a.method {
-	case wire.MethodGet:
+	case rpc.MethodGet:
 		a.get.Target = target
 		return a.get.Append(payload)
-	case wire.MethodScan:
+	case rpc.MethodScan:
 		a.scan.Target = target
 		return a.scan.Append(payload)
-	case wire.MethodMutate:
+	case rpc.MethodMutate:
 		a.mutate.Target, a.mutate.ID = target, a.write.getID(&a.table.client.requestIDs)
 		return a.mutate.Append(payload)
 	default:
@@ -169,7 +169,7 @@ func (a *asyncCall) retryRequest() {
 }
 
 func (a *asyncCall) getWriteState() *writeState {
-	if a.method == wire.MethodMutate {
+	if a.method == rpc.MethodMutate {
 		return &a.write
 	}
 	return nil
@@ -179,19 +179,19 @@ func (a *asyncCall) getWriteState() *writeState {
 func (a *asyncCall) finishRequest(reply []byte, err error) {
 	table, key := a.table, a.target.Key
 	switch a.method {
-	case wire.MethodGet:
+	case rpc.MethodGet:
 		a.deliverRow("get row", reply, err)
-	case wire.MethodScan:
-		var trailer wire.ScanTrailer
+	case rpc.MethodScan:
+		var trailer clientrpc.ScanTrailer
 		if err == nil {
-			reply, trailer, err = wire.DecodeScanReply(reply)
+			reply, trailer, err = clientrpc.DecodeScanReply(reply)
 		}
 		if err == nil && trailer.RowCount == 0 && !trailer.IsEnd {
 			go a.scanFirstRow()
 			return
 		}
 		a.deliverRow("scan from", reply, err)
-	case wire.MethodMutate:
+	case rpc.MethodMutate:
 		a.onResult(table.decodeResult(key, reply, a.write.markOutcome(err)))
 	default:
 		a.deliverRow("echo to the owner of", nil, err)

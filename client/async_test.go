@@ -8,9 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // awaitRow returns what start passes to its callback.
@@ -54,13 +53,13 @@ func TestCallbackRequestsSurviveFaults(t *testing.T) {
 			go cluster.recoverServer(1)
 		},
 	} {
-		for _, method := range []rpc.Method{wire.MethodGet, wire.MethodMutate} {
+		for _, method := range []rpc.Method{rpc.MethodGet, rpc.MethodMutate} {
 			t.Run(fmt.Sprint(name, " of method ", method), func(t *testing.T) {
 				runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 					require.NoError(t, awaitAppend(t.Context(), table, "a"))
 					injectFault(cluster, method)
 					expected := "+"
-					if method == wire.MethodMutate {
+					if method == rpc.MethodMutate {
 						require.NoError(t, awaitAppend(t.Context(), table, "a"))
 						expected = "++"
 					}

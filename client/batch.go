@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
 const (
 	// batchWindowSize bounds the entries that one round considers.
-	batchWindowSize = 4 * wire.MaxBatchSize
+	batchWindowSize = 4 * clientrpc.MaxBatchSize
 	// batchFrameBytes is the request size after which a frame takes no more entries.
 	batchFrameBytes = 1 << 20
 )
@@ -46,7 +46,7 @@ type batch struct {
 	operation
 	method  rpc.Method
 	entries []batchEntry
-	encode  func(payload []byte, index int, target wire.Target) []byte
+	encode  func(payload []byte, index int, target clientrpc.Target) []byte
 
 	// retryRoute and retry belong to the round's entry that is due first.
 	retryRoute *route
@@ -55,7 +55,7 @@ type batch struct {
 
 // sendBatch sets the reply or the error of every entry that is not done.
 func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry,
-	encode func(payload []byte, index int, target wire.Target) []byte,
+	encode func(payload []byte, index int, target clientrpc.Target) []byte,
 ) {
 	b := batch{operation: operation{table: t, ctx: ctx}, method: method, entries: entries, encode: encode}
 	defer b.releaseContext()
@@ -104,7 +104,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			continue
 		}
 		var err error
-		if entry.route, err = b.findRoute(wire.Target{Key: entry.key}); err != nil {
+		if entry.route, err = b.findRoute(clientrpc.Target{Key: entry.key}); err != nil {
 			return frames, err
 		}
 		if err := entry.write.checkTarget(entry.route.target); err != nil {
@@ -117,13 +117,13 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			frame.call.request = frame.call.request[:0]
 			frames[entry.route.server.connection] = frame
 		}
-		if hasPredecessor && frame != predecessor.frame || len(frame.entries) == wire.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
+		if hasPredecessor && frame != predecessor.frame || len(frame.entries) == clientrpc.MaxBatchSize || len(frame.call.request) >= batchFrameBytes {
 			if entry.write != nil {
 				latestWrites[string(entry.key)] = framePosition{}
 			}
 			continue
 		}
-		payload, mark := wire.BeginEntry(frame.call.request)
+		payload, mark := clientrpc.BeginEntry(frame.call.request)
 		if entry.write != nil {
 			if entry.write.id.IsZero() {
 				if id.IsZero() {
@@ -135,10 +135,10 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			if entry.hasPredecessor = hasPredecessor; hasPredecessor {
 				distance = len(frame.entries) - predecessor.index
 			}
-			payload = wire.AppendPredecessorDistance(payload, distance)
+			payload = clientrpc.AppendPredecessorDistance(payload, distance)
 			latestWrites[string(entry.key)] = framePosition{frame, len(frame.entries)}
 		}
-		frame.call.request = wire.EndEntry(b.encode(payload, index, entry.route.target), mark)
+		frame.call.request = clientrpc.EndEntry(b.encode(payload, index, entry.route.target), mark)
 		frame.entries = append(frame.entries, entry)
 	}
 	return frames, nil
@@ -173,11 +173,11 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 		case err != nil:
 		case index >= len(outcomes):
 			return // The reply reached its size limit.
-		case entry.hasPredecessor && wire.IsSkippedOutcome(outcomes[index]):
+		case entry.hasPredecessor && clientrpc.IsSkippedOutcome(outcomes[index]):
 			entry.write.discardUnusedID()
 			continue
 		default:
-			reply, err = wire.DecodeOutcome(outcomes[index])
+			reply, err = clientrpc.DecodeOutcome(outcomes[index])
 		}
 		if err == nil {
 			entry.finishEntry(reply, nil)
@@ -206,7 +206,7 @@ func (b *batch) scheduleRetry(entry *batchEntry, attemptErr error) {
 // decodeOutcomes divides a frame's reply. Only a read may lack outcomes. The
 // error has no code, because it says nothing about what was applied.
 func decodeOutcomes(frame *batchFrame) ([][]byte, error) {
-	outcomes, err := wire.DecodeBatch(make([][]byte, 0, len(frame.entries)), frame.call.reply)
+	outcomes, err := clientrpc.DecodeBatch(make([][]byte, 0, len(frame.entries)), frame.call.reply)
 	isIncomplete := len(outcomes) == 0 || (frame.entries[0].write != nil && len(outcomes) < len(frame.entries))
 	if err != nil || isIncomplete {
 		return nil, fmt.Errorf("malformed batch reply with %d outcomes for %d entries", len(outcomes), len(frame.entries))

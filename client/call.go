@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
 const (

@@ -9,8 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // maxConcurrentDeleteCount bounds the regions that a DeleteRange visits at once.
@@ -44,9 +45,9 @@ func (t *Table) DeleteRange(ctx context.Context, keys Range) error {
 // isPartlyDeleted says whether the caller has deleted another range.
 func (t *Table) deleteInFirstRegion(ctx context.Context, keys Range, isPartlyDeleted bool) (rest Range, hasRest bool, err error) {
 	var write writeState
-	deletedEnd, _, err := t.sendRouted(ctx, wire.MethodDeleteRange, wire.Target{Key: keys.Start}, &write, nil,
-		func(payload []byte, target wire.Target) []byte {
-			request := wire.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: keys}
+	deletedEnd, _, err := t.sendRouted(ctx, rpc.MethodDeleteRange, clientrpc.Target{Key: keys.Start}, &write, nil,
+		func(payload []byte, target clientrpc.Target) []byte {
+			request := clientrpc.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: keys}
 			return request.Append(payload)
 		})
 	if err == nil && len(deletedEnd) > 0 && bytes.Compare(deletedEnd, keys.Start) <= 0 {
@@ -88,11 +89,11 @@ func (t *Table) divideAtRegions(ctx context.Context, keys Range) (parts []Range)
 // isRegionStart reports whether the owner of key serves the cached route that
 // starts at key.
 func (t *Table) isRegionStart(ctx context.Context, key []byte) bool {
-	page := t.requestPage(ctx, wire.ScanRequest{
-		Target: wire.Target{Key: key}, Range: Range{Start: key, End: row.AppendSuccessor(nil, key)},
+	page := t.requestPage(ctx, clientrpc.ScanRequest{
+		Target: clientrpc.Target{Key: key}, Range: Range{Start: key, End: row.AppendSuccessor(nil, key)},
 		Selection: Selection{KeysOnly: true}, MaxRows: 1, MaxBytes: firstPageBytes,
 	})
 	defer pageBuffers.Put(page.buffer)
-	region, found := t.findCachedRegion(wire.Target{Key: key})
+	region, found := t.findCachedRegion(clientrpc.Target{Key: key})
 	return page.err == nil && found && bytes.Equal(region.Start, key) && region.Value.GetVersion() == page.trailer.RouteVersion
 }

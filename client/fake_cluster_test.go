@@ -15,12 +15,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/transport/memnet"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
 )
 
 const (
@@ -86,42 +86,42 @@ func (c *fakeCluster) startServer(serverID uint64) {
 		require.NoError(c.t, config.Replica.Apply(c.replica.GetSnapshot().GetDeltaSince(0)))
 	}
 	catalog.NewService(config).Register(server)
-	server.Handle(wire.MethodEcho, wire.HandleEcho)
-	for _, method := range []rpc.Method{wire.MethodGet, wire.MethodScan, wire.MethodMutate, wire.MethodDeleteRange} {
+	server.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
+	for _, method := range []rpc.Method{rpc.MethodGet, rpc.MethodScan, rpc.MethodMutate, rpc.MethodDeleteRange} {
 		server.HandleAsync(method, func(_ context.Context, payload []byte) ([]byte, error) {
 			return c.handleRequest(serverID, method, payload)
 		})
 	}
-	for batchMethod, method := range map[rpc.Method]rpc.Method{wire.MethodMultiGet: wire.MethodGet, wire.MethodMutateBatch: wire.MethodMutate} {
+	for batchMethod, method := range map[rpc.Method]rpc.Method{rpc.MethodMultiGet: rpc.MethodGet, rpc.MethodMutateBatch: rpc.MethodMutate} {
 		server.HandleAsync(batchMethod, func(_ context.Context, payload []byte) (reply []byte, err error) {
 			c.mutex.Lock()
 			c.requests[batchMethod]++
 			c.mutex.Unlock()
-			entries, err := wire.DecodeBatch(nil, payload)
+			entries, err := clientrpc.DecodeBatch(nil, payload)
 			isApplied := make([]bool, len(entries))
 			for index, entry := range entries {
-				if len(reply) > wire.MaxBatchReplyBytes {
+				if len(reply) > clientrpc.MaxBatchReplyBytes {
 					break
 				}
-				if method == wire.MethodMutate {
-					distance, request, err := wire.DecodePredecessorDistance(entry, index)
+				if method == rpc.MethodMutate {
+					distance, request, err := clientrpc.DecodePredecessorDistance(entry, index)
 					if err != nil {
 						return nil, err
 					}
 					if entry = request; distance > 0 && !isApplied[index-distance] {
-						reply = wire.AppendSkippedOutcome(reply)
+						reply = clientrpc.AppendSkippedOutcome(reply)
 						continue
 					}
 				}
-				extended, mark := wire.BeginOutcome(reply)
+				extended, mark := clientrpc.BeginOutcome(reply)
 				outcome, err := c.handleRequest(serverID, method, entry)
-				reply, isApplied[index] = wire.EndOutcome(append(extended, outcome...), mark, err), err == nil
+				reply, isApplied[index] = clientrpc.EndOutcome(append(extended, outcome...), mark, err), err == nil
 			}
 			return reply, err
 		})
 	}
-	wire.Admin.Handle(server, func(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error) {
-		_, err := c.handleRequest(serverID, wire.Admin.Method, nil)
+	clientrpc.Admin.Handle(server, func(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error) {
+		_, err := c.handleRequest(serverID, clientrpc.Admin.Method, nil)
 		return &pb.AdminResponse{}, err
 	})
 	listener, err := c.fabric.GetHost(getHostName(serverID)).Listen(":1")
@@ -240,13 +240,13 @@ func (c *fakeCluster) handleRequest(serverID uint64, method rpc.Method, payload 
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		switch method {
-		case wire.MethodGet:
+		case rpc.MethodGet:
 			return c.serveGet(serverID, payload)
-		case wire.MethodScan:
+		case rpc.MethodScan:
 			return c.serveScan(serverID, payload)
-		case wire.MethodMutate:
+		case rpc.MethodMutate:
 			return c.serveMutate(serverID, payload)
-		case wire.MethodDeleteRange:
+		case rpc.MethodDeleteRange:
 			return c.serveDeleteRange(serverID, payload)
 		default:
 			return nil, nil
@@ -263,11 +263,11 @@ func (c *fakeCluster) handleRequest(serverID uint64, method rpc.Method, payload 
 }
 
 // findOwnedRoute decodes request and returns the route of its target.
-func (c *fakeCluster) findOwnedRoute(serverID uint64, request interface{ Decode([]byte) error }, payload []byte, target *wire.Target) (*pb.Route, error) {
-	if err := request.Decode(payload); err != nil || target.TableID == wire.SystemTableID {
+func (c *fakeCluster) findOwnedRoute(serverID uint64, request interface{ Decode([]byte) error }, payload []byte, target *clientrpc.Target) (*pb.Route, error) {
+	if err := request.Decode(payload); err != nil || target.TableID == clientrpc.SystemTableID {
 		return nil, err
 	}
-	if err := wire.CheckClusterID(target.ClusterID, c.clusterID); err != nil {
+	if err := clientrpc.CheckClusterID(target.ClusterID, c.clusterID); err != nil {
 		return nil, err
 	}
 	snapshot := c.replica.GetSnapshot()
@@ -286,7 +286,7 @@ func (c *fakeCluster) appendRow(page *row.PageBuilder, key string) {
 }
 
 func (c *fakeCluster) serveGet(serverID uint64, payload []byte) ([]byte, error) {
-	var request wire.GetRequest
+	var request clientrpc.GetRequest
 	if route, err := c.findOwnedRoute(serverID, &request, payload, &request.Target); err != nil {
 		return nil, err
 	} else if route == nil {
@@ -300,7 +300,7 @@ func (c *fakeCluster) serveGet(serverID uint64, payload []byte) ([]byte, error) 
 }
 
 func (c *fakeCluster) serveScan(serverID uint64, payload []byte) ([]byte, error) {
-	var request wire.ScanRequest
+	var request clientrpc.ScanRequest
 	route, err := c.findOwnedRoute(serverID, &request, payload, &request.Target)
 	if err != nil {
 		return nil, err
@@ -309,10 +309,10 @@ func (c *fakeCluster) serveScan(serverID uint64, payload []byte) ([]byte, error)
 	}
 	clipped := request.Range.Intersect(Range{Start: route.StartKey, End: route.EndKey})
 	keys := slices.Sorted(maps.Keys(c.values))
-	trailer := wire.ScanTrailer{ResumeKey: clipped.End, IsEnd: bytes.Equal(clipped.End, request.Range.End)}
+	trailer := clientrpc.ScanTrailer{ResumeKey: clipped.End, IsEnd: bytes.Equal(clipped.End, request.Range.End)}
 	if request.Reverse {
 		slices.Reverse(keys)
-		trailer = wire.ScanTrailer{ResumeKey: clipped.Start, IsEnd: bytes.Equal(clipped.Start, request.Range.Start)}
+		trailer = clientrpc.ScanTrailer{ResumeKey: clipped.Start, IsEnd: bytes.Equal(clipped.Start, request.Range.Start)}
 	}
 	var page row.PageBuilder
 	for _, key := range keys {
@@ -328,12 +328,12 @@ func (c *fakeCluster) serveScan(serverID uint64, payload []byte) ([]byte, error)
 	}
 	trailer.RowCount, trailer.CatalogVersion = page.GetRowCount(), c.replica.GetSnapshot().GetVersion()
 	trailer.RouteVersion, trailer.RouteCause = route.Version, route.Cause
-	return wire.AppendScanTrailer(page.GetBuffer(), trailer), nil
+	return clientrpc.AppendScanTrailer(page.GetBuffer(), trailer), nil
 }
 
 func (c *fakeCluster) applyOnce(id RequestID, apply func() []byte) ([]byte, error) {
 	if id.GetIssueTime() < c.idFloor {
-		return nil, wire.NewRequestIDError(c.idFloor)
+		return nil, clientrpc.NewRequestIDError(c.idFloor)
 	}
 	if _, found := c.results[id]; !found {
 		c.results[id] = apply()
@@ -342,7 +342,7 @@ func (c *fakeCluster) applyOnce(id RequestID, apply func() []byte) ([]byte, erro
 }
 
 func (c *fakeCluster) serveMutate(serverID uint64, payload []byte) ([]byte, error) {
-	var request wire.MutateRequest
+	var request clientrpc.MutateRequest
 	if _, err := c.findOwnedRoute(serverID, &request, payload, &request.Target); err != nil {
 		return nil, err
 	}
@@ -364,7 +364,7 @@ func (c *fakeCluster) serveMutate(serverID uint64, payload []byte) ([]byte, erro
 }
 
 func (c *fakeCluster) serveDeleteRange(serverID uint64, payload []byte) ([]byte, error) {
-	var request wire.DeleteRangeRequest
+	var request clientrpc.DeleteRangeRequest
 	route, err := c.findOwnedRoute(serverID, &request, payload, &request.Target)
 	if err != nil {
 		return nil, err

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
 // Get returns the selected cells of the row with key. It sees every write that
@@ -15,19 +15,19 @@ func (t *Table) Get(ctx context.Context, key []byte, selection *Selection) (Row,
 
 // GetInto is Get without allocation. The row is valid until buffer's next use.
 func (t *Table) GetInto(ctx context.Context, key []byte, selection *Selection, buffer *Buffer) (result Row, err error) {
-	if _, err = t.sendGet(ctx, wire.MethodGet, key, selection, buffer); err == nil {
+	if _, err = t.sendGet(ctx, rpc.MethodGet, key, selection, buffer); err == nil {
 		result, err = buffer.decodeFirstRow(buffer.reply)
 	}
 	return result, t.wrapError("get row", key, err)
 }
 
 func (t *Table) sendGet(ctx context.Context, method rpc.Method, key []byte, selection *Selection, buffer *Buffer) (destination route, err error) {
-	request := wire.GetRequest{Target: wire.Target{Key: key}, Selection: getSelection(selection)}
+	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: key}, Selection: getSelection(selection)}
 	if err := request.Validate(); err != nil {
 		return destination, err
 	}
 	buffer.reply, destination, err = t.sendRouted(ctx, method, request.Target, nil, buffer.reply,
-		func(payload []byte, target wire.Target) []byte {
+		func(payload []byte, target clientrpc.Target) []byte {
 			request.Target = target
 			return request.Append(payload)
 		})
@@ -37,7 +37,7 @@ func (t *Table) sendGet(ctx context.Context, method rpc.Method, key []byte, sele
 // MultiGet returns one row per key, in the order of keys, with one request per
 // server. Each row is read as by Get; together they are not a snapshot.
 func (t *Table) MultiGet(ctx context.Context, keys [][]byte, selection *Selection) ([]Row, error) {
-	request := wire.GetRequest{Selection: getSelection(selection)}
+	request := clientrpc.GetRequest{Selection: getSelection(selection)}
 	entries := make([]batchEntry, len(keys))
 	for index, key := range keys {
 		request.Target.Key = key
@@ -46,7 +46,7 @@ func (t *Table) MultiGet(ctx context.Context, keys [][]byte, selection *Selectio
 		}
 		entries[index].key = key
 	}
-	t.sendBatch(ctx, wire.MethodMultiGet, entries, func(payload []byte, _ int, target wire.Target) []byte {
+	t.sendBatch(ctx, rpc.MethodMultiGet, entries, func(payload []byte, _ int, target clientrpc.Target) []byte {
 		request.Target = target
 		return request.Append(payload)
 	})
@@ -84,11 +84,11 @@ type Source struct {
 // ExplainGet is Get that also reports the route and the sources.
 func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection) (Row, Explanation, error) {
 	var buffer Buffer
-	destination, err := t.sendGet(ctx, wire.MethodExplainGet, key, selection, &buffer)
+	destination, err := t.sendGet(ctx, rpc.MethodExplainGet, key, selection, &buffer)
 	if err != nil {
 		return Row{}, Explanation{}, t.wrapError("explain row", key, err)
 	}
-	trace, page, err := wire.DecodeExplanation(buffer.reply)
+	trace, page, err := clientrpc.DecodeExplanation(buffer.reply)
 	if err != nil {
 		return Row{}, Explanation{}, t.wrapError("explain row", key, err)
 	}
@@ -107,7 +107,7 @@ func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection
 // Echo exchanges about requestBytes for replyBytes with the cached owner of key,
 // which reads nothing. It measures the least latency that a Get can have.
 func (t *Table) Echo(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) (err error) {
-	buffer.reply, _, err = t.sendRouted(ctx, wire.MethodEcho, wire.Target{Key: key}, nil, buffer.reply,
+	buffer.reply, _, err = t.sendRouted(ctx, rpc.MethodEcho, clientrpc.Target{Key: key}, nil, buffer.reply,
 		echoRequest{requestBytes, replyBytes}.encodeRequest)
 	return t.wrapError("echo to the owner of", key, err)
 }
@@ -117,6 +117,6 @@ type echoRequest struct {
 	replyBytes   uint16
 }
 
-func (r echoRequest) encodeRequest(payload []byte, _ wire.Target) []byte {
-	return append(wire.AppendEchoRequest(payload, r.replyBytes), make([]byte, max(r.requestBytes, 0))...)
+func (r echoRequest) encodeRequest(payload []byte, _ clientrpc.Target) []byte {
+	return append(clientrpc.AppendEchoRequest(payload, r.replyBytes), make([]byte, max(r.requestBytes, 0))...)
 }

@@ -3,10 +3,10 @@ package client
 import (
 	"maps"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // locationCache is one immutable state of what a client knows of the catalog.
@@ -38,14 +38,14 @@ type cachedServer struct {
 
 // route is the destination of one attempt.
 type route struct {
-	target   wire.Target
+	target   clientrpc.Target
 	location catalog.Location
 	// server has no connection if the owner has left the cluster.
 	server cachedServer
 }
 
 // findRoute returns the cached route for the Key and Before of target.
-func (c *locationCache) findRoute(tableName string, target wire.Target) (result route, found bool) {
+func (c *locationCache) findRoute(tableName string, target clientrpc.Target) (result route, found bool) {
 	table, found := c.tables[tableName]
 	if !found {
 		return result, false

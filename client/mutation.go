@@ -1,6 +1,6 @@
 package client
 
-import "github.com/kobalt-grid/regiondb/internal/row"
+import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 
 // Mutation is an atomic change of one row: operations that apply in order,
 // optionally under a condition. Its methods return the mutation, for chaining.

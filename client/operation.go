@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 const (
@@ -66,8 +66,8 @@ func (o *operation) releaseContext() {
 // sendRouted sends the request that encode appends to the owner of target until
 // one answers it. It returns the reply in buffer, and the last route. write is
 // nil for a read.
-func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target wire.Target, write *writeState,
-	buffer []byte, encode func(request []byte, target wire.Target) []byte,
+func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target clientrpc.Target, write *writeState,
+	buffer []byte, encode func(request []byte, target clientrpc.Target) []byte,
 ) (reply []byte, destination route, err error) {
 	o := operation{table: t, ctx: ctx}
 	defer o.releaseContext()
@@ -80,8 +80,8 @@ func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target wire.T
 	return current.reply, destination, nil
 }
 
-func (o *operation) sendUntilAnswered(current *call, method rpc.Method, target wire.Target, write *writeState,
-	encode func(request []byte, target wire.Target) []byte,
+func (o *operation) sendUntilAnswered(current *call, method rpc.Method, target clientrpc.Target, write *writeState,
+	encode func(request []byte, target clientrpc.Target) []byte,
 ) (destination route, err error) {
 	for err == nil {
 		if destination, err = o.findRoute(target); err != nil {
@@ -112,7 +112,7 @@ func (o *operation) prepareRetry(destination *route, write *writeState, attemptE
 
 // findRoute returns the route of the next attempt, or the error that ends the
 // operation.
-func (o *operation) findRoute(target wire.Target) (result route, err error) {
+func (o *operation) findRoute(target clientrpc.Target) (result route, err error) {
 	if o.ctx.Err() != nil {
 		return result, newContextError(o.ctx, o.lastErr)
 	}
@@ -122,7 +122,7 @@ func (o *operation) findRoute(target wire.Target) (result route, err error) {
 		o.beginStall()
 		result, err = router.loadRoute(o.ctx, o.table.name, target)
 	}
-	if result.target.TableID == wire.SystemTableID {
+	if result.target.TableID == clientrpc.SystemTableID {
 		result.server.connection = router.listCandidates()[0]
 	}
 	return result, err
@@ -201,7 +201,7 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 	case (failure == rpc.FailureReset || failure == rpc.FailureCanceled) && !o.hasRedialed:
 		o.hasRedialed = true // Only a new connection shows whether the server is gone.
 		return retryPlan{}, nil
-	case failure != rpc.FailureNone && destination.target.TableID == wire.SystemTableID:
+	case failure != rpc.FailureNone && destination.target.TableID == clientrpc.SystemTableID:
 		return retryPlan{computeBackoff(stallDuration, maxLookupBackoff), true}, nil
 	case failure != rpc.FailureNone:
 		return retryPlan{redialInterval, true}, nil

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 const (
@@ -36,7 +36,7 @@ func (r *router) startPoll(suspect *rpc.Client) {
 	cache := r.cache.Load()
 	request := &pb.PollRoutesRequest{ClusterId: cache.clusterID, SinceVersions: map[uint64]int64{}}
 	for _, table := range cache.tables {
-		if table.id != wire.SystemTableID {
+		if table.id != clientrpc.SystemTableID {
 			request.SinceVersions[table.id] = table.version
 		}
 	}
@@ -75,7 +75,7 @@ func (r *router) pollServer(ctx context.Context, connection *rpc.Client, probeTi
 	}
 	r.requestCount.Add(1)
 	return callWhileResponsive(ctx, func(ctx context.Context) error {
-		update, err := wire.PollRoutes.Call(ctx, connection, request)
+		update, err := clientrpc.PollRoutes.Call(ctx, connection, request)
 		if err != nil {
 			return err
 		}

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // RequestID identifies a write, so that a region applies it at most once.
@@ -71,7 +71,7 @@ type writeState struct {
 // checkTarget refuses another attempt on a new table of the same name, because
 // only the dropped table knew whether the write had applied. A nil writeState is
 // a read.
-func (w *writeState) checkTarget(target wire.Target) error {
+func (w *writeState) checkTarget(target clientrpc.Target) error {
 	if w != nil && w.mayHaveApplied && (target.ClusterID != w.clusterID || target.TableID != w.tableID) {
 		return errTableReplaced
 	}
@@ -96,9 +96,9 @@ func (w *writeState) discardUnusedID() {
 // recordFailure notes a failed attempt and reports whether another one is safe.
 // An id that the region finds too old is replaced only if no attempt with it
 // can have applied.
-func (w *writeState) recordFailure(target wire.Target, err error, ids *requestIDSource) (mayRetry bool) {
+func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requestIDSource) (mayRetry bool) {
 	w.clusterID, w.tableID = target.ClusterID, target.TableID
-	if acceptedMicroseconds, found := wire.ParseRequestIDError(err); found {
+	if acceptedMicroseconds, found := clientrpc.ParseRequestIDError(err); found {
 		ids.advanceTo(acceptedMicroseconds)
 		if w.mayHaveApplied = w.mayHaveApplied || w.isCallerID; w.mayHaveApplied {
 			return false

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // router owns the connections and keeps the location cache current. It learns
@@ -68,7 +68,7 @@ func (r *router) updateCache(update func(next *locationCache) error) error {
 
 // loadRoute returns the route of target after loading the batch around it,
 // unless a concurrent load has done so.
-func (r *router) loadRoute(ctx context.Context, tableName string, target wire.Target) (route, error) {
+func (r *router) loadRoute(ctx context.Context, tableName string, target clientrpc.Target) (route, error) {
 	select {
 	case r.loadSlot <- struct{}{}:
 		defer func() { <-r.loadSlot }()
@@ -95,7 +95,7 @@ func (r *router) loadRoute(ctx context.Context, tableName string, target wire.Ta
 
 func (r *router) loadBatch(ctx context.Context, connection *rpc.Client, request *pb.LoadRoutesRequest) error {
 	r.requestCount.Add(1)
-	update, err := wire.LoadRoutes.Call(ctx, connection, request)
+	update, err := clientrpc.LoadRoutes.Call(ctx, connection, request)
 	if err != nil {
 		return r.absorbClusterIDError(request.ClusterId, err)
 	}
@@ -109,7 +109,7 @@ func (r *router) loadBatch(ctx context.Context, connection *rpc.Client, request 
 		if err := next.updateTable(request.Table, update, false); err != nil {
 			return err
 		}
-		switch _, found := next.findRoute(request.Table, wire.Target{Key: request.Key, Before: request.Before}); {
+		switch _, found := next.findRoute(request.Table, clientrpc.Target{Key: request.Key, Before: request.Before}); {
 		case found:
 			return nil
 		case len(update.Routes) == 0:
@@ -123,7 +123,7 @@ func (r *router) loadBatch(ctx context.Context, connection *rpc.Client, request 
 // absorbClusterIDError returns err, unless it says that the server is not of
 // clusterID. It then drops what the client knows of that cluster.
 func (r *router) absorbClusterIDError(clusterID uint64, err error) error {
-	if !wire.IsClusterIDError(err) {
+	if !clientrpc.IsClusterIDError(err) {
 		return err
 	}
 	return r.updateCache(func(next *locationCache) error {
@@ -133,7 +133,7 @@ func (r *router) absorbClusterIDError(clusterID uint64, err error) error {
 }
 
 // applyRedirect learns from the answer to a request for target.
-func (r *router) applyRedirect(tableName string, target *wire.Target, update *pb.RouteUpdate) error {
+func (r *router) applyRedirect(tableName string, target *clientrpc.Target, update *pb.RouteUpdate) error {
 	return r.updateCache(func(next *locationCache) error {
 		if next.clusterID != target.ClusterID || next.tables[tableName].id != target.TableID {
 			return nil

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // getConcurrently reads every key, each of which holds itself, at once.
@@ -176,7 +176,7 @@ func TestOverloadEvictsNothingAndEndsWithTypedError(t *testing.T) {
 		require.NotErrorIs(t, err, ErrOutcomeUnknown)
 		require.ErrorContains(t, err, "queue is full")
 		require.EqualValues(t, 1, table.client.GetCounters().CatalogRequestCount)
-		require.Less(t, cluster.getRequestCount(wire.MethodMutate), 300)
+		require.Less(t, cluster.getRequestCount(rpc.MethodMutate), 300)
 	})
 }
 
@@ -251,7 +251,7 @@ func TestCloseEndsWaitingRequests(t *testing.T) {
 
 func TestCatalogIsReadableAsTable(t *testing.T) {
 	runWithCluster(t, []string{"b", "c"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
-		system := table.client.Table(wire.SystemTableName)
+		system := table.client.Table(clientrpc.SystemTableName)
 		require.Equal(t, []string{"readings,", "readings,b", "readings,c"}, scanKeys(t, system, Range{}, ScanOptions{PageRows: 1}, nil))
 		cluster.fabric.CrashHost("server-1")
 		cluster.fabric.CrashHost("server-2")
@@ -266,19 +266,19 @@ func TestCatalogIsReadableAsTable(t *testing.T) {
 
 func TestAdminChangeWaitsForLiveServerButLeavesSilentOne(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
-		cluster.interceptOnce(wire.Admin.Method, func(uint64, func() ([]byte, error)) ([]byte, error) {
+		cluster.interceptOnce(clientrpc.Admin.Method, func(uint64, func() ([]byte, error)) ([]byte, error) {
 			time.Sleep(30 * time.Second)
 			return nil, nil
 		})
 		require.NoError(t, table.Compact(t.Context()))
-		require.Equal(t, 1, cluster.getRequestCount(wire.Admin.Method))
+		require.Equal(t, 1, cluster.getRequestCount(clientrpc.Admin.Method))
 
-		cluster.interceptOnce(wire.Admin.Method, func(serverID uint64, _ func() ([]byte, error)) ([]byte, error) {
+		cluster.interceptOnce(clientrpc.Admin.Method, func(serverID uint64, _ func() ([]byte, error)) ([]byte, error) {
 			cluster.fabric.Isolate(getHostName(serverID))
 			return nil, errors.New("never delivered")
 		})
 		require.NoError(t, table.Compact(t.Context()))
-		require.Equal(t, 3, cluster.getRequestCount(wire.Admin.Method))
+		require.Equal(t, 3, cluster.getRequestCount(clientrpc.Admin.Method))
 	})
 }
 

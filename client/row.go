@@ -3,7 +3,7 @@ package client
 import (
 	"bytes"
 
-	"github.com/kobalt-grid/regiondb/internal/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // Cell is one version of a column:

@@ -8,9 +8,10 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // By default, pages double in size between these bounds: a caller that stops
@@ -99,8 +100,8 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 type scanPage struct {
 	buffer  *pageBuffer
 	rows    []byte // aliases buffer
-	trailer wire.ScanTrailer
-	target  wire.Target
+	trailer clientrpc.ScanTrailer
+	target  clientrpc.Target
 	// maxRowCount cuts a page that was requested before the scan neared its limit.
 	maxRowCount int
 	isLast      bool
@@ -157,7 +158,7 @@ func (c *scanCursor) fetchPage(ctx context.Context) (page scanPage) {
 		page.err = fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
 	}
 	if page.err == nil {
-		page.maxRowCount = wire.MaxPageRows
+		page.maxRowCount = clientrpc.MaxPageRows
 		if c.options.Limit > 0 {
 			page.maxRowCount = c.options.Limit - c.rowCount
 		}
@@ -171,10 +172,10 @@ func (c *scanCursor) fetchPage(ctx context.Context) (page scanPage) {
 	return page
 }
 
-func (c *scanCursor) newRequest(keys Range, pageBytes int) wire.ScanRequest {
-	request := wire.ScanRequest{
-		Target: wire.NewRangeTarget(keys, c.options.Reverse), Range: keys, Reverse: c.options.Reverse,
-		Selection: getSelection(c.options.Selection), MaxRows: cmp.Or(c.options.PageRows, wire.MaxPageRows), MaxBytes: pageBytes,
+func (c *scanCursor) newRequest(keys Range, pageBytes int) clientrpc.ScanRequest {
+	request := clientrpc.ScanRequest{
+		Target: clientrpc.NewRangeTarget(keys, c.options.Reverse), Range: keys, Reverse: c.options.Reverse,
+		Selection: getSelection(c.options.Selection), MaxRows: cmp.Or(c.options.PageRows, clientrpc.MaxPageRows), MaxBytes: pageBytes,
 	}
 	if c.options.Limit > 0 {
 		request.MaxRows = min(request.MaxRows, c.options.Limit-c.rowCount)
@@ -182,20 +183,20 @@ func (c *scanCursor) newRequest(keys Range, pageBytes int) wire.ScanRequest {
 	return request
 }
 
-func (t *Table) requestPage(ctx context.Context, request wire.ScanRequest) scanPage {
+func (t *Table) requestPage(ctx context.Context, request clientrpc.ScanRequest) scanPage {
 	page := scanPage{buffer: pageBuffers.Get().(*pageBuffer)}
 	if err := request.Validate(); err != nil {
 		page.err = kindError{err, ErrInvalid}
 		return page
 	}
 	var destination route
-	page.buffer.reply, destination, page.err = t.sendRouted(ctx, wire.MethodScan, request.Target, nil, page.buffer.reply,
-		func(payload []byte, target wire.Target) []byte {
+	page.buffer.reply, destination, page.err = t.sendRouted(ctx, rpc.MethodScan, request.Target, nil, page.buffer.reply,
+		func(payload []byte, target clientrpc.Target) []byte {
 			request.Target = target
 			return request.Append(payload)
 		})
 	if page.target = destination.target; page.err == nil {
-		page.rows, page.trailer, page.err = wire.DecodeScanReply(page.buffer.reply)
+		page.rows, page.trailer, page.err = clientrpc.DecodeScanReply(page.buffer.reply)
 	}
 	return page
 }
@@ -203,7 +204,7 @@ func (t *Table) requestPage(ctx context.Context, request wire.ScanRequest) scanP
 // advancePast moves the cursor to the trailer's resume key, and reports whether
 // the scan is complete. An exhausted range or limit ends the scan here, because
 // in a request an empty bound or a zero limit would mean "unbounded".
-func (c *scanCursor) advancePast(trailer *wire.ScanTrailer) (isComplete bool, err error) {
+func (c *scanCursor) advancePast(trailer *clientrpc.ScanTrailer) (isComplete bool, err error) {
 	c.rowCount += trailer.RowCount
 	if trailer.IsEnd || (c.options.Limit > 0 && c.rowCount >= c.options.Limit) {
 		return true, nil
@@ -226,7 +227,7 @@ func (c *scanCursor) advancePast(trailer *wire.ScanTrailer) (isComplete bool, er
 
 // countReroute counts the scan if the page came from a region that changed after
 // the first page.
-func (c *scanCursor) countReroute(trailer *wire.ScanTrailer) {
+func (c *scanCursor) countReroute(trailer *clientrpc.ScanTrailer) {
 	c.startVersion = cmp.Or(c.startVersion, max(trailer.CatalogVersion, trailer.RouteVersion))
 	cause := uint(trailer.RouteCause)
 	if trailer.RouteVersion > c.startVersion && cause < uint(len(c.countedCauses)) && !c.countedCauses[cause] {

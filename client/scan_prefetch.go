@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
 const (
@@ -63,7 +63,7 @@ func (c *scanCursor) fillPrefetchQueue(ctx context.Context) {
 
 // skipRegion returns keys without the cached region in which their scan begins.
 func (t *Table) skipRegion(keys Range, reverse bool) (rest Range, found bool) {
-	region, found := t.findCachedRegion(wire.NewRangeTarget(keys, reverse))
+	region, found := t.findCachedRegion(clientrpc.NewRangeTarget(keys, reverse))
 	boundary := region.End
 	if reverse {
 		boundary, keys.End = region.Start, region.Start
@@ -73,7 +73,7 @@ func (t *Table) skipRegion(keys Range, reverse bool) (rest Range, found bool) {
 	return keys, found && len(boundary) > 0 && !keys.IsEmpty()
 }
 
-func (t *Table) findCachedRegion(position wire.Target) (region catalog.Entry[catalog.Location], found bool) {
+func (t *Table) findCachedRegion(position clientrpc.Target) (region catalog.Entry[catalog.Location], found bool) {
 	table, found := t.client.router.cache.Load().tables[t.name]
 	if !found {
 		return region, false

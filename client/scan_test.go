@@ -8,9 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 func TestScanOfEveryPairOfBoundsInBothDirections(t *testing.T) {
@@ -97,7 +96,7 @@ func TestScanIsCompleteWhenRedirectIsLost(t *testing.T) {
 		require.Equal(t, keys, scanKeys(t, table, Range{}, ScanOptions{PageRows: 5}, func(rowCount int) {
 			if rowCount == 1 {
 				cluster.assignRange("", "", 2, pb.RouteCause_ROUTE_CAUSE_MOVE)
-				cluster.dropNextReply(wire.MethodScan, func() {})
+				cluster.dropNextReply(rpc.MethodScan, func() {})
 			}
 		}))
 		require.EqualValues(t, 2, table.client.GetCounters().RetryCount)
@@ -122,7 +121,7 @@ func TestExhaustedScanSendsNoFurtherRequest(t *testing.T) {
 						cluster.fabric.ResetConnections("client", "server-1")
 					}
 				}), 10)
-				require.Equal(t, 2, cluster.getRequestCount(wire.MethodScan))
+				require.Equal(t, 2, cluster.getRequestCount(rpc.MethodScan))
 			})
 		})
 	}
@@ -137,7 +136,7 @@ func TestScanFetchesOnePageAheadAndStopsWithConsumer(t *testing.T) {
 			break
 		}
 		time.Sleep(time.Second)
-		require.Equal(t, 2, cluster.getRequestCount(wire.MethodScan))
+		require.Equal(t, 2, cluster.getRequestCount(rpc.MethodScan))
 	})
 }
 
@@ -150,7 +149,7 @@ func TestInterruptedScanEndsWithError(t *testing.T) {
 		"no new owner":    {func(cluster *fakeCluster, _ func()) { cluster.fabric.CrashHost("server-1") }, ErrUnavailable},
 		"table recreated": {func(cluster *fakeCluster, _ func()) { cluster.createTable(nil) }, ErrTableNotFound},
 		"corrupt file": {func(cluster *fakeCluster, _ func()) {
-			cluster.interceptOnce(wire.MethodScan, func(uint64, func() ([]byte, error)) ([]byte, error) {
+			cluster.interceptOnce(rpc.MethodScan, func(uint64, func() ([]byte, error)) ([]byte, error) {
 				return nil, rpc.Errorf(rpc.CodeCorrupt, "checksum mismatch")
 			})
 		}, ErrCorrupt},
@@ -187,7 +186,7 @@ func TestScanReadsSmallRegionsConcurrently(t *testing.T) {
 			start := time.Now()
 			require.Equal(t, expected, scanKeys(t, table, Range{}, ScanOptions{Reverse: reverse}, nil))
 			require.Less(t, time.Since(start), 25*roundTripTime, "virtual time")
-			require.Equal(t, len(splitKeys)+1, cluster.getRequestCount(wire.MethodScan))
+			require.Equal(t, len(splitKeys)+1, cluster.getRequestCount(rpc.MethodScan))
 
 			for limit := 1; limit < 200; limit += 7 {
 				require.Equal(t, expected[:limit], scanKeys(t, table, Range{}, ScanOptions{Reverse: reverse, Limit: limit}, nil))

@@ -5,8 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // Result is the outcome of a mutation:
@@ -20,13 +21,13 @@ type Result = row.Result
 // Mutate applies mutation at most once. It returns nil when the change is
 // durable on three machines.
 func (t *Table) Mutate(ctx context.Context, mutation *Mutation) (Result, error) {
-	request := wire.MutateRequest{Target: wire.Target{Key: mutation.key}, Mutation: mutation.mutation}
+	request := clientrpc.MutateRequest{Target: clientrpc.Target{Key: mutation.key}, Mutation: mutation.mutation}
 	if err := request.Validate(); err != nil {
 		return Result{}, t.wrapError("mutate row", mutation.key, err)
 	}
 	write := mutation.newWriteState()
-	reply, _, err := t.sendRouted(ctx, wire.MethodMutate, request.Target, &write, nil,
-		func(payload []byte, target wire.Target) []byte {
+	reply, _, err := t.sendRouted(ctx, rpc.MethodMutate, request.Target, &write, nil,
+		func(payload []byte, target clientrpc.Target) []byte {
 			request.Target, request.ID = target, write.getID(&t.client.requestIDs)
 			return request.Append(payload)
 		})
@@ -62,13 +63,13 @@ func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]Batch
 	for index, mutation := range mutations {
 		writes[index] = mutation.newWriteState()
 		entries[index] = batchEntry{key: mutation.key, write: &writes[index]}
-		request := wire.MutateRequest{Target: wire.Target{Key: mutation.key}, Mutation: mutation.mutation}
+		request := clientrpc.MutateRequest{Target: clientrpc.Target{Key: mutation.key}, Mutation: mutation.mutation}
 		if err := request.Validate(); err != nil {
 			entries[index].finishEntry(nil, err)
 		}
 	}
-	t.sendBatch(ctx, wire.MethodMutateBatch, entries, func(payload []byte, index int, target wire.Target) []byte {
-		request := wire.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation}
+	t.sendBatch(ctx, rpc.MethodMutateBatch, entries, func(payload []byte, index int, target clientrpc.Target) []byte {
+		request := clientrpc.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation}
 		return request.Append(payload)
 	})
 	results := make([]BatchResult, len(mutations))

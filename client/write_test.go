@@ -11,10 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 func newSet(key, value string) *Mutation {
@@ -23,18 +22,18 @@ func newSet(key, value string) *Mutation {
 
 func TestIncrementAppliesOnceAcrossLostReplyAndMove(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
-		cluster.dropNextReply(wire.MethodMutate, func() { cluster.assignRange("", "", 2, pb.RouteCause_ROUTE_CAUSE_MOVE) })
+		cluster.dropNextReply(rpc.MethodMutate, func() { cluster.assignRange("", "", 2, pb.RouteCause_ROUTE_CAUSE_MOVE) })
 		sum, err := table.Increment(t.Context(), []byte("a"), "f", "q", 5)
 		require.NoError(t, err)
 		require.EqualValues(t, 5, sum)
-		require.Equal(t, 3, cluster.getRequestCount(wire.MethodMutate))
+		require.Equal(t, 3, cluster.getRequestCount(rpc.MethodMutate))
 	})
 }
 
 func TestRetryDoesNotRestoreOverwrittenValue(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 		other := cluster.openTable("other", Config{})
-		cluster.dropNextReply(wire.MethodMutate, func() {
+		cluster.dropNextReply(rpc.MethodMutate, func() {
 			_, err := other.Mutate(t.Context(), newSet("x", "2"))
 			assert.NoError(t, err)
 		})
@@ -49,15 +48,15 @@ func TestRetryDoesNotReachRecreatedTable(t *testing.T) {
 		method rpc.Method
 		write  func(context.Context, *Table) error
 	}{
-		{wire.MethodMutate, func(ctx context.Context, table *Table) error {
+		{rpc.MethodMutate, func(ctx context.Context, table *Table) error {
 			_, err := table.Mutate(ctx, newSet("a", "retried"))
 			return err
 		}},
-		{wire.MethodMutate, func(ctx context.Context, table *Table) error {
+		{rpc.MethodMutate, func(ctx context.Context, table *Table) error {
 			_, err := table.MutateBatch(ctx, []*Mutation{newSet("a", "retried")})
 			return err
 		}},
-		{wire.MethodDeleteRange, func(ctx context.Context, table *Table) error { return table.DeleteRange(ctx, Range{}) }},
+		{rpc.MethodDeleteRange, func(ctx context.Context, table *Table) error { return table.DeleteRange(ctx, Range{}) }},
 	} {
 		runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 			cluster.dropNextReply(testCase.method, func() {
@@ -89,7 +88,7 @@ func TestSlowClientClockCostsOneRetry(t *testing.T) {
 
 func TestForgottenIDAfterLostReplyIsOutcomeUnknown(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
-		cluster.dropNextReply(wire.MethodMutate, func() { cluster.setIDFloor(time.Now()) })
+		cluster.dropNextReply(rpc.MethodMutate, func() { cluster.setIDFloor(time.Now()) })
 		_, err := table.Mutate(t.Context(), NewMutation([]byte("a")).Append("f", "q", []byte("x")))
 		require.ErrorIs(t, err, ErrOutcomeUnknown)
 		requireValue(t, table, "a", "x")
@@ -143,7 +142,7 @@ func TestBatchKeepsRowOrderAndReportsEachRowThroughFailover(t *testing.T) {
 		}
 		var recovery sync.WaitGroup
 		var once sync.Once
-		cluster.interceptOnce(wire.MethodMutate, func(_ uint64, serve func() ([]byte, error)) ([]byte, error) {
+		cluster.interceptOnce(rpc.MethodMutate, func(_ uint64, serve func() ([]byte, error)) ([]byte, error) {
 			once.Do(func() {
 				cluster.fabric.Isolate("server-2")
 				recovery.Go(func() { cluster.recoverServer(2) })
@@ -159,7 +158,7 @@ func TestBatchKeepsRowOrderAndReportsEachRowThroughFailover(t *testing.T) {
 			require.NoError(t, result.Err)
 			require.Equal(t, "123"[:index/len(keys)+1], string(result.Cells[0].Value))
 		}
-		require.Less(t, cluster.getRequestCount(wire.MethodMutateBatch), 20)
+		require.Less(t, cluster.getRequestCount(rpc.MethodMutateBatch), 20)
 	})
 }
 
@@ -185,7 +184,7 @@ func TestMultiGetKeepsOrderAcrossRedirectsAndReplyLimit(t *testing.T) {
 func TestDeleteRangeRetryAfterMergeNeitherSkipsNorRepeats(t *testing.T) {
 	runWithCluster(t, []string{"c", "e"}, func(t *testing.T, cluster *fakeCluster, table *Table) {
 		cluster.putRows("a", "b", "c", "d", "e", "f")
-		cluster.dropNextReply(wire.MethodDeleteRange, func() {
+		cluster.dropNextReply(rpc.MethodDeleteRange, func() {
 			cluster.assignRange("", "e", 2, pb.RouteCause_ROUTE_CAUSE_MERGE)
 			cluster.putRows("b2")
 		})
@@ -204,7 +203,7 @@ func TestDeleteRangeVisitsRegionsConcurrently(t *testing.T) {
 		start := time.Now()
 		require.NoError(t, table.DeleteRange(t.Context(), Range{Start: []byte(keys[2]), End: []byte(keys[len(keys)-1])}))
 		require.Less(t, time.Since(start), 10*time.Millisecond, "virtual time; a round trip takes at least 0.2 ms")
-		require.Equal(t, regionCount-1, cluster.getRequestCount(wire.MethodDeleteRange))
+		require.Equal(t, regionCount-1, cluster.getRequestCount(rpc.MethodDeleteRange))
 		require.Equal(t, []string{keys[0], keys[1], keys[len(keys)-1]}, scanKeys(t, table, Range{}, ScanOptions{}, nil))
 	})
 }
@@ -216,7 +215,7 @@ func TestDeleteRangeDoesNotDivideRegionAtStaleBoundary(t *testing.T) {
 		// Server 2 owned both "b" and "f", so it redirects neither.
 		cluster.assignRange("b", "", 2, pb.RouteCause_ROUTE_CAUSE_MERGE)
 		require.NoError(t, table.DeleteRange(t.Context(), Range{}))
-		require.Equal(t, 2, cluster.getRequestCount(wire.MethodDeleteRange))
+		require.Equal(t, 2, cluster.getRequestCount(rpc.MethodDeleteRange))
 		require.Empty(t, scanKeys(t, table, Range{}, ScanOptions{}, nil))
 	})
 }

@@ -1,53 +1,62 @@
 package internal_test
 
 import (
-	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
 const modulePrefix = "github.com/kobalt-grid/regiondb/"
 
-// readLayerOrder returns the packages in the first column of the table in
-// docs/architecture.md, in reading order.
-func readLayerOrder(t *testing.T) (names []string) {
-	document, err := os.ReadFile("../docs/architecture.md")
-	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(document), "\n## Packages\n")
-	for _, cell := range regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(section, -1) {
-		names = append(names, regexp.MustCompile(`\w+`).FindAllString(cell, -1)...)
-	}
-	return names
+// allowedImports lists, for each group of packages, the other groups that its
+// production code may import. A group is a directory of internal, or client.
+var allowedImports = map[string][]string{
+	"base":        {},
+	"protocol":    {"base", "network"},
+	"network":     {"base", "protocol"},
+	"storage":     {"base", "protocol"},
+	"cluster":     {"base", "protocol", "network"},
+	"client":      {"base", "protocol", "network", "cluster"},
+	"replication": {"base", "protocol", "network", "cluster"},
+	"coordinator": {"base", "protocol", "network", "cluster", "replication"},
+	"server":      {"base", "protocol", "network", "cluster", "replication", "storage"},
+	"frontend":    {"base", "protocol", "network", "cluster", "client"},
+	"testing":     {"base", "protocol", "network", "cluster", "replication", "storage", "client", "coordinator", "server", "frontend"},
 }
 
-// getLayerName returns the top-level package that contains importPath.
-func getLayerName(importPath string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/"), "/")
-	return name
+// getGroup returns the group of the package at importPath.
+func getGroup(importPath string) string {
+	group, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(importPath, modulePrefix), "internal/"), "/")
+	return group
 }
 
-func TestImportsFollowTheDocumentedLayerOrder(t *testing.T) {
-	order := readLayerOrder(t)
-	const format = `{{if and .GoFiles (ne .Name "main")}}{{.ImportPath}} {{join .Imports " "}}{{end}}`
-	listing, err := exec.Command("go", "list", "-f", format, "../...").Output()
+func runGoList(t *testing.T, arguments ...string) string {
+	listing, err := exec.Command("go", append([]string{"list"}, arguments...)...).Output()
 	require.NoError(t, err)
+	return string(listing)
+}
 
-	var existing []string
-	for line := range strings.Lines(string(listing)) {
+func TestGroupsImportOnlyAllowedGroups(t *testing.T) {
+	const format = `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`
+	for line := range strings.Lines(runGoList(t, "-f", format, "./...", "../client/...")) {
 		importer, imports, _ := strings.Cut(line, " ")
-		existing = append(existing, getLayerName(importer))
+		if importer == modulePrefix+"internal/frontend/cli" {
+			continue // It assembles the binary from all groups.
+		}
+		group := getGroup(importer)
+		require.Contains(t, allowedImports, group)
 		for imported := range strings.FieldsSeq(imports) {
-			if strings.HasPrefix(imported, modulePrefix) {
-				require.LessOrEqual(t, slices.Index(order, getLayerName(importer)), slices.Index(order, getLayerName(imported)),
-					"%s imports %s, which precedes it in the table", importer, imported)
+			if strings.HasPrefix(imported, modulePrefix) && getGroup(imported) != group {
+				assert.True(t, slices.Contains(allowedImports[group], getGroup(imported)), "%s imports %s", importer, imported)
 			}
 		}
 	}
-	slices.Sort(existing)
-	require.ElementsMatch(t, slices.Compact(existing), order, "the table must list each package once")
+}
+
+func TestClientDoesNotDependOnEtcd(t *testing.T) {
+	require.NotContains(t, runGoList(t, "-deps", "../client"), "go.etcd.io")
 }

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/kobalt-grid/regiondb/internal/cli"
+	"github.com/kobalt-grid/regiondb/internal/frontend/cli"
 )
 
 func main() {

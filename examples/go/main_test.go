@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/localcluster"
-	"github.com/kobalt-grid/regiondb/internal/localcluster/localclustertest"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
 )
 
 func TestTourRunsTwiceOnOneCluster(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // operatorExemption is how long the balancer leaves a region where an operator
@@ -187,7 +187,7 @@ func (l *leader) maintainRegions(ctx context.Context, tableName string, maintain
 	}
 	return l.visitOwners(ctx, table.Id, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
 		request := &pb.MaintainRegionsRequest{Regions: targets, Compact: maintain.GetCompact()}
-		_, err := callServer(ctx, l, incarnation, control.MaintainRegions.Call, request)
+		_, err := callServer(ctx, l, incarnation, noderpc.MaintainRegions.Call, request)
 		return err
 	})
 }

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kobalt-grid/regiondb/internal/metastore"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 )
 
 // A transaction replaces at most this many regions, or manifests and routes of

@@ -10,15 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/lease"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/transport"
-	"github.com/kobalt-grid/regiondb/internal/wal"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
 const (
@@ -60,7 +60,7 @@ type Coordinator struct {
 	tracker  *tracker
 	monitor  *lease.Monitor
 	pool     *rpc.Pool
-	control  *control.Client
+	control  *noderpc.Client
 	logs     wal.Environment
 	counters counters
 	// leader is nil on a follower.
@@ -96,7 +96,7 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		pool:    rpc.NewPool(config.Network),
 		remote:  metastore.NewRemote(config.Network, config.Roster),
 	}
-	c.control = control.NewClient(c.pool, config.Roster.GetAddresses)
+	c.control = noderpc.NewClient(c.pool, config.Roster.GetAddresses)
 	c.logs = wal.Environment{
 		Metastore: config.Metastore, Directory: c.tracker.directory, Pool: rpc.NewPool(config.Network), Logger: config.Logger,
 	}

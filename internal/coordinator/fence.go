@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // fenceIncarnation returns when the mirror shows incarnation as fenced.

@@ -6,11 +6,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // maxCachedDeltaCount bounds the encoded deltas that are kept for one catalog
@@ -19,16 +19,16 @@ const maxCachedDeltaCount = 16
 
 func (c *Coordinator) registerHandlers(server *rpc.Server) {
 	feed := &catalogFeed{replica: c.tracker.catalog, counters: &c.counters}
-	server.HandleAsync(control.PollCatalog.Method, feed.handlePoll)
-	control.GetCatalogVersion.Handle(server, c.handleGetCatalogVersion)
-	control.ListFileReferences.Handle(server, c.handleListFileReferences)
-	control.CheckLeader.Handle(server, func(context.Context, *pb.Empty) (*pb.Empty, error) {
+	server.HandleAsync(noderpc.PollCatalog.Method, feed.handlePoll)
+	noderpc.GetCatalogVersion.Handle(server, c.handleGetCatalogVersion)
+	noderpc.ListFileReferences.Handle(server, c.handleListFileReferences)
+	noderpc.CheckLeader.Handle(server, func(context.Context, *pb.Empty) (*pb.Empty, error) {
 		_, err := c.getLeader()
 		return &pb.Empty{}, err
 	})
-	control.Admin.Handle(server, c.handleAdmin)
+	noderpc.Admin.Handle(server, c.handleAdmin)
 	// The methods of the client port precede those of package control.
-	for method := rpc.Method(1); method < control.PollCatalog.Method; method++ {
+	for method := rpc.Method(1); method < noderpc.PollCatalog.Method; method++ {
 		server.Handle(method, func(call *rpc.Call) {
 			c.counters.clientRequests.Add(1)
 			call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "%s is a coordinator; clients connect to region servers", c.config.Name))
@@ -94,7 +94,7 @@ func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, e
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "decode catalog poll: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, control.PollDuration)
+	ctx, cancel := context.WithTimeout(ctx, noderpc.PollDuration)
 	defer cancel()
 	if _, err := f.replica.WaitForVersion(ctx, request.SinceVersion+1); err != nil {
 		return proto.Marshal(&pb.CatalogDelta{SinceVersion: request.SinceVersion, Version: request.SinceVersion})

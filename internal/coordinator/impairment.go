@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/placement"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 const (

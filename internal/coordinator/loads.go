@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // listRatedRegions returns the regions of incarnation with their last rates.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/metrics"
+	"github.com/kobalt-grid/regiondb/internal/base/metrics"
 )
 
 const scrapeTimeout = 2 * time.Second

@@ -10,12 +10,12 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/placement"
-	"github.com/kobalt-grid/regiondb/internal/wal"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
 const (
@@ -178,7 +178,7 @@ func (r *recovery) prepareOwners() {
 		r.goroutines.Go(func() {
 			ctx, cancel := context.WithTimeout(r.ctx, prepareTimeout)
 			defer cancel()
-			if _, err := callServer(ctx, r.leader, owner, control.PrepareRegions.Call, request); err != nil {
+			if _, err := callServer(ctx, r.leader, owner, noderpc.PrepareRegions.Call, request); err != nil {
 				r.config.Logger.Debug("the owner will replay after the assignment instead", "error", err)
 			}
 		})

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/vfs"
-	"github.com/kobalt-grid/regiondb/internal/wal"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
 func TestKilledServersRegionsMoveTogetherAfterItsLease(t *testing.T) {
@@ -250,8 +250,8 @@ func TestAcceptedLossOfFilesSurvivesRestartOfTheirServers(t *testing.T) {
 	})
 }
 
-func failWrites(operation vfs.Operation, _ string) error {
-	if operation == vfs.OperationWrite || operation == vfs.OperationSync {
+func failWrites(operation memfs.Operation, _ string) error {
+	if operation == memfs.OperationWrite || operation == memfs.OperationSync {
 		return errors.New("input/output error")
 	}
 	return nil

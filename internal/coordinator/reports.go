@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 const (
@@ -149,7 +149,7 @@ func (l *leader) fetchSample(ctx context.Context, incarnation uint64) (*serverSa
 }
 
 func (l *leader) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
-	report, err := callServer(ctx, l, incarnation, control.GetServerReport.Call, request)
+	report, err := callServer(ctx, l, incarnation, noderpc.GetServerReport.Call, request)
 	if err == nil && report.Incarnation != incarnation {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "report has incarnation=%d, expected %d", report.Incarnation, incarnation)
 	}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
 const (

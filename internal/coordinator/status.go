@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/placement"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 // statusAgePerServer times the number of servers is the oldest report that the

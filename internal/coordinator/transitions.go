@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // transitionTimeout bounds one attempt to move, split or merge, including the
@@ -68,7 +68,7 @@ func (l *leader) moveRegion(ctx context.Context, planner *planner, region metast
 	}
 	started := transition{description: "moving to " + target.Name, targetID: target.Id}
 	return l.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, route.Incarnation, control.MoveRegion.Call, request); err != nil {
+		if _, err := callServer(ctx, l, route.Incarnation, noderpc.MoveRegion.Call, request); err != nil {
 			return err
 		}
 		l.counters.moves.Add(1)
@@ -81,7 +81,7 @@ func (l *leader) moveRegion(ctx context.Context, planner *planner, region metast
 func (l *leader) splitRegion(ctx context.Context, route *pb.Route, request *pb.SplitRegionRequest, reason string) error {
 	request.Region = newTarget(route)
 	return l.runTransition(ctx, transition{description: "splitting"}, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, route.Incarnation, control.SplitRegion.Call, request); err != nil {
+		if _, err := callServer(ctx, l, route.Incarnation, noderpc.SplitRegion.Call, request); err != nil {
 			return err
 		}
 		l.counters.splits.Add(1)
@@ -94,7 +94,7 @@ func (l *leader) splitRegion(ctx context.Context, route *pb.Route, request *pb.S
 func (l *leader) mergeRegions(ctx context.Context, left, right *pb.Route) error {
 	request := &pb.MergeRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
 	return l.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, left.Incarnation, control.MergeRegions.Call, request); err != nil {
+		if _, err := callServer(ctx, l, left.Incarnation, noderpc.MergeRegions.Call, request); err != nil {
 			return err
 		}
 		l.counters.merges.Add(1)
@@ -104,7 +104,7 @@ func (l *leader) mergeRegions(ctx context.Context, left, right *pb.Route) error 
 }
 
 // checkOpen succeeds if incarnation has the routes open with at least
-// schemaVersion, or opens them within control.ReportWaitDuration.
+// schemaVersion, or opens them within noderpc.ReportWaitDuration.
 func (l *leader) checkOpen(ctx context.Context, incarnation uint64, targets []*pb.RegionTarget, schemaVersion uint64) error {
 	report, err := l.fetchReport(ctx, incarnation, &pb.ServerReportRequest{Regions: targets, MinSchemaVersion: schemaVersion})
 	if err != nil {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 // The in-memory network allocates, so the reference is an echo, which allocates
@@ -36,9 +36,9 @@ func TestCachedGetAllocatesNothing(t *testing.T) {
 				}
 			}) / requestCount
 		}
-		limit := measureAllocationsPerRequest(wire.MethodEcho, wire.AppendEchoRequest(nil, 40)) + 0.5
+		limit := measureAllocationsPerRequest(rpc.MethodEcho, clientrpc.AppendEchoRequest(nil, 40)) + 0.5
 		for _, key := range []string{"flushed", "buffered", "absent"} {
-			require.Less(t, measureAllocationsPerRequest(wire.MethodGet, encodeGet(f.newTarget(key))), limit, "get of %q", key)
+			require.Less(t, measureAllocationsPerRequest(rpc.MethodGet, encodeGet(f.newTarget(key))), limit, "get of %q", key)
 		}
 	})
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"sync"
 
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // mutationBatch submits every entry before it waits, so that they share syncs.
@@ -25,7 +25,7 @@ type writeGroup struct {
 	writes    [region.MaxGroupSize]*batchWrite
 	rowWrites [region.MaxGroupSize]region.RowWrite
 	// requests is a ring, so that the next entry is decoded beside those of a full group.
-	requests     [region.MaxGroupSize + 1]wire.MutateRequest
+	requests     [region.MaxGroupSize + 1]clientrpc.MutateRequest
 	requestIndex int
 }
 
@@ -45,7 +45,7 @@ func (s *Server) handleMutateBatch(call *rpc.Call) {
 }
 
 func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Responder) {
-	entries, err := wire.DecodeBatch(nil, payload)
+	entries, err := clientrpc.DecodeBatch(nil, payload)
 	if err != nil {
 		responder.ReplyError(err)
 		return
@@ -67,7 +67,7 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 func (b *mutationBatch) addEntry(index int, entry []byte) {
 	w, group := &b.writes[index], b.group
 	request := &group.requests[group.requestIndex]
-	distance, payload, err := wire.DecodePredecessorDistance(entry, index)
+	distance, payload, err := clientrpc.DecodePredecessorDistance(entry, index)
 	if w.err = err; err != nil {
 		return
 	}
@@ -127,12 +127,12 @@ func (b *mutationBatch) waitUntilLogged(w *batchWrite) bool {
 
 func (w *batchWrite) appendOutcome(reply []byte) []byte {
 	if w.isSkipped {
-		return wire.AppendSkippedOutcome(reply)
+		return clientrpc.AppendSkippedOutcome(reply)
 	}
-	reply, mark := wire.BeginOutcome(reply)
+	reply, mark := clientrpc.BeginOutcome(reply)
 	err := cmp.Or(w.err, checkResultFits(len(reply), w.result))
 	if err == nil {
 		reply = append(reply, w.result...)
 	}
-	return wire.EndOutcome(reply, mark, err)
+	return clientrpc.EndOutcome(reply, mark, err)
 }

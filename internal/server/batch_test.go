@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/server"
-	"github.com/kobalt-grid/regiondb/internal/vfs"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
 // requireOrderedAppends appends to an absent row, or one with an empty value, in
@@ -90,10 +90,10 @@ func TestDefaultTimeoutEndsUnsentWritesOfBatch(t *testing.T) {
 
 		f.Fabric.Isolate(memcluster.ClientHost)
 		defer time.AfterFunc(config.Timeout*3/2, f.Fabric.Heal).Stop()
-		results, _ := writer.Table(tableName).MutateBatch(t.Context(), slices.Repeat([]*client.Mutation{newPut("a", "2")}, wire.MaxBatchSize+1))
+		results, _ := writer.Table(tableName).MutateBatch(t.Context(), slices.Repeat([]*client.Mutation{newPut("a", "2")}, clientrpc.MaxBatchSize+1))
 		require.ErrorIs(t, results[0].Err, client.ErrOutcomeUnknown)
-		require.ErrorIs(t, results[wire.MaxBatchSize].Err, context.DeadlineExceeded)
-		require.NotErrorIs(t, results[wire.MaxBatchSize].Err, client.ErrOutcomeUnknown)
+		require.ErrorIs(t, results[clientrpc.MaxBatchSize].Err, context.DeadlineExceeded)
+		require.NotErrorIs(t, results[clientrpc.MaxBatchSize].Err, client.ErrOutcomeUnknown)
 	})
 }
 
@@ -116,18 +116,18 @@ func TestRepeatedRowKeepsOrderThroughSplitAndFailover(t *testing.T) {
 func TestBatchSkipsOnlyTheRowOfARefusedEntry(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		encodeEntry := func(distance int, key, familyName, value string) []byte {
-			return encodeBatch(append(wire.AppendPredecessorDistance(nil, distance), encodePut(f.newTarget(key), familyName, []byte(value))...), 1)
+			return encodeBatch(append(clientrpc.AppendPredecessorDistance(nil, distance), encodePut(f.newTarget(key), familyName, []byte(value))...), 1)
 		}
-		reply, err := f.connectToServer(f.findOwner("a")).Call(t.Context(), wire.MethodMutateBatch, slices.Concat(
+		reply, err := f.connectToServer(f.findOwner("a")).Call(t.Context(), rpc.MethodMutateBatch, slices.Concat(
 			encodeEntry(0, "a", family, "1"), encodeEntry(1, "a", "missing", "2"), encodeEntry(1, "a", family, "3"), encodeEntry(0, "b", family, "4"),
 			encodeEntry(2, "a", family, "5"), encodeEntry(2, "b", family, "6"), encodeEntry(7, "c", family, "7")))
 		require.NoError(t, err)
-		outcomes, err := wire.DecodeBatch(nil, reply)
+		outcomes, err := clientrpc.DecodeBatch(nil, reply)
 		require.NoError(t, err)
-		_, err = wire.DecodeOutcome(outcomes[1])
+		_, err = clientrpc.DecodeOutcome(outcomes[1])
 		require.Equal(t, rpc.CodeNotFound, rpc.GetCode(err))
-		require.True(t, wire.IsSkippedOutcome(outcomes[2]) && wire.IsSkippedOutcome(outcomes[4]))
-		_, err = wire.DecodeOutcome(outcomes[6])
+		require.True(t, clientrpc.IsSkippedOutcome(outcomes[2]) && clientrpc.IsSkippedOutcome(outcomes[4]))
+		_, err = clientrpc.DecodeOutcome(outcomes[6])
 		require.ErrorContains(t, err, "predecessor distance of at most 6")
 		require.Equal(t, []string{"a=1", "b=6"}, f.scanTable())
 
@@ -140,7 +140,7 @@ func TestBatchSkipsOnlyTheRowOfARefusedEntry(t *testing.T) {
 
 func TestUncachedMultiGetKeepsOrderAcrossReplyLimit(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
-		const rowCount, copyCount = 3 * wire.MaxBatchReplyBytes / (100 << 10), 100 << 10 / len("row000")
+		const rowCount, copyCount = 3 * clientrpc.MaxBatchReplyBytes / (100 << 10), 100 << 10 / len("row000")
 		var keys [][]byte
 		for index := range rowCount {
 			key := fmt.Sprintf("row%03d", rowCount-index)
@@ -160,7 +160,7 @@ func TestUncachedMultiGetKeepsOrderAcrossReplyLimit(t *testing.T) {
 func TestMultiGetReadsEachWideRowOnce(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		const rowCount = 16
-		value := make([]byte, wire.MaxBatchReplyBytes/2)
+		value := make([]byte, clientrpc.MaxBatchReplyBytes/2)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value) // A small file would be resident.
 		var keys [][]byte
 		for index := range rowCount {
@@ -169,8 +169,8 @@ func TestMultiGetReadsEachWideRowOnce(t *testing.T) {
 		}
 		require.NoError(t, f.table.Compact(t.Context()))
 		var readCount atomic.Int64
-		f.Disks[f.findOwner("row")].SetFault(func(operation vfs.Operation, _ string) error {
-			if operation == vfs.OperationRead {
+		f.Disks[f.findOwner("row")].SetFault(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
 				readCount.Add(1)
 			}
 			return nil

@@ -4,28 +4,28 @@ import (
 	"context"
 	"net"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/security"
-	"github.com/kobalt-grid/regiondb/internal/transport"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // serveClients registers every method of the client port.
 func (s *Server) serveClients(listener net.Listener) {
 	port := rpc.NewFairServer(s.logger)
-	port.Handle(wire.MethodGet, s.handleGet)
-	port.Handle(wire.MethodMultiGet, s.handleMultiGet)
-	port.Handle(wire.MethodScan, s.handleScan)
-	port.Handle(wire.MethodExplainGet, s.handleExplainGet)
-	port.Handle(wire.MethodMutate, s.handleMutate)
-	port.Handle(wire.MethodMutateBatch, s.handleMutateBatch)
-	port.Handle(wire.MethodDeleteRange, s.handleDeleteRange)
-	port.Handle(wire.MethodEcho, wire.HandleEcho)
-	wire.Admin.Handle(port, s.handleAdmin)
-	wire.GetCounters.Handle(port, s.getCounters)
+	port.Handle(rpc.MethodGet, s.handleGet)
+	port.Handle(rpc.MethodMultiGet, s.handleMultiGet)
+	port.Handle(rpc.MethodScan, s.handleScan)
+	port.Handle(rpc.MethodExplainGet, s.handleExplainGet)
+	port.Handle(rpc.MethodMutate, s.handleMutate)
+	port.Handle(rpc.MethodMutateBatch, s.handleMutateBatch)
+	port.Handle(rpc.MethodDeleteRange, s.handleDeleteRange)
+	port.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
+	clientrpc.Admin.Handle(port, s.handleAdmin)
+	clientrpc.GetCounters.Handle(port, s.getCounters)
 	s.catalogService = catalog.NewService(catalog.ServiceConfig{
 		Replica:     s.catalog,
 		ClusterID:   s.clusterID,

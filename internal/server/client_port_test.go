@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 func TestInvalidRequestNamesItsCauseAndChangesNothing(t *testing.T) {
@@ -29,25 +29,25 @@ func TestInvalidRequestNamesItsCauseAndChangesNothing(t *testing.T) {
 			expectedMessage string
 		}{
 			{39, nil, rpc.CodeInvalid, "method 39"},
-			{wire.MethodGet, nil, rpc.CodeInvalid, "get request"},
-			{wire.MethodGet, append(encodeGet(target), 0), rpc.CodeInvalid, "1 trailing bytes"},
-			{wire.MethodGet, encodeGet(f.newTarget("")), rpc.CodeInvalid, "row key length is 0"},
-			{wire.MethodGet, encodeGet(f.newTarget(strings.Repeat("k", row.MaxKeyBytes+1))), rpc.CodeInvalid, "row key length is 4097"},
-			{wire.MethodScan, encodeScan(target, wire.MaxPageRows+1), rpc.CodeInvalid, "maxRows=1048577"},
-			{wire.MethodMultiGet, encodeBatch(encodeGet(target), wire.MaxBatchSize+1), rpc.CodeInvalid, "more than 1000 entries"},
-			{wire.MethodMutate, encodePut(target, "unknown", value), rpc.CodeNotFound, `"unknown"`},
-			{wire.MethodMutate, encodePut(target, family, make([]byte, row.MaxValueBytes+1)), rpc.CodeInvalid, "value length is 16777217"},
-			{wire.MethodMutate, encodePut(wire.Target{TableID: wire.SystemTableID, Key: value}, family, value), rpc.CodeInvalid, "read-only"},
-			{wire.MethodMutateBatch, encodeBatch(encodePut(target, family, value), wire.MaxBatchSize+1), rpc.CodeInvalid, "more than 1000 entries"},
-			{wire.MethodMutateBatch, encodeBatch(encodePut(target, family, value), 2)[1:], rpc.CodeInvalid, "truncated"},
-			{wire.MethodDeleteRange, encodeDeleteRange(target, row.Range{Start: []byte("z"), End: []byte("a")}), rpc.CodeInvalid, "is empty"},
-			{wire.Admin.Method, []byte{0xff}, rpc.CodeInvalid, "AdminRequest"},
+			{rpc.MethodGet, nil, rpc.CodeInvalid, "get request"},
+			{rpc.MethodGet, append(encodeGet(target), 0), rpc.CodeInvalid, "1 trailing bytes"},
+			{rpc.MethodGet, encodeGet(f.newTarget("")), rpc.CodeInvalid, "row key length is 0"},
+			{rpc.MethodGet, encodeGet(f.newTarget(strings.Repeat("k", row.MaxKeyBytes+1))), rpc.CodeInvalid, "row key length is 4097"},
+			{rpc.MethodScan, encodeScan(target, clientrpc.MaxPageRows+1), rpc.CodeInvalid, "maxRows=1048577"},
+			{rpc.MethodMultiGet, encodeBatch(encodeGet(target), clientrpc.MaxBatchSize+1), rpc.CodeInvalid, "more than 1000 entries"},
+			{rpc.MethodMutate, encodePut(target, "unknown", value), rpc.CodeNotFound, `"unknown"`},
+			{rpc.MethodMutate, encodePut(target, family, make([]byte, row.MaxValueBytes+1)), rpc.CodeInvalid, "value length is 16777217"},
+			{rpc.MethodMutate, encodePut(clientrpc.Target{TableID: clientrpc.SystemTableID, Key: value}, family, value), rpc.CodeInvalid, "read-only"},
+			{rpc.MethodMutateBatch, encodeBatch(encodePut(target, family, value), clientrpc.MaxBatchSize+1), rpc.CodeInvalid, "more than 1000 entries"},
+			{rpc.MethodMutateBatch, encodeBatch(encodePut(target, family, value), 2)[1:], rpc.CodeInvalid, "truncated"},
+			{rpc.MethodDeleteRange, encodeDeleteRange(target, row.Range{Start: []byte("z"), End: []byte("a")}), rpc.CodeInvalid, "is empty"},
+			{clientrpc.Admin.Method, []byte{0xff}, rpc.CodeInvalid, "AdminRequest"},
 		} {
 			err := f.callMethod(connection, testCase.method, testCase.payload)
 			require.ErrorContains(t, err, testCase.expectedMessage)
 			require.Equal(t, testCase.expectedCode, rpc.GetCode(err), err)
 		}
-		require.NoError(t, f.callMethod(connection, wire.MethodGet, encodeGet(target)))
+		require.NoError(t, f.callMethod(connection, rpc.MethodGet, encodeGet(target)))
 		require.Equal(t, expectedRows, f.scanTable())
 	})
 }
@@ -56,7 +56,7 @@ func TestUnknownTableAndFamilyAreNotFound(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		_, err := f.client.Table("unknown").Get(t.Context(), []byte("a"), nil)
 		require.ErrorIs(t, err, client.ErrTableNotFound)
-		err = f.callMethod(f.connectToServer("server-1"), wire.MethodGet, encodeGet(wire.Target{TableID: f.tableID + 100, Key: []byte("a")}))
+		err = f.callMethod(f.connectToServer("server-1"), rpc.MethodGet, encodeGet(clientrpc.Target{TableID: f.tableID + 100, Key: []byte("a")}))
 		require.Equal(t, rpc.CodeWrongServer, rpc.GetCode(err), "the client resolves the name again: %v", err)
 
 		results, _ := f.table.MutateBatch(t.Context(), []*client.Mutation{newPut("a", "1").Set("unknown", qualifier, nil), newPut("b", "2")})
@@ -73,8 +73,8 @@ func TestEveryDamagedRequestGetsAReply(t *testing.T) {
 		get, put := encodeGet(target), encodePut(target, family, []byte("w"))
 		random := rand.New(rand.NewPCG(1, 0))
 		for method, payload := range [][]byte{
-			wire.MethodGet: get, wire.MethodExplainGet: get, wire.MethodMultiGet: encodeBatch(get, 2), wire.MethodScan: encodeScan(target, 10),
-			wire.MethodMutate: put, wire.MethodMutateBatch: encodeBatch(append(wire.AppendPredecessorDistance(nil, 0), put...), 2), wire.MethodDeleteRange: encodeDeleteRange(target, row.Range{}),
+			rpc.MethodGet: get, rpc.MethodExplainGet: get, rpc.MethodMultiGet: encodeBatch(get, 2), rpc.MethodScan: encodeScan(target, 10),
+			rpc.MethodMutate: put, rpc.MethodMutateBatch: encodeBatch(append(clientrpc.AppendPredecessorDistance(nil, 0), put...), 2), rpc.MethodDeleteRange: encodeDeleteRange(target, row.Range{}),
 		} {
 			for index := range 8 * len(payload) {
 				damaged := slices.Clone(payload)
@@ -119,13 +119,13 @@ func TestFullQueueRefusesRequestsAndKeepsTheLease(t *testing.T) {
 		f.putRows(1, "v")
 		owner := f.findOwner("row000")
 		// The server holds a request whose route is newer than its catalog.
-		future := wire.Target{TableID: f.tableID + 1, RouteVersion: 1 << 40, Key: []byte("a")}
+		future := clientrpc.Target{TableID: f.tableID + 1, RouteVersion: 1 << 40, Key: []byte("a")}
 		payload := encodePut(future, family, make([]byte, 4<<20))
 		const requestCount = 40
 		codes := make(chan rpc.Code)
 		for range requestCount {
 			connection := f.connectToServer(owner)
-			go func() { codes <- rpc.GetCode(f.callMethod(connection, wire.MethodMutate, payload)) }()
+			go func() { codes <- rpc.GetCode(f.callMethod(connection, rpc.MethodMutate, payload)) }()
 		}
 		require.Equal(t, rpc.CodeOverloaded, <-codes, "a refusal precedes the replies to held requests")
 		require.Equal(t, "v", f.getValue("row000"))
@@ -135,7 +135,7 @@ func TestFullQueueRefusesRequestsAndKeepsTheLease(t *testing.T) {
 		}
 		require.Equal(t, map[rpc.Code]int{rpc.CodeOverloaded: 9, rpc.CodeUnavailable: 31}, counts)
 
-		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(f.callMethod(f.connectToServer(owner), wire.MethodMutate, payload)))
+		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(f.callMethod(f.connectToServer(owner), rpc.MethodMutate, payload)))
 		require.NoError(t, f.Servers[owner].CheckHealth())
 		require.Equal(t, owner, f.findOwner("row000"))
 	})

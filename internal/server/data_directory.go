@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/vfs"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
 
 const (

@@ -6,8 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/vfs"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
 func TestUnusableDataDirectoryIsRefused(t *testing.T) {
@@ -20,7 +21,7 @@ func TestUnusableDataDirectoryIsRefused(t *testing.T) {
 		damagedDisk := ownDisk.Clone()
 		_, err := damagedDisk.CreateFile(filepath.Join(memcluster.DataDirectory, "identity.json"))
 		require.NoError(t, err)
-		for expectedMessage, disk := range map[string]*vfs.Memory{
+		for expectedMessage, disk := range map[string]*memfs.FS{
 			`holds format 1 of server "server-2"`: f.Disks["server-2"].Clone(),
 			`holds format 1 of server "server-1"`: memcluster.Start(t, memcluster.Options{ServerCount: 1}).Disks["server-1"].Clone(),
 			"parse /data/identity.json":           damagedDisk,

@@ -13,17 +13,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/vfs"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
 // blockDisk blocks the operations that isBlocked selects until release is called.
-func (f *fixture) blockDisk(name string, isBlocked func(vfs.Operation, string) bool) (release func()) {
+func (f *fixture) blockDisk(name string, isBlocked func(memfs.Operation, string) bool) (release func()) {
 	ctx, release := context.WithCancel(f.t.Context())
-	f.Disks[name].SetFault(func(operation vfs.Operation, path string) error {
+	f.Disks[name].SetFault(func(operation memfs.Operation, path string) error {
 		if isBlocked(operation, path) {
 			<-ctx.Done()
 		}
@@ -44,7 +43,7 @@ func TestFormerOwnerAnswersNothingAndAcknowledgesNothing(t *testing.T) {
 
 		requireRefusals := func(expectedCode rpc.Code) {
 			for method, payload := range map[rpc.Method][]byte{
-				wire.MethodGet: encodeGet(target), wire.MethodScan: encodeScan(target, 10), wire.MethodMutate: encodePut(target, family, []byte("late")),
+				rpc.MethodGet: encodeGet(target), rpc.MethodScan: encodeScan(target, 10), rpc.MethodMutate: encodePut(target, family, []byte("late")),
 			} {
 				require.Equal(t, expectedCode, rpc.GetCode(f.callMethod(connection, method, payload)), "method %d", method)
 			}
@@ -64,7 +63,7 @@ func TestLapsedLeaseHoldsReadsUntilItIsRenewed(t *testing.T) {
 		f.Fabric.Partition([]string{owner}, coordinatorNames)
 		f.waitUntil("the lease lapses", func() bool { return f.Servers[owner].CheckHealth() != nil })
 		time.AfterFunc(100*time.Millisecond, f.Fabric.Heal)
-		require.NoError(t, f.callMethod(f.connectToServer(owner), wire.MethodGet, encodeGet(f.newTarget("row000"))))
+		require.NoError(t, f.callMethod(f.connectToServer(owner), rpc.MethodGet, encodeGet(f.newTarget("row000"))))
 		require.NoError(t, f.Servers[owner].CheckHealth())
 	})
 }
@@ -79,7 +78,7 @@ func TestLapsedLeaseHoldsFewRequests(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, f.Fabric.Heal)
 		connection, codes := f.connectToServer(owner), make(chan rpc.Code, requestCount)
 		for range requestCount {
-			connection.Send(wire.MethodGet, encodeGet(f.newTarget("row000")), func(_ []byte, err error) { codes <- rpc.GetCode(err) })
+			connection.Send(rpc.MethodGet, encodeGet(f.newTarget("row000")), func(_ []byte, err error) { codes <- rpc.GetCode(err) })
 		}
 		counts := map[rpc.Code]int{}
 		for range requestCount {
@@ -96,7 +95,7 @@ func TestRegionIsUnavailableUntilItsWholeLogIsRead(t *testing.T) {
 		f.KillServer(f.findOwner("row000"))
 		var releases []func()
 		for name := range f.Servers {
-			releases = append(releases, f.blockDisk(name, func(operation vfs.Operation, _ string) bool { return operation == vfs.OperationRead }))
+			releases = append(releases, f.blockDisk(name, func(operation memfs.Operation, _ string) bool { return operation == memfs.OperationRead }))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*failoverTimeout)
 		defer cancel()
@@ -114,7 +113,7 @@ func TestOwnerWithStuckReadsGivesUpItsRegion(t *testing.T) {
 		f.putRows(1, "v")
 		require.NoError(t, f.table.Flush(t.Context()))
 		owner, start := f.findOwner("row000"), time.Now()
-		release := f.blockDisk(owner, func(operation vfs.Operation, _ string) bool { return operation == vfs.OperationRead })
+		release := f.blockDisk(owner, func(operation memfs.Operation, _ string) bool { return operation == memfs.OperationRead })
 		require.Equal(t, "v", f.getValue("row000"))
 		require.Less(t, time.Since(start), failoverTimeout)
 		require.NotEqual(t, owner, f.findOwner("row000"))
@@ -131,10 +130,10 @@ func TestTailGetsThreeCopiesIfMachinesReturnWithinTheLease(t *testing.T) {
 		survivor, crashed := peers[0], []string{owner, peers[1], peers[2]}
 		// Only the survivor syncs the next record, and no region is flushed.
 		for _, name := range crashed {
-			f.blockDisk(name, func(operation vfs.Operation, _ string) bool { return operation == vfs.OperationWrite })
+			f.blockDisk(name, func(operation memfs.Operation, _ string) bool { return operation == memfs.OperationWrite })
 		}
-		f.blockDisk(survivor, func(_ vfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
-		f.connectToServer(owner).Send(wire.MethodMutate, encodePut(f.newTarget("r"), family, []byte("unacknowledged")), func([]byte, error) {})
+		f.blockDisk(survivor, func(_ memfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
+		f.connectToServer(owner).Send(rpc.MethodMutate, encodePut(f.newTarget("r"), family, []byte("unacknowledged")), func([]byte, error) {})
 		time.Sleep(3 * time.Second)
 		for _, name := range crashed {
 			f.KillServer(name)
@@ -142,7 +141,7 @@ func TestTailGetsThreeCopiesIfMachinesReturnWithinTheLease(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		for _, name := range crashed {
 			f.StartServer(name)
-			f.blockDisk(name, func(_ vfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
+			f.blockDisk(name, func(_ memfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
 		}
 		require.Equal(t, "unacknowledged", f.getValue("r"))
 
@@ -162,7 +161,7 @@ func TestKillDuringSlowFlushLosesNoRow(t *testing.T) {
 		// The rows fill more than one log segment.
 		expectedRows, owner := f.putRows(10, strings.Repeat("v", 1<<20)), f.findOwner("row000")
 		for name := range f.Servers {
-			f.blockDisk(name, func(_ vfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
+			f.blockDisk(name, func(_ memfs.Operation, path string) bool { return strings.Contains(path, "/files/") })
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 const (
@@ -120,32 +120,34 @@ func (f *fixture) callMethod(connection *rpc.Client, method rpc.Method, payload 
 	return err
 }
 
-func (f *fixture) newTarget(key string) wire.Target {
-	return wire.Target{TableID: f.tableID, Key: []byte(key)}
+func (f *fixture) newTarget(key string) clientrpc.Target {
+	return clientrpc.Target{TableID: f.tableID, Key: []byte(key)}
 }
 
-func encodeGet(target wire.Target) []byte { return (&wire.GetRequest{Target: target}).Append(nil) }
-
-func encodeScan(target wire.Target, maxRows int) []byte {
-	return (&wire.ScanRequest{Target: target, MaxRows: maxRows, MaxBytes: wire.MaxPageBytes}).Append(nil)
+func encodeGet(target clientrpc.Target) []byte {
+	return (&clientrpc.GetRequest{Target: target}).Append(nil)
 }
 
-func encodePut(target wire.Target, familyName string, value []byte) []byte {
-	request := wire.MutateRequest{Target: target, ID: client.NewRequestID(time.Now(), value)}
+func encodeScan(target clientrpc.Target, maxRows int) []byte {
+	return (&clientrpc.ScanRequest{Target: target, MaxRows: maxRows, MaxBytes: clientrpc.MaxPageBytes}).Append(nil)
+}
+
+func encodePut(target clientrpc.Target, familyName string, value []byte) []byte {
+	request := clientrpc.MutateRequest{Target: target, ID: client.NewRequestID(time.Now(), value)}
 	request.Mutation.Operations = []row.Operation{{
 		Kind: row.SetCell, Family: []byte(familyName), Qualifier: []byte(qualifier), Value: value, Timestamp: row.ServerTimestamp,
 	}}
 	return request.Append(nil)
 }
 
-func encodeDeleteRange(target wire.Target, keys row.Range) []byte {
-	return (&wire.DeleteRangeRequest{Target: target, ID: client.NewRequestID(time.Now(), nil), Range: keys}).Append(nil)
+func encodeDeleteRange(target clientrpc.Target, keys row.Range) []byte {
+	return (&clientrpc.DeleteRangeRequest{Target: target, ID: client.NewRequestID(time.Now(), nil), Range: keys}).Append(nil)
 }
 
 func encodeBatch(entry []byte, entryCount int) (batch []byte) {
 	for range entryCount {
-		extended, mark := wire.BeginEntry(batch)
-		batch = wire.EndEntry(append(extended, entry...), mark)
+		extended, mark := clientrpc.BeginEntry(batch)
+		batch = clientrpc.EndEntry(append(extended, entry...), mark)
 	}
 	return batch
 }

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/kobalt-grid/regiondb/internal/merge"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // maxConcurrentGetCount bounds the file reads that one multi-get has in flight.
@@ -17,7 +17,7 @@ const maxConcurrentGetCount = 32
 // sends those entries again.
 func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
 	var err error
-	if r.entries, err = wire.DecodeBatch(r.entries[:0], payload); err != nil {
+	if r.entries, err = clientrpc.DecodeBatch(r.entries[:0], payload); err != nil {
 		return reply, err
 	}
 	from := r.from
@@ -25,7 +25,7 @@ func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
 		return reply, region.ErrWouldBlock
 	}
 	r.from = caller{identity: from.identity}
-	for entries := r.entries; len(entries) > 0 && len(reply) <= wire.MaxBatchReplyBytes; {
+	for entries := r.entries; len(entries) > 0 && len(reply) <= clientrpc.MaxBatchReplyBytes; {
 		if extended, isAnswered := r.appendGetOutcome(reply, entries[0]); isAnswered {
 			reply, entries = extended, entries[1:]
 			continue
@@ -40,12 +40,12 @@ func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
 
 // appendGetOutcome reports false if the get would block or has refused a wide row.
 func (r *reader) appendGetOutcome(reply, entry []byte) (extended []byte, isAnswered bool) {
-	reply, mark := wire.BeginOutcome(reply)
+	reply, mark := clientrpc.BeginOutcome(reply)
 	reply, err := r.appendGet(reply, entry)
 	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, merge.ErrWideRow) {
 		return nil, false
 	}
-	return wire.EndOutcome(reply, mark, err), true
+	return clientrpc.EndOutcome(reply, mark, err), true
 }
 
 // appendConcurrentGets reads the first entries, and appends their outcomes until
@@ -55,7 +55,7 @@ func (r *reader) appendConcurrentGets(reply []byte, from caller, entries [][]byt
 	outcomes := r.server.readNarrowRows(from, entries)
 	nonBlockingCaller := r.from
 	r.from = from
-	for index := 0; index < len(outcomes) && len(reply) <= wire.MaxBatchReplyBytes; index++ {
+	for index := 0; index < len(outcomes) && len(reply) <= clientrpc.MaxBatchReplyBytes; index++ {
 		if outcomes[index] != nil {
 			reply = append(reply, outcomes[index]...)
 		} else {

@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // maintenanceConcurrency bounds the flushes or compactions of one request.
@@ -16,12 +16,12 @@ const maintenanceConcurrency = 8
 
 // registerControlHandlers registers the coordinators' calls on the peer port.
 func (s *Server) registerControlHandlers(port *rpc.Server) {
-	control.GetServerReport.Handle(port, s.getReport)
-	control.PrepareRegions.Handle(port, s.prepareRegions)
-	control.MoveRegion.Handle(port, s.moveRegion)
-	control.SplitRegion.Handle(port, s.splitRegion)
-	control.MergeRegions.Handle(port, s.mergeRegions)
-	control.MaintainRegions.Handle(port, s.maintainRegions)
+	noderpc.GetServerReport.Handle(port, s.getReport)
+	noderpc.PrepareRegions.Handle(port, s.prepareRegions)
+	noderpc.MoveRegion.Handle(port, s.moveRegion)
+	noderpc.SplitRegion.Handle(port, s.splitRegion)
+	noderpc.MergeRegions.Handle(port, s.mergeRegions)
+	noderpc.MaintainRegions.Handle(port, s.maintainRegions)
 }
 
 func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, error) {
@@ -38,7 +38,7 @@ func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, er
 }
 
 func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, control.ReportWaitDuration)
+	ctx, cancel := context.WithTimeout(ctx, noderpc.ReportWaitDuration)
 	defer cancel()
 	if _, err := s.catalog.WaitForVersion(ctx, request.MinCatalogVersion); err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "wait for catalog version %d: %w", request.MinCatalogVersion, err)

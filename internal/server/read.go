@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 type reader struct {
 	server *Server
 	from   caller
-	get    wire.GetRequest
-	scan   wire.ScanRequest
+	get    clientrpc.GetRequest
+	scan   clientrpc.ScanRequest
 	page   row.PageBuilder
 	trace  *region.Trace
 	// refusesWideRow is set during one of a multi-get's concurrent gets.
@@ -80,7 +80,7 @@ func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Resp
 
 // pinView returns a view of target's region that was current while this server
 // owned the region. The order matters: the view first, then the lease.
-func (r *reader) pinView(target *wire.Target) (view region.View, route *pb.Route, err error) {
+func (r *reader) pinView(target *clientrpc.Target) (view region.View, route *pb.Route, err error) {
 	_, err = r.server.admitRequest(&r.from, target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool {
 		view, route = owned.AcquireView(), owned.route
 		if owned.isServing() {
@@ -97,8 +97,8 @@ func (r *reader) appendGet(reply, payload []byte) ([]byte, error) {
 	if err := request.Decode(payload); err != nil {
 		return reply, err
 	}
-	if request.Target.TableID == wire.SystemTableID {
-		if err := r.server.authorizeData(r.from.identity, wire.SystemTableID, pb.Right_RIGHT_READ); err != nil {
+	if request.Target.TableID == clientrpc.SystemTableID {
+		if err := r.server.authorizeData(r.from.identity, clientrpc.SystemTableID, pb.Right_RIGHT_READ); err != nil {
 			return reply, err
 		}
 		return r.server.catalog.GetSnapshot().AppendSystemGet(reply, request), nil
@@ -123,8 +123,8 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 	if err := request.Decode(payload); err != nil {
 		return reply, err
 	}
-	if request.Target.TableID == wire.SystemTableID {
-		if err := r.server.authorizeData(r.from.identity, wire.SystemTableID, pb.Right_RIGHT_READ); err != nil {
+	if request.Target.TableID == clientrpc.SystemTableID {
+		if err := r.server.authorizeData(r.from.identity, clientrpc.SystemTableID, pb.Right_RIGHT_READ); err != nil {
 			return reply, err
 		}
 		return r.server.catalog.GetSnapshot().AppendSystemScan(reply, request), nil
@@ -152,7 +152,7 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 		return reply, translateError(err)
 	}
 	latency.Observe(time.Since(start).Seconds())
-	return wire.AppendScanTrailer(r.page.GetBuffer(), wire.ScanTrailer{
+	return clientrpc.AppendScanTrailer(r.page.GetBuffer(), clientrpc.ScanTrailer{
 		ResumeKey: resumeKey, IsEnd: isEnd, RowCount: r.page.GetRowCount(),
 		RouteVersion: route.Version, RouteCause: route.Cause, CatalogVersion: r.server.catalog.GetSnapshot().GetVersion(),
 	}), nil
@@ -171,6 +171,6 @@ func (r *reader) appendExplainedGet(reply, payload []byte) ([]byte, error) {
 	for _, source := range trace.Sources {
 		explanation.Sources = append(explanation.Sources, &pb.SourceTrace{Name: source.Name, Outcome: source.Outcome})
 	}
-	reply, err = wire.AppendExplanation(reply, explanation)
+	reply, err = clientrpc.AppendExplanation(reply, explanation)
 	return append(reply, page...), err
 }

@@ -7,10 +7,10 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // ownedRegion is an open region of one incarnation at one epoch.
@@ -66,7 +66,7 @@ func newRegionIndex(regions []*ownedRegion) *regionIndex {
 }
 
 // findRegion returns the region that holds target, or nil.
-func (x *regionIndex) findRegion(target *wire.Target) *ownedRegion {
+func (x *regionIndex) findRegion(target *clientrpc.Target) *ownedRegion {
 	index := sort.Search(len(x.sorted), func(index int) bool {
 		bounds := &x.bounds[index]
 		if bounds.tableID != target.TableID {
@@ -80,7 +80,7 @@ func (x *regionIndex) findRegion(target *wire.Target) *ownedRegion {
 	return x.sorted[index]
 }
 
-func (b *regionBounds) endsBefore(target *wire.Target) bool {
+func (b *regionBounds) endsBefore(target *clientrpc.Target) bool {
 	if len(b.endKey) == 0 {
 		return false
 	}
@@ -90,7 +90,7 @@ func (b *regionBounds) endsBefore(target *wire.Target) bool {
 	return bytes.Compare(b.endKey, target.Key) <= 0
 }
 
-func (b *regionBounds) startsAfter(target *wire.Target) bool {
+func (b *regionBounds) startsAfter(target *clientrpc.Target) bool {
 	if target.Before {
 		return len(target.Key) > 0 && bytes.Compare(b.startKey, target.Key) >= 0
 	}

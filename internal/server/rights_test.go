@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/security"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/server"
-	"github.com/kobalt-grid/regiondb/internal/transport"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
@@ -64,7 +64,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 			func() error { return table.Grant(ctx, "reports", client.RightRead) },
 		}, 4: {
 			func() error { _, err := billing.Table("other").Get(ctx, key, nil); return err },
-			func() error { _, err := billing.Table(wire.SystemTableName).Get(ctx, key, nil); return err },
+			func() error { _, err := billing.Table(clientrpc.SystemTableName).Get(ctx, key, nil); return err },
 			func() error { return billing.DrainServer(ctx, "server-1") },
 		}}
 		// The last grant revokes the rights of a client that has cached its routes.
@@ -93,7 +93,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 		network := transport.TLS{Base: f.Fabric.GetHost(memcluster.ClientHost), DialConfig: loadCredentials("clients/billing").NewDialConfig()}
 		for name := range f.Servers {
 			connection := rpc.NewClient(network, name+memcluster.ClientPort)
-			require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, wire.MethodGet, encodeGet(f.newTarget("a")))))
+			require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, rpc.MethodGet, encodeGet(f.newTarget("a")))))
 			connection.Close()
 		}
 	})

@@ -5,14 +5,14 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/merge"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/security"
-	"github.com/kobalt-grid/regiondb/internal/transport"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // holdTimeout is how long a request waits for its region before the client is
@@ -44,9 +44,9 @@ func (o *ownedRegion) isServing() bool {
 // must call isServing. While the region is expected here, the request waits, or
 // fails with region.ErrWouldBlock if it must not.
 func (s *Server) admitRequest(
-	from *caller, target *wire.Target, right pb.Right, admit func(*ownedRegion) bool,
+	from *caller, target *clientrpc.Target, right pb.Right, admit func(*ownedRegion) bool,
 ) (*ownedRegion, error) {
-	if err := wire.CheckClusterID(target.ClusterID, s.clusterID); err != nil {
+	if err := clientrpc.CheckClusterID(target.ClusterID, s.clusterID); err != nil {
 		return nil, err
 	}
 	for {
@@ -64,7 +64,7 @@ func (s *Server) admitRequest(
 	}
 }
 
-func (s *Server) findRegion(target *wire.Target) *ownedRegion {
+func (s *Server) findRegion(target *clientrpc.Target) *ownedRegion {
 	return s.current.Load().index.Load().findRegion(target)
 }
 
@@ -80,7 +80,7 @@ func (s *Server) authorizeData(identity transport.Identity, tableID uint64, righ
 
 // awaitRegion returns nil when the state has changed and the request should be
 // tried again, and a redirect when the region is elsewhere.
-func (s *Server) awaitRegion(from *caller, target *wire.Target) error {
+func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	changed := s.changed.WatchNext()
 	owned := s.findRegion(target)
 	if snapshot := s.catalog.GetSnapshot(); owned == nil && snapshot.GetVersion() >= max(1, target.RouteVersion) &&
@@ -117,7 +117,7 @@ func translateError(err error) error {
 		return nil
 	}
 	if stale, ok := errors.AsType[*region.StaleRequestError](err); ok {
-		return wire.NewRequestIDError(stale.RegionTime)
+		return clientrpc.NewRequestIDError(stale.RegionTime)
 	}
 	for _, mapping := range []struct {
 		sentinel error

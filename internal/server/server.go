@@ -9,21 +9,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/clock"
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/filestore"
-	"github.com/kobalt-grid/regiondb/internal/membership"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/processors"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/replica"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/syncutil"
-	"github.com/kobalt-grid/regiondb/internal/transport"
-	"github.com/kobalt-grid/regiondb/internal/vfs"
-	"github.com/kobalt-grid/regiondb/internal/wal"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/filestore"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 const (
@@ -67,14 +67,14 @@ type Server struct {
 
 	roster       *metastore.Roster
 	metastore    *metastore.Store
-	coordinators *control.Client
+	coordinators *noderpc.Client
 	controlPool  *rpc.Pool
 	catalog      *catalog.Replica
 	directory    *membership.Directory
 
 	logEnvironment wal.Environment
 	logReader      *wal.Reader
-	segments       *replica.Store
+	segments       *logstore.Store
 	files          *filestore.Store
 	engine         *region.Engine
 

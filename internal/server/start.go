@@ -11,18 +11,18 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kobalt-grid/regiondb/internal/catalog"
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/filestore"
-	"github.com/kobalt-grid/regiondb/internal/lease"
-	"github.com/kobalt-grid/regiondb/internal/membership"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/processors"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/replica"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wal"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
+	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/filestore"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 const (
@@ -104,7 +104,7 @@ func (s *Server) connectToCoordinators() {
 	s.metastore = metastore.NewStore(remote)
 	s.controlPool = rpc.NewPool(s.config.PeerNetwork)
 	s.addCleanup(s.controlPool.Close)
-	s.coordinators = control.NewClient(s.controlPool, s.roster.GetAddresses)
+	s.coordinators = noderpc.NewClient(s.controlPool, s.roster.GetAddresses)
 }
 
 // joinCluster registers the process's first incarnation.
@@ -146,7 +146,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 		Metastore: s.metastore.GetKV(), Directory: s.directory, Pool: logPool, Logger: s.logger,
 	}
 	s.logReader = wal.NewReader(s.logEnvironment, s.replayGate)
-	s.segments, err = replica.Open(replica.Config{
+	s.segments, err = logstore.Open(logstore.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "log"),
 		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger,
 	})

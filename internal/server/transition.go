@@ -9,11 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kobalt-grid/regiondb/internal/control"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 const (
@@ -52,14 +52,14 @@ func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Ro
 	peer := s.controlPool.GetClient(target.PeerAddress)
 	warmCtx, cancelWarm := context.WithTimeout(ctx, warmTimeout)
 	defer cancelWarm()
-	_, err := control.PrepareRegions.Call(warmCtx, peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true})
+	_, err := noderpc.PrepareRegions.Call(warmCtx, peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true})
 	if err == nil {
 		return nil
 	}
 	s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
 	reportCtx, cancelReport := context.WithTimeout(ctx, warmTimeout)
 	defer cancelReport()
-	if _, err := control.GetServerReport.Call(reportCtx, peer, &pb.ServerReportRequest{}); err != nil {
+	if _, err := noderpc.GetServerReport.Call(reportCtx, peer, &pb.ServerReportRequest{}); err != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "move region %d to %s: %v", route.RegionId, target.Name, err)
 	}
 	return nil

@@ -11,10 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
-	"github.com/kobalt-grid/regiondb/internal/metastore"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 func TestOwnerAnswersNothingWhileItsHandoverHasAnUnknownOutcome(t *testing.T) {
@@ -35,7 +34,7 @@ func TestOwnerAnswersNothingWhileItsHandoverHasAnUnknownOutcome(t *testing.T) {
 		f.mutateRow(newPut("r", "new"))
 
 		require.NoError(t, f.Servers[owner].CheckHealth(), "the lease alone would admit the read")
-		err := f.callMethod(f.connectToServer(owner), wire.MethodGet, encodeGet(f.newTarget("r")))
+		err := f.callMethod(f.connectToServer(owner), rpc.MethodGet, encodeGet(f.newTarget("r")))
 		require.Contains(t, []rpc.Code{rpc.CodeUnavailable, rpc.CodeWrongServer}, rpc.GetCode(err))
 		losesReplies.Store(false)
 		require.NoError(t, <-moveErr)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 // prepareMove leaves the table with an unflushed row, and returns a server that

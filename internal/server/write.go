@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/pb"
-	"github.com/kobalt-grid/regiondb/internal/region"
-	"github.com/kobalt-grid/regiondb/internal/row"
-	"github.com/kobalt-grid/regiondb/internal/rpc"
-	"github.com/kobalt-grid/regiondb/internal/wire"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 var errLeaseLapsedDuringWrite = rpc.Errorf(rpc.CodeOutcomeUnknown, "the server's lease lapsed during the write")
@@ -19,7 +19,7 @@ var errLeaseLapsedDuringWrite = rpc.Errorf(rpc.CodeOutcomeUnknown, "the server's
 // write is one row mutation from its admission to its reply. It is pooled, so
 // that a write allocates nothing.
 type write struct {
-	request   wire.MutateRequest
+	request   clientrpc.MutateRequest
 	region    *ownedRegion
 	responder rpc.Responder
 	start     time.Time
@@ -60,16 +60,16 @@ func (s *Server) serveQueuedMutate(from caller, payload []byte, responder rpc.Re
 	w.submitToRegion(owned, responder)
 }
 
-func (s *Server) admitMutation(from *caller, request *wire.MutateRequest, payload []byte) (*ownedRegion, error) {
+func (s *Server) admitMutation(from *caller, request *clientrpc.MutateRequest, payload []byte) (*ownedRegion, error) {
 	if err := request.Decode(payload); err != nil {
 		return nil, err
 	}
 	return s.admitWrite(from, &request.Target)
 }
 
-func (s *Server) admitWrite(from *caller, target *wire.Target) (*ownedRegion, error) {
-	if target.TableID == wire.SystemTableID {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "table %s is read-only", wire.SystemTableName)
+func (s *Server) admitWrite(from *caller, target *clientrpc.Target) (*ownedRegion, error) {
+	if target.TableID == clientrpc.SystemTableID {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "table %s is read-only", clientrpc.SystemTableName)
 	}
 	return s.admitRequest(from, target, pb.Right_RIGHT_WRITE, (*ownedRegion).isServing)
 }
@@ -123,7 +123,7 @@ func checkResultFits(replyLength int, result []byte) error {
 func (s *Server) handleDeleteRange(call *rpc.Call) { s.enqueueCall(call, s.serveDeleteRange) }
 
 func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Responder) {
-	var request wire.DeleteRangeRequest
+	var request clientrpc.DeleteRangeRequest
 	if err := request.Decode(payload); err != nil {
 		responder.ReplyError(err)
 		return

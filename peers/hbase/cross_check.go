@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/bench/driver"
-	"github.com/kobalt-grid/regiondb/internal/bench/workload"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 	"github.com/kobalt-grid/regiondb/peers/hbase/cluster"
 )
 

@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-grid/regiondb/internal/bench"
-	"github.com/kobalt-grid/regiondb/internal/bench/driver"
-	"github.com/kobalt-grid/regiondb/internal/bench/workload"
-	"github.com/kobalt-grid/regiondb/internal/transport"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 	"github.com/kobalt-grid/regiondb/peers/hbase/client"
 	"github.com/kobalt-grid/regiondb/peers/hbase/cluster"
 )

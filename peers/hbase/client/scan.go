@@ -6,7 +6,7 @@ import (
 	"errors"
 	"math"
 
-	"github.com/kobalt-grid/regiondb/internal/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/peers/hbase/client/pb"
 )
 

@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"path"
 
-	"github.com/kobalt-grid/regiondb/internal/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
 // adminRequest mirrors AdminServer.Request.

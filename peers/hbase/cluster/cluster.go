@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/kobalt-grid/regiondb/internal/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
 // server is what one machine of an HBase cluster runs.

@@ -1,0 +1,266 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// PollDuration bounds a poll. It exceeds the recovery of a silent server, so
+	// that one poll normally spans it.
+	PollDuration = 4 * time.Second
+	// failoverBatchTimeout bounds how long a poll withholds the first reassigned
+	// regions of a failure while others still lack an owner.
+	failoverBatchTimeout = 200 * time.Millisecond
+	// maxPackedSubsetCount bounds the encoded loads and deltas kept for one snapshot.
+	maxPackedSubsetCount = 16
+)
+
+var errNotFollowing = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
+
+// ServiceConfig configures a Service.
+type ServiceConfig struct {
+	Replica   *Replica
+	ClusterID uint64
+	// IsFollowing reports whether the server is in contact with the coordinators,
+	// so that the replica receives their changes. Nil means always.
+	IsFollowing func() bool
+	// Synchronize returns once the replica has every change committed before the
+	// call. It precedes only the answers that a stale replica would get wrong: a
+	// missing table and the list of tables. It is optional.
+	Synchronize func(ctx context.Context) error
+	// CanRead reports whether identity may read table. Nil allows everybody.
+	CanRead func(identity transport.Identity, table *pb.Table) bool
+}
+
+// ServiceCounters counts the location requests of clients.
+type ServiceCounters struct{ LoadCount, PollCount uint64 }
+
+// Service answers clients' catalog requests from a server's replica.
+type Service struct {
+	config               ServiceConfig
+	loadCount, pollCount atomic.Uint64
+
+	mutex  sync.Mutex
+	shared *sharedAnswers
+}
+
+// NewService returns a service over config.Replica.
+func NewService(config ServiceConfig) *Service {
+	if config.Synchronize == nil {
+		config.Synchronize = func(context.Context) error { return nil }
+	}
+	if config.IsFollowing == nil {
+		config.IsFollowing = func() bool { return true }
+	}
+	if config.CanRead == nil {
+		config.CanRead = func(transport.Identity, *pb.Table) bool { return true }
+	}
+	return &Service{config: config}
+}
+
+// Register adds the service's methods to a client port.
+func (s *Service) Register(server *rpc.Server) {
+	clientrpc.LoadRoutes.Handle(server, s.loadRoutes)
+	clientrpc.PollRoutes.Handle(server, s.pollRoutes)
+	clientrpc.ListTables.Handle(server, s.listTables)
+	server.Handle(rpc.MethodProbe, s.handleProbe)
+}
+
+// handleProbe tells a client whether a poll on this server would see a failover.
+func (s *Service) handleProbe(call *rpc.Call) {
+	if s.config.IsFollowing() {
+		call.Reply(nil)
+	} else {
+		call.ReplyError(errNotFollowing)
+	}
+}
+
+// GetCounters returns the cumulative counters.
+func (s *Service) GetCounters() ServiceCounters {
+	return ServiceCounters{LoadCount: s.loadCount.Load(), PollCount: s.pollCount.Load()}
+}
+
+func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest) (*pb.RouteUpdate, error) {
+	s.loadCount.Add(1)
+	if err := clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID); err != nil {
+		return nil, err
+	}
+	snapshot, err := s.config.Replica.WaitForVersion(ctx, max(request.MinVersion, 1))
+	if err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "%w", err)
+	}
+	if request.Table == clientrpc.SystemTableName {
+		// Server id 0 lets the client choose any server.
+		route := []Entry[assignment]{{Value: assignment{version: 1}}}
+		return s.newUpdate(snapshot, map[uint64][]byte{clientrpc.SystemTableID: packLocations(slices.Values(route))}), nil
+	}
+	table := snapshot.GetTableByName(request.Table)
+	if !isReady(table) {
+		if snapshot, err = s.getCurrentSnapshot(ctx); err != nil {
+			return nil, err
+		}
+		if table = snapshot.GetTableByName(request.Table); !isReady(table) {
+			return s.newUpdate(snapshot, nil), nil
+		}
+	}
+	if err := s.checkReadRight(ctx, table); err != nil {
+		return nil, err
+	}
+	batch := routeSubset{tableID: table.Id}
+	batch.firstChunk, batch.endChunk = snapshot.routes[table.Id].findBatch(request.Key, request.Before)
+	return s.newUpdate(snapshot, map[uint64][]byte{table.Id: s.getSharedAnswers(snapshot).packRoutes(batch)}), nil
+}
+
+func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest) (*pb.RouteUpdate, error) {
+	s.pollCount.Add(1)
+	if err := clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID); err != nil {
+		return nil, err
+	}
+	var oldestVersion int64
+	for _, version := range request.SinceVersions {
+		if oldestVersion == 0 || version < oldestVersion {
+			oldestVersion = version
+		}
+	}
+	snapshot := s.waitForFailover(ctx, oldestVersion)
+	routes := map[uint64][]byte{}
+	for tableID, version := range request.SinceVersions {
+		// A revoked right on one table must not stop the others from rerouting.
+		if table := snapshot.tables[tableID]; table != nil && s.checkReadRight(ctx, table) == nil {
+			delta := routeSubset{tableID: tableID, endChunk: len(snapshot.routes[tableID].chunks), sinceVersion: version}
+			routes[tableID] = s.getSharedAnswers(snapshot).packRoutes(delta)
+		}
+	}
+	return s.newUpdate(snapshot, routes), nil
+}
+
+// waitForFailover returns the current snapshot once a server has departed
+// after sinceVersion and every region has a live owner again, or a timeout ends.
+// The fence alone, and unrelated moves, end no poll: a client would have to
+// poll again.
+func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64) *Snapshot {
+	ctx, cancel := context.WithTimeout(ctx, PollDuration)
+	defer cancel()
+	var batchTimeout <-chan time.Time
+	for {
+		snapshot := s.config.Replica.GetSnapshot()
+		if max(snapshot.departureVersion, snapshot.failoverVersion) > sinceVersion && s.getSharedAnswers(snapshot).isFullyAssigned() {
+			return snapshot
+		}
+		if snapshot.failoverVersion > sinceVersion && batchTimeout == nil {
+			batchTimeout = time.After(failoverBatchTimeout)
+		}
+		select {
+		case <-snapshot.replaced:
+		case <-batchTimeout:
+			return snapshot
+		case <-ctx.Done():
+			return snapshot
+		}
+	}
+}
+
+func (s *Service) listTables(ctx context.Context, _ *pb.Empty) (*pb.ListTablesResponse, error) {
+	snapshot, err := s.getCurrentSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ListTablesResponse{Tables: slices.DeleteFunc(snapshot.ListTables(), func(table *pb.Table) bool {
+		return !isReady(table) || s.checkReadRight(ctx, table) != nil
+	})}, nil
+}
+
+func isReady(table *pb.Table) bool {
+	return table.GetState() == pb.Table_STATE_READY
+}
+
+func (s *Service) checkReadRight(ctx context.Context, table *pb.Table) error {
+	if identity := rpc.GetIdentity(ctx); !s.config.CanRead(identity, table) {
+		return rpc.Errorf(rpc.CodePermissionDenied, "client %q has no read right on table %q", identity.Name, table.Name)
+	}
+	return nil
+}
+
+func (s *Service) getCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
+	if err := s.config.Synchronize(ctx); err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "synchronize the catalog: %w", err)
+	}
+	return s.config.Replica.GetSnapshot(), nil
+}
+
+func (s *Service) newUpdate(snapshot *Snapshot, routes map[uint64][]byte) *pb.RouteUpdate {
+	return &pb.RouteUpdate{
+		ClusterId: s.config.ClusterID, Version: snapshot.version, Routes: routes, Servers: s.getSharedAnswers(snapshot).listServers(),
+	}
+}
+
+func (s *Service) getSharedAnswers(snapshot *Snapshot) *sharedAnswers {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.shared == nil || s.shared.snapshot != snapshot {
+		s.shared = newSharedAnswers(snapshot)
+	}
+	return s.shared
+}
+
+// sharedAnswers computes once what the many requests for one snapshot need.
+type sharedAnswers struct {
+	snapshot    *Snapshot
+	listServers func() []*pb.Server
+	// isFullyAssigned reports whether every route names a live incarnation.
+	isFullyAssigned func() bool
+
+	mutex  sync.Mutex
+	packed map[routeSubset][]byte
+}
+
+// routeSubset is the routes newer than sinceVersion in some chunks of a table.
+type routeSubset struct {
+	tableID              uint64
+	firstChunk, endChunk int
+	sinceVersion         int64
+}
+
+func newSharedAnswers(snapshot *Snapshot) *sharedAnswers {
+	return &sharedAnswers{
+		snapshot: snapshot,
+		packed:   map[routeSubset][]byte{},
+		listServers: sync.OnceValue(func() []*pb.Server {
+			servers := snapshot.ListServers()
+			for index, server := range servers {
+				servers[index] = reduceServer(server)
+			}
+			return servers
+		}),
+		isFullyAssigned: sync.OnceValue(func() bool {
+			for _, entry := range snapshot.iterateAllSince(0) {
+				if owner := snapshot.servers[entry.Value.serverID]; !owner.GetLive() || owner.Incarnation != entry.Value.incarnation {
+					return false
+				}
+			}
+			return true
+		}),
+	}
+}
+
+func (a *sharedAnswers) packRoutes(subset routeSubset) []byte {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	packed, found := a.packed[subset]
+	if !found {
+		packed = packLocations(a.snapshot.routes[subset.tableID].iterateChunks(subset.firstChunk, subset.endChunk, subset.sinceVersion))
+		if len(a.packed) < maxPackedSubsetCount {
+			a.packed[subset] = packed
+		}
+	}
+	return packed
+}

@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+func TestStaleReplicaDoesNotReportMissingTable(t *testing.T) {
+	replica := newTestReplica(t)
+	synchronizeErr := errors.New("no coordinator is reachable")
+	service := NewService(ServiceConfig{Replica: replica, Synchronize: func(context.Context) error {
+		if synchronizeErr != nil {
+			return synchronizeErr
+		}
+		created := &pb.Table{Id: 8, Name: "created", State: pb.Table_STATE_READY}
+		return replica.Apply(&pb.CatalogDelta{SinceVersion: 10, Version: 11, HasTables: true, Tables: []*pb.Table{created}})
+	}})
+	_, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "readings"})
+	require.NoError(t, err, "a known table needs no coordinator")
+	_, err = service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "created"})
+	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+
+	synchronizeErr = nil
+	update, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "created"})
+	require.NoError(t, err)
+	require.Contains(t, update.Routes, uint64(8))
+}
+
+func TestRoutesNeedReadRight(t *testing.T) {
+	service := NewService(ServiceConfig{Replica: newTestReplica(t), CanRead: func(transport.Identity, *pb.Table) bool { return false }})
+	_, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "readings"})
+	require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(err))
+	update, err := service.pollRoutes(t.Context(), &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 1}})
+	require.NoError(t, err)
+	require.Empty(t, update.Routes)
+	tables, err := service.listTables(t.Context(), nil)
+	require.NoError(t, err)
+	require.Empty(t, tables.Tables)
+}
+
+func TestPollEndsOnlyWithDepartureOrTimeout(t *testing.T) {
+	moved := []*pb.Route{newRoute(1, "", "b", 2, 11)}
+	for name, testCase := range map[string]struct {
+		delta              *pb.CatalogDelta
+		expectedDuration   time.Duration
+		expectedRouteCount int
+	}{
+		"move":                     {&pb.CatalogDelta{Routes: moved}, PollDuration, 1},
+		"fence before recovery":    {&pb.CatalogDelta{Servers: []*pb.Server{newServer(1, false)}}, PollDuration, 0},
+		"stop of a drained server": {&pb.CatalogDelta{Routes: moved, Servers: []*pb.Server{newServer(1, false)}}, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				replica := newTestReplica(t)
+				testCase.delta.SinceVersion, testCase.delta.Version = 10, 11
+				require.NoError(t, replica.Apply(testCase.delta))
+				start := time.Now()
+				request := &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 10}}
+				update, err := NewService(ServiceConfig{Replica: replica}).pollRoutes(t.Context(), request)
+				require.NoError(t, err)
+				require.Equal(t, testCase.expectedDuration, time.Since(start))
+				require.Len(t, listLocations(t, update), testCase.expectedRouteCount)
+			})
+		})
+	}
+}
+
+func listLocations(t *testing.T, update *pb.RouteUpdate) []Entry[Location] {
+	locations, err := UpdateLocations(&RangeMap[Location]{}, update.Routes[testTableID])
+	require.NoError(t, err)
+	return slices.Collect(locations.IterateSince(0))
+}
+
+func TestRedirectCarriesRouteBeforeKey(t *testing.T) {
+	redirect := newTestReplica(t).GetSnapshot().NewRedirectError(clientrpc.Target{TableID: testTableID, Key: []byte("c"), Before: true})
+	update := ParseRedirectError(redirect)
+	require.Equal(t, []Entry[Location]{{[]byte("b"), []byte("c"), newLocation(2, 5, pb.RouteCause_ROUTE_CAUSE_CREATE)}}, listLocations(t, update))
+	require.EqualValues(t, 2, update.Servers[0].Id)
+}
+
+func TestRedirectWithoutVersionIsIgnored(t *testing.T) {
+	require.Nil(t, ParseRedirectError(rpc.Errorf(rpc.CodeWrongServer, "region is closed")))
+}
+
+func FuzzFirstLoadEqualsUpdate(f *testing.F) {
+	for _, bounds := range [][4]string{{"a", "b", "b", ""}, {"", "b", "c", "d"}} {
+		entries := []Entry[assignment]{
+			convertToEntry(newRoute(1, bounds[0], bounds[1], 1, 5)), convertToEntry(newRoute(2, bounds[2], bounds[3], 2, 6)),
+		}
+		f.Add(packLocations(slices.Values(entries)))
+		slices.Reverse(entries)
+		f.Add(packLocations(slices.Values(entries)))
+	}
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		loaded, err := UpdateLocations(&RangeMap[Location]{}, packed)
+		if err != nil {
+			require.ErrorIs(t, err, row.ErrMalformed)
+			return
+		}
+		var entries []Entry[Location]
+		require.NoError(t, unpackLocations(packed, func(entry Entry[Location]) { entries = append(entries, entry) }))
+		expected := new(RangeMap[Location]).Update(entries)
+		require.Equal(t, slices.Collect(expected.IterateSince(-1)), slices.Collect(loaded.IterateSince(-1)))
+	})
+}

@@ -1,0 +1,197 @@
+package lease
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// GrantorConfig configures a Grantor.
+type GrantorConfig struct {
+	// Slot is the coordinator's index in the list of SlotCount coordinators.
+	Slot      int
+	SlotCount int
+	// Coordinator supplies PeerAddress and MachineId. Two processes with the
+	// same pair must never run at once.
+	Coordinator *pb.Coordinator
+	// Metastore should be a metastore.Remote, so that the grantor works while
+	// the local metastore member rejoins.
+	Metastore metastore.KV
+	Network   transport.Network
+	Logger    *slog.Logger
+}
+
+// Grantor grants leases from memory, suspects holders and confirms expiries.
+type Grantor struct {
+	config          GrantorConfig
+	processID       uint64
+	slot            *pb.GrantorSlot
+	fenceReply      []byte
+	refreshRequests chan struct{}
+	workers         sync.WaitGroup
+
+	mutex sync.Mutex
+	// timing is scaled to the allow-list, and grantReply encodes it.
+	timing     grantTiming
+	grantReply []byte
+	// grantees holds the allow-list, and former members until their grants expire.
+	grantees map[uint64]*grantee
+	// pendingRefresh is the next refresh to begin.
+	pendingRefresh *refresh
+	// refreshTime is when the last successful refresh began.
+	refreshTime time.Time
+	// inheritedExpiry bounds the grants of the slot's earlier processes.
+	inheritedExpiry time.Time
+	heartbeatTime   time.Time
+	suspects        []uint64
+	suspectsChanged syncutil.Broadcast
+}
+
+// grantee is a grantor's state for one incarnation.
+type grantee struct {
+	processID uint64
+	// expiry is the end of the last grant.
+	expiry        time.Time
+	isFenced      bool
+	isSurrendered bool
+	// silence grows only while the grantor runs, so its own pause adds nothing.
+	silence     time.Duration
+	process     processState
+	stopProbing context.CancelFunc
+}
+
+// NewGrantor returns a grantor that grants once Run has read the metastore.
+func NewGrantor(config GrantorConfig) *Grantor {
+	slot := &pb.GrantorSlot{Index: uint32(config.Slot), Count: uint32(config.SlotCount)}
+	return &Grantor{
+		config:          config,
+		processID:       rand.Uint64(),
+		slot:            slot,
+		timing:          computeTiming(0),
+		fenceReply:      encodeMessage(&pb.Grant{Slot: slot}),
+		refreshRequests: make(chan struct{}, 1),
+		grantees:        map[uint64]*grantee{},
+		pendingRefresh:  newRefresh(),
+	}
+}
+
+// Register adds the grantor's methods to a coordinator's peer port.
+func (g *Grantor) Register(server *rpc.Server) {
+	server.Handle(heartbeatMethod, g.handleHeartbeat)
+	pollSuspectsProcedure.Handle(server, g.pollSuspects)
+	confirmExpiryProcedure.Handle(server, g.confirmExpiry)
+}
+
+// Run follows the metastore and watches the holders until ctx ends.
+func (g *Grantor) Run(ctx context.Context) {
+	g.workers.Go(func() { g.measureSilence(ctx) })
+	if err := g.followMetastore(ctx); ctx.Err() == nil {
+		g.config.Logger.Error("lease grantor stopped", "slot", g.config.Slot, "error", err)
+	}
+	g.mutex.Lock()
+	g.refreshTime = time.Time{}
+	g.mutex.Unlock()
+	g.workers.Wait()
+}
+
+func (g *Grantor) handleHeartbeat(call *rpc.Call) {
+	heartbeat := &pb.Heartbeat{}
+	if err := proto.Unmarshal(call.Payload, heartbeat); err != nil {
+		call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "decode heartbeat: %w", err))
+		return
+	}
+	g.mutex.Lock()
+	if g.grantees[heartbeat.Incarnation] == nil && g.pendingRefresh.deferHeartbeat(heartbeat, call) {
+		g.requestRefresh()
+		g.mutex.Unlock()
+		return
+	}
+	reply, err := g.answerHeartbeat(heartbeat)
+	g.mutex.Unlock()
+	if err != nil {
+		call.ReplyError(err)
+	} else {
+		call.Reply(reply)
+	}
+}
+
+// answerHeartbeat requires the mutex.
+func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) ([]byte, error) {
+	now, holder := time.Now(), g.grantees[heartbeat.Incarnation]
+	switch {
+	case holder == nil:
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "incarnation %d awaits a read of the metastore", heartbeat.Incarnation)
+	case holder.processID != heartbeat.ProcessId:
+		return nil, rpc.Errorf(rpc.CodeInvalid, "incarnation %d: processID=%d, expected %d",
+			heartbeat.Incarnation, heartbeat.ProcessId, holder.processID)
+	case heartbeat.Surrender:
+		holder.isSurrendered, holder.isFenced = true, true
+		g.updateSuspects()
+	}
+	g.heartbeatTime, holder.silence = now, 0
+	switch {
+	case holder.isFenced:
+		return g.fenceReply, nil
+	case now.Sub(g.refreshTime) >= membershipTimeout:
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "grantor has not read the metastore for %v", membershipTimeout)
+	}
+	// An earlier grant may be longer, if the cluster has shrunk.
+	holder.expiry = now.Add(max(g.timing.lease, holder.expiry.Sub(now)))
+	return g.grantReply, nil
+}
+
+// confirmExpiry replies when no grant of this slot to the incarnations is or
+// can become valid.
+func (g *Grantor) confirmExpiry(ctx context.Context, request *pb.IncarnationList) (*pb.GrantorSlot, error) {
+	g.mutex.Lock()
+	for _, incarnation := range request.Incarnations {
+		if holder := g.grantees[incarnation]; holder != nil {
+			holder.isFenced = true
+		}
+	}
+	refresh := g.requestRefresh()
+	g.mutex.Unlock()
+
+	// The refresh proves that the fence precedes any claim by a replacement,
+	// which therefore never grants to these incarnations.
+	select {
+	case <-refresh.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for _, incarnation := range request.Incarnations {
+		if refresh.live[incarnation] {
+			return nil, rpc.Errorf(rpc.CodeConflict, "incarnation %d is not fenced in the metastore", incarnation)
+		}
+	}
+	if !clock.Sleep(ctx, time.Until(g.getLastExpiry(request.Incarnations))) {
+		return nil, ctx.Err()
+	}
+	return g.slot, nil
+}
+
+func (g *Grantor) getLastExpiry(incarnations []uint64) (lastExpiry time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, incarnation := range incarnations {
+		expiry, holder := g.inheritedExpiry, g.grantees[incarnation]
+		if holder != nil && holder.expiry.After(expiry) {
+			expiry = holder.expiry
+		}
+		if expiry.After(lastExpiry) && (holder == nil || !holder.isSurrendered) {
+			lastExpiry = expiry
+		}
+	}
+	return lastExpiry
+}

@@ -1,0 +1,211 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	maxReconnectDoublings = 2
+	// unansweredIntervalFactor lengthens the heartbeat interval while a reply is missing.
+	unansweredIntervalFactor = 3
+)
+
+// HolderConfig configures a Holder.
+type HolderConfig struct {
+	Incarnation uint64
+	ProcessID   uint64
+	Roster      *metastore.Roster
+	// Network carries the holder's own connections, which no other traffic shares.
+	Network transport.Network
+	Logger  *slog.Logger
+}
+
+// Holder renews the lease of one registered incarnation. A lapsed lease becomes
+// valid again with the next grants; a fenced one never does.
+type Holder struct {
+	config HolderConfig
+	pool   *rpc.Pool
+	origin time.Time // of the durations below
+
+	expiry   atomic.Int64 // written under mutex
+	interval atomic.Int64 // between heartbeats, from the latest grant
+	fenced   chan struct{}
+	stopped  chan struct{}
+
+	mutex        sync.Mutex
+	slotExpiries map[uint32]time.Duration // nil once fenced
+	renewed      syncutil.Broadcast
+}
+
+// StartHolder starts to send heartbeats.
+func StartHolder(config HolderConfig) *Holder {
+	h := &Holder{
+		config:       config,
+		pool:         rpc.NewPool(config.Network),
+		origin:       time.Now(),
+		fenced:       make(chan struct{}),
+		stopped:      make(chan struct{}),
+		slotExpiries: map[uint32]time.Duration{},
+	}
+	h.interval.Store(int64(baseHeartbeatInterval))
+	go h.sendHeartbeats()
+	return h
+}
+
+// IsValid reports whether the incarnation may serve at this instant.
+func (h *Holder) IsValid() bool {
+	return int64(time.Since(h.origin)) < h.expiry.Load()
+}
+
+// WaitUntilValid waits for a valid lease. It returns metastore.ErrFenced once
+// the holder is fenced, surrendered or closed.
+func (h *Holder) WaitUntilValid(ctx context.Context) error {
+	for !h.IsValid() {
+		renewed := h.renewed.WatchNext()
+		if h.IsValid() {
+			break
+		}
+		select {
+		case <-renewed:
+		case <-h.fenced:
+			return fmt.Errorf("lease of incarnation %d: %w", h.config.Incarnation, metastore.ErrFenced)
+		case <-ctx.Done():
+			return fmt.Errorf("lease of incarnation %d has lapsed: %w", h.config.Incarnation, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// WatchFenced returns a channel that is closed when the lease ends for ever.
+func (h *Holder) WatchFenced() <-chan struct{} {
+	return h.fenced
+}
+
+// SurrenderLease ends the lease and tells the grantors, so that recovery need not
+// wait for its expiry. It waits at most two heartbeat intervals for them.
+func (h *Holder) SurrenderLease(ctx context.Context) {
+	h.endLease()
+	ctx, cancel := context.WithTimeout(ctx, 2*baseHeartbeatInterval)
+	defer cancel()
+	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID, Surrender: true})
+	var calls sync.WaitGroup
+	for _, address := range h.config.Roster.GetAddresses() {
+		calls.Go(func() {
+			if _, err := h.pool.GetClient(address).Call(ctx, heartbeatMethod, payload); err != nil {
+				h.config.Logger.Debug("lease surrender failed", "coordinator", address, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// Close ends the lease without telling the grantors.
+func (h *Holder) Close() {
+	h.endLease()
+	<-h.stopped
+	h.pool.Close()
+}
+
+func (h *Holder) endLease() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.slotExpiries != nil {
+		h.slotExpiries = nil
+		h.expiry.Store(0)
+		close(h.fenced)
+	}
+}
+
+func (h *Holder) sendHeartbeats() {
+	defer close(h.stopped)
+	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID})
+	links := map[string]*grantorLink{}
+	for {
+		for _, address := range h.config.Roster.GetAddresses() {
+			if links[address] == nil {
+				links[address] = &grantorLink{client: h.pool.GetClient(address)}
+			}
+			h.sendHeartbeat(links[address], payload)
+		}
+		select {
+		case <-time.After(time.Duration(h.interval.Load())):
+		case <-h.fenced:
+			return
+		}
+	}
+}
+
+// grantorLink slows down while a heartbeat is outstanding, so that an overloaded
+// grantor receives fewer of them. It does not stop, because an overloaded holder
+// may only be late to read the reply.
+type grantorLink struct {
+	client        *rpc.Client
+	isOutstanding atomic.Bool
+	// sendTime is that of the latest heartbeat, and waitStart that of the first since a reply.
+	sendTime, waitStart time.Duration
+	// reconnectCount counts the reconnections since the last reply.
+	reconnectCount atomic.Int32
+}
+
+func (h *Holder) sendHeartbeat(link *grantorLink, payload []byte) {
+	now := time.Since(h.origin)
+	switch {
+	case !link.isOutstanding.Swap(true):
+		link.waitStart = now
+	case now-link.waitStart >= baseSilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings):
+		// A new connection recovers sooner than the retransmissions of a silent
+		// one. The timeout doubles, because each handshake costs the grantor.
+		link.reconnectCount.Add(1)
+		link.client.Disconnect()
+		return
+	case now-link.sendTime < unansweredIntervalFactor*time.Duration(h.interval.Load()):
+		return
+	}
+	link.sendTime = now
+	link.client.Send(heartbeatMethod, payload, func(reply []byte, err error) {
+		if rpc.GetFailure(err) == rpc.FailureNone {
+			link.reconnectCount.Store(0)
+		}
+		link.isOutstanding.Store(false)
+		h.handleReply(now, reply, err)
+	})
+}
+
+func (h *Holder) handleReply(sendTime time.Duration, reply []byte, err error) {
+	var grant pb.Grant
+	if err != nil || proto.Unmarshal(reply, &grant) != nil {
+		return
+	}
+	if grant.LeaseNanoseconds == 0 {
+		h.endLease()
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.slotExpiries == nil {
+		return
+	}
+	h.interval.Store(max(grant.HeartbeatIntervalNanoseconds, int64(baseHeartbeatInterval)))
+	slot, duration := grant.Slot.GetIndex(), time.Duration(grant.LeaseNanoseconds)
+	h.slotExpiries[slot] = max(h.slotExpiries[slot], sendTime+duration-duration*driftMarginPercent/100)
+	expiries := slices.Sorted(maps.Values(h.slotExpiries))
+	if index := len(expiries) - getMajority(grant.Slot); index >= 0 {
+		h.expiry.Store(int64(expiries[index]))
+		h.renewed.NotifyAll()
+	}
+}

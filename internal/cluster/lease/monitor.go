@@ -1,0 +1,166 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// pollTimeout is also the age at which a silent grantor's report is dropped.
+const pollTimeout = 3 * pollDuration
+
+// MonitorConfig configures a Monitor.
+type MonitorConfig struct {
+	// Roster lists every slot, in order.
+	Roster  *metastore.Roster
+	Network transport.Network
+	Logger  *slog.Logger
+}
+
+// Monitor asks the grantors for the decisions that need a majority of them.
+type Monitor struct {
+	config MonitorConfig
+	pool   *rpc.Pool
+
+	mutex           sync.Mutex
+	reports         []*pb.SuspicionReport // by slot; nil while unreachable
+	suspects        []uint64
+	suspectsChanged syncutil.Broadcast
+}
+
+// NewMonitor returns a monitor, which works while Run runs.
+func NewMonitor(config MonitorConfig) *Monitor {
+	return &Monitor{
+		config:  config,
+		pool:    rpc.NewPool(config.Network),
+		reports: make([]*pb.SuspicionReport, len(config.Roster.GetCoordinators())),
+	}
+}
+
+// Run collects the grantors' suspicions until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	defer m.pool.Close()
+	var pollers sync.WaitGroup
+	for slot := range m.reports {
+		pollers.Go(func() { m.pollGrantor(ctx, slot) })
+	}
+	pollers.Wait()
+}
+
+func (m *Monitor) getClient(slot int) *rpc.Client {
+	return m.pool.GetClient(m.config.Roster.GetCoordinators()[slot].PeerAddress)
+}
+
+func (m *Monitor) pollGrantor(ctx context.Context, slot int) {
+	var report *pb.SuspicionReport
+	for ctx.Err() == nil {
+		client := m.getClient(slot)
+		pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
+		var err error
+		report, err = pollSuspectsProcedure.Call(pollCtx, client, &pb.IncarnationList{Incarnations: report.GetIncarnations()})
+		cancel()
+		if err == nil {
+			err = m.checkSlot(report.Slot, slot)
+		}
+		if err != nil {
+			report = nil
+		}
+		m.setReport(slot, report)
+		if err != nil {
+			m.config.Logger.Debug("poll of a lease grantor failed", "slot", slot, "error", err)
+			if rpc.GetFailure(err) == rpc.FailureTimeout {
+				client.Disconnect()
+			}
+			clock.Sleep(ctx, 4*retryDelay)
+		}
+	}
+}
+
+// checkSlot keeps one grantor from being counted for two slots.
+func (m *Monitor) checkSlot(slot *pb.GrantorSlot, expectedIndex int) error {
+	if int(slot.GetIndex()) != expectedIndex || int(slot.GetCount()) != len(m.reports) {
+		return fmt.Errorf("grantor has slot %d of %d, expected %d of %d",
+			slot.GetIndex(), slot.GetCount(), expectedIndex, len(m.reports))
+	}
+	return nil
+}
+
+func (m *Monitor) setReport(slot int, report *pb.SuspicionReport) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.reports[slot] = report
+	var suspects []uint64
+	voteCounts := map[uint64]int{}
+	for _, report := range m.reports {
+		for _, incarnation := range report.GetIncarnations() {
+			if voteCounts[incarnation]++; voteCounts[incarnation] == getMajority(report.Slot) {
+				suspects = append(suspects, incarnation)
+			}
+		}
+	}
+	slices.Sort(suspects)
+	if !slices.Equal(suspects, m.suspects) {
+		m.suspects = suspects
+		m.suspectsChanged.NotifyAll()
+	}
+}
+
+// GetSuspects returns the incarnations that a majority of grantors suspects,
+// fenced ones included, and a channel that is closed when they change.
+func (m *Monitor) GetSuspects() (incarnations []uint64, changed <-chan struct{}) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.suspects), m.suspectsChanged.WatchNext()
+}
+
+// IsReachable reports whether the grantor of slot answered its last poll.
+func (m *Monitor) IsReachable(slot int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reports[slot] != nil
+}
+
+// ConfirmExpiry waits until a majority of grantors has confirmed that their
+// grants to incarnations expired, or ctx ends. Each incarnation must be fenced
+// in the metastore.
+func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	confirmations := make(chan *pb.GrantorSlot, len(m.reports))
+	for slot := range m.reports {
+		calls.Go(func() {
+			for {
+				reply, err := confirmExpiryProcedure.Call(ctx, m.getClient(slot), &pb.IncarnationList{Incarnations: incarnations})
+				if err == nil && m.checkSlot(reply, slot) == nil {
+					confirmations <- reply
+					return
+				}
+				if !clock.Sleep(ctx, retryDelay) {
+					return
+				}
+			}
+		})
+	}
+	for count := 0; ; {
+		select {
+		case slot := <-confirmations:
+			if count++; count == getMajority(slot) {
+				return nil
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("%d of %d coordinators confirmed the expiry of incarnations %v: %w",
+				count, len(m.reports), incarnations, ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,228 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	slotClaimPrefix = "lease-slot/"
+	refreshInterval = 500 * time.Millisecond
+	// minRefreshInterval batches the reads when many servers register at once.
+	minRefreshInterval = 5 * time.Millisecond
+	// maxDeferredHeartbeatCount bounds memory while the metastore is unavailable.
+	maxDeferredHeartbeatCount = 1 << 14
+)
+
+// refresh is one read of the allow-list and the slot's claim. It begins after
+// every request that waits for it.
+type refresh struct {
+	// deferred holds heartbeats of incarnations that were not on the allow-list.
+	deferred []deferredHeartbeat
+	live     map[uint64]bool // set before done is closed
+	done     chan struct{}
+}
+
+type deferredHeartbeat struct {
+	heartbeat *pb.Heartbeat
+	responder rpc.Responder
+}
+
+func newRefresh() *refresh {
+	return &refresh{live: map[uint64]bool{}, done: make(chan struct{})}
+}
+
+func (r *refresh) deferHeartbeat(heartbeat *pb.Heartbeat, call *rpc.Call) bool {
+	if len(r.deferred) >= maxDeferredHeartbeatCount {
+		return false
+	}
+	r.deferred = append(r.deferred, deferredHeartbeat{heartbeat, call.Detach()})
+	return true
+}
+
+// requestRefresh requires the mutex.
+func (g *Grantor) requestRefresh() *refresh {
+	syncutil.SendSignal(g.refreshRequests)
+	return g.pendingRefresh
+}
+
+// followMetastore claims the slot and refreshes the allow-list, until ctx ends
+// or another process claims the slot.
+func (g *Grantor) followMetastore(ctx context.Context) error {
+	if err := g.claimSlot(ctx); err != nil {
+		return err
+	}
+	for {
+		startTime := time.Now()
+		if err := g.refreshAllowList(ctx); err != nil {
+			return err
+		}
+		// Reading takes at most a quarter of the time, however many ask for it.
+		clock.Sleep(ctx, min(max(minRefreshInterval, 3*time.Since(startTime)), refreshInterval))
+		if !clock.WaitForSignal(ctx, g.refreshRequests, refreshInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// readClaim returns an empty claim at revision zero if the slot has none.
+func (g *Grantor) readClaim(ctx context.Context) (*pb.SlotClaim, int64, error) {
+	claim := &pb.SlotClaim{}
+	entry, err := metastore.GetEntry(ctx, g.config.Metastore, g.getClaimKey())
+	if err == nil && entry.Revision != 0 {
+		err = metastore.DecodeValue(entry, claim)
+	}
+	return claim, entry.GetRevision(), err
+}
+
+func (g *Grantor) writeClaim(ctx context.Context, claim *pb.SlotClaim, revision int64) error {
+	_, err := metastore.CommitTxn(ctx, g.config.Metastore, &metastore.Txn{
+		Conditions: []*metastore.Condition{metastore.RequireRevision(g.getClaimKey(), revision)},
+		Puts:       []*metastore.Entry{metastore.NewPut(g.getClaimKey(), claim)},
+	})
+	return err
+}
+
+func (g *Grantor) getClaimKey() string {
+	return metastore.FormatKey(slotClaimPrefix, uint64(g.config.Slot))
+}
+
+// claimSlot stores this process as the slot's grantor and sets inheritedExpiry.
+// A predecessor on this machine is dead, but one elsewhere may go on granting
+// for membershipTimeout.
+func (g *Grantor) claimSlot(ctx context.Context) error {
+	self := g.config.Coordinator
+	var inheritedDuration time.Duration
+	for {
+		claim, revision, err := g.readClaim(ctx)
+		if err != nil {
+			return err
+		}
+		if claim.ProcessId == g.processID {
+			break
+		}
+		if err := g.waitForOccupancy(ctx); err != nil {
+			return err
+		}
+		if revision != 0 {
+			inheritedDuration = baseLease
+			if claim.HasScaledLeases {
+				inheritedDuration = computeTiming(math.MaxInt32).lease
+			}
+			if claim.IsReplacement || claim.PeerAddress != self.PeerAddress || claim.MachineId != self.MachineId {
+				claim.IsReplacement = true
+				inheritedDuration += membershipTimeout + membershipTimeout*driftMarginPercent/100
+			}
+		}
+		claim.ProcessId, claim.PeerAddress, claim.MachineId = g.processID, self.PeerAddress, self.MachineId
+		if err := g.writeClaim(ctx, claim, revision); err != nil {
+			return err
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.inheritedExpiry = time.Now().Add(inheritedDuration)
+	return nil
+}
+
+// waitForOccupancy keeps a replaced coordinator from taking its slot back.
+func (g *Grantor) waitForOccupancy(ctx context.Context) error {
+	for {
+		coordinators, err := metastore.NewStore(g.config.Metastore).GetCoordinators(ctx)
+		switch {
+		case errors.Is(err, metastore.ErrNotFound):
+			return nil
+		case err != nil:
+			return err
+		case len(coordinators) != g.config.SlotCount:
+			return fmt.Errorf("slotCount=%d, but the cluster has %d coordinators", g.config.SlotCount, len(coordinators))
+		case coordinators[g.config.Slot].PeerAddress == g.config.Coordinator.PeerAddress:
+			return nil
+		}
+		clock.Sleep(ctx, refreshInterval)
+	}
+}
+
+func (g *Grantor) refreshAllowList(ctx context.Context) error {
+	g.mutex.Lock()
+	current, startTime := g.pendingRefresh, time.Now()
+	g.pendingRefresh = newRefresh()
+	g.mutex.Unlock()
+
+	servers, err := metastore.NewStore(g.config.Metastore).ListLive(ctx)
+	if err != nil {
+		return err
+	}
+	claim, revision, err := g.readClaim(ctx)
+	if err != nil {
+		return err
+	}
+	if claim.ProcessId != g.processID {
+		return fmt.Errorf("a process at %s claimed the slot", claim.PeerAddress)
+	}
+	timing := computeTiming(len(servers))
+	if timing.lease > baseLease && !claim.HasScaledLeases {
+		// A successor must know of longer leases before one is granted.
+		g.applyRefresh(ctx, current, startTime, servers, computeTiming(0))
+		claim.HasScaledLeases = true
+		return g.writeClaim(ctx, claim, revision)
+	}
+	g.applyRefresh(ctx, current, startTime, servers, timing)
+	if claim.IsReplacement && time.Now().After(g.inheritedExpiry) {
+		claim.IsReplacement = false
+		return g.writeClaim(ctx, claim, revision)
+	}
+	return nil
+}
+
+func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime time.Time, servers []*pb.Server, timing grantTiming) {
+	g.mutex.Lock()
+	g.refreshTime, g.timing = startTime, timing
+	g.grantReply = encodeMessage(&pb.Grant{
+		Slot: g.slot, LeaseNanoseconds: int64(g.timing.lease), HeartbeatIntervalNanoseconds: int64(g.timing.heartbeatInterval),
+	})
+	for _, server := range servers {
+		current.live[server.Incarnation] = true
+		if g.grantees[server.Incarnation] == nil {
+			probeCtx, cancel := context.WithCancel(ctx)
+			holder := &grantee{processID: server.ProcessId, stopProbing: cancel}
+			g.grantees[server.Incarnation] = holder
+			g.workers.Go(func() { g.probeProcess(probeCtx, holder, server.PeerAddress) })
+		}
+	}
+	for incarnation, holder := range g.grantees {
+		if !current.live[incarnation] {
+			holder.isFenced = true
+			holder.stopProbing()
+			if startTime.After(holder.expiry) {
+				delete(g.grantees, incarnation)
+			}
+		}
+	}
+	replies, errs := make([][]byte, len(current.deferred)), make([]error, len(current.deferred))
+	for index, deferred := range current.deferred {
+		replies[index] = g.fenceReply
+		if current.live[deferred.heartbeat.Incarnation] {
+			replies[index], errs[index] = g.answerHeartbeat(deferred.heartbeat)
+		}
+	}
+	g.mutex.Unlock()
+
+	close(current.done)
+	for index, deferred := range current.deferred {
+		if errs[index] != nil {
+			deferred.responder.ReplyError(errs[index])
+		} else {
+			deferred.responder.Reply(replies[index])
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	silenceTickInterval = 50 * time.Millisecond
+	minProbeDelay       = 2 * time.Millisecond
+	maxProbeDelay       = 100 * time.Millisecond
+)
+
+// processState is what probes of a holder's peer port have shown.
+type processState uint8
+
+const (
+	// processUnseen: no probe has succeeded, so a refusal may be misconfiguration.
+	processUnseen processState = iota
+	processRunning
+	processDead
+)
+
+// measureSilence adds one tick of silence to every holder until ctx ends. A
+// paused or starved grantor misses ticks, and so suspects later, not sooner.
+func (g *Grantor) measureSilence(ctx context.Context) {
+	for clock.WaitForTick(ctx, silenceTickInterval) {
+		g.mutex.Lock()
+		// A grantor that reaches neither the holders nor the metastore is cut
+		// off itself. Its evidence would fence healthy servers after the cut.
+		isIsolated := time.Since(g.heartbeatTime) > 2*g.timing.heartbeatInterval &&
+			time.Since(g.refreshTime) > 2*refreshInterval
+		for _, holder := range g.grantees {
+			holder.silence += silenceTickInterval
+			if isIsolated {
+				holder.silence = 0
+				if holder.process == processDead {
+					holder.process = processUnseen
+				}
+			}
+		}
+		g.updateSuspects()
+		g.mutex.Unlock()
+	}
+}
+
+// updateSuspects requires the mutex.
+func (g *Grantor) updateSuspects() {
+	var suspects []uint64
+	for incarnation, holder := range g.grantees {
+		if holder.isSurrendered || holder.process == processDead || holder.silence > g.timing.silenceTimeout {
+			suspects = append(suspects, incarnation)
+		}
+	}
+	slices.Sort(suspects)
+	if !slices.Equal(suspects, g.suspects) {
+		g.suspects = suspects
+		g.suspectsChanged.NotifyAll()
+	}
+}
+
+// probeProcess keeps an idle connection to a holder's peer port. The process is
+// dead if the connection ends and a new one is refused or reaches another process.
+func (g *Grantor) probeProcess(ctx context.Context, holder *grantee, address string) {
+	client := rpc.NewClient(g.config.Network, address)
+	defer client.Close()
+	for delay := minProbeDelay; ; delay = min(2*delay, maxProbeDelay) {
+		var identity *pb.ProcessIdentity
+		lost, err := client.Connect(ctx)
+		if err == nil {
+			identity, err = probeProcedure.Call(ctx, client, &pb.Empty{})
+		}
+		switch {
+		case err == nil && identity.ProcessId == holder.processID:
+			g.recordProbe(holder, processRunning)
+			select {
+			case <-lost:
+			case <-ctx.Done():
+			}
+			delay = minProbeDelay
+		case err == nil || rpc.GetFailure(err) == rpc.FailureRefused:
+			g.recordProbe(holder, processDead)
+		}
+		if !clock.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func (g *Grantor) recordProbe(holder *grantee, state processState) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	previous := holder.process
+	if previous == processUnseen && state == processDead {
+		return
+	}
+	holder.process = state
+	if (previous == processDead) != (state == processDead) {
+		g.updateSuspects()
+	}
+}
+
+func (g *Grantor) pollSuspects(ctx context.Context, known *pb.IncarnationList) (*pb.SuspicionReport, error) {
+	suspects, changed := g.getSuspects()
+	if slices.Equal(suspects, known.Incarnations) {
+		clock.WaitForSignal(ctx, changed, pollDuration)
+		suspects, _ = g.getSuspects()
+	}
+	return &pb.SuspicionReport{Slot: g.slot, Incarnations: suspects}, nil
+}
+
+func (g *Grantor) getSuspects() ([]uint64, <-chan struct{}) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.suspects, g.suspectsChanged.WatchNext()
+}

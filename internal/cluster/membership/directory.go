@@ -1,0 +1,70 @@
+// Package membership holds a node's current view of the region servers.
+//
+// The view may be stale. It selects peers and never decides ownership.
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// Directory is a replaceable set of server records. Callers must not modify
+// the records. It is safe for concurrent use.
+type Directory struct {
+	current atomic.Pointer[snapshot]
+}
+
+type snapshot struct {
+	servers  []*pb.Server // sorted by id
+	replaced chan struct{}
+}
+
+// NewDirectory returns a directory that holds servers.
+func NewDirectory(servers ...*pb.Server) *Directory {
+	directory := &Directory{}
+	directory.SetServers(servers)
+	return directory
+}
+
+// SetServers replaces all records and signals the watchers.
+func (d *Directory) SetServers(servers []*pb.Server) {
+	sorted := slices.SortedFunc(slices.Values(servers), func(a, b *pb.Server) int {
+		return cmp.Compare(a.Id, b.Id)
+	})
+	if previous := d.current.Swap(&snapshot{sorted, make(chan struct{})}); previous != nil {
+		close(previous.replaced)
+	}
+}
+
+// ListServers returns all records, live or not, sorted by id.
+func (d *Directory) ListServers() []*pb.Server {
+	return d.current.Load().servers
+}
+
+// GetServer returns the record with serverID, or nil.
+func (d *Directory) GetServer(serverID uint64) *pb.Server {
+	servers := d.ListServers()
+	index, found := slices.BinarySearchFunc(servers, serverID, func(server *pb.Server, id uint64) int {
+		return cmp.Compare(server.Id, id)
+	})
+	if !found {
+		return nil
+	}
+	return servers[index]
+}
+
+// ScaleInterval returns the period of a call that every server makes to the
+// coordinators, so that together they make at most one per spacing.
+func (d *Directory) ScaleInterval(minimum, spacing time.Duration) time.Duration {
+	return max(minimum, time.Duration(len(d.ListServers()))*spacing)
+}
+
+// WatchServers returns a channel that the next SetServers closes. Call it
+// before reading the records, so that no change is missed.
+func (d *Directory) WatchServers() <-chan struct{} {
+	return d.current.Load().replaced
+}

@@ -1,0 +1,189 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+)
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// electionTimeout is the lower end of Raft's random range; the upper is twice that.
+	electionTimeout = 6 * tickInterval
+
+	quotaBytes          = 8 << 30
+	historyRetention    = time.Minute
+	maintenanceInterval = time.Minute
+	// minDefragmentBytes is the least free space that is worth a pause.
+	minDefragmentBytes = 64 << 20
+)
+
+// instance is one run of etcd in one member directory.
+type instance struct {
+	etcd      *embed.Etcd
+	server    *etcdserver.EtcdServer
+	directory string
+	// leaderContext ends when the leader changes or the instance stops.
+	leaderContext atomic.Pointer[context.Context]
+	// backgroundSlots is a semaphore for background transactions.
+	backgroundSlots chan struct{}
+	// calls is read-locked by each call, which must end before the database closes.
+	calls   sync.RWMutex
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+func (m *Member) startInstance(directory string) (*instance, error) {
+	config, err := m.buildEtcdConfig(directory)
+	if err != nil {
+		return nil, err
+	}
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", directory, err)
+	}
+	i := &instance{etcd: etcd, server: etcd.Server, directory: directory, backgroundSlots: make(chan struct{}, maxBackgroundTxnCount)}
+	i.ctx, i.cancel = context.WithCancel(context.Background())
+	i.leaderContext.Store(&i.ctx)
+	i.workers.Go(i.followLeaderChanges)
+	i.workers.Go(func() {
+		for clock.Sleep(i.ctx, maintenanceInterval) {
+			if err := i.reclaimSpace(minDefragmentBytes); err != nil {
+				m.config.Logger.Warn("metastore defragmentation failed", "error", err)
+			}
+		}
+	})
+	return i, nil
+}
+
+func (m *Member) buildEtcdConfig(directory string) (*embed.Config, error) {
+	advertisedAddress := m.config.Coordinators[m.slot].RaftAddress
+	listenURL, err := url.Parse(m.config.formatRaftURL(cmp.Or(m.config.RaftListenAddress, advertisedAddress)))
+	if err != nil {
+		return nil, fmt.Errorf("raft listen address: %w", err)
+	}
+	advertisedURL := url.URL{Scheme: listenURL.Scheme, Host: advertisedAddress}
+	config := embed.NewConfig()
+	config.Name, config.Dir = m.config.Name, directory
+	config.ListenPeerUrls, config.AdvertisePeerUrls = []url.URL{*listenURL}, []url.URL{advertisedURL}
+	config.ListenClientUrls, config.AdvertiseClientUrls = nil, []url.URL{advertisedURL}
+	config.InitialCluster = config.InitialClusterFromName(config.Name)
+	config.TickMs, config.ElectionMs = uint(tickInterval.Milliseconds()), uint(electionTimeout.Milliseconds())
+	config.InitialElectionTickAdvance = false
+	// Admission makes its own check; etcd's waits for five seconds of peer uptime.
+	config.StrictReconfigCheck = false
+	config.MaxLearners = len(m.config.Coordinators)
+	config.QuotaBackendBytes = quotaBytes
+	config.MaxRequestBytes = 2 * metastore.MaxTxnBytes
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.disk.zapLogger)
+	if files := m.config.TLS; files != nil {
+		config.PeerTLSInfo = etcdtransport.TLSInfo{
+			CertFile: files.CertificateFile, KeyFile: files.KeyFile, TrustedCAFile: files.AuthorityFile, ClientCertAuth: true,
+		}
+		if files.NodeHostname != "" {
+			config.PeerTLSInfo.ServerName, config.PeerTLSInfo.SkipClientSANVerify = files.NodeHostname, true
+			config.PeerTLSInfo.AllowedHostnames = []string{files.NodeHostname}
+		}
+	}
+	return config, nil
+}
+
+func (i *instance) followLeaderChanges() {
+	for i.ctx.Err() == nil {
+		changed := i.server.LeaderChangedNotify()
+		ctx, cancel := context.WithCancel(i.ctx)
+		i.leaderContext.Store(&ctx)
+		select {
+		case <-changed:
+		case <-i.server.StoppingNotify():
+			i.cancel()
+		case <-ctx.Done():
+		}
+		cancel()
+	}
+}
+
+// startElection spares a sole voter its election timeout.
+func (i *instance) startElection(ctx context.Context) error {
+	id := uint64(i.server.MemberID())
+	return i.server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id})
+}
+
+func (i *instance) hasLeader() bool {
+	return i.server.Lead() != 0
+}
+
+func (i *instance) isLeader() bool {
+	return i.server.Leader() == i.server.MemberID()
+}
+
+func (i *instance) countVoters() (count int) {
+	for _, member := range i.server.Cluster().Members() {
+		if !member.IsLearner {
+			count++
+		}
+	}
+	return count
+}
+
+// reclaimSpace defragments a database that has more free than used space, and
+// at least minFreeBytes. That pauses the member, so a leader with followers
+// does it only when the quota has already stopped all writes.
+func (i *instance) reclaimSpace(minFreeBytes int64) error {
+	alarms, database := i.server.Alarms(), i.server.Backend()
+	isFragmented := database.Size()-database.SizeInUse() > max(database.SizeInUse(), minFreeBytes)
+	if len(alarms) > 0 || isFragmented && (!i.isLeader() || i.countVoters() == 1) {
+		if err := i.server.Defragment(); err != nil {
+			return err
+		}
+	}
+	for _, alarm := range alarms {
+		if alarm.Alarm == etcdserverpb.AlarmType_NOSPACE {
+			request := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}
+			if _, err := i.server.Alarm(i.ctx, request); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// stopServer hands over the leadership if a follower takes it promptly.
+func (i *instance) stopServer() {
+	if i.ctx.Err() == nil && i.isLeader() {
+		handedOver := make(chan struct{})
+		i.workers.Go(func() {
+			_ = i.server.TryTransferLeadershipOnShutdown() // an election follows a failure
+			close(handedOver)
+		})
+		select {
+		case <-handedOver:
+		case <-time.After(electionTimeout / 2):
+		}
+	}
+	i.cancel()
+	i.calls.Lock()
+	i.server.HardStop()
+	i.calls.Unlock()
+	i.workers.Wait()
+	for _, listener := range i.etcd.Peers {
+		listener.Close()
+	}
+	// What remains is a wait of up to a second for peers' unused connections.
+	go i.etcd.Close()
+}

@@ -1,0 +1,168 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+)
+
+const (
+	// callTimeout ends a call whose proposal was lost without a leader change.
+	callTimeout = 2 * time.Second
+	// maxBackgroundTxnCount bounds the flush commits that one member can put in
+	// the Raft log ahead of a fence.
+	maxBackgroundTxnCount = 32
+)
+
+// callServer runs call with a context that also ends when the leader changes,
+// since etcd would wait seconds for a proposal that it sent to a dead leader.
+func (i *instance) callServer(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	i.calls.RLock()
+	defer i.calls.RUnlock()
+	if i.ctx.Err() != nil || !i.hasLeader() {
+		return rpc.Errorf(rpc.CodeUnavailable, "metastore has no leader")
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(*i.leaderContext.Load(), cancel)()
+	return call(ctx)
+}
+
+// Txn implements metastore.KV.
+func (i *instance) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResult, error) {
+	if err := metastore.ValidateTxn(txn); err != nil {
+		return nil, err
+	}
+	if txn.Background {
+		select {
+		case i.backgroundSlots <- struct{}{}:
+			defer func() { <-i.backgroundSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	var response *etcdserverpb.TxnResponse
+	err := i.callServer(ctx, callTimeout, func(ctx context.Context) (err error) {
+		response, err = i.server.Txn(ctx, convertTxn(txn))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	result := &metastore.TxnResult{Committed: response.Succeeded, Revision: response.Header.Revision}
+	for index, read := range response.Responses[len(response.Responses)-len(txn.Reads):] {
+		entry := &metastore.Entry{Key: txn.Reads[index]}
+		if found := read.GetResponseRange().Kvs; len(found) > 0 {
+			entry = convertEntry(found[0])
+		}
+		result.Entries = append(result.Entries, entry)
+	}
+	return result, nil
+}
+
+func convertTxn(txn *metastore.Txn) *etcdserverpb.TxnRequest {
+	request := &etcdserverpb.TxnRequest{}
+	for _, condition := range txn.Conditions {
+		compare := &etcdserverpb.Compare{Key: []byte(condition.Key), Target: etcdserverpb.Compare_MOD,
+			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: condition.Revision}}
+		if condition.AnyRevision {
+			compare.Result = etcdserverpb.Compare_GREATER
+		}
+		request.Compare = append(request.Compare, compare)
+	}
+	for _, key := range txn.Deletes {
+		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestDeleteRange{
+			RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(key)}}})
+	}
+	for _, put := range txn.Puts {
+		request.Success = append(request.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{
+			RequestPut: &etcdserverpb.PutRequest{Key: []byte(put.Key), Value: put.Value}}})
+	}
+	for _, key := range txn.Reads {
+		request.Failure = append(request.Failure, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{
+			RequestRange: &etcdserverpb.RangeRequest{Key: []byte(key)}}})
+	}
+	request.Success = append(request.Success, request.Failure...)
+	return request
+}
+
+func convertEntry(stored *mvccpb.KeyValue) *metastore.Entry {
+	return &metastore.Entry{Key: string(stored.Key), Value: stored.Value, Revision: stored.ModRevision}
+}
+
+// ListPage implements metastore.KV.
+func (i *instance) ListPage(ctx context.Context, request *metastore.PageRequest) (*metastore.Page, error) {
+	start, end := max(request.Prefix, request.AfterKey+"\x00"), []byte{}
+	if request.Prefix != "" {
+		end = []byte(clientv3.GetPrefixRangeEnd(request.Prefix))
+	}
+	options := mvcc.RangeOptions{Rev: request.Revision}
+	if request.Limit != 0 {
+		options.Limit = int64(request.Limit) + 1
+	}
+	var result *mvcc.RangeResult
+	// The server's own Range would count all remaining keys for every page.
+	err := i.callServer(ctx, callTimeout, func(ctx context.Context) (err error) {
+		if err = i.server.LinearizableReadNotify(ctx); err == nil {
+			result, err = i.server.KV().Range(ctx, []byte(start), end, options)
+		}
+		return err
+	})
+	if errors.Is(err, mvcc.ErrCompacted) {
+		return nil, fmt.Errorf("list at revision %d: %w", request.Revision, metastore.ErrCompacted)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page := &metastore.Page{Revision: cmp.Or(request.Revision, result.Rev)}
+	byteCount := 0
+	for index, stored := range result.KVs {
+		if byteCount > metastore.MaxTxnBytes || int64(index+1) == options.Limit {
+			page.HasMore = true
+			break
+		}
+		page.Entries, byteCount = append(page.Entries, convertEntry(stored)), byteCount+len(stored.Key)+len(stored.Value)
+	}
+	return page, nil
+}
+
+// Watch implements metastore.WatchableKV.
+func (i *instance) Watch(ctx context.Context, afterRevision int64, apply func([]metastore.Event) error) error {
+	stream := i.server.Watchable().NewWatchStream()
+	defer stream.Close()
+	// An empty, non-nil end selects every key from the start.
+	if _, err := stream.Watch(ctx, clientv3.AutoWatchID, []byte{0}, []byte{}, afterRevision+1); err != nil {
+		return err
+	}
+	for {
+		select {
+		case response := <-stream.Chan():
+			if response.CompactRevision != 0 {
+				return fmt.Errorf("watch after revision %d: %w", afterRevision, metastore.ErrCompacted)
+			}
+			events := make([]metastore.Event, len(response.Events))
+			for index, event := range response.Events {
+				events[index] = metastore.Event{Entry: convertEntry(event.Kv), Deleted: event.Type == mvccpb.DELETE}
+			}
+			if len(events) > 0 {
+				if err := apply(events); err != nil {
+					return err
+				}
+			}
+		case <-i.ctx.Done():
+			return rpc.Errorf(rpc.CodeUnavailable, "metastore member stopped")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

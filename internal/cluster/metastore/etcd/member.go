@@ -1,0 +1,166 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// Member is one coordinator's part of the metastore. It implements
+// metastore.WatchableKV; calls fail with rpc.CodeUnavailable while it is not ready.
+type Member struct {
+	config Config
+	slot   int
+	disk   disk
+	roster *metastore.Roster
+	pool   *rpc.Pool
+	// membershipLock is a semaphore for changes to the Raft group.
+	membershipLock chan struct{}
+
+	// voter is the running instance once it votes, and serving the same instance
+	// once its group has enough voters.
+	voter, serving atomic.Pointer[instance]
+	acceptRisk     atomic.Bool
+	// stopped is the member's report while it waits in the gate.
+	stopped atomic.Pointer[pb.GateReport]
+	awaited atomic.Pointer[[]string]
+	// logTime is when Run last found the member ready or logged what it awaits.
+	logTime time.Time
+	// callerAddresses holds the peer address that each slot last called from.
+	callerAddresses []atomic.Pointer[string]
+}
+
+// NewMember validates config and returns a member, which works while Run runs.
+func NewMember(config Config) (*Member, error) {
+	slot, err := config.findSlot()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(config.Directory, fileutil.PrivateDirMode); err != nil {
+		return nil, fmt.Errorf("metastore directory: %w", err)
+	}
+	m := &Member{
+		config:          config,
+		slot:            slot,
+		disk:            disk{directory: config.Directory, logger: config.Logger, zapLogger: newZapLogger(config.Logger)},
+		roster:          metastore.NewRoster(nil),
+		pool:            rpc.NewPool(config.Network),
+		membershipLock:  make(chan struct{}, 1),
+		callerAddresses: make([]atomic.Pointer[string], len(config.Coordinators)),
+	}
+	m.logTime = time.Now()
+	m.roster.SetCoordinators(config.Coordinators)
+	m.acceptRisk.Store(config.AcceptRisk)
+	return m, nil
+}
+
+// Register adds the start gate's methods to the coordinator's peer port.
+func (m *Member) Register(server *rpc.Server) {
+	reportProcedure.Handle(server, m.handleReport)
+	admitProcedure.Handle(server, m.admitLearner)
+	promoteProcedure.Handle(server, m.promoteLearner)
+}
+
+// Run takes the member through the gate and runs etcd, again whenever the group
+// has to be rebuilt. It returns nil after ctx ends, and otherwise a fatal error.
+func (m *Member) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var follower sync.WaitGroup
+	defer m.pool.Close()
+	defer follower.Wait()
+	defer cancel()
+	follower.Go(func() { m.roster.FollowStore(ctx, m, membership.NewDirectory()) })
+	for {
+		voter, err := m.passGate(ctx)
+		if err == nil {
+			m.voter.Store(voter)
+			err = m.superviseVoter(ctx, voter)
+			m.serving.Store(nil)
+			m.voter.Store(nil)
+			voter.stopServer()
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("metastore member %s: %w", m.config.Name, err)
+		}
+	}
+}
+
+// GetRoster returns the member's view of the coordinators, by slot.
+func (m *Member) GetRoster() *metastore.Roster {
+	return m.roster
+}
+
+// IsReady reports whether the member serves and knows a leader.
+func (m *Member) IsReady() bool {
+	serving := m.serving.Load()
+	return serving != nil && serving.hasLeader()
+}
+
+// IsLeader reports whether the member serves and believes that it leads.
+func (m *Member) IsLeader() bool {
+	serving := m.serving.Load()
+	return serving != nil && serving.isLeader()
+}
+
+// GetSizeBytes returns the size of the database file, or 0 before it serves.
+func (m *Member) GetSizeBytes() int64 {
+	if serving := m.serving.Load(); serving != nil {
+		return serving.server.Backend().Size()
+	}
+	return 0
+}
+
+// GetAwaited says what keeps the member from serving, naming the machines.
+func (m *Member) GetAwaited() []string {
+	if awaited := m.awaited.Load(); awaited != nil && !m.IsReady() {
+		return *awaited
+	}
+	return nil
+}
+
+func (m *Member) getServing() (*instance, error) {
+	if serving := m.serving.Load(); serving != nil {
+		return serving, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeUnavailable, "metastore member %s is starting and awaits %q", m.config.Name, m.GetAwaited())
+}
+
+// Txn implements metastore.KV.
+func (m *Member) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResult, error) {
+	serving, err := m.getServing()
+	if err != nil {
+		return nil, err
+	}
+	return serving.Txn(ctx, txn)
+}
+
+// ListPage implements metastore.KV.
+func (m *Member) ListPage(ctx context.Context, request *metastore.PageRequest) (*metastore.Page, error) {
+	serving, err := m.getServing()
+	if err != nil {
+		return nil, err
+	}
+	return serving.ListPage(ctx, request)
+}
+
+// Watch implements metastore.WatchableKV.
+func (m *Member) Watch(ctx context.Context, afterRevision int64, apply func([]metastore.Event) error) error {
+	serving, err := m.getServing()
+	if err != nil {
+		return err
+	}
+	return serving.Watch(ctx, afterRevision, apply)
+}

@@ -1,0 +1,108 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const watchRetryDelay = 50 * time.Millisecond
+
+// Mirror is an in-memory copy of the metadata that follows a WatchableKV. Its
+// state is always that of one revision, and the revision never decreases.
+type Mirror struct {
+	kv       WatchableKV
+	logger   *slog.Logger
+	onChange func(*State, *Changes)
+
+	mutex    sync.RWMutex
+	state    State // written only by Run, which may read it without the mutex
+	advanced syncutil.Broadcast
+}
+
+// NewMirror returns an empty mirror at revision zero. onChange, unless nil, is
+// called under the write lock whenever the revision advances, even if no
+// mirrored record changed. It must not block or call the mirror.
+func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Changes)) *Mirror {
+	return &Mirror{kv: kv, logger: logger, onChange: onChange, state: State{
+		Settings:     &pb.Settings{},
+		Tables:       map[uint64]Table{},
+		Servers:      map[uint64]*pb.Server{},
+		Incarnations: map[uint64]*pb.Incarnation{},
+		Regions:      map[uint64]Region{},
+	}}
+}
+
+// Run follows the store until ctx ends. It returns an error only for a record
+// that it cannot decode.
+func (m *Mirror) Run(ctx context.Context) error {
+	for needsListing := true; ; {
+		if needsListing {
+			entries, revision, err := ListEntries(ctx, m.kv, "")
+			if ctx.Err() != nil {
+				return nil
+			}
+			if err == nil {
+				err = m.applyEvents(m.state.deriveEvents(entries), revision)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		var decodeErr error
+		err := m.kv.Watch(ctx, m.state.Revision, func(events []Event) error {
+			decodeErr = m.applyEvents(events, events[len(events)-1].Entry.Revision)
+			return decodeErr
+		})
+		if decodeErr != nil || !clock.Sleep(ctx, watchRetryDelay) {
+			return decodeErr
+		}
+		m.logger.Debug("metastore watch ended", "revision", m.state.Revision, "error", err)
+		needsListing = errors.Is(err, ErrCompacted)
+	}
+}
+
+func (m *Mirror) applyEvents(events []Event, revision int64) error {
+	update, err := m.state.decodeEvents(events)
+	if err != nil {
+		return fmt.Errorf("mirror revision %d: %w", revision, err)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	changes := m.state.applyUpdate(update, revision)
+	if m.onChange != nil {
+		m.onChange(&m.state, changes)
+	}
+	m.advanced.NotifyAll()
+	return nil
+}
+
+// ViewState calls read under the read lock.
+func (m *Mirror) ViewState(read func(*State)) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	read(&m.state)
+}
+
+// Sync waits until the mirror includes every write that completed before the call.
+func (m *Mirror) Sync(ctx context.Context) error {
+	result, err := CommitTxn(ctx, m.kv, &Txn{Reads: []string{idKey}})
+	if err != nil {
+		return err
+	}
+	var revision int64
+	if err := m.advanced.WaitUntil(ctx, func() bool {
+		m.ViewState(func(state *State) { revision = state.Revision })
+		return revision >= result.Revision
+	}); err != nil {
+		return fmt.Errorf("mirror is at revision %d, expected %d: %w", revision, result.Revision, err)
+	}
+	return nil
+}

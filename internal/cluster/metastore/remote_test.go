@@ -1,0 +1,56 @@
+package metastore
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
+)
+
+// serveKV serves kv on port 1 of host; a nil kv registers no methods.
+func serveKV(t *testing.T, fabric *memnet.Fabric, host string, kv KV) {
+	listener, err := fabric.GetHost(host).Listen(host + ":1")
+	require.NoError(t, err)
+	server := rpc.NewServer(slog.New(slog.DiscardHandler))
+	if kv != nil {
+		RegisterHandlers(server, kv)
+	}
+	server.Serve(listener)
+	t.Cleanup(server.Close)
+}
+
+func TestRemoteFailsOverAndFollowsReplacements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, fabric, kv := t.Context(), memnet.New(1), NewMemory()
+		serveKV(t, fabric, "silent", kv)
+		serveKV(t, fabric, "starting", nil)
+		serveKV(t, fabric, "healthy", kv)
+		serveKV(t, fabric, "replacement", kv)
+		fabric.Isolate("silent")
+		roster := NewRoster([]string{"silent:1", "dead:1", "starting:1", "healthy:1"})
+		remote := NewRemote(fabric.GetHost("server"), roster)
+		defer remote.Close()
+		remote.cursor = 0
+
+		start := time.Now()
+		registerServer(t, NewStore(remote), "a")
+		require.Less(t, time.Since(start), time.Second)
+
+		kv.CompactHistory()
+		_, err := remote.ListPage(ctx, &PageRequest{Revision: 1})
+		require.ErrorIs(t, err, ErrCompacted)
+
+		go roster.FollowStore(ctx, remote, membership.NewDirectory())
+		require.NoError(t, NewStore(kv).SetCoordinator(ctx, []*pb.Coordinator{{Name: "c", PeerAddress: "replacement:1"}}, 0))
+		time.Sleep(2 * rosterRefreshInterval)
+		fabric.CrashHost("healthy")
+		registerServer(t, NewStore(remote), "b")
+	})
+}

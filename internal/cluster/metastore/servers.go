@@ -1,0 +1,207 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// RequireLive requires that incarnation is registered and not fenced.
+func RequireLive(incarnation uint64) *Condition {
+	return RequirePresent(FormatKey(livePrefix, incarnation))
+}
+
+// RegisterServer gives the server named server.Name a new live incarnation,
+// fences its previous one, and returns the stored record. A known name keeps
+// its id and state.
+//
+// A process passes Incarnation zero at first, and afterwards the record of its
+// last registration. A later call returns ErrSuperseded if the server was
+// removed or another process took the name.
+func (s *Store) RegisterServer(ctx context.Context, server *pb.Server) (*pb.Server, error) {
+	for {
+		registered, txn, err := s.prepareRegistration(ctx, server)
+		var result *TxnResult
+		if err == nil {
+			result, err = CommitTxn(ctx, s.kv, txn)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("register server %q: %w", server.Name, err)
+		}
+		if result.Entries[0].Revision != 0 {
+			return registered, nil
+		}
+	}
+}
+
+// prepareRegistration returns the record to store, and a transaction that
+// stores it and reads the new incarnation.
+func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb.Server, *Txn, error) {
+	binding, err := s.resolveName(ctx, serverNamePrefix+server.Name, serverPrefix)
+	if err != nil {
+		return nil, nil, err
+	}
+	previous, err := decodeRecord[pb.Server](binding.recordEntry)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return nil, nil, err
+	}
+	if server.Incarnation != 0 && (previous == nil || previous.ProcessId != server.ProcessId) {
+		return nil, nil, ErrSuperseded
+	}
+	registered := proto.CloneOf(server)
+	registered.Live = true
+	if registered.Incarnation, err = s.AllocateID(ctx); err != nil {
+		return nil, nil, err
+	}
+	txn := &Txn{}
+	if previous == nil {
+		registered.Id = registered.Incarnation
+		binding.bindName(txn, registered.Id)
+	} else {
+		registered.Id, registered.State = previous.Id, previous.State
+		txn.Conditions = []*Condition{RequireRevision(binding.recordEntry.Key, binding.recordEntry.Revision)}
+		if previous.Live {
+			addFence(txn, previous)
+		}
+	}
+	incarnation := newIncarnationPut(registered, pb.Incarnation_STATE_LIVE)
+	grantee := &pb.Server{Incarnation: registered.Incarnation, ProcessId: server.ProcessId, PeerAddress: server.PeerAddress}
+	txn.Puts = append(txn.Puts, incarnation,
+		NewPut(FormatKey(serverPrefix, registered.Id), registered),
+		NewPut(FormatKey(livePrefix, registered.Incarnation), grantee))
+	txn.Reads = []string{incarnation.Key}
+	return registered, txn, nil
+}
+
+func newIncarnationPut(server *pb.Server, state pb.Incarnation_State) *Entry {
+	return NewPut(FormatKey(incarnationPrefix, server.Incarnation),
+		&pb.Incarnation{Id: server.Incarnation, ServerId: server.Id, ProcessId: server.ProcessId, State: state})
+}
+
+// addFence adds the fence of server's live incarnation to txn, which must be
+// conditional on the revision of server's record.
+func addFence(txn *Txn, server *pb.Server) {
+	txn.Puts = append(txn.Puts, newIncarnationPut(server, pb.Incarnation_STATE_FENCED))
+	txn.Deletes = append(txn.Deletes, FormatKey(livePrefix, server.Incarnation))
+}
+
+// GetServer returns the server with serverID, or ErrNotFound.
+func (s *Store) GetServer(ctx context.Context, serverID uint64) (*pb.Server, error) {
+	server, _, err := getRecord[pb.Server](ctx, s.kv, FormatKey(serverPrefix, serverID))
+	return server, err
+}
+
+// ListServers returns all servers, sorted by id.
+func (s *Store) ListServers(ctx context.Context) ([]*pb.Server, error) {
+	return listRecords[pb.Server](ctx, s.kv, serverPrefix)
+}
+
+// ListLive returns the incarnation, process id and peer address of each live
+// server.
+func (s *Store) ListLive(ctx context.Context) ([]*pb.Server, error) {
+	return listRecords[pb.Server](ctx, s.kv, livePrefix)
+}
+
+// UpdateServer applies update, possibly more than once, to the server with
+// serverID. update must keep the id, name, incarnation, process id and Live.
+func (s *Store) UpdateServer(ctx context.Context, serverID uint64, update func(*pb.Server) error) error {
+	_, _, err := updateRecord(ctx, s, FormatKey(serverPrefix, serverID), nil, update)
+	return err
+}
+
+// DeleteServer deletes a server's record, if it exists, and frees its name. It
+// returns ErrRejected if the server is live.
+func (s *Store) DeleteServer(ctx context.Context, serverID uint64) error {
+	key := FormatKey(serverPrefix, serverID)
+	return changeRecord(ctx, s.kv, key, func(server *pb.Server) (*Txn, error) {
+		if server.Live {
+			return nil, fmt.Errorf("delete server %q: it is live: %w", server.Name, ErrRejected)
+		}
+		return &Txn{Deletes: []string{key}}, nil
+	})
+}
+
+// GetIncarnation returns the incarnation with id, or ErrNotFound.
+func (s *Store) GetIncarnation(ctx context.Context, id uint64) (*pb.Incarnation, error) {
+	incarnation, _, err := getRecord[pb.Incarnation](ctx, s.kv, FormatKey(incarnationPrefix, id))
+	return incarnation, err
+}
+
+// FenceIncarnation ends the commits and lease renewals of the incarnation with
+// id, and clears Live in its server's record. It is idempotent.
+func (s *Store) FenceIncarnation(ctx context.Context, id uint64) error {
+	incarnation, err := s.GetIncarnation(ctx, id)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	key := FormatKey(serverPrefix, incarnation.ServerId)
+	return changeRecord(ctx, s.kv, key, func(server *pb.Server) (*Txn, error) {
+		if !server.Live || server.Incarnation != id {
+			return nil, nil
+		}
+		server.Live = false
+		txn := &Txn{Puts: []*Entry{NewPut(key, server)}}
+		addFence(txn, server)
+		return txn, nil
+	})
+}
+
+// MarkExpired records that the grants of the fenced incarnation with id have
+// expired. It is idempotent, and returns ErrRejected for a live incarnation.
+func (s *Store) MarkExpired(ctx context.Context, id uint64) error {
+	key := FormatKey(incarnationPrefix, id)
+	return changeRecord(ctx, s.kv, key, func(incarnation *pb.Incarnation) (*Txn, error) {
+		switch incarnation.State {
+		case pb.Incarnation_STATE_LIVE:
+			return nil, fmt.Errorf("mark incarnation %d expired: it is live: %w", id, ErrRejected)
+		case pb.Incarnation_STATE_EXPIRED:
+			return nil, nil
+		}
+		incarnation.State = pb.Incarnation_STATE_EXPIRED
+		return &Txn{Puts: []*Entry{NewPut(key, incarnation)}}, nil
+	})
+}
+
+// DeleteIncarnation deletes the expired incarnation with id. It is idempotent,
+// and returns ErrRejected for an incarnation that has not expired.
+func (s *Store) DeleteIncarnation(ctx context.Context, id uint64) error {
+	key := FormatKey(incarnationPrefix, id)
+	return changeRecord(ctx, s.kv, key, func(incarnation *pb.Incarnation) (*Txn, error) {
+		if incarnation.State != pb.Incarnation_STATE_EXPIRED {
+			return nil, fmt.Errorf("delete incarnation %d: state=%v: %w", id, incarnation.State, ErrRejected)
+		}
+		return &Txn{Deletes: []string{key}}, nil
+	})
+}
+
+// changeRecord commits the transaction that prepare derives from the record at
+// key, on the condition that the record is unchanged. It does nothing if the
+// record is absent or prepare returns nil.
+func changeRecord[Message any, Record record[Message]](
+	ctx context.Context, kv KV, key string, prepare func(Record) (*Txn, error),
+) error {
+	for {
+		message, revision, err := getRecord[Message, Record](ctx, kv, key)
+		if errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		txn, err := prepare(message)
+		if txn == nil {
+			return err
+		}
+		txn.Conditions = append(txn.Conditions, RequireRevision(key, revision))
+		if result, err := CommitTxn(ctx, kv, txn); err != nil || result.Committed {
+			return err
+		}
+	}
+}

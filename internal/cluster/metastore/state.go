@@ -1,0 +1,152 @@
+package metastore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// State is the mirrored metadata at one revision, by id. The records are
+// immutable and may be retained; the maps may not.
+type State struct {
+	Revision     int64
+	Settings     *pb.Settings
+	Tables       map[uint64]Table
+	Servers      map[uint64]*pb.Server
+	Incarnations map[uint64]*pb.Incarnation
+	Regions      map[uint64]Region
+}
+
+// Change is the difference in one record. Old is the zero value for a created
+// record, and New for a deleted one.
+type Change[Record any] struct {
+	ID       uint64
+	Old, New Record
+}
+
+// Changes is the difference between two states. Each list is sorted by id.
+type Changes struct {
+	SettingsChanged bool
+	Tables          []Change[Table]
+	Servers         []Change[*pb.Server]
+	Incarnations    []Change[*pb.Incarnation]
+	// Old.Route == New.Route if only the manifest changed.
+	Regions []Change[Region]
+}
+
+// stateUpdate holds decoded events: the new version of each affected record,
+// with the zero value for a deleted one.
+type stateUpdate struct {
+	settings     *pb.Settings
+	tables       map[uint64]Table
+	servers      map[uint64]*pb.Server
+	incarnations map[uint64]*pb.Incarnation
+	regions      map[uint64]Region
+}
+
+// decodeEvents reads s but does not change it.
+func (s *State) decodeEvents(events []Event) (*stateUpdate, error) {
+	update := &stateUpdate{
+		tables:       map[uint64]Table{},
+		servers:      map[uint64]*pb.Server{},
+		incarnations: map[uint64]*pb.Incarnation{},
+		regions:      map[uint64]Region{},
+	}
+	for _, event := range events {
+		var err error
+		switch prefix, id := parseKey(event.Entry.Key); prefix {
+		case tablePrefix:
+			update.tables[id], err = decodeEvent(event, decodeTable)
+		case serverPrefix:
+			update.servers[id], err = decodeEvent(event, decodeRecord[pb.Server])
+		case incarnationPrefix:
+			update.incarnations[id], err = decodeEvent(event, decodeRecord[pb.Incarnation])
+		case routePrefix, manifestPrefix:
+			region, found := update.regions[id]
+			if !found {
+				region = s.Regions[id]
+			}
+			switch {
+			case event.Deleted:
+				region = Region{}
+			case prefix == routePrefix:
+				err = region.setRoute(event.Entry)
+			default:
+				err = region.setManifest(event.Entry)
+			}
+			update.regions[id] = region
+		default:
+			if event.Entry.Key == settingsKey {
+				update.settings, err = decodeRecord[pb.Settings](event.Entry)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return update, nil
+}
+
+func decodeEvent[Record any](event Event, decode func(*Entry) (Record, error)) (record Record, err error) {
+	if event.Deleted {
+		return record, nil
+	}
+	return decode(event.Entry)
+}
+
+func (s *State) applyUpdate(update *stateUpdate, revision int64) *Changes {
+	changes := &Changes{
+		SettingsChanged: update.settings != nil,
+		Tables:          applyRecords(s.Tables, update.tables),
+		Servers:         applyRecords(s.Servers, update.servers),
+		Incarnations:    applyRecords(s.Incarnations, update.incarnations),
+		Regions:         applyRecords(s.Regions, update.regions),
+	}
+	s.Revision, s.Settings = revision, cmp.Or(update.settings, s.Settings)
+	return changes
+}
+
+func applyRecords[Record comparable](records, updated map[uint64]Record) []Change[Record] {
+	var changes []Change[Record]
+	var absent Record
+	for id, record := range updated {
+		if old := records[id]; old != record {
+			changes = append(changes, Change[Record]{id, old, record})
+		}
+		if record == absent {
+			delete(records, id)
+		} else {
+			records[id] = record
+		}
+	}
+	slices.SortFunc(changes, func(a, b Change[Record]) int { return cmp.Compare(a.ID, b.ID) })
+	return changes
+}
+
+// deriveEvents returns the events that turn s into the complete listing entries.
+func (s *State) deriveEvents(entries []*Entry) []Event {
+	var events []Event
+	listedKeys := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		listedKeys[entry.Key] = true
+		if entry.Revision > s.Revision {
+			events = append(events, Event{Entry: entry})
+		}
+	}
+	return slices.Concat(events,
+		deriveDeletes(s.Tables, tablePrefix, listedKeys),
+		deriveDeletes(s.Servers, serverPrefix, listedKeys),
+		deriveDeletes(s.Incarnations, incarnationPrefix, listedKeys),
+		deriveDeletes(s.Regions, routePrefix, listedKeys))
+}
+
+func deriveDeletes[Record any](records map[uint64]Record, prefix string, listedKeys map[string]bool) []Event {
+	var events []Event
+	for id := range records {
+		if key := FormatKey(prefix, id); !listedKeys[key] {
+			events = append(events, Event{Entry: &Entry{Key: key}, Deleted: true})
+		}
+	}
+	return events
+}

@@ -1,0 +1,211 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+var errLostReply = errors.New("outcome unknown")
+
+// faultyKV fails the first attempt of each write. The attempt commits at once,
+// or is kept for replayAttempts.
+type faultyKV struct {
+	KV
+	mutex    sync.Mutex
+	attempts map[*Txn]func() (*TxnResult, error)
+}
+
+func newFaultyKV(kv KV, commitsAtOnce bool) *faultyKV {
+	faulty := &faultyKV{attempts: map[*Txn]func() (*TxnResult, error){}}
+	faulty.KV = InterceptTxns(kv, func(_ context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error) {
+		faulty.mutex.Lock()
+		defer faulty.mutex.Unlock()
+		if faulty.attempts[txn] != nil || len(txn.Puts)+len(txn.Deletes) == 0 {
+			return next()
+		}
+		faulty.attempts[txn] = next
+		if commitsAtOnce {
+			_, _ = next()
+		}
+		return nil, errLostReply
+	})
+	return faulty
+}
+
+// replayAttempts delivers every first attempt late. Only unconditional ones may commit.
+func (f *faultyKV) replayAttempts(t *testing.T) {
+	for txn, attempt := range f.attempts {
+		result, err := attempt()
+		require.NoError(t, err)
+		require.Equal(t, len(txn.Conditions) == 0, result.Committed, "delayed attempt %v", txn)
+	}
+}
+
+// runWithFaults runs test with reliable replies, with lost replies, and with
+// attempts that arrive after the test.
+func runWithFaults(t *testing.T, test func(*testing.T, *Store)) {
+	t.Run("reliable", func(t *testing.T) { test(t, NewStore(NewMemory())) })
+	for name, commitsAtOnce := range map[string]bool{"lost reply": true, "delayed attempt": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				faulty := newFaultyKV(NewMemory(), commitsAtOnce)
+				test(t, NewStore(faulty))
+				faulty.replayAttempts(t)
+			})
+		})
+	}
+}
+
+func registerServer(t *testing.T, store *Store, name string) *pb.Server {
+	server, err := store.RegisterServer(t.Context(), &pb.Server{Name: name, ProcessId: drawRandomID()})
+	require.NoError(t, err)
+	return server
+}
+
+func requireState(t *testing.T, store *Store, id uint64, expectedState pb.Incarnation_State) {
+	t.Helper()
+	incarnation, err := store.GetIncarnation(t.Context(), id)
+	require.NoError(t, err)
+	require.Equal(t, expectedState, incarnation.State)
+	result, err := store.kv.Txn(t.Context(), &Txn{Conditions: []*Condition{RequireLive(id)}})
+	require.NoError(t, err)
+	require.Equal(t, expectedState == pb.Incarnation_STATE_LIVE, result.Committed)
+}
+
+func TestRegistrationFencesThePreviousIncarnation(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, store *Store) {
+		ctx := t.Context()
+		first := registerServer(t, store, "a")
+		require.NoError(t, store.UpdateServer(ctx, first.Id, func(server *pb.Server) error {
+			server.State = pb.Server_STATE_DRAINING
+			return nil
+		}))
+		second := registerServer(t, store, "a")
+		require.Equal(t, first.Id, second.Id)
+		require.Equal(t, pb.Server_STATE_DRAINING, second.State)
+		requireState(t, store, first.Incarnation, pb.Incarnation_STATE_FENCED)
+
+		require.NoError(t, store.FenceIncarnation(ctx, first.Incarnation))
+		requireState(t, store, second.Incarnation, pb.Incarnation_STATE_LIVE)
+		_, err := store.RegisterServer(ctx, first)
+		require.ErrorIs(t, err, ErrSuperseded)
+
+		third, err := store.RegisterServer(ctx, second)
+		require.NoError(t, err)
+		require.Greater(t, third.Incarnation, second.Incarnation)
+		live, err := store.ListLive(ctx)
+		require.NoError(t, err)
+		require.Len(t, live, 1)
+		require.Equal(t, third.Incarnation, live[0].Incarnation)
+	})
+}
+
+func TestIncarnationOnlyAdvances(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, store *Store) {
+		ctx, server := t.Context(), registerServer(t, store, "a")
+		require.ErrorIs(t, store.MarkExpired(ctx, server.Incarnation), ErrRejected)
+		require.ErrorIs(t, store.DeleteServer(ctx, server.Id), ErrRejected)
+		require.NoError(t, store.FenceIncarnation(ctx, server.Incarnation))
+		stored, err := store.GetServer(ctx, server.Id)
+		require.NoError(t, err)
+		require.False(t, stored.Live)
+		require.ErrorIs(t, store.DeleteIncarnation(ctx, server.Incarnation), ErrRejected)
+		for range 2 {
+			require.NoError(t, store.MarkExpired(ctx, server.Incarnation))
+			require.NoError(t, store.FenceIncarnation(ctx, server.Incarnation))
+			requireState(t, store, server.Incarnation, pb.Incarnation_STATE_EXPIRED)
+		}
+		require.NoError(t, store.DeleteIncarnation(ctx, server.Incarnation))
+		require.NoError(t, store.DeleteServer(ctx, server.Id))
+		_, err = store.RegisterServer(ctx, server)
+		require.ErrorIs(t, err, ErrSuperseded)
+		require.NotEqual(t, server.Id, registerServer(t, store, "a").Id)
+	})
+}
+
+func TestTableLifeCycle(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, store *Store) {
+		ctx := t.Context()
+		table, err := store.CreateTable(ctx, &pb.Table{Name: "meters"})
+		require.NoError(t, err)
+		_, err = store.CreateTable(ctx, &pb.Table{Name: "meters"})
+		require.ErrorIs(t, err, ErrAlreadyExists)
+		updated, err := store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+			table.Schema = &pb.Schema{Version: table.Schema.GetVersion() + 1}
+			return nil
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, updated.Schema.Version)
+
+		require.NoError(t, store.DeleteTable(ctx, table.Id))
+		_, err = store.UpdateTable(ctx, table.Id, func(*pb.Table) error { return nil })
+		require.ErrorIs(t, err, ErrNotFound)
+		recreated, err := store.CreateTable(ctx, &pb.Table{Name: "meters"})
+		require.NoError(t, err)
+		require.Greater(t, recreated.Id, table.Id)
+	})
+}
+
+func TestConcurrentCallersGetDistinctIDs(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, store *Store) {
+		var callers sync.WaitGroup
+		firstIDs, clusterIDs, errs := make([]uint64, 20), make([]uint64, 20), make([]error, 40)
+		for index := range firstIDs {
+			callers.Go(func() { firstIDs[index], errs[index] = store.AllocateRegionIDs(t.Context(), 10) })
+			callers.Go(func() { clusterIDs[index], errs[20+index] = store.GetClusterID(t.Context()) })
+		}
+		callers.Wait()
+		require.NoError(t, errors.Join(errs...))
+		for index, firstID := range firstIDs {
+			require.EqualValues(t, 1, firstID%10)
+			require.NotContains(t, firstIDs[:index], firstID)
+			require.Equal(t, clusterIDs[0], clusterIDs[index])
+		}
+	})
+}
+
+func TestValidateTxnNamesTheCause(t *testing.T) {
+	put := &Entry{Key: "a/1"}
+	tooMany := &Txn{}
+	for index := range MaxTxnOperationCount + 1 {
+		tooMany.Reads = append(tooMany.Reads, fmt.Sprint(index))
+	}
+	for _, testCase := range []struct {
+		txn           *Txn
+		expectedError string
+	}{
+		{&Txn{Puts: []*Entry{put, put}}, "written twice"},
+		{&Txn{Puts: []*Entry{put}, Deletes: []string{"a/1"}}, "written twice"},
+		{&Txn{Deletes: []string{""}}, "empty"},
+		{&Txn{Reads: []string{"\xff"}}, "not UTF-8"},
+		{&Txn{Puts: []*Entry{{Key: "a", Value: make([]byte, MaxTxnBytes)}}}, "bytes, limit"},
+		{tooMany, "operationCount=4097"},
+	} {
+		_, err := CommitTxn(t.Context(), NewMemory(), testCase.txn)
+		require.ErrorIs(t, err, ErrInvalid)
+		require.ErrorContains(t, err, testCase.expectedError)
+	}
+}
+
+func FuzzDecodeValue(f *testing.F) {
+	f.Add(EncodeValue(&pb.Route{RegionId: 7, StartKey: []byte("a")}))
+	f.Add([]byte{formatVersion + 1})
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, value []byte) {
+		route, err := decodeRecord[pb.Route](&Entry{Key: "route/7", Value: value, Revision: 1})
+		if err != nil {
+			require.ErrorContains(t, err, "route/7")
+			return
+		}
+		require.EqualValues(t, formatVersion, value[0])
+		require.NoError(t, DecodeValue(&Entry{Value: EncodeValue(route), Revision: 1}, &pb.Route{}))
+	})
+}

@@ -1,0 +1,104 @@
+package bigtable
+
+import (
+	"crypto/tls"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+)
+
+// startSecureAdapter returns the address of an adapter with TLS, and the
+// configuration of the client "meter".
+func (f *fixture) startSecureAdapter() (address string, clientConfig *tls.Config) {
+	directory := f.t.TempDir()
+	_, err := security.CreateCertificates(directory, nil, []string{"meter"})
+	require.NoError(f.t, err)
+	node, err := security.Load(filepath.Join(directory, "node"))
+	require.NoError(f.t, err)
+	meter, err := security.Load(filepath.Join(directory, "clients", "meter"))
+	require.NoError(f.t, err)
+	_, address = f.startAdapter("secure-adapter", node.NewListenConfig())
+	return address, meter.NewDialConfig()
+}
+
+func withTLS(config *tls.Config) grpc.DialOption {
+	return grpc.WithTransportCredentials(credentials.NewTLS(config))
+}
+
+func TestEveryMethodChecksItsRight(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		address, config := f.startSecureAdapter()
+		meter, ctx := f.dialAdapter(address, withTLS(config)), t.Context()
+		getError := func(_ any, err error) error { return err }
+		rights := []client.Right{client.RightNone, client.RightRead, client.RightWrite, client.RightAdmin}
+		for level, right := range rights {
+			require.NoError(t, f.native.Grant(ctx, "meter", right))
+			listed, err := meter.admin.ListTables(ctx, &adminpb.ListTablesRequest{Parent: instanceName})
+			require.NoError(t, err)
+			require.Len(t, listed.Tables, min(level, 1))
+			for requiredRight, errs := range map[client.Right][]error{
+				client.RightNone: {getError(meter.data.PingAndWarm(ctx, &bigtablepb.PingAndWarmRequest{}))},
+				client.RightRead: {
+					getError(meter.readCells(ctx, &bigtablepb.ReadRowsRequest{})),
+					getError(receiveAll(meter.data.SampleRowKeys(ctx, &bigtablepb.SampleRowKeysRequest{TableName: tableName}))),
+					getError(meter.admin.GetTable(ctx, &adminpb.GetTableRequest{Name: tableName})),
+					getError(meter.admin.GenerateConsistencyToken(ctx, &adminpb.GenerateConsistencyTokenRequest{Name: tableName})),
+					getError(meter.admin.CheckConsistency(ctx, &adminpb.CheckConsistencyRequest{Name: tableName})),
+				},
+				client.RightWrite: {
+					meter.mutateRow(ctx, "k1", ""),
+					getError(meter.mutateRows(ctx, "")),
+					getError(meter.data.CheckAndMutateRow(ctx, &bigtablepb.CheckAndMutateRowRequest{TableName: tableName})),
+					getError(meter.data.ReadModifyWriteRow(ctx, &bigtablepb.ReadModifyWriteRowRequest{TableName: tableName})),
+					getError(meter.admin.DropRowRange(ctx, &adminpb.DropRowRangeRequest{Name: tableName})),
+				},
+				client.RightAdmin: {
+					meter.modifyFamilies(ctx, ""),
+					getError(meter.admin.UpdateTable(ctx, &adminpb.UpdateTableRequest{Table: &adminpb.Table{Name: tableName}})),
+					getError(meter.admin.DeleteTable(ctx, &adminpb.DeleteTableRequest{Name: tableName})),
+				},
+			} {
+				for index, err := range errs {
+					require.Equal(t, level < slices.Index(rights, requiredRight), status.Code(err) == codes.PermissionDenied,
+						"call %d that needs %s, with %s: %v", index, requiredRight, right, err)
+				}
+			}
+		}
+		_, err := meter.admin.CreateTable(ctx, &adminpb.CreateTableRequest{Parent: instanceName, TableId: "other"})
+		requireStatus(t, codes.PermissionDenied, "admin certificate", err)
+
+		config.Certificates = nil
+		for _, anonymous := range []stubs{f.dialAdapter(address, withTLS(config)), f.dialAdapter(address)} {
+			_, err = anonymous.data.PingAndWarm(ctx, &bigtablepb.PingAndWarmRequest{})
+			require.Equal(t, codes.Unavailable, status.Code(err))
+		}
+	})
+}
+
+func TestIsolatedNodeLearnsOfRevocation(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		address, config := f.startSecureAdapter()
+		meter := f.dialAdapter(address, withTLS(config))
+		require.NoError(t, f.native.Grant(t.Context(), "meter", client.RightWrite))
+		time.Sleep(time.Second)
+		require.NoError(t, meter.mutateRow(t.Context(), "k1", "mutations "+formatSetCell("1")))
+
+		f.Fabric.Isolate(adapterNodeName)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, f.native.Grant(t.Context(), "meter", client.RightRead))
+		requireStatus(t, codes.PermissionDenied, "write right", meter.mutateRow(t.Context(), "k1", "mutations "+formatSetCell("2")))
+		require.Equal(t, []string{"1"}, meter.readValues(t, ""))
+	})
+}

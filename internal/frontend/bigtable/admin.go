@@ -1,0 +1,198 @@
+package bigtable
+
+import (
+	"context"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"cloud.google.com/go/longrunning/autogen/longrunningpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/anypb"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// consistencyToken is the only token: a write is visible to every reader once
+// it is acknowledged.
+const consistencyToken = "acknowledged-writes"
+
+// CreateTable creates a table with one region more than it has initial splits.
+func (s *adminService) CreateTable(ctx context.Context, request *adminpb.CreateTableRequest) (*adminpb.Table, error) {
+	if err := authorizeCluster(ctx, pb.Right_RIGHT_ADMIN); err != nil {
+		return nil, err
+	}
+	switch definition := request.Table; {
+	case definition.GetChangeStreamConfig() != nil:
+		return nil, newUnimplementedError("Table.change_stream_config")
+	case definition.GetAutomatedBackupPolicy().GetRetentionPeriod() != nil:
+		return nil, newUnimplementedError("Table.automated_backup_policy")
+	case definition.GetTieredStorageConfig() != nil:
+		return nil, newUnimplementedError("Table.tiered_storage_config")
+	case definition.GetRowKeySchema() != nil:
+		return nil, newUnimplementedError("Table.row_key_schema")
+	}
+	families, attributes, err := s.encodeFamilies(request.Table.GetColumnFamilies())
+	if err != nil {
+		return nil, err
+	}
+	attributes[millisecondsAttribute] = encodeFlag(request.Table.GetGranularity() != adminpb.Table_MICROS)
+	attributes[protectionAttribute] = encodeFlag(request.Table.GetDeletionProtection())
+	spec := client.TableSpec{Name: request.TableId, Families: families, Attributes: attributes}
+	for _, split := range request.InitialSplits {
+		if len(split.Key) > 0 { // The first region starts at the empty key anyway.
+			spec.SplitKeys = append(spec.SplitKeys, split.Key)
+		}
+	}
+	resourceName := request.Parent + tableNameSeparator + request.TableId
+	return convertTable(resourceName, client.TableInfo{Families: families, Attributes: attributes}), s.cluster.CreateTable(ctx, spec)
+}
+
+// ListTables returns the tables that the caller may read. A page token is the
+// name of the page's first table.
+func (s *adminService) ListTables(ctx context.Context, request *adminpb.ListTablesRequest) (*adminpb.ListTablesResponse, error) {
+	if err := authorizeCluster(ctx, pb.Right_RIGHT_NONE); err != nil {
+		return nil, err
+	}
+	tables, err := s.cluster.ListTables(ctx)
+	response := &adminpb.ListTablesResponse{}
+	for _, info := range tables {
+		if info.Name < request.PageToken || security.Authorize(getIdentity(ctx), pb.Right_RIGHT_READ, encodeRecord(info)) != nil {
+			continue
+		}
+		if request.PageSize > 0 && len(response.Tables) == int(request.PageSize) {
+			response.NextPageToken = info.Name
+			break
+		}
+		table := convertTable(request.Parent+tableNameSeparator+info.Name, info)
+		if request.View <= adminpb.Table_NAME_ONLY {
+			table = &adminpb.Table{Name: table.Name}
+		}
+		response.Tables = append(response.Tables, table)
+	}
+	return response, err
+}
+
+// GetTable returns a table's definition.
+func (s *adminService) GetTable(ctx context.Context, request *adminpb.GetTableRequest) (*adminpb.Table, error) {
+	_, definition, err := s.describeTable(ctx, request.Name, pb.Right_RIGHT_READ)
+	if request.View == adminpb.Table_NAME_ONLY {
+		definition = &adminpb.Table{Name: request.Name}
+	}
+	return definition, err
+}
+
+// UpdateTable sets deletion protection, and returns a finished operation.
+func (s *adminService) UpdateTable(ctx context.Context, request *adminpb.UpdateTableRequest) (*longrunningpb.Operation, error) {
+	table, definition, err := s.describeTable(ctx, request.Table.GetName(), pb.Right_RIGHT_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.UpdateMask.GetPaths()) == 0 {
+		return nil, newInvalidError("update_mask is empty")
+	}
+	if err := checkUpdateMask(request.UpdateMask.Paths, "deletion_protection"); err != nil {
+		return nil, err
+	}
+	definition.DeletionProtection = request.Table.DeletionProtection
+	response, err := anypb.New(definition)
+	if err != nil {
+		return nil, err
+	}
+	operation := &longrunningpb.Operation{
+		Name: definition.Name + "/operations/update", Done: true, Result: &longrunningpb.Operation_Response{Response: response},
+	}
+	return operation, table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{protectionAttribute: encodeFlag(definition.DeletionProtection)}})
+}
+
+// DeleteTable drops a table.
+func (s *adminService) DeleteTable(ctx context.Context, request *adminpb.DeleteTableRequest) (*emptypb.Empty, error) {
+	table, definition, err := s.describeTable(ctx, request.Name, pb.Right_RIGHT_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkUnprotected(definition); err != nil {
+		return nil, err
+	}
+	return &emptypb.Empty{}, table.Drop(ctx)
+}
+
+// DropRowRange deletes the rows with a prefix, or all rows.
+func (s *adminService) DropRowRange(ctx context.Context, request *adminpb.DropRowRangeRequest) (*emptypb.Empty, error) {
+	table, err := s.openTable(ctx, request.Name, pb.Right_RIGHT_WRITE)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.GetRowKeyPrefix()) > 0 || request.GetDeleteAllDataFromTable() {
+		return &emptypb.Empty{}, table.DeleteRange(ctx, client.NewPrefixRange(request.GetRowKeyPrefix()))
+	}
+	if _, isFlag := request.Target.(*adminpb.DropRowRangeRequest_DeleteAllDataFromTable); isFlag {
+		return &emptypb.Empty{}, nil // Bigtable defines false as no operation.
+	}
+	return nil, newInvalidError("row_key_prefix is empty and delete_all_data_from_table is not set")
+}
+
+// GenerateConsistencyToken returns a token that is consistent at once.
+func (s *adminService) GenerateConsistencyToken(ctx context.Context, request *adminpb.GenerateConsistencyTokenRequest) (*adminpb.GenerateConsistencyTokenResponse, error) {
+	_, err := s.openTable(ctx, request.Name, pb.Right_RIGHT_READ)
+	return &adminpb.GenerateConsistencyTokenResponse{ConsistencyToken: consistencyToken}, err
+}
+
+// CheckConsistency accepts the token of GenerateConsistencyToken.
+func (s *adminService) CheckConsistency(ctx context.Context, request *adminpb.CheckConsistencyRequest) (*adminpb.CheckConsistencyResponse, error) {
+	_, err := s.openTable(ctx, request.Name, pb.Right_RIGHT_READ)
+	if err == nil && request.ConsistencyToken != consistencyToken {
+		err = newInvalidError("consistency_token %.64q is not from GenerateConsistencyToken", request.ConsistencyToken)
+	}
+	return &adminpb.CheckConsistencyResponse{Consistent: true}, err
+}
+
+// describeTable is openTable that also returns the current definition.
+func (s *adminService) describeTable(ctx context.Context, resourceName string, right pb.Right) (openedTable, *adminpb.Table, error) {
+	table, err := s.openTable(ctx, resourceName, right)
+	if err != nil {
+		return table, nil, err
+	}
+	info, err := table.Describe(ctx)
+	return table, convertTable(resourceName, info), err
+}
+
+func convertTable(resourceName string, info client.TableInfo) *adminpb.Table {
+	table := &adminpb.Table{
+		Name: resourceName, ColumnFamilies: map[string]*adminpb.ColumnFamily{},
+		Granularity: adminpb.Table_MICROS, DeletionProtection: len(info.Attributes[protectionAttribute]) > 0,
+	}
+	if len(info.Attributes[millisecondsAttribute]) > 0 {
+		table.Granularity = adminpb.Table_MILLIS
+	}
+	for _, family := range info.Families {
+		table.ColumnFamilies[family.Name] = &adminpb.ColumnFamily{GcRule: decodeGCRule(family, info.Attributes)}
+	}
+	return table
+}
+
+// encodeFlag returns the attribute value of a flag. An empty one deletes it.
+func encodeFlag(isSet bool) []byte {
+	if isSet {
+		return []byte("true")
+	}
+	return nil
+}
+
+func checkUnprotected(definition *adminpb.Table) error {
+	if definition.DeletionProtection {
+		return status.Errorf(codes.FailedPrecondition, "table %q has deletion_protection", definition.Name)
+	}
+	return nil
+}
+
+func checkUpdateMask(paths []string, supportedPath string) error {
+	for _, path := range paths {
+		if path != supportedPath {
+			return newUnimplementedError("updating " + path)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package bigtable
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
+)
+
+const (
+	// messageBytes is the size at which a message is sent.
+	messageBytes = 240 << 10
+	// largeRowBytes is the size above which a row may exceed gRPC's default limit
+	// of 4 MiB per message.
+	largeRowBytes = 3 << 20
+	// maxRowBytes is the most that the official clients accept in one message.
+	maxRowBytes = 255 << 20
+	// maxChunkOverheadBytes bounds the tags, lengths and numbers of a chunk.
+	maxChunkOverheadBytes = 48
+	maxOneByteVarint      = 127
+)
+
+// The tags of ReadRowsResponse.chunks and of the fields of a CellChunk. Encoding
+// them directly spares the four allocations per cell of the generated types.
+const (
+	chunkTag     = 1<<3 | byte(protowire.BytesType)
+	rowKeyTag    = 1<<3 | byte(protowire.BytesType)
+	familyTag    = 2<<3 | byte(protowire.BytesType)
+	qualifierTag = 3<<3 | byte(protowire.BytesType)
+	timestampTag = 4<<3 | byte(protowire.VarintType)
+	labelTag     = 5<<3 | byte(protowire.BytesType)
+	valueTag     = 6<<3 | byte(protowire.BytesType)
+	valueSizeTag = 7<<3 | byte(protowire.VarintType)
+	commitTag    = 9<<3 | byte(protowire.VarintType)
+	wrappedTag   = 1<<3 | byte(protowire.BytesType)
+)
+
+// chunkWriter packs rows into ReadRowsResponse messages.
+type chunkWriter struct {
+	stream bigtablepb.Bigtable_ReadRowsServer
+	// chunks is the encoding of the next message.
+	chunks []byte
+	// timestampField encodes timestamp, which most cells of a row share.
+	timestamp      int64
+	timestampField []byte
+}
+
+// writeRow adds a row of at least one cell. A row spans messages only if it is
+// large, and never for the Go client, which rejects that.
+func (w *chunkWriter) writeRow(key []byte, cells []filter.Cell) error {
+	rowBytes := len(key)
+	for index := range cells {
+		cell := &cells[index]
+		rowBytes += len(cell.Family) + len(cell.Qualifier) + len(cell.Label) + len(cell.Value) + maxChunkOverheadBytes
+	}
+	if rowBytes > maxRowBytes {
+		return status.Errorf(codes.FailedPrecondition, "row %.64q has %d bytes after filtering, the limit is %d", key, rowBytes, maxRowBytes)
+	}
+	if len(w.chunks)+rowBytes > messageBytes {
+		if err := w.flushChunks(); err != nil {
+			return err
+		}
+	}
+	if rowBytes > largeRowBytes && !w.isGoClient() {
+		return w.writeLargeRow(key, cells)
+	}
+	for index := range cells {
+		w.appendChunk(key, cells, index, 0, len(cells[index].Value))
+	}
+	return nil
+}
+
+func (w *chunkWriter) isGoClient() bool {
+	return strings.Contains(strings.Join(metadata.ValueFromIncomingContext(w.stream.Context(), "user-agent"), " "), "grpc-go/")
+}
+
+func (w *chunkWriter) writeLargeRow(key []byte, cells []filter.Cell) error {
+	for index := range cells {
+		length := len(cells[index].Value)
+		for start := 0; start == 0 || start < length; start += messageBytes {
+			if w.appendChunk(key, cells, index, start, min(start+messageBytes, length)); len(w.chunks) < messageBytes {
+				continue
+			}
+			if err := w.flushChunks(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// appendChunk encodes the bytes [start, end) of the value of cells[index]. It
+// omits the key, family and qualifier that the previous chunk implies.
+func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start, end int) {
+	cell, chunks := &cells[index], append(w.chunks, chunkTag, 0)
+	bodyOffset := len(chunks)
+	if start == 0 {
+		if index == 0 {
+			chunks = appendField(chunks, rowKeyTag, key)
+		}
+		isNewFamily := index == 0 || string(cell.Family) != string(cells[index-1].Family)
+		if isNewFamily {
+			chunks = appendWrapped(chunks, familyTag, cell.Family)
+		}
+		if isNewFamily || string(cell.Qualifier) != string(cells[index-1].Qualifier) {
+			chunks = appendWrapped(chunks, qualifierTag, cell.Qualifier)
+		}
+		if cell.Timestamp != w.timestamp { // A field that is absent means zero.
+			w.timestamp, w.timestampField = cell.Timestamp, protowire.AppendVarint(append(w.timestampField[:0], timestampTag), uint64(cell.Timestamp))
+		}
+		chunks = append(chunks, w.timestampField...)
+		if cell.Label != "" {
+			chunks = protowire.AppendString(append(chunks, labelTag), cell.Label)
+		}
+	}
+	chunks = appendField(chunks, valueTag, cell.Value[start:end])
+	if end < len(cell.Value) {
+		chunks = protowire.AppendVarint(append(chunks, valueSizeTag), uint64(len(cell.Value)))
+	} else if index == len(cells)-1 {
+		chunks = append(chunks, commitTag, 1)
+	}
+	// One byte is reserved for the length. A longer one moves the body.
+	bodyLength := uint64(len(chunks) - bodyOffset)
+	if bodyLength > maxOneByteVarint {
+		chunks = slices.Insert(chunks, bodyOffset, make([]byte, protowire.SizeVarint(bodyLength)-1)...)
+	}
+	binary.PutUvarint(chunks[bodyOffset-1:], bodyLength)
+	w.chunks = chunks
+}
+
+// appendWrapped appends a field of type StringValue or BytesValue.
+func appendWrapped(buffer []byte, tag byte, value []byte) []byte {
+	buffer = binary.AppendUvarint(append(buffer, tag), uint64(1+protowire.SizeBytes(len(value))))
+	return appendField(buffer, wrappedTag, value)
+}
+
+// appendField is small enough to be inlined, unlike protowire.AppendBytes.
+func appendField(buffer []byte, tag byte, value []byte) []byte {
+	return append(binary.AppendUvarint(append(buffer, tag), uint64(len(value))), value...)
+}
+
+func (w *chunkWriter) flushChunks() error {
+	if len(w.chunks) == 0 {
+		return nil
+	}
+	var response bigtablepb.ReadRowsResponse
+	response.ProtoReflect().SetUnknown(w.chunks) // Marshalling copies these bytes as they are.
+	w.chunks = w.chunks[:0]
+	return w.stream.Send(&response)
+}
+
+// sendAlone sends a message without chunks after the pending rows. The clients
+// disagree on whether last_scanned_row_key precedes the chunks of its message.
+func (w *chunkWriter) sendAlone(response *bigtablepb.ReadRowsResponse) error {
+	if err := w.flushChunks(); err != nil {
+		return err
+	}
+	return w.stream.Send(response)
+}

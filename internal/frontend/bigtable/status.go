@@ -1,0 +1,70 @@
+package bigtable
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+)
+
+// maxReplyTime bounds the part of a call's timeout that is kept for its reply.
+const maxReplyTime = 500 * time.Millisecond
+
+// reserveReplyTime shortens the timeout of ctx by up to a fifth. A write
+// then reports an unknown outcome before the caller's own timer reports
+// DeadlineExceeded, which clients retry.
+func reserveReplyTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/5, maxReplyTime)))
+}
+
+// convertError returns the status of err, which is nil if err is nil.
+func convertError(err error) *status.Status {
+	if converted, isStatus := status.FromError(err); isStatus {
+		return converted
+	}
+	return status.New(classifyError(err), strings.ToValidUTF8(err.Error(), "?"))
+}
+
+// classifyError never returns codes.Canceled, which the Node client takes for
+// the successful end of a scan.
+func classifyError(err error) codes.Code {
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return codes.Unknown
+	case errors.Is(err, client.ErrInvalid):
+		return codes.InvalidArgument
+	case errors.Is(err, client.ErrNotFound):
+		return codes.NotFound
+	case errors.Is(err, client.ErrAlreadyExists):
+		return codes.AlreadyExists
+	case errors.Is(err, client.ErrConflict):
+		return codes.Aborted
+	case errors.Is(err, client.ErrCorrupt):
+		return codes.DataLoss
+	case rpc.GetCode(err) == rpc.CodePermissionDenied:
+		return codes.PermissionDenied
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded),
+		errors.Is(err, client.ErrClosed), errors.Is(err, context.Canceled):
+		return codes.Unavailable
+	default:
+		return codes.Internal
+	}
+}
+
+func newInvalidError(format string, arguments ...any) error {
+	return status.Errorf(codes.InvalidArgument, format, arguments...)
+}
+
+func newUnimplementedError(featureName string) error {
+	return status.Errorf(codes.Unimplemented, "%s is not implemented", featureName)
+}

@@ -1,0 +1,200 @@
+package bigtable
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// maxBatchBytes bounds the memory of the MutateRows calls in progress, which
+	// accumulate during a failover.
+	maxBatchBytes = 256 << 20
+	// operationOverheadBytes estimates the memory of a decoded and a native operation.
+	operationOverheadBytes = 400
+	// entriesPerMessage keeps a message of failed entries under 4 MiB.
+	entriesPerMessage = 2000
+	// A check-and-mutate whose row changes between its read and its write tries
+	// again up to maxCheckAttemptCount times, after up to checkBackoff per attempt.
+	maxCheckAttemptCount = 100
+	checkBackoff         = time.Millisecond
+)
+
+// MutateRow changes one row atomically.
+func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
+	table, err := s.openTarget(ctx, request, pb.Right_RIGHT_WRITE)
+	if err != nil {
+		return nil, err
+	}
+	mutation, err := table.convertWrite(request)
+	if err != nil {
+		return nil, err
+	}
+	_, err = table.Mutate(ctx, mutation)
+	return &bigtablepb.MutateRowResponse{}, err
+}
+
+// MutateRows applies each entry atomically, and those of one row in order. Once
+// it has started to write it fails only entries, because after an error of the
+// whole call clients send all of them again.
+func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream bigtablepb.Bigtable_MutateRowsServer) error {
+	ctx, cancel := reserveReplyTime(stream.Context())
+	defer cancel()
+	table, err := s.openTarget(ctx, request, pb.Right_RIGHT_WRITE)
+	if err != nil {
+		return err
+	}
+	operationCount, sizeBytes := measureBatch(request.Entries)
+	if operationCount == 0 || operationCount > row.MaxOperationCount {
+		return newInvalidError("request has %d mutations, expected 1 to %d", operationCount, row.MaxOperationCount)
+	}
+	defer s.batchBytes.Add(-sizeBytes)
+	if s.batchBytes.Add(sizeBytes) > maxBatchBytes {
+		return status.Errorf(codes.Unavailable, "server is overloaded: MutateRows calls in progress hold over %d bytes", maxBatchBytes)
+	}
+	outcomes, success := make([]*bigtablepb.MutateRowsResponse_Entry, len(request.Entries)), &statuspb.Status{}
+	setOutcome := func(index int, err error) {
+		outcomes[index] = &bigtablepb.MutateRowsResponse_Entry{Index: int64(index), Status: cmp.Or(convertError(err).Proto(), success)}
+	}
+	mutations, indexes := make([]*client.Mutation, 0, len(outcomes)), make([]int, 0, len(outcomes))
+	for index, entry := range request.Entries {
+		if mutation, err := table.convertWrite(entry); err != nil {
+			setOutcome(index, err)
+		} else {
+			mutations, indexes = append(mutations, mutation), append(indexes, index)
+		}
+	}
+	results, _ := table.MutateBatch(ctx, mutations) // Each result has its own error.
+	for resultIndex, result := range results {
+		setOutcome(indexes[resultIndex], result.Err)
+	}
+	for entries := range slices.Chunk(outcomes, entriesPerMessage) {
+		if err := stream.Send(&bigtablepb.MutateRowsResponse{Entries: entries}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureBatch counts an entry without mutations as one operation.
+func measureBatch(entries []*bigtablepb.MutateRowsRequest_Entry) (operationCount int, sizeBytes int64) {
+	for _, entry := range entries {
+		operationCount += max(len(entry.Mutations), 1)
+		sizeBytes += int64(len(entry.RowKey))
+		for _, operation := range entry.Mutations {
+			sizeBytes += int64(len(operation.GetSetCell().GetColumnQualifier()) + len(operation.GetSetCell().GetValue()))
+		}
+	}
+	return operationCount, sizeBytes + int64(operationCount)*operationOverheadBytes
+}
+
+// CheckAndMutateRow applies one of two lists of mutations, atomically with the
+// evaluation of a predicate filter.
+func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb.CheckAndMutateRowRequest) (*bigtablepb.CheckAndMutateRowResponse, error) {
+	table, err := s.openTarget(ctx, request, pb.Right_RIGHT_WRITE)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.TrueMutations)+len(request.FalseMutations) == 0 {
+		return nil, newInvalidError("true_mutations and false_mutations are both empty")
+	}
+	plan, err := filter.Compile(request.PredicateFilter)
+	if err != nil {
+		return nil, err
+	}
+	mutation := client.NewMutation(request.RowKey)
+	if err := cmp.Or(table.addOperations(mutation, request.TrueMutations), table.addOperations(mutation.Else(), request.FalseMutations)); err != nil {
+		return nil, err
+	}
+	if condition, exists := plan.ConvertToCondition(); exists {
+		// An unknown family is an error in a mutation, but not in the predicate.
+		if result, err := table.Mutate(ctx, mutation.If(condition)); classifyError(err) != codes.NotFound {
+			return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: result.Matched}, err
+		}
+	}
+	plan.ClearSelection()
+	for attemptCount := 1; attemptCount <= maxCheckAttemptCount; attemptCount++ {
+		if isMatch, isDone, err := table.tryCheckAndMutate(ctx, &plan, request); isDone || err != nil {
+			return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: isMatch}, err
+		}
+		time.Sleep(rand.N(time.Duration(attemptCount) * checkBackoff))
+	}
+	return nil, status.Errorf(codes.Aborted, "row %.64q changed during each of %d evaluations of the predicate", request.RowKey, maxCheckAttemptCount)
+}
+
+// tryCheckAndMutate evaluates the predicate here, and writes on the condition
+// that the row has not changed since.
+func (t openedTable) tryCheckAndMutate(ctx context.Context, plan *filter.Plan, request *bigtablepb.CheckAndMutateRowRequest) (isMatch, isDone bool, err error) {
+	current, err := t.Get(ctx, request.RowKey, nil)
+	if err != nil {
+		return false, false, err
+	}
+	cells, err := new(filter.Evaluator).FilterRow(plan, current)
+	operations := request.FalseMutations
+	if isMatch = len(cells) > 0; isMatch {
+		operations = request.TrueMutations
+	}
+	if err != nil || len(operations) == 0 {
+		return isMatch, true, err
+	}
+	mutation := client.NewMutation(request.RowKey).If(client.RowEquals(current))
+	if err := t.addOperations(mutation, operations); err != nil {
+		return false, false, err
+	}
+	result, err := t.Mutate(ctx, mutation)
+	return isMatch, result.Matched, err
+}
+
+// ReadModifyWriteRow appends and increments atomically, and returns the last
+// cell that it wrote in each column.
+func (s *dataService) ReadModifyWriteRow(ctx context.Context, request *bigtablepb.ReadModifyWriteRowRequest) (*bigtablepb.ReadModifyWriteRowResponse, error) {
+	table, err := s.openTarget(ctx, request, pb.Right_RIGHT_WRITE)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Rules) == 0 {
+		return nil, newInvalidError("rules is empty")
+	}
+	mutation := client.NewMutation(request.RowKey)
+	for index, source := range request.Rules {
+		switch rule := source.Rule.(type) {
+		case *bigtablepb.ReadModifyWriteRule_AppendValue:
+			mutation.Append(source.FamilyName, string(source.ColumnQualifier), rule.AppendValue)
+		case *bigtablepb.ReadModifyWriteRule_IncrementAmount:
+			mutation.Increment(source.FamilyName, string(source.ColumnQualifier), rule.IncrementAmount)
+		default:
+			return nil, newInvalidError("rule %d has neither append_value nor increment_amount", index)
+		}
+	}
+	result, err := table.Mutate(ctx, mutation)
+	return &bigtablepb.ReadModifyWriteRowResponse{Row: convertWrittenCells(request.RowKey, result.Cells)}, err
+}
+
+func convertWrittenCells(key []byte, cells []client.Cell) *bigtablepb.Row {
+	slices.Reverse(cells)
+	slices.SortStableFunc(cells, func(a, b client.Cell) int { return a.GetColumn().Compare(b.GetColumn()) })
+	converted := &bigtablepb.Row{Key: key}
+	var family *bigtablepb.Family
+	for _, cell := range slices.CompactFunc(cells, func(a, b client.Cell) bool { return a.GetColumn().Compare(b.GetColumn()) == 0 }) {
+		if family.GetName() != string(cell.Family) {
+			family = &bigtablepb.Family{Name: string(cell.Family)}
+			converted.Families = append(converted.Families, family)
+		}
+		family.Columns = append(family.Columns, &bigtablepb.Column{
+			Qualifier: cell.Qualifier, Cells: []*bigtablepb.Cell{{TimestampMicros: cell.Timestamp, Value: cell.Value}},
+		})
+	}
+	return converted
+}

@@ -1,0 +1,325 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
+)
+
+type fixture struct {
+	*testing.T
+	cluster *localcluster.Cluster
+	client  *client.Client
+}
+
+func TestOnLocalCluster(t *testing.T) {
+	cluster := localclustertest.StartCluster(t, localcluster.Options{ServerCount: 4, CoordinatorCount: 1})
+	connection, err := cluster.OpenClient()
+	require.NoError(t, err)
+	defer connection.Close()
+	runCheck := func(name string, check func(fixture)) {
+		t.Run(name, func(t *testing.T) { check(fixture{t, cluster, connection}) })
+	}
+	runCheck("round trips", checkRoundTrips)
+	runCheck("wide rows", checkWideRows)
+	runCheck("bad line", checkBadLine)
+	runCheck("damaged backups", checkDamagedBackups)
+	runCheck("interruptions", checkInterruptions)
+	runCheck("live backup", checkLiveBackup)
+	runCheck("duplicates during a failover", checkLastLineWins)
+}
+
+// createTable returns a table with the families m (one version) and v (all).
+func (f fixture) createTable(name string, splitKeys ...string) *client.Table {
+	spec := client.TableSpec{Name: name, Families: []client.Family{{Name: "m", MaxVersions: 1}, {Name: "v"}}}
+	for _, key := range splitKeys {
+		spec.SplitKeys = append(spec.SplitKeys, []byte(key))
+	}
+	require.NoError(f, f.client.CreateTable(f.Context(), spec))
+	return f.client.Table(name)
+}
+
+func (f fixture) setCell(table *client.Table, key, family, qualifier string, timestamp int64, value string) {
+	_, err := table.Mutate(f.Context(), client.NewMutation([]byte(key)).SetAt(family, qualifier, timestamp, []byte(value)))
+	require.NoError(f, err)
+}
+
+func (f fixture) listRows(table *client.Table, selection *client.Selection) (rows []client.Row) {
+	for next, err := range table.Scan(f.Context(), client.Range{}, client.ScanOptions{Selection: selection}) {
+		require.NoError(f, err)
+		rows = append(rows, next.Clone())
+	}
+	return rows
+}
+
+func (f fixture) importRows(table *client.Table, source io.Reader) (ImportResult, error) {
+	return Import(f.Context(), table, source, ImportOptions{ReportWarning: func(message string) { f.Log(message) }})
+}
+
+func (f fixture) copyThroughExport(source *client.Table, name string, options ExportOptions) *client.Table {
+	var output bytes.Buffer
+	options.Progress = &Progress{}
+	require.NoError(f, Export(f.Context(), source, &output, options))
+	target := f.createTable(name)
+	_, err := f.importRows(target, &output)
+	require.NoError(f, err)
+	return target
+}
+
+func (f fixture) createBackup(source *client.Table) string {
+	directory := filepath.Join(f.TempDir(), "backup")
+	_, err := Backup(f.Context(), source, directory, &Progress{})
+	require.NoError(f, err)
+	return directory
+}
+
+func (f fixture) restoreTable(name, directory string) *client.Table {
+	_, err := Restore(f.Context(), f.client, name, directory, &Progress{})
+	require.NoError(f, err)
+	return f.client.Table(name)
+}
+
+func checkRoundTrips(f fixture) {
+	source := f.createTable("source", "=", "k")
+	require.Empty(f, f.listRows(f.copyThroughExport(source, "empty", ExportOptions{Format: FormatCSV}), nil))
+	texts := []string{"=1+1", "-5", "'=x", `'"a"`, " padded ", "\x00\xff", "a\r\nb", "a\nb", "a;b;c;=d", `"`, "key", "\uFEFF", "x,y", "|"}
+	for _, key := range texts {
+		for index, text := range append(texts, "") {
+			f.setCell(source, key, "m", text, int64(index), text)
+		}
+	}
+	f.setCell(source, "versions", "v", "q", 0, "old")
+	f.setCell(source, "versions", "v", "q", math.MaxInt64, "new")
+	expectedRows := f.listRows(source, nil)
+	require.Equal(f, expectedRows, f.listRows(f.copyThroughExport(source, "json", ExportOptions{IsCompressed: true}), nil))
+	newestRows := f.listRows(source, &client.Selection{MaxVersions: 1})
+	for _, format := range []Format{FormatCSV, FormatTSV} {
+		actualRows := f.listRows(f.copyThroughExport(source, string(format), ExportOptions{Format: format}), nil)
+		require.Len(f, actualRows, len(newestRows))
+		for index := range newestRows {
+			require.Equal(f, formatRow(newestRows[index]), formatRow(actualRows[index]))
+		}
+	}
+
+	require.NoError(f, source.Alter(f.Context(), client.TableChange{
+		SetFamilies: []client.Family{{Name: "t", MaxVersions: 3, TTL: time.Hour}}, SetAttributes: map[string][]byte{"owner": {0xff}},
+	}))
+	restored := f.restoreTable("restored", f.createBackup(source))
+	require.Equal(f, expectedRows, f.listRows(restored, nil))
+	expectedInfo, err := source.Describe(f.Context())
+	require.NoError(f, err)
+	info, err := restored.Describe(f.Context())
+	require.NoError(f, err)
+	expectedInfo.ID, expectedInfo.Name = info.ID, info.Name
+	require.Equal(f, expectedInfo, info)
+	regions, err := restored.ListRegions(f.Context())
+	require.NoError(f, err)
+	require.Len(f, regions, 3)
+	require.Equal(f, "k", string(regions[2].StartKey))
+}
+
+// checkWideRows has a column that exceeds one reply, and a row that exceeds the
+// operation count of one mutation.
+func checkWideRows(f fixture) {
+	source, expectedDigest := f.createTable("wide"), sha256.New()
+	const cellFormat = "%s %s %s %d %s\n"
+	setCell := func(key, family, qualifier string, timestamp int64, value string) {
+		f.setCell(source, key, family, qualifier, timestamp, value)
+		fmt.Fprintf(expectedDigest, cellFormat, key, family, qualifier, timestamp, value)
+	}
+	setCell("a", "m", "q", 1, "before")
+	setCell("b", "m", "q", 1, "small")
+	for timestamp := int64(3); timestamp >= 0; timestamp-- {
+		setCell("b", "v", "history", timestamp, strings.Repeat(fmt.Sprint(timestamp), 15<<20))
+	}
+	setCell("b", "v", "last", 1, "small")
+	for start := 0; start < 120_000; start += 60_000 {
+		mutation := client.NewMutation([]byte("c"))
+		for index := start; index < start+60_000; index++ {
+			qualifier := fmt.Sprintf("%06d", index)
+			mutation.SetAt("m", qualifier, 1, nil)
+			fmt.Fprintf(expectedDigest, cellFormat, "c", "m", qualifier, 1, "")
+		}
+		_, err := source.Mutate(f.Context(), mutation)
+		require.NoError(f, err)
+	}
+	for _, qualifier := range []string{"a", "b", "c", "d"} {
+		setCell("d", "m", qualifier, 1, strings.Repeat(qualifier, 15<<20))
+	}
+	setCell("e", "m", "q", 1, "after")
+
+	digest := sha256.New()
+	scanner := tableScanner{table: f.restoreTable("wide-restored", f.createBackup(source)), families: []client.Family{{Name: "m", MaxVersions: 1}, {Name: "v"}}}
+	scanner.visitRow = func(next client.Row) error {
+		for _, cell := range next.Cells {
+			fmt.Fprintf(digest, cellFormat, next.Key, cell.Family, cell.Qualifier, cell.Timestamp, cell.Value)
+		}
+		return nil
+	}
+	require.NoError(f, scanner.scanRange(f.Context(), client.Range{}))
+	require.Equal(f, expectedDigest.Sum(nil), digest.Sum(nil))
+}
+
+func checkBadLine(f fixture) {
+	table := f.createTable("bad-line")
+	_, err := f.importRows(table, strings.NewReader("key,m:x\na,1\nb\n"))
+	require.ErrorContains(f, err, "nothing was imported")
+	require.Empty(f, f.listRows(table, nil))
+	_, err = f.importRows(table, strings.NewReader("key,m:x\na,1\nb,"+strings.Repeat("x", precheckBytes)+"\nc\nd,1\n"))
+	require.Regexp(f, "^line 4: .*the 2 rows before it were imported", err)
+	require.Len(f, f.listRows(table, nil), 2)
+}
+
+func checkDamagedBackups(f fixture) {
+	source := f.createTable("intact", "b")
+	f.setCell(source, "a", "m", "q", 1, "1")
+	f.setCell(source, "b", "m", "q", 1, "2")
+	directory := f.createBackup(source)
+	_, err := Backup(f.Context(), source, directory, &Progress{})
+	require.ErrorContains(f, err, "new or empty directory")
+	_, err = Restore(f.Context(), f.client, "intact", directory, &Progress{})
+	require.ErrorIs(f, err, client.ErrAlreadyExists)
+
+	partPath, manifestPath := getPartPath(directory, 0), filepath.Join(directory, manifestFileName)
+	readFile := func(path string) string {
+		content, err := os.ReadFile(path)
+		require.NoError(f, err)
+		return string(content)
+	}
+	part, manifest := readFile(partPath), readFile(manifestPath)
+	for _, testCase := range []struct{ path, content, expectedMessage string }{
+		{partPath, strings.Replace(part, "q", "r", 1), "block at offset 0"},
+		{partPath, part[:len(part)-1], "block at offset 0"},
+		{partPath, "", "checksum mismatch"},
+		{partPath, readFile(getPartPath(directory, 1)), "checksum mismatch"},
+		{manifestPath, strings.Replace(manifest, `"max_versions": 1`, `"max_versions": 2`, 1), "does not match its checksum"},
+		{manifestPath, strings.Replace(manifest, `"format_version": 1`, `"format_version": 2`, 1), "format_version 2, expected 1"},
+	} {
+		original := readFile(testCase.path)
+		require.NoError(f, os.WriteFile(testCase.path, []byte(testCase.content), 0o600))
+		_, err := Restore(f.Context(), f.client, "damaged", directory, &Progress{})
+		require.ErrorContains(f, err, testCase.expectedMessage)
+		require.NoError(f, os.WriteFile(testCase.path, []byte(original), 0o600))
+	}
+	_, err = f.client.Table("damaged").Describe(f.Context())
+	require.ErrorIs(f, err, client.ErrTableNotFound)
+}
+
+// cancelOnProgress returns a context that ends once progress counts a row.
+func (f fixture) cancelOnProgress(progress *Progress) context.Context {
+	ctx, cancel := context.WithCancel(f.Context())
+	go func() {
+		defer cancel()
+		for progress.RowCount.Load() == 0 && ctx.Err() == nil {
+			time.Sleep(100 * time.Microsecond)
+		}
+	}()
+	return ctx
+}
+
+func checkInterruptions(f fixture) {
+	source, input := f.createTable("interrupted"), bytes.NewBufferString("key,m:x\n")
+	for index := range 200_000 {
+		fmt.Fprintf(input, "%d,%0100d\n", index, index)
+	}
+	_, err := f.importRows(source, input)
+	require.NoError(f, err)
+
+	directory, progress := f.TempDir(), &Progress{}
+	_, err = Backup(f.cancelOnProgress(progress), source, directory, progress)
+	require.ErrorIs(f, err, context.Canceled)
+	_, err = Restore(f.Context(), f.client, "partial", directory, &Progress{})
+	require.ErrorContains(f, err, "not a complete backup")
+
+	directory, progress = f.createBackup(source), &Progress{}
+	_, err = Restore(f.cancelOnProgress(progress), f.client, "partial", directory, progress)
+	require.ErrorIs(f, err, context.Canceled)
+	_, err = Restore(f.Context(), f.client, "partial", directory, &Progress{})
+	require.ErrorContains(f, err, "incomplete restore")
+	_, err = Backup(f.Context(), f.client.Table("partial"), f.TempDir(), &Progress{})
+	require.ErrorContains(f, err, "incomplete restore")
+}
+
+// checkLiveBackup takes backups while rows are added and regions split and move.
+func checkLiveBackup(f fixture) {
+	table := f.createTable("live")
+	var acknowledgedCount atomic.Int64
+	var isDone atomic.Bool
+	var writer, changer errgroup.Group
+	writer.Go(func() (err error) {
+		for index := int64(0); err == nil && !isDone.Load(); index++ {
+			acknowledgedCount.Store(index)
+			_, err = table.Mutate(f.Context(), client.NewMutation(strconv.AppendInt(nil, index, 10)).Set("m", "q", nil))
+		}
+		return err
+	})
+	for _, key := range []string{"2", "5", "7"} {
+		changer.Go(func() error {
+			if err := table.SplitRegion(f.Context(), []byte(key)); err != nil {
+				return err
+			}
+			return table.MoveRegion(f.Context(), []byte(key), "")
+		})
+		expectedCount := acknowledgedCount.Load()
+		isRestored := map[string]bool{}
+		for _, next := range f.listRows(f.restoreTable("live-"+key, f.createBackup(table)), nil) {
+			isRestored[string(next.Key)] = true
+		}
+		for index := range expectedCount {
+			require.True(f, isRestored[strconv.FormatInt(index, 10)], "row %d of %d", index, expectedCount)
+		}
+		require.NoError(f, changer.Wait())
+	}
+	isDone.Store(true)
+	require.NoError(f, writer.Wait())
+	require.Positive(f, acknowledgedCount.Load())
+}
+
+// checkLastLineWins repeats every key within and across runs, and kills a
+// region's server while runs are in flight.
+func checkLastLineWins(f fixture) {
+	const keyCount, repeatCount = 20_000, 20
+	table := f.createTable("duplicates", "3", "6")
+	regions, err := table.ListRegions(f.Context())
+	require.NoError(f, err)
+	input, output := io.Pipe()
+	defer input.Close()
+	go func() {
+		_, err := io.WriteString(output, "key,m:x\n")
+		for repeat := 1; repeat <= repeatCount && err == nil; repeat++ {
+			var lines []byte
+			for index := range keyCount {
+				lines = fmt.Appendf(lines, "%d,%0100d\n", index, repeat)
+			}
+			if _, err = output.Write(lines); err == nil && repeat == repeatCount/2 {
+				err = f.cluster.KillNode(regions[0].Server)
+			}
+		}
+		output.CloseWithError(err)
+	}()
+	result, err := f.importRows(table, input)
+	require.NoError(f, err)
+	require.EqualValues(f, keyCount*repeatCount, result.RowCount)
+	rows := f.listRows(table, nil)
+	require.Len(f, rows, keyCount)
+	for _, next := range rows {
+		require.Equal(f, fmt.Sprintf("%0100d", repeatCount), string(next.GetValue("m", "x")), "key %s", next.Key)
+	}
+}

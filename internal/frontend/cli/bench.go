@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/native"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
+)
+
+// benchBackend implements bench.Backend. It ignores REGIONDB_CLUSTER, so that a
+// benchmark loads an existing cluster only when its command line says so.
+type benchBackend struct {
+	target     native.Target
+	local      localcluster.Options
+	isInsecure bool
+}
+
+func newBenchCommand() *cobra.Command {
+	backend := &benchBackend{}
+	command := bench.NewCommand(backend)
+	flags := command.Flags()
+	flags.StringSliceVar(&backend.target.Seeds, "cluster", nil, "use the cluster of these servers, `HOST:PORT[,HOST:PORT...]`, instead of starting one")
+	flags.StringVar(&backend.target.CertificateDirectory, "certs", "", "with --cluster: use TLS with the certificates in `DIRECTORY` (a node's, with --listen)")
+	flags.BoolVar(&backend.isInsecure, "insecure", false, "allow --listen beyond loopback without TLS")
+	flags.BoolVar(&backend.local.TLS, "tls", false, "start the local cluster with TLS")
+	flags.StringVar(&backend.local.Directory, "dir", "", "keep the local cluster's data and logs in this new `DIRECTORY` (default: a temporary one)")
+	flags.StringArrayVar(&backend.local.ServerFlags, "server-flag", nil, "pass `FLAG` to each server of the local cluster; repeatable")
+	for _, localFlag := range []string{"tls", "dir", "server-flag"} {
+		command.MarkFlagsMutuallyExclusive("cluster", localFlag)
+	}
+	return command
+}
+
+// MarkCallbackClients implements bench.CallbackBackend.
+func (*benchBackend) MarkCallbackClients() {}
+
+func (b *benchBackend) OpenCluster(ctx context.Context, w *workload.Workload) (driver.Cluster, error) {
+	if len(b.target.Seeds) > 0 {
+		return native.Attach(ctx, b.target)
+	}
+	if b.target.CertificateDirectory != "" {
+		return nil, errors.New("--certs needs --cluster; --tls secures a local cluster")
+	}
+	return native.StartLocal(ctx, w, b.local)
+}
+
+func (b *benchBackend) OpenStore(ctx context.Context) (driver.Store, error) {
+	if len(b.target.Seeds) == 0 {
+		return nil, errors.New("--leader needs --cluster")
+	}
+	return native.OpenStore(ctx, b.target)
+}
+
+func (b *benchBackend) OpenFleetNetwork(listenAddress string) (transport.Network, error) {
+	credentials, err := security.Load(b.target.CertificateDirectory)
+	if err == nil && listenAddress != "" {
+		err = security.CheckListenAddresses(credentials, b.isInsecure, listenAddress)
+	}
+	return credentials.NewClientNetwork(transport.TCP{}), err
+}

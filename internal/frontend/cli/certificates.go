@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+)
+
+func newCertificatesCommand() *cobra.Command {
+	var directory string
+	var hosts, clientNames []string
+	create := &cobra.Command{
+		Use:   "create --dir DIRECTORY",
+		Short: "Create the authority and the node, admin and client certificates that are missing",
+		Long: "Create the authority and the node, admin and client certificates that are missing.\n" +
+			"Pass DIRECTORY/node, DIRECTORY/admin or DIRECTORY/clients/NAME as --certs. Keep DIRECTORY/ca off the nodes.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			createdDirectories, err := security.CreateCertificates(directory, hosts, clientNames)
+			for _, created := range createdDirectories {
+				fmt.Fprintln(command.OutOrStdout(), "created", created)
+			}
+			return err
+		},
+	}
+	create.Flags().StringVar(&directory, "dir", "", "output directory (required)")
+	create.Flags().StringSliceVar(&hosts, "host", nil, "DNS name or IP address by which browsers and Bigtable clients reach nodes")
+	create.Flags().StringSliceVar(&clientNames, "client", nil, "name of a client; give it rights with: table grant")
+	cobra.CheckErr(create.MarkFlagRequired("dir"))
+	return newCommandGroup("certs", "Manage TLS certificates", create)
+}

@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/internal/base/metrics"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore/etcd"
+	"github.com/kobalt-grid/regiondb/internal/coordinator"
+	"github.com/kobalt-grid/regiondb/internal/frontend/console"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+type coordinatorFlags struct {
+	nodeFlags
+	members                        []string
+	raftListen                     string
+	bootstrap, replace, acceptRisk bool
+}
+
+func newCoordinatorCommand() *cobra.Command {
+	var f coordinatorFlags
+	command := &cobra.Command{
+		Use:   "coordinator",
+		Short: "Run a coordinator in the foreground",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return f.runCoordinator(command.Context()) },
+	}
+	f.addFlags(command, 7501, 7701)
+	flags := command.Flags()
+	flags.StringVar(&f.raftListen, "raft-listen", "127.0.0.1:7601", "address for the other coordinators' consensus traffic")
+	flags.StringSliceVar(&f.members, "members", nil,
+		"all 1, 3 or 5 coordinators as NAME=PEER_ADDRESS/RAFT_ADDRESS, in the same order on each (default: this one alone)")
+	flags.BoolVar(&f.bootstrap, "bootstrap", false, "create a new cluster if every coordinator is empty and has this flag")
+	flags.BoolVar(&f.replace, "replace", false, "take over the member NAME, which ran at other addresses")
+	flags.BoolVar(&f.acceptRisk, "accept-risk", false, "start without the coordinators that do not answer; may lose metadata")
+	return command
+}
+
+func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
+	go processors.FollowLoad(ctx, func() int { return 1 })
+	process, err := f.newProcess(f.raftListen)
+	if err != nil {
+		return err
+	}
+	members, err := f.parseMembers(process)
+	if err != nil {
+		return err
+	}
+	network := process.credentials.NewPeerNetwork(transport.TCP{})
+	var raftTLS *etcd.TLSFiles
+	if process.credentials != nil {
+		files := process.credentials.GetFiles()
+		raftTLS = &etcd.TLSFiles{
+			CertificateFile: files.Certificate, KeyFile: files.Key, AuthorityFile: files.Authority, NodeHostname: security.NodeServerName,
+		}
+	}
+	member, err := etcd.NewMember(etcd.Config{
+		Name: f.name, Coordinators: members, Directory: filepath.Join(f.dataDirectory, "metastore"), RaftListenAddress: f.raftListen,
+		TLS: raftTLS, Network: network, Logger: process.logger,
+		Bootstrap: f.bootstrap, Replace: f.replace, AcceptRisk: f.acceptRisk,
+	})
+	if err != nil {
+		return err
+	}
+	listener, err := network.Listen(f.peerListen)
+	if err != nil {
+		return fmt.Errorf("--peer-listen: %w", err)
+	}
+	peerServer := rpc.NewServer(process.logger)
+	defer peerServer.Close()
+	member.Register(peerServer)
+	node, err := coordinator.Start(ctx, coordinator.Config{
+		Name: f.name, MachineID: f.machineID, Coordinators: members, Roster: member.GetRoster(), Metastore: member,
+		PeerServer: peerServer, Network: network, Clock: process.clock, Logger: process.logger,
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer node.Close()
+	peerServer.Serve(listener)
+
+	checkHealth := func() error {
+		if member.IsReady() {
+			return nil
+		}
+		return fmt.Errorf("joining the metastore; awaited: %s", cmp.Or(strings.Join(member.GetAwaited(), ", "), "nobody"))
+	}
+	httpServer, err := process.startHTTPServer()
+	if err != nil {
+		return err
+	}
+	defer httpServer.Close()
+	httpServer.openConsole(console.Config{Cluster: node, CheckHealth: checkHealth, Metrics: metrics.NewRegistry(node.SampleMetrics)})
+	if err := member.Run(node.GetContext()); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return context.Cause(node.GetContext())
+}
+
+func (f *coordinatorFlags) parseMembers(process *nodeProcess) ([]*pb.Coordinator, error) {
+	if len(f.members) == 0 {
+		return []*pb.Coordinator{{
+			Name:        f.name,
+			PeerAddress: process.getAdvertisedAddress(f.peerListen),
+			RaftAddress: process.getAdvertisedAddress(f.raftListen),
+		}}, nil
+	}
+	members := make([]*pb.Coordinator, len(f.members))
+	for index, text := range f.members {
+		name, addresses, _ := strings.Cut(text, "=")
+		peerAddress, raftAddress, _ := strings.Cut(addresses, "/")
+		for _, address := range []string{peerAddress, raftAddress} {
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return nil, fmt.Errorf("--members entry is %q, expected NAME=HOST:PEER_PORT/HOST:RAFT_PORT: %w", text, err)
+			}
+		}
+		members[index] = &pb.Coordinator{Name: name, PeerAddress: peerAddress, RaftAddress: raftAddress}
+	}
+	return members, nil
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+)
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export TABLE [FILE]", Short: "Write rows as JSON Lines or CSV", Args: requireArguments(1, 2),
+		Long: "Write rows in key order to FILE or to standard output. JSON Lines keeps every version and timestamp.\n" +
+			"CSV has the newest value of each column.",
+		Example: "  regiondb export readings readings.jsonl.gz\n  regiondb export readings meter42.csv --prefix '0000000042#'",
+	}
+	notation, bounds, cells := addNotationFlag(command), addRangeFlags(command), addSelectionFlags(command)
+	options := bulk.ExportOptions{Progress: &bulk.Progress{}}
+	command.Flags().Var(&options.Format, "format", "format of the output (default by file name, else jsonl)")
+	command.Flags().BoolVar(&options.IsCompressed, "gzip", false, "compress the output (default if FILE ends in .gz)")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		keys, rangeErr := bounds.parseRange(notation)
+		selection, selectionErr := cells.parseSelection(notation)
+		err := cmp.Or(rangeErr, selectionErr)
+		if err != nil {
+			return err
+		}
+		path := append(arguments, standardStream)[1]
+		format, isCompressed := bulk.ParseFileName(path)
+		options.Keys, options.Selection = keys, *selection
+		options.Format, options.IsCompressed = cmp.Or(options.Format, format), options.IsCompressed || isCompressed
+		exportRows := func(output io.Writer) error {
+			return bulk.Export(run.ctx, run.client.Table(arguments[0]), output, options)
+		}
+		if path == standardStream && isTerminal(command.OutOrStdout()) {
+			return exportRows(run.output)
+		}
+		display := startRowDisplay(command, "exporting", options.Progress)
+		if path == standardStream {
+			err = cmp.Or(exportRows(run.output), run.output.Flush())
+		} else {
+			err = replaceFile(path, exportRows)
+		}
+		if display.stopDisplay(); err == nil {
+			display.printMessage("exported " + display.describeRate(options.Progress.RowCount.Load()))
+		}
+		return err
+	})
+}
+
+// replaceFile changes a regular file only if writeContent succeeds. It writes
+// through a symbolic link, a pipe or a device.
+func replaceFile(path string, writeContent func(io.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(writeContent(file), file.Close())
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := writeContent(file); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/console"
+)
+
+// httpServer serves a node's console, metrics and health check. Until
+// openConsole, it answers every request with status 503.
+type httpServer struct {
+	server   http.Server
+	nodeName string
+	console  atomic.Pointer[console.Console]
+}
+
+func (p *nodeProcess) startHTTPServer() (*httpServer, error) {
+	listener, err := net.Listen("tcp", p.httpListen)
+	if err != nil {
+		return nil, fmt.Errorf("--http-listen: %w", err)
+	}
+	if tlsConfig := p.credentials.NewHTTPConfig(); tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	s := &httpServer{nodeName: p.name}
+	s.server = http.Server{
+		Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelDebug),
+	}
+	go s.server.Serve(listener) //nolint:errcheck // It returns only after Close.
+	return s, nil
+}
+
+func (s *httpServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if handler := s.console.Load(); handler != nil {
+		handler.ServeHTTP(response, request)
+	} else {
+		http.Error(response, "joining the cluster, which needs a majority of the coordinators", http.StatusServiceUnavailable)
+	}
+}
+
+func (s *httpServer) openConsole(config console.Config) {
+	config.NodeName = s.nodeName
+	s.console.Store(console.New(config))
+}
+
+// Close may be called more than once.
+func (s *httpServer) Close() {
+	s.server.Close()
+	if handler := s.console.Swap(nil); handler != nil {
+		handler.Close()
+	}
+}

@@ -1,0 +1,67 @@
+// Package cli implements the regiondb command. Each file holds one group of
+// subcommands.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+)
+
+// version is the newest release in CHANGELOG.md.
+const version = "0.2.0"
+
+// supersededExitStatus tells a supervisor not to restart the server, which would
+// undo its removal or fence its successor.
+const supersededExitStatus = 3
+
+// Run executes the process's command line and returns its exit status. The
+// first SIGINT or SIGTERM ends the command's context, and a second one ends the
+// process.
+func Run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	err := NewRootCommand().ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "regiondb:", err)
+	if errors.Is(err, metastore.ErrSuperseded) {
+		return supersededExitStatus
+	}
+	return 1
+}
+
+// NewRootCommand returns the command tree.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "regiondb",
+		Short:         "A wide-column store with catalog-routed, merge-on-read regions",
+		Version:       version,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newDeleteCommand(), newDeleteRangeCommand())
+	addHelpGroup(root, "Bulk data:", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
+	addHelpGroup(root, "Administration:", newStatusCommand(), newSettingsCommand(), newTableCommand(), newRegionCommand(), newNodeCommand())
+	addHelpGroup(root, "Deployment:", newClusterCommand(), newServerCommand(), newCoordinatorCommand(), newCertificatesCommand())
+	addHelpGroup(root, "Load and fault tests:", newDemoCommand(), newBenchCommand(), newVerifyCommand())
+	return root
+}
+
+// addHelpGroup adds commands to root, whose help lists them under title.
+func addHelpGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
+}

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+)
+
+// rowFormat prints rows as text or as JSON lines.
+type rowFormat struct {
+	*byteNotation
+	isJSON *bool
+}
+
+func addRowFormatFlags(command *cobra.Command) rowFormat {
+	return rowFormat{addNotationFlag(command), addJSONFlag(command)}
+}
+
+func (f rowFormat) printRow(output printer, row client.Row) error {
+	if !row.Exists() {
+		return nil
+	}
+	if *f.isJSON {
+		line, err := bulk.AppendJSONRow(output.output.AvailableBuffer(), row.Key, row.Cells)
+		if err == nil {
+			_, err = output.output.Write(line)
+		}
+		return err
+	}
+	text := append(append(output.output.AvailableBuffer(), f.formatBytes(row.Key)...), '\n')
+	var timeText []byte
+	for index, cell := range row.Cells {
+		// Formatting a time costs more than the rest of a cell, and most cells share theirs.
+		if index == 0 || cell.Timestamp != row.Cells[index-1].Timestamp {
+			timeText = time.UnixMicro(cell.Timestamp).UTC().AppendFormat(timeText[:0], "2006-01-02T15:04:05.000000Z")
+		}
+		for _, part := range [...]string{"  ", escapeText(string(cell.Family)), ":", f.formatBytes(cell.Qualifier), "=", f.formatBytes(cell.Value), "  @"} {
+			text = append(text, part...)
+		}
+		text = append(append(text, timeText...), '\n')
+	}
+	_, err := output.output.Write(text)
+	return err
+}
+
+func (f rowFormat) printExplanation(output printer, explanation client.Explanation) error {
+	if *f.isJSON {
+		return output.printJSON(map[string]client.Explanation{"explanation": explanation})
+	}
+	output.printLine("\nregion %d [%s, %s), epoch %d, on %s (%s)", explanation.RegionID, f.formatBytes(explanation.StartKey),
+		f.formatBytes(explanation.EndKey), explanation.Epoch, escapeText(explanation.Server), explanation.Address)
+	var rows [][]any
+	for _, source := range explanation.Sources {
+		rows = append(rows, []any{source.Name, source.Outcome})
+	}
+	output.printTable("SOURCE\tOUTCOME", rows)
+	return nil
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"runtime/debug"
+
+	"github.com/shirou/gopsutil/v4/mem"
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable"
+	"github.com/kobalt-grid/regiondb/internal/frontend/console"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/server"
+)
+
+const (
+	minMemoryMiB = 128
+	// baseMemoryBytes is the part of the budget for code, stacks and buffers.
+	baseMemoryBytes = 64 << 20
+)
+
+type serverFlags struct {
+	nodeFlags
+	coordinators             []string
+	listen, bigtableListen   string
+	advertise, peerAdvertise string
+	rack                     string
+	memoryMiB                int64
+	bypassPageCache          bool
+}
+
+func newServerCommand() *cobra.Command {
+	var f serverFlags
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run a region server in the foreground",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return f.runServer(command.Context()) },
+	}
+	f.addFlags(command, 7401, 7301)
+	flags := command.Flags()
+	flags.StringSliceVar(&f.coordinators, "coordinators", []string{"127.0.0.1:7501"}, "peer addresses of all coordinators")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7101", "address for native clients")
+	flags.StringVar(&f.bigtableListen, "bigtable-listen", "127.0.0.1:7201", "address of the Bigtable API")
+	flags.StringVar(&f.advertise, "advertise", "", "address at which clients reach --listen (default: --listen, with the host name for a wildcard)")
+	flags.StringVar(&f.peerAdvertise, "peer-advertise", "", "address at which nodes reach --peer-listen (default: likewise)")
+	flags.StringVar(&f.rack, "rack", "", "replicas are placed in distinct racks when possible")
+	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, "memory budget of the process (default: half of the machine's memory)")
+	flags.BoolVar(&f.bypassPageCache, "bypass-page-cache", false, "keep files out of the page cache, so that the budget covers all caching")
+	return command
+}
+
+func (f *serverFlags) runServer(ctx context.Context) error {
+	process, err := f.newProcess(f.listen, f.bigtableListen)
+	if err != nil {
+		return err
+	}
+	for _, address := range f.coordinators {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--coordinators entry is %q, expected HOST:PORT: %w", address, err)
+		}
+	}
+	engineBytes, err := applyMemoryBudget(f.memoryMiB)
+	if err != nil {
+		return err
+	}
+	// Every port opens before the server joins, which fences a running server of the same name.
+	bigtableListener, err := net.Listen("tcp", f.bigtableListen)
+	if err != nil {
+		return fmt.Errorf("--bigtable-listen: %w", err)
+	}
+	defer bigtableListener.Close()
+	httpServer, err := process.startHTTPServer()
+	if err != nil {
+		return err
+	}
+	defer httpServer.Close()
+	node, err := server.Start(ctx, server.Config{
+		Record: &pb.Server{
+			Name: f.name, MachineId: f.machineID, Rack: f.rack,
+			ClientAddress:   f.getClientAddress(process),
+			PeerAddress:     cmp.Or(f.peerAdvertise, process.getAdvertisedAddress(f.peerListen)),
+			HttpAddress:     process.getAdvertisedAddress(f.httpListen),
+			BigtableAddress: process.getAdvertisedAddress(f.bigtableListen),
+		},
+		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
+		DataDirectory: f.dataDirectory, EngineBytes: engineBytes, BypassPageCache: f.bypassPageCache,
+		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
+		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
+		FS:            vfs.OS{}, Clock: process.clock, Logger: process.logger,
+	})
+	if err != nil {
+		return err
+	}
+	go processors.FollowLoad(ctx, node.GetMinProcessorCount, node.ListGates()...)
+	return errors.Join(f.serveAdapters(ctx, process, node, bigtableListener, httpServer), node.Close())
+}
+
+func (f *serverFlags) getClientAddress(process *nodeProcess) string {
+	return cmp.Or(f.advertise, process.getAdvertisedAddress(f.listen))
+}
+
+// serveAdapters serves the ports that sit on top of the node until it stops.
+func (f *serverFlags) serveAdapters(
+	ctx context.Context, process *nodeProcess, node *server.Server, bigtableListener net.Listener, httpServer *httpServer,
+) error {
+	adapter, err := bigtable.Start(bigtableListener, bigtable.Config{
+		Node: node, TLS: process.credentials.NewListenConfig(), Logger: process.logger,
+		Client: client.Config{Seeds: []string{f.getClientAddress(process)}, TLS: process.credentials.NewDialConfig(), Clock: process.clock},
+	})
+	if err != nil {
+		return err
+	}
+	defer adapter.Close()
+	httpServer.openConsole(console.Config{
+		Cluster: node, CheckHealth: node.CheckHealth, Metrics: node.GetMetrics(), Latencies: node.GetLatencyMetrics(),
+	})
+	defer httpServer.Close()
+	select {
+	case <-ctx.Done():
+	case <-node.WatchStopped():
+	}
+	return nil
+}
+
+// applyMemoryBudget limits the Go heap and returns the engine's share of the
+// budget. The rest is for connections, logs and the garbage collector's slack.
+func applyMemoryBudget(memoryMiB int64) (engineBytes int64, err error) {
+	budgetBytes := memoryMiB << 20
+	if memoryMiB == 0 {
+		machine, err := mem.VirtualMemory()
+		if err != nil {
+			return 0, fmt.Errorf("find the machine's memory size; set --memory-mib: %w", err)
+		}
+		budgetBytes = int64(machine.Total / 2)
+	}
+	if budgetBytes < minMemoryMiB<<20 {
+		return 0, fmt.Errorf("--memory-mib is %d, expected at least %d", budgetBytes>>20, minMemoryMiB)
+	}
+	debug.SetMemoryLimit(budgetBytes - baseMemoryBytes/2)
+	return (budgetBytes - baseMemoryBytes) * 2 / 3, nil
+}

@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+func newTableCommand() *cobra.Command {
+	drop := &cobra.Command{Use: "drop TABLE", Short: "Delete a table with its rows", Args: requireArguments(1, 1)}
+	grant := &cobra.Command{Use: "grant TABLE CLIENT none|read|write|admin", Short: "Set a client's right on a table", Args: requireArguments(3, 3)}
+	return newCommandGroup("table", "Create, list, alter and drop tables",
+		newTableCreateCommand(),
+		newTableListCommand(),
+		newTableAlterCommand(),
+		newClientCommand(drop, tableChangeTimeout, func(run *invocation, arguments []string) error {
+			return run.client.Table(arguments[0]).Drop(run.ctx)
+		}),
+		newClientCommand(grant, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+			return run.client.Table(arguments[0]).Grant(run.ctx, arguments[1], client.Right(arguments[2]))
+		}),
+	)
+}
+
+// familyFlags name families and set their limits.
+type familyFlags struct {
+	names       []string
+	maxVersions int
+	ttl         time.Duration
+}
+
+func addFamilyFlags(command *cobra.Command) *familyFlags {
+	families, flags := &familyFlags{}, command.Flags()
+	flags.StringSliceVar(&families.names, "family", nil, "column family `NAME`; repeatable")
+	flags.IntVar(&families.maxVersions, "max-versions", 1, "versions kept per column; 0 keeps all")
+	flags.DurationVar(&families.ttl, "ttl", 0, "age at which a version expires, such as 720h; 0 keeps it")
+	return families
+}
+
+func (f *familyFlags) listFamilies() []client.Family {
+	var families []client.Family
+	for _, name := range f.names {
+		families = append(families, client.Family{Name: name, MaxVersions: f.maxVersions, TTL: f.ttl})
+	}
+	return families
+}
+
+func newTableCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "create TABLE --family NAME", Short: "Create a table", Args: requireArguments(1, 1),
+		Example: "  regiondb table create readings --family m --ttl 8760h --splits-file splits.txt",
+	}
+	families, notation := addFamilyFlags(command), addNotationFlag(command)
+	splitsPath := command.Flags().String("splits-file", "", "`FILE` with one split key per line")
+	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
+		spec := client.TableSpec{Name: arguments[0], Families: families.listFamilies()}
+		if len(spec.Families) == 0 {
+			return errors.New("expected at least one --family")
+		}
+		if *splitsPath != "" {
+			if spec.SplitKeys, err = readSplitKeys(*splitsPath, notation); err != nil {
+				return err
+			}
+		}
+		return run.client.CreateTable(run.ctx, spec)
+	})
+}
+
+// readSplitKeys returns the distinct keys of a file's non-blank lines, sorted.
+func readSplitKeys(path string, notation *byteNotation) ([][]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read split keys: %w", err)
+	}
+	defer file.Close()
+	var keys [][]byte
+	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	for lineNumber := 1; lines.Scan(); lineNumber++ {
+		if strings.TrimSpace(lines.Text()) == "" {
+			continue
+		}
+		key, err := notation.parseBytes("split key", lines.Text())
+		if err = cmp.Or(err, row.ValidateKey(key)); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
+		}
+		keys = append(keys, key)
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("read split keys from %s: %w", path, err)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), nil
+}
+
+func newTableAlterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "alter TABLE", Short: "Add, change or drop column families", Args: requireArguments(1, 1),
+		Long: "Add, change or drop column families. An existing family keeps each limit that is not given.\n" +
+			"Without --family, the limits apply to every family.",
+		Example: "  regiondb table alter readings --family m --max-versions 3\n  regiondb table alter readings --drop-family old",
+	}
+	families := addFamilyFlags(command)
+	dropped := command.Flags().StringSlice("drop-family", nil, "delete the family `NAME` with its cells; repeatable")
+	command.MarkFlagsOneRequired("family", "drop-family", "max-versions", "ttl")
+	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
+		table := run.client.Table(arguments[0])
+		info, err := table.Describe(run.ctx)
+		if err != nil {
+			return err
+		}
+		hasMaxVersions, hasTTL := command.Flags().Changed("max-versions"), command.Flags().Changed("ttl")
+		existing := map[string]client.Family{}
+		for _, family := range info.Families {
+			if !slices.Contains(*dropped, family.Name) {
+				existing[family.Name] = family
+			}
+		}
+		if len(families.names) == 0 && (hasMaxVersions || hasTTL) {
+			families.names = slices.Sorted(maps.Keys(existing))
+		}
+		change := client.TableChange{DropFamilies: *dropped}
+		for _, family := range families.listFamilies() {
+			old, found := existing[family.Name]
+			if found && !hasMaxVersions {
+				family.MaxVersions = old.MaxVersions
+			}
+			if found && !hasTTL {
+				family.TTL = old.TTL
+			}
+			change.SetFamilies = append(change.SetFamilies, family)
+		}
+		return table.Alter(run.ctx, change)
+	})
+}
+
+type jsonTable struct {
+	Name                string                  `json:"name"`
+	Families            []jsonFamily            `json:"families"`
+	Grants              map[string]client.Right `json:"grants"`
+	IsRestoreIncomplete bool                    `json:"restore_incomplete,omitempty"`
+}
+
+type jsonFamily struct {
+	Name        string  `json:"name"`
+	MaxVersions int     `json:"max_versions"`
+	TTLSeconds  float64 `json:"ttl_seconds"`
+}
+
+func describeFamily(family client.Family) string {
+	maxVersions, ttl := "all", "none"
+	if family.MaxVersions > 0 {
+		maxVersions = strconv.Itoa(family.MaxVersions)
+	}
+	if family.TTL > 0 {
+		ttl = family.TTL.String()
+	}
+	return fmt.Sprintf("%s (versions: %s, ttl: %s)", family.Name, maxVersions, ttl)
+}
+
+func newTableListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the tables and their families", Args: requireArguments(0, 0)}
+	isJSON := addJSONFlag(command)
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, _ []string) error {
+		tables, err := run.client.ListTables(run.ctx)
+		if err != nil {
+			return err
+		}
+		encoded := []jsonTable{}
+		var rows [][]any
+		for _, table := range tables {
+			families := []jsonFamily{}
+			var descriptions, grants []string
+			for _, family := range table.Families {
+				families = append(families, jsonFamily{family.Name, family.MaxVersions, family.TTL.Seconds()})
+				descriptions = append(descriptions, describeFamily(family))
+			}
+			for _, name := range slices.Sorted(maps.Keys(table.Grants)) {
+				grants = append(grants, name+"="+string(table.Grants[name]))
+			}
+			encoded = append(encoded, jsonTable{table.Name, families, table.Grants, bulk.IsRestoreIncomplete(table)})
+			label := table.Name
+			if bulk.IsRestoreIncomplete(table) {
+				label += " (incomplete restore)"
+			}
+			rows = append(rows, []any{label, strings.Join(descriptions, ", "), strings.Join(grants, ", ")})
+		}
+		if *isJSON {
+			return run.printJSON(encoded)
+		}
+		run.printTable("TABLE\tFAMILIES\tGRANTS", rows)
+		return nil
+	})
+}

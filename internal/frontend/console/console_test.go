@@ -1,0 +1,114 @@
+package console
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const markupKey = "<script>\xff"
+
+type fakeCluster struct{ replica *catalog.Replica }
+
+func (f fakeCluster) GetCatalog() *catalog.Snapshot { return f.replica.GetSnapshot() }
+
+func (fakeCluster) CallAdmin(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error) {
+	return &pb.AdminResponse{
+		Status: &pb.ClusterStatus{
+			Servers: []*pb.ServerStatus{{Server: &pb.Server{Name: "left", Live: true}}, {Server: &pb.Server{Name: "right"}}},
+			Events:  []*pb.Event{{Message: markupKey}},
+		},
+		Regions: []*pb.RegionStatus{
+			{Route: &pb.Route{EndKey: []byte(markupKey)}, Server: "left", Report: &pb.RegionReport{FileCount: 31}, RequestRate: 100},
+			{Route: &pb.Route{StartKey: []byte(markupKey)}, Server: "right", Transition: "recovering"},
+		},
+	}, nil
+}
+
+func newTestConsole(t *testing.T) *Console {
+	replica := catalog.NewReplica()
+	require.NoError(t, replica.Apply(&pb.CatalogDelta{Version: 1, HasTables: true, Tables: []*pb.Table{
+		{Id: 1, Name: "meters", Grants: map[string]pb.Right{"dashboard": pb.Right_RIGHT_READ}},
+		{Id: 2, Name: "billing"},
+	}}))
+	console := New(Config{Cluster: fakeCluster{replica}, CheckHealth: func() error { return nil }, Metrics: prometheus.NewRegistry()})
+	t.Cleanup(console.Close)
+	return console
+}
+
+func requestPage(console *Console, path string, state *tls.ConnectionState) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+	request.TLS = state
+	console.ServeHTTP(response, request)
+	return response
+}
+
+func TestPagesShowTheClusterAndEscapeKeys(t *testing.T) {
+	console := newTestConsole(t)
+	for path, expectedText := range map[string]string{
+		"/":                                     "1 of 2",
+		"/table?table=meters":                   "recovering",
+		"/locate":                               "Which server",
+		"/locate?table=meters&key=%3Cscript%3E": "<td>left",
+		`/locate?table=meters&key=%3Cscript%3E\xff0`: "<td>right",
+	} {
+		response := requestPage(console, path, nil)
+		require.Equal(t, http.StatusOK, response.Code, "%s: %s", path, response.Body)
+		require.Contains(t, response.Body.String(), expectedText, path)
+		require.NotContains(t, response.Body.String(), "<script>", path)
+	}
+	require.Equal(t, http.StatusBadRequest, requestPage(console, `/locate?table=meters&key=\q`, nil).Code)
+}
+
+func TestPagesRequireRights(t *testing.T) {
+	console, directory := newTestConsole(t), t.TempDir()
+	_, err := security.CreateCertificates(directory, nil, []string{"dashboard"})
+	require.NoError(t, err)
+	loadState := func(name string) *tls.ConnectionState {
+		pair, err := tls.LoadX509KeyPair(filepath.Join(directory, name, "tls.crt"), filepath.Join(directory, name, "tls.key"))
+		require.NoError(t, err)
+		chain := []*x509.Certificate{pair.Leaf}
+		return &tls.ConnectionState{PeerCertificates: chain, VerifiedChains: [][]*x509.Certificate{chain}}
+	}
+	viewers := []*tls.ConnectionState{{}, loadState("clients/dashboard"), loadState("admin")}
+	for path, firstAllowedIndex := range map[string]int{
+		"/healthz": 0, "/metrics": 1, "/table?table=meters": 1, "/table?table=billing": 2,
+		"/locate?table=billing": 2, "/": 2, "/debug/pprof/": 2,
+	} {
+		for index, viewer := range viewers {
+			expectedCode := http.StatusOK
+			if index < firstAllowedIndex {
+				expectedCode = http.StatusForbidden
+			}
+			require.Equal(t, expectedCode, requestPage(console, path, viewer).Code, "%s, viewer %d", path, index)
+		}
+	}
+	require.NotContains(t, requestPage(console, "/locate", viewers[1]).Body.String(), "billing")
+}
+
+func TestQuantileCoversOnlyNewObservations(t *testing.T) {
+	histogram := prometheus.NewHistogram(prometheus.HistogramOpts{Name: "h", Buckets: []float64{1, 2, 4}})
+	observe := func(value float64) *dto.Histogram {
+		for range 100 {
+			histogram.Observe(value)
+		}
+		var metric dto.Metric
+		require.NoError(t, histogram.Write(&metric))
+		return metric.Histogram
+	}
+	previous, current := observe(0.5), observe(3)
+	require.InDelta(t, 3, findQuantile(previous, current, 0.5), 1e-9)
+	require.Zero(t, findQuantile(current, current, 0.5))
+}

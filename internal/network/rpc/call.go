@@ -1,0 +1,126 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+// Handler serves a request on the goroutine that read it, so it must not
+// block. It must call exactly one of Reply, ReplyError, Detach and RunAsync.
+type Handler func(call *Call)
+
+// AsyncHandler serves a request on its own goroutine and owns payload. ctx
+// ends with the caller's deadline or connection.
+type AsyncHandler func(ctx context.Context, payload []byte) ([]byte, error)
+
+// Call is a request. It and its Payload are valid until the Handler returns.
+type Call struct {
+	Payload []byte
+	// Timeout is the time that the caller had left when it sent the request, or zero.
+	Timeout time.Duration
+
+	conn *serverConn
+	id   uint32
+}
+
+// GetIdentity returns the caller.
+func (c *Call) GetIdentity() transport.Identity { return c.conn.identity }
+
+// GetConnectionContext returns the context that ends with the caller's
+// connection. All calls of one connection return the same value.
+func (c *Call) GetConnectionContext() context.Context {
+	c.conn.isWatched = true
+	return c.conn.ctx
+}
+
+// GetReplyBuffer returns an empty slice inside the output buffer. A payload
+// that is appended to it and passed to Reply is not copied.
+func (c *Call) GetReplyBuffer() []byte {
+	c.conn.replies = c.conn.replies.reserveBytes(replyBatchBytes)
+	data := c.conn.replies.data
+	return data[len(data)+headerBytes : len(data)+headerBytes]
+}
+
+// Reply answers the call with payload.
+func (c *Call) Reply(payload []byte) {
+	if err := checkPayloadSize(len(payload)); err != nil {
+		c.ReplyError(err)
+		return
+	}
+	c.appendReply(CodeOK, payload)
+}
+
+// ReplyError answers the call with a non-nil error.
+func (c *Call) ReplyError(err error) { c.appendReply(encodeError(err)) }
+
+func (c *Call) appendReply(code Code, payload []byte) {
+	replies := c.conn.replies.reserveBytes(headerBytes + len(payload))
+	replies.data = appendFrame(replies.data, header{callID: c.id, kind: uint8(code)}, payload)
+	c.conn.replies = replies
+}
+
+// Detach defers the answer to the returned Responder.
+func (c *Call) Detach() Responder {
+	c.conn.detachedCount.Add(1)
+	return Responder{c.conn, c.id}
+}
+
+// RunAsync answers the call with the result of handler.
+func (c *Call) RunAsync(handler AsyncHandler) {
+	responder, payload := c.Detach(), slices.Clone(c.Payload)
+	ctx, cancel := c.GetConnectionContext(), func() {}
+	if c.Timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
+	}
+	c.conn.server.goroutines.Go(func() {
+		defer cancel()
+		if reply, err := handler(ctx, payload); err != nil {
+			responder.ReplyError(err)
+		} else {
+			responder.Reply(reply)
+		}
+	})
+}
+
+// Responder answers a detached call, exactly once and from any goroutine. It
+// never blocks: a peer that lets its reply queue overflow is disconnected.
+type Responder struct {
+	conn *serverConn
+	id   uint32
+}
+
+// Reply answers the call with a copy of payload.
+func (r Responder) Reply(payload []byte) {
+	if err := checkPayloadSize(len(payload)); err != nil {
+		r.ReplyError(err)
+		return
+	}
+	r.sendReply(CodeOK, payload)
+}
+
+// ReplyError answers the call with a non-nil error.
+func (r Responder) ReplyError(err error) { r.sendReply(encodeError(err)) }
+
+func (r Responder) sendReply(code Code, payload []byte) {
+	r.conn.detachedCount.Add(-1)
+	switch {
+	case r.conn.hasEnded.Load():
+	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code)}, payload):
+		if !r.conn.isInBatch.Load() {
+			r.conn.writer.flushQueue()
+		}
+	default:
+		r.conn.cancel()
+	}
+}
+
+type identityKey struct{}
+
+// GetIdentity returns the caller of the AsyncHandler or Procedure that received ctx.
+func GetIdentity(ctx context.Context) transport.Identity {
+	identity, _ := ctx.Value(identityKey{}).(transport.Identity)
+	return identity
+}

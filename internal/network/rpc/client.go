@@ -1,0 +1,177 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+// maxPendingCalls bounds the unanswered calls of one client.
+const maxPendingCalls = 1 << 16
+
+// Client calls one address over one connection, which it dials on first use
+// and again after a failure. It never retries a call. It is safe for
+// concurrent use.
+type Client struct {
+	network transport.Network
+	address string
+
+	mutex   sync.Mutex // also guards the fields of clientConn that say so
+	current *clientConn
+	closed  bool
+}
+
+// NewClient returns a client without dialing.
+func NewClient(network transport.Network, address string) *Client {
+	return &Client{network: network, address: address}
+}
+
+// GetAddress returns the address that the client calls.
+func (c *Client) GetAddress() string { return c.address }
+
+// Call sends a request and returns a reply that the caller owns. The deadline
+// of ctx travels with the request.
+func (c *Client) Call(ctx context.Context, method Method, payload []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, c.newContextError(err, false)
+	}
+	request := header{kind: uint8(method)}
+	if deadline, ok := ctx.Deadline(); ok {
+		// Rounding up lets the caller's deadline pass before the handler's.
+		if milliseconds := max(time.Until(deadline).Milliseconds(), 0) + 1; milliseconds <= maxTimeoutMilliseconds {
+			request.timeoutMilliseconds = uint32(milliseconds)
+		}
+	}
+	var reply []byte
+	done := make(chan error, 1)
+	pending := c.sendRequest(request, payload, func(payload []byte, err error) {
+		reply = slices.Clone(payload)
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return reply, err
+	case <-ctx.Done():
+	}
+	if canceled, sent := pending.CancelCall(); canceled {
+		return nil, c.newContextError(ctx.Err(), sent)
+	}
+	err := <-done
+	return reply, err
+}
+
+// Send copies a request and returns without blocking. Unless the call is
+// canceled, onReply runs exactly once, never inside Send; it must not block,
+// and its payload is valid until it returns. There is no timeout. A full queue
+// fails the call with CodeOverloaded, and a lost connection fails its calls in
+// send order.
+func (c *Client) Send(method Method, payload []byte, onReply func(payload []byte, err error)) PendingCall {
+	return c.sendRequest(header{kind: uint8(method)}, payload, onReply)
+}
+
+func (c *Client) sendRequest(request header, payload []byte, onReply func([]byte, error)) PendingCall {
+	pending, established, err := c.enqueueRequest(request, payload, onReply)
+	if err != nil {
+		go onReply(nil, err)
+	} else if established {
+		pending.conn.writer.flushQueue()
+	}
+	return pending
+}
+
+func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]byte, error)) (pending PendingCall, established bool, err error) {
+	if err := checkPayloadSize(len(payload)); err != nil {
+		return PendingCall{}, false, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	conn, err := c.getConnLocked()
+	if err != nil {
+		return PendingCall{}, false, err
+	}
+	request.callID = conn.allocateCallID()
+	if len(conn.pending) >= maxPendingCalls || !conn.writer.enqueueFrame(request, payload) {
+		return PendingCall{}, false, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
+			c.address, len(conn.pending), conn.writer.unwrittenBytes.Load())
+	}
+	conn.pending[request.callID] = onReply
+	return PendingCall{conn, request.callID}, conn.established, nil
+}
+
+func (c *Client) getConnLocked() (*clientConn, error) {
+	if c.closed {
+		return nil, &TransportError{Address: c.address, Failure: FailureCanceled, Err: net.ErrClosed}
+	}
+	if c.current == nil || c.current.ctx.Err() != nil {
+		c.current = startClientConn(c)
+	}
+	return c.current, nil
+}
+
+// Connect waits for a connection, and returns a channel that is closed when
+// that connection is lost.
+func (c *Client) Connect(ctx context.Context) (lost <-chan struct{}, err error) {
+	c.mutex.Lock()
+	conn, err := c.getConnLocked()
+	if err == nil {
+		conn.isWatched = true
+	}
+	c.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-conn.ready:
+		return conn.ctx.Done(), nil
+	case <-conn.ctx.Done():
+		return nil, conn.newTransportError(false)
+	case <-ctx.Done():
+		return nil, c.newContextError(ctx.Err(), false)
+	}
+}
+
+// Disconnect drops the connection and fails its calls. The next call redials.
+func (c *Client) Disconnect() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current != nil {
+		c.current.failConnection(FailureCanceled, net.ErrClosed)
+	}
+}
+
+// Close fails pending and future calls. It does not wait for their callbacks.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.closed = true
+	c.mutex.Unlock()
+	c.Disconnect()
+}
+
+func (c *Client) newContextError(err error, sent bool) error {
+	failure := FailureCanceled
+	if errors.Is(err, context.DeadlineExceeded) {
+		failure = FailureTimeout
+	}
+	return &TransportError{Address: c.address, Failure: failure, Sent: sent, Err: err}
+}
+
+// PendingCall identifies a call that Send started.
+type PendingCall struct {
+	conn *clientConn
+	id   uint32
+}
+
+// CancelCall reports whether it prevented the call's callback from running, and
+// whether the peer may still receive and execute the request.
+func (p PendingCall) CancelCall() (canceled, sent bool) {
+	if p.conn == nil {
+		return false, false
+	}
+	onReply, established := p.conn.removeCall(p.id)
+	return onReply != nil, established
+}

@@ -1,0 +1,78 @@
+package rpc
+
+// Method selects a handler. The numbers are part of the protocol, so a released
+// one is never changed or reused.
+type Method uint8
+
+// The client port of a server. Package clientrpc defines the payloads.
+const (
+	MethodGet         Method = 1
+	MethodMultiGet    Method = 2
+	MethodScan        Method = 3
+	MethodMutate      Method = 4
+	MethodMutateBatch Method = 5
+	MethodDeleteRange Method = 6
+	MethodExplainGet  Method = 7
+	MethodEcho        Method = 8
+	MethodProbe       Method = 9
+	MethodLoadRoutes  Method = 16
+	MethodPollRoutes  Method = 17
+	MethodListTables  Method = 18
+	MethodAdmin       Method = 20
+	MethodGetCounters Method = 21
+)
+
+// Calls to a coordinator, in package noderpc.
+const (
+	MethodPollCatalog        Method = 40
+	MethodListFileReferences Method = 41
+	MethodCheckLeader        Method = 42
+	MethodLeaderAdmin        Method = 43
+	MethodGetCatalogVersion  Method = 44
+)
+
+// Calls from the leader to a server, in package noderpc.
+const (
+	MethodGetServerReport Method = 48
+	MethodPrepareRegions  Method = 49
+	MethodMoveRegion      Method = 50
+	MethodSplitRegion     Method = 51
+	MethodMergeRegions    Method = 52
+	MethodMaintainRegions Method = 53
+)
+
+// Package metastore.
+const (
+	MethodTxn      Method = 64
+	MethodListPage Method = 65
+)
+
+// The start gate, in package etcd.
+const (
+	MethodGateReport  Method = 80
+	MethodGateAdmit   Method = 81
+	MethodGatePromote Method = 82
+)
+
+// Package lease.
+const (
+	MethodHeartbeat     Method = 96
+	MethodPollSuspects  Method = 97
+	MethodConfirmExpiry Method = 98
+	MethodProbeProcess  Method = 99
+)
+
+// Package logstore.
+const (
+	MethodAppendLog  Method = 112
+	MethodInspectLog Method = 113
+	MethodReadLog    Method = 114
+)
+
+// Package filestore.
+const (
+	MethodFileWriteChunk  Method = 144
+	MethodFileReadChunk   Method = 145
+	MethodFileCheckCopies Method = 146
+	MethodFileListHolds   Method = 147
+)

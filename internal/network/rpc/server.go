@@ -1,0 +1,113 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// maxYieldingCount keeps the run queue short. A goroutine that is preempted
+	// with a mutex locked would otherwise wait behind every busy connection.
+	maxYieldingCount = 4
+)
+
+// Server dispatches requests to handlers. It is safe for concurrent use.
+type Server struct {
+	logger          *slog.Logger
+	handlers        [256]atomic.Pointer[Handler]
+	connectionCount atomic.Int64
+	isStarting      atomic.Bool
+	// turnSlots is nil, or a semaphore for the connections in the run queue.
+	turnSlots chan struct{}
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	closeMutex sync.Mutex // orders Serve and Close
+	goroutines sync.WaitGroup
+}
+
+// NewServer returns a server without handlers or listeners.
+func NewServer(logger *slog.Logger) *Server {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Server{logger: logger, ctx: ctx, cancel: cancel}
+}
+
+// NewFairServer returns a server whose connections yield after a few pipelined
+// requests. Their backlog then cannot starve the process's other connections,
+// such as those of replication and leases; see journal/overload.md.
+func NewFairServer(logger *slog.Logger) *Server {
+	s := NewServer(logger)
+	s.turnSlots = make(chan struct{}, maxYieldingCount)
+	return s
+}
+
+// Handle sets or replaces the handler of method.
+func (s *Server) Handle(method Method, handler Handler) {
+	if !s.handlers[method].CompareAndSwap(nil, &handler) {
+		panic(fmt.Sprintf("method %d already has a handler", method))
+	}
+}
+
+// HandleAsync sets a handler that may block.
+func (s *Server) HandleAsync(method Method, handler AsyncHandler) {
+	s.Handle(method, func(call *Call) { call.RunAsync(handler) })
+}
+
+// SetStarting says whether handlers are still to be added. While they are, a
+// call without a handler fails with a retryable error.
+func (s *Server) SetStarting(isStarting bool) { s.isStarting.Store(isStarting) }
+
+// Serve accepts connections in the background until Close, which closes listener.
+func (s *Server) Serve(listener net.Listener) {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.ctx.Err() != nil {
+		_ = listener.Close()
+		return
+	}
+	s.goroutines.Go(func() { s.acceptConnections(listener) })
+	s.goroutines.Go(func() {
+		<-s.ctx.Done()
+		_ = listener.Close()
+	})
+}
+
+// GetConnectionCount returns the number of open connections.
+func (s *Server) GetConnectionCount() int {
+	return int(s.connectionCount.Load())
+}
+
+// Close closes the listeners and connections, and waits for running handlers.
+func (s *Server) Close() {
+	s.closeMutex.Lock()
+	s.cancel()
+	s.closeMutex.Unlock()
+	s.goroutines.Wait()
+}
+
+func (s *Server) acceptConnections(listener net.Listener) {
+	for failing := false; ; {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil {
+			s.goroutines.Go(func() { s.serveConnection(conn) })
+		} else {
+			// Connections wait in the backlog while descriptors are exhausted.
+			// Closing them would tell their peers that this process is dead.
+			if !failing {
+				s.logger.Warn("accept failed; retrying", "address", listener.Addr(), "error", err)
+			}
+			time.Sleep(acceptRetryDelay)
+		}
+		failing = err != nil
+	}
+}

@@ -1,0 +1,129 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+const (
+	// maxDetachedCalls bounds the unanswered calls of one connection.
+	maxDetachedCalls = 1 << 14
+	// replyBatchBytes is the size at which pipelined replies are written.
+	replyBatchBytes = 32 << 10
+	// pauseBacklogBytes is the reply backlog at which a connection's requests wait.
+	pauseBacklogBytes = 1 << 20
+)
+
+// serverConn is the server's side of a connection.
+type serverConn struct {
+	server        *Server
+	identity      transport.Identity
+	ctx           context.Context
+	cancel        context.CancelFunc
+	writer        frameWriter
+	detachedCount atomic.Int32
+	// hasEnded follows ctx, whose Err costs two cache misses for each request.
+	hasEnded atomic.Bool
+	// isInBatch promises that the reader will soon flush the writer's queue.
+	isInBatch atomic.Bool
+
+	// Only the reader uses these fields.
+	call      Call
+	replies   *buffer // inline replies of the current batch
+	isWatched bool    // a handler has received ctx
+}
+
+func (s *Server) serveConnection(conn net.Conn) {
+	s.connectionCount.Add(1)
+	defer s.connectionCount.Add(-1)
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	c := &serverConn{server: s, cancel: cancel}
+	endConnection := func() {
+		c.hasEnded.Store(true)
+		_ = conn.Close()
+	}
+	defer endConnection()
+	defer context.AfterFunc(ctx, endConnection)()
+
+	err := exchangeHandshake(conn)
+	if err == nil {
+		c.identity = transport.GetIdentity(conn)
+		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
+		c.call.conn = c
+		c.writer.attachConnection(conn, func(error) { cancel() })
+		var yieldTurn func()
+		if s.turnSlots != nil {
+			yieldTurn = c.yieldTurn
+		}
+		err = readFrames(conn, c, yieldTurn)
+	}
+	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
+}
+
+func (c *serverConn) handleFrame(h header, payload []byte) error {
+	if c.replies.getLength() >= replyBatchBytes {
+		c.finishBatch()
+	}
+	if c.writer.unwrittenBytes.Load() > pauseBacklogBytes {
+		c.finishBatch()
+		c.writer.waitForBacklog(pauseBacklogBytes, c.ctx.Done())
+		if err := c.ctx.Err(); err != nil {
+			return err
+		}
+	}
+	if c.hasEnded.Load() {
+		return net.ErrClosed
+	}
+	c.isInBatch.Store(true)
+	call := &c.call
+	call.id, call.Payload = h.callID, payload
+	call.Timeout = time.Duration(h.timeoutMilliseconds) * time.Millisecond
+	isStarting := c.server.isStarting.Load() // before the handler, which is stored first
+	switch handler := c.server.handlers[h.kind].Load(); {
+	case handler == nil && isStarting:
+		call.ReplyError(Errorf(CodeUnavailable, "method %d is not served yet: the node is starting", h.kind))
+	case handler == nil:
+		call.ReplyError(Errorf(CodeInvalid, "method %d is not served on this port", h.kind))
+	case c.detachedCount.Load() >= maxDetachedCalls:
+		call.ReplyError(Errorf(CodeOverloaded, "connection has %d unanswered calls", maxDetachedCalls))
+	default:
+		(*handler)(call)
+	}
+	call.Payload = nil
+	return nil
+}
+
+func (c *serverConn) handleOversizedFrame(h header, err error) {
+	c.call.id = h.callID
+	c.call.ReplyError(err)
+}
+
+func (c *serverConn) finishBatch() (needsEnd bool) {
+	switch {
+	case c.replies.getLength() > 0:
+		c.writer.enqueueBuffer(c.replies)
+	case c.replies != nil:
+		c.replies.returnToPool()
+	}
+	c.replies = nil
+	c.isInBatch.Store(false)
+	c.writer.flushQueue()
+	return c.isWatched
+}
+
+// yieldTurn lets the other runnable goroutines run, and then flushes the detached
+// replies that arrived meanwhile. The log delivers all of those on one goroutine,
+// which a system call for each would overload.
+func (c *serverConn) yieldTurn() {
+	c.isInBatch.Store(true)
+	c.server.turnSlots <- struct{}{}
+	runtime.Gosched()
+	<-c.server.turnSlots
+	c.finishBatch()
+}

@@ -1,0 +1,46 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+func TestBacklogOfAFairServerLetsOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const requestCount, payloadBytes = 1000, 20
+	server, listener := NewFairServer(slog.New(slog.DiscardHandler)), openListener(t, transport.TCP{}, "127.0.0.1:0")
+	t.Cleanup(server.Close)
+	var handledCount atomic.Int64
+	observedCounts := make(chan int64, 1)
+	server.Handle(methodCustom, func(call *Call) {
+		if handledCount.Add(1) > 1 {
+			call.Detach().Reply(nil)
+			return
+		}
+		call.RunAsync(func(context.Context, []byte) ([]byte, error) {
+			observedCounts <- handledCount.Load()
+			return nil, nil
+		})
+	})
+	server.Serve(listener)
+	conn := dialRaw(t, newTestClient(t, transport.TCP{}, listener))
+
+	var backlog []byte
+	for callID := range uint32(requestCount) {
+		backlog = appendFrame(backlog, header{callID: callID, kind: uint8(methodCustom)}, make([]byte, payloadBytes))
+	}
+	_, err := conn.Write(backlog)
+	require.NoError(t, err)
+	// The scheduler may resume a goroutine that yields, but not repeatedly.
+	require.LessOrEqual(t, <-observedCounts, int64(3*turnBytes/(headerBytes+payloadBytes)))
+	_, err = io.ReadFull(conn, make([]byte, requestCount*headerBytes))
+	require.NoError(t, err, "every detached reply must be flushed")
+}

@@ -1,0 +1,86 @@
+package clientrpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// The requests and replies of the methods with binary payloads:
+//
+//	rpc.MethodGet          GetRequest; a page of at most one row
+//	rpc.MethodMultiGet     a batch of GetRequest; outcomes
+//	rpc.MethodScan         ScanRequest; a page and a ScanTrailer
+//	rpc.MethodMutate       MutateRequest; a row.Result
+//	rpc.MethodMutateBatch  a batch of predecessor distance and MutateRequest; outcomes
+//	rpc.MethodDeleteRange  DeleteRangeRequest; the end of the deleted range
+//	rpc.MethodExplainGet   GetRequest; an explanation and a page
+//	rpc.MethodEcho         see HandleEcho
+//	rpc.MethodProbe        empty; empty, or CodeUnavailable if the catalog may be stale
+
+// The methods with protobuf payloads.
+var (
+	LoadRoutes  = rpc.Procedure[*pb.LoadRoutesRequest, *pb.RouteUpdate]{Method: rpc.MethodLoadRoutes}
+	PollRoutes  = rpc.Procedure[*pb.PollRoutesRequest, *pb.RouteUpdate]{Method: rpc.MethodPollRoutes}
+	ListTables  = rpc.Procedure[*pb.Empty, *pb.ListTablesResponse]{Method: rpc.MethodListTables}
+	Admin       = rpc.Procedure[*pb.AdminRequest, *pb.AdminResponse]{Method: rpc.MethodAdmin}
+	GetCounters = rpc.Procedure[*pb.Empty, *pb.ServerCounters]{Method: rpc.MethodGetCounters}
+)
+
+// The catalog as a read-only table, which every server answers for.
+const (
+	SystemTableName        = "system.catalog"
+	SystemTableID   uint64 = math.MaxUint64
+)
+
+// NewRequestIDError refuses a request id below the region's floor. The region
+// accepts ids issued at acceptedMicroseconds, in Unix time.
+func NewRequestIDError(acceptedMicroseconds int64) error {
+	err := rpc.Errorf(rpc.CodeOutcomeUnknown, "request id is older than the region's retry window")
+	err.Detail = binary.BigEndian.AppendUint64(nil, uint64(acceptedMicroseconds))
+	return err
+}
+
+// ParseRequestIDError returns the argument of NewRequestIDError, if err is one.
+func ParseRequestIDError(err error) (acceptedMicroseconds int64, found bool) {
+	refusal, found := errors.AsType[*rpc.Error](err)
+	if !found || refusal.Code != rpc.CodeOutcomeUnknown || len(refusal.Detail) != 8 {
+		return 0, false
+	}
+	return int64(binary.BigEndian.Uint64(refusal.Detail)), true
+}
+
+// CheckClusterID refuses a request that is meant for another cluster, such as an
+// earlier one at the same addresses, whose ids and versions mean nothing here.
+// A requestClusterID of 0 matches every cluster.
+func CheckClusterID(requestClusterID, serverClusterID uint64) error {
+	if requestClusterID == 0 || requestClusterID == serverClusterID {
+		return nil
+	}
+	return rpc.Errorf(rpc.CodeWrongServer, "request has clusterID=%x, the server has %x", requestClusterID, serverClusterID)
+}
+
+// IsClusterIDError reports whether err is from CheckClusterID. Unlike a
+// redirect, it has no detail.
+func IsClusterIDError(err error) bool {
+	refusal, found := errors.AsType[*rpc.Error](err)
+	return found && refusal.Code == rpc.CodeWrongServer && len(refusal.Detail) == 0
+}
+
+// AppendEchoRequest appends a request of rpc.MethodEcho.
+func AppendEchoRequest(buffer []byte, replyBytes uint16) []byte {
+	return binary.BigEndian.AppendUint16(buffer, replyBytes)
+}
+
+// HandleEcho replies with as many zero bytes as the request asks for and
+// ignores any padding. It measures the cost of the transport alone.
+func HandleEcho(call *rpc.Call) {
+	if len(call.Payload) < 2 {
+		call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "echo request has %d bytes, expected at least 2", len(call.Payload)))
+		return
+	}
+	call.Reply(append(call.GetReplyBuffer(), make([]byte, binary.BigEndian.Uint16(call.Payload))...))
+}

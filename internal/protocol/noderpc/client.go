@@ -1,0 +1,140 @@
+package noderpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// callTimeout bounds a call that a working coordinator answers at once.
+	callTimeout = time.Second
+	// maxPollTimeout bounds the transfer of a large catalog delta.
+	maxPollTimeout = 30 * time.Second
+	// listTimeout bounds one ListFileReferences call.
+	listTimeout = 5 * time.Second
+	// exclusionDuration is how long other coordinators are preferred to one
+	// that failed.
+	exclusionDuration = 10 * time.Second
+	retryDelay        = 50 * time.Millisecond
+)
+
+// Client calls the coordinators with failover. It is safe for concurrent use.
+type Client struct {
+	pool         *rpc.Pool
+	getAddresses func() []string
+
+	mutex        sync.Mutex
+	nextIndex    int
+	failureTimes map[string]time.Time
+}
+
+// NewClient returns a client of the coordinators whose current peer addresses
+// getAddresses returns; there must be at least one. The caller closes pool.
+func NewClient(pool *rpc.Pool, getAddresses func() []string) *Client {
+	return &Client{
+		pool:         pool,
+		getAddresses: getAddresses,
+		nextIndex:    rand.IntN(len(getAddresses())),
+		failureTimes: map[string]time.Time{},
+	}
+}
+
+// PollCatalog returns a delta with a version above sinceVersion. It fails only
+// when ctx ends. Successive calls rotate through the coordinators, because one
+// that is cut off from the others answers but learns no changes.
+func (c *Client) PollCatalog(ctx context.Context, sinceVersion int64) (*pb.CatalogDelta, error) {
+	timeout, delay := PollDuration+callTimeout, retryDelay
+	for ctx.Err() == nil {
+		delta, err := callNext(ctx, c, timeout, PollCatalog, &pb.PollCatalogRequest{SinceVersion: sinceVersion})
+		switch {
+		case delta.GetVersion() > sinceVersion:
+			return delta, nil
+		case err == nil:
+			timeout, delay = PollDuration+callTimeout, retryDelay
+		case rpc.GetFailure(err) == rpc.FailureTimeout:
+			timeout = min(2*timeout, maxPollTimeout)
+		default:
+			clock.Sleep(ctx, delay)
+			delay = min(delay+delay/2, PollDuration)
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// GetCatalogVersion returns a catalog version that includes every change
+// committed before the call.
+func (c *Client) GetCatalogVersion(ctx context.Context) (int64, error) {
+	delta, err := callAny(ctx, c, callTimeout, GetCatalogVersion, &pb.Empty{})
+	return delta.GetVersion(), err
+}
+
+// ListFileReferences returns the files that the manifests place on serverID, at
+// one revision that is not older than the call.
+func (c *Client) ListFileReferences(ctx context.Context, serverID uint64) ([]*pb.StoredFile, error) {
+	response, err := callAny(ctx, c, listTimeout, ListFileReferences, &pb.ListFileReferencesRequest{ServerId: serverID})
+	return response.GetFiles(), err
+}
+
+// procedure is the calling side of an rpc.Procedure.
+type procedure[Request, Response any] interface {
+	Call(ctx context.Context, client *rpc.Client, request Request) (Response, error)
+}
+
+// callAny makes one attempt per coordinator, until one succeeds.
+func callAny[Request, Response any](ctx context.Context, c *Client, timeout time.Duration, called procedure[Request, Response], request Request) (response Response, err error) {
+	var failures []error
+	for range c.getAddresses() {
+		if response, err = callNext(ctx, c, timeout, called, request); err == nil {
+			return response, nil
+		}
+		failures = append(failures, err)
+	}
+	return response, rpc.Errorf(rpc.CodeUnavailable, "no coordinator answered: %v", errors.Join(failures...))
+}
+
+// callNext calls the next coordinator of the rotation.
+func callNext[Request, Response any](ctx context.Context, c *Client, timeout time.Duration, called procedure[Request, Response], request Request) (Response, error) {
+	address := c.selectAddress()
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := called.Call(callContext, c.pool.GetClient(address), request)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil {
+		delete(c.failureTimes, address)
+		return response, nil
+	}
+	if ctx.Err() == nil {
+		c.failureTimes[address] = time.Now()
+	}
+	return response, fmt.Errorf("coordinator %s: %w", address, err)
+}
+
+// selectAddress returns the next address without a recent failure, or else the
+// one whose failure is oldest.
+func (c *Client) selectAddress() string {
+	addresses := c.getAddresses()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	oldest := addresses[0]
+	for range addresses {
+		c.nextIndex = (c.nextIndex + 1) % len(addresses)
+		address := addresses[c.nextIndex]
+		if time.Since(c.failureTimes[address]) > exclusionDuration {
+			return address
+		}
+		if c.failureTimes[address].Before(c.failureTimes[oldest]) {
+			oldest = address
+		}
+	}
+	return oldest
+}

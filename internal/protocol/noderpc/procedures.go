@@ -1,0 +1,57 @@
+// Package noderpc declares the calls between coordinators and region servers,
+// and provides the client that finds a working coordinator.
+//
+// No call grants ownership. A server opens the regions that the metastore
+// assigns to its incarnation, so a lost, late or repeated call costs only time.
+package noderpc
+
+import (
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// PollDuration is the longest that a coordinator holds a PollCatalog call.
+	PollDuration = time.Second
+	// ReportWaitDuration is the longest that a server holds a GetServerReport
+	// call while the requested regions open.
+	ReportWaitDuration = time.Second
+)
+
+// Procedures on the peer port of every coordinator.
+var (
+	// PollCatalog returns the changes since a version. When there are none
+	// within PollDuration, the delta's version is that of the request.
+	PollCatalog = rpc.Procedure[*pb.PollCatalogRequest, *pb.CatalogDelta]{Method: rpc.MethodPollCatalog}
+	// ListFileReferences returns the files that the manifests place on a server.
+	ListFileReferences = rpc.Procedure[*pb.ListFileReferencesRequest, *pb.ListFileReferencesResponse]{Method: rpc.MethodListFileReferences}
+	// CheckLeader fails with rpc.CodeNotLeader on a follower.
+	CheckLeader = rpc.Procedure[*pb.Empty, *pb.Empty]{Method: rpc.MethodCheckLeader}
+	// Admin returns when the operation is complete. It fails with
+	// rpc.CodeNotLeader on a follower.
+	Admin = rpc.Procedure[*pb.AdminRequest, *pb.AdminResponse]{Method: rpc.MethodLeaderAdmin}
+	// GetCatalogVersion returns an otherwise empty delta whose version includes
+	// every change committed before the call.
+	GetCatalogVersion = rpc.Procedure[*pb.Empty, *pb.CatalogDelta]{Method: rpc.MethodGetCatalogVersion}
+)
+
+// Procedures on the peer port of every region server. They fail with
+// rpc.CodeWrongServer for a region that is not open at the requested epoch, and
+// with rpc.CodeConflict for one that is in another transition. The coordinator
+// retries every failure except rpc.CodeInvalid.
+var (
+	// GetServerReport describes the server's health and open regions.
+	GetServerReport = rpc.Procedure[*pb.ServerReportRequest, *pb.ServerReport]{Method: rpc.MethodGetServerReport}
+	// PrepareRegions is a hint to replay or warm regions before their assignment.
+	PrepareRegions = rpc.Procedure[*pb.PrepareRegionsRequest, *pb.Empty]{Method: rpc.MethodPrepareRegions}
+	// MoveRegion returns when the move is committed.
+	MoveRegion = rpc.Procedure[*pb.MoveRegionRequest, *pb.Empty]{Method: rpc.MethodMoveRegion}
+	// SplitRegion returns when the split is committed.
+	SplitRegion = rpc.Procedure[*pb.SplitRegionRequest, *pb.Empty]{Method: rpc.MethodSplitRegion}
+	// MergeRegions returns when the merge is committed.
+	MergeRegions = rpc.Procedure[*pb.MergeRegionsRequest, *pb.Empty]{Method: rpc.MethodMergeRegions}
+	// MaintainRegions returns when the regions are flushed or compacted.
+	MaintainRegions = rpc.Procedure[*pb.MaintainRegionsRequest, *pb.Empty]{Method: rpc.MethodMaintainRegions}
+)

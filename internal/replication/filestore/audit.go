@@ -1,0 +1,110 @@
+package filestore
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// audit is what the replicas of the owned regions reported at one time. It is immutable.
+type audit struct {
+	regionIDs map[uint64]bool
+	servers   map[uint64]*serverAudit
+}
+
+type serverAudit struct {
+	// processID is the process that answered. A later process may have another disk.
+	processID   uint64
+	hasAnswered bool
+	isMissing   map[fileID]bool
+	// unavailableSince is zero if the server can store new copies.
+	unavailableSince time.Time
+}
+
+// auditRegions asks every live replica which of its copies it lacks.
+func (r *Repairer) auditRegions(ctx context.Context, regions []Region) *audit {
+	previous := r.lastAudit.Load()
+	result := &audit{regionIDs: map[uint64]bool{}, servers: map[uint64]*serverAudit{}}
+	expectedFiles := map[uint64][]*pb.FileKey{}
+	for _, region := range regions {
+		manifest := region.GetManifest()
+		result.regionIDs[manifest.RegionId] = true
+		for _, reference := range manifest.Files {
+			key := getFileID(reference.File).encodeKey()
+			for _, serverID := range reference.File.ReplicaServerIds {
+				expectedFiles[serverID] = append(expectedFiles[serverID], key)
+			}
+		}
+	}
+	var calls sync.WaitGroup
+	for _, server := range r.store.config.Membership.ListServers() {
+		a := &serverAudit{processID: server.ProcessId, hasAnswered: server.Live}
+		result.servers[server.Id] = a
+		recordAvailability := func(isImpaired bool) {
+			if a.hasAnswered && !isImpaired && !r.store.isSuspected(server.Id) {
+				return
+			}
+			a.unavailableSince = time.Now()
+			if earlier := previous.servers[server.Id]; earlier != nil && !earlier.unavailableSince.IsZero() {
+				a.unavailableSince = earlier.unavailableSince
+			}
+		}
+		files := expectedFiles[server.Id]
+		if !server.Live || len(files) == 0 {
+			recordAvailability(false)
+			continue
+		}
+		calls.Go(func() {
+			response, err := checkCopies.callWithTimeout(ctx, r.store, readTimeout, &pb.CheckCopiesRequest{ServerId: server.Id, Files: files})
+			a.hasAnswered, a.isMissing = err == nil, indexFiles(response.GetMissingFiles())
+			recordAvailability(response.GetIsImpaired())
+		})
+	}
+	calls.Wait()
+	r.lastAudit.Store(result)
+	return result
+}
+
+func (a *audit) isUnavailable(serverID uint64) bool {
+	server := a.servers[serverID]
+	return server == nil || !server.unavailableSince.IsZero()
+}
+
+func (a *audit) isMissing(serverID uint64, file *pb.StoredFile) bool {
+	server := a.servers[serverID]
+	return server != nil && server.isMissing[getFileID(file)]
+}
+
+// countIntactCopies counts the machines with a copy on a live process that
+// answered the audit and did not report it missing.
+func (r *Repairer) countIntactCopies(a *audit, file *pb.StoredFile) int {
+	var servers []*pb.Server
+	for _, serverID := range file.ReplicaServerIds {
+		if server := r.store.config.Membership.GetServer(serverID); server != nil {
+			servers = append(servers, server)
+		}
+	}
+	return placement.CountMachines(servers, func(server *pb.Server) bool {
+		audited := a.servers[server.Id]
+		return audited != nil && audited.hasAnswered && audited.processID == server.ProcessId && !a.isMissing(server.Id, file)
+	})
+}
+
+// CountUnderReplicatedFiles returns the number of files in manifest that are
+// not known to be intact on three machines. It performs no I/O.
+func (r *Repairer) CountUnderReplicatedFiles(manifest *pb.Manifest) (fileCount uint64) {
+	a := r.lastAudit.Load()
+	if !a.regionIDs[manifest.RegionId] {
+		syncutil.SendSignal(r.auditRequests)
+	}
+	for _, reference := range manifest.Files {
+		if r.countIntactCopies(a, reference.File) < placement.ReplicaCount {
+			fileCount++
+		}
+	}
+	return fileCount
+}

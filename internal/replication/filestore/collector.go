@@ -1,0 +1,147 @@
+package filestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	minCollectionInterval = 10 * time.Second
+	// collectionIntervalPerServer bounds the coordinators' load to five
+	// listings a second, whatever the size of the cluster.
+	collectionIntervalPerServer = 200 * time.Millisecond
+	metastoreTimeout            = 10 * time.Second
+)
+
+func (s *Store) runCollector() {
+	for {
+		interval := s.config.Membership.ScaleInterval(minCollectionInterval, collectionIntervalPerServer)
+		if !clock.Sleep(s.ctx, interval/2+rand.N(interval)) {
+			return
+		}
+		if err := s.collectGarbage(s.ctx); err != nil && s.ctx.Err() == nil {
+			s.config.Logger.Warn("garbage collection of files failed", "error", err)
+		}
+	}
+}
+
+// candidate is an entry as it was when a collection began.
+type candidate struct {
+	id         fileID
+	generation uint64
+	holders    []uint64
+}
+
+// collectGarbage deletes the copies that nobody needs. The order of its steps
+// makes it safe: a holder releases a file only after its commit has ended, so
+// the later listing includes that commit, and a hold that is recorded after
+// the first step changes the entry's generation.
+func (s *Store) collectGarbage(ctx context.Context) error {
+	candidates := s.listCandidates()
+	if len(candidates) == 0 {
+		return nil
+	}
+	candidates = s.removeHeldCandidates(ctx, candidates)
+
+	listContext, cancel := context.WithTimeout(ctx, metastoreTimeout)
+	defer cancel()
+	files, err := s.config.ListReferences(listContext, s.config.ServerID)
+	if err != nil {
+		return fmt.Errorf("list file references: %w", err)
+	}
+	s.runLocked(func() { s.references = files })
+	isReferenced := indexFiles(files)
+	for _, c := range candidates {
+		err = errors.Join(err, s.collectEntry(ctx, c, isReferenced[c.id]))
+	}
+	return err
+}
+
+func (s *Store) listCandidates() (candidates []candidate) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, e := range s.entries {
+		candidates = append(candidates, candidate{id, e.generation, slices.Clone(e.holders)})
+	}
+	return candidates
+}
+
+// removeHeldCandidates asks each holder once. One that does not answer keeps all its holds.
+func (s *Store) removeHeldCandidates(ctx context.Context, candidates []candidate) []candidate {
+	type answer struct {
+		isHeld map[fileID]bool
+		err    error
+	}
+	answers := map[uint64]answer{}
+	return slices.DeleteFunc(candidates, func(c candidate) bool {
+		return slices.ContainsFunc(c.holders, func(holder uint64) bool {
+			a, found := answers[holder]
+			if !found {
+				a.isHeld, a.err = s.fetchHolds(ctx, holder)
+				answers[holder] = a
+			}
+			return a.err != nil || a.isHeld[c.id]
+		})
+	})
+}
+
+// fetchHolds returns the files that an incarnation may still commit.
+func (s *Store) fetchHolds(ctx context.Context, incarnation uint64) (map[fileID]bool, error) {
+	for _, server := range s.config.Membership.ListServers() {
+		if server.Incarnation == incarnation && server.Live {
+			response, err := listHolds.callWithTimeout(ctx, s, readTimeout, &pb.ListHoldsRequest{ServerId: server.Id, Incarnation: incarnation})
+			return indexFiles(response.GetFiles()), err
+		}
+	}
+	// The membership may not show a new incarnation yet, so only the metastore can tell.
+	ctx, cancel := context.WithTimeout(ctx, metastoreTimeout)
+	defer cancel()
+	isFenced, err := s.config.IsFenced(ctx, incarnation)
+	if err == nil && !isFenced {
+		err = fmt.Errorf("incarnation %d is live at an unknown address", incarnation)
+	}
+	return nil, err
+}
+
+// collectEntry removes the holds and uploads of a released file, and its copy
+// unless that is referenced or pinned.
+func (s *Store) collectEntry(ctx context.Context, c candidate, isReferenced bool) error {
+	if isReferenced && len(c.holders) == 0 {
+		return nil
+	}
+	e, err := s.lockEntry(ctx, c.id)
+	if err != nil {
+		return err
+	}
+	defer s.unlockEntry(e)
+	if e.generation != c.generation {
+		return nil
+	}
+	for uploadID := range e.uploads {
+		err = errors.Join(err, s.removeUpload(e, uploadID))
+	}
+	for _, holder := range e.holders {
+		if holder != e.id.incarnation {
+			err = errors.Join(err, s.disk.removeFile(e.id.formatHoldName(holder)))
+		}
+	}
+	var isDeleted bool
+	s.runLocked(func() {
+		e.holders = nil
+		if isDeleted = !isReferenced && e.pinCount == 0 && e.state != copyAbsent; isDeleted {
+			e.state = copyAbsent
+		}
+	})
+	if isDeleted {
+		err = errors.Join(err, s.disk.removeFile(e.id.formatCopyName()))
+		s.disk.handles.invalidateHandle(e.id)
+	}
+	return err
+}

@@ -1,0 +1,211 @@
+package filestore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+)
+
+const (
+	// stuckWriteDuration is the age at which an unfinished write is an impairment.
+	stuckWriteDuration = 10 * time.Second
+	probeInterval      = 5 * time.Second
+	probeName          = "probe." + uploadExtension
+	// maxConcurrentReadCount fills the queue of an SSD. Each read blocks a thread,
+	// and the runtime ends a process that has 10,000.
+	maxConcurrentReadCount = 128
+)
+
+// disk performs the store's local I/O and tracks the health of the device.
+type disk struct {
+	fs              vfs.FS
+	directory       string
+	bypassPageCache bool
+	handles         handleCache
+	readSlots       chan struct{}
+
+	readCount, readBytes, writtenBytes atomic.Uint64
+	reads                              readTracker
+
+	mutex       sync.Mutex
+	writeError  error // the last failure; only a successful probe clears it
+	writeStarts map[*time.Time]struct{}
+}
+
+// readTracker finds a read that outlasts the interval between two calls of
+// checkProgress. It costs a read no lock, clock or allocation.
+type readTracker struct {
+	// pendingCounts is indexed by the parity of the generation in which a read began.
+	pendingCounts [2]atomic.Int64
+	generation    atomic.Uint64
+	isStuck       atomic.Bool
+}
+
+// beginRead returns the counter that the caller decrements after the read.
+func (r *readTracker) beginRead() *atomic.Int64 {
+	pendingCount := &r.pendingCounts[r.generation.Load()%2]
+	pendingCount.Add(1)
+	return pendingCount
+}
+
+// checkProgress starts a generation if the one before the current has no reads left.
+func (r *readTracker) checkProgress() {
+	isStuck := r.pendingCounts[(r.generation.Load()+1)%2].Load() > 0
+	if r.isStuck.Store(isStuck); !isStuck {
+		r.generation.Add(1)
+	}
+}
+
+func newDisk(config Config) *disk {
+	d := &disk{fs: config.FS, directory: config.Directory, bypassPageCache: config.BypassPageCache, writeStarts: map[*time.Time]struct{}{}}
+	d.readSlots = make(chan struct{}, maxConcurrentReadCount)
+	d.handles.capacity = cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles)
+	d.handles.handles = map[fileID]*handle{}
+	d.handles.open = d.openCopy
+	return d
+}
+
+func (d *disk) openCopy(id fileID) (vfs.Reader, error) {
+	if d.bypassPageCache {
+		return d.fs.OpenUncachedFile(d.getPath(id.formatCopyName()))
+	}
+	return d.fs.OpenFile(d.getPath(id.formatCopyName()))
+}
+
+func (d *disk) getPath(name string) string { return filepath.Join(d.directory, name) }
+
+// listNames returns the directory's entries. It syncs them, since the previous
+// process may have died between a rename and its sync.
+func (d *disk) listNames() ([]string, error) {
+	if err := d.fs.CreateDirectory(d.directory); err != nil {
+		return nil, err
+	}
+	if err := d.fs.SyncDirectory(d.directory); err != nil {
+		return nil, err
+	}
+	return d.fs.ListDirectory(d.directory)
+}
+
+// readCopy fills buffer from the copy of id.
+func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
+	d.readSlots <- struct{}{}
+	defer func() { <-d.readSlots }()
+	defer d.reads.beginRead().Add(-1)
+	h, err := d.handles.acquireHandle(id)
+	if err != nil {
+		return err
+	}
+	defer d.handles.releaseHandle(h)
+	byteCount, err := h.ReadAt(buffer, offset)
+	d.readCount.Add(1)
+	d.readBytes.Add(uint64(byteCount))
+	if byteCount < len(buffer) {
+		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(buffer), offset, id.formatCopyName(), err)
+	}
+	return nil
+}
+
+// writeFile writes and syncs data. Offset zero creates the file. No descriptor
+// stays open, so an abandoned upload holds none.
+func (d *disk) writeFile(name string, data []byte, offset int64) error {
+	return d.trackWrite(func() error {
+		open := d.fs.OpenFile
+		if offset == 0 {
+			open = d.fs.CreateFile
+		}
+		file, err := open(d.getPath(name))
+		if err != nil {
+			return err
+		}
+		byteCount, err := file.WriteAt(data, offset)
+		d.writtenBytes.Add(uint64(byteCount))
+		if err == nil {
+			err = file.Sync()
+		}
+		if d.bypassPageCache {
+			file.DropCache(0, 0)
+		}
+		return errors.Join(err, file.Close())
+	})
+}
+
+// installCopy durably makes a synced upload the copy of id.
+func (d *disk) installCopy(uploadName string, id fileID) error {
+	err := d.trackWrite(func() error { return d.fs.RenameFile(d.getPath(uploadName), d.getPath(id.formatCopyName())) })
+	if err != nil {
+		return err
+	}
+	d.handles.invalidateHandle(id)
+	return d.syncDirectory()
+}
+
+func (d *disk) syncDirectory() error {
+	return d.trackWrite(func() error { return d.fs.SyncDirectory(d.directory) })
+}
+
+// removeFile succeeds if the file is absent afterwards.
+func (d *disk) removeFile(name string) error {
+	if err := d.fs.RemoveFile(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// trackWrite runs write, and turns its failure into an impairment and a retryable error.
+func (d *disk) trackWrite(write func() error) error {
+	start := new(time.Now())
+	d.mutex.Lock()
+	d.writeStarts[start] = struct{}{}
+	d.mutex.Unlock()
+	err := write()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.writeStarts, start)
+	if err != nil {
+		d.writeError = rpc.Errorf(rpc.CodeUnavailable, "file store cannot write: %w", err)
+		return d.writeError
+	}
+	return nil
+}
+
+func (d *disk) getImpairment() string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.writeError != nil {
+		return d.writeError.Error()
+	}
+	if d.reads.isStuck.Load() {
+		return fmt.Sprintf("file store has a read that is unfinished after %v", probeInterval)
+	}
+	for start := range d.writeStarts {
+		if time.Since(*start) > stuckWriteDuration {
+			return fmt.Sprintf("file store has a write that is unfinished after %v", stuckWriteDuration)
+		}
+	}
+	return ""
+}
+
+// runProbes detects stuck reads, and the end of an impairment, during which peers
+// send no writes.
+func (d *disk) runProbes(ctx context.Context) {
+	for clock.Sleep(ctx, probeInterval) {
+		if d.reads.checkProgress(); d.getImpairment() == "" {
+			continue
+		}
+		if errors.Join(d.writeFile(probeName, make([]byte, chunkBytes), 0), d.removeFile(probeName)) == nil {
+			d.mutex.Lock()
+			d.writeError = nil
+			d.mutex.Unlock()
+		}
+	}
+}

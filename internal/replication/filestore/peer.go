@@ -1,0 +1,126 @@
+package filestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+)
+
+const (
+	// Timeouts of the calls that write nothing, a hold, and a chunk.
+	readTimeout  = 2 * time.Second
+	holdTimeout  = 5 * time.Second
+	writeTimeout = 30 * time.Second
+	// suspicionDuration is the time for which a server is avoided after a failed call.
+	suspicionDuration = 10 * time.Second
+)
+
+var (
+	errNotLive = errors.New("server is not live")
+	errTimeout = errors.New("server did not answer in time")
+	errClosed  = errors.New("file store is closed")
+)
+
+type addressedRequest interface {
+	proto.Message
+	GetServerId() uint64
+}
+
+// procedure is an operation on the local store or on a peer's.
+type procedure[Request addressedRequest, Response proto.Message] struct {
+	remote rpc.Procedure[Request, Response]
+	serve  func(*Store, context.Context, Request) (Response, error)
+}
+
+func newProcedure[Request addressedRequest, Response proto.Message](
+	method rpc.Method, serve func(*Store, context.Context, Request) (Response, error),
+) procedure[Request, Response] {
+	return procedure[Request, Response]{rpc.Procedure[Request, Response]{Method: method}, serve}
+}
+
+func (p procedure[Request, Response]) registerHandler(s *Store, server *rpc.Server) {
+	p.remote.Handle(server, func(ctx context.Context, request Request) (response Response, err error) {
+		if request.GetServerId() != s.config.ServerID {
+			return response, rpc.Errorf(rpc.CodeWrongServer, "request for server %d reached server %d", request.GetServerId(), s.config.ServerID)
+		}
+		return p.serve(s, ctx, request)
+	})
+}
+
+// callWithTimeout runs request on the server that it names. It returns after timeout,
+// even from a stuck local disk, and as soon as a peer is known to be dead.
+// The request must not be modified afterwards.
+func (p procedure[Request, Response]) callWithTimeout(ctx context.Context, s *Store, timeout time.Duration, request Request) (response Response, err error) {
+	serverID := request.GetServerId()
+	process := s.getProcessKey(serverID)
+	callContext, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
+	defer cancel()
+	type result struct {
+		response Response
+		err      error
+	}
+	results := make(chan result, 1)
+	s.startGoroutine(func() {
+		response, err := p.dispatchRequest(callContext, s, request)
+		results <- result{response, err}
+	})
+	for err == nil {
+		membershipChanged := s.config.Membership.WatchServers()
+		if !s.isLive(serverID) {
+			err = errNotLive
+			break
+		}
+		select {
+		case result := <-results:
+			if err = result.err; err == nil {
+				return result.response, nil
+			}
+		case <-membershipChanged:
+		case <-callContext.Done():
+			err = context.Cause(callContext)
+		case <-s.ctx.Done():
+			err = errClosed
+		}
+	}
+	// A missing or damaged copy, or the caller's own cancellation, says nothing about the server.
+	code := rpc.GetCode(err)
+	isCanceled := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errTimeout)
+	if code != rpc.CodeNotFound && code != rpc.CodeCorrupt && !isCanceled && !errors.Is(err, errNotLive) {
+		s.runLocked(func() { s.failureTimes[process] = time.Now() })
+	}
+	return response, fmt.Errorf("server %d: %w", serverID, err)
+}
+
+func (p procedure[Request, Response]) dispatchRequest(ctx context.Context, s *Store, request Request) (response Response, err error) {
+	if request.GetServerId() == s.config.ServerID {
+		return p.serve(s, ctx, request)
+	}
+	server := s.config.Membership.GetServer(request.GetServerId())
+	if !server.GetLive() {
+		return response, errNotLive
+	}
+	return p.remote.Call(ctx, s.pool.GetClient(server.PeerAddress), request)
+}
+
+func (s *Store) isLive(serverID uint64) bool {
+	return serverID == s.config.ServerID || s.config.Membership.GetServer(serverID).GetLive()
+}
+
+type processKey struct{ serverID, processID uint64 }
+
+func (s *Store) getProcessKey(serverID uint64) processKey {
+	return processKey{serverID, s.config.Membership.GetServer(serverID).GetProcessId()}
+}
+
+// isSuspected reports whether a call to the server's current process failed recently.
+func (s *Store) isSuspected(serverID uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failureTime, found := s.failureTimes[s.getProcessKey(serverID)]
+	return found && time.Since(failureTime) < suspicionDuration
+}

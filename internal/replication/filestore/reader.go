@@ -1,0 +1,151 @@
+package filestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+)
+
+// maxSourceCount bounds the servers that a failed read tries.
+const maxSourceCount = 8
+
+type reader struct {
+	store *Store
+	file  *pb.StoredFile
+	entry *entry
+}
+
+// OpenFile implements storedfile.Store.
+func (s *Store) OpenFile(file *pb.StoredFile) storedfile.Reader {
+	r := &reader{store: s, file: file}
+	s.runLocked(func() {
+		r.entry = s.getEntryLocked(getFileID(file))
+		r.entry.pinCount++
+	})
+	s.addSources(r.entry.id, file.ReplicaServerIds)
+	return r
+}
+
+// addSources tells the open readers of a file about its replicas. The earlier
+// ones remain, since the children of a split may list different servers.
+func (s *Store) addSources(id fileID, serverIDs []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if e := s.entries[id]; e != nil && e.pinCount > 0 {
+		sourceIDs := joinServerIDs(serverIDs, e.sourceIDs)
+		e.sourceIDs = sourceIDs[:min(len(sourceIDs), maxSourceCount)]
+	}
+}
+
+// ReadVerified implements storedfile.Reader.
+func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) error) error {
+	s, id := r.store, r.entry.id
+	if offset < 0 || uint64(offset)+uint64(len(buffer)) > r.file.SizeBytes {
+		return rpc.Errorf(rpc.CodeCorrupt, "read file %v: offset=%d and length=%d exceed size=%d", id, offset, len(buffer), r.file.SizeBytes)
+	}
+	failures := s.disk.readCopy(id, buffer, offset)
+	if failures == nil {
+		if failures = verify(buffer); failures == nil {
+			return nil
+		}
+	}
+	var sourceIDs []uint64
+	s.runLocked(func() { sourceIDs = r.entry.sourceIDs })
+	s.scheduleReadRepair(r.file, sourceIDs)
+	for _, serverID := range removeServerID(s.sortSources(sourceIDs), s.config.ServerID) {
+		err := s.readReplica(s.ctx, serverID, id, buffer, uint64(offset))
+		if err == nil {
+			if err = verify(buffer); err == nil {
+				s.remoteReadCount.Add(1)
+				return nil
+			}
+		}
+		failures = errors.Join(failures, err)
+	}
+	if errors.Is(failures, errTimeout) {
+		s.runLocked(s.partition.recordFailure)
+	}
+	return rpc.Errorf(rpc.CodeUnavailable, "read file %v at offset %d: no replica is readable: %w", id, offset, failures)
+}
+
+// Close implements storedfile.Reader.
+func (r *reader) Close() {
+	r.store.runLocked(func() {
+		r.entry.pinCount--
+		r.store.dropUnusedEntryLocked(r.entry)
+	})
+}
+
+// sortSources returns a copy of serverIDs with this server first and suspected ones last.
+func (s *Store) sortSources(serverIDs []uint64) []uint64 {
+	var local, healthy, suspected []uint64
+	for _, serverID := range serverIDs {
+		switch {
+		case s.isSuspected(serverID):
+			suspected = append(suspected, serverID)
+		case serverID == s.config.ServerID:
+			local = append(local, serverID)
+		default:
+			healthy = append(healthy, serverID)
+		}
+	}
+	return slices.Concat(local, healthy, suspected)
+}
+
+// readReplica fills buffer from one server's copy.
+func (s *Store) readReplica(ctx context.Context, serverID uint64, id fileID, buffer []byte, offset uint64) error {
+	for chunk := range slices.Chunk(buffer, chunkBytes) {
+		request := &pb.ReadChunkRequest{ServerId: serverID, File: id.encodeKey(), Offset: offset, Length: uint32(len(chunk))}
+		response, err := readChunk.callWithTimeout(ctx, s, readTimeout, request)
+		if err != nil {
+			return err
+		}
+		if len(response.Data) != len(chunk) {
+			return fmt.Errorf("server %d returned %d bytes, expected %d", serverID, len(response.Data), len(chunk))
+		}
+		offset += uint64(copy(chunk, response.Data))
+	}
+	return nil
+}
+
+// copyFile gives the target a synced copy, from the first source whose bytes
+// match the file's checksum.
+func (s *Store) copyFile(ctx context.Context, file *pb.StoredFile, sourceIDs []uint64, targetID uint64, isThrottled bool) error {
+	failures := fmt.Errorf("copy file %v to server %d from servers %v", getFileID(file), targetID, sourceIDs)
+	for _, sourceID := range removeServerID(s.sortSources(sourceIDs), targetID) {
+		isSourceFault, err := s.transferChunks(ctx, file, sourceID, targetID, isThrottled)
+		if err == nil {
+			return nil
+		}
+		if failures = errors.Join(failures, err); !isSourceFault {
+			break
+		}
+	}
+	return rpc.Errorf(rpc.CodeUnavailable, "%w", failures)
+}
+
+func (s *Store) transferChunks(ctx context.Context, file *pb.StoredFile, sourceID, targetID uint64, isThrottled bool) (isSourceFault bool, err error) {
+	id, uploadID := getFileID(file), rand.Uint64()
+	for offset, isLast := uint64(0), false; !isLast; offset += chunkBytes {
+		data := make([]byte, min(chunkBytes, file.SizeBytes-offset))
+		if err := s.readReplica(ctx, sourceID, id, data, offset); err != nil {
+			return true, err
+		}
+		isLast = offset+chunkBytes >= file.SizeBytes
+		_, err := writeChunk.callWithTimeout(ctx, s, writeTimeout, &pb.WriteChunkRequest{
+			ServerId: targetID, File: id.encodeKey(), UploadId: uploadID, Offset: offset, Data: data,
+			IsLast: isLast, Checksum: file.Checksum, IsThrottled: isThrottled,
+		})
+		if err != nil {
+			return rpc.GetCode(err) == rpc.CodeCorrupt, err
+		}
+		s.copiedBytes.Add(uint64(len(data)))
+	}
+	return false, nil
+}

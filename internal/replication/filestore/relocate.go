@@ -1,0 +1,62 @@
+package filestore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// repairDelayAfterRelocation is the time that a move has after Relocate before repair resumes.
+const repairDelayAfterRelocation = 30 * time.Second
+
+// Relocate copies a region's files to replicaServerIDs, which need not include
+// this server, and commits them as its replica set. A file that is being
+// written meanwhile may stay behind; the next owner's repair moves it.
+func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs []uint64) error {
+	machineCount := placement.CountMachines(r.store.config.Membership.ListServers(), func(server *pb.Server) bool {
+		return slices.Contains(replicaServerIDs, server.Id)
+	})
+	if machineCount < placement.ReplicaCount {
+		return rpc.Errorf(rpc.CodeUnavailable, "relocate: servers %v are on %d live machines, need %d", replicaServerIDs, machineCount, placement.ReplicaCount)
+	}
+	regionID := region.GetManifest().RegionId
+	r.addRelocations(regionID, 1)
+	// The second pass copies the files that were committed during the first.
+	for range 2 {
+		p := &plan{region: region, manifest: region.GetManifest(), replicaServerIDs: replicaServerIDs}
+		for _, reference := range p.manifest.Files {
+			// A listed copy is checked before another one is given up.
+			isChanged := !isSameSet(reference.File.ReplicaServerIds, replicaServerIDs)
+			p.addFile(reference.File, replicaServerIDs, func(uint64) bool { return isChanged })
+		}
+		if err := r.store.executePlan(ctx, p); err != nil {
+			r.addRelocations(regionID, -1)
+			return fmt.Errorf("relocate region %d to servers %v: %w", regionID, replicaServerIDs, err)
+		}
+	}
+	r.store.startGoroutine(func() {
+		clock.Sleep(r.store.ctx, repairDelayAfterRelocation)
+		r.addRelocations(regionID, -1)
+	})
+	return nil
+}
+
+func (r *Repairer) addRelocations(regionID uint64, count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.relocationCounts[regionID] += count; r.relocationCounts[regionID] == 0 {
+		delete(r.relocationCounts, regionID)
+	}
+}
+
+func (r *Repairer) isRelocating(regionID uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.relocationCounts[regionID] > 0
+}

@@ -1,0 +1,156 @@
+package filestore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+const (
+	// repairGracePeriod is the time for which an unavailable replica may return
+	// before its copies are rebuilt elsewhere.
+	repairGracePeriod = 30 * time.Second
+	// Audits follow a change of membership, and otherwise recur at
+	// idleAuditInterval, or at busyAuditInterval while repairs are due.
+	minAuditInterval  = 200 * time.Millisecond
+	busyAuditInterval = 2 * time.Second
+	idleAuditInterval = 10 * time.Second
+	// repairRoundDuration is the time after which priorities are computed again.
+	repairRoundDuration = 5 * time.Second
+	// lastCopyGraceDivisor shortens the grace period of a region that has a file with one copy.
+	lastCopyGraceDivisor = 6
+)
+
+// Region is a region that this server owns.
+type Region interface {
+	// GetManifest returns the last committed manifest.
+	GetManifest() *pb.Manifest
+	// UpdateManifest commits a changed copy of the manifest. Unless ctx ends,
+	// it returns only when no attempt can still commit.
+	UpdateManifest(ctx context.Context, update func(*pb.Manifest)) error
+}
+
+// Repairer keeps all files of each owned region on one replica set that
+// includes the owner. It decides from audits and manifests alone, so the next
+// owner of a region continues where this one stopped.
+type Repairer struct {
+	store         *Store
+	listRegions   func() []Region
+	lastAudit     atomic.Pointer[audit]
+	auditRequests chan struct{}
+
+	mutex sync.Mutex
+	// relocationCounts has the regions that are moving away, which repair would move back.
+	relocationCounts map[uint64]int
+}
+
+// NewRepairer returns a repairer for the regions that listRegions returns.
+func NewRepairer(store *Store, listRegions func() []Region) *Repairer {
+	r := &Repairer{
+		store: store, listRegions: listRegions,
+		auditRequests: make(chan struct{}, 1), relocationCounts: map[uint64]int{},
+	}
+	r.lastAudit.Store(&audit{})
+	return r
+}
+
+// Run audits and repairs until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	for {
+		membershipChanged := r.store.config.Membership.WatchServers()
+		interval := r.runRound(ctx)
+		if !clock.Sleep(ctx, minAuditInterval) {
+			return
+		}
+		select {
+		case <-membershipChanged:
+		case <-r.auditRequests:
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// runRound repairs the regions with the fewest copies first, and returns the
+// delay before the next round.
+func (r *Repairer) runRound(ctx context.Context) time.Duration {
+	regions := r.listRegions()
+	a := r.auditRegions(ctx, regions)
+	ring := placement.NewRing(r.store.config.Membership.ListServers())
+	interval := idleAuditInterval
+	var plans []*plan
+	for _, region := range regions {
+		p := r.planRepair(a, ring, region)
+		if !p.isEmpty() {
+			plans = append(plans, p)
+		}
+		if !p.isEmpty() || p.minCopyCount < placement.ReplicaCount {
+			interval = busyAuditInterval
+		}
+	}
+	slices.SortStableFunc(plans, func(a, b *plan) int { return cmp.Compare(a.minCopyCount, b.minCopyCount) })
+	var workDuration time.Duration
+	for _, p := range plans {
+		if ctx.Err() != nil || workDuration > repairRoundDuration {
+			break
+		}
+		if r.isRelocating(p.manifest.RegionId) {
+			continue
+		}
+		start := time.Now()
+		if err := r.store.executePlan(ctx, p); err == nil {
+			// Only successes count, so that failing plans cannot starve the others.
+			workDuration, interval = workDuration+time.Since(start), 0
+		} else if ctx.Err() == nil {
+			r.store.config.Logger.Warn("file repair failed", "region", p.manifest.RegionId, "error", err)
+		}
+	}
+	return interval
+}
+
+// planRepair moves a region's files to a set of available servers. While a
+// replica is in its grace period, it only restores missing copies and gives
+// the owner its own.
+func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *plan {
+	manifest, ownerID := region.GetManifest(), r.store.config.ServerID
+	p := &plan{region: region, manifest: manifest, minCopyCount: placement.ReplicaCount}
+	knownIDs := manifest.ReplicaServerIds
+	for _, reference := range manifest.Files {
+		knownIDs = joinServerIDs(knownIDs, reference.File.ReplicaServerIds)
+		p.minCopyCount = min(p.minCopyCount, r.countIntactCopies(a, reference.File))
+	}
+	targetIDs := ring.SelectReplicas(ownerID, knownIDs, a.isUnavailable, manifest.RegionId)
+	gracePeriod := repairGracePeriod
+	if p.minCopyCount <= 1 {
+		gracePeriod /= lastCopyGraceDivisor
+	}
+	if slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.isAwaited(a, serverID, gracePeriod) }) {
+		targetIDs = slices.DeleteFunc(targetIDs, func(serverID uint64) bool { return serverID != ownerID })
+	}
+	if len(targetIDs) == placement.ReplicaCount {
+		p.replicaServerIDs = targetIDs
+	}
+	for _, reference := range manifest.Files {
+		file, serverIDs := reference.File, targetIDs
+		if p.replicaServerIDs == nil {
+			// No listed server is dropped without a full set: it may return with its copy.
+			serverIDs = joinServerIDs(targetIDs, file.ReplicaServerIds)
+		}
+		p.addFile(file, serverIDs, func(serverID uint64) bool { return a.isMissing(serverID, file) && !a.isUnavailable(serverID) })
+	}
+	return p
+}
+
+func (r *Repairer) isAwaited(a *audit, serverID uint64, gracePeriod time.Duration) bool {
+	server, audited := r.store.config.Membership.GetServer(serverID), a.servers[serverID]
+	return server != nil && server.State != pb.Server_STATE_REMOVING && audited != nil &&
+		!audited.unavailableSince.IsZero() && time.Since(audited.unavailableSince) < gracePeriod
+}

@@ -1,0 +1,151 @@
+package filestore
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+var (
+	writeChunk  = newProcedure(rpc.MethodFileWriteChunk, (*Store).serveWriteChunk)
+	readChunk   = newProcedure(rpc.MethodFileReadChunk, (*Store).serveReadChunk)
+	checkCopies = newProcedure(rpc.MethodFileCheckCopies, (*Store).serveCheckCopies)
+	listHolds   = newProcedure(rpc.MethodFileListHolds, (*Store).serveListHolds)
+
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Register serves the store to its peers.
+func (s *Store) Register(server *rpc.Server) {
+	writeChunk.registerHandler(s, server)
+	readChunk.registerHandler(s, server)
+	checkCopies.registerHandler(s, server)
+	listHolds.registerHandler(s, server)
+}
+
+func checkChunkLength(length int) error {
+	if length > chunkBytes {
+		return rpc.Errorf(rpc.CodeInvalid, "chunk has %d bytes, limit is %d", length, chunkBytes)
+	}
+	return nil
+}
+
+func (s *Store) serveWriteChunk(ctx context.Context, request *pb.WriteChunkRequest) (*pb.Empty, error) {
+	if err := checkChunkLength(len(request.Data)); err != nil {
+		return nil, err
+	}
+	if request.IsThrottled {
+		if err := s.copyLimiter.WaitN(ctx, len(request.Data)); err != nil {
+			return nil, rpc.Errorf(rpc.CodeOverloaded, "throttle copy: %w", err)
+		}
+	}
+	e, err := s.lockEntry(ctx, getFileID(request.File))
+	if err != nil {
+		return nil, err
+	}
+	defer s.unlockEntry(e)
+	if err := s.appendChunk(e, request); err != nil {
+		return nil, errors.Join(err, s.removeUpload(e, request.UploadId))
+	}
+	return &pb.Empty{}, nil
+}
+
+func (s *Store) appendChunk(e *entry, request *pb.WriteChunkRequest) error {
+	progress := e.uploads[request.UploadId]
+	if request.Offset != progress.sizeBytes {
+		return rpc.Errorf(rpc.CodeConflict, "upload of file %v: offset=%d, expected %d", e.id, request.Offset, progress.sizeBytes)
+	}
+	progress.sizeBytes += uint64(len(request.Data))
+	progress.checksum = crc32.Update(progress.checksum, castagnoliTable, request.Data)
+	if request.IsLast && progress.checksum != request.Checksum {
+		return rpc.Errorf(rpc.CodeCorrupt, "upload of file %v: checksum=%08x, expected %08x", e.id, progress.checksum, request.Checksum)
+	}
+	s.runLocked(func() {
+		if e.uploads == nil {
+			e.uploads = map[uint64]uploadProgress{}
+		}
+		e.uploads[request.UploadId] = progress
+		s.addHolderLocked(e, e.id.incarnation)
+	})
+	name := e.id.formatUploadName(request.UploadId)
+	if err := s.disk.writeFile(name, request.Data, int64(request.Offset)); err != nil || !request.IsLast {
+		return err
+	}
+	err := s.disk.installCopy(name, e.id)
+	s.runLocked(func() {
+		if err != nil {
+			e.state = copyDamaged // the name may exist without being durable
+			return
+		}
+		e.state = copyIntact
+		e.forgetUpload(request.UploadId)
+	})
+	return err
+}
+
+func (s *Store) removeUpload(e *entry, uploadID uint64) error {
+	s.runLocked(func() { e.forgetUpload(uploadID) })
+	return s.disk.removeFile(e.id.formatUploadName(uploadID))
+}
+
+func (s *Store) serveReadChunk(_ context.Context, request *pb.ReadChunkRequest) (*pb.ReadChunkResponse, error) {
+	if err := checkChunkLength(int(request.Length)); err != nil {
+		return nil, err
+	}
+	data := make([]byte, request.Length)
+	if err := s.disk.readCopy(getFileID(request.File), data, int64(request.Offset)); err != nil {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "%w", err)
+	}
+	return &pb.ReadChunkResponse{Data: data}, nil
+}
+
+func (s *Store) serveCheckCopies(ctx context.Context, request *pb.CheckCopiesRequest) (*pb.CheckCopiesResponse, error) {
+	response := &pb.CheckCopiesResponse{IsImpaired: s.GetImpairment() != ""}
+	for _, file := range request.Files {
+		if request.HolderIncarnation != 0 {
+			if err := s.recordHolder(ctx, getFileID(file), request.HolderIncarnation); err != nil {
+				return nil, err
+			}
+		}
+		if s.getCopyState(getFileID(file)) != copyIntact {
+			response.MissingFiles = append(response.MissingFiles, file)
+		}
+	}
+	if request.HolderIncarnation != 0 {
+		return response, s.disk.syncDirectory()
+	}
+	return response, nil
+}
+
+// recordHolder is durable after the next sync of the directory.
+func (s *Store) recordHolder(ctx context.Context, id fileID, holder uint64) error {
+	e, err := s.lockEntry(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer s.unlockEntry(e)
+	if holder != id.incarnation && !slices.Contains(e.holders, holder) {
+		if err := s.disk.writeFile(id.formatHoldName(holder), nil, 0); err != nil {
+			return err
+		}
+	}
+	s.runLocked(func() { s.addHolderLocked(e, holder) })
+	return nil
+}
+
+func (s *Store) serveListHolds(_ context.Context, request *pb.ListHoldsRequest) (*pb.ListHoldsResponse, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.Incarnation != s.incarnation {
+		return nil, rpc.Errorf(rpc.CodeConflict, "list holds: incarnation=%d, expected %d", request.Incarnation, s.incarnation)
+	}
+	response := &pb.ListHoldsResponse{}
+	for id := range s.holdCounts {
+		response.Files = append(response.Files, id.encodeKey())
+	}
+	return response, nil
+}

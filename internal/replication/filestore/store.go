@@ -1,0 +1,177 @@
+package filestore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// chunkBytes is the unit of transfer and of syncing.
+	chunkBytes = 1 << 20
+
+	defaultMaxOpenFiles       = 4096
+	defaultCopyBytesPerSecond = 64 << 20
+)
+
+// Config configures a Store.
+type Config struct {
+	FS vfs.FS
+	// Directory belongs to the store, which deletes the copies in it that the
+	// cluster does not reference.
+	Directory  string
+	ServerID   uint64
+	Membership *membership.Directory
+	Network    transport.Network
+	Logger     *slog.Logger
+	// ListReferences returns the files that manifests place on a server, at
+	// one revision not older than the call.
+	ListReferences func(ctx context.Context, serverID uint64) ([]*pb.StoredFile, error)
+	// IsFenced reports whether an incarnation is fenced or deleted.
+	IsFenced func(ctx context.Context, incarnation uint64) (bool, error)
+
+	// BypassPageCache reads with direct I/O, and evicts file data after each
+	// write. It is off by default, because the page cache saves disk reads with
+	// memory that is otherwise idle. Turn it on when the memory budget must
+	// include the page cache. See journal/file-store.md.
+	BypassPageCache bool
+	// MaxOpenFiles bounds the cached descriptors. Zero selects 4096.
+	MaxOpenFiles int
+	// CopyBytesPerSecond limits the repair and relocation traffic into this
+	// server. Zero selects 64 MiB/s.
+	CopyBytesPerSecond int
+}
+
+// Counters are cumulative.
+type Counters struct {
+	DiskReadCount, DiskReadBytes, DiskWrittenBytes uint64
+	// RemoteReadCount counts reads that a peer served in place of the local copy.
+	RemoteReadCount uint64
+	// CopiedBytes counts the bytes sent for substitution, repair and relocation.
+	CopiedBytes      uint64
+	DamagedCopyCount uint64
+}
+
+// Store is one process's copies and its access to those of its peers. It
+// implements storedfile.Store and is safe for concurrent use.
+type Store struct {
+	config      Config
+	disk        *disk
+	pool        *rpc.Pool
+	copyLimiter *rate.Limiter
+	// suspectFiles holds files whose local copy failed a read.
+	suspectFiles chan *pb.StoredFile
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	remoteReadCount, copiedBytes, damagedCopyCount atomic.Uint64
+
+	mutex          sync.Mutex
+	incarnation    uint64
+	lastFileNumber uint64
+	lastGeneration uint64
+	holdCounts     map[fileID]int // files that this process may still commit
+	entries        map[fileID]*entry
+	references     []*pb.StoredFile         // of the last collection
+	failureTimes   map[processKey]time.Time // of the last failed call
+	partition      partitionDetector
+}
+
+// Open loads the directory and starts garbage collection and scrubbing.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		config:       config,
+		disk:         newDisk(config),
+		pool:         rpc.NewPool(config.Network),
+		copyLimiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyBytesPerSecond, defaultCopyBytesPerSecond)), chunkBytes),
+		suspectFiles: make(chan *pb.StoredFile, 64),
+		holdCounts:   map[fileID]int{},
+		entries:      map[fileID]*entry{},
+		failureTimes: map[processKey]time.Time{},
+	}
+	if err := s.loadEntries(); err != nil {
+		return nil, fmt.Errorf("open file store %s: %w", config.Directory, err)
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.goroutines.Go(s.runCollector)
+	s.goroutines.Go(s.runScrubber)
+	s.goroutines.Go(s.runReadRepair)
+	s.goroutines.Go(func() { s.disk.runProbes(s.ctx) })
+	return s, nil
+}
+
+// SetIncarnation names the incarnation that commits this store's files. Call
+// it before any region of that incarnation starts.
+func (s *Store) SetIncarnation(incarnation uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.incarnation = incarnation
+}
+
+// GetImpairment returns why this server cannot store or read files, or "".
+func (s *Store) GetImpairment() string {
+	var impairment string
+	s.runLocked(func() { impairment = s.partition.getImpairment() })
+	return cmp.Or(s.disk.getImpairment(), impairment)
+}
+
+// GetCounters returns the current counters.
+func (s *Store) GetCounters() Counters {
+	return Counters{
+		DiskReadCount:    s.disk.readCount.Load(),
+		DiskReadBytes:    s.disk.readBytes.Load(),
+		DiskWrittenBytes: s.disk.writtenBytes.Load(),
+		RemoteReadCount:  s.remoteReadCount.Load(),
+		CopiedBytes:      s.copiedBytes.Load(),
+		DamagedCopyCount: s.damagedCopyCount.Load(),
+	}
+}
+
+// Close stops the background work and fails the calls in progress.
+func (s *Store) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.pool.Close()
+	s.goroutines.Wait()
+	s.disk.handles.closeAll()
+}
+
+// startGoroutine runs task unless the store is closed.
+func (s *Store) startGoroutine(task func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() == nil {
+		s.goroutines.Go(task)
+	}
+}
+
+// acquireHold announces that the returned incarnation may commit copies of id.
+func (s *Store) acquireHold(id fileID) (incarnation uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.holdCounts[id]++
+	return s.incarnation
+}
+
+func (s *Store) releaseHold(id fileID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.holdCounts[id]--; s.holdCounts[id] == 0 {
+		delete(s.holdCounts, id)
+	}
+}

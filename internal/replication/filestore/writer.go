@@ -1,0 +1,251 @@
+package filestore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// A replica is dropped when it trails the fastest one by minLag plus lagFactor
+// times that one's latency, provided that a substitute exists.
+const (
+	minLag    = time.Second
+	lagFactor = 4
+)
+
+// writer streams chunks to all replicas in parallel, one chunk while the
+// caller fills the next. A replica that fails is dropped, and Finish copies
+// the file from a survivor to a substitute.
+type writer struct {
+	store        *Store
+	ctx          context.Context
+	cancel       context.CancelFunc
+	id           fileID
+	uploadID     uint64
+	preferredIDs []uint64
+
+	buffer    []byte
+	sentBytes uint64
+	checksum  uint32
+	chunkDone chan struct{} // closed when the chunk in flight has ended; nil before the first
+
+	// These fields belong to the chunk in flight.
+	activeIDs []uint64 // have every chunk so far
+	failedIDs []uint64
+	failures  error
+}
+
+// CreateFile implements storedfile.Store.
+func (s *Store) CreateFile(ctx context.Context, replicaServerIDs []uint64) (storedfile.Writer, error) {
+	w := &writer{store: s, uploadID: rand.Uint64(), preferredIDs: slices.Clone(replicaServerIDs)}
+	if w.activeIDs = w.selectReplicas(nil); len(w.activeIDs) < placement.ReplicaCount {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "create file: %d live machines, need %d", len(w.activeIDs), placement.ReplicaCount)
+	}
+	s.runLocked(func() {
+		s.lastFileNumber++
+		w.id = fileID{s.incarnation, s.lastFileNumber}
+	})
+	if w.id.incarnation == 0 {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "create file: server %d has no incarnation", s.config.ServerID)
+	}
+	s.acquireHold(w.id)
+	w.ctx, w.cancel = context.WithCancel(ctx)
+	return w, nil
+}
+
+// selectReplicas returns a replica set that starts with keptIDs and has no
+// failed server. It avoids suspected servers if enough others exist. The
+// result depends on the preferred set alone, so a region's files share one substitute.
+func (w *writer) selectReplicas(keptIDs []uint64) []uint64 {
+	candidateIDs := slices.Concat(keptIDs, w.preferredIDs)
+	firstID := w.store.config.ServerID
+	if len(w.preferredIDs) > 0 && !slices.Contains(w.preferredIDs, firstID) {
+		firstID = w.preferredIDs[0] // the region is moving away
+	}
+	if len(keptIDs) > 0 && !slices.Contains(keptIDs, firstID) {
+		firstID = keptIDs[0]
+	}
+	var seed uint64
+	for _, serverID := range w.preferredIDs {
+		seed += serverID
+	}
+	ring := placement.NewRing(w.store.config.Membership.ListServers())
+	hasFailed := func(serverID uint64) bool { return slices.Contains(w.failedIDs, serverID) }
+	isAvoided := func(serverID uint64) bool {
+		return hasFailed(serverID) || (w.store.isSuspected(serverID) && !slices.Contains(keptIDs, serverID))
+	}
+	unsuspectedIDs := ring.SelectReplicas(firstID, candidateIDs, isAvoided, seed)
+	if len(unsuspectedIDs) == placement.ReplicaCount {
+		return unsuspectedIDs
+	}
+	return ring.SelectReplicas(firstID, slices.Concat(unsuspectedIDs, candidateIDs), hasFailed, seed)
+}
+
+// Write implements io.Writer.
+func (w *writer) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		if len(w.buffer) == chunkBytes {
+			if err := w.startChunk(false); err != nil {
+				return len(data) - len(rest), err
+			}
+			w.buffer = make([]byte, 0, chunkBytes)
+		}
+		byteCount := min(len(rest), chunkBytes-len(w.buffer))
+		w.buffer, rest = append(w.buffer, rest[:byteCount]...), rest[byteCount:]
+	}
+	return len(data), nil
+}
+
+// startChunk gives the buffer away: a dropped replica may still be reading it.
+func (w *writer) startChunk(isLast bool) error {
+	if err := w.waitForChunk(); err != nil {
+		return err
+	}
+	data, offset, checksum := w.buffer, w.sentBytes, crc32.Update(w.checksum, castagnoliTable, w.buffer)
+	done := make(chan struct{})
+	w.buffer, w.sentBytes, w.checksum, w.chunkDone = nil, offset+uint64(len(data)), checksum, done
+	go func() {
+		defer close(done)
+		w.replicateChunk(func(serverID uint64) *pb.WriteChunkRequest {
+			return &pb.WriteChunkRequest{
+				ServerId: serverID, File: w.id.encodeKey(), UploadId: w.uploadID,
+				Offset: offset, Data: data, IsLast: isLast, Checksum: checksum,
+			}
+		})
+	}()
+	return nil
+}
+
+func (w *writer) waitForChunk() error {
+	if w.chunkDone != nil {
+		<-w.chunkDone
+	}
+	if len(w.activeIDs) == 0 || w.ctx.Err() != nil {
+		return w.newWriteError()
+	}
+	return nil
+}
+
+func (w *writer) replicateChunk(newRequest func(serverID uint64) *pb.WriteChunkRequest) {
+	ctx, cancel := context.WithCancelCause(w.ctx)
+	defer cancel(nil)
+	type result struct {
+		serverID uint64
+		err      error
+	}
+	results, start := make(chan result), time.Now()
+	for _, serverID := range w.activeIDs {
+		go func() {
+			_, err := writeChunk.callWithTimeout(ctx, w.store, writeTimeout, newRequest(serverID))
+			results <- result{serverID, err}
+		}()
+	}
+	var lagExpired <-chan time.Time
+	for pendingIDs := slices.Clone(w.activeIDs); len(pendingIDs) > 0; {
+		select {
+		case result := <-results:
+			pendingIDs = removeServerID(pendingIDs, result.serverID)
+			if result.err != nil {
+				w.dropReplica(result.serverID, result.err)
+			} else if lagExpired == nil {
+				lagExpired = time.After(minLag + lagFactor*time.Since(start))
+			}
+		case <-lagExpired:
+			if w.hasSubstitutes(pendingIDs) {
+				cancel(errTimeout)
+			}
+		}
+	}
+}
+
+func (w *writer) hasSubstitutes(laggingIDs []uint64) bool {
+	return placement.CountMachines(w.store.config.Membership.ListServers(), func(server *pb.Server) bool {
+		return !slices.Contains(laggingIDs, server.Id) && !slices.Contains(w.failedIDs, server.Id)
+	}) >= placement.ReplicaCount
+}
+
+func (w *writer) dropReplica(serverID uint64, err error) {
+	w.activeIDs = removeServerID(w.activeIDs, serverID)
+	w.failedIDs = append(w.failedIDs, serverID)
+	w.failures = errors.Join(w.failures, err)
+}
+
+func (w *writer) newWriteError() error {
+	return rpc.Errorf(rpc.CodeUnavailable, "write file %v: fewer than %d machines are available: %w",
+		w.id, placement.ReplicaCount, cmp.Or(w.ctx.Err(), w.failures, errNotLive))
+}
+
+// Finish implements storedfile.Writer.
+func (w *writer) Finish(ctx context.Context) (*pb.StoredFile, error) {
+	defer context.AfterFunc(ctx, w.cancel)()
+	if err := w.startChunk(true); err != nil {
+		return nil, err
+	}
+	if err := w.waitForChunk(); err != nil {
+		return nil, err
+	}
+	file := &pb.StoredFile{Incarnation: w.id.incarnation, Number: w.id.number, SizeBytes: w.sentBytes, Checksum: w.checksum}
+	for len(w.activeIDs) < placement.ReplicaCount {
+		serverIDs := w.selectReplicas(w.activeIDs)
+		if len(serverIDs) < placement.ReplicaCount || w.ctx.Err() != nil {
+			return nil, w.newWriteError()
+		}
+		// A survivor that has died since is left out, so that it cannot share a machine with a substitute.
+		w.activeIDs = slices.DeleteFunc(w.activeIDs, func(id uint64) bool { return !slices.Contains(serverIDs, id) })
+		substituteID := serverIDs[slices.IndexFunc(serverIDs, func(id uint64) bool { return !slices.Contains(w.activeIDs, id) })]
+		if err := w.copyToSubstitute(file, substituteID); err != nil {
+			w.dropReplica(substituteID, err)
+		}
+	}
+	if w.failures != nil {
+		w.store.config.Logger.Warn("substituted replicas of a new file", "file", w.id, "error", w.failures)
+	}
+	file.ReplicaServerIds = w.activeIDs
+	return file, nil
+}
+
+func (w *writer) copyToSubstitute(file *pb.StoredFile, serverID uint64) error {
+	// The short timeout of this call detects a silent substitute early.
+	response, err := checkCopies.callWithTimeout(w.ctx, w.store, readTimeout, &pb.CheckCopiesRequest{ServerId: serverID})
+	if err != nil {
+		return err
+	}
+	if response.IsImpaired {
+		return fmt.Errorf("server %d is impaired", serverID)
+	}
+	if err := w.store.copyFile(w.ctx, file, w.activeIDs, serverID, false); err != nil {
+		return err
+	}
+	w.activeIDs = append(w.activeIDs, serverID)
+	return nil
+}
+
+// Release implements storedfile.Writer.
+func (w *writer) Release() {
+	w.cancel()
+	w.store.releaseHold(w.id)
+}
+
+func removeServerID(serverIDs []uint64, removedID uint64) []uint64 {
+	return slices.DeleteFunc(serverIDs, func(serverID uint64) bool { return serverID == removedID })
+}
+
+// joinServerIDs concatenates lists without duplicates.
+func joinServerIDs(lists ...[]uint64) (joined []uint64) {
+	for _, serverID := range slices.Concat(lists...) {
+		if !slices.Contains(joined, serverID) {
+			joined = append(joined, serverID)
+		}
+	}
+	return joined
+}

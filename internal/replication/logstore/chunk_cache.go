@@ -1,0 +1,125 @@
+package logstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	maxCachedBytes     = 256 << 20
+	chunkLifetime      = 3 * time.Second
+	maxConcurrentLoads = 4
+)
+
+// chunk is a prefix of a range, indexed by region. The regions of a dead server
+// all replay the same ranges at about the same time, so the first request reads
+// and indexes a chunk, and the others copy only their own records.
+type chunk struct {
+	key    chunkKey
+	loaded chan struct{} // closed when the fields below are set
+
+	records         []byte
+	offsetsByRegion map[uint64][]uint32
+	err             error
+}
+
+type chunkKey struct {
+	incarnation uint64
+	span        Range
+}
+
+func (c *chunk) buildIndex() {
+	c.offsetsByRegion = map[uint64][]uint32{}
+	for offset := 0; offset < len(c.records); {
+		record, _ := DecodeRecord(c.records[offset:])
+		c.offsetsByRegion[record.RegionID] = append(c.offsetsByRegion[record.RegionID], uint32(offset))
+		offset += record.GetSize()
+	}
+}
+
+func (c *chunk) selectRecords(filter *pb.RecordFilter) []byte {
+	offsets := c.offsetsByRegion[filter.RegionId]
+	totalBytes := 0
+	for _, offset := range offsets {
+		record, _ := DecodeRecord(c.records[offset:])
+		totalBytes += record.GetSize()
+	}
+	selected := make([]byte, 0, totalBytes)
+	for _, offset := range offsets {
+		if record, _ := DecodeRecord(c.records[offset:]); record.Epoch == filter.Epoch && record.Sequence > filter.AfterSequence {
+			selected = append(selected, c.records[offset:][:record.GetSize()]...)
+		}
+	}
+	return selected
+}
+
+// chunkCache holds recently loaded chunks. It is empty outside recoveries.
+type chunkCache struct {
+	loadSlots chan struct{}
+
+	mutex       sync.Mutex
+	chunks      map[chunkKey]*chunk // loading or loaded
+	loaded      []*chunk            // oldest first
+	loadedBytes int
+}
+
+func newChunkCache() *chunkCache {
+	return &chunkCache{loadSlots: make(chan struct{}, maxConcurrentLoads), chunks: map[chunkKey]*chunk{}}
+}
+
+// getChunk returns the chunk for key. Concurrent callers share one call of read.
+func (c *chunkCache) getChunk(ctx context.Context, key chunkKey, read func() ([]byte, error)) (*chunk, error) {
+	c.mutex.Lock()
+	cached, found := c.chunks[key]
+	if !found {
+		cached = &chunk{key: key, loaded: make(chan struct{})}
+		c.chunks[key] = cached
+	}
+	c.mutex.Unlock()
+	if !found {
+		c.loadChunk(cached, read)
+	}
+	select {
+	case <-cached.loaded:
+		return cached, cached.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *chunkCache) loadChunk(added *chunk, read func() ([]byte, error)) {
+	defer close(added.loaded)
+	c.loadSlots <- struct{}{}
+	added.records, added.err = read()
+	added.buildIndex()
+	<-c.loadSlots
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if added.err != nil {
+		delete(c.chunks, added.key)
+		return
+	}
+	c.loaded = append(c.loaded, added)
+	for c.loadedBytes += cap(added.records); c.loadedBytes > maxCachedBytes; {
+		c.evictChunk(c.loaded[0].key)
+	}
+	key := added.key // the timer must not keep the records alive
+	time.AfterFunc(chunkLifetime, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.evictChunk(key)
+	})
+}
+
+func (c *chunkCache) evictChunk(key chunkKey) {
+	if index := slices.Index(c.loaded, c.chunks[key]); index >= 0 {
+		c.loadedBytes -= cap(c.loaded[index].records)
+		c.loaded = slices.Delete(c.loaded, index, index+1)
+		delete(c.chunks, key)
+	}
+}

@@ -1,0 +1,127 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+)
+
+const (
+	// fileNameFormat carries the format version and the marker.
+	fileNameFormat = "journal-v1-%016x"
+	// targetFileBytes is the size after which the journal starts another file.
+	targetFileBytes = 16 << 20
+	maxSpareFiles   = 2
+)
+
+// journalFile is one file of the journal. Files have no order.
+type journalFile struct {
+	marker    uint64
+	sizeBytes int64 // guarded by Store.mutex
+}
+
+func sumFileBytes(files []*journalFile) (sizeBytes int64) {
+	for _, file := range files {
+		sizeBytes += file.sizeBytes
+	}
+	return sizeBytes
+}
+
+func (s *Store) getPath(file *journalFile) string {
+	return filepath.Join(s.config.Directory, fmt.Sprintf(fileNameFormat, file.marker))
+}
+
+// scanJournal indexes every verified record. An I/O error is returned, because
+// an unreadable file must not pass for an empty one.
+func (s *Store) scanJournal() error {
+	if err := s.config.FS.CreateDirectory(s.config.Directory); err != nil {
+		return err
+	}
+	names, err := s.config.FS.ListDirectory(s.config.Directory)
+	if err != nil {
+		return err
+	}
+	var data []byte
+	for _, name := range names {
+		file := &journalFile{}
+		if _, err := fmt.Sscanf(name, fileNameFormat, &file.marker); err != nil {
+			return fmt.Errorf("file %q is not a journal file of format version 1", name)
+		}
+		if data, err = s.syncAndReadFile(file, data); err != nil {
+			return err
+		}
+		file.sizeBytes = int64(len(data))
+		s.files = append(s.files, file)
+		for offset, found := range iterateEntries(data, file.marker) {
+			if found.records = verifyRecords(found.records, found.incarnation, found.position); len(found.records) > 0 {
+				s.logs[found.incarnation] = s.logs[found.incarnation].addEntry(found.incarnation, found.getRange(), file, int64(offset))
+			}
+		}
+	}
+	return s.config.FS.SyncDirectory(s.config.Directory)
+}
+
+// syncAndReadFile syncs because a killed process may have left writes in the
+// page cache, which would be reported and then lost with the power.
+func (s *Store) syncAndReadFile(file *journalFile, buffer []byte) ([]byte, error) {
+	handle, err := s.config.FS.OpenFile(s.getPath(file))
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	if err := handle.Sync(); err != nil {
+		return nil, err
+	}
+	sizeBytes, err := handle.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	return readFileRange(handle, 0, sizeBytes, buffer)
+}
+
+// readFileRange reuses buffer. The result is short if the file is.
+func readFileRange(handle vfs.File, offset, endOffset int64, buffer []byte) ([]byte, error) {
+	buffer = slices.Grow(buffer[:0], int(endOffset-offset))[:endOffset-offset]
+	count, err := handle.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffer[:count], err
+}
+
+// startFile makes a new file active. It recycles a spare file if there is one,
+// because overwriting allocated blocks syncs no metadata.
+func (s *Store) startFile() (*journalFile, vfs.File, error) {
+	file := &journalFile{marker: rand.Uint64()}
+	var spare *journalFile
+	s.mutex.Lock()
+	if len(s.spareFiles) > 0 {
+		spare, s.spareFiles = s.spareFiles[0], s.spareFiles[1:]
+		file.sizeBytes = spare.sizeBytes
+	}
+	s.files, s.activeFile = append(s.files, file), file
+	s.mutex.Unlock()
+	syncutil.SendSignal(s.grown)
+
+	openFile := s.config.FS.CreateFile
+	if spare != nil {
+		if err := s.config.FS.RenameFile(s.getPath(spare), s.getPath(file)); err != nil {
+			return nil, nil, err
+		}
+		openFile = s.config.FS.OpenFile
+	}
+	handle, err := openFile(s.getPath(file))
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {
+		return nil, nil, errors.Join(err, handle.Close())
+	}
+	return file, handle, nil
+}

@@ -1,0 +1,60 @@
+package logstore
+
+const (
+	// maxExtentBytes and maxExtentGapBytes bound the journal bytes that a read
+	// of one extent fetches, and the bytes of other logs between its entries.
+	maxExtentBytes    = 1 << 20
+	maxExtentGapBytes = 64 << 10
+)
+
+// extent locates consecutive records of one log: they are in the entries
+// between offset and endOffset of a file, interleaved with other logs' entries.
+// One extent covers many appends, so the index needs no memory per record.
+type extent struct {
+	incarnation       uint64
+	span              Range
+	file              *journalFile
+	offset, endOffset int64
+	// isDamaged is set while the last read of the whole extent failed. The
+	// extent is kept until another covers it: the failure may be transient.
+	isDamaged bool
+}
+
+// logIndex is the synced extents of one log, in the order of their writing.
+// Extents may overlap and leave gaps.
+type logIndex []*extent
+
+// addEntry returns the index with the synced entry at offset of file.
+func (l logIndex) addEntry(incarnation uint64, span Range, file *journalFile, offset int64) logIndex {
+	endOffset := offset + entryHeaderBytes + int64(span.GetSize())
+	if len(l) > 0 {
+		last := l[len(l)-1]
+		if last.file == file && last.span.End == span.Start && !last.isDamaged &&
+			offset-last.endOffset <= maxExtentGapBytes && endOffset-last.offset <= maxExtentBytes {
+			last.span.End, last.endOffset = span.End, endOffset
+			return l
+		}
+	}
+	return append(l, &extent{incarnation: incarnation, span: span, file: file, offset: offset, endOffset: endOffset})
+}
+
+func (l logIndex) listRanges(includesDamaged bool) RangeSet {
+	var ranges []Range
+	for _, candidate := range l {
+		if includesDamaged || !candidate.isDamaged {
+			ranges = append(ranges, candidate.span)
+		}
+	}
+	return MergeRanges(ranges)
+}
+
+// findExtent returns an extent that contains position and is not in excluded,
+// an intact one if possible, or nil.
+func (l logIndex) findExtent(position uint64, excluded map[*extent]bool) (found *extent) {
+	for _, candidate := range l {
+		if candidate.span.containsPosition(position) && !excluded[candidate] && (found == nil || found.isDamaged) {
+			found = candidate
+		}
+	}
+	return found
+}

@@ -1,0 +1,234 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+)
+
+const (
+	maxQueuedBytes = 96 << 20
+	// maxIdleBufferBytes is the largest queue buffer that outlives a small group.
+	maxIdleBufferBytes = 2 << 20
+	// largeGroupBytes is the size at which the cost of a sync no longer matters.
+	largeGroupBytes = 128 << 10
+	// zeroedStepBytes is how far a file grows at once for small groups. The
+	// following syncs then overwrite zeros and write no metadata.
+	zeroedStepBytes = 256 << 10
+	pageBytes       = 4 << 10
+	// stuckDiskTimeout is the duration of a sync after which copies are refused.
+	stuckDiskTimeout = 2 * time.Second
+)
+
+// AppendMode says who appends.
+type AppendMode uint8
+
+const (
+	// AppendWrite is the append of a log's writer.
+	AppendWrite AppendMode = iota
+	// AppendCopy restores a lost copy, and is accepted for a sealed log too.
+	AppendCopy
+)
+
+// AppendRequest stores consecutive records. Without records it is a probe,
+// which completes with the next sync or at once if the journal is idle.
+type AppendRequest struct {
+	Mode        AppendMode
+	ProcessID   uint64
+	Incarnation uint64
+	Position    uint64
+	Records     []byte
+}
+
+// pendingAppend is an append whose entry is at offset of its group's data.
+type pendingAppend struct {
+	mode        AppendMode
+	incarnation uint64
+	span        Range
+	offset      int
+	onSynced    func(error)
+	err         error
+}
+
+// appendGroup is the appends that share one write and one sync.
+type appendGroup struct {
+	data    []byte
+	appends []pendingAppend
+}
+
+// Append copies request.Records and returns without blocking. Unless it returns
+// an error, onSynced runs once, on the journal goroutine; it must not block.
+// CodeFenced means that the log is sealed.
+func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkAppend(request); err != nil {
+		return err
+	}
+	queue := &s.queue
+	added := entry{request.Incarnation, request.Position, request.Records}
+	queue.appends = append(queue.appends, pendingAppend{
+		mode: request.Mode, incarnation: added.incarnation, span: added.getRange(), offset: len(queue.data), onSynced: onSynced,
+	})
+	if len(added.records) > 0 {
+		if entryBytes := entryHeaderBytes + len(added.records); len(queue.data)+entryBytes > cap(queue.data) {
+			queue.data = slices.Grow(queue.data, len(queue.data)+entryBytes) // append would grow by only a quarter
+		}
+		queue.data = appendEntry(queue.data, added)
+	}
+	s.queueChanged.Signal()
+	return nil
+}
+
+// IsDiskFailure reports whether err is a store's answer that its disk is full,
+// failing or stuck.
+func IsDiskFailure(err error) bool {
+	reply, isReply := errors.AsType[*rpc.Error](err)
+	return isReply && reply.Code == rpc.CodeInternal
+}
+
+func (s *Store) checkAppend(request AppendRequest) error {
+	switch serverID := s.config.ServerID; {
+	case s.isClosed:
+		return rpc.Errorf(rpc.CodeUnavailable, "append on server %d: store is closed", serverID)
+	case request.ProcessID != s.config.ProcessID:
+		return rpc.Errorf(rpc.CodeWrongServer, "append on server %d: processID=%x, expected %x", serverID, request.ProcessID, s.config.ProcessID)
+	case len(s.queue.data) >= maxQueuedBytes:
+		return rpc.Errorf(rpc.CodeOverloaded, "append on server %d: %d bytes are queued", serverID, len(s.queue.data))
+	case request.Mode == AppendCopy && !s.syncStart.IsZero() && time.Since(s.syncStart) > stuckDiskTimeout:
+		return rpc.Errorf(rpc.CodeInternal, "append on server %d: a sync has taken over %v", serverID, stuckDiskTimeout)
+	}
+	return s.checkSeal(request.Mode, request.Incarnation)
+}
+
+func (s *Store) checkSeal(mode AppendMode, incarnation uint64) error {
+	if mode != AppendCopy && s.sealed[incarnation] {
+		return rpc.Errorf(rpc.CodeFenced, "append on server %d: log %d is sealed", s.config.ServerID, incarnation)
+	}
+	return nil
+}
+
+// journalWriter is the state of the journal goroutine.
+type journalWriter struct {
+	store *Store
+	group appendGroup
+
+	file      *journalFile // nil before the first write and after an error
+	handle    vfs.File
+	offset    int64 // end of the last entry
+	sizeBytes int64
+}
+
+func (s *Store) runJournal() {
+	defer close(s.stopped)
+	writer := journalWriter{store: s}
+	defer writer.closeFile()
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	for writer.takeGroup() {
+		offset, err := writer.writeGroup()
+		if err != nil {
+			// After a failed sync the page cache no longer reflects the disk.
+			writer.closeFile()
+			warnings.Do(func() { s.config.Logger.Warn("journal write failed", "error", err) })
+			err = rpc.Errorf(rpc.CodeInternal, "append on server %d: %w", s.config.ServerID, err)
+		}
+		writer.finishGroup(offset, err)
+	}
+}
+
+// takeGroup waits for queued appends and moves them to w.group. It returns
+// false when the store is closed and the queue is empty.
+func (w *journalWriter) takeGroup() bool {
+	s := w.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.queue.appends) == 0 {
+		if s.isClosed {
+			return false
+		}
+		s.queueChanged.Wait()
+	}
+	w.group, s.queue, s.syncStart = s.queue, w.group, time.Now()
+	if s.retiresActiveFile || w.offset >= targetFileBytes {
+		w.file, s.retiresActiveFile = nil, false
+	}
+	return true
+}
+
+// writeGroup writes and syncs the group, and returns its offset in w.file.
+func (w *journalWriter) writeGroup() (offset int64, err error) {
+	data := w.group.data
+	if len(data) == 0 {
+		return 0, nil
+	}
+	if w.file == nil {
+		w.closeFile()
+		if w.file, w.handle, err = w.store.startFile(); err != nil {
+			return 0, err
+		}
+		w.offset, w.sizeBytes = 0, w.file.sizeBytes
+	}
+	for _, pending := range w.group.appends {
+		if pending.span.GetSize() > 0 {
+			binary.LittleEndian.PutUint64(data[pending.offset:], w.file.marker)
+		}
+	}
+	offset = w.offset
+	w.offset += int64(len(data))
+	// Writing whole pages spares the kernel a read of a recycled file's page.
+	alignment := int64(pageBytes)
+	if w.offset > w.sizeBytes && len(data) < largeGroupBytes {
+		alignment = zeroedStepBytes
+	}
+	w.group.data = append(data, make([]byte, -w.offset&(alignment-1))...)
+	w.sizeBytes = max(w.sizeBytes, offset+int64(len(w.group.data)))
+	if _, err := w.handle.WriteAt(w.group.data, offset); err != nil {
+		return 0, err
+	}
+	return offset, w.handle.Sync()
+}
+
+// finishGroup indexes the group unless err is set, and runs its callbacks.
+func (w *journalWriter) finishGroup(offset int64, err error) {
+	s, appends := w.store, w.group.appends
+	s.mutex.Lock()
+	s.syncStart = time.Time{}
+	if err == nil && len(w.group.data) > 0 {
+		w.file.sizeBytes = w.sizeBytes
+		s.counters.SyncCount++
+	}
+	for index, pending := range appends {
+		if appends[index].err = err; err != nil {
+			continue
+		}
+		appends[index].err = s.checkSeal(pending.mode, pending.incarnation)
+		if pending.span.GetSize() > 0 {
+			s.logs[pending.incarnation] = s.logs[pending.incarnation].addEntry(pending.incarnation, pending.span, w.file, offset+int64(pending.offset))
+			s.counters.AppendCount++
+		}
+	}
+	s.mutex.Unlock()
+
+	for _, pending := range appends {
+		pending.onSynced(pending.err)
+	}
+	clear(appends)
+	data := w.group.data
+	if cap(data) > maxIdleBufferBytes && len(data) < largeGroupBytes {
+		data = nil
+	}
+	w.group = appendGroup{data: data[:0], appends: appends[:0]}
+}
+
+func (w *journalWriter) closeFile() {
+	if w.handle != nil {
+		_ = w.handle.Close() // every successful write is already synced
+	}
+	w.file, w.handle = nil, nil
+}

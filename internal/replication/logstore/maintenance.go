@@ -1,0 +1,178 @@
+package logstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// compactionSlackBytes is how far the files may exceed twice their live bytes.
+	compactionSlackBytes = 4 * targetFileBytes
+	scrubBytesPerSecond  = 16 << 20
+)
+
+// ListIncarnations returns the logs of which the store holds records.
+func (s *Store) ListIncarnations() []uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Sorted(maps.Keys(s.logs))
+}
+
+// WatchGrowth returns the channel that receives a signal, for one receiver,
+// when the journal starts another file.
+func (s *Store) WatchGrowth() <-chan struct{} { return s.grown }
+
+// TruncateLog forgets the extents of a log that end at or below position.
+func (s *Store) TruncateLog(incarnation, position uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	intact := s.logs[incarnation].listRanges(false)
+	s.removeExtents(incarnation, func(candidate *extent) bool {
+		return candidate.span.End <= position || candidate.isDamaged && intact.ContainsRange(candidate.span)
+	})
+}
+
+func (s *Store) removeExtents(incarnation uint64, isRemoved func(*extent) bool) {
+	if s.logs[incarnation] = slices.DeleteFunc(s.logs[incarnation], isRemoved); len(s.logs[incarnation]) == 0 {
+		delete(s.logs, incarnation)
+	}
+}
+
+// ReclaimSpace recycles or removes the files without extents. A slow log has a
+// few records in every file, so it also rewrites the sparsest files until the
+// journal is at most twice its live bytes. Calls must not overlap.
+func (s *Store) ReclaimSpace(ctx context.Context) error {
+	for _, file := range s.selectSparseFiles() {
+		if err := s.relocateExtents(ctx, file); err != nil {
+			return errors.Join(err, s.releaseEmptyFiles())
+		}
+	}
+	return s.releaseEmptyFiles()
+}
+
+func (s *Store) countLiveBytes() (byFile map[*journalFile]int64, totalBytes int64) {
+	byFile = map[*journalFile]int64{}
+	for _, log := range s.logs {
+		for _, member := range log {
+			byFile[member.file] += int64(member.span.GetSize())
+			totalBytes += int64(member.span.GetSize())
+		}
+	}
+	return byFile, totalBytes
+}
+
+func (s *Store) selectSparseFiles() (selected []*journalFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	liveBytes, totalLiveBytes := s.countLiveBytes()
+	excessBytes := sumFileBytes(s.files) - 2*totalLiveBytes - compactionSlackBytes
+	byLiveBytes := func(a, b *journalFile) int { return cmp.Compare(liveBytes[a], liveBytes[b]) }
+	for _, file := range slices.SortedFunc(slices.Values(s.files), byLiveBytes) {
+		if excessBytes > 0 && file != s.activeFile {
+			selected = append(selected, file)
+			excessBytes -= file.sizeBytes - liveBytes[file]
+		}
+	}
+	return selected
+}
+
+// listExtents returns the extents of all logs that satisfy isSelected.
+func (s *Store) listExtents(isSelected func(*extent) bool) (selected []*extent) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, log := range s.logs {
+		for _, candidate := range log {
+			if isSelected(candidate) {
+				selected = append(selected, candidate)
+			}
+		}
+	}
+	return selected
+}
+
+// relocateExtents appends the intact extents of an inactive file again, and
+// forgets the originals after the sync.
+func (s *Store) relocateExtents(ctx context.Context, file *journalFile) error {
+	sources := s.listExtents(func(candidate *extent) bool { return candidate.file == file })
+	results := make(chan error, len(sources))
+	reader := extentReader{store: s}
+	var relocated []*extent
+	for _, source := range sources {
+		records, isComplete := reader.appendRecords(nil, source, source.span.Start)
+		if !isComplete {
+			continue
+		}
+		request := AppendRequest{AppendCopy, s.config.ProcessID, source.incarnation, source.span.Start, records}
+		if err := s.Append(request, func(err error) { results <- err }); err != nil {
+			return fmt.Errorf("compact %s: %w", s.getPath(file), err)
+		}
+		relocated = append(relocated, source)
+	}
+	for range relocated {
+		select {
+		case err := <-results:
+			if err != nil {
+				return fmt.Errorf("compact %s: %w", s.getPath(file), err)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, source := range relocated {
+		s.removeExtents(source.incarnation, func(candidate *extent) bool { return candidate == source })
+	}
+	return nil
+}
+
+func (s *Store) releaseEmptyFiles() (err error) {
+	var removed []*journalFile
+	s.mutex.Lock()
+	liveBytes, _ := s.countLiveBytes()
+	s.files = slices.DeleteFunc(s.files, func(file *journalFile) bool {
+		switch {
+		case liveBytes[file] > 0 || file == s.activeFile:
+			return false
+		case len(s.spareFiles) < maxSpareFiles && file.sizeBytes >= targetFileBytes && file.sizeBytes < 2*targetFileBytes:
+			s.spareFiles = append(s.spareFiles, file)
+		default:
+			removed = append(removed, file)
+		}
+		return true
+	})
+	s.mutex.Unlock()
+	for _, file := range removed {
+		if removeErr := s.config.FS.RemoveFile(s.getPath(file)); !errors.Is(removeErr, fs.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}
+
+// ScrubExtents verifies every extent, throttled, until ctx ends. Damage shows
+// in the inventory, where the log's repair finds it.
+func (s *Store) ScrubExtents(ctx context.Context) {
+	reader := extentReader{store: s}
+	var records []byte
+	for _, source := range s.listExtents(func(*extent) bool { return true }) {
+		s.mutex.Lock()
+		isIndexed := slices.Contains(s.logs[source.incarnation], source)
+		s.mutex.Unlock()
+		if !isIndexed {
+			continue
+		}
+		records, _ = reader.appendRecords(records[:0], source, source.span.Start)
+		select {
+		case <-time.After(time.Duration(len(reader.buffer)) * time.Second / scrubBytesPerSecond):
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package logstore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// Range is the log positions in [Start, End).
+type Range struct{ Start, End uint64 }
+
+// GetSize returns the number of positions.
+func (r Range) GetSize() uint64 { return r.End - r.Start }
+
+func (r Range) containsPosition(position uint64) bool { return r.Start <= position && position < r.End }
+
+// RangeSet is ascending ranges that neither overlap nor touch.
+type RangeSet []Range
+
+// MergeRanges returns the union of ranges, which it overwrites.
+func MergeRanges(ranges []Range) RangeSet {
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && next.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, next.End)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// FindGap returns the lowest position at or above position that s lacks.
+func (s RangeSet) FindGap(position uint64) uint64 {
+	for _, member := range s {
+		if member.containsPosition(position) {
+			return member.End
+		}
+	}
+	return position
+}
+
+// ContainsRange reports whether s has every position of span.
+func (s RangeSet) ContainsRange(span Range) bool { return s.FindGap(span.Start) >= span.End }
+
+func encodeRanges(ranges RangeSet) []*pb.LogRange {
+	messages := make([]*pb.LogRange, len(ranges))
+	for index, span := range ranges {
+		messages[index] = &pb.LogRange{StartPosition: span.Start, EndPosition: span.End}
+	}
+	return messages
+}
+
+func decodeRanges(messages []*pb.LogRange) RangeSet {
+	ranges := make([]Range, len(messages))
+	for index, message := range messages {
+		ranges[index] = Range{message.StartPosition, message.EndPosition}
+	}
+	return MergeRanges(ranges)
+}

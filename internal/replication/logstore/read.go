@@ -1,0 +1,100 @@
+package logstore
+
+import (
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+)
+
+// maxChunkBytes bounds the result of a read, unless its first record is larger.
+const maxChunkBytes = 4 << 20
+
+// extentReader reads extents through one reusable buffer.
+type extentReader struct {
+	store  *Store
+	buffer []byte
+}
+
+// readChunk returns the verified records of a non-empty prefix of span.
+func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
+	reader := extentReader{store: s}
+	records := make([]byte, 0, min(span.GetSize(), maxChunkBytes+maxExtentBytes))
+	tried := map[*extent]bool{}
+	for uint64(len(records)) < min(span.GetSize(), maxChunkBytes) {
+		position := span.Start + uint64(len(records))
+		s.mutex.Lock()
+		source := s.logs[incarnation].findExtent(position, tried)
+		s.mutex.Unlock()
+		if source == nil {
+			break
+		}
+		tried[source] = true
+		records, _ = reader.appendRecords(records, source, position)
+	}
+	records = records[:min(uint64(len(records)), span.GetSize())]
+	if records = cutRecords(records, maxChunkBytes); len(records) == 0 {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "read log %d on server %d: no intact record at position %d",
+			incarnation, s.config.ServerID, span.Start)
+	}
+	return records, nil
+}
+
+// cutRecords returns the whole records within limitBytes, and always the first.
+func cutRecords(records []byte, limitBytes int) []byte {
+	for offset := 0; ; {
+		record, ok := DecodeRecord(records[offset:])
+		if !ok || offset > 0 && offset+record.GetSize() > limitBytes {
+			return records[:offset]
+		}
+		offset += record.GetSize()
+	}
+}
+
+// appendRecords appends the verified records of source from position on, and
+// reports whether they reach its end. It updates source.isDamaged.
+func (r *extentReader) appendRecords(records []byte, source *extent, position uint64) (_ []byte, isComplete bool) {
+	s := r.store
+	s.mutex.Lock()
+	snapshot := *source
+	s.mutex.Unlock()
+
+	next := position
+	err := r.fillBuffer(snapshot)
+	for _, found := range iterateEntries(r.buffer, snapshot.file.marker) {
+		if found.incarnation == snapshot.incarnation && found.getRange().containsPosition(next) {
+			verified := verifyRecords(found.records[next-found.position:], found.incarnation, next)
+			records = append(records, verified...)
+			next += uint64(len(verified))
+		}
+	}
+
+	isComplete = next >= snapshot.span.End
+	s.mutex.Lock()
+	wasDamaged := source.isDamaged
+	if !isComplete || position == snapshot.span.Start {
+		source.isDamaged = !isComplete
+	}
+	if !isComplete && s.activeFile == source.file {
+		s.retiresActiveFile = true
+	}
+	s.mutex.Unlock()
+	if !isComplete && !wasDamaged {
+		s.config.Logger.Warn("log copy is unreadable", "incarnation", snapshot.incarnation, "position", next,
+			"path", s.getPath(snapshot.file), "error", err)
+	}
+	return records, isComplete
+}
+
+// fillBuffer leaves the readable prefix of source's file range in r.buffer.
+func (r *extentReader) fillBuffer(source extent) error {
+	r.buffer = r.buffer[:0]
+	handle, err := r.store.config.FS.OpenFile(r.store.getPath(source.file))
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	if r.buffer, err = readFileRange(handle, source.offset, source.endOffset, r.buffer); err != nil {
+		return fmt.Errorf("read at offset %d: %w", source.offset, err)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package logstore
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+)
+
+// Config holds the parameters of Open.
+type Config struct {
+	FS vfs.FS
+	// Directory belongs to the store alone, and is created if it is missing.
+	Directory string
+	ServerID  uint64
+	// ProcessID equals the process id in the server's record.
+	ProcessID uint64
+	Logger    *slog.Logger
+}
+
+// Counters describe a store's work since Open, and its current contents.
+type Counters struct {
+	AppendCount        uint64
+	SyncCount          uint64
+	DiskBytes          uint64
+	DamagedExtentCount uint64
+}
+
+// Store is one process's replica store. It is safe for concurrent use.
+type Store struct {
+	config  Config
+	chunks  *chunkCache
+	grown   chan struct{}
+	stopped chan struct{}
+
+	mutex      sync.Mutex
+	logs       map[uint64]logIndex // by incarnation
+	sealed     map[uint64]bool     // by incarnation
+	files      []*journalFile      // all but the spare files
+	spareFiles []*journalFile      // without extents, to be recycled
+	activeFile *journalFile        // the only one that can gain extents, or nil
+	// retiresActiveFile is set when the active file was found damaged.
+	retiresActiveFile bool
+	queue             appendGroup
+	queueChanged      sync.Cond // wakes the journal goroutine
+	syncStart         time.Time // of the group being synced, or zero
+	counters          Counters
+	isClosed          bool
+}
+
+// Open indexes the journal in config.Directory and starts to accept appends.
+func Open(config Config) (*Store, error) {
+	s := &Store{
+		config:  config,
+		chunks:  newChunkCache(),
+		grown:   make(chan struct{}, 1),
+		stopped: make(chan struct{}),
+		logs:    map[uint64]logIndex{},
+		sealed:  map[uint64]bool{},
+	}
+	s.queueChanged.L = &s.mutex
+	if err := s.scanJournal(); err != nil {
+		return nil, fmt.Errorf("open replica store %s: %w", config.Directory, err)
+	}
+	go s.runJournal()
+	return s, nil
+}
+
+// Close finishes the queued appends and refuses further ones.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.queueChanged.Signal()
+	<-s.stopped
+	return nil
+}
+
+// GetCounters returns the current counters.
+func (s *Store) GetCounters() Counters {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counters := s.counters
+	counters.DiskBytes = uint64(sumFileBytes(s.files) + sumFileBytes(s.spareFiles))
+	for _, log := range s.logs {
+		for _, candidate := range log {
+			if candidate.isDamaged {
+				counters.DamagedExtentCount++
+			}
+		}
+	}
+	return counters
+}
+
+// Inventory is what a store holds of one log.
+type Inventory struct {
+	ProcessID uint64
+	// Synced includes ranges that failed verification later; Intact does not.
+	Synced, Intact RangeSet
+}
+
+func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if seal {
+		s.sealed[incarnation] = true
+	}
+	log := s.logs[incarnation]
+	return Inventory{ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false)}
+}

@@ -1,0 +1,108 @@
+package wal
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// auditInterval separates the audits of a healthy log; they find the copies
+	// that a scrub reported as damaged.
+	auditInterval = 30 * time.Second
+	// auditRetryInterval separates the audits while a segment needs repair.
+	auditRetryInterval = time.Second
+)
+
+// runAuditor keeps the writer's closed segments at three copies.
+func (w *Writer) runAuditor(ctx context.Context) {
+	silentSince := map[uint64]time.Time{}
+	lastAuditAt := time.Now()
+	for {
+		directoryChanged := w.config.Directory.WatchServers()
+		interval := auditInterval
+		if w.needsRepair() {
+			interval = auditRetryInterval
+		}
+		select {
+		case <-time.After(time.Until(lastAuditAt.Add(interval))):
+			silentSince = w.auditSegments(ctx, silentSince)
+			lastAuditAt = time.Now()
+		case <-directoryChanged:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *Writer) needsRepair() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.ContainsFunc(w.closed.segments, func(segment closedSegment) bool {
+		return !w.areProcessesLive(segment.holders) || slices.ContainsFunc(listReplicaIDs(segment.holders), w.config.isRemoving)
+	})
+}
+
+// auditSegments checks and repairs the closed segments. It takes and returns
+// the time since which each server has not answered.
+func (w *Writer) auditSegments(ctx context.Context, previousSilentSince map[uint64]time.Time) map[uint64]time.Time {
+	w.mutex.Lock()
+	segments := w.closed.buildState().ClosedSegments
+	w.mutex.Unlock()
+	copies := newCopySet(w.config.Environment, w.config.Incarnation)
+	copies.inspectSegments(ctx, segments)
+
+	silentSince := map[uint64]time.Time{}
+	for _, serverID := range slices.DeleteFunc(listServerIDs(segments, nil), copies.hasAnswered) {
+		if silentSince[serverID] = previousSilentSince[serverID]; silentSince[serverID].IsZero() {
+			silentSince[serverID] = time.Now()
+		}
+	}
+	mayReturn := func(serverID uint64) bool {
+		since, isSilent := silentSince[serverID]
+		return isSilent && time.Since(since) < repairGracePeriod
+	}
+
+	for _, segment := range segments {
+		w.recordAudit(copies, segment)
+	}
+	for _, segment := range copies.sortByUrgency(segments) {
+		holderCount := len(copies.listHolders(segment.ServerIds, getSpan(segment)))
+		if holderCount >= 2 && slices.ContainsFunc(segment.ServerIds, mayReturn) || w.isTruncated(segment) {
+			continue
+		}
+		if err := copies.repairSegment(ctx, segment); err != nil && ctx.Err() == nil && !w.isTruncated(segment) {
+			w.config.Logger.Warn("log segment is not repaired", "position", segment.StartPosition, "error", err)
+			continue
+		}
+		w.recordAudit(copies, segment)
+	}
+	return silentSince
+}
+
+func (w *Writer) isTruncated(segment *pb.ClosedSegment) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return segment.EndPosition <= w.closed.startPosition
+}
+
+// recordAudit stores which processes hold segment.
+func (w *Writer) recordAudit(copies *copySet, segment *pb.ClosedSegment) {
+	holders := make([]*pb.SegmentReplica, len(segment.ServerIds))
+	for index, serverID := range segment.ServerIds {
+		holders[index] = &pb.SegmentReplica{ServerId: serverID}
+		if inventory := copies.inventories[serverID]; inventory.Intact.ContainsRange(getSpan(segment)) {
+			holders[index].ProcessId = inventory.ProcessID
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.counters.RepairedBytes += copies.copiedBytes
+	copies.copiedBytes = 0
+	if w.closed.setHolders(getSpan(segment), holders); w.closed.repairCount != w.closed.storedRepairCount {
+		syncutil.SendSignal(w.wakeRegistrar)
+	}
+}

@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+)
+
+// maxClosedSegments bounds the state of a log that switches often and grows slowly.
+const maxClosedSegments = 256
+
+// closedSegment is the writer's side of a pb.ClosedSegment.
+type closedSegment struct {
+	span logstore.Range
+	// holders names the process that last confirmed each copy, or process zero.
+	holders []*pb.SegmentReplica
+}
+
+// closedSegments is the acknowledged records, [startPosition, endPosition).
+type closedSegments struct {
+	startPosition, endPosition uint64
+	segments                   []closedSegment
+	// repairCount counts the changes of a segment's servers, and
+	// storedRepairCount those that the metastore has.
+	repairCount, storedRepairCount int
+}
+
+func (c *closedSegments) addRecords(sizeBytes uint64, holders []*pb.SegmentReplica) {
+	last := len(c.segments) - 1
+	if last < 0 || c.segments[last].span.GetSize() >= segmentBytes || !slices.EqualFunc(c.segments[last].holders, holders, isSameProcess) {
+		c.segments = append(c.segments, closedSegment{logstore.Range{Start: c.endPosition}, holders})
+		last++
+	}
+	c.endPosition += sizeBytes
+	c.segments[last].span.End = c.endPosition
+}
+
+func isSameProcess(a, b *pb.SegmentReplica) bool {
+	return a.ServerId == b.ServerId && a.ProcessId == b.ProcessId
+}
+
+// truncateSegments drops the segments below position, and reports whether there were any.
+func (c *closedSegments) truncateSegments(position uint64) bool {
+	previous := c.startPosition
+	for len(c.segments) > 0 && c.segments[0].span.End <= position {
+		c.startPosition, c.segments = c.segments[0].span.End, c.segments[1:]
+	}
+	return c.startPosition != previous
+}
+
+// getExcessPosition returns the end of the segments beyond maxClosedSegments, or zero.
+func (c *closedSegments) getExcessPosition() uint64 {
+	if len(c.segments) <= maxClosedSegments {
+		return 0
+	}
+	return c.segments[len(c.segments)-maxClosedSegments].span.Start
+}
+
+// setHolders records the result of an audit of span. If the segment has grown
+// since, the rest becomes a segment of its own.
+func (c *closedSegments) setHolders(span logstore.Range, holders []*pb.SegmentReplica) {
+	index := slices.IndexFunc(c.segments, func(segment closedSegment) bool { return segment.span.Start == span.Start })
+	if index < 0 || slices.EqualFunc(c.segments[index].holders, holders, isSameProcess) {
+		return
+	}
+	previous := c.segments[index]
+	c.segments[index] = closedSegment{span, holders}
+	if previous.span.Start = span.End; previous.span.GetSize() > 0 {
+		c.segments = slices.Insert(c.segments, index+1, previous)
+	}
+	if !slices.Equal(listReplicaIDs(previous.holders), listReplicaIDs(holders)) {
+		c.repairCount++
+	}
+}
+
+// buildState returns a state without open segments.
+func (c *closedSegments) buildState() *pb.LogState {
+	state := &pb.LogState{StartPosition: c.startPosition, ClosedPosition: c.endPosition}
+	for _, segment := range c.segments {
+		state.ClosedSegments = append(state.ClosedSegments, &pb.ClosedSegment{
+			StartPosition: segment.span.Start, EndPosition: segment.span.End, ServerIds: listReplicaIDs(segment.holders),
+		})
+	}
+	return state
+}

@@ -1,0 +1,226 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+const (
+	inspectTimeout = 2 * time.Second
+	// A copy may take copyTimeout plus its transfer at minCopyBytesPerSecond.
+	copyTimeout           = 3 * time.Second
+	minCopyBytesPerSecond = 4 << 20
+)
+
+// copySet is what the servers hold of one log, as far as they have answered.
+// Recovery and repair use it to bring ranges to three copies.
+type copySet struct {
+	Environment
+	incarnation uint64
+	inventories map[uint64]logstore.Inventory
+	// failures holds the servers that receive no further copies.
+	failures map[uint64]error
+	// bytesPerSecond throttles the copying, unless it is zero.
+	bytesPerSecond int
+	copiedBytes    uint64
+}
+
+func newCopySet(environment Environment, incarnation uint64) *copySet {
+	return &copySet{
+		Environment: environment, incarnation: incarnation,
+		inventories: map[uint64]logstore.Inventory{}, failures: map[uint64]error{},
+	}
+}
+
+type inspection struct {
+	serverID  uint64
+	inventory logstore.Inventory
+	err       error
+}
+
+// startInspections asks the servers in parallel. Each sends one result.
+func (c *copySet) startInspections(ctx context.Context, serverIDs []uint64, seal bool) <-chan inspection {
+	results := make(chan inspection, len(serverIDs))
+	for _, serverID := range serverIDs {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+			defer cancel()
+			result := inspection{serverID: serverID}
+			var client *rpc.Client
+			if client, result.err = c.getClient(serverID); result.err == nil {
+				result.inventory, result.err = logstore.InspectLog(ctx, client,
+					&pb.InspectLogRequest{ServerId: serverID, Incarnation: c.incarnation, Seal: seal})
+			}
+			results <- result
+		}()
+	}
+	return results
+}
+
+func (c *copySet) addInspection(result inspection) {
+	if result.err != nil {
+		c.failures[result.serverID] = result.err
+	} else {
+		c.inventories[result.serverID] = result.inventory
+	}
+}
+
+// inspectSegments collects the inventories of the segments' live servers.
+func (c *copySet) inspectSegments(ctx context.Context, segments []*pb.ClosedSegment) {
+	serverIDs := slices.DeleteFunc(listServerIDs(segments, nil), func(serverID uint64) bool {
+		return !c.Directory.GetServer(serverID).GetLive()
+	})
+	results := c.startInspections(ctx, serverIDs, false)
+	for range serverIDs {
+		c.addInspection(<-results)
+	}
+}
+
+func (c *copySet) hasAnswered(serverID uint64) bool {
+	_, found := c.inventories[serverID]
+	return found
+}
+
+func (c *copySet) listAnswered() []uint64 { return slices.Sorted(maps.Keys(c.inventories)) }
+
+// listHolders returns those of serverIDs that have an intact copy of span.
+func (c *copySet) listHolders(serverIDs []uint64, span logstore.Range) []uint64 {
+	return slices.DeleteFunc(slices.Clone(serverIDs), func(serverID uint64) bool {
+		return !c.inventories[serverID].Intact.ContainsRange(span)
+	})
+}
+
+// listSources returns the servers that have synced the record at position.
+func (c *copySet) listSources(position uint64) []uint64 {
+	return slices.DeleteFunc(c.listAnswered(), func(serverID uint64) bool {
+		return c.inventories[serverID].Synced.FindGap(position) == position
+	})
+}
+
+func (c *copySet) mergeSyncedRanges(serverIDs []uint64) logstore.RangeSet {
+	var ranges []logstore.Range
+	for _, serverID := range serverIDs {
+		ranges = append(ranges, c.inventories[serverID].Synced...)
+	}
+	return logstore.MergeRanges(ranges)
+}
+
+// findGap returns the first position at or above position that no server has synced.
+func (c *copySet) findGap(position uint64) uint64 {
+	return c.mergeSyncedRanges(c.listAnswered()).FindGap(position)
+}
+
+// selectTargets returns up to three live servers on distinct machines, those of
+// preferred first.
+func (c *copySet) selectTargets(preferred []uint64, seed uint64, isExcluded func(serverID uint64) bool) []uint64 {
+	var anchorID uint64 // substitutes come from its copysets
+	if index := slices.IndexFunc(preferred, func(serverID uint64) bool { return !c.isRemoving(serverID) }); index >= 0 {
+		anchorID = preferred[index]
+	}
+	return placement.SelectReplicas(c.Directory.ListServers(), anchorID, preferred, isExcluded, seed)
+}
+
+func (e Environment) isRemoving(serverID uint64) bool {
+	return e.Directory.GetServer(serverID).GetState() == pb.Server_STATE_REMOVING
+}
+
+// replicateRange copies span until three machines have it, or all that can, and
+// returns their servers. An *AwaitError means that a record is unreadable.
+func (c *copySet) replicateRange(ctx context.Context, span logstore.Range, preferred []uint64) ([]uint64, error) {
+	for {
+		targets := c.selectTargets(preferred, span.Start, func(serverID uint64) bool { return c.failures[serverID] != nil })
+		position := span.End
+		for _, serverID := range targets {
+			position = min(position, c.inventories[serverID].Intact.FindGap(span.Start))
+		}
+		if position == span.End {
+			return targets, ctx.Err()
+		}
+		request := &pb.ReadLogRequest{Incarnation: c.incarnation, StartPosition: position, EndPosition: span.End}
+		response, _, err := c.readChunk(ctx, c.listSources(position), request)
+		if err != nil {
+			return nil, err
+		}
+		c.copyRecords(ctx, targets, position, response.Records)
+		if c.bytesPerSecond > 0 {
+			clock.Sleep(ctx, time.Duration(len(response.Records))*time.Second/time.Duration(c.bytesPerSecond))
+		}
+	}
+}
+
+// mergeServerIDs returns a segment's servers after a replication to holders.
+// Until three have it, the previous servers stay listed: they may return with
+// their copies. An unchanged set keeps its order.
+func mergeServerIDs(holders, previous []uint64) []uint64 {
+	merged := slices.DeleteFunc(slices.Clone(previous), func(serverID uint64) bool {
+		return len(holders) == placement.ReplicaCount && !slices.Contains(holders, serverID)
+	})
+	for _, serverID := range holders {
+		if !slices.Contains(merged, serverID) {
+			merged = append(merged, serverID)
+		}
+	}
+	return merged
+}
+
+// copyRecords sends each target the records that it lacks, in parallel.
+func (c *copySet) copyRecords(ctx context.Context, targets []uint64, position uint64, records []byte) {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout+time.Duration(len(records))*time.Second/minCopyBytesPerSecond)
+	defer cancel()
+	span := logstore.Range{Start: position, End: position + uint64(len(records))}
+	results := make([]inspection, len(targets))
+	var copies sync.WaitGroup
+	for index, serverID := range targets {
+		result := &results[index]
+		*result = inspection{serverID: serverID, inventory: c.inventories[serverID]}
+		gap := result.inventory.Intact.FindGap(span.Start)
+		if gap >= span.End {
+			continue
+		}
+		c.copiedBytes += span.End - gap
+		copies.Go(func() { result.err = c.sendCopy(ctx, serverID, &result.inventory, gap, records[gap-span.Start:]) })
+	}
+	copies.Wait()
+	for _, result := range results {
+		c.addInspection(result)
+	}
+}
+
+// sendCopy adds the records to inventory if it succeeds. It addresses the
+// process that reported inventory, whose other ranges the caller relies on.
+func (c *copySet) sendCopy(ctx context.Context, serverID uint64, inventory *logstore.Inventory, position uint64, records []byte) error {
+	client, err := c.getClient(serverID)
+	if err != nil {
+		return err
+	}
+	if inventory.ProcessID == 0 {
+		inventory.ProcessID = c.Directory.GetServer(serverID).GetProcessId()
+	}
+	if err := logstore.CallAppend(ctx, client, logstore.AppendRequest{
+		Mode: logstore.AppendCopy, ProcessID: inventory.ProcessID, Incarnation: c.incarnation, Position: position, Records: records,
+	}); err != nil {
+		return fmt.Errorf("copy log %d to server %d: %w", c.incarnation, serverID, err)
+	}
+	added := logstore.Range{Start: position, End: position + uint64(len(records))}
+	inventory.Intact = logstore.MergeRanges(append(slices.Clone(inventory.Intact), added))
+	inventory.Synced = logstore.MergeRanges(append(slices.Clone(inventory.Synced), added))
+	return nil
+}
+
+func (c *copySet) joinFailures(serverIDs []uint64) (err error) {
+	for _, serverID := range serverIDs {
+		err = errors.Join(err, c.failures[serverID])
+	}
+	return err
+}

@@ -1,0 +1,195 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+)
+
+const (
+	// maxUnstoredBytes is how far the stored closed position may trail, when no
+	// change of segments causes a commit.
+	maxUnstoredBytes = segmentBytes
+	// commitsPerSecond and commitBurst bound one writer's load on the metastore.
+	commitsPerSecond = 10
+	commitBurst      = 10
+	probeTimeout     = 5 * time.Second
+)
+
+// runRegistrar plans the standbys and keeps the stored state current.
+func (w *Writer) runRegistrar(ctx context.Context) {
+	limiter := rate.NewLimiter(commitsPerSecond, commitBurst)
+	var registered []*openSegment
+	for {
+		directoryChanged := w.config.Directory.WatchServers()
+		w.mutex.Lock()
+		segments := w.planSegments()
+		state, repairCount := w.closed.buildState(), w.closed.repairCount
+		needsCommit := !haveSameMembers(segments, registered) || repairCount != w.closed.storedRepairCount ||
+			state.StartPosition != w.stored.StartPosition || state.ClosedPosition-w.stored.ClosedPosition >= maxUnstoredBytes
+		var suspicionExpiry <-chan time.Time
+		if len(w.open.suspects) > 0 {
+			suspicionExpiry = time.After(suspicionTimeout / 2)
+		}
+		w.mutex.Unlock()
+
+		if needsCommit {
+			for _, segment := range segments {
+				state.OpenSegments = append(state.OpenSegments, &pb.OpenSegment{Replicas: segment.replicas})
+			}
+			if err := w.commitState(ctx, state); err != nil {
+				if ctx.Err() == nil {
+					w.config.Logger.Warn("log writer ends", "error", err)
+					w.failWriter("fenced")
+				}
+				return
+			}
+			registered = segments
+			w.markRegistered(ctx, segments, repairCount)
+			if limiter.Wait(ctx) != nil {
+				return
+			}
+		}
+		select {
+		case <-w.wakeRegistrar:
+		case <-directoryChanged:
+		case <-suspicionExpiry:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func haveSameMembers(a, b []*openSegment) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(segment *openSegment) bool { return !slices.Contains(b, segment) })
+}
+
+// planSegments abandons the segments that name an ended process, replaces the
+// standbys, and returns every segment that can still acknowledge a record.
+func (w *Writer) planSegments() (segments []*openSegment) {
+	isEnded := func(segment *openSegment) bool { return segment != nil && !w.areProcessesLive(segment.replicas) }
+	if isEnded(w.open.active) {
+		w.open.active = nil
+	}
+	w.open.standbys = slices.DeleteFunc(w.open.standbys, isEnded)
+	servers := w.config.Directory.ListServers()
+	if slices.ContainsFunc(servers, func(server *pb.Server) bool { return server.Live && server.Incarnation == w.config.Incarnation }) {
+		w.open.planStandbys(servers, time.Now(), func(serverIDs []uint64) *openSegment { return w.newSegment(servers, serverIDs) })
+	}
+	syncutil.SendSignal(w.wakeSender)
+
+	segments = slices.Clone(w.open.standbys)
+	addSegment := func(segment *openSegment) {
+		if segment != nil && !slices.Contains(segments, segment) {
+			segments = append(segments, segment)
+		}
+	}
+	addSegment(w.open.active)
+	for _, pending := range w.queue {
+		switch {
+		case pending.attempt == nil:
+		case isEnded(pending.attempt.segment):
+			pending.attempt = nil
+		default:
+			addSegment(pending.attempt.segment)
+		}
+	}
+	return segments
+}
+
+func (w *Writer) newSegment(servers []*pb.Server, serverIDs []uint64) *openSegment {
+	segment := &openSegment{clients: make([]*rpc.Client, len(serverIDs))}
+	for index, serverID := range serverIDs {
+		server := servers[slices.IndexFunc(servers, func(server *pb.Server) bool { return server.Id == serverID })]
+		segment.replicas = append(segment.replicas, &pb.SegmentReplica{ServerId: serverID, ProcessId: server.ProcessId})
+		if serverID != w.config.ServerID {
+			segment.clients[index] = w.config.Pool.GetClient(server.PeerAddress)
+		}
+	}
+	return segment
+}
+
+// commitState stores state while the incarnation is live. Only this writer
+// changes the record until then, so an unexpected revision is from one of its
+// own attempts with an unknown outcome.
+func (w *Writer) commitState(ctx context.Context, state *pb.LogState) error {
+	for revision := w.stored.revision; ; {
+		current, isCommitted, err := w.config.swapState(ctx, w.config.Incarnation, storedState{state, revision},
+			metastore.RequireLive(w.config.Incarnation))
+		switch {
+		case err != nil:
+			return err
+		case isCommitted:
+			w.mutex.Lock()
+			w.stored = current
+			w.mutex.Unlock()
+			return nil
+		case current.revision == revision:
+			return fmt.Errorf("commit the state of log %d: %w", w.config.Incarnation, metastore.ErrFenced)
+		}
+		revision = current.revision
+	}
+}
+
+func (w *Writer) markRegistered(ctx context.Context, segments []*openSegment, repairCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.closed.storedRepairCount = repairCount
+	for _, segment := range segments {
+		if !segment.isRegistered {
+			segment.isRegistered = true
+			w.goroutines.Go(func() { w.probeSegment(ctx, segment) })
+		}
+	}
+	syncutil.SendSignal(w.wakeSender)
+}
+
+// probeSegment connects to the replicas of a new segment, so that a switch pays
+// for no dial and a broken standby is replaced before it is needed.
+func (w *Writer) probeSegment(ctx context.Context, segment *openSegment) {
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	results := make([]error, len(segment.replicas))
+	var probes sync.WaitGroup
+	for index, member := range segment.replicas {
+		request := logstore.AppendRequest{ProcessID: member.ProcessId, Incarnation: w.config.Incarnation}
+		probes.Go(func() { results[index] = w.probeReplica(probeContext, segment.clients[index], request) })
+	}
+	probes.Wait()
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	segment.isProbed = errors.Join(results...) == nil
+	for index, err := range results {
+		if err != nil && ctx.Err() == nil {
+			w.suspectReplica(segment, index, err)
+		}
+	}
+}
+
+func (w *Writer) probeReplica(ctx context.Context, client *rpc.Client, request logstore.AppendRequest) error {
+	if client != nil {
+		return logstore.CallAppend(ctx, client, request)
+	}
+	result := make(chan error, 1)
+	if err := w.config.Store.Append(request, func(err error) { result <- err }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,68 @@
+package wal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// repairBytesPerSecond throttles the repair of one log.
+const repairBytesPerSecond = 16 << 20
+
+// RepairLog brings the segments of a final log back to three copies, and moves
+// them off servers that are being removed. It returns how many segments still
+// have fewer copies. A segment without a readable copy gives an *AwaitError.
+func RepairLog(ctx context.Context, environment Environment, incarnation uint64) (underReplicatedCount int, err error) {
+	state, err := environment.getState(ctx, incarnation)
+	if err != nil {
+		return 0, err
+	}
+	if !state.IsFinal {
+		return 0, fmt.Errorf("repair log %d: it is not recovered yet, or is deleted", incarnation)
+	}
+	copies := newCopySet(environment, incarnation)
+	copies.inspectSegments(ctx, state.ClosedSegments)
+	for _, segment := range copies.sortByUrgency(state.ClosedSegments) {
+		previous := segment.ServerIds
+		err = errors.Join(err, copies.repairSegment(ctx, segment))
+		if len(copies.listHolders(segment.ServerIds, getSpan(segment))) < placement.ReplicaCount {
+			underReplicatedCount++
+		}
+		if slices.Equal(previous, segment.ServerIds) {
+			continue
+		}
+		current, isCommitted, swapErr := environment.swapState(ctx, incarnation, state)
+		if swapErr != nil || !isCommitted { // the next call starts from the stored state
+			return max(underReplicatedCount, 1), errors.Join(err, swapErr)
+		}
+		state.revision = current.revision
+	}
+	return underReplicatedCount, err
+}
+
+// sortByUrgency returns the segments with the fewest copies first.
+func (c *copySet) sortByUrgency(segments []*pb.ClosedSegment) []*pb.ClosedSegment {
+	return slices.SortedStableFunc(slices.Values(segments), func(a, b *pb.ClosedSegment) int {
+		return cmp.Compare(len(c.listHolders(a.ServerIds, getSpan(a))), len(c.listHolders(b.ServerIds, getSpan(b))))
+	})
+}
+
+// repairSegment copies segment where needed and updates its servers.
+func (c *copySet) repairSegment(ctx context.Context, segment *pb.ClosedSegment) error {
+	c.bytesPerSecond = repairBytesPerSecond
+	span := getSpan(segment)
+	if c.findGap(span.Start) < span.End {
+		return &AwaitError{c.incarnation, slices.Clone(segment.ServerIds), c.joinFailures(segment.ServerIds)}
+	}
+	targets, err := c.replicateRange(ctx, span, slices.Concat(c.listHolders(segment.ServerIds, span), segment.ServerIds))
+	if err != nil {
+		return err
+	}
+	segment.ServerIds = mergeServerIDs(targets, segment.ServerIds)
+	return nil
+}

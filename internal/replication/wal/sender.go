@@ -1,0 +1,227 @@
+package wal
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+)
+
+const (
+	// maxWindowBytes and maxWindowBatches bound what is sent and unacknowledged.
+	maxWindowBytes   = 16 << 20
+	maxWindowBatches = 64
+	// pollInterval is how often the sender looks for lag while records are pending.
+	pollInterval = 10 * time.Millisecond
+	// resendDelay separates a failed send from the next one to the same replica.
+	resendDelay = 50 * time.Millisecond
+)
+
+// send is one frame for one replica.
+type send struct {
+	attempt      *attempt
+	replicaIndex int
+	position     uint64
+	frame        []byte
+}
+
+// runSender sends the batches, and leaves a segment that fails or lags.
+func (w *Writer) runSender(ctx context.Context) {
+	paceTimer, pollTimer := time.NewTimer(0), time.NewTimer(0)
+	isPollArmed := true
+	var sends []send
+	for {
+		select {
+		case <-w.wakeSender:
+		case <-paceTimer.C:
+		case <-pollTimer.C:
+			isPollArmed = false
+		case <-ctx.Done():
+			return
+		}
+
+		w.mutex.Lock()
+		now := time.Now()
+		if !isPollArmed {
+			w.checkProgress(now)
+		}
+		w.selectSegment()
+		var delay time.Duration
+		sends, delay = w.collectSends(sends[:0], now)
+		needsPoll := len(w.queue) > 0 && w.open.active != nil
+		w.mutex.Unlock()
+
+		for _, due := range sends {
+			w.sendBatch(due)
+		}
+		clear(sends)
+		if delay > 0 {
+			paceTimer.Reset(delay)
+		}
+		if needsPoll && !isPollArmed {
+			pollTimer.Reset(pollInterval)
+			isPollArmed = true
+		}
+	}
+}
+
+// checkProgress suspects the replicas that delay the oldest batch.
+func (w *Writer) checkProgress(now time.Time) {
+	w.isStalled = len(w.queue) > 0 && now.Sub(w.queue[0].createdAt) > refusalTimeout
+	if len(w.queue) == 0 || w.queue[0].attempt == nil || w.queue[0].isDurable() {
+		return
+	}
+	oldest := w.queue[0].attempt
+	if w.lag.detectLag(oldest, min(w.nextPosition-w.closed.endPosition, maxWindowBytes+w.queue[0].getSize()), now) {
+		for index, state := range oldest.states {
+			if state != replicaSynced {
+				w.suspectReplica(oldest.segment, index, errLagging)
+			}
+		}
+	}
+}
+
+func (w *Writer) suspectReplica(segment *openSegment, index int, cause error) {
+	if w.open.addSuspect(segment.replicas[index], time.Now()) {
+		w.config.Logger.Debug("log replica is suspected", "server", segment.replicas[index].ServerId, "error", cause)
+		syncutil.SendSignal(w.wakeSender)
+		syncutil.SendSignal(w.wakeRegistrar)
+	}
+}
+
+// selectSegment activates a standby if the active segment is impaired or full.
+func (w *Writer) selectSegment() {
+	previous := w.open.active
+	if !w.open.activateStandby() {
+		return
+	}
+	syncutil.SendSignal(w.wakeRegistrar)
+	if previous != nil && w.open.hasSuspect(previous) {
+		w.counters.SwitchCount++
+		w.config.Logger.Info("log switched to a standby segment",
+			"from", listReplicaIDs(previous.replicas), "to", listReplicaIDs(w.open.active.replicas))
+	}
+}
+
+// collectSends appends the sends that are due. A positive delay is the time
+// until the last batch is due.
+func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time.Duration) {
+	active := w.open.active
+	if active == nil || w.err != nil {
+		return sends, 0
+	}
+	w.isWindowFull = false
+	for index, pending := range w.queue {
+		if index >= maxWindowBatches || pending.position-w.closed.endPosition >= maxWindowBytes {
+			w.isWindowFull = true
+			break
+		}
+		last := pending.attempt
+		if pending.isAccepting() {
+			if delay = w.pacer.getDelay(now); delay > 0 {
+				break
+			}
+			w.pacer.startBatch(now)
+		}
+		if last == nil || last.segment != active && !pending.isDurable() && w.open.hasSuspect(last.segment) {
+			pending.startAttempt(active, now)
+			w.counters.BatchCount++
+		} else if now.Sub(last.failedAt) < resendDelay {
+			continue
+		}
+		// The owner is the first replica, and goes last: the peers are further away.
+		for replicaIndex, state := range slices.Backward(pending.attempt.states[:]) {
+			if state == replicaUnsent {
+				pending.attempt.states[replicaIndex] = replicaSent
+				sends = append(sends, send{pending.attempt, replicaIndex, pending.position, pending.frame})
+			}
+		}
+	}
+	return sends, delay
+}
+
+// sendBatch runs without the mutex. The frame cannot be recycled meanwhile,
+// because that needs the reply to this send, which follows its copy.
+func (w *Writer) sendBatch(due send) {
+	sent, index := due.attempt, due.replicaIndex
+	request := logstore.AppendRequest{
+		ProcessID: sent.segment.replicas[index].ProcessId, Incarnation: w.config.Incarnation,
+		Position: due.position, Records: due.frame[logstore.AppendHeaderBytes:],
+	}
+	if client := sent.segment.clients[index]; client != nil {
+		request.PutHeader(due.frame)
+		logstore.SendAppend(client, due.frame, func(_ []byte, err error) { w.handleReply(sent, index, err) })
+	} else if err := w.config.Store.Append(request, func(err error) { w.handleReply(sent, index, err) }); err != nil {
+		w.handleReply(sent, index, err)
+	}
+}
+
+func (w *Writer) handleReply(replied *attempt, index int, err error) {
+	if rpc.GetCode(err) == rpc.CodeFenced {
+		w.failWriter("sealed")
+		return
+	}
+	w.mutex.Lock()
+	if err != nil {
+		replied.states[index], replied.failedAt = replicaUnsent, time.Now()
+		w.suspectReplica(replied.segment, index, err)
+	} else {
+		replied.markSynced(index, time.Now())
+	}
+	isDue := len(w.queue) > 0 && w.queue[0].isDurable()
+	isBulk := w.nextPosition-w.closed.endPosition >= fullBatchBytes
+	w.mutex.Unlock()
+	switch {
+	case isDue && isBulk: // many callbacks would delay this goroutine's other replies
+		go w.deliverResults()
+	case isDue:
+		w.deliverResults()
+	}
+}
+
+// deliverResults runs the callbacks of the leading durable batches, or of all
+// batches if the writer has failed. One goroutine at a time does so.
+func (w *Writer) deliverResults() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isDelivering {
+		return
+	}
+	w.isDelivering = true
+	for len(w.queue) > 0 && (w.err != nil || w.queue[0].isDurable()) {
+		oldest, err := w.queue[0], w.err
+		w.queue = slices.Delete(w.queue, 0, 1)
+		if err == nil {
+			w.closeBatch(oldest)
+		}
+		w.mutex.Unlock()
+		for _, onDurable := range oldest.callbacks {
+			onDurable(err)
+		}
+		w.mutex.Lock()
+		if err == nil && cap(oldest.frame) <= 4*fullBatchBytes {
+			clear(oldest.callbacks)
+			*oldest = batch{frame: oldest.frame[:logstore.AppendHeaderBytes], callbacks: oldest.callbacks[:0]}
+			w.batchPool.Put(oldest)
+		}
+	}
+	w.isDelivering = false
+	if w.isClosing {
+		syncutil.SendSignal(w.drained)
+	}
+}
+
+// closeBatch moves a durable batch into the closed segments.
+func (w *Writer) closeBatch(durable *batch) {
+	w.closed.addRecords(durable.getSize(), durable.attempt.segment.replicas)
+	w.isStalled = false
+	if w.isWindowFull {
+		syncutil.SendSignal(w.wakeSender)
+	}
+	if w.closed.endPosition-w.stored.ClosedPosition >= maxUnstoredBytes {
+		syncutil.SendSignal(w.wakeRegistrar)
+	}
+}

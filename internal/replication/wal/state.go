@@ -1,0 +1,158 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+)
+
+const statePrefix = "log/"
+
+// Environment is a process's access to the cluster.
+type Environment struct {
+	Metastore metastore.KV
+	// Directory includes the servers that are not live.
+	Directory *membership.Directory
+	// Pool serves the log alone. The caller closes it.
+	Pool   *rpc.Pool
+	Logger *slog.Logger
+}
+
+// AwaitError reports that a log cannot be recovered or read until one of the
+// servers returns, or an operator accepts the loss of their data.
+type AwaitError struct {
+	Incarnation uint64
+	ServerIDs   []uint64
+	// Cause holds the failures of the servers, if any.
+	Cause error
+}
+
+func (e *AwaitError) Error() string {
+	message := fmt.Sprintf("log %d awaits servers %v", e.Incarnation, e.ServerIDs)
+	if e.Cause != nil {
+		message += ": " + e.Cause.Error()
+	}
+	return message
+}
+
+// storedState is a log's state at one revision. An absent record has revision
+// zero and describes a log that never had a segment.
+type storedState struct {
+	*pb.LogState
+	revision int64
+}
+
+func formatStateKey(incarnation uint64) string {
+	return metastore.FormatKey(statePrefix, incarnation)
+}
+
+func decodeState(entry *metastore.Entry) (storedState, error) {
+	state := storedState{&pb.LogState{}, entry.Revision}
+	if err := metastore.DecodeValue(entry, state.LogState); err != nil && !errors.Is(err, metastore.ErrNotFound) {
+		return storedState{}, err
+	}
+	return state, nil
+}
+
+func (e Environment) getState(ctx context.Context, incarnation uint64) (storedState, error) {
+	entry, err := metastore.GetEntry(ctx, e.Metastore, formatStateKey(incarnation))
+	if err != nil {
+		return storedState{}, fmt.Errorf("read the state of log %d: %w", incarnation, err)
+	}
+	return decodeState(entry)
+}
+
+// swapState stores state if the record is still at state.revision and the
+// conditions hold. It returns the stored state in either case.
+func (e Environment) swapState(
+	ctx context.Context, incarnation uint64, state storedState, conditions ...*metastore.Condition,
+) (current storedState, isCommitted bool, err error) {
+	key := formatStateKey(incarnation)
+	result, err := metastore.CommitTxn(ctx, e.Metastore, &metastore.Txn{
+		Conditions: append(conditions, metastore.RequireRevision(key, state.revision)),
+		Puts:       []*metastore.Entry{metastore.NewPut(key, state.LogState)},
+		Reads:      []string{key},
+	})
+	if err != nil {
+		return storedState{}, false, fmt.Errorf("commit the state of log %d: %w", incarnation, err)
+	}
+	current, err = decodeState(result.Entries[0])
+	// An earlier attempt with an unknown outcome may have committed.
+	return current, current.revision != state.revision && proto.Equal(current.LogState, state.LogState), err
+}
+
+// getClient returns the client for a server's current address.
+func (e Environment) getClient(serverID uint64) (*rpc.Client, error) {
+	server := e.Directory.GetServer(serverID)
+	if server == nil {
+		return nil, fmt.Errorf("server %d is not in the directory", serverID)
+	}
+	return e.Pool.GetClient(server.PeerAddress), nil
+}
+
+// isProcessLive reports whether the directory lists the process as live.
+func (e Environment) isProcessLive(process *pb.SegmentReplica) bool {
+	server := e.Directory.GetServer(process.ServerId)
+	return server.GetLive() && server.ProcessId == process.ProcessId
+}
+
+func getSpan(segment *pb.ClosedSegment) logstore.Range {
+	return logstore.Range{Start: segment.StartPosition, End: segment.EndPosition}
+}
+
+func listReplicaIDs(replicas []*pb.SegmentReplica) []uint64 {
+	serverIDs := make([]uint64, len(replicas))
+	for index, member := range replicas {
+		serverIDs[index] = member.ServerId
+	}
+	return serverIDs
+}
+
+// listServerIDs returns the servers of the segments, sorted and distinct.
+func listServerIDs(closed []*pb.ClosedSegment, open []*pb.OpenSegment) (serverIDs []uint64) {
+	for _, segment := range closed {
+		serverIDs = append(serverIDs, segment.ServerIds...)
+	}
+	for _, segment := range open {
+		serverIDs = append(serverIDs, listReplicaIDs(segment.Replicas)...)
+	}
+	slices.Sort(serverIDs)
+	return slices.Compact(serverIDs)
+}
+
+// DeleteLog deletes the log of a fenced incarnation that no manifest
+// references. The stores then drop their copies.
+func DeleteLog(ctx context.Context, environment Environment, incarnation uint64) error {
+	if _, err := metastore.CommitTxn(ctx, environment.Metastore, &metastore.Txn{Deletes: []string{formatStateKey(incarnation)}}); err != nil {
+		return fmt.Errorf("delete log %d: %w", incarnation, err)
+	}
+	return nil
+}
+
+// IsServerReferenced reports whether a segment of any log names serverID.
+func IsServerReferenced(ctx context.Context, environment Environment, serverID uint64) (bool, error) {
+	entries, _, err := metastore.ListEntries(ctx, environment.Metastore, statePrefix)
+	if err != nil {
+		return false, err
+	}
+	for _, entry := range entries {
+		state, err := decodeState(entry)
+		if err != nil {
+			return false, err
+		}
+		if slices.Contains(listServerIDs(state.ClosedSegments, state.OpenSegments), serverID) {
+			return true, nil
+		}
+	}
+	return false, nil
+}

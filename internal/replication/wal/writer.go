@@ -1,0 +1,274 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+const (
+	// MaxPayloadBytes limits one record.
+	MaxPayloadBytes = 48 << 20
+	// maxQueuedBytes limits the records that are not yet acknowledged.
+	maxQueuedBytes = 64 << 20
+	// refusalTimeout and impairmentTimeout are the ages of the oldest
+	// unacknowledged record at which Append refuses, and at which the server
+	// should give up its regions.
+	refusalTimeout    = 2 * time.Second
+	impairmentTimeout = 5 * time.Second
+	// repairGracePeriod is how long a server may be down before its copies are
+	// rebuilt elsewhere.
+	repairGracePeriod = 15 * time.Second
+)
+
+// Config holds the parameters of NewWriter.
+type Config struct {
+	Environment
+	Incarnation uint64
+	ServerID    uint64
+	// Store is the server's own store.
+	Store *logstore.Store
+}
+
+// Counters describe a writer's work.
+type Counters struct {
+	AppendedBytes uint64
+	BatchCount    uint64
+	// SwitchCount counts the active segments left because of a failure or lag.
+	SwitchCount   uint64
+	RetainedBytes uint64
+	RepairedBytes uint64
+}
+
+// Health is a writer's current condition.
+type Health struct {
+	IsWritable bool
+	// Impairment says why the server should give up its regions, or is empty.
+	Impairment string
+	// UnderReplicatedCount counts the closed segments with fewer than three
+	// verified copies and the open segments that name an ended process. A
+	// rolling restart waits until it is zero on every server.
+	UnderReplicatedCount int
+}
+
+// Writer appends to the log of one live incarnation. It is safe for concurrent use.
+//
+// Three goroutines serve it: the sender (sender.go), the registrar
+// (registrar.go) and the auditor (audit.go).
+type Writer struct {
+	config        Config
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	wakeSender    chan struct{}
+	wakeRegistrar chan struct{}
+	drained       chan struct{} // signalled while closing, when the queue empties
+	batchPool     sync.Pool
+
+	mutex sync.Mutex
+	// queue holds the records in [closed.endPosition, nextPosition).
+	queue        []*batch
+	nextPosition uint64
+	closed       closedSegments
+	open         openSegments
+	pacer        pacer
+	lag          lagDetector
+	stored       storedState // the last state known to be committed
+	counters     Counters
+
+	isWindowFull bool // the sender waits for an acknowledgment
+	isStalled    bool // the oldest record is older than refusalTimeout
+	isDelivering bool // a goroutine runs callbacks
+	isClosing    bool
+	err          error // ends the writer
+}
+
+// NewWriter starts a writer and returns at once. Append refuses until the
+// directory lists the incarnation as live and a segment is registered.
+func NewWriter(config Config) *Writer {
+	config.Logger = config.Logger.With("log", config.Incarnation)
+	ctx, cancel := context.WithCancel(context.Background())
+	w := &Writer{
+		config:        config,
+		cancel:        cancel,
+		wakeSender:    make(chan struct{}, 1),
+		wakeRegistrar: make(chan struct{}, 1),
+		drained:       make(chan struct{}, 1),
+		batchPool:     sync.Pool{New: func() any { return &batch{frame: make([]byte, logstore.AppendHeaderBytes, 4<<10)} }},
+		open:          openSegments{ownerID: config.ServerID, seed: config.Incarnation, suspects: map[uint64]suspicion{}},
+		stored:        storedState{LogState: &pb.LogState{}},
+	}
+	for _, run := range []func(context.Context){w.runSender, w.runRegistrar, w.runAuditor} {
+		w.goroutines.Go(func() { run(ctx) })
+	}
+	return w
+}
+
+// Append copies a record to the log and returns its position without blocking.
+// An error is an *rpc.Error, and means that nothing was appended.
+//
+// Otherwise onDurable runs once, in append order and never inside Append. It
+// must not block. Its error means that the writer is fenced or closed, and that
+// the record may or may not be recovered.
+func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDurable func(error)) (position uint64, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err := w.checkAppend(len(payload)); err != nil {
+		return 0, err
+	}
+	if len(w.queue) > 0 {
+		w.pacer.noteConcurrency()
+	}
+	if len(w.queue) == 0 || !w.queue[len(w.queue)-1].isAccepting() {
+		added := w.batchPool.Get().(*batch)
+		added.position, added.createdAt = w.nextPosition, time.Now()
+		w.queue = append(w.queue, added)
+		syncutil.SendSignal(w.wakeSender)
+	}
+	last := w.queue[len(w.queue)-1]
+	record := logstore.Record{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: payload}
+	position = w.nextPosition
+	last.frame = logstore.AppendRecord(last.frame, w.config.Incarnation, position, record)
+	last.callbacks = append(last.callbacks, onDurable)
+	w.nextPosition += uint64(record.GetSize())
+	return position, nil
+}
+
+func (w *Writer) checkAppend(payloadBytes int) error {
+	incarnation := w.config.Incarnation
+	switch queuedBytes := w.nextPosition - w.closed.endPosition; {
+	case payloadBytes > MaxPayloadBytes:
+		return rpc.Errorf(rpc.CodeInvalid, "append to log %d: payload has %d bytes, limit is %d", incarnation, payloadBytes, MaxPayloadBytes)
+	case w.err != nil || w.isClosing:
+		return rpc.Errorf(rpc.CodeUnavailable, "append to log %d: the log is fenced or closed", incarnation)
+	case w.open.active == nil:
+		return rpc.Errorf(rpc.CodeUnavailable, "append to log %d: no segment on %d live machines", incarnation, placement.ReplicaCount)
+	case w.isStalled && len(w.queue) > 0:
+		return rpc.Errorf(rpc.CodeUnavailable, "append to log %d: a record has been unacknowledged for over %v", incarnation, refusalTimeout)
+	case queuedBytes >= maxQueuedBytes:
+		return rpc.Errorf(rpc.CodeOverloaded, "append to log %d: %d bytes are unacknowledged", incarnation, queuedBytes)
+	}
+	return nil
+}
+
+// GetNextPosition returns the position of the next record.
+func (w *Writer) GetNextPosition() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.nextPosition
+}
+
+// Truncate releases the closed segments below position, in the background.
+func (w *Writer) Truncate(position uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.closed.truncateSegments(position) {
+		syncutil.SendSignal(w.wakeRegistrar)
+	}
+}
+
+// GetFlushPosition returns the position below which records must be flushed to
+// keep the log within maxBytes and its state within maxClosedSegments.
+func (w *Writer) GetFlushPosition(maxBytes uint64) uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return max(w.nextPosition-min(maxBytes, w.nextPosition), w.closed.getExcessPosition())
+}
+
+// GetCounters returns the current counters.
+func (w *Writer) GetCounters() Counters {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	counters := w.counters
+	counters.AppendedBytes = w.nextPosition
+	counters.RetainedBytes = w.nextPosition - w.closed.startPosition
+	return counters
+}
+
+// GetHealth returns the current health.
+func (w *Writer) GetHealth() Health {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	health := Health{IsWritable: w.checkAppend(0) == nil}
+	for _, segment := range w.stored.OpenSegments {
+		if !w.areProcessesLive(segment.Replicas) {
+			health.UnderReplicatedCount++
+		}
+	}
+	for _, segment := range w.closed.segments {
+		if !w.areProcessesLive(segment.holders) {
+			health.UnderReplicatedCount++
+		}
+	}
+	if w.closed.repairCount != w.closed.storedRepairCount {
+		health.UnderReplicatedCount = max(health.UnderReplicatedCount, 1)
+	}
+	// Another owner can do better only if three machines remain without this one.
+	if len(w.queue) > 0 && time.Since(w.queue[0].createdAt) > impairmentTimeout &&
+		w.open.selectServers(placement.NewRing(w.config.Directory.ListServers()), []uint64{w.config.ServerID}) != nil {
+		health.Impairment = fmt.Sprintf("a log record has been unacknowledged for over %v", impairmentTimeout)
+	}
+	return health
+}
+
+func (w *Writer) areProcessesLive(processes []*pb.SegmentReplica) bool {
+	return !slices.ContainsFunc(processes, func(process *pb.SegmentReplica) bool { return !w.config.isProcessLive(process) })
+}
+
+// Close waits for the pending records and stores the log as final, so that its
+// recovery needs no server. If ctx ends first or the incarnation is fenced, it
+// fails the pending records and returns an error. All callbacks have run when
+// it returns. Call it once.
+func (w *Writer) Close(ctx context.Context) error {
+	w.mutex.Lock()
+	w.isClosing = true
+	w.mutex.Unlock()
+	w.waitUntilDrained(ctx.Done())
+	w.cancel()
+	w.goroutines.Wait()
+	w.failWriter("closed")
+	w.waitUntilDrained(nil)
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("close log %d: %w", w.config.Incarnation, err)
+	}
+
+	w.mutex.Lock()
+	state := w.closed.buildState()
+	w.mutex.Unlock()
+	state.IsFinal = true
+	return w.commitState(ctx, state)
+}
+
+func (w *Writer) waitUntilDrained(done <-chan struct{}) {
+	for {
+		w.mutex.Lock()
+		isDrained := len(w.queue) == 0 && !w.isDelivering
+		w.mutex.Unlock()
+		if isDrained {
+			return
+		}
+		select {
+		case <-w.drained:
+		case <-done:
+			return
+		}
+	}
+}
+
+// failWriter ends the writer and fails the pending records.
+func (w *Writer) failWriter(reason string) {
+	w.cancel()
+	w.mutex.Lock()
+	if w.err == nil {
+		w.err = rpc.Errorf(rpc.CodeOutcomeUnknown, "log %d is %s", w.config.Incarnation, reason)
+	}
+	w.mutex.Unlock()
+	w.deliverResults()
+}

@@ -1,0 +1,153 @@
+package memtable
+
+import (
+	"bytes"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+const (
+	// MaxBytes is a size at which the arena can still address any further write.
+	MaxBytes = 1 << 30
+	// foldBytes is the size up to which a version is always folded into the next.
+	foldBytes    = 512
+	versionBytes = int(unsafe.Sizeof(version{}))
+)
+
+// version is the header of one delta. In the arena it is followed by the
+// delta's data and tombstones.
+type version struct {
+	timestamp    int64
+	minTimestamp int64
+	// previous is the key's version before this one, for older snapshots.
+	previous address
+	// base is the newest version that is not folded into this one.
+	base             address
+	layout           layoutReference
+	dataLength       uint32
+	tombstonesLength uint32
+	flags            row.Flags
+}
+
+type layoutReference struct {
+	location address
+	length   uint32
+}
+
+// Memtable is a sorted set of row deltas and range tombstones. The zero
+// Memtable is empty and has allocated nothing.
+type Memtable struct {
+	rows  skiplist
+	index hashIndex
+	// versions is apart from the keys, so that a search touches less memory.
+	versions        arena
+	rangeTombstones atomic.Pointer[rangeTombstones]
+
+	// The remaining fields belong to the writer.
+
+	// layouts lets rows with the same columns share one copy of their names.
+	layouts             [4]layoutReference
+	nextLayoutIndex     int
+	rangeTombstoneBytes int64
+	foldInputs          []row.Delta
+}
+
+// GetSize returns the allocated bytes. Only the writer may call it.
+func (m *Memtable) GetSize() int64 {
+	return m.rows.arena.sizeBytes + int64(8*len(m.rows.hints.slots)) + m.index.sizeBytes + m.versions.sizeBytes + m.rangeTombstoneBytes
+}
+
+// FindMiddleKey returns a key that about halves the keys, or nil if none does.
+func (m *Memtable) FindMiddleKey() []byte { return m.rows.findMiddleKey() }
+
+// Put copies delta into the memtable as the write at retention.Now. delta must
+// not be a result of combiner.
+func (m *Memtable) Put(delta *row.Delta, retention merge.Retention, combiner *merge.Combiner) {
+	keyHash := merge.HashKey(delta.Key)
+	existing := m.index.findNode(&m.rows, delta.Key, keyHash)
+	if existing == nil {
+		m.index.addNode(keyHash, m.rows.insertKey(delta.Key, m.addVersion(delta, retention.Now, 0, 0)))
+		return
+	}
+	previous := address(existing.newestVersion.Load())
+	base := previous
+	if delta.Flags&row.Complete != 0 || m.rangeTombstones.Load().isHidden(delta.Key, m.getVersion(previous).timestamp) {
+		base = 0
+	}
+	inputs := append(m.foldInputs[:0], *delta)
+	for size := delta.GetSize(); base != 0; {
+		var older row.Delta
+		baseVersion := m.getVersion(base)
+		m.decodeVersion(baseVersion, delta.Key, &older)
+		if older.GetSize() > max(foldBytes, 2*size) {
+			break
+		}
+		inputs, size, base = append(inputs, older), size+older.GetSize(), baseVersion.base
+	}
+	if len(inputs) > 1 {
+		delta = combiner.Fold(inputs, retention)
+	}
+	existing.newestVersion.Store(uint32(m.addVersion(delta, retention.Now, previous, base)))
+	clear(inputs)
+	m.foldInputs = inputs
+}
+
+// DeleteRange records the deletion of keys, which is not empty, at timestamp.
+func (m *Memtable) DeleteRange(keys row.Range, timestamp int64) {
+	tombstones := m.rangeTombstones.Load().addRange(keys.Clone(), timestamp)
+	m.rangeTombstoneBytes += int64(len(keys.Start) + len(keys.End) + len(tombstones.ranges)*rangeTombstoneBytes)
+	m.rangeTombstones.Store(tombstones)
+}
+
+func (m *Memtable) addVersion(delta *row.Delta, timestamp int64, previous, base address) address {
+	layout := m.internLayout(delta.Layout)
+	location, memory := m.versions.allocateBytes(versionBytes + len(delta.Data) + len(delta.Tombstones))
+	*m.getVersion(location) = version{
+		timestamp: timestamp, minTimestamp: delta.MinTimestamp, previous: previous, base: base, layout: layout,
+		dataLength: uint32(len(delta.Data)), tombstonesLength: uint32(len(delta.Tombstones)), flags: delta.Flags,
+	}
+	copy(memory[versionBytes:], delta.Data)
+	copy(memory[versionBytes+len(delta.Data):], delta.Tombstones)
+	return location
+}
+
+func (m *Memtable) getVersion(location address) *version {
+	if location == 0 {
+		return nil
+	}
+	return (*version)(m.versions.getPointer(location))
+}
+
+func (m *Memtable) decodeVersion(source *version, key []byte, delta *row.Delta) {
+	dataEnd := versionBytes + int(source.dataLength)
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(source)), dataEnd+int(source.tombstonesLength))
+	delta.Key, delta.Layout, delta.MinTimestamp = key, m.getLayout(source.layout), source.minTimestamp
+	delta.Data, delta.Tombstones, delta.Flags = memory[versionBytes:dataEnd:dataEnd], memory[dataEnd:], source.flags
+}
+
+func (m *Memtable) internLayout(layout []byte) layoutReference {
+	for _, known := range m.layouts {
+		if int(known.length) == len(layout) && bytes.Equal(m.getLayout(known), layout) {
+			return known
+		}
+	}
+	if len(layout) == 0 {
+		return layoutReference{}
+	}
+	location, memory := m.versions.allocateBytes(len(layout))
+	copy(memory, layout)
+	added := layoutReference{location, uint32(len(layout))}
+	m.layouts[m.nextLayoutIndex] = added
+	m.nextLayoutIndex = (m.nextLayoutIndex + 1) % len(m.layouts)
+	return added
+}
+
+func (m *Memtable) getLayout(layout layoutReference) []byte {
+	if layout.length == 0 {
+		return nil
+	}
+	return m.versions.getBytes(layout.location)[:layout.length:layout.length]
+}

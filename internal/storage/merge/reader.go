@@ -1,0 +1,167 @@
+package merge
+
+import (
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// Query is one read of a set of sources.
+type Query struct {
+	// Sources are ordered newest first.
+	Sources   []Source
+	Retention Retention
+	// Selection may be nil, which selects every cell.
+	Selection *row.Selection
+	MayBlock  bool
+	// Tail, if TailCount is not zero, outlines the last TailCount sources together,
+	// so that a short scan which does not reach them costs nothing per source.
+	Tail      Outliner
+	TailCount int
+	// Outcomes is nil, or has one zero element per source for the read to fill.
+	Outcomes []Outcome
+	// RefusesWideRow is as in Request.
+	RefusesWideRow bool
+}
+
+// Outcome is what a read did with one source.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// OutcomeNotReached means that the read was answered without the source.
+	OutcomeNotReached Outcome = iota
+	// OutcomeExcluded means that the source does not have the row.
+	OutcomeExcluded
+	// OutcomeMerged means that rows of the source were read.
+	OutcomeMerged
+)
+
+func (o Outcome) String() string { return [...]string{"not reached", "excluded", "merged"}[o] }
+
+// Stats is the cost of one read.
+type Stats struct {
+	// SourceCount is the number of sources that a get merged or a scan opened.
+	SourceCount int
+	// SkippedCount is the number of entries that a full compaction would remove:
+	// tombstones, and rows that are deleted, expired or also in a newer source.
+	SkippedCount int
+}
+
+// Reader runs one read at a time and reuses its buffers, so that reads do not
+// allocate. The zero Reader is ready for use. A read that fails leaves its page
+// unchanged.
+type Reader struct {
+	// Stats describes the last read.
+	Stats    Stats
+	request  Request
+	combiner Combiner
+	merger   merger
+	deltas   []row.Delta
+
+	run       Run
+	runBound  []byte
+	resumeKey []byte
+}
+
+func (r *Reader) setQuery(query *Query) {
+	selection := query.Selection
+	if selection == nil {
+		selection = &row.Selection{}
+	}
+	r.combiner.setRules(query.Retention, selection)
+	r.combiner.selection.SortColumns()
+	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, RefusesWideRow: query.RefusesWideRow}
+}
+
+// Get appends the row with the given key to page, if it has a selected cell.
+func (r *Reader) Get(query *Query, key []byte, page *row.PageBuilder) error {
+	result, err := r.GetRow(query, key)
+	if result == nil {
+		return err
+	}
+	return appendRow(page, result)
+}
+
+// GetRow returns the row with the given key, or nil if it has no selected cell.
+// The row is valid until the reader's next call.
+func (r *Reader) GetRow(query *Query, key []byte) (*row.Row, error) {
+	r.setQuery(query)
+	r.request.SetKey(key)
+	var err error
+	r.deltas, r.Stats.SourceCount, err = getDeltas(query.Sources, &r.request, r.deltas[:0], query.Outcomes)
+	if err != nil {
+		return nil, err
+	}
+	result := r.resolveRow(r.deltas)
+	r.Stats.SkippedCount = r.countSkipped(r.deltas, r.Stats.SourceCount, result)
+	return result, nil
+}
+
+// countSkipped returns how many of the entryCount entries of one row were needless.
+func (r *Reader) countSkipped(deltas []row.Delta, entryCount int, result *row.Row) int {
+	if result != nil {
+		return entryCount - 1
+	}
+	// The selection, rather than a delete or the TTL, may have removed the row.
+	isSelective := !r.combiner.hasAllColumns || !r.combiner.selection.TimeRange.IsUnbounded()
+	if isSelective && len(deltas) > 0 && (len(deltas[0].Data) > 0 || deltas[0].Flags&row.Complete == 0) {
+		return entryCount - 1
+	}
+	return entryCount
+}
+
+// getDeltas appends the deltas of request.Key down to the first Complete one,
+// and counts the sources that had any.
+func getDeltas(sources []Source, request *Request, deltas []row.Delta, outcomes []Outcome) (_ []row.Delta, sourceCount int, err error) {
+	var missingBits [probeBatchSize]uint64
+	for index, source := range sources {
+		if index%probeBatchSize == 0 {
+			request.probeFilters(sources[index:min(index+probeBatchSize, len(sources))], &missingBits)
+		}
+		if outcomes != nil {
+			outcomes[index] = OutcomeExcluded
+		}
+		if missingBits[index%probeBatchSize] != 0 {
+			continue
+		}
+		previousCount := len(deltas)
+		if deltas, err = source.Get(request, deltas); err != nil {
+			return nil, sourceCount, err
+		}
+		if len(deltas) == previousCount {
+			continue
+		}
+		if sourceCount++; outcomes != nil {
+			outcomes[index] = OutcomeMerged
+		}
+		if endsWithComplete(deltas) {
+			break
+		}
+	}
+	return deltas, sourceCount, nil
+}
+
+// resolveRow returns what a reader sees of deltas, or nil if that is no cell.
+func (r *Reader) resolveRow(deltas []row.Delta) *row.Row {
+	if len(deltas) == 0 {
+		return nil
+	}
+	result := &r.combiner.combineDeltas(deltas, true).Row
+	if len(result.Data) == 0 {
+		return nil
+	}
+	if r.combiner.selection.KeysOnly {
+		*result = row.Row{Key: result.Key}
+	}
+	return result
+}
+
+func appendRow(page *row.PageBuilder, result *row.Row) error {
+	if size := len(result.Layout) + len(result.Data); size > row.MaxRowBytes {
+		return fmt.Errorf("row %q has %d selected bytes, limit %d; select fewer columns or versions: %w",
+			result.Key, size, row.MaxRowBytes, row.ErrInvalid)
+	}
+	page.AppendRow(result)
+	return nil
+}

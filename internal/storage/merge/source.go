@@ -1,0 +1,125 @@
+package merge
+
+import (
+	"errors"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// ErrWouldBlock is returned instead of performing I/O when MayBlock is false.
+var ErrWouldBlock = errors.New("read needs a block that is not cached")
+
+// ErrWideRow is returned by Get instead of reading a row of many blocks when
+// RefusesWideRow is set.
+var ErrWideRow = errors.New("row is too wide for this lookup")
+
+// Access tells a source how to use its cache.
+type Access uint8
+
+// The access patterns.
+const (
+	// AccessPoint is a get or a short scan: its blocks are worth keeping.
+	AccessPoint Access = iota
+	// AccessScan is a long scan: its blocks must not evict those of gets.
+	AccessScan
+	// AccessBulk is a flush or compaction: its data blocks are not cached.
+	AccessBulk
+)
+
+// Request describes one read to the sources.
+type Request struct {
+	// Key and KeyHash are set, by SetKey, for Get and MayContain.
+	Key        []byte
+	KeyHash    uint64
+	filterMask filterMask
+	// RefusesWideRow permits Get to return ErrWideRow.
+	RefusesWideRow bool
+	// Keys and Reverse are set for GetOutline and NewIterator.
+	Keys    row.Range
+	Reverse bool
+	// Selection is never nil. A source may omit cells that it does not select.
+	Selection *row.Selection
+	MayBlock  bool
+	Access    Access
+}
+
+// Source is a sorted set of row deltas and range tombstones. The bytes that a
+// source returns never change afterwards, even when its iterator moves. Only the
+// bytes from an iterator with AccessScan may be reused, after its Close.
+type Source interface {
+	// Get appends the deltas of request.Key, newest first and none Indirect. If
+	// one of the source's range tombstones covers the key, the last is Complete.
+	Get(request *Request, deltas []row.Delta) ([]row.Delta, error)
+	// MayContain returns false only if the source has no delta for request.Key.
+	MayContain(request *Request) (bool, error)
+	// GetResidentFilter returns nil, or a filter of every key for which Get appends
+	// a delta. It performs no I/O.
+	GetResidentFilter() Filter
+	Outliner
+	// NewIterator returns an unpositioned iterator in the request's direction.
+	// The request stays valid until the iterator is closed.
+	NewIterator(request *Request) Iterator
+}
+
+// Outliner describes one source, or several together.
+type Outliner interface {
+	// GetOutline fills outline, which arrives empty, without reading rows.
+	GetOutline(request *Request, outline *Outline) error
+}
+
+// Outline is what a scan knows about a source before it opens an iterator.
+type Outline struct {
+	// RangeTombstones are sorted, disjoint and not empty ranges.
+	RangeTombstones []row.Range
+	// Bound is optional: no key of the source in Request.Keys precedes it in the
+	// scan's direction. The source appends to it, so that its capacity is reused.
+	Bound []byte
+	// HasNoRows is set if the source has no delta in Request.Keys.
+	HasNoRows bool
+}
+
+// Iterator yields one delta per key in one direction, and nil at the end. It
+// may run past Request.Keys. The Delta struct is valid until the next call.
+type Iterator interface {
+	// Seek moves to the first key at or above key or, in reverse, to the last key
+	// below it. An empty key is unbounded.
+	Seek(key []byte) (*row.Delta, error)
+	// Next moves one key in the iterator's direction.
+	Next() (*row.Delta, error)
+	// Expand appends, newest first, the deltas that the current Indirect delta
+	// stands for.
+	Expand(deltas []row.Delta) ([]row.Delta, error)
+	// Close releases the iterator.
+	Close()
+}
+
+// RunCopier is an Iterator that can copy consecutive rows without decoding them.
+type RunCopier interface {
+	// CopyRun appends the current row, for which the page's layout is set, and any
+	// number of following rows that have the same layout and meet the conditions
+	// in run. It may pass over row tombstones. It returns as Next does.
+	CopyRun(run *Run) (*row.Delta, error)
+	// CopyUndeleted is CopyRun for a run that a newer iterator shares, as far as
+	// that one has only row tombstones. It moves both, and returns their positions.
+	// It may do nothing, and then leaves run.LastKey nil.
+	CopyUndeleted(run *Run, newer Iterator) (delta, newerDelta *row.Delta, err error)
+}
+
+// Run is a stretch of keys that only one source has.
+type Run struct {
+	// A copied row is in Keys, has one cell per column and no tombstones, and
+	// has no timestamp below MinTimestamp.
+	Keys         row.Range
+	MinTimestamp int64
+	MaxRowCount  int
+	// IsKept is nil, or selects columns as for row.Row.AppendProjectedData. The
+	// rows must then have one timestamp each.
+	IsKept []bool
+	// KeysOnly copies each row without its cells.
+	KeysOnly bool
+	Page     *row.PageBuilder
+	// CopyRun sets LastKey to the last key that it passed, and SkippedCount to
+	// the number of row tombstones among them.
+	LastKey      []byte
+	SkippedCount int
+}

@@ -1,0 +1,88 @@
+package region
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// Compact flushes, and then merges all files into one.
+func (r *Region) Compact(ctx context.Context) error {
+	if err := r.Flush(ctx); err != nil {
+		return err
+	}
+	return r.compactSelectedFiles(ctx, selectAllFiles)
+}
+
+// compactSelectedFiles replaces the files that selectFiles returns by their merge. Only the
+// holder of compactionLock removes files, so their indexes stay valid.
+func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval) error {
+	if selectFiles(r.GetManifest()).isEmpty() {
+		return nil
+	}
+	if err := r.acquireLock(ctx, r.compactionLock); err != nil {
+		return err
+	}
+	defer r.compactionLock.releaseLock()
+	jobContext, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	defer cancel()
+	r.mutex.Lock()
+	r.cancelCompaction = cancel
+	requestFloor, err := r.requests.floor, r.checkWritable()
+	r.mutex.Unlock()
+	if err == nil {
+		err = r.replaceFiles(jobContext, selectFiles, requestFloor)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case jobContext.Err() != nil && ctx.Err() == nil:
+		return fmt.Errorf("compact region %d: interrupted by a pause or a close: %w", r.id, ErrUnavailable)
+	default:
+		return fmt.Errorf("compact region %d: %w", r.id, err)
+	}
+}
+
+func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, requestFloor int64) error {
+	set, readPoint := r.acquireSources()
+	if set == nil {
+		return ErrClosed
+	}
+	defer set.releaseReference()
+	inputs := selectFiles(set.manifest)
+	if inputs.isEmpty() {
+		return nil
+	}
+	job := fileJob{
+		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
+	}
+	addRequest := skipDuplicateEntries(job.requests.addEntry)
+	for _, input := range set.files[inputs.start:inputs.end] {
+		if err := input.readRequests(requestFloor, addRequest); err != nil {
+			return err
+		}
+	}
+	output, err := r.writeFile(ctx, &job)
+	if err != nil {
+		return err
+	}
+	defer output.releaseFile()
+	err = r.commitChange(ctx, change{output: output, update: func(manifest *pb.Manifest) {
+		manifest.Files = slices.Replace(manifest.Files, inputs.start, inputs.end, output.listReferences()...)
+		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)
+		manifest.RequestFloor = max(manifest.RequestFloor, requestFloor)
+		clearFinishedSchemaChange(manifest)
+	}})
+	if err != nil {
+		return err
+	}
+	if inputs == selectAllFiles(set.manifest) {
+		r.counters.avoidableReadCost.Store(0)
+	}
+	r.engine.counters.compactionCount.Add(1)
+	r.engine.counters.compactedBytes.Add(sumReferencedBytes(output.listReferences()))
+	return nil
+}

@@ -1,0 +1,92 @@
+package region
+
+import (
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// Counters describes the work of an engine since its start.
+type Counters struct {
+	FlushCount, FlushFailureCount, FlushedBytes             uint64
+	CompactionCount, CompactionFailureCount, CompactedBytes uint64
+	// ReadCount counts gets and scan pages.
+	ReadCount, MergedSourceCount, SkippedEntryCount    uint64
+	WriteCount, DuplicateWriteCount, RefusedWriteCount uint64
+	// These are gauges. CompactionDebtBytes is the input of the compactions that
+	// are due.
+	CompactionDebtBytes, MemtableBytes, RequestBytes, FileCount, FileBytes uint64
+	// MergedBytes is the memory of the backlogs that are merged in memory.
+	MergedBytes uint64
+	Cache       blockcache.Counters
+}
+
+type engineCounters struct {
+	flushCount, flushFailureCount, flushedBytes             atomic.Uint64
+	compactionCount, compactionFailureCount, compactedBytes atomic.Uint64
+}
+
+// regionCounters are per region, so that requests share no cache line.
+type regionCounters struct {
+	readCount, mergedSourceCount, skippedEntryCount    atomic.Uint64
+	scannedRowCount, avoidableReadCost                 atomic.Uint64
+	writeCount, duplicateWriteCount, refusedWriteCount atomic.Uint64
+}
+
+func (c *regionCounters) addTo(totals *Counters) {
+	totals.ReadCount += c.readCount.Load()
+	totals.MergedSourceCount += c.mergedSourceCount.Load()
+	totals.SkippedEntryCount += c.skippedEntryCount.Load()
+	totals.WriteCount += c.writeCount.Load()
+	totals.DuplicateWriteCount += c.duplicateWriteCount.Load()
+	totals.RefusedWriteCount += c.refusedWriteCount.Load()
+}
+
+// GetCounters returns the current counters.
+func (e *Engine) GetCounters() Counters {
+	e.mutex.Lock()
+	totals, regions := e.closedTotals, e.regions
+	e.mutex.Unlock()
+	for _, r := range regions {
+		r.counters.addTo(&totals)
+		manifest := r.GetManifest()
+		inputs := r.planCompaction(manifest).inputs
+		totals.CompactionDebtBytes += sumReferencedBytes(manifest.Files[inputs.start:inputs.end])
+		totals.FileCount += uint64(len(manifest.Files))
+		totals.FileBytes += sumReferencedBytes(manifest.Files)
+	}
+	totals.MergedBytes = uint64(sumMergedBytes(regions))
+	own := &e.counters
+	totals.FlushCount, totals.FlushFailureCount, totals.FlushedBytes = own.flushCount.Load(), own.flushFailureCount.Load(), own.flushedBytes.Load()
+	totals.CompactionCount, totals.CompactionFailureCount = own.compactionCount.Load(), own.compactionFailureCount.Load()
+	totals.CompactedBytes, totals.Cache = own.compactedBytes.Load(), e.cache.GetCounters()
+	totals.MemtableBytes, totals.RequestBytes = uint64(e.memtableBytes.Load()), uint64(e.requestBytes.Load())
+	return totals
+}
+
+// GetReport describes the region to the balancer. The caller knows about
+// replicas and sets UnderReplicatedFileCount.
+func (r *Region) GetReport() *pb.RegionReport {
+	buffers := r.getBufferState()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &pb.RegionReport{
+		RegionId: r.id, Epoch: r.epoch, SchemaVersion: r.manifest.Schema.Version,
+		FileCount: uint64(len(r.manifest.Files)), FileBytes: sumReferencedBytes(r.manifest.Files),
+		MemtableBytes: uint64(buffers.activeBytes + buffers.frozenBytes),
+		ReadCount:     r.counters.readCount.Load(), WriteCount: r.counters.writeCount.Load(),
+		ScannedRowCount: r.counters.scannedRowCount.Load(),
+	}
+}
+
+func (r *Region) countRead(key []byte, stats merge.Stats) {
+	r.keySample.offerKey(r.counters.readCount.Add(1), key)
+	r.counters.mergedSourceCount.Add(uint64(stats.SourceCount))
+	if stats.SourceCount > freeSourceCount || stats.SkippedCount > 0 {
+		r.counters.skippedEntryCount.Add(uint64(stats.SkippedCount))
+		r.counters.avoidableReadCost.Add(uint64(max(stats.SourceCount-freeSourceCount, 0)*extraSourceCost + stats.SkippedCount*skippedDeltaCost))
+	}
+	r.engine.pacer.noteRead()
+}

@@ -1,0 +1,79 @@
+package region
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// The bounds of the writes that wait behind a read-modify-write that reads a file.
+const (
+	maxDeferredCount = 8192
+	maxDeferredBytes = 8 << 20
+)
+
+// deferWrite queues a copy of original behind the other deferred writes. While
+// the queue is not empty, only its goroutine logs records, so the row that it
+// reads without the mutex cannot change. The caller holds the mutex.
+func (r *Region) deferWrite(original *write) error {
+	if err := r.checkWritable(); err != nil {
+		return err
+	}
+	if len(r.deferred) >= maxDeferredCount || r.deferredBytes >= maxDeferredBytes {
+		return fmt.Errorf("write to region %d: %d writes are waiting for a file read: %w", r.id, len(r.deferred), ErrOverloaded)
+	}
+	copied := &write{id: original.id, key: bytes.Clone(original.key), keys: original.keys, done: original.done}
+	if original.mutation != nil {
+		encoded := original.mutation.Append(nil)
+		copied.mutation, copied.sizeBytes = &row.Mutation{}, len(copied.key)+len(encoded)
+		if _, err := copied.mutation.Decode(encoded); err != nil {
+			return err
+		}
+	}
+	r.deferred, r.deferredBytes = append(r.deferred, copied), r.deferredBytes+copied.sizeBytes
+	if len(r.deferred) == 1 {
+		r.engine.workers.Go(r.executeDeferredWrites)
+	}
+	return nil
+}
+
+func (r *Region) executeDeferredWrites() {
+	scratch := r.engine.writeScratches.Get().(*writeScratch)
+	defer r.engine.writeScratches.Put(scratch)
+	for isLast := false; !isLast; {
+		r.mutex.Lock()
+		next := r.deferred[0]
+		reply, err := r.executeWrite(next, scratch)
+		for errors.Is(err, ErrWouldBlock) {
+			if err = r.resolveWithoutMutex(next); err == nil {
+				reply, err = r.executeWrite(next, scratch)
+			}
+		}
+		r.deferred[0] = nil
+		r.deferred, r.deferredBytes = r.deferred[1:], r.deferredBytes-next.sizeBytes
+		isLast = len(r.deferred) == 0
+		r.recordOutcome(next, reply, err)
+		r.mutex.Unlock()
+		next.sendImmediateReply()
+	}
+}
+
+// resolveWithoutMutex releases the mutex while it reads the row of deferred. It
+// discards the resolution if the schema changed meanwhile.
+func (r *Region) resolveWithoutMutex(deferred *write) error {
+	set, _ := r.acquireSources()
+	defer set.releaseReference()
+	timestamp := r.getNextTimestamp()
+	r.mutex.Unlock()
+	resolved, err := r.engine.resolveMutation(set, timestamp, deferred.key, deferred.mutation, true)
+	r.mutex.Lock()
+	if r.manifest.Schema.Version == set.manifest.Schema.Version {
+		deferred.resolution = resolved
+	}
+	if err != nil && !errors.Is(err, ErrInvalid) {
+		return fmt.Errorf("read a row of region %d: %w: %w", r.id, ErrUnavailable, err)
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package region
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+)
+
+// The shares of Config.MemoryBytes, in percent. The block cache takes whatever
+// memtables, request ids and merged files do not use.
+const (
+	// Above flushPercent the largest memtables are flushed. From refusalPercent
+	// to memtablePercent the share of refused writes rises from none to all.
+	flushPercent    = 20
+	refusalPercent  = 30
+	memtablePercent = 40
+	// Above requestPercent, request ids are forgotten sooner.
+	requestPercent = 10
+	mergedPercent  = 12
+
+	maxDefaultFlushBytes = 64 << 20
+)
+
+// Config configures an Engine.
+type Config struct {
+	// MemoryBytes bounds the block cache, the memtables and the request ids.
+	MemoryBytes int64
+	Files       storedfile.Store
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	// FlushBytes is the memtable size that triggers a flush, and BlockBytes the
+	// block size of new files. Zero selects the default.
+	FlushBytes int64
+	BlockBytes int
+	// MergedBytes is the part of MemoryBytes that backlogs of files may take when
+	// they are merged in memory. Zero selects the default, and a negative value none.
+	MergedBytes int64
+}
+
+// Engine holds what the regions of one server share: the block cache, the
+// memory budget and the scheduler of flushes and compactions.
+type Engine struct {
+	config      Config
+	cache       *blockcache.Cache
+	pacer       *pacer
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	workers     sync.WaitGroup
+	wakeups     chan struct{}
+
+	readScratches, writeScratches sync.Pool
+
+	memtableBytes, requestBytes atomic.Int64
+	flushPosition               atomic.Uint64
+	isCompactionPaused          atomic.Bool
+	impairment                  atomic.Pointer[string]
+	counters                    engineCounters
+
+	mutex sync.Mutex
+	// regions is replaced, never modified.
+	regions []*Region
+	// closedTotals holds the counts of the regions that have closed.
+	closedTotals Counters
+	// schemas holds the distinct schemas seen most recently.
+	schemas []*pb.Schema
+}
+
+// NewEngine starts an engine without regions.
+func NewEngine(config Config) *Engine {
+	config.FlushBytes = cmp.Or(config.FlushBytes, min(config.MemoryBytes*flushPercent/100/2, maxDefaultFlushBytes))
+	config.MergedBytes = cmp.Or(config.MergedBytes, config.MemoryBytes*mergedPercent/100)
+	e := &Engine{config: config, cache: blockcache.New(config.MemoryBytes), pacer: newPacer(), wakeups: make(chan struct{}, 1)}
+	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
+	e.readScratches.New = func() any { return &readScratch{} }
+	e.writeScratches.New = func() any { return &writeScratch{} }
+	e.workers.Go((&scheduler{engine: e, results: make(chan jobResult)}).scheduleJobs)
+	return e
+}
+
+// Close closes the remaining regions and waits for the background jobs.
+func (e *Engine) Close() {
+	e.endLifetime()
+	for _, r := range e.listRegions() {
+		r.Close()
+	}
+	e.workers.Wait()
+}
+
+// SetCompactionPaused stops or resumes the start of automatic compactions.
+func (e *Engine) SetCompactionPaused(isPaused bool) {
+	e.isCompactionPaused.Store(isPaused)
+	syncutil.SendSignal(e.wakeups)
+}
+
+// GetOldestUnflushedPosition returns the lowest log position that an open
+// region needs, or nextPosition if that is lower. Read nextPosition from the
+// log before the call.
+func (e *Engine) GetOldestUnflushedPosition(nextPosition uint64) uint64 {
+	for _, r := range e.listRegions() {
+		nextPosition = min(nextPosition, r.getBufferState().firstPosition)
+	}
+	return nextPosition
+}
+
+// FlushBefore starts to flush the regions that need the log below position. It
+// replaces the previous position, which may be of an earlier log.
+func (e *Engine) FlushBefore(position uint64) {
+	if e.flushPosition.Swap(position) != position {
+		syncutil.SendSignal(e.wakeups)
+	}
+}
+
+// GetImpairment returns why flushes keep failing, or "" if they do not.
+func (e *Engine) GetImpairment() string {
+	if impairment := e.impairment.Load(); impairment != nil {
+		return *impairment
+	}
+	return ""
+}
+
+func (e *Engine) listRegions() []*Region {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.regions
+}
+
+func (e *Engine) addRegion(r *Region) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	e.regions = append(e.regions, r)
+	return nil
+}
+
+func (e *Engine) removeRegion(r *Region) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if index := slices.Index(e.regions, r); index >= 0 {
+		e.regions = slices.Concat(e.regions[:index], e.regions[index+1:])
+		r.counters.addTo(&e.closedTotals)
+	}
+}
+
+func (e *Engine) getBudget(percent int64) int64 { return e.config.MemoryBytes * percent / 100 }
+
+// chargeBuffer accounts for the growth of buffer, and wakes the scheduler when
+// the buffer or the total crosses its flush threshold.
+func (e *Engine) chargeBuffer(buffer *writeBuffer) {
+	growth := buffer.table.GetSize() + int64(cap(buffer.requests.data)) - buffer.chargedBytes
+	if growth == 0 {
+		return
+	}
+	buffer.chargedBytes += growth
+	hasCrossed := func(size, threshold int64) bool { return size >= threshold && size-growth < threshold }
+	if hasCrossed(e.memtableBytes.Add(growth), e.getBudget(flushPercent)) || hasCrossed(buffer.chargedBytes, e.config.FlushBytes) {
+		syncutil.SendSignal(e.wakeups)
+	}
+}
+
+func (e *Engine) releaseBuffer(buffer *writeBuffer) {
+	if buffer != nil {
+		e.memtableBytes.Add(-buffer.chargedBytes)
+	}
+}
+
+// shouldRefuseWrite applies back-pressure, at random so that it rises smoothly.
+func (e *Engine) shouldRefuseWrite() bool {
+	usedBytes := e.memtableBytes.Load() + max(e.requestBytes.Load()-e.getBudget(requestPercent), 0)
+	excessBytes := usedBytes - e.getBudget(refusalPercent)
+	return excessBytes > 0 && rand.Int64N(e.getBudget(memtablePercent-refusalPercent)+1) < excessBytes
+}

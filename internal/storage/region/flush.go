@@ -1,0 +1,96 @@
+package region
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// Flush returns when every earlier write is in a committed file.
+func (r *Region) Flush(ctx context.Context) error { return r.flushMemtables(ctx, false) }
+
+func (r *Region) flushMemtables(ctx context.Context, isPaced bool) error {
+	if err := r.acquireLock(ctx, r.flushLock); err != nil {
+		return err
+	}
+	defer r.flushLock.releaseLock()
+	return r.flushBuffers(ctx, isPaced)
+}
+
+// flushBuffers first retries a failed flush, so that at most one buffer is ever
+// frozen. The caller holds flushLock.
+func (r *Region) flushBuffers(ctx context.Context, isPaced bool) error {
+	ctx, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	defer cancel()
+	err := r.flushFrozenBuffer(ctx, isPaced)
+	if err == nil {
+		r.freezeActiveBuffer()
+		err = r.flushFrozenBuffer(ctx, isPaced)
+	}
+	if err != nil {
+		r.engine.counters.flushFailureCount.Add(1)
+		return fmt.Errorf("flush region %d: %w", r.id, err)
+	}
+	return nil
+}
+
+func (r *Region) newWriteBuffer() *writeBuffer {
+	return &writeBuffer{firstPosition: noPosition, lastSequence: r.sequence, lastTimestamp: r.timestamp}
+}
+
+// freezeActiveBuffer does nothing if a flush would not change the manifest.
+func (r *Region) freezeActiveBuffer() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.closeCause == nil && (r.sequence > r.manifest.FlushedSequence || len(r.manifest.Logs) > 1) {
+		r.replaceSources(r.manifest, r.newWriteBuffer(), r.sources.Load().active)
+	}
+}
+
+func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
+	r.mutex.Lock()
+	requestFloor, err := r.requests.floor, r.closeCause
+	r.mutex.Unlock()
+	set, _ := r.acquireSources()
+	if set == nil {
+		return ErrClosed
+	}
+	defer set.releaseReference()
+	frozen := set.frozen
+	if err != nil || frozen == nil {
+		return err
+	}
+	if err := r.waitUntilDurable(ctx); err != nil {
+		return err
+	}
+	var snapshot memtable.Snapshot
+	snapshot.Reset(&frozen.table, frozen.lastTimestamp)
+	job := fileJob{
+		set: set, inputs: []merge.Source{&snapshot}, olderCount: len(set.files), timestamp: frozen.lastTimestamp, isPaced: isPaced,
+	}
+	if err := decodeRequestBlock(frozen.requests.data, requestFloor, job.requests.addEntry); err != nil {
+		return err
+	}
+	output, err := r.writeFile(ctx, &job)
+	if err != nil {
+		return err
+	}
+	defer output.releaseFile()
+	err = r.commitChange(ctx, change{output: output, isFlush: true, update: func(manifest *pb.Manifest) {
+		manifest.Files = append(manifest.Files, output.listReferences()...)
+		manifest.FlushedSequence = frozen.lastSequence
+		manifest.TimestampMark = max(manifest.TimestampMark, frozen.lastTimestamp)
+		manifest.RequestFloor = max(manifest.RequestFloor, requestFloor)
+		// The first buffer holds every record of the inherited logs.
+		manifest.Logs = manifest.Logs[len(manifest.Logs)-1:]
+	}})
+	if err == nil && output != nil {
+		r.engine.counters.flushCount.Add(1)
+		r.engine.counters.flushedBytes.Add(output.file.reference.File.SizeBytes)
+	}
+	return err
+}

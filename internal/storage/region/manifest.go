@@ -1,0 +1,122 @@
+package region
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// change is one replacement of the manifest and of the sources with it.
+type change struct {
+	update func(*pb.Manifest)
+	// output is the file that update adds, if any.
+	output *outputFile
+	// isFlush removes the frozen buffer.
+	isFlush bool
+}
+
+// UpdateManifest commits the changes that update makes to the replica lists of
+// a copy of the manifest.
+func (r *Region) UpdateManifest(ctx context.Context, update func(*pb.Manifest)) error {
+	return r.commitChange(ctx, change{update: update})
+}
+
+// commitChange commits a change and then publishes it to reads. Once ctx has
+// ended, no commit starts; one that has started ends only with the region.
+func (r *Region) commitChange(ctx context.Context, committed change) error {
+	if err := r.acquireLock(ctx, r.commitLock); err != nil {
+		return err
+	}
+	defer r.commitLock.releaseLock()
+	r.mutex.Lock()
+	manifest, err := r.manifest, errors.Join(r.closeCause, ctx.Err())
+	if err == nil && r.isQuiesced {
+		err = ErrUnavailable
+	}
+	r.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	manifest = proto.CloneOf(manifest)
+	committed.update(manifest)
+	err = r.commit(r.lifetime, manifest)
+
+	r.mutex.Lock()
+	if err != nil {
+		if committed.output != nil {
+			committed.output.mayBeCommittedLater = r.lifetime.Err() != nil
+		}
+		r.failAndUnlock(err)
+		return fmt.Errorf("commit the manifest of region %d: %w: %w", r.id, ErrClosed, err)
+	}
+	defer r.mutex.Unlock()
+	set := r.sources.Load()
+	if set == nil {
+		return ErrClosed
+	}
+	if manifest.TimestampMark > r.timestamp { // A schema change, while no record is pending.
+		r.timestamp = manifest.TimestampMark
+		r.readPoint.Store(r.timestamp)
+	}
+	frozen := set.frozen
+	if committed.isFlush {
+		r.engine.releaseBuffer(frozen)
+		frozen = nil
+	}
+	if committed.output != nil {
+		r.replaceSources(manifest, set.active, frozen, committed.output.file)
+	} else {
+		r.replaceSources(manifest, set.active, frozen)
+	}
+	return nil
+}
+
+// SplitManifest divides a quiesced region's manifest at key. Both halves refer
+// to the same files, with narrower bounds. The caller sets region ids and logs.
+func SplitManifest(manifest *pb.Manifest, key []byte) (left, right *pb.Manifest) {
+	return clipManifest(manifest, row.Range{End: key}), clipManifest(manifest, row.Range{Start: key})
+}
+
+func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
+	clipped := proto.CloneOf(manifest)
+	clipped.Files = slices.DeleteFunc(clipped.Files, func(reference *pb.FileReference) bool {
+		return getBounds(reference).Intersect(keys).IsEmpty()
+	})
+	for _, reference := range clipped.Files {
+		bounds := getBounds(reference).Intersect(keys)
+		if !slices.Equal(bounds.Start, reference.StartKey) || !slices.Equal(bounds.End, reference.EndKey) {
+			reference.StartKey, reference.EndKey = bounds.Start, bounds.End
+			reference.ReferencedBytes /= 2
+			reference.HiddenBytes /= 2
+		}
+	}
+	clearFinishedSchemaChange(clipped)
+	return clipped
+}
+
+// MergeManifests joins the manifests of adjacent quiesced regions. The bounds
+// of their files are disjoint, so the order between the two lists is free. The
+// caller sets the region id and logs.
+func MergeManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
+	if left.Schema.Version != right.Schema.Version || left.SchemaChange != nil || right.SchemaChange != nil {
+		return nil, fmt.Errorf("merge regions %d and %d: a schema change is in progress: %w", left.RegionId, right.RegionId, ErrUnavailable)
+	}
+	merged := proto.CloneOf(left)
+	merged.Files = append(merged.Files, proto.CloneOf(right).Files...)
+	merged.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
+	merged.TimestampMark = max(left.TimestampMark, right.TimestampMark)
+	merged.RequestFloor = max(left.RequestFloor, right.RequestFloor)
+	return merged, nil
+}
+
+func clearFinishedSchemaChange(manifest *pb.Manifest) {
+	if len(manifest.Files) == 0 || !manifest.Files[0].PrecedesSchemaChange {
+		manifest.SchemaChange = nil
+	}
+}

@@ -1,0 +1,117 @@
+package region
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// LogReader reads the recovered logs of earlier owners.
+type LogReader interface {
+	// Replay calls apply for the region's records after afterSequence, in order.
+	Replay(ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply func(sequence uint64, payload []byte) error) error
+	// HasLostRecords reports whether an operator accepted the loss of a part of the log.
+	HasLostRecords(ctx context.Context, source *pb.LogSource) (bool, error)
+}
+
+// Open loads the region of route and replays the logs of manifest, except that
+// of route's own incarnation and epoch. It changes nothing outside this
+// process, so the result may be discarded with Close. The region serves reads
+// at once, and writes after Start.
+func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifest, logs LogReader) (*Region, error) {
+	if manifest.Schema == nil {
+		return nil, fmt.Errorf("open region %d: the manifest has no schema", route.RegionId)
+	}
+	manifest = proto.CloneOf(manifest)
+	manifest.Logs = slices.DeleteFunc(manifest.Logs, func(source *pb.LogSource) bool {
+		return source.Incarnation == route.Incarnation && source.Epoch == route.Epoch
+	})
+	r := &Region{
+		engine: e, id: route.RegionId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
+		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
+		manifest: manifest, epoch: route.Epoch, closeCause: ErrClosed,
+		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, requests: requestTable{floor: manifest.RequestFloor},
+	}
+	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
+	r.onDurable = r.completeRecord
+	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil, nil))
+	err := r.loadState(ctx, logs)
+	if err == nil {
+		err = e.addRegion(r)
+	}
+	if err != nil {
+		r.Close()
+		return nil, fmt.Errorf("open region %d: %w", r.id, err)
+	}
+	return r, nil
+}
+
+// loadState runs before the region is shared, so it needs no mutex.
+func (r *Region) loadState(ctx context.Context, logs LogReader) error {
+	for _, listed := range r.sources.Load().files {
+		if err := listed.readRequests(r.requests.floor, r.requests.addEntry); err != nil {
+			return err
+		}
+	}
+	for _, source := range r.manifest.Logs {
+		if err := r.replayLog(ctx, logs, source); err != nil {
+			return fmt.Errorf("replay log of incarnation=%d, epoch=%d: %w", source.Incarnation, source.Epoch, err)
+		}
+	}
+	r.readPoint.Store(r.timestamp)
+	return nil
+}
+
+func (r *Region) replayLog(ctx context.Context, logs LogReader, source *pb.LogSource) error {
+	var combiner merge.Combiner
+	var replayed record
+	previousSequence := r.sequence
+	var gapErr error
+	err := logs.Replay(ctx, source, r.id, previousSequence, func(sequence uint64, payload []byte) error {
+		if sequence != r.sequence+1 {
+			err := fmt.Errorf("record has sequence=%d, expected %d", sequence, r.sequence+1)
+			if sequence <= r.sequence {
+				return err
+			}
+			// The end of an earlier log is missing only if an operator accepted its loss.
+			if r.sequence != previousSequence || source == r.manifest.Logs[0] {
+				gapErr = err
+			} else {
+				r.engine.config.Logger.Warn("records of an earlier log are lost", "region", r.id, "first", r.sequence+1, "last", sequence-1)
+			}
+		}
+		if err := replayed.decodePayload(payload); err != nil {
+			return fmt.Errorf("record with sequence=%d: %w", sequence, err)
+		}
+		r.applyRecord(sequence, &replayed, &combiner)
+		return nil
+	})
+	if err != nil || gapErr == nil {
+		return errors.Join(gapErr, err)
+	}
+	if hasLostRecords, err := logs.HasLostRecords(ctx, source); !hasLostRecords {
+		return errors.Join(gapErr, err)
+	}
+	r.engine.config.Logger.Warn("records of a log are lost", "region", r.id, "gap", gapErr)
+	return nil
+}
+
+// hasSameContent reports whether started, less its last log, describes the
+// same rows as opened.
+func hasSameContent(opened, started *pb.Manifest) bool {
+	return opened.FlushedSequence == started.FlushedSequence && opened.Schema.Version == started.Schema.GetVersion() &&
+		opened.TimestampMark == started.TimestampMark &&
+		slices.EqualFunc(opened.Logs, started.Logs[:len(started.Logs)-1], func(left, right *pb.LogSource) bool {
+			return proto.Equal(left, right)
+		}) &&
+		slices.EqualFunc(opened.Files, started.Files, func(left, right *pb.FileReference) bool {
+			return left.File.Incarnation == right.File.Incarnation && left.File.Number == right.File.Number
+		})
+}

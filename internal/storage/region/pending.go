@@ -1,0 +1,114 @@
+package region
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// pendingReply is a reply that waits for the log.
+type pendingReply struct {
+	// recordTimestamp is zero if the reply has no record of its own and waits
+	// only for the earlier ones, as a duplicate waits for its original.
+	recordTimestamp int64
+	done            func(row.Result, error)
+	result          encodedResult
+}
+
+func (p pendingReply) sendReply(err error) {
+	switch {
+	case p.done == nil:
+	case err != nil:
+		p.done(row.Result{}, err)
+	default:
+		p.done(p.result.decodeResult())
+	}
+}
+
+// pendingQueue is a ring of replies in log order. The first one has a record.
+type pendingQueue struct {
+	// replies has a length that is zero or a power of two.
+	replies      []pendingReply
+	first, count int
+}
+
+func (q *pendingQueue) isEmpty() bool { return q.count == 0 }
+
+func (q *pendingQueue) peekReply() *pendingReply { return &q.replies[q.first] }
+
+func (q *pendingQueue) pushReply(pushed pendingReply) {
+	if q.count == len(q.replies) {
+		grown := make([]pendingReply, max(2*q.count, 2))
+		copy(grown[copy(grown, q.replies[q.first:]):], q.replies[:q.first])
+		q.replies, q.first = grown, 0
+	}
+	q.replies[(q.first+q.count)&(len(q.replies)-1)] = pushed
+	q.count++
+}
+
+func (q *pendingQueue) popReply() pendingReply {
+	popped := q.replies[q.first]
+	q.replies[q.first] = pendingReply{}
+	q.first, q.count = (q.first+1)&(len(q.replies)-1), q.count-1
+	return popped
+}
+
+// shrinkRing frees the ring that a burst of writes has left.
+func (q *pendingQueue) shrinkRing() {
+	const maxIdleLength = 64
+	if q.isEmpty() && len(q.replies) > maxIdleLength {
+		*q = pendingQueue{}
+	}
+}
+
+// queueReply has reply delivered once its own record and every earlier one is
+// durable. It reports false if they are already. The caller holds the mutex.
+func (r *Region) queueReply(reply pendingReply) bool {
+	if reply.recordTimestamp == 0 && r.pending.isEmpty() {
+		return false
+	}
+	r.pending.pushReply(reply)
+	return true
+}
+
+// completeRecord is the log's callback for the oldest pending record.
+func (r *Region) completeRecord(err error) {
+	r.mutex.Lock()
+	if err != nil {
+		r.failAndUnlock(err)
+		return
+	}
+	if r.pending.isEmpty() { // The region has closed or failed.
+		r.mutex.Unlock()
+		return
+	}
+	completed := r.pending.popReply()
+	r.readPoint.Store(completed.recordTimestamp)
+	var dependents []pendingReply
+	for !r.pending.isEmpty() && r.pending.peekReply().recordTimestamp == 0 {
+		dependents = append(dependents, r.pending.popReply())
+	}
+	r.mutex.Unlock()
+	completed.sendReply(nil)
+	for _, dependent := range dependents {
+		dependent.sendReply(nil)
+	}
+}
+
+// waitUntilDurable returns when every record logged so far is durable.
+func (r *Region) waitUntilDurable(ctx context.Context) error {
+	outcome := make(chan error, 1)
+	r.mutex.Lock()
+	err := r.closeCause
+	isQueued := err == nil && r.queueReply(pendingReply{done: func(_ row.Result, err error) { outcome <- err }})
+	r.mutex.Unlock()
+	if !isQueued {
+		return err
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,90 @@
+package region
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// Quiesce prepares a move, split or merge: it refuses writes and flushes
+// everything, while reads go on. It returns a copy of the committed manifest
+// without logs, and commits nothing more until Resume. After an error the
+// region is not quiesced.
+func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
+	if err := r.acquirePauseLock(ctx); err != nil {
+		return nil, err
+	}
+	err := r.pauseWrites(ctx)
+	if err == nil {
+		err = r.acquireLock(ctx, r.commitLock)
+	}
+	if err != nil {
+		r.resumeWrites()
+		return nil, err
+	}
+	defer r.commitLock.releaseLock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isQuiesced = true
+	manifest := proto.CloneOf(r.manifest)
+	manifest.Logs = nil
+	return manifest, nil
+}
+
+// Resume undoes Quiesce. It does nothing if the region is not quiesced.
+func (r *Region) Resume() {
+	r.mutex.Lock()
+	wasQuiesced := r.isQuiesced
+	r.isQuiesced = false
+	r.mutex.Unlock()
+	if wasQuiesced {
+		r.resumeWrites()
+	}
+}
+
+// acquirePauseLock must be followed by resumeWrites unless it fails.
+func (r *Region) acquirePauseLock(ctx context.Context) error {
+	r.mutex.Lock()
+	isQuiesced := r.isQuiesced
+	r.mutex.Unlock()
+	if isQuiesced {
+		return ErrUnavailable
+	}
+	return r.acquireLock(ctx, r.pauseLock)
+}
+
+// pauseWrites leaves the memtables empty and no compaction able to commit. It
+// flushes while it still accepts writes until little is left, so that the pause
+// lasts one small flush.
+func (r *Region) pauseWrites(ctx context.Context) error {
+	const smallFlushBytes, maxEarlyFlushCount = 256 << 10, 3
+	for range maxEarlyFlushCount {
+		if state := r.getBufferState(); !state.hasFrozen && state.activeBytes <= smallFlushBytes {
+			break
+		}
+		if err := r.Flush(ctx); err != nil {
+			return err
+		}
+	}
+	// A scheduled flush may have started; wait for it before writes pause.
+	if err := r.acquireLock(ctx, r.flushLock); err != nil {
+		return err
+	}
+	defer r.flushLock.releaseLock()
+	r.mutex.Lock()
+	r.isPaused = true
+	if r.cancelCompaction != nil {
+		r.cancelCompaction()
+	}
+	r.mutex.Unlock()
+	return r.flushBuffers(ctx, false)
+}
+
+func (r *Region) resumeWrites() {
+	r.mutex.Lock()
+	r.isPaused = false
+	r.mutex.Unlock()
+	r.pauseLock.releaseLock()
+}

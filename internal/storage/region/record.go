@@ -1,0 +1,105 @@
+package region
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// recordVersion is the format version of log records and request blocks. The
+// byte layouts are in docs/formats/region.md.
+const recordVersion = 1
+
+type recordKind uint8
+
+const (
+	// recordNoChange only advances the clock and remembers a request.
+	recordNoChange recordKind = iota
+	recordDelta
+	recordDeleteRange
+)
+
+// record is the payload of one log record. It holds the effect of a write, so
+// replay evaluates no condition and reads no file.
+type record struct {
+	kind      recordKind
+	timestamp int64
+	id        row.RequestID
+	result    encodedResult
+	delta     row.Delta
+	keys      row.Range
+}
+
+func (r *record) appendEncoding(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, recordVersion, byte(r.kind)), uint64(r.timestamp))
+	buffer = row.AppendBytes(append(buffer, r.id[:]...), r.result)
+	switch r.kind {
+	case recordDelta:
+		return r.delta.Append(buffer)
+	case recordDeleteRange:
+		return r.keys.Append(buffer)
+	default:
+		return buffer
+	}
+}
+
+// decodePayload reads a record that aliases payload.
+func (r *record) decodePayload(payload []byte) error {
+	decoder := row.NewDecoder(payload)
+	if version := decoder.ReadUvarint(); version != recordVersion {
+		return fmt.Errorf("log record has version=%d, expected %d: %w", version, recordVersion, row.ErrMalformed)
+	}
+	kind, timestamp, id := decoder.ReadUvarint(), decoder.ReadFixed(8), decoder.ReadFixed(row.RequestIDBytes)
+	r.result = decoder.ReadBytes()
+	rest, err := decoder.GetRest("log record")
+	if err != nil {
+		return err
+	}
+	r.kind, r.timestamp, r.id = recordKind(kind), int64(binary.LittleEndian.Uint64(timestamp)), row.RequestID(id)
+	switch {
+	case kind > uint64(recordDeleteRange):
+		return fmt.Errorf("log record has unknown kind=%d: %w", kind, row.ErrMalformed)
+	case r.kind == recordDelta:
+		if rest, err = r.delta.Decode(rest); err == nil {
+			err = row.ValidateKey(r.delta.Key)
+		}
+	case r.kind == recordDeleteRange:
+		rest, err = r.keys.Decode(rest)
+	}
+	if err == nil && len(rest) > 0 {
+		return fmt.Errorf("log record has %d trailing bytes: %w", len(rest), row.ErrMalformed)
+	}
+	return err
+}
+
+// encodedResult is the reply to a write and to its duplicates. It is empty for
+// the zero row.Result; otherwise its first byte says what follows.
+type encodedResult []byte
+
+const (
+	resultValue byte = iota
+	resultRejection
+)
+
+func encodeResult(result *row.Result) encodedResult {
+	if !result.Matched && len(result.Cells) == 0 {
+		return nil
+	}
+	return result.Append([]byte{resultValue})
+}
+
+func encodeRejection(reason error) encodedResult {
+	return append([]byte{resultRejection}, reason.Error()...)
+}
+
+func (e encodedResult) decodeResult() (result row.Result, err error) {
+	switch {
+	case len(e) == 0:
+	case e[0] == resultRejection:
+		err = fmt.Errorf("%s: %w", e[1:], ErrInvalid)
+	default:
+		_, err = result.Decode(e[1:])
+	}
+	return result, err
+}

@@ -1,0 +1,169 @@
+package region
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// Log is the owner's replicated log.
+type Log interface {
+	// Append copies payload and never blocks. After an error nothing was
+	// appended. Otherwise onDurable runs later, in append order and never inside
+	// Append; its error means that the outcome is unknown and the log has ended.
+	Append(regionID, epoch, sequence uint64, payload []byte, onDurable func(error)) (position uint64, err error)
+}
+
+// ManifestCommitter replaces the stored manifest by compare-and-swap. It blocks
+// until the outcome is known or ctx ends. An error means that ownership is lost.
+type ManifestCommitter func(ctx context.Context, manifest *pb.Manifest) error
+
+// Region is one open key range. Its methods are safe for concurrent use.
+type Region struct {
+	engine *Engine
+	id     uint64
+	keys   row.Range
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// onDurable is r.completeRecord, bound once so that a write allocates nothing.
+	onDurable func(error)
+
+	// sources and readPoint are stored under the mutex and loaded without it.
+	sources   atomic.Pointer[sourceSet]
+	readPoint atomic.Int64
+	counters  regionCounters
+	keySample keySample
+
+	// These locks are acquired in this order.
+	pauseLock, compactionLock, flushLock, commitLock cancelableLock
+
+	// schedule belongs to the engine's scheduler.
+	schedule regionSchedule
+
+	mutex    sync.Mutex
+	manifest *pb.Manifest
+	epoch    uint64
+	log      Log
+	commit   ManifestCommitter
+	// closeCause is set before Start, after Close and once ownership is lost.
+	closeCause error
+	// isPaused refuses writes and compactions; isQuiesced also refuses commits.
+	isPaused, isQuiesced bool
+	cancelCompaction     context.CancelFunc
+	// sequence and timestamp are those of the last record, durable or not.
+	sequence  uint64
+	timestamp int64
+	requests  requestTable
+	pending   pendingQueue
+	// deferred holds the writes behind a read-modify-write that reads a file.
+	deferred      []*write
+	deferredBytes int
+}
+
+// Start begins writes, flushes and compactions. manifest is the one given to
+// Open plus the owner's log; only its replica lists may differ otherwise.
+func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit ManifestCommitter) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	set := r.sources.Load()
+	if set == nil || r.log != nil {
+		return fmt.Errorf("start region %d: it is closed or already started", r.id)
+	}
+	if len(manifest.Logs) == 0 || manifest.Logs[len(manifest.Logs)-1].Epoch != epoch {
+		return fmt.Errorf("start region %d: the manifest's last log is not of epoch=%d", r.id, epoch)
+	}
+	if !hasSameContent(r.manifest, manifest) {
+		return fmt.Errorf("start region %d: the manifest has changed since the region was opened", r.id)
+	}
+	r.replaceSources(manifest, set.active, nil)
+	r.epoch, r.log, r.commit, r.closeCause = epoch, log, commit, nil
+	return nil
+}
+
+// Close discards the region without performing I/O. Pending writes receive
+// ErrOutcomeUnknown, and reads fail from now on.
+func (r *Region) Close() {
+	r.mutex.Lock()
+	set := r.sources.Swap(nil)
+	if set == nil {
+		r.mutex.Unlock()
+		return
+	}
+	r.engine.releaseBuffer(set.active)
+	r.engine.releaseBuffer(set.frozen)
+	r.requests = requestTable{}
+	r.failAndUnlock(ErrClosed)
+	r.endLifetime()
+	set.releaseReference()
+	r.engine.removeRegion(r)
+}
+
+// failAndUnlock ends writes and commits for good. The caller holds the mutex.
+func (r *Region) failAndUnlock(cause error) {
+	r.closeCause = ErrClosed
+	abandoned := r.pending
+	r.pending = pendingQueue{}
+	r.mutex.Unlock()
+	for !abandoned.isEmpty() {
+		abandoned.popReply().sendReply(fmt.Errorf("write to region %d: %s: %w", r.id, cause.Error(), ErrOutcomeUnknown))
+	}
+}
+
+// GetManifest returns the last committed manifest, which must not be modified.
+func (r *Region) GetManifest() *pb.Manifest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.manifest
+}
+
+// Warm loads the indexes and filters of every file.
+func (r *Region) Warm(ctx context.Context) error {
+	set, _ := r.acquireSources()
+	if set == nil {
+		return ErrClosed
+	}
+	defer set.releaseReference()
+	for _, listed := range slices.Backward(set.files) {
+		if err := listed.reader.Warm(ctx); err != nil {
+			return fmt.Errorf("warm region %d: %w", r.id, err)
+		}
+	}
+	return nil
+}
+
+func (r *Region) checkKey(key []byte) error {
+	if err := row.ValidateKey(key); err != nil {
+		return err
+	}
+	return r.checkContains(key)
+}
+
+func (r *Region) checkContains(key []byte) error {
+	if !r.keys.Contains(key) {
+		return fmt.Errorf("region %d, key %q: %w", r.id, string(key), ErrOutOfRange)
+	}
+	return nil
+}
+
+// cancelableLock is a mutex that may be held across I/O and whose wait can be
+// canceled.
+type cancelableLock chan struct{}
+
+func (r *Region) acquireLock(ctx context.Context, lock cancelableLock) error {
+	select {
+	case lock <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.lifetime.Done():
+		return ErrClosed
+	}
+}
+
+func (l cancelableLock) releaseLock() { <-l }

@@ -1,0 +1,213 @@
+package region
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// requestWindow is how long a region remembers a request id after it saw it.
+	// minRequestWindow replaces it while the ids exceed their memory budget.
+	requestWindow    = 75 * time.Second
+	minRequestWindow = 10 * time.Second
+	// maxIssueTime keeps arithmetic on issue times from overflowing.
+	maxIssueTime = 1 << 62
+	// bucketTimeBits makes a bucket span about four seconds of issue times.
+	bucketTimeBits = 22
+	// memberBits is the number of low id bits that one bitmap covers.
+	memberBits = 6
+	// requestMapEntryBytes estimates the memory of one entry of a bucket's maps.
+	requestMapEntryBytes = 48
+)
+
+// requestGroup is a request id without its low bits. The ids of one batch are
+// consecutive, so up to 64 of them share a group.
+type requestGroup struct {
+	issueTime int64
+	prefix    uint64
+}
+
+// requestEntry is a set of applied ids of one group. An entry that has a
+// result has one member.
+type requestEntry struct {
+	group   requestGroup
+	members uint64
+	result  []byte
+}
+
+func newRequestEntry(id row.RequestID, result []byte) requestEntry {
+	random := binary.BigEndian.Uint64(id[8:])
+	return requestEntry{requestGroup{id.GetIssueTime(), random >> memberBits}, 1 << (random % (1 << memberBits)), result}
+}
+
+// requestTable remembers applied request ids and their results. It consults no
+// wall clock: ids age by elapsed time, and the floor is in the clients' time.
+type requestTable struct {
+	// floor is the lowest issue time for which the table is complete.
+	floor      int64
+	newestTime int64
+	// buckets are ordered by issue time.
+	buckets []*requestBucket
+}
+
+type requestBucket struct {
+	number      int64
+	idleTime    time.Duration
+	members     map[requestGroup]uint64
+	resultSpans map[resultKey][2]int
+	results     []byte
+}
+
+type resultKey struct {
+	group  requestGroup
+	member uint64
+}
+
+// findResult returns the result of an applied id, or an error if it cannot tell.
+func (t *requestTable) findResult(id row.RequestID) (result []byte, isApplied bool, err error) {
+	entry := newRequestEntry(id, nil)
+	switch issueTime := entry.group.issueTime; {
+	case issueTime > maxIssueTime:
+		return nil, false, fmt.Errorf("request id has issueTime=%d, limit %d: %w", issueTime, maxIssueTime, ErrInvalid)
+	case issueTime < max(t.floor, 1):
+		return nil, false, &StaleRequestError{RegionTime: max(t.floor, t.newestTime, 1)}
+	}
+	index, exists := t.findBucket(entry.group)
+	if !exists || t.buckets[index].members[entry.group]&entry.members == 0 {
+		return nil, false, nil
+	}
+	span := t.buckets[index].resultSpans[resultKey{entry.group, entry.members}]
+	return t.buckets[index].results[span[0]:span[1]], true, nil
+}
+
+// assignIssueTime completes an id that has no issue time with the start of the
+// bucket that holds it, or else of the newest one. So such an id is never stale:
+// once it is forgotten, it applies again.
+func (t *requestTable) assignIssueTime(id row.RequestID, now int64) row.RequestID {
+	for _, bucket := range t.buckets {
+		binary.BigEndian.PutUint64(id[:], uint64(bucket.number<<bucketTimeBits))
+		if entry := newRequestEntry(id, nil); bucket.members[entry.group]&entry.members != 0 {
+			return id
+		}
+	}
+	binary.BigEndian.PutUint64(id[:], uint64(max(t.floor, t.newestTime, now)>>bucketTimeBits<<bucketTimeBits))
+	return id
+}
+
+func (t *requestTable) addEntry(entry requestEntry) {
+	if entry.group.issueTime < t.floor {
+		return
+	}
+	index, exists := t.findBucket(entry.group)
+	if !exists {
+		t.buckets = slices.Insert(t.buckets, index, &requestBucket{
+			number: entry.group.issueTime >> bucketTimeBits, members: map[requestGroup]uint64{},
+		})
+	}
+	bucket := t.buckets[index]
+	bucket.idleTime = 0
+	bucket.members[entry.group] |= entry.members
+	t.newestTime = max(t.newestTime, entry.group.issueTime)
+	if len(entry.result) > 0 {
+		if bucket.resultSpans == nil {
+			bucket.resultSpans = map[resultKey][2]int{}
+		}
+		bucket.resultSpans[resultKey{entry.group, entry.members}] = [2]int{len(bucket.results), len(bucket.results) + len(entry.result)}
+		bucket.results = append(bucket.results, entry.result...)
+	}
+}
+
+// findBucket searches from the end, where nearly every id belongs.
+func (t *requestTable) findBucket(group requestGroup) (index int, exists bool) {
+	number := group.issueTime >> bucketTimeBits
+	index = len(t.buckets)
+	for index > 0 && t.buckets[index-1].number >= number {
+		index--
+	}
+	return index, index < len(t.buckets) && t.buckets[index].number == number
+}
+
+// expireEntries ages the buckets by elapsed and raises the floor past every bucket
+// that has been idle for window. It returns the remaining memory.
+func (t *requestTable) expireEntries(elapsed, window time.Duration) (sizeBytes int64) {
+	expiredCount := 0
+	for index, bucket := range t.buckets {
+		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + cap(bucket.results))
+		if bucket.idleTime += elapsed; bucket.idleTime > window {
+			expiredCount, sizeBytes, t.floor = index+1, 0, (bucket.number+1)<<bucketTimeBits
+		}
+	}
+	t.buckets = slices.Delete(t.buckets, 0, expiredCount)
+	return sizeBytes
+}
+
+// requestBlock is an encoded list of entries: the side block of a file.
+type requestBlock struct {
+	data       []byte
+	newestTime int64
+	// lastGroup is the group of the last entry, if that has no result.
+	lastGroup requestGroup
+}
+
+func (b *requestBlock) addEntry(entry requestEntry) {
+	if entry.group == b.lastGroup && len(entry.result) == 0 {
+		members := b.data[len(b.data)-9:]
+		binary.LittleEndian.PutUint64(members, binary.LittleEndian.Uint64(members)|entry.members)
+		return
+	}
+	if len(b.data) == 0 {
+		b.data = append(b.data, recordVersion)
+	}
+	for _, field := range [...]uint64{uint64(entry.group.issueTime), entry.group.prefix, entry.members} {
+		b.data = binary.LittleEndian.AppendUint64(b.data, field)
+	}
+	b.data = row.AppendBytes(b.data, entry.result)
+	b.newestTime, b.lastGroup = max(b.newestTime, entry.group.issueTime), entry.group
+	if len(entry.result) > 0 {
+		b.lastGroup = requestGroup{}
+	}
+}
+
+// skipDuplicateEntries returns a visitor that passes on each entry that has a new
+// id. Both halves of a split keep all ids, so without it every split, merge and
+// compaction would double a region's request blocks.
+func skipDuplicateEntries(visit func(requestEntry)) func(requestEntry) {
+	type entryKey struct {
+		group     requestGroup
+		hasResult bool
+	}
+	visitedMembers := map[entryKey]uint64{}
+	return func(entry requestEntry) {
+		key := entryKey{entry.group, len(entry.result) > 0}
+		if members := visitedMembers[key]; entry.members&^members != 0 {
+			visitedMembers[key] = members | entry.members
+			visit(entry)
+		}
+	}
+}
+
+// decodeRequestBlock calls visit for each entry of data at or above floor.
+func decodeRequestBlock(data []byte, floor int64, visit func(requestEntry)) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if data[0] != recordVersion {
+		return fmt.Errorf("request block has version=%d, expected %d: %w", data[0], recordVersion, row.ErrMalformed)
+	}
+	decoder := row.NewDecoder(data[1:])
+	for !decoder.IsEmpty() {
+		fields, result := decoder.ReadFixed(24), decoder.ReadBytes()
+		if len(fields) < 24 {
+			break
+		}
+		group := requestGroup{int64(binary.LittleEndian.Uint64(fields)), binary.LittleEndian.Uint64(fields[8:])}
+		if group.issueTime >= max(floor, 1) {
+			visit(requestEntry{group, binary.LittleEndian.Uint64(fields[16:]), result})
+		}
+	}
+	return decoder.Finish("request block")
+}

@@ -1,0 +1,262 @@
+package region
+
+import (
+	"cmp"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	tickInterval = 500 * time.Millisecond
+	// maxFlushCount exceeds the compaction limit because a small flush mostly
+	// waits for syncs and for its commit.
+	maxFlushCount      = 4
+	maxCompactionCount = 4
+	maxWarmCount       = 4
+	// coresPerCompaction leaves most cores to requests.
+	coresPerCompaction   = 4
+	maxFlushRetryDelay   = 4 * time.Second
+	compactionRetryDelay = 10 * time.Second
+	// impairmentFailureCount is the number of consecutive failed flushes of one
+	// region that impairs the server.
+	impairmentFailureCount = 3
+)
+
+// scheduler is the one goroutine that starts a server's background jobs. Its
+// state, and each region's schedule, belong to that goroutine.
+type scheduler struct {
+	engine        *Engine
+	results       chan jobResult
+	runningCounts [jobKindCount]int
+	reservedBytes int64
+}
+
+type jobKind int
+
+const (
+	flushJob jobKind = iota
+	compactionJob
+	// A warmJob loads the indexes and filters of a region that has started.
+	warmJob
+	// A mergeJob builds a mergedFile.
+	mergeJob
+	jobKindCount
+)
+
+type regionSchedule struct {
+	jobs     [jobKindCount]jobSchedule
+	isWarmed bool
+	merge    mergeSchedule
+}
+
+type jobSchedule struct {
+	isRunning    bool
+	failureCount int
+	lastError    error
+	retryTime    time.Time
+}
+
+func (j *jobSchedule) canStart(now time.Time) bool { return !j.isRunning && !now.Before(j.retryTime) }
+
+type jobResult struct {
+	region *Region
+	kind   jobKind
+	err    error
+}
+
+// bufferState is what the scheduler needs to know about a region's memtables.
+type bufferState struct {
+	isWritable, hasFrozen, hasInheritedLogs bool
+	activeBytes, frozenBytes                int64
+	firstPosition                           uint64
+}
+
+func (r *Region) getBufferState() bufferState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	set := r.sources.Load()
+	if set == nil {
+		return bufferState{firstPosition: noPosition}
+	}
+	state := bufferState{
+		isWritable: r.checkWritable() == nil, hasInheritedLogs: len(r.manifest.Logs) > 1,
+		activeBytes: set.active.chargedBytes, firstPosition: set.active.firstPosition,
+	}
+	if frozen := set.frozen; frozen != nil {
+		state.hasFrozen, state.frozenBytes, state.firstPosition = true, frozen.chargedBytes, min(state.firstPosition, frozen.firstPosition)
+	}
+	return state
+}
+
+func (s *scheduler) scheduleJobs() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.engine.lifetime.Done():
+			return
+		case <-ticker.C:
+			s.advanceTime()
+		case result := <-s.results:
+			s.finishJob(result)
+		case <-s.engine.wakeups:
+		}
+		regions := s.engine.listRegions()
+		s.reserveMemory(regions)
+		s.updateImpairment(regions)
+		s.startFlushes(regions)
+		s.startCompactions(regions)
+		s.startWarming(regions)
+		s.startMerge(regions)
+	}
+}
+
+// advanceTime ages request ids and TTL clocks. It counts ticks, not elapsed
+// time, so a paused process forgets no request id.
+func (s *scheduler) advanceTime() {
+	s.engine.pacer.advanceTick()
+	window := requestWindow
+	if s.engine.requestBytes.Load() > s.engine.getBudget(requestPercent) {
+		window = minRequestWindow
+	}
+	var requestBytes int64
+	for _, r := range s.engine.listRegions() {
+		r.advanceClock()
+		r.dropIdleMergedFile()
+		r.mutex.Lock()
+		requestBytes += r.requests.expireEntries(tickInterval, window)
+		r.pending.shrinkRing()
+		r.mutex.Unlock()
+	}
+	s.engine.requestBytes.Store(requestBytes)
+}
+
+// reserveMemory takes the memory of memtables, request ids and merged files from
+// the cache.
+func (s *scheduler) reserveMemory(regions []*Region) {
+	if usedBytes := s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + sumMergedBytes(regions); usedBytes != s.reservedBytes {
+		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
+		s.reservedBytes = usedBytes
+	}
+}
+
+func (s *scheduler) updateImpairment(regions []*Region) {
+	for _, r := range regions {
+		if job := &r.schedule.jobs[flushJob]; job.failureCount >= impairmentFailureCount && r.getBufferState().hasFrozen {
+			s.engine.impairment.Store(new(job.lastError.Error()))
+			return
+		}
+	}
+	s.engine.impairment.Store(nil)
+}
+
+// startFlushes starts the flushes that are due, and those of the largest other
+// memtables until the rest fit their budget.
+func (s *scheduler) startFlushes(regions []*Region) {
+	type candidate struct {
+		region    *Region
+		sizeBytes int64
+		isDue     bool
+	}
+	engine, now := s.engine, time.Now()
+	excessBytes := engine.memtableBytes.Load() - engine.getBudget(flushPercent)
+	var candidates []candidate
+	for _, r := range regions {
+		state := r.getBufferState()
+		if r.schedule.jobs[flushJob].isRunning {
+			excessBytes -= cmp.Or(state.frozenBytes, state.activeBytes)
+		}
+		isDue := state.hasFrozen || state.hasInheritedLogs || state.activeBytes >= engine.config.FlushBytes ||
+			state.firstPosition < engine.flushPosition.Load()
+		if state.isWritable && r.schedule.jobs[flushJob].canStart(now) && (isDue || excessBytes >= 0 && state.activeBytes > 0) {
+			candidates = append(candidates, candidate{r, state.activeBytes + state.frozenBytes, isDue})
+		}
+	}
+	slices.SortFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.sizeBytes, left.sizeBytes) })
+	for _, next := range candidates {
+		if s.runningCounts[flushJob] < maxFlushCount && (next.isDue || excessBytes >= 0) {
+			excessBytes -= next.sizeBytes
+			// Writes would be refused if a flush that frees memory waited for reads.
+			isPaced := engine.memtableBytes.Load() < engine.getBudget((flushPercent+refusalPercent)/2)
+			s.startJob(next.region, flushJob, func() error { return next.region.flushMemtables(engine.lifetime, isPaced) })
+		}
+	}
+}
+
+func (s *scheduler) startCompactions(regions []*Region) {
+	limit, now := min(max(runtime.GOMAXPROCS(0)/coresPerCompaction, 1), maxCompactionCount), time.Now()
+	for s.runningCounts[compactionJob] < limit && !s.engine.isCompactionPaused.Load() {
+		var chosen *Region
+		var best compactionPlan
+		for _, r := range regions {
+			if set := r.sources.Load(); set != nil && r.schedule.jobs[compactionJob].canStart(now) {
+				if plan := r.planCompaction(set.manifest); plan.priority > best.priority && r.getBufferState().isWritable {
+					chosen, best = r, plan
+				}
+			}
+		}
+		if chosen == nil {
+			return
+		}
+		s.startJob(chosen, compactionJob, func() error { return chosen.runCompaction(best.needsFlush) })
+	}
+}
+
+// startWarming saves each get of a cold region a read per file for its filter, and
+// one for the index.
+func (s *scheduler) startWarming(regions []*Region) {
+	for _, r := range regions {
+		if s.runningCounts[warmJob] < maxWarmCount && !r.schedule.isWarmed && r.getBufferState().isWritable {
+			r.schedule.isWarmed = true
+			s.startJob(r, warmJob, func() error { return r.Warm(r.lifetime) })
+		}
+	}
+}
+
+func (r *Region) planCompaction(manifest *pb.Manifest) compactionPlan {
+	return planCompaction(manifest, r.readPoint.Load(), r.counters.avoidableReadCost.Load())
+}
+
+func (r *Region) runCompaction(needsFlush bool) error {
+	if needsFlush {
+		if err := r.flushMemtables(r.engine.lifetime, true); err != nil {
+			return err
+		}
+		defer r.counters.avoidableReadCost.Store(0)
+	}
+	// The files may have changed, so the plan is made again under compactionLock.
+	return r.compactSelectedFiles(r.engine.lifetime, func(manifest *pb.Manifest) fileInterval { return r.planCompaction(manifest).inputs })
+}
+
+func (s *scheduler) startJob(r *Region, kind jobKind, run func() error) {
+	s.runningCounts[kind]++
+	r.schedule.jobs[kind].isRunning = true
+	s.engine.workers.Go(func() {
+		result := jobResult{r, kind, run()}
+		select {
+		case s.results <- result:
+		case <-s.engine.lifetime.Done():
+		}
+	})
+}
+
+func (s *scheduler) finishJob(result jobResult) {
+	s.runningCounts[result.kind]--
+	job, retryDelay := &result.region.schedule.jobs[result.kind], compactionRetryDelay
+	if result.kind == flushJob {
+		retryDelay = min(tickInterval*time.Duration(job.failureCount+1), maxFlushRetryDelay)
+	}
+	if result.err == nil || result.region.lifetime.Err() != nil || errors.Is(result.err, ErrUnavailable) {
+		*job = jobSchedule{}
+		return
+	}
+	*job = jobSchedule{failureCount: job.failureCount + 1, lastError: result.err, retryTime: time.Now().Add(retryDelay)}
+	if result.kind == compactionJob {
+		s.engine.counters.compactionFailureCount.Add(1)
+	}
+	s.engine.config.Logger.Warn("background job failed", "region", result.region.id, "failure_count", job.failureCount, "error", result.err)
+}

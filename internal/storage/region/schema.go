@@ -1,0 +1,132 @@
+package region
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// SetSchema switches to schema, unless its version is not higher. Writes pause
+// for one flush and one commit, so no memtable or log spans two schemas.
+//
+// If a family is dropped or its limits change, the existing files are from then
+// on merged as a group under the previous limits, until a compaction has
+// rewritten them. So a raised limit or a recreated family restores no cell.
+func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
+	if schema.Version <= r.GetManifest().Schema.Version {
+		return nil
+	}
+	if err := r.acquirePauseLock(ctx); err != nil {
+		return err
+	}
+	defer r.resumeWrites()
+	if schema.Version <= r.GetManifest().Schema.Version {
+		return nil
+	}
+	// The manifest has room for one group.
+	if err := r.compactSelectedFiles(ctx, selectPrecedingFiles); err != nil {
+		return err
+	}
+	if err := r.pauseWrites(ctx); err != nil {
+		return err
+	}
+	return r.commitChange(ctx, change{update: func(manifest *pb.Manifest) {
+		manifest.TimestampMark = max(manifest.TimestampMark, r.engine.config.Clock.GetMicroseconds())
+		if len(manifest.Files) > 0 && !isExtension(manifest.Schema, schema) {
+			manifest.SchemaChange = &pb.SchemaChange{PreviousSchema: manifest.Schema, Timestamp: manifest.TimestampMark}
+			for _, reference := range manifest.Files {
+				reference.PrecedesSchemaChange = true
+			}
+		}
+		manifest.Schema = schema
+	}})
+}
+
+// internSchema returns one pointer for equal schemas. A merge.Combiner keeps
+// its plans while the pointer stays the same, and regions share combiners.
+func (e *Engine) internSchema(schema *pb.Schema) *pb.Schema {
+	const maxSchemaCount = 32
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, known := range e.schemas {
+		if proto.Equal(known, schema) {
+			return known
+		}
+	}
+	e.schemas = slices.Insert(e.schemas[:min(len(e.schemas), maxSchemaCount-1)], 0, schema)
+	return schema
+}
+
+// isExtension reports whether next only adds families to previous.
+func isExtension(previous, next *pb.Schema) bool {
+	for _, family := range previous.Families {
+		if !proto.Equal(family, findFamily(next, []byte(family.Name))) {
+			return false
+		}
+	}
+	return true
+}
+
+func findFamily(schema *pb.Schema, name []byte) *pb.Family {
+	for _, family := range schema.Families {
+		if family.Name == string(name) {
+			return family
+		}
+	}
+	return nil
+}
+
+// getShortestTTL returns zero if no family has a TTL.
+func getShortestTTL(schema *pb.Schema) (microseconds int64) {
+	for _, family := range schema.Families {
+		if ttl := family.TtlMicroseconds; ttl > 0 && (microseconds == 0 || ttl < microseconds) {
+			microseconds = ttl
+		}
+	}
+	return microseconds
+}
+
+func checkFamily(schema *pb.Schema, name []byte) error {
+	if findFamily(schema, name) == nil {
+		return fmt.Errorf("%w %q in schema version %d", ErrUnknownFamily, name, schema.Version)
+	}
+	return nil
+}
+
+func checkMutatedFamilies(schema *pb.Schema, mutation *row.Mutation) error {
+	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
+		for index := range operations {
+			if operation := &operations[index]; operation.Kind != row.DeleteRow {
+				if err := checkFamily(schema, operation.Family); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if kind := mutation.Condition.Kind; kind == row.ConditionColumnExists || kind == row.ConditionValueEquals {
+		return checkFamily(schema, mutation.Condition.Family)
+	}
+	return nil
+}
+
+func checkSelectedFamilies(schema *pb.Schema, selection *row.Selection) error {
+	if selection == nil {
+		return nil
+	}
+	for _, name := range selection.Families {
+		if err := checkFamily(schema, name); err != nil {
+			return err
+		}
+	}
+	for index := range selection.Columns {
+		if err := checkFamily(schema, selection.Columns[index].Family); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package region
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
+)
+
+// sourceSet is an immutable list of what a region's reads merge. The region
+// holds one reference to its current set, and each read or job holds another.
+type sourceSet struct {
+	referenceCount atomic.Int64
+	manifest       *pb.Manifest
+	// schema equals manifest.Schema; see internSchema.
+	schema *pb.Schema
+	// active receives writes. frozen is nil unless a flush is unfinished.
+	active, frozen *writeBuffer
+	// files is parallel to manifest.Files, oldest first.
+	files []*file
+	// merged is nil, or replaces some of the files in fileSources.
+	merged *mergedFile
+	// fileSources is what reads merge of the files, newest first.
+	fileSources []merge.Source
+	// tail outlines the last tailCount of fileSources, if that is not zero.
+	tail      *sstable.Union
+	tailCount int
+}
+
+// With minTailedFileCount files or more, a short scan first tries the newest
+// headFileCount and one outline of the others.
+const minTailedFileCount, headFileCount = 12, 3
+
+// writeBuffer holds consecutive log records until they are flushed. Apart from
+// reads of table, it is guarded by the region's mutex until it is frozen.
+type writeBuffer struct {
+	table    memtable.Memtable
+	requests requestBlock
+	// firstPosition is the first record's position in this owner's log, or
+	// noPosition.
+	firstPosition uint64
+	lastSequence  uint64
+	lastTimestamp int64
+	chargedBytes  int64
+}
+
+const noPosition = ^uint64(0)
+
+// file is an open sorted file. Each sourceSet that lists it holds a reference.
+type file struct {
+	referenceCount atomic.Int64
+	reference      *pb.FileReference
+	reader         *sstable.Reader
+}
+
+func (e *Engine) openFile(reference *pb.FileReference) *file {
+	return newFile(reference, sstable.Open(e.config.Files.OpenFile(reference.File), reference, e.cache))
+}
+
+func newFile(reference *pb.FileReference, reader *sstable.Reader) *file {
+	opened := &file{reference: reference, reader: reader}
+	opened.referenceCount.Store(1)
+	return opened
+}
+
+func (f *file) releaseReference() {
+	if f.referenceCount.Add(-1) == 0 {
+		f.reader.Close()
+	}
+}
+
+// canServe reports whether f has the file, replicas and bounds of reference.
+func (f *file) canServe(reference *pb.FileReference) bool {
+	return f.reference.File.Number == reference.File.Number && proto.Equal(f.reference.File, reference.File) &&
+		bytes.Equal(f.reference.StartKey, reference.StartKey) && bytes.Equal(f.reference.EndKey, reference.EndKey)
+}
+
+// readRequests calls visit for the file's request ids at or above floor.
+func (f *file) readRequests(floor int64, visit func(requestEntry)) error {
+	if f.reference.NewestRequestTime < max(floor, 1) {
+		return nil
+	}
+	data, err := f.reader.ReadSideBlock()
+	if err != nil {
+		return err
+	}
+	return decodeRequestBlock(data, floor, visit)
+}
+
+// newSourceSet takes the files of manifest from openFiles, or opens them. It
+// ignores merged if that is obsolete.
+func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer, openFiles []*file, merged *mergedFile) *sourceSet {
+	set := &sourceSet{manifest: manifest, schema: e.internSchema(manifest.Schema), active: active, frozen: frozen}
+	set.referenceCount.Store(1)
+	for _, reference := range manifest.Files {
+		if index := slices.IndexFunc(openFiles, func(open *file) bool { return open.canServe(reference) }); index >= 0 {
+			openFiles[index].referenceCount.Add(1)
+			set.files = append(set.files, openFiles[index])
+		} else {
+			set.files = append(set.files, e.openFile(reference))
+		}
+	}
+	readFiles := set.files
+	set.fileSources = set.listFileSources(0, len(set.files))
+	if inputs := merged.locateInputs(set); !inputs.isEmpty() {
+		set.merged = merged
+		merged.output.referenceCount.Add(1)
+		readFiles = slices.Concat(set.files[:inputs.start], []*file{merged.output}, set.files[inputs.end:])
+		set.fileSources = slices.Replace(set.fileSources, len(set.files)-inputs.end, len(set.files)-inputs.start, merge.Source(merged.output.reader))
+	}
+	// A schema change joins files into one source; that lasts until a compaction.
+	if len(readFiles) >= minTailedFileCount && len(set.fileSources) == len(readFiles) {
+		var readers []*sstable.Reader
+		for _, listed := range readFiles[:len(readFiles)-headFileCount] {
+			readers = append(readers, listed.reader)
+		}
+		set.tail, set.tailCount = sstable.NewUnion(readers), len(readers)
+	}
+	return set
+}
+
+// listFileSources returns files[start:end] as merge sources, newest first. The
+// files that precede a schema change form one source under the previous limits,
+// so the interval must hold all of them or none.
+func (s *sourceSet) listFileSources(start, end int) []merge.Source {
+	var sources, preceding []merge.Source
+	for index := end - 1; index >= start; index-- {
+		if s.manifest.Files[index].PrecedesSchemaChange {
+			preceding = append(preceding, s.files[index].reader)
+		} else {
+			sources = append(sources, s.files[index].reader)
+		}
+	}
+	if len(preceding) == 0 {
+		return sources
+	}
+	change := s.manifest.SchemaChange
+	return append(sources, merge.NewGroup(preceding, merge.Retention{Schema: change.PreviousSchema, Now: change.Timestamp}))
+}
+
+func (s *sourceSet) releaseReference() {
+	if s.referenceCount.Add(-1) == 0 {
+		for _, listed := range s.files {
+			listed.releaseReference()
+		}
+		if s.merged != nil {
+			s.merged.output.releaseReference()
+		}
+	}
+}
+
+// acquireSources pins the current set and returns it with a read point that
+// was current at the same moment. The set is nil after Close.
+func (r *Region) acquireSources() (*sourceSet, int64) {
+	for {
+		set := r.sources.Load()
+		if set == nil {
+			return nil, 0
+		}
+		if count := set.referenceCount.Load(); count == 0 || !set.referenceCount.CompareAndSwap(count, count+1) {
+			continue
+		}
+		if readPoint := r.readPoint.Load(); r.sources.Load() == set {
+			return set, readPoint
+		}
+		set.releaseReference()
+	}
+}
+
+// replaceSources publishes a new set. The caller holds the mutex.
+func (r *Region) replaceSources(manifest *pb.Manifest, active, frozen *writeBuffer, addedFiles ...*file) {
+	previous := r.sources.Load()
+	r.sources.Store(r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files), previous.merged))
+	r.manifest = manifest
+	previous.releaseReference()
+}
+
+func getBounds(reference *pb.FileReference) row.Range {
+	return row.Range{Start: reference.StartKey, End: reference.EndKey}
+}

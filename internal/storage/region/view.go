@@ -1,0 +1,172 @@
+package region
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// View is a region at one read point. It is not safe for concurrent use.
+type View struct {
+	// Trace, if set, receives what each read did with each source.
+	Trace *Trace
+	// RefusesWideRow makes Get return merge.ErrWideRow instead of reading a row of many blocks.
+	RefusesWideRow bool
+
+	region    *Region
+	sources   *sourceSet
+	readPoint int64
+}
+
+// ScanLimits bounds one page. Zero means no row limit and the default size.
+// The work of a page is always bounded.
+type ScanLimits struct{ RowCount, Bytes int }
+
+// Trace lists the sources of a read, newest first.
+type Trace struct{ Sources []SourceTrace }
+
+// SourceTrace says whether a source was merged, excluded or not reached.
+type SourceTrace struct{ Name, Outcome string }
+
+// readScratch is the reusable state of one read.
+type readScratch struct {
+	reader    merge.Reader
+	query     merge.Query
+	snapshots [2]memtable.Snapshot
+}
+
+// AcquireView pins the sources and the read point, without locking or
+// allocating. The caller must Release the view.
+func (r *Region) AcquireView() View {
+	sources, readPoint := r.acquireSources()
+	return View{region: r, sources: sources, readPoint: readPoint}
+}
+
+// Release unpins the view.
+func (v *View) Release() {
+	if v.sources != nil {
+		v.sources.releaseReference()
+		v.sources = nil
+	}
+}
+
+// Get appends the selected cells of one row to page, if it has any.
+func (v *View) Get(key []byte, selection *row.Selection, page *row.PageBuilder, mayBlock bool) error {
+	if err := v.region.checkKey(key); err != nil {
+		return err
+	}
+	scratch, err := v.startRead(selection, mayBlock)
+	if err != nil {
+		return err
+	}
+	err = scratch.reader.Get(&scratch.query, key, page)
+	v.finishRead(scratch, key, err)
+	return err
+}
+
+// Scan appends the next rows of keys to page. The region must contain the key
+// at which the scan starts. Unless isEnd reports all of keys complete, the
+// complete part is [keys.Start, resumeKey), or in reverse [resumeKey, keys.End).
+// resumeKey is valid until the next scan into page, whose keys may use it.
+func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *row.Selection, page *row.PageBuilder, mayBlock bool) (resumeKey []byte, isEnd bool, err error) {
+	if keys.IsEmpty() {
+		return nil, true, nil
+	}
+	clipped := keys.Intersect(v.region.keys)
+	start, clippedStart, end, clippedEnd := keys.Start, clipped.Start, keys.End, clipped.End
+	if reverse {
+		start, clippedStart, end, clippedEnd = end, clippedEnd, start, clippedStart
+	}
+	if clipped.IsEmpty() || !bytes.Equal(start, clippedStart) {
+		return nil, false, fmt.Errorf("scan region %d from key %q, reverse=%t: %w", v.region.id, start, reverse, ErrOutOfRange)
+	}
+	scratch, err := v.startRead(selection, mayBlock)
+	if err != nil {
+		return nil, false, err
+	}
+	previousRowCount := page.GetRowCount()
+	resumeKey, isEnd, err = scratch.reader.Scan(&scratch.query, clipped, reverse, merge.Limits{RowCount: limits.RowCount, Bytes: limits.Bytes}, page)
+	if isEnd && !bytes.Equal(end, clippedEnd) {
+		resumeKey, isEnd = clippedEnd, false
+	}
+	v.region.counters.scannedRowCount.Add(uint64(page.GetRowCount() - previousRowCount))
+	resumeKey = page.CopyResumeKey(resumeKey)
+	v.finishRead(scratch, start, err)
+	return resumeKey, isEnd, err
+}
+
+func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch, error) {
+	if v.sources == nil || v.region.sources.Load() == nil {
+		return nil, fmt.Errorf("read region %d: %w", v.region.id, ErrClosed)
+	}
+	if err := checkSelectedFamilies(v.sources.schema, selection); err != nil {
+		return nil, err
+	}
+	scratch := v.region.engine.readScratches.Get().(*readScratch)
+	scratch.prepareQuery(v.sources, v.readPoint, selection, mayBlock)
+	scratch.query.RefusesWideRow = v.RefusesWideRow
+	if v.Trace != nil {
+		scratch.query.Outcomes = make([]merge.Outcome, len(scratch.query.Sources))
+	}
+	return scratch, nil
+}
+
+func (v *View) finishRead(scratch *readScratch, key []byte, err error) {
+	if err == nil {
+		v.region.countRead(key, scratch.reader.Stats)
+	}
+	if v.Trace != nil {
+		v.Trace.Sources = v.sources.describeOutcomes(scratch.query.Outcomes)
+	}
+	v.region.engine.releaseReadScratch(scratch)
+}
+
+// prepareQuery sets the query to a read of set at readPoint.
+func (s *readScratch) prepareQuery(set *sourceSet, readPoint int64, selection *row.Selection, mayBlock bool) {
+	s.snapshots[0].Reset(&set.active.table, readPoint)
+	sources := append(s.query.Sources[:0], &s.snapshots[0])
+	if set.frozen != nil {
+		s.snapshots[1].Reset(&set.frozen.table, readPoint)
+		sources = append(sources, &s.snapshots[1])
+	}
+	s.query = merge.Query{
+		Sources: append(sources, set.fileSources...), Selection: selection, MayBlock: mayBlock,
+		Retention: merge.Retention{Schema: set.schema, Now: readPoint}, Tail: set.tail, TailCount: set.tailCount,
+	}
+}
+
+func (e *Engine) releaseReadScratch(scratch *readScratch) {
+	scratch.snapshots[0].Release()
+	scratch.snapshots[1].Release()
+	e.readScratches.Put(scratch)
+}
+
+func (s *sourceSet) describeOutcomes(outcomes []merge.Outcome) []SourceTrace {
+	names := []string{"memtable"}
+	if s.frozen != nil {
+		names = append(names, "frozen memtable")
+	}
+	merged := s.merged.locateInputs(s)
+	for index, reference := range slices.Backward(s.manifest.Files) {
+		if index >= merged.start && index < merged.end {
+			if index == merged.start {
+				names = append(names, fmt.Sprintf("%d files, merged in memory", merged.end-merged.start))
+			}
+			continue
+		}
+		if reference.PrecedesSchemaChange {
+			names = append(names, "files before the schema change")
+			break
+		}
+		names = append(names, fmt.Sprintf("file %d-%d", reference.File.Incarnation, reference.File.Number))
+	}
+	traces := make([]SourceTrace, len(outcomes))
+	for index, outcome := range outcomes {
+		traces[index] = SourceTrace{Name: names[index], Outcome: outcome.String()}
+	}
+	return traces
+}

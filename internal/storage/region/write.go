@@ -1,0 +1,161 @@
+package region
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// write is a row mutation or, if mutation is nil, the deletion of keys.
+type write struct {
+	id       row.RequestID
+	key      []byte
+	mutation *row.Mutation
+	keys     row.Range
+	done     func(row.Result, error)
+	// resolution is set once a mutation that reads its row has been evaluated.
+	resolution *resolution
+	// delta is nil, or the effect of mutation; see prebuildDelta.
+	delta     *row.Delta
+	scratch   *writeScratch
+	sizeBytes int
+
+	// The outcome; see recordOutcome.
+	refusal  error
+	reply    pendingReply
+	isQueued bool
+}
+
+// writeScratch is the reusable state of one write.
+type writeScratch struct {
+	builder, foldCombiner merge.Combiner
+	prebuilder            row.Builder
+	prebuilt              row.Delta
+	record                record
+	payload               []byte
+}
+
+// Mutate applies mutation to one row. It never blocks, and reads its arguments
+// only during the call. Writes to a region apply in call order. done runs once,
+// with no lock held, inside the call or later; it must not block.
+func (r *Region) Mutate(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) {
+	r.submitWrites([]write{r.newRowWrite(id, key, mutation, done)})
+}
+
+// MaxGroupSize bounds the time for which MutateGroup holds the region's mutex.
+const MaxGroupSize = 32
+
+// RowWrite holds the arguments of Mutate.
+type RowWrite struct {
+	ID       row.RequestID
+	Key      []byte
+	Mutation *row.Mutation
+	Done     func(row.Result, error)
+	// MutateGroup sets IsLogged if the mutation is in the log, so that no later write
+	// to the region survives without it. Otherwise it was refused, or may still be.
+	IsLogged bool
+}
+
+// MutateGroup is Mutate for each of at most MaxGroupSize writes. It takes the mutex
+// once, because handing it from one processor to another costs more than a write.
+func (r *Region) MutateGroup(group []RowWrite) {
+	var writes [MaxGroupSize]write
+	for index, member := range group {
+		writes[index] = r.newRowWrite(member.ID, member.Key, member.Mutation, member.Done)
+	}
+	r.submitWrites(writes[:len(group)])
+	for index := range group {
+		group[index].IsLogged = writes[index].reply.done != nil
+	}
+}
+
+func (r *Region) newRowWrite(id row.RequestID, key []byte, mutation *row.Mutation, done func(row.Result, error)) write {
+	err := r.checkKey(key)
+	if err == nil {
+		err = mutation.Validate()
+	}
+	return write{id: id, key: key, mutation: mutation, done: done, refusal: err}
+}
+
+// DeleteRange deletes the part of keys in the region, which must contain
+// keys.Start. done runs as for Mutate, with the end of the deleted range. For a
+// duplicate that is the original's end, which may predate a split or merge.
+func (r *Region) DeleteRange(id row.RequestID, keys row.Range, done func(endKey []byte, err error)) {
+	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
+		done(nil, err)
+		return
+	}
+	r.submitWrites([]write{{id: id, keys: keys.Intersect(r.keys).Clone(), done: func(result row.Result, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(result.Cells) != 1:
+			done(nil, fmt.Errorf("request id %x was used for a row mutation: %w", id, ErrInvalid))
+		default:
+			done(result.Cells[0].Value, nil)
+		}
+	}}})
+}
+
+// submitWrites executes or defers, in order, each write that has no refusal yet.
+func (r *Region) submitWrites(writes []write) {
+	for index := range writes {
+		if submitted := &writes[index]; submitted.refusal == nil {
+			submitted.scratch = r.engine.writeScratches.Get().(*writeScratch)
+			submitted.delta = submitted.scratch.prebuildDelta(submitted)
+		}
+	}
+	r.mutex.Lock()
+	for index := range writes {
+		if submitted := &writes[index]; submitted.refusal == nil {
+			reply, err := pendingReply{}, ErrWouldBlock
+			if len(r.deferred) == 0 {
+				reply, err = r.executeWrite(submitted, submitted.scratch)
+			}
+			if err != nil && errors.Is(err, ErrWouldBlock) {
+				err = r.deferWrite(submitted)
+			}
+			r.recordOutcome(submitted, reply, err)
+		}
+	}
+	r.mutex.Unlock()
+	for index := range writes {
+		if scratch := writes[index].scratch; scratch != nil {
+			r.engine.writeScratches.Put(scratch)
+		}
+		writes[index].sendImmediateReply()
+	}
+}
+
+// prebuildDelta encodes the most common mutations before the mutex is taken. The
+// result is nil, or has a MinTimestamp of row.ServerTimestamp if every cell has.
+func (s *writeScratch) prebuildDelta(submitted *write) *row.Delta {
+	mutation, delta := submitted.mutation, &s.prebuilt
+	if mutation == nil || mutation.Condition.Kind != row.ConditionNone ||
+		!s.prebuilder.BuildOrdered(submitted.key, mutation.Operations, row.ServerTimestamp, delta) ||
+		delta.MinTimestamp == row.ServerTimestamp && delta.Flags&row.MultiTimestamp != 0 {
+		return nil
+	}
+	return delta
+}
+
+// recordOutcome queues reply if it must wait for the log. The zero reply without a
+// refusal means that the write is deferred. The caller holds the mutex.
+func (r *Region) recordOutcome(finished *write, reply pendingReply, refusal error) {
+	if finished.refusal = refusal; refusal != nil {
+		r.counters.refusedWriteCount.Add(1)
+	} else if finished.reply = reply; reply.done != nil {
+		finished.isQueued = r.queueReply(reply)
+	}
+}
+
+// sendImmediateReply delivers a refusal, or a reply that recordOutcome did not queue.
+func (w *write) sendImmediateReply() {
+	if w.refusal != nil {
+		w.done(row.Result{}, w.refusal)
+	} else if !w.isQueued {
+		w.reply.sendReply(nil)
+	}
+}

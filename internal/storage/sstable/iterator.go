@@ -1,0 +1,247 @@
+package sstable
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+const (
+	// maxReadAheadBytes bounds one I/O of an iterator.
+	maxReadAheadBytes = 128 << 10
+	// An SSD reads scanReadAheadCount blocks in about the time of one, and a long
+	// scan seeks again for each page.
+	scanReadAheadCount = 8
+	readAheadGrowth    = 4
+	// maxBorrowedCount exceeds the blocks of a page, unless it skips many large rows.
+	maxBorrowedCount = 256
+)
+
+// iterator walks top index, partition and block in one direction.
+type iterator struct {
+	reader  *Reader
+	request *merge.Request
+	file    *metadata
+	// step is 1, or -1 in reverse.
+	step int
+
+	partitionPosition int
+	partition         index
+	blockPosition     int
+	block             block
+	position          int
+	delta             row.Delta
+
+	// window holds the stored blocks of locations. Each cache miss since the last
+	// seek raises readAheadCount.
+	window         []byte
+	locations      []handle
+	readAheadCount int
+	scratch        []byte
+	// borrowed holds, until Close, the payloads that the cache did not admit.
+	borrowed []*[]byte
+	// projectedData is the Data of the last projected row.
+	projectedData []byte
+	// touchedSum keeps the compiler from removing touchCacheLines.
+	touchedSum byte
+}
+
+var iteratorPool = sync.Pool{New: func() any { return new(iterator) }}
+
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// NewIterator implements merge.Source.
+func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
+	i := iteratorPool.Get().(*iterator)
+	i.reader, i.request, i.step, i.locations = r, request, 1, i.locations[:0]
+	if request.Reverse {
+		i.step = -1
+	}
+	return i
+}
+
+func (i *iterator) Close() {
+	for _, payload := range i.borrowed {
+		payloadPool.Put(payload)
+	}
+	clear(i.borrowed)
+	i.reader, i.request, i.file, i.borrowed = nil, nil, nil, i.borrowed[:0]
+	iteratorPool.Put(i)
+}
+
+func (i *iterator) Seek(key []byte) (*row.Delta, error) {
+	var err error
+	if i.file, err = i.reader.getMetadata(i.request.MayBlock); err != nil {
+		return nil, err
+	}
+	top, reverse := &i.file.topIndex, i.request.Reverse
+	if i.file.isClipped && reverse {
+		key = row.Range{End: key}.Intersect(i.reader.bounds).End
+	} else if i.file.isClipped {
+		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
+	}
+	if i.readAheadCount = scanReadAheadCount; i.request.Access == merge.AccessPoint {
+		i.readAheadCount = 1
+	}
+	i.partitionPosition = top.findLowerBound(key)
+	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
+		i.partitionPosition = top.count
+		return i.enterNextPartition()
+	}
+	if i.partitionPosition == top.count {
+		return nil, nil
+	}
+	if err := i.loadPartition(); err != nil {
+		return nil, err
+	}
+	i.blockPosition = min(i.partition.findLowerBound(key), i.partition.count-1)
+	if err := i.loadBlock(); err != nil {
+		return nil, err
+	}
+	if i.position = i.block.findLowerBound(key); reverse {
+		i.position--
+	}
+	return i.decodeCurrent()
+}
+
+func (i *iterator) Next() (*row.Delta, error) {
+	i.position += i.step
+	return i.decodeCurrent()
+}
+
+// decodeCurrent returns the entry at position, which may be just off the block.
+func (i *iterator) decodeCurrent() (*row.Delta, error) {
+	if uint(i.position) >= uint(i.block.count) {
+		i.blockPosition += i.step
+		return i.enterBlock()
+	}
+	i.block.decodeDelta(i.position, &i.delta)
+	if i.file.isClipped && !i.reader.bounds.Contains(i.delta.Key) {
+		return nil, nil
+	}
+	return &i.delta, nil
+}
+
+// getFirstPosition returns where the iterator enters a list of count elements.
+func (i *iterator) getFirstPosition(count int) int {
+	if i.step < 0 {
+		return count - 1
+	}
+	return 0
+}
+
+func (i *iterator) enterBlock() (*row.Delta, error) {
+	if uint(i.blockPosition) >= uint(i.partition.count) {
+		return i.enterNextPartition()
+	}
+	if err := i.loadBlock(); err != nil {
+		return nil, err
+	}
+	if i.request.Access == merge.AccessScan {
+		i.prefetchLookups()
+		i.touchedSum += touchCacheLines(i.block.payload)
+	}
+	i.position = i.getFirstPosition(i.block.count)
+	return i.decodeCurrent()
+}
+
+// prefetchLookups prepares the cache's lookups of the next blocks, a group at a time.
+func (i *iterator) prefetchLookups() {
+	if i.blockPosition%blockcache.PrefetchCount != 0 || i.reader.content != nil {
+		return
+	}
+	keys := make([]blockcache.Key, 0, blockcache.PrefetchCount)
+	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(keys) < cap(keys); position += i.step {
+		keys = append(keys, i.reader.getCacheKey(i.partition.getHandle(position)))
+	}
+	i.reader.cache.Prefetch(keys)
+}
+
+// touchCacheLines reads one byte of each processor cache line. These loads
+// overlap, whereas a row's address is known only when its block's header has
+// arrived, and a merge has more streams than the hardware prefetcher follows.
+func touchCacheLines(data []byte) (sum byte) {
+	for offset := 0; offset < len(data); offset += 64 {
+		sum += data[offset]
+	}
+	return sum
+}
+
+func (i *iterator) enterNextPartition() (*row.Delta, error) {
+	if i.partitionPosition += i.step; uint(i.partitionPosition) >= uint(i.file.topIndex.count) {
+		return nil, nil
+	}
+	if err := i.loadPartition(); err != nil {
+		return nil, err
+	}
+	i.blockPosition = i.getFirstPosition(i.partition.count)
+	return i.enterBlock()
+}
+
+func (i *iterator) loadPartition() error {
+	return i.reader.loadPartition(i.file, i.partitionPosition, i.request.Access, i.request.MayBlock, &i.partition)
+}
+
+func (i *iterator) loadBlock() error {
+	location := i.partition.getHandle(i.blockPosition)
+	payload := i.reader.getCachedBlock(location, i.request.Access)
+	if payload == nil {
+		var err error
+		if !slices.Contains(i.locations, location) {
+			if err = i.readAhead(); err != nil {
+				return err
+			}
+		}
+		stored := i.window[location.offset-i.locations[0].offset:][:location.length]
+		if payload, err = i.decodeMissedBlock(stored, location); err != nil {
+			return err
+		}
+	}
+	i.block.resetPayload(payload)
+	return nil
+}
+
+// decodeMissedBlock returns a payload that is valid at least until Close.
+func (i *iterator) decodeMissedBlock(stored []byte, location handle) ([]byte, error) {
+	reader, access := i.reader, i.request.Access
+	if access != merge.AccessScan || reader.cache.AdmitScanBlock(reader.getCacheKey(location)) {
+		return reader.decodeBlock(&i.scratch, stored, location, access, validateBlock)
+	}
+	buffer := payloadPool.Get().(*[]byte)
+	if len(i.borrowed) < maxBorrowedCount {
+		i.borrowed = append(i.borrowed, buffer)
+	}
+	return reader.decodePayload(buffer, stored, location, validateBlock)
+}
+
+// readAhead fills the window with the current block and some that follow it.
+func (i *iterator) readAhead() error {
+	if !i.request.MayBlock {
+		return merge.ErrWouldBlock
+	}
+	current := i.partition.getHandle(i.blockPosition)
+	i.locations = append(i.locations[:0], current)
+	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(i.locations) < i.readAheadCount; position += i.step {
+		next := i.partition.getHandle(position)
+		if max(next.getEnd(), current.getEnd())-min(next.offset, current.offset) > maxReadAheadBytes {
+			break
+		}
+		i.locations = append(i.locations, next)
+	}
+	if i.step < 0 {
+		slices.Reverse(i.locations)
+	}
+	i.readAheadCount = min(readAheadGrowth*i.readAheadCount, indexEntriesPerPartition)
+	var err error
+	if i.window, err = i.reader.readStoredBlocks(i.window, i.locations...); err != nil {
+		i.locations = i.locations[:0]
+	}
+	return err
+}
+
+func (i *iterator) Expand(deltas []row.Delta) ([]row.Delta, error) {
+	return i.reader.expandWideRow(i.request, i.delta, deltas)
+}

@@ -1,0 +1,37 @@
+package sstable_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+func TestScanBlocksThatAreNotAdmittedStayValidUntilClose(t *testing.T) {
+	const rowCount = 50_000
+	// A cache without capacity is always full.
+	file, blocks := writeFile(t, rowCount, 0, nil), blockcache.New(0)
+	for _, reverse := range []bool{false, true} {
+		request := &merge.Request{Selection: &row.Selection{}, MayBlock: true, Access: merge.AccessScan, Reverse: reverse}
+		iterator := file.Open(row.Range{}, blocks).NewIterator(request)
+		var keys [][]byte
+		delta, err := iterator.Seek(nil)
+		for ; delta != nil; delta, err = iterator.Next() {
+			keys = append(keys, delta.Key)
+		}
+		require.NoError(t, err)
+		require.Len(t, keys, rowCount)
+		if reverse {
+			slices.Reverse(keys)
+		}
+		for index, key := range keys {
+			require.Equal(t, formatKey(2*index), key)
+		}
+		iterator.Close()
+	}
+	require.Zero(t, blocks.GetCounters().EvictedBytes)
+}

@@ -1,0 +1,210 @@
+package sstable
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// loadBuffers is the scratch memory of one block read.
+type loadBuffers struct{ stored, payload []byte }
+
+var loadBufferPool = sync.Pool{New: func() any { return new(loadBuffers) }}
+
+func (r *Reader) wrapError(err error) error {
+	if err != nil {
+		return fmt.Errorf("read file %d-%d: %w", r.incarnation, r.number, err)
+	}
+	return nil
+}
+
+func getPriority(access merge.Access) blockcache.Priority {
+	if access == merge.AccessPoint {
+		return blockcache.High
+	}
+	return blockcache.Low
+}
+
+func (r *Reader) getCacheKey(location handle) blockcache.Key {
+	return blockcache.Key{r.incarnation, r.number, location.offset}
+}
+
+// getCachedBlock returns the payload of a block, or nil.
+func (r *Reader) getCachedBlock(location handle, access merge.Access) []byte {
+	if access == merge.AccessBulk {
+		return nil
+	}
+	if r.content != nil {
+		end := location.getEnd() - trailerBytes
+		return r.content[location.offset:end:end]
+	}
+	return r.cache.Get(r.getCacheKey(location), getPriority(access))
+}
+
+// loadBlock returns the immutable payload of a block. validate, which may be nil,
+// runs once, before the payload is cached.
+func (r *Reader) loadBlock(location handle, access merge.Access, mayBlock bool, validate func([]byte) error) ([]byte, error) {
+	if payload := r.getCachedBlock(location, access); payload != nil {
+		return payload, nil
+	}
+	if !mayBlock {
+		return nil, merge.ErrWouldBlock
+	}
+	buffers := loadBufferPool.Get().(*loadBuffers)
+	defer loadBufferPool.Put(buffers)
+	var err error
+	if buffers.stored, err = r.readStoredBlocks(buffers.stored, location); err != nil {
+		return nil, err
+	}
+	return r.decodeBlock(&buffers.payload, buffers.stored, location, access, validate)
+}
+
+// readStoredBlocks reads, with one I/O, from the first of the ascending locations
+// to the end of the last, and verifies each.
+func (r *Reader) readStoredBlocks(buffer []byte, locations ...handle) ([]byte, error) {
+	start, end := locations[0].offset, locations[len(locations)-1].getEnd()
+	for _, location := range locations {
+		if location.length < trailerBytes || location.offset < start || location.offset > r.size || location.getEnd() > min(end, r.size) {
+			return buffer, r.wrapError(fmt.Errorf("block at offset %d, length %d, in a file of %d bytes: %w",
+				location.offset, location.length, r.size, ErrCorrupt))
+		}
+	}
+	buffer = slices.Grow(buffer[:0], int(end-start))[:end-start]
+	return buffer, r.wrapError(r.file.ReadVerified(buffer, int64(start), func(stored []byte) error {
+		for _, location := range locations {
+			if err := verifyStoredBlock(stored[location.offset-start:location.getEnd()-start], location.offset); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+}
+
+// decodeBlock returns the immutable payload of a verified block, and caches it
+// unless access is AccessBulk.
+func (r *Reader) decodeBlock(scratch *[]byte, stored []byte, location handle, access merge.Access, validate func([]byte) error) ([]byte, error) {
+	if access == merge.AccessBulk {
+		return r.decodePayload(new([]byte), stored, location, validate)
+	}
+	payload, err := r.decodePayload(scratch, stored, location, validate)
+	if err != nil {
+		return nil, err
+	}
+	return r.cache.Put(r.getCacheKey(location), payload, getPriority(access)), nil
+}
+
+// decodePayload returns the payload of a verified block in the memory of buffer.
+func (r *Reader) decodePayload(buffer *[]byte, stored []byte, location handle, validate func([]byte) error) ([]byte, error) {
+	payload, err := decodeStoredBlock(*buffer, stored)
+	if *buffer = payload; err == nil && validate != nil {
+		err = validate(payload)
+	}
+	if err != nil {
+		return nil, r.wrapError(fmt.Errorf("offset %d: %w", location.offset, err))
+	}
+	return payload, nil
+}
+
+// pinnedBlock is nil, or a payload that its Reader holds until it is closed.
+type pinnedBlock = atomic.Pointer[[]byte]
+
+// loadPinnedBlock is loadBlock for a partition. A lookup in the cache costs two
+// processor cache misses, and a get needs two partitions.
+func (r *Reader) loadPinnedBlock(pinned *pinnedBlock, location handle, access merge.Access, mayBlock bool, validate func([]byte) error) ([]byte, error) {
+	if payload := pinned.Load(); payload != nil {
+		return *payload, nil
+	}
+	payload, err := r.loadBlock(location, access, mayBlock, validate)
+	if err == nil && access == merge.AccessPoint {
+		r.pinBlock(pinned, payload)
+	}
+	return payload, err
+}
+
+// pinBlock does nothing if the cache refuses the memory.
+func (r *Reader) pinBlock(pinned *pinnedBlock, payload []byte) {
+	if size := int64(len(payload)); r.cache.Pin(size) {
+		// The copy keeps the cache's segment from staying alive.
+		if pinned.CompareAndSwap(nil, new(slices.Clone(payload))) {
+			r.pinnedBytes.Add(size)
+		} else {
+			r.cache.Unpin(size)
+		}
+	}
+}
+
+func (r *Reader) loadFilterPartition(file *metadata, number uint64, access merge.Access, mayBlock bool) ([]byte, error) {
+	return r.loadPinnedBlock(&file.pinnedFilter[number], file.locateFilterPartition(number), access, mayBlock, nil)
+}
+
+func (m *metadata) locateFilterPartition(number uint64) handle {
+	length := min(m.filterBytes-number*filterPartitionBytes, filterPartitionBytes)
+	return handle{offset: m.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
+}
+
+// loadPartition points partition at the entry of the top index at position.
+func (r *Reader) loadPartition(file *metadata, position int, access merge.Access, mayBlock bool, partition *index) error {
+	payload, err := r.loadPinnedBlock(&file.pinnedIndex[position], file.topIndex.getHandle(position), access, mayBlock, validateIndex)
+	if err != nil {
+		return err
+	}
+	if partition.resetPayload(payload); partition.count == 0 {
+		return r.wrapError(errMalformedIndex)
+	}
+	return nil
+}
+
+func (r *Reader) getMetadata(mayBlock bool) (*metadata, error) {
+	if file := r.metadata.Load(); file != nil {
+		return file, nil
+	}
+	return r.loadMetadata(mayBlock)
+}
+
+// loadMetadata holds no lock during I/O; of concurrent loads the first one wins.
+func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
+	if !mayBlock {
+		return nil, merge.ErrWouldBlock
+	}
+	footer, err := r.loadBlock(handle{offset: r.size - uint64(footerBytes), length: uint32(footerBytes)}, merge.AccessBulk, true, validateFooter)
+	if err != nil {
+		return nil, err
+	}
+	file := new(metadata)
+	payload, err := r.loadBlock(decodeHandle(footer), merge.AccessBulk, true, file.decodePayload)
+	if err != nil {
+		return nil, err
+	}
+	for index, tombstone := range file.rangeTombstones {
+		file.rangeTombstones[index] = tombstone.Intersect(r.bounds)
+	}
+	file.rangeTombstones = slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty)
+	file.isClipped = !r.bounds.Contains(file.FirstKey) || !r.bounds.Contains(file.LastKey)
+	if file.filterBytes == 0 || file.filterBytes > r.size && len(file.filter) == 0 {
+		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
+	}
+	if file.pinnedIndex = make([]pinnedBlock, file.topIndex.count); len(file.filter) == 0 {
+		file.pinnedFilter = make([]pinnedBlock, (file.filterBytes+filterPartitionBytes-1)/filterPartitionBytes)
+	}
+	if r.metadata.CompareAndSwap(nil, file) {
+		r.reservedBytes.Store(int64(cap(payload)))
+		r.cache.Reserve(int64(cap(payload)))
+	}
+	return r.metadata.Load(), nil
+}
+
+func validateFooter(footer []byte) error {
+	if len(footer) != footerBytes-trailerBytes || string(footer[handleBytes+4:]) != magic {
+		return fmt.Errorf("footer lacks the magic %q: %w", magic, ErrCorrupt)
+	}
+	if version := binary.LittleEndian.Uint32(footer[handleBytes:]); version == 0 || version > formatVersion {
+		return fmt.Errorf("file format version is %d, expected 1 to %d", version, formatVersion)
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package sstable
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// Reader is the part of a file within key bounds, as a merge.Source. It is safe
+// for concurrent use.
+type Reader struct {
+	metadata atomic.Pointer[metadata]
+	cache    *blockcache.Cache
+	// incarnation and number identify the file, so readers of one file share blocks.
+	incarnation, number        uint64
+	bounds                     row.Range
+	file                       storedfile.Reader
+	size                       uint64
+	reservedBytes, pinnedBytes atomic.Int64
+	// content is nil unless the file is from a MemoryWriter.
+	content []byte
+}
+
+// Open returns a reader that owns file. It performs no I/O.
+func Open(file storedfile.Reader, reference *pb.FileReference, blocks *blockcache.Cache) *Reader {
+	stored := reference.GetFile()
+	return &Reader{
+		file: file, cache: blocks, bounds: row.Range{Start: reference.GetStartKey(), End: reference.GetEndKey()},
+		incarnation: stored.GetIncarnation(), number: stored.GetNumber(), size: stored.GetSizeBytes(),
+	}
+}
+
+// Close releases the file and its resident memory. No read may be in progress.
+func (r *Reader) Close() {
+	r.cache.Reserve(-r.reservedBytes.Swap(0))
+	r.cache.Unpin(r.pinnedBytes.Swap(0))
+	r.file.Close()
+}
+
+// GetResidentFilter implements merge.Source.
+func (r *Reader) GetResidentFilter() merge.Filter {
+	if file := r.metadata.Load(); file != nil && len(file.rangeTombstones) == 0 {
+		return file.filter
+	}
+	return nil
+}
+
+// MayContain implements merge.Source.
+func (r *Reader) MayContain(request *merge.Request) (bool, error) {
+	file, err := r.getMetadata(request.MayBlock)
+	if err != nil {
+		return false, err
+	}
+	return r.probeFilter(file, request)
+}
+
+func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, error) {
+	key, filter := request.Key, file.filter
+	lineOffset := merge.GetFilterLineOffset(request.KeyHash, file.filterBytes)
+	if len(filter) == 0 {
+		if !r.bounds.Contains(key) || bytes.Compare(key, file.FirstKey) < 0 || bytes.Compare(key, file.LastKey) > 0 {
+			return false, nil
+		}
+		var err error
+		if filter, err = r.loadFilterPartition(file, lineOffset/filterPartitionBytes, request.Access, request.MayBlock); err != nil {
+			return false, err
+		}
+		lineOffset %= filterPartitionBytes
+	}
+	if lineOffset+merge.FilterLineBytes > uint64(len(filter)) {
+		return false, r.wrapError(fmt.Errorf("filter of %d bytes has no line at %d: %w", len(filter), lineOffset, ErrCorrupt))
+	}
+	return request.MatchesFilterLine(filter[lineOffset:]) && (!file.isClipped || r.bounds.Contains(key)), nil
+}
+
+// Get implements merge.Source.
+func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
+	file, err := r.getMetadata(request.MayBlock)
+	if err != nil {
+		return deltas, err
+	}
+	mayContain, err := r.probeFilter(file, request)
+	if mayContain {
+		deltas, err = r.appendStoredDeltas(file, request, deltas)
+	}
+	if _, isCovered := merge.SearchRanges(file.rangeTombstones, request.Key); isCovered {
+		deltas = append(deltas, row.Delta{Row: row.Row{Key: request.Key}, Flags: row.Complete})
+	}
+	return deltas, err
+}
+
+// locateBlock returns the first data block whose last key is not below key. The
+// handle is zero if there is none.
+func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, mayBlock bool) (handle, error) {
+	position := file.topIndex.findLowerBound(key)
+	if position == file.topIndex.count {
+		return handle{}, nil
+	}
+	var partition index
+	if err := r.loadPartition(file, position, access, mayBlock, &partition); err != nil {
+		return handle{}, err
+	}
+	return partition.getHandle(min(partition.findLowerBound(key), partition.count-1)), nil
+}
+
+func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
+	location, err := r.locateBlock(file, request.Key, request.Access, request.MayBlock)
+	if location.length == 0 {
+		return deltas, err
+	}
+	payload, err := r.loadBlock(location, request.Access, request.MayBlock, validateBlock)
+	if err != nil {
+		return deltas, err
+	}
+	var rows block
+	rows.resetPayload(payload)
+	position := rows.findKey(request.Key, request.KeyHash)
+	if position < 0 {
+		return deltas, nil
+	}
+	deltas = append(deltas, row.Delta{})
+	last := len(deltas) - 1
+	if rows.decodeDelta(position, &deltas[last]); deltas[last].Flags&row.Indirect != 0 {
+		if request.RefusesWideRow {
+			return deltas[:last], merge.ErrWideRow
+		}
+		return r.expandWideRow(request, deltas[last], deltas[:last])
+	}
+	return deltas, nil
+}
+
+// GetOutline implements merge.Source.
+func (r *Reader) GetOutline(request *merge.Request, outline *merge.Outline) error {
+	file, err := r.getMetadata(request.MayBlock)
+	if err != nil {
+		return err
+	}
+	outline.RangeTombstones = file.rangeTombstones
+	keys := request.Keys
+	if file.isClipped {
+		keys = keys.Intersect(r.bounds)
+	}
+	outline.HasNoRows = file.RowCount == 0 || file.isClipped && keys.IsEmpty()
+	outline.Bound = file.appendBound(outline.Bound, keys, request.Reverse)
+	return nil
+}
+
+// appendBound appends a key that no row in keys precedes in the given direction,
+// if it knows one.
+func (m *metadata) appendBound(bound []byte, keys row.Range, reverse bool) []byte {
+	switch {
+	case reverse && keys.EndsAfter(m.LastKey):
+		return append(bound, m.LastKey...)
+	case reverse:
+		return m.suffixes.appendUpperBound(bound, keys.End)
+	case bytes.Compare(keys.Start, m.FirstKey) <= 0:
+		return append(bound, m.FirstKey...)
+	default:
+		return m.suffixes.appendLowerBound(bound, keys.Start)
+	}
+}

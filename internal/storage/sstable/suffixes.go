@@ -1,0 +1,151 @@
+package sstable
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	maxPrefixLength        = 128
+	maxSuffixIntervalCount = 4
+	// minPrefixCount is the number of distinct prefixes that justifies a summary.
+	minPrefixCount = 5
+	// maxKeySampleBytes bounds the keys from which the prefix length is learned.
+	maxKeySampleBytes = 1 << 20
+)
+
+// suffixSummary bounds the keys near any point of a file in constant space.
+//
+// Composite keys, such as a device id followed by a time, make every file span
+// all devices, so a file's first and last key exclude nothing. But each file has
+// a narrow range of times. The summary splits keys at a fixed length and keeps a
+// few closed intervals that contain every suffix. With the intervals
+// ["#100", "#199"] and ["#status", "#status"], no key below "d7#s" is above
+// "d7#199", so a reverse scan from there need not open the file until it has
+// descended that far. The bounds are correct for any keys and any split.
+type suffixSummary struct {
+	// prefixLength is zero if there is no summary. Shorter keys have no suffix.
+	prefixLength int
+	// intervals are sorted and disjoint, and they include their End.
+	intervals []row.Range
+}
+
+// appendUpperBound appends a key that no key below end exceeds, if it knows one.
+func (s *suffixSummary) appendUpperBound(bound, end []byte) []byte {
+	if s.prefixLength == 0 || len(end) < s.prefixLength || len(s.intervals) == 0 {
+		return bound
+	}
+	prefix, suffix := end[:s.prefixLength], end[s.prefixLength:]
+	for index := len(s.intervals) - 1; index >= 0; index-- {
+		interval := &s.intervals[index]
+		if bytes.Compare(interval.End, suffix) < 0 {
+			return append(append(bound, prefix...), interval.End...)
+		}
+		if bytes.Compare(interval.Start, suffix) < 0 {
+			return bound
+		}
+	}
+	if prefix[len(prefix)-1] == 0 {
+		return bound
+	}
+	// No key below end has this prefix, so the preceding prefix bounds them.
+	bound = append(bound, prefix...)
+	bound[len(bound)-1]--
+	return append(bound, s.intervals[len(s.intervals)-1].End...)
+}
+
+// appendLowerBound appends a key that no key from start on precedes, if it knows one.
+func (s *suffixSummary) appendLowerBound(bound, start []byte) []byte {
+	if s.prefixLength == 0 || len(start) < s.prefixLength {
+		return bound
+	}
+	if index, isContained := s.findInterval(start[s.prefixLength:]); !isContained && index < len(s.intervals) {
+		return append(append(bound, start[:s.prefixLength]...), s.intervals[index].Start...)
+	}
+	return bound
+}
+
+// findInterval returns the index of the first interval that is not below suffix.
+func (s *suffixSummary) findInterval(suffix []byte) (index int, isContained bool) {
+	for index := range s.intervals {
+		if bytes.Compare(s.intervals[index].End, suffix) >= 0 {
+			return index, bytes.Compare(s.intervals[index].Start, suffix) <= 0
+		}
+	}
+	return len(s.intervals), false
+}
+
+// addKey widens the summary to contain key.
+func (s *suffixSummary) addKey(key []byte) {
+	if s.prefixLength == 0 || len(key) < s.prefixLength {
+		return
+	}
+	if _, isContained := s.findInterval(key[s.prefixLength:]); !isContained {
+		suffix := bytes.Clone(key[s.prefixLength:])
+		s.addInterval(row.Range{Start: suffix, End: suffix})
+	}
+}
+
+// addInterval widens the summary to contain added. When there are too many
+// intervals it joins the two whose gap is the narrowest, judged by their common
+// prefix.
+func (s *suffixSummary) addInterval(added row.Range) {
+	start, _ := s.findInterval(added.Start)
+	end := start
+	for ; end < len(s.intervals) && bytes.Compare(s.intervals[end].Start, added.End) <= 0; end++ {
+		added = row.Range{Start: selectLesser(added.Start, s.intervals[end].Start), End: selectGreater(added.End, s.intervals[end].End)}
+	}
+	if s.intervals = slices.Replace(s.intervals, start, end, added); len(s.intervals) <= maxSuffixIntervalCount {
+		return
+	}
+	narrowest, longest := 0, -1
+	for index := range maxSuffixIntervalCount {
+		if length := row.GetCommonPrefixLength(s.intervals[index].End, s.intervals[index+1].Start); length > longest {
+			narrowest, longest = index, length
+		}
+	}
+	s.intervals[narrowest].End = s.intervals[narrowest+1].End
+	s.intervals = slices.Delete(s.intervals, narrowest+1, narrowest+2)
+}
+
+// suffixSummaryBuilder learns the prefix length from the first keys of a file.
+type suffixSummaryBuilder struct {
+	summary     suffixSummary
+	sample      []byte
+	hasSelected bool
+	// branchCounts[n] counts the adjacent keys that first differ at byte n.
+	branchCounts [maxPrefixLength + 1]int
+}
+
+func (b *suffixSummaryBuilder) addKey(previousKey, key []byte) {
+	if b.hasSelected {
+		b.summary.addKey(key)
+		return
+	}
+	if len(previousKey) > 0 {
+		b.branchCounts[min(row.GetCommonPrefixLength(previousKey, key), maxPrefixLength)]++
+	}
+	if b.sample = row.AppendBytes(b.sample, key); len(b.sample) >= maxKeySampleBytes {
+		b.finishSummary()
+	}
+}
+
+// finishSummary splits the keys at the first byte where none branch after several have:
+// the delimiter, or the constant high bytes of the field, that follows an id.
+func (b *suffixSummaryBuilder) finishSummary() suffixSummary {
+	prefixCount := 1
+	for length := 0; length < maxPrefixLength && !b.hasSelected; length++ {
+		if b.branchCounts[length] == 0 && prefixCount >= minPrefixCount {
+			b.summary.prefixLength = length
+			break
+		}
+		prefixCount += b.branchCounts[length]
+	}
+	for sample := row.NewDecoder(b.sample); !sample.IsEmpty(); {
+		b.summary.addKey(sample.ReadBytes())
+	}
+	b.sample, b.hasSelected = nil, true
+	return b.summary
+}

@@ -1,0 +1,174 @@
+package sstable
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// writeBufferBytes is the amount of output that a Writer passes on at once.
+const writeBufferBytes = 256 << 10
+
+// Writer writes one file. After an error every call returns that error.
+type Writer struct {
+	output     io.Writer
+	blockBytes int
+	// isUncompressed is set in a MemoryWriter.
+	isUncompressed bool
+	err            error
+	// buffer holds the last stored blocks; offset counts them too.
+	buffer  []byte
+	offset  uint64
+	payload []byte
+	encoder blockEncoder
+
+	block      blockBuilder
+	partition  []indexEntry
+	partitions []indexEntry
+	hashes     []uint64
+	suffixes   suffixSummaryBuilder
+	sideBlock  []byte
+	hasCells   bool
+	metadata   metadata
+}
+
+// NewWriter returns a writer of data blocks of about blockBytes before
+// compression. Zero selects 4 KiB, and the maximum is 16 KiB.
+func NewWriter(output io.Writer, blockBytes int) *Writer {
+	return &Writer{output: output, blockBytes: min(cmp.Or(blockBytes, defaultBlockBytes), maxBlockBytes)}
+}
+
+// SetRangeTombstones sets the file's sorted, disjoint range tombstones.
+func (w *Writer) SetRangeTombstones(tombstones []row.Range) { w.metadata.rangeTombstones = tombstones }
+
+// SetSideBlock sets opaque data that only Reader.ReadSideBlock reads.
+func (w *Writer) SetSideBlock(data []byte) { w.sideBlock = data }
+
+// Add copies a delta whose key is above the previous one's.
+func (w *Writer) Add(delta *row.Delta) error {
+	properties := &w.metadata.Properties
+	if w.err == nil && (bytes.Compare(delta.Key, properties.LastKey) <= 0 || len(delta.Key) > row.MaxKeyBytes) {
+		w.err = fmt.Errorf("add key %q after %q: keys must ascend and have 1 to %d bytes", delta.Key, properties.LastKey, row.MaxKeyBytes)
+	}
+	if w.err != nil {
+		return w.err
+	}
+	w.suffixes.addKey(properties.LastKey, delta.Key)
+	w.updateProperties(delta)
+	hash := merge.HashKey(delta.Key)
+	w.hashes = append(w.hashes, hash)
+	if delta.GetSize() > maxInlineDeltaBytes {
+		delta = w.writeWideRow(delta)
+	}
+	w.block.addDelta(delta, hash)
+	if w.block.getSize() >= w.blockBytes || len(w.block.layoutStarts) == maxLayoutCount {
+		w.finishDataBlock()
+	}
+	return w.err
+}
+
+func (w *Writer) updateProperties(delta *row.Delta) {
+	properties := &w.metadata.Properties
+	if properties.RowCount++; properties.RowCount == 1 {
+		properties.FirstKey = bytes.Clone(delta.Key)
+	}
+	properties.LastKey = append(properties.LastKey[:0], delta.Key...)
+	properties.DataBytes += uint64(delta.GetSize())
+	if len(delta.Data) == 0 || len(delta.Tombstones) > 0 {
+		properties.TombstoneCount++
+	}
+	if len(delta.Data) == 0 {
+		return
+	}
+	if !w.hasCells || delta.MinTimestamp < properties.MinTimestamp {
+		properties.MinTimestamp, w.hasCells = delta.MinTimestamp, true
+	}
+	properties.MaxTimestamp = max(properties.MaxTimestamp, delta.MinTimestamp)
+	if delta.Flags&row.MultiTimestamp != 0 {
+		var cells row.CellReader
+		for cells.Reset(&delta.Row); cells.Next(); {
+			properties.MaxTimestamp = max(properties.MaxTimestamp, cells.Cell.Timestamp)
+		}
+	}
+}
+
+func (w *Writer) finishDataBlock() {
+	w.payload = w.block.finishBlock(w.payload[:0])
+	entry := indexEntry{lastKey: bytes.Clone(w.metadata.LastKey), block: w.writeEncodedBlock(w.payload, w.encoder.compressDataBlock)}
+	if w.partition = append(w.partition, entry); len(w.partition) == indexEntriesPerPartition {
+		w.finishPartition()
+	}
+}
+
+func (w *Writer) finishPartition() {
+	w.payload = appendIndex(w.payload[:0], w.partition)
+	lastKey := w.partition[len(w.partition)-1].lastKey
+	w.partitions = append(w.partitions, indexEntry{lastKey: lastKey, block: w.writeBlock(w.payload)})
+	w.partition = w.partition[:0]
+}
+
+func (w *Writer) writeBlock(payload []byte) handle {
+	return w.writeEncodedBlock(payload, w.encoder.compressBlock)
+}
+
+// writeEncodedBlock stores payload as it is if compress is nil.
+func (w *Writer) writeEncodedBlock(payload []byte, compress func([]byte) ([]byte, byte)) handle {
+	if len(payload) > maxDecodedBytes {
+		w.err = cmp.Or(w.err, fmt.Errorf("write block of %d bytes: limit is %d", len(payload), maxDecodedBytes))
+		return handle{}
+	}
+	start, codec := len(w.buffer), byte(0)
+	if compress != nil && !w.isUncompressed {
+		payload, codec = compress(payload)
+	}
+	w.buffer = appendStoredBlock(w.buffer, payload, codec, w.offset)
+	written := handle{offset: w.offset, length: uint32(len(w.buffer) - start)}
+	if w.offset = written.getEnd(); len(w.buffer) >= writeBufferBytes {
+		w.flushBuffer()
+	}
+	return written
+}
+
+func (w *Writer) flushBuffer() {
+	if w.err == nil && len(w.buffer) > 0 {
+		_, w.err = w.output.Write(w.buffer)
+	}
+	w.buffer = w.buffer[:0]
+}
+
+func (w *Writer) writeFilter() {
+	filter := merge.BuildFilter(w.hashes)
+	w.metadata.filterBytes, w.metadata.filterOffset = uint64(len(filter)), w.offset
+	if len(filter) <= maxResidentFilterBytes {
+		w.metadata.filter = filter
+		return
+	}
+	for partition := range slices.Chunk(filter, filterPartitionBytes) {
+		w.writeEncodedBlock(partition, nil)
+	}
+}
+
+// Finish writes the rest of the file. A file may have no rows.
+func (w *Writer) Finish() (Properties, error) {
+	if w.block.getSize() > 0 {
+		w.finishDataBlock()
+	}
+	if len(w.partition) > 0 {
+		w.finishPartition()
+	}
+	w.writeFilter()
+	if len(w.sideBlock) > 0 {
+		w.metadata.sideBlock = w.writeBlock(w.sideBlock)
+	}
+	w.metadata.suffixes = w.suffixes.finishSummary()
+	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, appendIndex(nil, w.partitions)))
+	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), formatVersion), magic...), nil)
+	w.flushBuffer()
+	return w.metadata.Properties, w.err
+}

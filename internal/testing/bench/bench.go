@@ -1,0 +1,131 @@
+// Package bench runs a workload against a store and reports the result. It is
+// the leader: it creates the table, directs the generators through preload,
+// trials and final scan, and injects the faults.
+//
+// Its subpackages, each depending only on earlier ones:
+//
+//	workload   the file format
+//	driver     the interfaces of the store under test
+//	dataset    keys, values and the partition of meters between generators
+//	traffic    the schedule of requests
+//	oracle     the checker
+//	measure    latency samples and histograms
+//	generator  sends and checks one process's share
+//	fleet      the connection from the leader to the generators
+//	monitor    samples of the cluster's counters
+//	fault      fault injection
+//	report     the result
+//	native     the driver for regiondb
+//	demo       the workload and display of the demo command
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/fleet"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/generator"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/report"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+// Options select what Run measures.
+type Options struct {
+	Workload *workload.Workload
+	// RateScale multiplies every rate. A search starts from it.
+	RateScale float64
+	// FirstWarmup is the least warm-up of the first trial, for a store whose
+	// code is compiled at run time.
+	FirstWarmup time.Duration
+	// IsEcho replaces each request by an echo of the same size.
+	IsEcho bool
+	// A positive ReadP99Limit searches for the highest rate that holds it.
+	ReadP99Limit time.Duration
+	// UseFailoverTimes takes the times of external faults from the cluster.
+	UseFailoverTimes bool
+	Observer         Observer
+
+	// isVirtualTime is set by tests that run under testing/synctest.
+	isVirtualTime bool
+}
+
+// Observer follows a running benchmark. Its methods may be called concurrently.
+type Observer interface {
+	// ShowEvent announces a phase or a fault.
+	ShowEvent(message string)
+	// ShowProgress covers the second that ends at the given time, which counts
+	// from the end of the warm-up.
+	ShowProgress(at time.Duration, progress measure.Progress)
+}
+
+// leader holds the state that the phases of one benchmark share.
+type leader struct {
+	Options
+	cluster driver.Cluster
+	fleet   *fleet.Fleet
+	dataset *dataset.Dataset
+
+	trialCount int
+	violations measure.Errors
+}
+
+// Run creates a table on the cluster and runs the benchmark. Wrong replies are
+// not an error here; the report counts them.
+func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, options Options) (*report.Report, error) {
+	l := &leader{Options: options, cluster: cluster, fleet: generators, dataset: dataset.New(options.Workload)}
+	if err := l.createTable(ctx); err != nil {
+		return nil, err
+	}
+	preload, err := l.preloadTable(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("preload: %w", err)
+	}
+	runTrials := l.runTrial
+	if l.ReadP99Limit > 0 {
+		runTrials = l.searchRate
+	}
+	result, err := runTrials(ctx, l.RateScale)
+	if err != nil {
+		return nil, err
+	}
+	result.Preload = preload
+	if result.FinalScan, err = l.verifyTable(ctx); err != nil {
+		return nil, err
+	}
+	result.WrongCount, result.WrongExamples = l.violations.Count, l.violations.Examples
+	return result, generators.FinishBenchmark(ctx)
+}
+
+func (l *leader) showEvent(format string, arguments ...any) {
+	l.Observer.ShowEvent(fmt.Sprintf(format, arguments...))
+}
+
+// createTable uses a fresh name, so that no existing table is ever touched.
+func (l *leader) createTable(ctx context.Context) error {
+	table := fmt.Sprintf("bench_%08x", rand.Uint32())
+	l.showEvent("creating table %s with %d regions", table, l.Workload.Cluster.Regions)
+	var splitKeys [][]byte
+	for index := 1; index < l.Workload.Cluster.Regions; index++ {
+		splitKeys = append(splitKeys, dataset.AppendPrefix(nil, l.Workload.GetRegionStart(index)))
+	}
+	if err := l.cluster.CreateTable(ctx, table, splitKeys); err != nil {
+		return fmt.Errorf("create table %s: %w", table, err)
+	}
+	return l.fleet.SetConfig(ctx, generator.Config{Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime})
+}
+
+func (l *leader) verifyTable(ctx context.Context) (report.FinalScan, error) {
+	if l.IsEcho {
+		return report.FinalScan{}, nil
+	}
+	l.showEvent("comparing the table with the acknowledged writes")
+	start := time.Now()
+	verification, err := l.fleet.VerifyTable(ctx)
+	l.violations.Merge(verification.Violations)
+	return report.FinalScan{RowCount: verification.RowCount, WrongCount: verification.Violations.Count, Seconds: time.Since(start).Seconds()}, err
+}

@@ -1,0 +1,143 @@
+// Package dataset defines the keys and values of the benchmark table. Both are
+// pure functions of the workload, so every process derives the same ones.
+package dataset
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+const (
+	digitCount       = 10
+	prefixBytes      = digitCount + 1
+	statusSuffix     = "status"
+	firstReadingTime = 1_700_000_100
+
+	// KeyBytes is the length of a reading's key.
+	KeyBytes = prefixBytes + digitCount
+	// Status is the Reading of a meter's status row, which sorts last.
+	Status = math.MaxInt32
+)
+
+// Row identifies a row. Rows compare in the order of their keys.
+type Row struct {
+	Meter int
+	// Reading counts from 0, the oldest reading.
+	Reading int
+}
+
+// Compare orders two rows like their keys.
+func (r Row) Compare(other Row) int {
+	if r.Meter != other.Meter {
+		return cmp.Compare(r.Meter, other.Meter)
+	}
+	return cmp.Compare(r.Reading, other.Reading)
+}
+
+func (r Row) String() string {
+	if r.Reading == Status {
+		return fmt.Sprintf("meter %d status", r.Meter)
+	}
+	return fmt.Sprintf("meter %d reading %d", r.Meter, r.Reading)
+}
+
+// Dataset derives the keys and values of one workload.
+type Dataset struct {
+	workload.Data
+	// Qualifiers holds the name of each column, in ascending order.
+	Qualifiers [][]byte
+	seed       uint64
+}
+
+// New returns the dataset of a workload.
+func New(w *workload.Workload) *Dataset {
+	dataset := &Dataset{Data: w.Data, seed: Hash(uint64(w.Seed), 0)}
+	width := len(fmt.Sprint(w.Data.Columns - 1))
+	for column := range w.Data.Columns {
+		dataset.Qualifiers = append(dataset.Qualifiers, fmt.Appendf(nil, "c%0*d", width, column))
+	}
+	return dataset
+}
+
+// GetRowBytes returns the logical size of a row with columnCount columns.
+func (d *Dataset) GetRowBytes(columnCount int) int {
+	return KeyBytes + columnCount*(len(d.Qualifiers[0])+d.ValueBytes)
+}
+
+// AppendPrefix appends the common prefix of a meter's keys.
+func AppendPrefix(buffer []byte, meter int) []byte {
+	return append(appendDigits(buffer, meter), '#')
+}
+
+// AppendKey appends the key of a row.
+func (d *Dataset) AppendKey(buffer []byte, row Row) []byte {
+	buffer = AppendPrefix(buffer, row.Meter)
+	if row.Reading == Status {
+		return append(buffer, statusSuffix...)
+	}
+	return appendDigits(buffer, firstReadingTime+row.Reading*d.IntervalSeconds)
+}
+
+// AppendAbsentKey appends a key that is never written and directly follows the
+// key of row, so that no file can be ruled out by its key bounds.
+func (d *Dataset) AppendAbsentKey(buffer []byte, row Row) []byte {
+	return append(d.AppendKey(buffer, row), 0)
+}
+
+// ParseKey is the inverse of AppendKey.
+func (d *Dataset) ParseKey(key []byte) (row Row, isValid bool) {
+	meter, isValid := ParseMeter(key)
+	if !isValid || meter >= d.Meters {
+		return Row{}, false
+	}
+	suffix := key[prefixBytes:]
+	if string(suffix) == statusSuffix {
+		return Row{meter, Status}, true
+	}
+	readingTime, isValid := parseDigits(suffix)
+	offset := readingTime - firstReadingTime
+	if !isValid || offset < 0 || offset%d.IntervalSeconds != 0 || offset/d.IntervalSeconds >= Status {
+		return Row{}, false
+	}
+	return Row{meter, offset / d.IntervalSeconds}, true
+}
+
+// ParseMeter returns the meter whose prefix begins key.
+func ParseMeter(key []byte) (meter int, isValid bool) {
+	if len(key) < prefixBytes || key[digitCount] != '#' {
+		return 0, false
+	}
+	return parseDigits(key[:digitCount])
+}
+
+func appendDigits(buffer []byte, number int) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, digitCount)[:start+digitCount]
+	for index := start + digitCount - 1; index >= start; index-- {
+		buffer[index] = byte('0' + number%10)
+		number /= 10
+	}
+	return buffer
+}
+
+// parseDigits converts the last eight digits in parallel, within one word.
+func parseDigits(digits []byte) (number int, isValid bool) {
+	if len(digits) != digitCount {
+		return 0, false
+	}
+	const eachByte = 0x0101010101010101
+	first, second, word := digits[0]-'0', digits[1]-'0', binary.LittleEndian.Uint64(digits[2:])^'0'*eachByte
+	// A byte above 9 has a high bit set, before or after adding 6.
+	if first > 9 || second > 9 || (word|(word+6*eachByte))&(0xf0*eachByte) != 0 {
+		return 0, false
+	}
+	word = (word*10 + word>>8) & 0x00ff00ff00ff00ff
+	word = (word*100 + word>>16) & 0x0000ffff0000ffff
+	word = (word*10_000 + word>>32) & 0xffffffff
+	return (int(first)*10+int(second))*100_000_000 + int(word), true
+}

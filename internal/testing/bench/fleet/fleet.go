@@ -1,0 +1,106 @@
+// Package fleet connects a benchmark's leader to its generators, which run in
+// the leader's process, in child processes or on other machines.
+//
+// A generator dials the leader and then answers its calls. The calls carry
+// workloads, phases and results: never a command, a path or an address.
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"net/rpc"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/generator"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
+)
+
+// Fleet runs each phase on all generators at once and merges the results.
+type Fleet struct {
+	generators []*rpc.Client
+	// running counts the generators that the fleet started itself.
+	running sync.WaitGroup
+}
+
+// GetSize returns the number of generators.
+func (f *Fleet) GetSize() int { return len(f.generators) }
+
+func callGenerator(ctx context.Context, client *rpc.Client, method string, argument, result any) error {
+	select {
+	case call := <-client.Go(serviceName+"."+method, argument, result, nil).Done:
+		return call.Error
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// callAll calls every generator and folds the results with merge, if not nil.
+func callAll[Result any](ctx context.Context, f *Fleet, method string, argument any, merge func(total, other *Result)) (Result, error) {
+	results := make([]Result, len(f.generators))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, client := range f.generators {
+		group.Go(func() error {
+			if err := callGenerator(ctx, client, method, argument, &results[index]); err != nil {
+				return fmt.Errorf("generator %d: %w", index, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return *new(Result), err
+	}
+	for index := 1; index < len(results) && merge != nil; index++ {
+		merge(&results[0], &results[index])
+	}
+	return results[0], nil
+}
+
+// SetConfig prepares the generators for the other phases.
+func (f *Fleet) SetConfig(ctx context.Context, config generator.Config) error {
+	_, err := callAll[Empty](ctx, f, "SetConfig", config, nil)
+	return err
+}
+
+// LoadStep writes one step of the preload.
+func (f *Fleet) LoadStep(ctx context.Context, step generator.LoadStep) error {
+	_, err := callAll[Empty](ctx, f, "LoadStep", step, nil)
+	return err
+}
+
+// RunTrial runs the traffic.
+func (f *Fleet) RunTrial(ctx context.Context, trial generator.Trial) (generator.Usage, error) {
+	return callAll(ctx, f, "RunTrial", trial, func(total, other *generator.Usage) { total.Add(other, 1) })
+}
+
+// TakeProgress returns what has happened since its previous call.
+func (f *Fleet) TakeProgress(ctx context.Context) (measure.Progress, error) {
+	return callAll(ctx, f, "TakeProgress", Empty{}, (*measure.Progress).Merge)
+}
+
+// SummarizeTrial returns the results of the latest trial.
+func (f *Fleet) SummarizeTrial(ctx context.Context, windows []measure.Window) (measure.Summary, error) {
+	return callAll(ctx, f, "SummarizeTrial", windows, (*measure.Summary).Merge)
+}
+
+// VerifyTable runs the final scan.
+func (f *Fleet) VerifyTable(ctx context.Context) (generator.Verification, error) {
+	return callAll(ctx, f, "VerifyTable", Empty{}, (*generator.Verification).Merge)
+}
+
+// FinishBenchmark lets the generators exit successfully when the fleet closes.
+func (f *Fleet) FinishBenchmark(ctx context.Context) error {
+	_, err := callAll[Empty](ctx, f, "FinishBenchmark", Empty{}, nil)
+	return err
+}
+
+// Close disconnects the generators, which ends them.
+func (f *Fleet) Close() {
+	for _, client := range f.generators {
+		if client != nil {
+			client.Close()
+		}
+	}
+	f.running.Wait()
+}

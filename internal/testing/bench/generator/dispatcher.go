@@ -1,0 +1,220 @@
+package generator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/traffic"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+const (
+	// maxWorkerCount bounds the requests in flight, and so the memory.
+	maxWorkerCount = 100_000
+	// maxBurstSize bounds the late requests that are sent before replies are read.
+	maxBurstSize = 32
+	// minSingleThreadedSleep lets requests share a timer, which costs a fifth of
+	// a request on a virtual machine. The delay counts in their latencies.
+	minSingleThreadedSleep = 150 * time.Microsecond
+	// cohortDuration is the precision of timeouts and of the oracle's horizon.
+	cohortDuration = 50 * time.Millisecond
+)
+
+var errDropped = errors.New("not sent: the generator has too many requests in flight")
+
+// cohort groups the requests that start within cohortDuration. They share one
+// deadline context, which saves a timer per request.
+type cohort struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	clients *clientSet
+	// endAt is in the schedule's time, startedAt in the oracle's.
+	endAt, startedAt time.Duration
+	inFlightCount    atomic.Int64
+}
+
+// dispatcher hands each request to an idle worker at its scheduled time. It
+// never waits for a reply, so a slow store does not slow the arrivals.
+type dispatcher struct {
+	*Generator
+	clock    traffic.Clock
+	timer    timer
+	recorder *measure.Recorder
+	samplers []*traffic.Sampler
+	// isSingleThreaded selects callbacks and yields. With several threads, workers
+	// send in parallel, and an idle thread polls the network.
+	isSingleThreaded bool
+
+	// clientSets holds the sets that are not closed yet, and cohorts those that
+	// may have requests in flight, both oldest first.
+	clientSets   []*clientSet
+	cohorts      []*cohort
+	workers      []*worker
+	droppedCount int64
+	// inFlight counts the requests, running the goroutines.
+	inFlight, running sync.WaitGroup
+
+	mutex sync.Mutex
+	// idleWorkers is a stack, so that a few workers stay in the CPU's cache.
+	idleWorkers []*worker
+}
+
+func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule) error {
+	defer d.shutDown()
+	var err error
+	burstSize := 0
+	for request, hasNext := schedule.TakeNext(); hasNext; request, hasNext = schedule.TakeNext() {
+		if !d.partition.Contains(request.Meter) {
+			continue
+		}
+		// Long gaps are slept in steps, to notice a cancellation.
+		for wakeAt := d.clock.GetTime(); wakeAt < request.At && err == nil && ctx.Err() == nil; {
+			wakeAt = min(max(request.At, wakeAt+d.getMinSleep()), wakeAt+cohortDuration)
+			err, burstSize = d.timer.sleepUntil(d.clock.Origin.Add(wakeAt)), 0
+		}
+		if burstSize++; burstSize%maxBurstSize == 0 {
+			d.yieldThread()
+		}
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		d.dispatchRequest(ctx, request)
+	}
+	return nil
+}
+
+func (d *dispatcher) getMinSleep() time.Duration {
+	if d.isSingleThreaded {
+		return minSingleThreadedSleep
+	}
+	return 0
+}
+
+func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Request) {
+	if len(d.cohorts) == 0 || request.At >= d.cohorts[len(d.cohorts)-1].endAt {
+		d.startCohort(ctx, request.At)
+	}
+	selected := d.acquireWorker()
+	if selected == nil {
+		now := d.clock.GetTime()
+		d.droppedCount++
+		d.recorder.Record(&request, &measure.Outcome{SentAt: now, FinishedAt: now, Failure: errDropped})
+		return
+	}
+	current := d.cohorts[len(d.cohorts)-1]
+	current.inFlightCount.Add(1)
+	d.inFlight.Add(1)
+	selected.assignTask(task{request, current, d.samplers[request.OperationIndex]})
+	selected.outcome.SentAt = d.clock.GetTime()
+	if !d.isSingleThreaded || !selected.startWithCallback(current.ctx) {
+		d.wakeGoroutine(ctx, selected)
+	}
+}
+
+// startCohort begins a cohort and retires the finished ones.
+func (d *dispatcher) startCohort(ctx context.Context, at time.Duration) {
+	next := &cohort{endAt: at + cohortDuration, startedAt: d.oracle.GetTime()}
+	for _, set := range d.clientSets {
+		if set.startAt <= at {
+			next.clients = set
+		} else {
+			next.endAt = min(next.endAt, set.startAt)
+		}
+	}
+	next.ctx, next.cancel = context.WithDeadline(ctx, d.clock.Origin.Add(next.endAt+workload.OperationTimeout))
+	for len(d.cohorts) > 0 && d.cohorts[0].inFlightCount.Load() == 0 {
+		d.cohorts[0].cancel()
+		d.cohorts = d.cohorts[1:]
+	}
+	d.cohorts = append(d.cohorts, next)
+	d.oracle.SetHorizon(d.cohorts[0].startedAt)
+	// Clients that were reset finish their requests before they close.
+	for d.clientSets[0] != d.cohorts[0].clients {
+		retired := d.clientSets[0]
+		d.running.Go(func() { retired.closeClients(d.yieldThread) })
+		d.clientSets = d.clientSets[1:]
+	}
+}
+
+// acquireWorker returns nil if maxWorkerCount workers are busy.
+func (d *dispatcher) acquireWorker() *worker {
+	d.mutex.Lock()
+	if count := len(d.idleWorkers); count > 0 {
+		idle := d.idleWorkers[count-1]
+		d.idleWorkers = d.idleWorkers[:count-1]
+		d.mutex.Unlock()
+		return idle
+	}
+	d.mutex.Unlock()
+	if len(d.workers) == maxWorkerCount {
+		return nil
+	}
+	added := newWorker(d.Generator)
+	added.onReply, added.yieldThread = func(err error) { d.finishTask(added, err) }, d.yieldThread
+	d.workers = append(d.workers, added)
+	return added
+}
+
+func (d *dispatcher) yieldThread() {
+	if d.isSingleThreaded {
+		d.timer.yieldThread()
+	}
+}
+
+// wakeGoroutine has the worker's goroutine send its request.
+func (d *dispatcher) wakeGoroutine(ctx context.Context, w *worker) {
+	if w.blockingTasks == nil {
+		tasks := make(chan struct{}, 1)
+		w.blockingTasks = tasks
+		d.running.Go(func() {
+			for range tasks {
+				d.runBlockingTask(ctx, w)
+			}
+		})
+	}
+	w.blockingTasks <- struct{}{}
+}
+
+func (d *dispatcher) runBlockingTask(ctx context.Context, w *worker) {
+	w.outcome.SentAt = d.clock.GetTime()
+	requestContext, cancel := w.cohort.ctx, func() {}
+	if operation := w.sampler.Operation; operation.RowDelayMicroseconds > 0 {
+		requestContext, cancel = context.WithDeadline(ctx, d.clock.Origin.Add(w.request.At+operation.GetTimeout(w.request.RowCount)))
+	}
+	defer cancel()
+	d.finishTask(w, w.sendBlocking(requestContext))
+}
+
+// finishTask records the worker's request and makes the worker idle.
+func (d *dispatcher) finishTask(w *worker, err error) {
+	w.finishRequest(err)
+	w.outcome.FinishedAt = d.clock.GetTime()
+	d.recorder.Record(&w.request, &w.outcome)
+	w.cohort.inFlightCount.Add(-1)
+
+	d.mutex.Lock()
+	d.idleWorkers = append(d.idleWorkers, w)
+	d.mutex.Unlock()
+	d.inFlight.Done()
+}
+
+// shutDown waits for the requests in flight and closes the clients.
+func (d *dispatcher) shutDown() {
+	d.inFlight.Wait()
+	for _, w := range d.workers {
+		if w.blockingTasks != nil {
+			close(w.blockingTasks)
+		}
+	}
+	d.running.Wait()
+	for _, c := range d.cohorts {
+		c.cancel()
+	}
+	for _, set := range d.clientSets {
+		set.closeClients(d.yieldThread)
+	}
+}

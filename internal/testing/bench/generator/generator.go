@@ -1,0 +1,109 @@
+// Package generator sends and checks one process's share of a workload: it
+// loads the meters of its partition, runs their traffic open loop, and compares
+// them with the table afterwards.
+package generator
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/oracle"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+// Config is the part of a benchmark that all its phases share.
+type Config struct {
+	Workload *workload.Workload
+	Table    string
+	// Index is this generator's number, out of Count.
+	Index, Count int
+	// IsEcho replaces each request by an echo of the same size.
+	IsEcho bool
+	// IsVirtualTime avoids the kernel's timers, for runs under testing/synctest.
+	IsVirtualTime bool
+}
+
+// Generator runs one phase at a time; only TakeProgress may overlap another.
+type Generator struct {
+	config    Config
+	store     driver.Store
+	dataset   *dataset.Dataset
+	partition dataset.Partition
+	oracle    *oracle.Oracle
+	// recorder belongs to the latest trial.
+	recorder atomic.Pointer[measure.Recorder]
+}
+
+// New returns a generator for an empty table.
+func New(config Config, store driver.Store) *Generator {
+	data := dataset.New(config.Workload)
+	partition := dataset.NewPartition(config.Workload, config.Index, config.Count)
+	g := &Generator{config: config, store: store, dataset: data, partition: partition, oracle: oracle.New(config.Workload, data, partition)}
+	g.recorder.Store(measure.NewRecorder(config.Workload))
+	return g
+}
+
+// TakeProgress returns what has happened since its previous call.
+func (g *Generator) TakeProgress() measure.Progress {
+	return g.recorder.Load().TakeProgress()
+}
+
+// SummarizeTrial returns the results of the latest trial.
+func (g *Generator) SummarizeTrial(windows []measure.Window) measure.Summary {
+	return g.recorder.Load().Summarize(windows)
+}
+
+func (g *Generator) getAllColumns() oracle.Columns {
+	return oracle.Columns{Count: int32(g.dataset.Columns)}
+}
+
+// bulkWorker processes its share of the blocks.
+type bulkWorker func(ctx context.Context, client driver.Client, blocks iter.Seq[dataset.MeterRange]) error
+
+// processBlocks runs workers over the generator's meters within ranges.
+func (g *Generator) processBlocks(ctx context.Context, ranges []dataset.MeterRange, work bulkWorker) error {
+	client, err := g.store.OpenClient(g.config.Table)
+	if err != nil {
+		return fmt.Errorf("open client: %w", err)
+	}
+	defer client.Close()
+
+	// Each worker takes a region's worth of meters at a time, in an order that
+	// differs between generators, so that all servers are busy throughout.
+	sliceMeterCount := g.dataset.Meters / g.config.Workload.Cluster.Regions
+	var slices []dataset.MeterRange
+	for _, meters := range ranges {
+		for start := meters.Start; start < meters.End; start += sliceMeterCount {
+			slices = append(slices, dataset.MeterRange{Start: start, End: min(start+sliceMeterCount, meters.End)})
+		}
+	}
+	order := rand.New(rand.NewPCG(uint64(g.config.Index), 0)).Perm(len(slices))
+	var takenCount atomic.Int64
+	blocks := func(yield func(dataset.MeterRange) bool) {
+		for index := takenCount.Add(1) - 1; index < int64(len(order)); index = takenCount.Add(1) - 1 {
+			for block := range g.partition.IterateBlocks(slices[order[index]]) {
+				if !yield(block) {
+					return
+				}
+			}
+		}
+	}
+
+	// The upper bound limits the memory of batches on a large cluster.
+	const minWorkerCount, workersPerServer, workersPerThread = 4, 4, 32
+	workerCount := min(workersPerServer*g.config.Workload.Cluster.Servers/g.config.Count, workersPerThread*runtime.GOMAXPROCS(0))
+	group, ctx := errgroup.WithContext(ctx)
+	for range max(minWorkerCount, workerCount) {
+		group.Go(func() error { return work(ctx, client, blocks) })
+	}
+	return group.Wait()
+}

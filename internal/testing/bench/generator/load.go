@@ -1,0 +1,123 @@
+package generator
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/oracle"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+// loadBatchBytes is the size of keys and values at which a batch is sent.
+const loadBatchBytes = 128 << 10
+
+// LoadStep is the data that goes into one file of each region it covers.
+type LoadStep struct {
+	// Number distinguishes the steps of a benchmark.
+	Number int
+	Meters []dataset.MeterRange
+	// ReadingCount readings are appended to each meter.
+	ReadingCount int
+	// A positive StatusModulus creates the status row of each meter that is
+	// congruent to Number.
+	StatusModulus int
+	// IsBacklog rewrites the status rows, and overwrites and deletes readings.
+	IsBacklog bool
+}
+
+// LoadRows writes the generator's share of a step.
+func (g *Generator) LoadRows(ctx context.Context, step LoadStep) error {
+	g.oracle.SetHorizon(g.oracle.GetTime())
+	return g.processBlocks(ctx, step.Meters, func(ctx context.Context, client driver.Client, blocks iter.Seq[dataset.MeterRange]) error {
+		l := loader{Generator: g, client: client, batch: batch{dataset: g.dataset}}
+		for block := range blocks {
+			for meter := block.Start; meter < block.End; meter++ {
+				for write := range g.iterateLoadWrites(&step, meter) {
+					if err := l.addWrite(ctx, write); err != nil {
+						return err
+					}
+				}
+			}
+		}
+		return l.sendBatch(ctx)
+	})
+}
+
+// iterateLoadWrites records and yields a meter's single-row writes in a step.
+func (g *Generator) iterateLoadWrites(step *LoadStep, meter int) iter.Seq[oracle.Write] {
+	return func(yield func(oracle.Write) bool) {
+		allColumns := g.getAllColumns()
+		firstReading := g.oracle.Preload(meter, step.ReadingCount)
+		if step.IsBacklog && !g.yieldBacklogWrites(step, meter, firstReading, yield) {
+			return
+		}
+		for reading := firstReading; reading < firstReading+step.ReadingCount; reading++ {
+			if !yield(oracle.Write{First: dataset.Row{Meter: meter, Reading: reading}, RowCount: 1, Columns: allColumns}) {
+				return
+			}
+		}
+		if step.StatusModulus > 0 && meter%step.StatusModulus == step.Number {
+			yield(oracle.Write{First: dataset.Row{Meter: meter, Reading: dataset.Status}, RowCount: 1, Columns: allColumns})
+		}
+	}
+}
+
+func (g *Generator) yieldBacklogWrites(step *LoadStep, meter, readingCount int, yield func(oracle.Write) bool) bool {
+	backlog := g.config.Workload.Backlog
+	random := rand.New(rand.NewPCG(dataset.Hash(uint64(g.config.Workload.Seed), uint64(step.Number)), uint64(meter)))
+	for reading := range readingCount {
+		row, draw := dataset.Row{Meter: meter, Reading: reading}, random.Float64()
+		if draw >= backlog.DeleteFraction+backlog.OverwriteFraction || g.oracle.IsDeleted(row) {
+			continue
+		}
+		var columns oracle.Columns
+		if draw >= backlog.DeleteFraction {
+			columns = g.getAllColumns()
+		}
+		if !yield(g.oracle.BeginUpdate(row, 1, columns)) {
+			return false
+		}
+	}
+	return yield(g.oracle.BeginUpdate(dataset.Row{Meter: meter, Reading: dataset.Status}, 1, g.getAllColumns()))
+}
+
+// loader sends writes in batches, one batch at a time.
+type loader struct {
+	*Generator
+	client driver.Client
+	batch  batch
+	// updates are the writes in the batch that the oracle tracks individually.
+	updates []oracle.Write
+}
+
+func (l *loader) addWrite(ctx context.Context, write oracle.Write) error {
+	l.batch.addWrite(write)
+	if write.Counter > 0 {
+		l.updates = append(l.updates, write)
+	}
+	if len(l.batch.bytes) < loadBatchBytes {
+		return nil
+	}
+	return l.sendBatch(ctx)
+}
+
+func (l *loader) sendBatch(ctx context.Context) error {
+	if len(l.batch.mutations) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*workload.OperationTimeout)
+	defer cancel()
+	if err := l.client.Write(ctx, l.batch.mutations); err != nil {
+		return fmt.Errorf("load %d rows from key %q: %w", len(l.batch.mutations), l.batch.mutations[0].Key, err)
+	}
+	for _, write := range l.updates {
+		l.oracle.Acknowledge(write)
+	}
+	l.updates = l.updates[:0]
+	l.batch.reset()
+	return nil
+}

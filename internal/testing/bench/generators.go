@@ -1,0 +1,100 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/fleet"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+const (
+	// generatorGCPercent trades memory for rarer collections, which delay sends.
+	generatorGCPercent = 400
+	// A generator with several threads needs up to coresPerGenerator cores for
+	// ratePerGenerator requests a second.
+	coresPerGenerator = 4
+	ratePerGenerator  = 45_000
+	// maxGeneratorThreadCount leaves idle threads for scans, collections and a slow
+	// host. It is fixed, because each change of GOMAXPROCS stops the world.
+	maxGeneratorThreadCount = 2 * coresPerGenerator
+	// A generator with one thread and callbacks is planned for these rates of
+	// requests or of rows (journal/load-generator.md).
+	requestRatePerThread = 24_000
+	rowRatePerThread     = 2_000_000
+	// spareThreadFactor adds such generators, up to half of the cores, because
+	// one that is nearly always busy recovers slowly from each scan.
+	spareThreadFactor = 1.5
+	// connectionFraction of a process's descriptors may be connections to servers.
+	connectionFraction = 0.9
+)
+
+// startGenerators starts the generators, or waits for the operator's.
+func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, cluster driver.Cluster) (*fleet.Fleet, error) {
+	ctx := command.Context()
+	if f.listenAddress != "" {
+		network, err := backend.OpenFleetNetwork(f.listenAddress)
+		if err != nil {
+			return nil, err
+		}
+		listener, err := network.Listen(f.listenAddress)
+		if err != nil {
+			return nil, err
+		}
+		f.Observer.ShowEvent(fmt.Sprintf("waiting for %d generators at %s", f.generatorCount, listener.Addr()))
+		return fleet.Accept(ctx, listener, f.generatorCount)
+	}
+	count, isSingleThreaded, err := f.planGenerators()
+	if err != nil {
+		return nil, err
+	}
+	var environment []string
+	if isSingleThreaded {
+		environment = []string{"GOMAXPROCS=1"}
+	}
+	subcommand := strings.Fields(command.CommandPath())[1:]
+	return fleet.StartProcesses(ctx, count, environment, func(leaderAddress string, identity fleet.Identity) []string {
+		return slices.Concat(subcommand, cluster.GetGeneratorArguments(), []string{
+			"--child", "--leader", leaderAddress, "--generator-index", strconv.Itoa(identity.Index), "--generators", strconv.Itoa(identity.Count),
+		})
+	})
+}
+
+// planGenerators returns the number of generator processes, and whether each has
+// one thread. That takes the least CPU, but long scans then delay other requests,
+// so it is chosen only if several threads each would crowd the machine.
+func (f *commandFlags) planGenerators() (count int, isSingleThreaded bool, err error) {
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return 0, false, fmt.Errorf("get descriptor limit: %w", err)
+	}
+	w, coreCount := f.Workload, float64(runtime.NumCPU())
+	countByDescriptors := float64(w.Clients) * float64(w.Cluster.Servers) / (connectionFraction * float64(descriptors.Cur))
+	if slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.ResetClients }) {
+		countByDescriptors *= 2 // Old clients stay open until their last request ends.
+	}
+	chooseCount := func(countByRate, searchCount float64) int {
+		if f.ReadP99Limit > 0 {
+			countByRate = max(countByRate, searchCount) // The rates of a search are not known in advance.
+		}
+		return cmp.Or(f.generatorCount, min(int(math.Ceil(max(1, countByDescriptors, min(countByRate, coreCount)))), w.Clients))
+	}
+	var threadCount float64
+	for _, operation := range w.Operations {
+		threadCount += f.RateScale * operation.GetMeanRate(w.DurationSeconds) * (1.0/requestRatePerThread + operation.Rows.GetMean()/rowRatePerThread)
+	}
+	count = chooseCount(max(threadCount, min(spareThreadFactor*threadCount, coreCount/2)), coreCount/2)
+	if f.hasCallbackClients && float64(count) >= max(threadCount, coreCount/coresPerGenerator) {
+		return count, true, nil
+	}
+	return chooseCount(w.GetTotalRate()*f.RateScale/ratePerGenerator, coreCount/coresPerGenerator), false, nil
+}

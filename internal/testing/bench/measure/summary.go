@@ -1,0 +1,166 @@
+package measure
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+// Window is the time that the report attributes to one fault.
+type Window struct {
+	Start, End time.Duration
+	// IsDisruption leaves the window out of the calm latencies.
+	IsDisruption bool
+	// Affected lists the meters of the faulted nodes, in ascending order.
+	Affected []dataset.MeterRange
+}
+
+func (w *Window) isAffected(meter int) bool {
+	index := sort.Search(len(w.Affected), func(index int) bool { return w.Affected[index].End > meter })
+	return index < len(w.Affected) && w.Affected[index].Start <= meter
+}
+
+// Summary is the result of one trial, for one generator or merged over all.
+type Summary struct {
+	Operations []OperationSummary
+	Windows    []WindowSummary
+	// Lag is the delay from the scheduled to the actual send time.
+	Lag Histogram
+	// Failures and Violations include the warm-up.
+	Failures, Violations Errors
+}
+
+// OperationSummary covers one operation in the measured window.
+type OperationSummary struct {
+	// These count the requests that were scheduled in the window.
+	ScheduledCount, FailedCount, SlowCount, WrongCount, RowCount int64
+	All, Calm                                                    Histogram
+	Seconds                                                      []SecondSummary
+}
+
+// SecondSummary covers one second of one operation.
+type SecondSummary struct {
+	// CompletedCount counts the requests that succeeded during the second.
+	CompletedCount int64
+	// Latency covers the requests that were scheduled in the second.
+	Latency Histogram
+}
+
+// WindowSummary covers the single-row requests scheduled in one Window.
+type WindowSummary struct {
+	MaxReadLatency, MaxWriteLatency time.Duration
+	UnaffectedReads                 Histogram
+	AffectedReadCount               int64
+}
+
+// Summarize returns the results of the trial.
+func (r *Recorder) Summarize(windows []Window) Summary {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	summary := Summary{Windows: make([]WindowSummary, len(windows)), Lag: r.lag.exportHistogram(), Failures: r.failures, Violations: r.violations}
+	for index := range r.logs {
+		log := &r.logs[index]
+		summary.Operations = append(summary.Operations, log.summarizeSamples(r.duration, windows))
+		for windowIndex := range windows {
+			summary.Windows[windowIndex].mergeSummary(log.summarizeWindow(&windows[windowIndex]))
+		}
+	}
+	return summary
+}
+
+func (l *operationLog) summarizeSamples(duration time.Duration, windows []Window) OperationSummary {
+	secondCount := int((duration + time.Second - 1) / time.Second)
+	summary := OperationSummary{RowCount: l.rowCount, WrongCount: l.wrongCount, Seconds: make([]SecondSummary, secondCount)}
+	calm, seconds := newDenseHistogram(), make([]denseHistogram, secondCount)
+	for index := range seconds {
+		seconds[index] = newDenseHistogram()
+	}
+	for sample, latency := range l.iterateSamples(0) {
+		at := sample.getScheduledAt()
+		if finishedAt := at + latency; !sample.isFailed() && finishedAt >= 0 && finishedAt < duration {
+			summary.Seconds[finishedAt/time.Second].CompletedCount++
+		}
+		if at < 0 {
+			continue
+		}
+		summary.ScheduledCount++
+		if sample.isFailed() {
+			summary.FailedCount++
+		}
+		if latency > SlowReadThreshold {
+			summary.SlowCount++
+		}
+		seconds[at/time.Second].recordLatency(latency, 1)
+		if !slices.ContainsFunc(windows, func(w Window) bool { return w.IsDisruption && w.Start <= at && at < w.End }) {
+			calm.recordLatency(latency, 1)
+		}
+	}
+	summary.Calm = calm.exportHistogram()
+	for index, second := range seconds {
+		summary.Seconds[index].Latency = second.exportHistogram()
+		summary.All.Merge(summary.Seconds[index].Latency)
+	}
+	return summary
+}
+
+func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
+	isRead := l.operation.Type.IsSingleRowRead()
+	isWrite := l.operation.Type.IsWrite() && l.operation.Type != workload.DeleteRange && l.operation.Rows.Max == 1
+	if !isRead && !isWrite {
+		return WindowSummary{}
+	}
+	var maxLatency time.Duration
+	var affectedCount int64
+	unaffected := newDenseHistogram()
+	for sample, latency := range l.iterateSamples(0) {
+		if at := sample.getScheduledAt(); window.Start <= at && at < window.End {
+			maxLatency = max(maxLatency, latency)
+			if window.isAffected(int(sample.meter)) {
+				affectedCount++
+			} else {
+				unaffected.recordLatency(latency, 1)
+			}
+		}
+	}
+	if isWrite {
+		return WindowSummary{MaxWriteLatency: maxLatency}
+	}
+	return WindowSummary{MaxReadLatency: maxLatency, UnaffectedReads: unaffected.exportHistogram(), AffectedReadCount: affectedCount}
+}
+
+// Merge adds the summary of another generator in the same trial.
+func (s *Summary) Merge(other *Summary) {
+	for index := range s.Operations {
+		s.Operations[index].mergeSummary(&other.Operations[index])
+	}
+	for index := range s.Windows {
+		s.Windows[index].mergeSummary(other.Windows[index])
+	}
+	s.Lag.Merge(other.Lag)
+	s.Failures.Merge(other.Failures)
+	s.Violations.Merge(other.Violations)
+}
+
+func (s *OperationSummary) mergeSummary(other *OperationSummary) {
+	s.ScheduledCount += other.ScheduledCount
+	s.FailedCount += other.FailedCount
+	s.SlowCount += other.SlowCount
+	s.WrongCount += other.WrongCount
+	s.RowCount += other.RowCount
+	s.All.Merge(other.All)
+	s.Calm.Merge(other.Calm)
+	for index := range s.Seconds {
+		s.Seconds[index].CompletedCount += other.Seconds[index].CompletedCount
+		s.Seconds[index].Latency.Merge(other.Seconds[index].Latency)
+	}
+}
+
+func (s *WindowSummary) mergeSummary(other WindowSummary) {
+	s.MaxReadLatency = max(s.MaxReadLatency, other.MaxReadLatency)
+	s.MaxWriteLatency = max(s.MaxWriteLatency, other.MaxWriteLatency)
+	s.UnaffectedReads.Merge(other.UnaffectedReads)
+	s.AffectedReadCount += other.AffectedReadCount
+}

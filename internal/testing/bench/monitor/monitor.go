@@ -1,0 +1,169 @@
+// Package monitor samples a cluster's counters and membership during a trial.
+// All times count from the end of the warm-up.
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/traffic"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+)
+
+const (
+	// sampleTimeout keeps a paused node from delaying a sample.
+	sampleTimeout = 900 * time.Millisecond
+	// faultLead is how long before a fault its baseline sample is taken.
+	faultLead = 30 * time.Millisecond
+)
+
+// Sample is the state of the cluster at one time.
+type Sample struct {
+	At time.Duration
+	// Increases sums, over all nodes, what each cumulative counter has gained
+	// since that node's previous answer.
+	Increases                driver.Counters
+	MaxRSSBytes, StoredBytes float64
+	// Status is empty while no coordinator leads.
+	Status driver.Status
+}
+
+// addCounters fills in the sample from the nodes' answers, and stores those in
+// previous.
+func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
+	s.Increases = driver.Counters{}
+	for name, counters := range answers {
+		if previous[name] == nil {
+			previous[name] = driver.Counters{}
+		}
+		isRestarted := counters[driver.StartTime] != 0 && counters[driver.StartTime] != previous[name][driver.StartTime]
+		for counter, value := range counters {
+			base, isKnown := previous[name][counter]
+			switch {
+			case counter == driver.StartTime:
+			case counter == driver.RSSBytes:
+				s.MaxRSSBytes = max(s.MaxRSSBytes, value)
+			case counter == driver.StoredBytes:
+				s.StoredBytes += value
+			case value < base && isRestarted:
+				s.Increases[counter] += value
+			case value < base:
+				continue // two overlapping samples were answered in reverse order
+			case isKnown:
+				s.Increases[counter] += value - base
+			}
+			previous[name][counter] = value
+		}
+	}
+}
+
+// History is a list of samples in time order.
+type History []Sample
+
+// Run samples the cluster every second of the measured window, and at the
+// bounds of each fault's window.
+func Run(ctx context.Context, cluster driver.Cluster, w *workload.Workload, clock traffic.Clock) History {
+	duration := w.DurationSeconds.ToDuration()
+	times := []time.Duration{duration}
+	for at := time.Duration(0); at < duration; at += time.Second {
+		times = append(times, at)
+	}
+	for _, fault := range w.Faults {
+		start, end := fault.GetWindow()
+		times = append(times, start-faultLead, min(end, duration))
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+
+	// Samples may overlap in time, but each waits for the one before it to add
+	// its counters.
+	history, previous := make(History, len(times)), map[string]driver.Counters{}
+	predecessor := new(sync.WaitGroup)
+	for index, at := range times {
+		if !clock.WaitUntil(ctx, at) {
+			break
+		}
+		sample, earlier, pending := &history[index], predecessor, new(sync.WaitGroup)
+		sample.At, predecessor = at, pending
+		pending.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+			defer cancel()
+			answers := cluster.GetCounters(ctx)
+			earlier.Wait()
+			sample.addCounters(answers, previous)
+		})
+		pending.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+			defer cancel()
+			if status, err := cluster.GetStatus(ctx); err == nil {
+				sample.Status = status
+			}
+		})
+	}
+	predecessor.Wait()
+	return history
+}
+
+// GetIncreases sums the increases over the sampling intervals that overlap the
+// window from start to end.
+func (h History) GetIncreases(start, end time.Duration) driver.Counters {
+	total := driver.Counters{}
+	for index := 1; index < len(h); index++ {
+		if h[index].At > start && h[index-1].At < end {
+			for counter, increase := range h[index].Increases {
+				total[counter] += increase
+			}
+		}
+	}
+	return total
+}
+
+// GetFaultIncreases is GetIncreases from the last sample before start.
+func (h History) GetFaultIncreases(start, end time.Duration) driver.Counters {
+	return h.GetIncreases(start-faultLead, end)
+}
+
+// GetPeakRSSBytes returns the highest resident memory of any node.
+func (h History) GetPeakRSSBytes() float64 {
+	var peak float64
+	for _, sample := range h {
+		peak = max(peak, sample.MaxRSSBytes)
+	}
+	return peak
+}
+
+// Failover is the fencing of one server.
+type Failover struct {
+	Server string
+	At     time.Duration
+}
+
+// ListFailovers returns, in time order, each case of a live server that became
+// fenced or took a new incarnation.
+func (h History) ListFailovers(clock traffic.Clock) []Failover {
+	type observation struct {
+		server driver.Server
+		at     time.Duration
+	}
+	var failovers []Failover
+	previous := map[string]observation{}
+	for _, sample := range h {
+		for _, server := range sample.Status.Servers {
+			if last := previous[server.Name]; last.server.IsLive && (!server.IsLive || server.Incarnation != last.server.Incarnation) {
+				// The samples bound the time, should the coordinator's clock differ.
+				at := sample.At
+				if !server.FencedAt.IsZero() {
+					at = min(max(server.FencedAt.Sub(clock.Origin), last.at), at)
+				}
+				failovers = append(failovers, Failover{server.Name, at})
+			}
+			previous[server.Name] = observation{server, sample.At}
+		}
+	}
+	slices.SortStableFunc(failovers, func(left, right Failover) int { return cmp.Compare(left.At, right.At) })
+	return failovers
+}

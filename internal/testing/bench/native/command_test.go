@@ -1,0 +1,63 @@
+package native_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/report"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
+)
+
+func TestCommands(t *testing.T) {
+	executable := localclustertest.BuildExecutable(t)
+	// runCommand also requires that the command leaves no temporary files.
+	runCommand := func(t *testing.T, arguments ...string) string {
+		command := exec.CommandContext(t.Context(), executable, arguments...)
+		command.Dir = t.TempDir()
+		command.Env = append(os.Environ(), "TMPDIR="+command.Dir)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		entries, err := os.ReadDir(command.Dir)
+		require.NoError(t, err)
+		require.Empty(t, entries)
+		return string(output)
+	}
+
+	runBench := func(t *testing.T) {
+		workloadPath, err := filepath.Abs("testdata/small.json")
+		require.NoError(t, err)
+		reportPath := filepath.Join(t.TempDir(), "report.json")
+		output := runCommand(t, "bench", "--workload", workloadPath, "--tls", "--generators", "2", "--report", reportPath)
+		content, err := os.ReadFile(reportPath)
+		require.NoError(t, err)
+		var result report.Report
+		require.NoError(t, json.Unmarshal(content, &result))
+
+		require.Zero(t, result.WrongCount+result.FailedCount+result.CoordinatorClientRequestCount, output)
+		for name, operation := range result.Operations {
+			require.Positive(t, operation.RowCount, name)
+		}
+		require.Positive(t, result.FinalScan.RowCount)
+		require.Equal(t, 3+4, result.Preload.MaxFileCount)
+		require.Positive(t, result.Faults[1].CatalogRequestCount)
+		require.Len(t, result.Faults[2].Nodes, 1)
+		require.Positive(t, result.Storage.SourcesMergedPerRead)
+		require.Positive(t, result.ServerCPUSeconds)
+	}
+	t.Run("bench with TLS and two generators", runBench)
+	t.Run("bench with callbacks on one thread", func(t *testing.T) {
+		t.Setenv("GOMAXPROCS", "1")
+		runBench(t)
+	})
+
+	t.Run("demo", func(t *testing.T) {
+		output := runCommand(t, "demo", "--duration", "3s")
+		require.Contains(t, output, "kill server-")
+		require.Contains(t, output, "every reply was right")
+	})
+}

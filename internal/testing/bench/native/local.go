@@ -1,0 +1,134 @@
+package native
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
+)
+
+// LocalCluster implements driver.Cluster and driver.Nodes for processes that
+// the benchmark starts on this machine.
+type LocalCluster struct {
+	*Cluster
+	processes *localcluster.Cluster
+	options   localcluster.Options
+	// isTemporary makes Close delete the directory.
+	isTemporary bool
+
+	isolationMutex sync.Mutex
+	isolatedNodes  map[string]bool
+}
+
+// StartLocal starts the workload's cluster with options, of which it sets the
+// topology. Without a directory it uses a temporary one.
+func StartLocal(ctx context.Context, w *workload.Workload, options localcluster.Options) (_ *LocalCluster, err error) {
+	options.ServerCount, options.MemoryMiB = w.Cluster.Servers, w.Cluster.MemoryMiBPerServer
+	options.BypassPageCache = w.Cluster.MemoryMiBPerServer > 0
+	options.Relay = slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.Isolate })
+	c := &LocalCluster{isTemporary: options.Directory == "", isolatedNodes: map[string]bool{}}
+	if c.isTemporary {
+		if options.Directory, err = os.MkdirTemp("", "regiondb-bench-"); err != nil {
+			return nil, err
+		}
+	} else if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
+		return nil, fmt.Errorf("directory %s is not empty", options.Directory)
+	}
+	c.options = options
+	if c.processes, err = localcluster.StartCluster(ctx, options); err == nil {
+		c.Cluster, err = Attach(ctx, Target{Seeds: c.processes.GetSeeds(), CertificateDirectory: c.processes.GetCertificateDirectory()})
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Close kills the processes.
+func (c *LocalCluster) Close() (err error) {
+	if c.Cluster != nil {
+		c.admin.Close()
+	}
+	if c.processes != nil {
+		err = c.processes.KillAll()
+	}
+	if c.isTemporary {
+		err = errors.Join(err, os.RemoveAll(c.options.Directory))
+	}
+	return err
+}
+
+// GetCounters takes CPU time from the operating system, which also covers the
+// coordinators and the last moments of a killed process.
+func (c *LocalCluster) GetCounters(ctx context.Context) map[string]driver.Counters {
+	usages := map[string]localcluster.Usage{}
+	for _, node := range c.processes.ListNodes() {
+		if usage, err := c.processes.GetUsage(node.Name); err == nil {
+			usages[node.Name] = usage
+		}
+	}
+	counters := c.Cluster.GetCounters(ctx)
+	for name, usage := range usages {
+		if counters[name] == nil {
+			counters[name] = driver.Counters{}
+		}
+		counters[name][driver.CPUSeconds] = usage.CPUSeconds
+	}
+	return counters
+}
+
+// IsPageCacheExcluded implements driver.Cluster.
+func (c *LocalCluster) IsPageCacheExcluded() bool { return c.options.BypassPageCache }
+
+// GetNodes implements driver.Cluster.
+func (c *LocalCluster) GetNodes() driver.Nodes { return c }
+
+// KillNode implements driver.Nodes.
+func (c *LocalCluster) KillNode(name string) error { return c.processes.KillNode(name) }
+
+// WipeNode implements driver.Nodes.
+func (c *LocalCluster) WipeNode(name string) error { return c.processes.WipeNode(name) }
+
+// StartNode implements driver.Nodes.
+func (c *LocalCluster) StartNode(ctx context.Context, name string) error {
+	return c.processes.StartNode(ctx, name)
+}
+
+// PauseNode implements driver.Nodes.
+func (c *LocalCluster) PauseNode(name string) error { return c.processes.PauseNode(name) }
+
+// ResumeNode implements driver.Nodes.
+func (c *LocalCluster) ResumeNode(name string) error { return c.processes.ResumeNode(name) }
+
+// IsolateNode implements driver.Nodes.
+func (c *LocalCluster) IsolateNode(ctx context.Context, name string) error {
+	c.isolationMutex.Lock()
+	defer c.isolationMutex.Unlock()
+	c.isolatedNodes[name] = true
+	return c.processes.IsolateNodes(ctx, name)
+}
+
+// HealNode implements driver.Nodes. The relay can only remove all cuts, so those of
+// the other isolated nodes are made again at once.
+func (c *LocalCluster) HealNode(ctx context.Context, name string) error {
+	c.isolationMutex.Lock()
+	defer c.isolationMutex.Unlock()
+	delete(c.isolatedNodes, name)
+	if err := c.processes.RemoveCuts(ctx); err != nil {
+		return err
+	}
+	return c.processes.IsolateNodes(ctx, slices.Collect(maps.Keys(c.isolatedNodes))...)
+}
+
+// AddServer implements driver.Nodes.
+func (c *LocalCluster) AddServer(ctx context.Context) (string, error) {
+	node, err := c.processes.AddServer(ctx)
+	return node.Name, err
+}

@@ -1,0 +1,61 @@
+package localcluster
+
+import (
+	"cmp"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+)
+
+// defaultMemoryMiB suits servers that share one machine.
+const defaultMemoryMiB = 2048
+
+// buildArguments returns the command line of a node.
+func (c *Cluster) buildArguments(current *description, node *Node) []string {
+	options := current.Options
+	arguments := []string{
+		node.Role, "--name", node.Name, "--machine-id", node.Name, "--data-dir", node.DataDirectory,
+		"--peer-listen", node.Peer.Listen, "--http-listen", node.HTTPAddress,
+	}
+	if options.TLS {
+		arguments = append(arguments, "--certs", filepath.Join(c.getCertificateRoot(), "node"))
+	}
+	if options.ClockFaults {
+		arguments = append(arguments, "--clock-offset-file", c.getClockOffsetPath(node.Name))
+	}
+	var peerAddresses, members []string
+	for _, coordinator := range current.listNodes(RoleCoordinator) {
+		peerAddresses = append(peerAddresses, coordinator.Peer.Advertise)
+		members = append(members, coordinator.Name+"="+coordinator.Peer.Advertise+"/"+coordinator.Raft.Advertise)
+	}
+	if node.Role == RoleCoordinator {
+		return append(arguments, "--raft-listen", node.Raft.Listen, "--members", strings.Join(members, ","),
+			"--bootstrap="+strconv.FormatBool(!current.Bootstrapped))
+	}
+	return append(append(arguments,
+		"--coordinators", strings.Join(peerAddresses, ","), "--peer-advertise", node.Peer.Advertise,
+		"--listen", node.Address, "--bigtable-listen", node.BigtableAddress,
+		"--memory-mib", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)),
+		"--bypass-page-cache="+strconv.FormatBool(options.BypassPageCache),
+	), options.ServerFlags...)
+}
+
+// GetCertificateDirectory returns the administrator's credentials, or "" for a
+// cluster without TLS.
+func (c *Cluster) GetCertificateDirectory() string {
+	if !c.description.Load().Options.TLS {
+		return ""
+	}
+	return filepath.Join(c.getCertificateRoot(), "admin")
+}
+
+func (c *Cluster) getCertificateRoot() string {
+	return filepath.Join(c.directory, "certs")
+}
+
+func (c *Cluster) createCertificates() error {
+	_, err := security.CreateCertificates(c.getCertificateRoot(), nil, nil)
+	return err
+}

@@ -1,0 +1,78 @@
+package memcluster
+
+import (
+	"context"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+)
+
+// SetLeader makes exactly the named coordinators believe that they lead.
+func (c *Cluster) SetLeader(names ...string) { c.leaderNames.Store(&names) }
+
+// StartCoordinator starts a coordinator that is not running.
+func (c *Cluster) StartCoordinator(name string) {
+	host, logger := c.Fabric.GetHost(name), c.options.Logger.With("node", name)
+	listener, err := host.Listen(name + peerPort)
+	require.NoError(c.t, err)
+	c.peerServers[name] = rpc.NewServer(logger)
+	c.Coordinators[name], err = coordinator.Start(context.Background(), coordinator.Config{
+		Name: name, MachineID: name, Coordinators: c.slots, Metastore: member{c, name}, PeerServer: c.peerServers[name],
+		Network: host, Clock: c.GetClock(name), Logger: logger, SplitBytes: c.options.SplitBytes,
+	})
+	require.NoError(c.t, err)
+	c.peerServers[name].Serve(listener)
+}
+
+// KillCoordinator ends a coordinator. It does not choose another leader.
+func (c *Cluster) KillCoordinator(name string) {
+	c.Fabric.CrashHost(name)
+	c.peerServers[name].Close()
+	c.Coordinators[name].Close()
+	delete(c.Coordinators, name)
+}
+
+// member is one coordinator's access to the shared metastore.
+type member struct {
+	cluster *Cluster
+	name    string
+}
+
+func (m member) IsLeader() bool { return slices.Contains(*m.cluster.leaderNames.Load(), m.name) }
+
+func (m member) awaitMetastore(ctx context.Context) error {
+	if await := m.cluster.options.AwaitMetastore; await != nil {
+		return await(ctx, m.name)
+	}
+	return nil
+}
+
+func (m member) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResult, error) {
+	if err := m.awaitMetastore(ctx); err != nil {
+		return nil, err
+	}
+	if interceptor := m.cluster.options.Interceptor; interceptor != nil {
+		return metastore.InterceptTxns(m.cluster.Metastore, interceptor).Txn(ctx, txn)
+	}
+	return m.cluster.Metastore.Txn(ctx, txn)
+}
+
+func (m member) ListPage(ctx context.Context, request *metastore.PageRequest) (*metastore.Page, error) {
+	if err := m.awaitMetastore(ctx); err != nil {
+		return nil, err
+	}
+	return m.cluster.Metastore.ListPage(ctx, request)
+}
+
+func (m member) Watch(ctx context.Context, afterRevision int64, apply func([]metastore.Event) error) error {
+	return m.cluster.Metastore.Watch(ctx, afterRevision, func(events []metastore.Event) error {
+		if err := m.awaitMetastore(ctx); err != nil {
+			return err
+		}
+		return apply(events)
+	})
+}

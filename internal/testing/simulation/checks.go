@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+)
+
+const (
+	// auditTimeout is how long a lost copy may go unnoticed.
+	auditTimeout  = 40 * time.Second
+	repairTimeout = 5 * time.Minute
+)
+
+func (s *simulation) checkAvailability(situation string) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), maxUnavailable)
+	defer cancel()
+	if err := s.load.WaitUntilAvailable(ctx); err != nil {
+		s.t.Errorf("availability: the table is unavailable for %v %s: %v\n%s", maxUnavailable, situation, err, s.describeStatus())
+	}
+}
+
+// restartFailedServers repeats each start that a disk fault has failed.
+func (s *simulation) restartFailedServers() {
+	for _, name := range s.serverNames {
+		if err := s.AwaitServer(name); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+			s.killNode(name)
+			s.startNode(name)
+		}
+	}
+}
+
+// checkServers requires every server to join, and to become healthy.
+func (s *simulation) checkServers() {
+	for _, name := range s.serverNames {
+		err := s.AwaitServer(name)
+		if err == nil {
+			err = s.retryUntil(maxUnavailable, 100*time.Millisecond, s.Servers[name].CheckHealth)
+		}
+		if err != nil {
+			s.t.Errorf("health: server %s is unhealthy without a fault: %v", name, err)
+		}
+	}
+}
+
+// checkRepair requires the idle cluster to return to three copies of everything,
+// and then to serve the same rows after a power loss and the loss of any two disks.
+func (s *simulation) checkRepair() {
+	time.Sleep(auditTimeout)
+	expectedRows := s.scanTable()
+	err := s.retryUntil(repairTimeout, 5*time.Second, func() error {
+		status, err := s.client.GetStatus(s.t.Context())
+		if err == nil && status.UnderReplicatedCount+status.UnavailableRegionCount > 0 {
+			err = errors.New(s.describeStatus())
+		}
+		return err
+	})
+	require.NoError(s.t, err, "repair: the cluster is degraded after %v without a fault", repairTimeout)
+	s.cutPowerOfAll("")
+	if !s.hasCorruption { // Only the daily scrub finds every corrupt copy.
+		for _, name := range s.shuffleNames(s.serverNames)[:maxDamagedCount] {
+			s.recordEvent("empty_disk", name)
+			s.Disks[name] = memfs.New()
+		}
+	}
+	s.endFaults()
+	require.Equal(s.t, expectedRows, s.scanTable())
+}
+
+func (s *simulation) scanTable() (rows []string) {
+	for row, err := range s.client.Table(tableName).Scan(s.t.Context(), client.Range{}, client.ScanOptions{}) {
+		require.NoError(s.t, err)
+		rows = append(rows, fmt.Sprintf("%s %v", row.Key, row.Cells))
+	}
+	return rows
+}
+
+func (s *simulation) describeStatus() string {
+	ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Second)
+	defer cancel()
+	status, err := s.client.GetStatus(ctx)
+	status.Events = nil
+	return fmt.Sprintf("status: %+v, error: %v", status, err)
+}
+
+// retryUntil returns nil once check does, or else its last error.
+func (s *simulation) retryUntil(timeout, interval time.Duration, check func() error) error {
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
+	defer cancel()
+	for {
+		if err := check(); err == nil || !clock.Sleep(ctx, interval) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+)
+
+const (
+	maxMetastoreLatency = 2 * time.Millisecond
+	maxCommitDelay      = 3 * time.Second
+	quorumPollInterval  = 50 * time.Millisecond
+)
+
+var errOutcomeUnknown = errors.New("simulated metastore timeout")
+
+// metastoreModel adds the behavior of a replicated metastore to the in-memory
+// one: latency, the need for a quorum, and calls with unknown outcome. It is
+// safe for concurrent use.
+type metastoreModel struct {
+	random *sharedRandom
+	tasks  *sync.WaitGroup
+	// writes receives before and after the commit of a write.
+	writes chan struct{}
+	// disconnected holds the names of the coordinators without a quorum.
+	disconnected sync.Map
+	isFaulty     atomic.Bool
+}
+
+func newMetastoreModel(random *rand.Rand, tasks *sync.WaitGroup) *metastoreModel {
+	return &metastoreModel{random: &sharedRandom{random: random}, tasks: tasks, writes: make(chan struct{})}
+}
+
+func (m *metastoreModel) awaitQuorum(ctx context.Context, coordinatorName string) error {
+	delay := m.random.drawDuration(maxMetastoreLatency)
+	if m.isFaulty.Load() && m.random.drawChance(8) {
+		delay *= 100
+	}
+	for ; clock.Sleep(ctx, delay); delay = quorumPollInterval {
+		if _, isDisconnected := m.disconnected.Load(coordinatorName); !isDisconnected {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+func (m *metastoreModel) interceptTxn(
+	_ context.Context, txn *metastore.Txn, commit func() (*metastore.TxnResult, error),
+) (*metastore.TxnResult, error) {
+	if len(txn.Puts)+len(txn.Deletes) == 0 {
+		return commit()
+	}
+	m.announceWrite()
+	if m.isFaulty.Load() && m.random.drawChance(4) {
+		delay := m.random.drawDuration(maxCommitDelay) >> m.random.drawDuration(12)
+		m.tasks.Go(func() {
+			time.Sleep(delay)
+			_, _ = commit()
+		})
+		return nil, errOutcomeUnknown
+	}
+	result, err := commit()
+	m.announceWrite()
+	if m.isFaulty.Load() && m.random.drawChance(3) {
+		return nil, errOutcomeUnknown
+	}
+	return result, err
+}
+
+// announceWrite gives a waiting trigger the time to inject its fault.
+func (m *metastoreModel) announceWrite() {
+	syncutil.SendSignal(m.writes)
+	time.Sleep(m.random.drawDuration(maxMetastoreLatency))
+}
+
+// electLeader gives the metastore to the coordinators that reach a majority,
+// and makes one of them lead. A deposed leader may not notice until the faults end.
+func (s *simulation) electLeader() {
+	running := s.listRunningCoordinators()
+	var connected []string
+	for _, name := range s.coordinatorNames {
+		hasPeer := slices.ContainsFunc(running, func(peer string) bool {
+			return peer != name && !s.round.blocked[[2]string{name, peer}] && !s.round.blocked[[2]string{peer, name}]
+		})
+		if hasPeer && !s.round.stopped[name] {
+			connected = append(connected, name)
+			s.metastore.disconnected.Delete(name)
+		} else {
+			s.metastore.disconnected.Store(name, true)
+		}
+	}
+	if len(connected) > 0 && !slices.Contains(connected, s.round.leaderName) {
+		s.addLeader(drawOne(s, connected...))
+	}
+}
+
+// addLeader elects node. The former leader goes on acting as one.
+func (s *simulation) addLeader(node string) {
+	s.recordEvent("leader", node)
+	s.SetLeader(s.round.leaderName, node)
+	s.round.leaderName = node
+	if s.drawChance(2) {
+		s.Metastore.CompactHistory()
+	}
+}

@@ -1,0 +1,44 @@
+// Package sstabletest keeps sorted files in memory, for tests.
+package sstabletest
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
+)
+
+// File receives a writer's output and then serves as a storedfile.Reader. It is not
+// safe for concurrent use.
+type File struct {
+	bytes.Buffer
+	// ReadCount and ReadBytes count the I/O so far.
+	ReadCount, ReadBytes int
+	// ReadErr, if set, fails every read.
+	ReadErr error
+}
+
+// Open returns a reader of the file with a new identity, so nothing is cached.
+func (f *File) Open(bounds row.Range, blocks *blockcache.Cache) *sstable.Reader {
+	stored := &pb.StoredFile{Number: rand.Uint64(), SizeBytes: uint64(f.Len())}
+	return sstable.Open(f, &pb.FileReference{File: stored, StartKey: bounds.Start, EndKey: bounds.End}, blocks)
+}
+
+// ReadVerified implements storedfile.Reader.
+func (f *File) ReadVerified(buffer []byte, offset int64, verify func([]byte) error) error {
+	f.ReadCount++
+	f.ReadBytes += len(buffer)
+	if f.ReadErr != nil {
+		return f.ReadErr
+	}
+	if _, err := bytes.NewReader(f.Bytes()).ReadAt(buffer, offset); err != nil {
+		return err
+	}
+	return verify(buffer)
+}
+
+// Close implements storedfile.Reader.
+func (f *File) Close() {}

@@ -1,0 +1,150 @@
+package checker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
+)
+
+type operations = []history.Operation
+
+func newPair(value string) history.Row { return history.Row{Left: value, Right: value} }
+
+func newMutation(key string, mutation history.Mutation, result history.Result) history.Operation {
+	return history.Operation{Kind: history.KindMutate, Outcome: history.OutcomeOK, Key: key, Mutation: mutation, Result: result}
+}
+
+func newPut(key, value string) history.Operation {
+	return newMutation(key, history.Mutation{Action: history.ActionPut, Value: value}, history.Result{})
+}
+
+func newIncrement(key string, sum int64) history.Operation {
+	return newMutation(key, history.Mutation{Action: history.ActionIncrement, Delta: 1}, history.Result{Counter: sum})
+}
+
+func newSwap(key, value string, isSwapped bool) history.Operation {
+	return newMutation(key, history.Mutation{Action: history.ActionCompareAndSet, Value: value}, history.Result{IsSwapped: isSwapped})
+}
+
+func newRangeDelete(start, end string) history.Operation {
+	return history.Operation{Kind: history.KindDeleteRange, Outcome: history.OutcomeOK, Range: history.Range{Start: start, End: end}}
+}
+
+func newRead(kind history.Kind, key string, row history.Row) history.Operation {
+	return history.Operation{Kind: kind, Outcome: history.OutcomeOK, Key: key, Row: row}
+}
+
+func newGet(key string, row history.Row) history.Operation { return newRead(history.KindGet, key, row) }
+
+// newScan returns a scan that delivered the initial rows with the given keys.
+func newScan(request history.Range, keys ...string) history.Operation {
+	scan := history.Operation{Kind: history.KindScan, Outcome: history.OutcomeOK, Range: request}
+	for _, key := range keys {
+		scan.Rows = append(scan.Rows, history.ScannedRow{Key: key, Row: newPair("old")})
+	}
+	return scan
+}
+
+func setOutcome(operation history.Operation, outcome history.Outcome) history.Operation {
+	operation.Outcome = outcome
+	return operation
+}
+
+// buildHistory puts "old" in the rows a, b and c, and then runs each operation
+// after the previous one has returned. Each takes one second.
+func buildHistory(tested operations) *history.History {
+	built := &history.History{Keys: []string{"a", "b", "c"}}
+	built.Operations = append(operations{newPut("a", "old"), newPut("b", "old"), newPut("c", "old")}, tested...)
+	for index := range built.Operations {
+		operation := &built.Operations[index]
+		operation.Call = time.Duration(2*index) * time.Second
+		operation.Return = operation.Call + time.Second
+		for rowIndex := range operation.Rows {
+			operation.Rows[rowIndex].Time = operation.Return
+		}
+	}
+	return built
+}
+
+func listPromises(result Result) (promises []string) {
+	for _, violation := range result.Violations {
+		promises = append(promises, violation.Promise)
+	}
+	return promises
+}
+
+func TestCheckFindsExactlyTheBrokenPromises(t *testing.T) {
+	oldRow, newRow, all, reverse := newPair("old"), newPair("new"), history.Range{}, history.Range{Reverse: true}
+	unknownPut := setOutcome(newPut("a", "new"), history.OutcomeUnknown)
+	testCases := []struct {
+		name       string
+		operations operations
+		expected   []string
+	}{
+		{"read sees the last write", operations{newPut("a", "new"), newGet("a", newRow)}, nil},
+		{"acknowledged write is lost", operations{newGet("a", history.Row{})}, []string{"P1"}},
+		{"acknowledged increment is lost", operations{newIncrement("a", 1), newIncrement("a", 1)}, []string{"P1"}},
+		{"increment applies twice", operations{newIncrement("a", 2)}, []string{"P1"}},
+		{"two swaps of one value succeed", operations{newSwap("a", "x", true), newSwap("a", "y", true)}, []string{"P1"}},
+		{"refused write applies", operations{setOutcome(newPut("a", "new"), history.OutcomeUnavailable), newGet("a", newRow)}, []string{"P1"}},
+		{"unknown write never applies", operations{unknownPut, newGet("a", oldRow)}, nil},
+		{"unknown write applies late", operations{unknownPut, newGet("a", oldRow), newGet("a", newRow)}, nil},
+		{"unknown write is seen and then lost", operations{unknownPut, newGet("a", newRow), newGet("a", oldRow)}, []string{"P5"}},
+		{"unknown write applies twice", operations{unknownPut, newGet("a", newRow), newPut("a", "x"), newGet("a", newRow)}, []string{"P5"}},
+		{"read sees half of a put", operations{newPut("a", "new"), newGet("a", history.Row{Left: "new", Right: "old"})}, []string{"P2", "P1"}},
+		{"complete scans", operations{newScan(all, "a", "b", "c"), newScan(reverse, "c", "b", "a")}, nil},
+		{"scan ends at its limit", operations{newScan(history.Range{Limit: 1}, "a")}, nil},
+		{"scan ends with an error", operations{setOutcome(newScan(all, "a"), history.OutcomeUnavailable)}, nil},
+		{"scan omits a deleted row", operations{newRangeDelete("b", "c"), newScan(all, "a", "c")}, nil},
+		{"scan skips a row", operations{newScan(all, "a", "c")}, []string{"P3"}},
+		{"failed scan skips a row", operations{setOutcome(newScan(all, "b"), history.OutcomeUnavailable)}, []string{"P3"}},
+		{"reverse scan skips a row", operations{newScan(reverse, "b", "a")}, []string{"P3"}},
+		{"scan ends early", operations{newScan(history.Range{Limit: 3}, "a", "b")}, []string{"P3"}},
+		{"scan repeats a row", operations{newScan(all, "a", "b", "b", "c")}, []string{"P3"}},
+		{"scan is out of order", operations{newScan(all, "a", "c", "b")}, []string{"P3"}},
+		{"reverse scan ascends", operations{newScan(reverse, "a", "b", "c")}, []string{"P3"}},
+		{"scan leaves its range", operations{newScan(history.Range{End: "b"}, "a", "b")}, []string{"P3"}},
+		{"scan exceeds its limit", operations{newScan(history.Range{Limit: 1}, "a", "b")}, []string{"P3"}},
+		{"scan returns a row that nobody wrote", operations{newScan(all, "a", "ab", "b", "c")}, []string{"P1"}},
+		{"former owner answers", operations{newPut("a", "new"), newRead(history.KindProbe, "a", oldRow)}, []string{"P4"}},
+		{"overwritten value reappears", operations{newPut("a", "new"), newGet("a", oldRow)}, []string{"P5"}},
+		{"range-deleted row reappears in a scan", operations{newRangeDelete("b", "c"), newScan(all, "a", "b", "c")}, []string{"P5"}},
+		{"range delete exceeds its range", operations{newRangeDelete("b", "c"), newGet("c", history.Row{})}, []string{"P1"}},
+		{"unexpected error", operations{setOutcome(newGet("a", history.Row{}), history.OutcomeError)}, []string{"error"}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			require.Equal(t, testCase.expected, listPromises(CheckHistory(buildHistory(testCase.operations), Options{})))
+		})
+	}
+}
+
+func TestReadMayPrecedeConcurrentWrite(t *testing.T) {
+	recorded := buildHistory(operations{newPut("a", "new"), newGet("a", newPair("old"))})
+	recorded.Operations[4].Call = recorded.Operations[3].Call
+	require.Empty(t, CheckHistory(recorded, Options{}).Violations)
+}
+
+func TestLongWaitBreaksAvailability(t *testing.T) {
+	recorded := buildHistory(operations{newGet("a", newPair("old"))})
+	recorded.Operations[3].Return += 30 * time.Second
+	result := CheckHistory(recorded, Options{MaxUnavailable: 30 * time.Second})
+	require.Equal(t, []string{PromiseAvailability}, listPromises(result))
+	require.Equal(t, 31*time.Second, result.LongestUnavailable)
+	require.Empty(t, CheckHistory(recorded, Options{}).Violations)
+}
+
+func TestTimeoutIsViolation(t *testing.T) {
+	// To refute the read, the checker must try all 2^64 subsets of the puts.
+	var tested operations
+	for index := range 64 {
+		tested = append(tested, setOutcome(newPut("a", fmt.Sprint(index)), history.OutcomeUnknown))
+	}
+	recorded := buildHistory(append(tested, newGet("a", history.Row{})))
+	recorded.Operations = append(recorded.Operations[:1], recorded.Operations[3:]...)
+	require.Equal(t, []string{PromiseUndecided}, listPromises(CheckHistory(recorded, Options{RowTimeout: 50 * time.Millisecond})))
+}

@@ -1,0 +1,107 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
+)
+
+const (
+	// contextWriteCount is the number of preceding writes that a violation lists.
+	contextWriteCount = 4
+	// maxUndecidedCount timeouts end the check, which has failed by then.
+	maxUndecidedCount = 3
+)
+
+var rowModel = porcupine.Model{
+	Init: func() any { return history.Row{} },
+	Step: func(state, input, _ any) (bool, any) {
+		current, next := state.(history.Row), input.(*step)
+		if next.isRead() {
+			return next.row == current, state
+		}
+		changed, result := current.ApplyMutation(next.mutation)
+		return next.operation.Outcome == history.OutcomeUnknown || result == next.operation.Result, changed
+	},
+}
+
+// checkRows returns one violation for each row that is not linearizable.
+func checkRows(recorded *history.History, rowTimeout time.Duration) []Violation {
+	var violations []Violation
+	undecidedCount := 0
+	rows := divideByRow(recorded)
+	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		steps := rows[key]
+		verdict := porcupine.CheckOperationsTimeout(rowModel, steps, rowTimeout)
+		if verdict == porcupine.Ok {
+			continue
+		}
+		violation := explainRow(key, steps, rowTimeout)
+		if verdict == porcupine.Unknown {
+			undecidedCount++
+			violation = Violation{PromiseUndecided, fmt.Sprintf("no verdict within %v; %s", rowTimeout, violation.Message)}
+		}
+		if violations = append(violations, violation); undecidedCount == maxUndecidedCount {
+			break
+		}
+	}
+	return violations
+}
+
+// explainRow describes the step that cannot follow the longest valid order, and
+// attributes it to the promise that fits best.
+func explainRow(key string, steps []porcupine.Operation, timeout time.Duration) Violation {
+	_, info := porcupine.CheckOperationsVerbose(rowModel, steps, timeout)
+	var order []int
+	for _, candidate := range slices.Concat(info.PartialLinearizations()...) {
+		if len(candidate) > len(order) {
+			order = candidate
+		}
+	}
+	var state history.Row
+	var writes []string
+	writtenValues := map[string]bool{}
+	remaining := slices.Clone(steps)
+	for _, index := range order {
+		remaining[index].Input = nil
+		if applied := steps[index].Input.(*step); !applied.isRead() {
+			state, _ = state.ApplyMutation(applied.mutation)
+			writtenValues[applied.mutation.Value] = true
+			writes = append(writes, describeOperation(applied.operation))
+		}
+	}
+	remaining = slices.DeleteFunc(remaining, func(candidate porcupine.Operation) bool { return candidate.Input == nil })
+	if len(remaining) == 0 {
+		return Violation{PromiseUndecided, "row " + key}
+	}
+	blocked := slices.MinFunc(remaining, func(a, b porcupine.Operation) int { return cmp.Compare(a.Return, b.Return) }).Input.(*step)
+	observed := describeOperation(blocked.operation)
+	if blocked.operation.Kind == history.KindScan {
+		observed += fmt.Sprintf(" -> %+v", blocked.row)
+	}
+	return Violation{selectPromise(blocked, state, writtenValues), fmt.Sprintf(
+		"row %s is not linearizable: no order explains\n    %s\n  the row was %+v after\n    %s",
+		key, observed, state, strings.Join(writes[max(0, len(writes)-contextWriteCount):], "\n    "))}
+}
+
+func selectPromise(blocked *step, state history.Row, writtenValues map[string]bool) string {
+	isRemoved := func(observed, current string) bool {
+		return observed != "" && observed != current && writtenValues[observed]
+	}
+	switch {
+	case blocked.operation.Kind == history.KindProbe:
+		return PromiseOwnership
+	case blocked.operation.Kind == history.KindScan && blocked.row == history.Row{}:
+		return PromiseScan
+	case isRemoved(blocked.row.Left, state.Left) || isRemoved(blocked.row.Register, state.Register):
+		return PromiseNoReturn
+	}
+	return PromiseDurability
+}

@@ -1,0 +1,247 @@
+// Package load runs concurrent clients on one table and records their calls and
+// replies. It reaches the cluster only through a client.Config and uses only the
+// time package, so it also runs inside testing/synctest.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
+)
+
+const (
+	// operationTimeout exceeds the 30 s for which a region may be unavailable.
+	operationTimeout   = 35 * time.Second
+	workersPerClient   = 2
+	initialRegionCount = 8
+	// canaryCount evenly spaced rows stand for all regions in WaitUntilAvailable.
+	canaryCount = 32
+	batchSize   = 200
+)
+
+// Options configure a load. Only Client is required.
+type Options struct {
+	// Client.Seeds should list every server: each is probed as a former owner.
+	Client client.Config
+	// Table must not exist. The default is "verify".
+	Table string
+	Seed  uint64
+	// KeyCount defaults to 2,000, and WorkerCount to 16.
+	KeyCount, WorkerCount int
+	// ThinkTime is a worker's mean pause between operations, by default 20 ms.
+	// The pauses of probes and region actions are multiples of it.
+	ThinkTime time.Duration
+	// OpenStore replaces the native client of the workers.
+	OpenStore func(config client.Config, tableName string) (Store, error)
+}
+
+// Load is a running workload.
+type Load struct {
+	options  Options
+	recorder *recorder
+	// popularKeys holds the keys by descending frequency of use.
+	popularKeys   []string
+	administrator *client.Client
+	// auditor does the preload and the reads of the whole table.
+	auditor session
+	// regionCount estimates the number of regions from the completed actions.
+	regionCount atomic.Int32
+	stores      []Store
+	stop        context.CancelFunc
+	tasks       sync.WaitGroup
+}
+
+// Start creates and fills the table, and starts the workers, the probes and the
+// region actions. They run until Finish or the end of ctx.
+func Start(ctx context.Context, options Options) (*Load, error) {
+	options.Table = cmp.Or(options.Table, "verify")
+	options.KeyCount = cmp.Or(options.KeyCount, 2000)
+	options.WorkerCount = cmp.Or(options.WorkerCount, 16)
+	options.ThinkTime = cmp.Or(options.ThinkTime, 20*time.Millisecond)
+	options.Client.Network = cmp.Or[transport.Network](options.Client.Network, transport.TCP{})
+	if options.OpenStore == nil {
+		options.OpenStore = openNativeStore
+	}
+	keys := make([]string, options.KeyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("row%05d", index)
+	}
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	l := &Load{
+		options: options, popularKeys: slices.Clone(keys),
+		recorder: &recorder{history: history.History{StartTime: time.Now(), Keys: keys}, registers: map[string]string{}},
+	}
+	random.Shuffle(len(keys), func(i, j int) { l.popularKeys[i], l.popularKeys[j] = l.popularKeys[j], l.popularKeys[i] })
+	var err error
+	if l.administrator, err = client.Open(options.Client); err != nil {
+		return nil, err
+	}
+	runCtx, stop := context.WithCancel(ctx)
+	l.stop = stop
+	if err := l.startTasks(runCtx, random); err != nil {
+		l.stopTasks()
+		l.closeClients()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
+	forkRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
+	if l.auditor, err = l.openSession("auditor", l.options.Client); err != nil {
+		return err
+	}
+	tableID, err := l.createTable(ctx)
+	if err != nil {
+		return err
+	}
+	var shared session
+	for index := range l.options.WorkerCount {
+		if index%workersPerClient == 0 {
+			config := l.options.Client
+			if index/workersPerClient%2 == 1 {
+				config.Network = &lossyNetwork{Network: config.Network, random: forkRandom()}
+			}
+			if shared, err = l.openSession("", config); err != nil {
+				return err
+			}
+		}
+		shared.name = fmt.Sprint("w", index)
+		started := newWorker(l, shared, forkRandom())
+		l.tasks.Go(func() { started.runOperations(ctx) })
+	}
+	for _, address := range l.options.Client.Seeds {
+		probeRandom := forkRandom()
+		l.tasks.Go(func() { l.probeServer(ctx, address, tableID, probeRandom) })
+	}
+	l.regionCount.Store(initialRegionCount)
+	for range regionActorCount {
+		actionRandom := forkRandom()
+		l.tasks.Go(func() { l.runRegionActions(ctx, actionRandom) })
+	}
+	return nil
+}
+
+func (l *Load) openSession(name string, config client.Config) (session, error) {
+	store, err := l.options.OpenStore(config, l.options.Table)
+	if err == nil {
+		l.stores = append(l.stores, store)
+	}
+	return session{l.recorder, store, name}, err
+}
+
+// createTable creates the table, writes every row and returns the table's id.
+func (l *Load) createTable(ctx context.Context) (uint64, error) {
+	keys := l.recorder.history.Keys
+	spec := client.TableSpec{Name: l.options.Table}
+	for _, family := range []string{leftFamily, rightFamily, stateFamily} {
+		spec.Families = append(spec.Families, client.Family{Name: family, MaxVersions: 1})
+	}
+	for _, key := range selectEvenly(keys, initialRegionCount)[1:] {
+		spec.SplitKeys = append(spec.SplitKeys, []byte(key))
+	}
+	if err := l.administrator.CreateTable(ctx, spec); err != nil {
+		return 0, err
+	}
+	for batch := range slices.Chunk(keys, batchSize) {
+		var writes []Write
+		for _, key := range batch {
+			writes = append(writes, Write{key, history.Mutation{Action: history.ActionReplace, Value: "initial-" + key}})
+		}
+		if err := l.auditor.writeRows(ctx, writes...); err != nil {
+			return 0, fmt.Errorf("preload table %s: %w", spec.Name, err)
+		}
+	}
+	info, err := l.administrator.Table(spec.Name).Describe(ctx)
+	return info.ID, err
+}
+
+// RecordEvent notes a fault, or its end, in the history.
+func (l *Load) RecordEvent(kind, detail string) { l.recorder.recordEvent(kind, detail) }
+
+// WaitUntilAvailable returns nil once it has read the whole table and written to
+// every part of it.
+func (l *Load) WaitUntilAvailable(ctx context.Context) error {
+	return l.retryAudit(ctx, func(ctx context.Context) error {
+		var writes []Write
+		for _, key := range selectEvenly(l.recorder.history.Keys, canaryCount) {
+			writes = append(writes, Write{key, history.Mutation{Action: history.ActionIncrement, Delta: 1}})
+		}
+		if err := l.auditor.scanRange(ctx, history.Range{}, 0); err != nil {
+			return err
+		}
+		return l.auditor.writeRows(ctx, writes...)
+	})
+}
+
+// Finish stops the load, reads every row by both scan directions and by gets,
+// and closes the clients. A final read that fails until ctx ends is recorded as
+// an error.
+func (l *Load) Finish(ctx context.Context) *history.History {
+	defer l.closeClients()
+	l.stopTasks()
+	call := l.recorder.getTime()
+	err := l.retryAudit(ctx, func(ctx context.Context) error {
+		err := errors.Join(l.auditor.scanRange(ctx, history.Range{}, 0), l.auditor.scanRange(ctx, history.Range{Reverse: true}, 0))
+		for batch := range slices.Chunk(l.recorder.history.Keys, batchSize) {
+			if err == nil {
+				err = l.auditor.readRows(ctx, batch...)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		l.recorder.recordOperation(history.Operation{Kind: history.KindScan, Client: l.auditor.name, Call: call},
+			errors.New("final read of the table: "+err.Error()))
+	}
+	return &l.recorder.history
+}
+
+// retryAudit calls audit until it succeeds or ctx ends.
+func (l *Load) retryAudit(ctx context.Context, audit func(context.Context) error) error {
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, operationTimeout)
+		err := audit(attemptCtx)
+		cancel()
+		if err == nil || !clock.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+func (l *Load) stopTasks() {
+	l.stop()
+	l.tasks.Wait()
+}
+
+func (l *Load) closeClients() {
+	l.administrator.Close()
+	for _, store := range l.stores {
+		store.Close()
+	}
+}
+
+// drawPause returns a random duration with the given mean.
+func drawPause(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(2 * mean)))
+}
+
+// selectEvenly returns the first key and up to count-1 more at equal distances.
+func selectEvenly(keys []string, count int) []string {
+	selected := make([]string, count)
+	for index := range selected {
+		selected[index] = keys[index*len(keys)/count]
+	}
+	return slices.Compact(selected)
+}

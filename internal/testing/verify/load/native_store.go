@@ -1,0 +1,117 @@
+package load
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
+)
+
+// nativeStore is the Store of the native client.
+type nativeStore struct {
+	*client.Client
+	table *client.Table
+}
+
+func openNativeStore(config client.Config, tableName string) (Store, error) {
+	opened, err := client.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	return nativeStore{opened, opened.Table(tableName)}, nil
+}
+
+func (s nativeStore) GetRows(ctx context.Context, keys []string) (rows []history.Row, err error) {
+	stored := make([]client.Row, 1)
+	if len(keys) == 1 {
+		stored[0], err = s.table.Get(ctx, []byte(keys[0]), nil)
+	} else {
+		encodedKeys := make([][]byte, len(keys))
+		for index, key := range keys {
+			encodedKeys[index] = []byte(key)
+		}
+		stored, err = s.table.MultiGet(ctx, encodedKeys, nil)
+	}
+	rows = make([]history.Row, len(keys))
+	for index := 0; index < len(keys) && err == nil; index++ {
+		rows[index], err = decodeReply(keys[index], stored[index])
+	}
+	return rows, err
+}
+
+func (s nativeStore) MutateRows(ctx context.Context, writes []Write) []Reply {
+	mutations := make([]*client.Mutation, len(writes))
+	for index, write := range writes {
+		mutations[index] = buildMutation(write)
+	}
+	results := make([]client.BatchResult, 1)
+	if len(writes) == 1 {
+		results[0].Result, results[0].Err = s.table.Mutate(ctx, mutations[0])
+	} else {
+		results, _ = s.table.MutateBatch(ctx, mutations) // Each result has its own error.
+	}
+	replies := make([]Reply, len(writes))
+	for index, result := range results {
+		if replies[index].Err = result.Err; result.Err != nil {
+			continue
+		}
+		written, err := decodeRow(client.Row{Cells: result.Cells})
+		replies[index] = Reply{history.Result{Counter: written.Counter, List: written.List}, err}
+		if write := writes[index]; write.Action == history.ActionCompareAndSet {
+			replies[index].IsSwapped = result.Matched == (write.Expected != "")
+		}
+	}
+	return replies
+}
+
+func buildMutation(write Write) *client.Mutation {
+	mutation, value := client.NewMutation([]byte(write.Key)), padValue(write.Value)
+	switch write.Action {
+	case history.ActionReplace:
+		mutation.DeleteRow().Set(stateFamily, registerQualifier, value)
+		fallthrough
+	case history.ActionPut:
+		mutation.Set(leftFamily, pairQualifier, value).Set(rightFamily, pairQualifier, value)
+	case history.ActionIncrement:
+		mutation.Increment(stateFamily, counterQualifier, write.Delta)
+	case history.ActionAppend:
+		mutation.Append(stateFamily, listQualifier, []byte(write.Value))
+	case history.ActionCompareAndSet:
+		if write.Expected == "" {
+			mutation.If(client.ColumnExists(stateFamily, registerQualifier)).Else()
+		} else {
+			mutation.If(client.ColumnEquals(stateFamily, registerQualifier, padValue(write.Expected)))
+		}
+		mutation.Set(stateFamily, registerQualifier, value)
+	case history.ActionDeleteRow:
+		mutation.DeleteRow()
+	case history.ActionDeleteFamily:
+		mutation.DeleteFamily(stateFamily)
+	case history.ActionDeleteRegister:
+		mutation.DeleteColumn(stateFamily, registerQualifier)
+	}
+	return mutation
+}
+
+func (s nativeStore) DeleteRange(ctx context.Context, keys history.Range) error {
+	return s.table.DeleteRange(ctx, encodeRange(keys))
+}
+
+func (s nativeStore) Scan(ctx context.Context, keys history.Range, visit func(string, history.Row)) error {
+	options := client.ScanOptions{Reverse: keys.Reverse, Limit: keys.Limit, PageRows: keys.PageRows}
+	for stored, err := range s.table.Scan(ctx, encodeRange(keys), options) {
+		if err != nil {
+			return err
+		}
+		decoded, err := decodeRow(stored)
+		if err != nil {
+			return err
+		}
+		visit(string(stored.Key), decoded)
+	}
+	return nil
+}
+
+func encodeRange(keys history.Range) client.Range {
+	return client.Range{Start: []byte(keys.Start), End: []byte(keys.End)}
+}

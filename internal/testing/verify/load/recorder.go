@@ -1,0 +1,133 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
+)
+
+// recentKeyCount is the number of acknowledged writes whose keys are remembered.
+const recentKeyCount = 64
+
+// recorder collects the history. It is safe for concurrent use.
+type recorder struct {
+	mutex      sync.Mutex
+	history    history.History
+	recentKeys [recentKeyCount]string
+	writeCount int
+	// registers holds the last Register seen in each row, so that most
+	// compare-and-sets succeed.
+	registers map[string]string
+}
+
+func (r *recorder) getTime() time.Duration { return time.Since(r.history.StartTime) }
+
+func (r *recorder) recordEvent(kind, detail string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Events = append(r.history.Events, history.Event{Time: r.getTime(), Kind: kind, Detail: detail})
+}
+
+// recordOperation completes operation with the current time and err.
+func (r *recorder) recordOperation(operation history.Operation, err error) {
+	operation.Return, operation.Outcome = r.getTime(), classifyError(err)
+	if err != nil {
+		operation.Error = err.Error()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Operations = append(r.history.Operations, operation)
+	switch {
+	case err != nil:
+	case operation.Kind == history.KindMutate:
+		r.recentKeys[r.writeCount%recentKeyCount] = operation.Key
+		r.writeCount++
+		changed, _ := history.Row{Register: r.registers[operation.Key]}.ApplyMutation(operation.Mutation)
+		r.registers[operation.Key] = changed.Register
+	case operation.Kind == history.KindGet:
+		r.registers[operation.Key] = operation.Row.Register
+	}
+}
+
+// getRecentKey returns the key of a recently acknowledged write.
+func (r *recorder) getRecentKey(index int) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.recentKeys[index%min(r.writeCount, recentKeyCount)]
+}
+
+func (r *recorder) getRegister(key string) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.registers[key]
+}
+
+func classifyError(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.OutcomeOK
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return history.OutcomeUnknown
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded),
+		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return history.OutcomeUnavailable
+	}
+	return history.OutcomeError
+}
+
+// session is a Store whose calls are recorded under a client name.
+type session struct {
+	*recorder
+	store Store
+	name  string
+}
+
+func (s session) readRows(ctx context.Context, keys ...string) error {
+	call := s.getTime()
+	rows, err := s.store.GetRows(ctx, keys)
+	for index, key := range keys {
+		operation := history.Operation{Kind: history.KindGet, Client: s.name, Call: call, Key: key}
+		if err == nil {
+			operation.Row = rows[index]
+		}
+		s.recordOperation(operation, err)
+	}
+	return err
+}
+
+// writeRows returns the first error.
+func (s session) writeRows(ctx context.Context, writes ...Write) (err error) {
+	call := s.getTime()
+	for index, reply := range s.store.MutateRows(ctx, writes) {
+		s.recordOperation(history.Operation{
+			Kind: history.KindMutate, Client: s.name, Call: call,
+			Key: writes[index].Key, Mutation: writes[index].Mutation, Result: reply.Result,
+		}, reply.Err)
+		if err == nil {
+			err = reply.Err
+		}
+	}
+	return err
+}
+
+func (s session) deleteRange(ctx context.Context, keys history.Range) error {
+	operation := history.Operation{Kind: history.KindDeleteRange, Client: s.name, Call: s.getTime(), Range: keys}
+	err := s.store.DeleteRange(ctx, keys)
+	s.recordOperation(operation, err)
+	return err
+}
+
+// scanRange consumes one row per rowDelay.
+func (s session) scanRange(ctx context.Context, keys history.Range, rowDelay time.Duration) error {
+	operation := history.Operation{Kind: history.KindScan, Client: s.name, Call: s.getTime(), Range: keys}
+	err := s.store.Scan(ctx, keys, func(key string, row history.Row) {
+		operation.Rows = append(operation.Rows, history.ScannedRow{Key: key, Row: row, Time: s.getTime()})
+		time.Sleep(rowDelay)
+	})
+	s.recordOperation(operation, err)
+	return err
+}
