@@ -22,57 +22,70 @@ const (
 	requestRetention = time.Hour
 )
 
+// admin executes administrative requests.
+type admin struct {
+	*term
+	recovery *recovery
+	balancer *balancer
+	// creationTimes holds, by table id, when a creation last made progress.
+	creationTimes map[uint64]time.Time
+}
+
+func newAdmin(t *term, recovery *recovery, balancer *balancer) *admin {
+	return &admin{term: t, recovery: recovery, balancer: balancer, creationTimes: map[uint64]time.Time{}}
+}
+
 // executeAdmin returns when the operation of request is complete. A repeated
 // request continues the operation and does not apply it again.
-func (l *leader) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 	if request.RequestId == 0 {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "admin request has request_id=0")
 	}
-	err := l.tracker.mirror.Sync(ctx)
+	err := a.tracker.mirror.Sync(ctx)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.AdminResponse{}
 	switch operation := request.Operation.(type) {
 	case *pb.AdminRequest_CreateTable:
-		err = l.createTable(ctx, request, operation.CreateTable)
+		err = a.createTable(ctx, request, operation.CreateTable)
 	case *pb.AdminRequest_AlterTable:
-		err = l.alterTable(ctx, request, operation.AlterTable)
+		err = a.alterTable(ctx, request, operation.AlterTable)
 	case *pb.AdminRequest_DropTable:
-		err = l.dropTable(ctx, request)
+		err = a.dropTable(ctx, request)
 	case *pb.AdminRequest_SetGrant:
-		err = l.setGrant(ctx, request, operation.SetGrant)
+		err = a.setGrant(ctx, request, operation.SetGrant)
 	case *pb.AdminRequest_ListRegions:
-		response.Regions, err = l.listRegions(ctx, request.Table)
+		response.Regions, err = a.listRegions(ctx, request.Table)
 	case *pb.AdminRequest_MoveRegion:
-		err = l.executeMove(ctx, request, operation.MoveRegion)
+		err = a.executeMove(ctx, request, operation.MoveRegion)
 	case *pb.AdminRequest_SplitRegion:
-		err = l.executeSplit(ctx, request, operation.SplitRegion.GetKey())
+		err = a.executeSplit(ctx, request, operation.SplitRegion.GetKey())
 	case *pb.AdminRequest_MergeRegion:
-		err = l.executeMerge(ctx, request, operation.MergeRegion.GetKey())
+		err = a.executeMerge(ctx, request, operation.MergeRegion.GetKey())
 	case *pb.AdminRequest_MaintainRegions:
-		err = l.maintainRegions(ctx, request.Table, operation.MaintainRegions)
+		err = a.maintainRegions(ctx, request.Table, operation.MaintainRegions)
 	case *pb.AdminRequest_GetStatus:
-		response.Status = l.buildStatus(ctx)
+		response.Status = a.buildStatus(ctx)
 	case *pb.AdminRequest_SetSettings:
-		err = l.getRequestStore(request).UpdateSettings(ctx, func(settings *pb.Settings) {
+		err = a.getRequestStore(request).UpdateSettings(ctx, func(settings *pb.Settings) {
 			proto.Reset(settings)
 			proto.Merge(settings, operation.SetSettings)
 		})
 	case *pb.AdminRequest_SetServerState:
-		err = l.setServerState(ctx, request, operation.SetServerState)
+		err = a.setServerState(ctx, request, operation.SetServerState)
 	case *pb.AdminRequest_AcceptDataLoss:
-		err = l.acceptDataLoss(ctx, request, operation.AcceptDataLoss.GetServer())
+		err = a.acceptDataLoss(ctx, request, operation.AcceptDataLoss.GetServer())
 	default:
 		err = rpc.Errorf(rpc.CodeInvalid, "admin request has no known operation")
 	}
 	if hasMarker(request) {
-		err = l.settleOutcome(ctx, request, err)
+		err = a.settleOutcome(ctx, request, err)
 	}
 	if err == nil {
-		err = l.tracker.mirror.Sync(ctx)
+		err = a.tracker.mirror.Sync(ctx)
 	}
-	response.CatalogVersion = l.GetCatalog().GetVersion()
+	response.CatalogVersion = a.GetCatalog().GetVersion()
 	return response, err
 }
 
@@ -83,8 +96,8 @@ func formatMarkerKey(request *pb.AdminRequest) string {
 // getRequestStore returns the store for the one update that request makes. A
 // paused node can deliver an attempt after the request has completed and later
 // requests have reversed it.
-func (l *leader) getRequestStore(request *pb.AdminRequest) *metastore.Store {
-	return l.store.WithMarker(formatMarkerKey(request))
+func (a *admin) getRequestStore(request *pb.AdminRequest) *metastore.Store {
+	return a.store.WithMarker(formatMarkerKey(request))
 }
 
 // hasMarker reports whether request makes its change through getRequestStore.
@@ -100,7 +113,7 @@ func hasMarker(request *pb.AdminRequest) bool {
 
 // settleOutcome stores a refusal as the request's marker, so that no other
 // attempt can apply after it. It returns the stored refusal, or else attemptErr.
-func (l *leader) settleOutcome(ctx context.Context, request *pb.AdminRequest, attemptErr error) error {
+func (a *admin) settleOutcome(ctx context.Context, request *pb.AdminRequest, attemptErr error) error {
 	key := formatMarkerKey(request)
 	txn := &metastore.Txn{Reads: []string{key}}
 	if isRefusal(attemptErr) {
@@ -109,7 +122,7 @@ func (l *leader) settleOutcome(ctx context.Context, request *pb.AdminRequest, at
 	} else if attemptErr != nil && ctx.Err() != nil {
 		return attemptErr
 	}
-	result, err := metastore.CommitTxn(ctx, l.config.Metastore, txn)
+	result, err := metastore.CommitTxn(ctx, a.config.Metastore, txn)
 	if err != nil {
 		return rpc.Errorf(rpc.CodeOutcomeUnknown, "settle the outcome of the request: %w", err)
 	}
@@ -122,9 +135,9 @@ func (l *leader) settleOutcome(ctx context.Context, request *pb.AdminRequest, at
 // resolveOnce returns what resolve returned at the first attempt of requestID,
 // on any leader. It turns a relative request, such as "merge with the next
 // region", into a goal that can be pursued repeatedly.
-func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func() (*pb.Route, error)) (*pb.Route, error) {
+func (a *admin) resolveOnce(ctx context.Context, requestID uint64, resolve func() (*pb.Route, error)) (*pb.Route, error) {
 	key := metastore.FormatKey(requestKeyPrefix, requestID)
-	entry, err := metastore.GetEntry(ctx, l.config.Metastore, key)
+	entry, err := metastore.GetEntry(ctx, a.config.Metastore, key)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +146,7 @@ func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func
 		if err != nil {
 			return nil, err
 		}
-		result, err := metastore.CommitTxn(ctx, l.config.Metastore, &metastore.Txn{
+		result, err := metastore.CommitTxn(ctx, a.config.Metastore, &metastore.Txn{
 			Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
 			Puts:       []*metastore.Entry{{Key: key, Value: metastore.EncodeValue(route)}},
 			Reads:      []string{key},
@@ -148,17 +161,17 @@ func (l *leader) resolveOnce(ctx context.Context, requestID uint64, resolve func
 }
 
 // expireRequests deletes the records of requests after requestRetention.
-func (l *leader) expireRequests() {
+func (a *admin) expireRequests() {
 	for {
-		entries, _, err := metastore.ListEntries(l.ctx, l.config.Metastore, requestKeyPrefix)
-		if !clock.Sleep(l.ctx, requestRetention) {
+		entries, _, err := metastore.ListEntries(a.ctx, a.config.Metastore, requestKeyPrefix)
+		if !clock.Sleep(a.ctx, requestRetention) {
 			return
 		}
 		for index := 0; err == nil && index < len(entries); index++ {
-			_, err = metastore.CommitTxn(l.ctx, l.config.Metastore, &metastore.Txn{Deletes: []string{entries[index].Key}, Background: true})
+			_, err = metastore.CommitTxn(a.ctx, a.config.Metastore, &metastore.Txn{Deletes: []string{entries[index].Key}, Background: true})
 		}
-		if err != nil && l.ctx.Err() == nil {
-			l.config.Logger.Warn("old admin request records were not deleted", "error", err)
+		if err != nil && a.ctx.Err() == nil {
+			a.config.Logger.Warn("old admin request records were not deleted", "error", err)
 		}
 	}
 }

@@ -25,8 +25,8 @@ func newTableDroppedError(tableID uint64) error {
 }
 
 // findRegion returns the region of tableID that contains key.
-func (l *leader) findRegion(tableID uint64, key []byte) (metastore.Region, error) {
-	region := queryCluster(l.tracker, func(c clusterView) metastore.Region {
+func (a *admin) findRegion(tableID uint64, key []byte) (metastore.Region, error) {
+	region := queryCluster(a.tracker, func(c clusterView) metastore.Region {
 		return c.Regions[c.catalog.FindRoute(tableID, key).GetRegionId()]
 	})
 	if region.Route == nil {
@@ -37,16 +37,16 @@ func (l *leader) findRegion(tableID uint64, key []byte) (metastore.Region, error
 
 // resolveRegion returns the route that contained key at the first attempt of
 // request, when check accepted it.
-func (l *leader) resolveRegion(ctx context.Context, request *pb.AdminRequest, key []byte, check func(*pb.Route) error) (*pb.Route, error) {
+func (a *admin) resolveRegion(ctx context.Context, request *pb.AdminRequest, key []byte, check func(*pb.Route) error) (*pb.Route, error) {
 	if len(key) > row.MaxKeyBytes {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "key has %d bytes, the limit is %d", len(key), row.MaxKeyBytes)
 	}
-	return l.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
-		table, err := l.findTable(request.Table)
+	return a.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
+		table, err := a.findTable(request.Table)
 		if err != nil {
 			return nil, err
 		}
-		region, err := l.findRegion(table.Id, key)
+		region, err := a.findRegion(table.Id, key)
 		if err != nil {
 			return nil, err
 		}
@@ -54,43 +54,43 @@ func (l *leader) resolveRegion(ctx context.Context, request *pb.AdminRequest, ke
 	})
 }
 
-func (l *leader) executeMove(ctx context.Context, request *pb.AdminRequest, move *pb.MoveRegion) error {
-	original, err := l.resolveRegion(ctx, request, move.GetKey(), func(*pb.Route) error { return nil })
+func (a *admin) executeMove(ctx context.Context, request *pb.AdminRequest, move *pb.MoveRegion) error {
+	original, err := a.resolveRegion(ctx, request, move.GetKey(), func(*pb.Route) error { return nil })
 	if err != nil {
 		return err
 	}
 	err = retryOperation(ctx, func() error {
-		region, err := l.findRegion(original.TableId, move.GetKey())
+		region, err := a.findRegion(original.TableId, move.GetKey())
 		if err != nil {
 			return err
 		}
-		l.runLocked(func() { l.exemptions[region.Route.RegionId] = time.Now().Add(operatorExemption) })
+		a.balancer.exemptRegion(region.Route.RegionId, operatorExemption)
 		ownerID := region.Route.ServerId
-		if l.getServerName(ownerID) == move.GetTargetServer() || (move.GetTargetServer() == "" && ownerID != original.ServerId) {
+		if a.getServerName(ownerID) == move.GetTargetServer() || (move.GetTargetServer() == "" && ownerID != original.ServerId) {
 			return nil
 		}
-		planner := l.newPlanner()
-		target, err := l.selectMoveTarget(planner, region, move.GetTargetServer())
+		planner := a.newPlanner()
+		target, err := a.selectMoveTarget(planner, region, move.GetTargetServer())
 		if err != nil {
 			return err
 		}
-		return l.moveRegion(ctx, planner, region, target, "requested by an operator")
+		return a.moveRegion(ctx, planner, region, target, "requested by an operator")
 	})
 	if err != nil {
 		return err
 	}
-	return l.waitUntilOpen(ctx, original.TableId, 0, move.GetKey())
+	return a.waitUntilOpen(ctx, original.TableId, 0, move.GetKey())
 }
 
 // selectMoveTarget returns the server with name, or chooses one if it is empty.
-func (l *leader) selectMoveTarget(planner *planner, region metastore.Region, name string) (*pb.Server, error) {
+func (a *admin) selectMoveTarget(planner *planner, region metastore.Region, name string) (*pb.Server, error) {
 	if name == "" {
 		if target := planner.selectOwner(region.Manifest, region.Route.ServerId); target != nil {
 			return target.Server, nil
 		}
 		return nil, rpc.Errorf(rpc.CodeInvalid, "no other active server can take region %d", region.Route.RegionId)
 	}
-	server, err := l.findServer(name)
+	server, err := a.findServer(name)
 	switch {
 	case err != nil:
 		return nil, err
@@ -102,8 +102,8 @@ func (l *leader) selectMoveTarget(planner *planner, region metastore.Region, nam
 	return server, nil
 }
 
-func (l *leader) executeSplit(ctx context.Context, request *pb.AdminRequest, key []byte) error {
-	original, err := l.resolveRegion(ctx, request, key, func(route *pb.Route) error {
+func (a *admin) executeSplit(ctx context.Context, request *pb.AdminRequest, key []byte) error {
+	original, err := a.resolveRegion(ctx, request, key, func(route *pb.Route) error {
 		if bytes.Equal(route.StartKey, key) {
 			return rpc.Errorf(rpc.CodeInvalid, "split key %q is already the start of region %d", key, route.RegionId)
 		}
@@ -113,21 +113,21 @@ func (l *leader) executeSplit(ctx context.Context, request *pb.AdminRequest, key
 		return err
 	}
 	err = retryOperation(ctx, func() error {
-		region, err := l.findRegion(original.TableId, key)
+		region, err := a.findRegion(original.TableId, key)
 		if err != nil || bytes.Equal(region.Route.StartKey, key) {
 			return err
 		}
-		return l.splitRegion(ctx, region.Route, &pb.SplitRegionRequest{SplitKey: key}, "requested by an operator")
+		return a.splitRegion(ctx, region.Route, &pb.SplitRegionRequest{SplitKey: key}, "requested by an operator")
 	})
 	if err != nil {
 		return err
 	}
-	return l.waitUntilOpen(ctx, original.TableId, 0, original.StartKey, key)
+	return a.waitUntilOpen(ctx, original.TableId, 0, original.StartKey, key)
 }
 
 // executeMerge removes the boundary at the end of the region that contains key.
-func (l *leader) executeMerge(ctx context.Context, request *pb.AdminRequest, key []byte) error {
-	original, err := l.resolveRegion(ctx, request, key, func(route *pb.Route) error {
+func (a *admin) executeMerge(ctx context.Context, request *pb.AdminRequest, key []byte) error {
+	original, err := a.resolveRegion(ctx, request, key, func(route *pb.Route) error {
 		if len(route.EndKey) == 0 {
 			return rpc.Errorf(rpc.CodeInvalid, "key %q is in the last region of table %q, which has no next region to merge with", key, request.Table)
 		}
@@ -138,21 +138,21 @@ func (l *leader) executeMerge(ctx context.Context, request *pb.AdminRequest, key
 	}
 	err = retryOperation(ctx, func() error {
 		// The left region may have been split since the request was resolved.
-		left, err := l.findRegion(original.TableId, original.StartKey)
+		left, err := a.findRegion(original.TableId, original.StartKey)
 		for err == nil && len(left.Route.EndKey) > 0 && bytes.Compare(left.Route.EndKey, original.EndKey) < 0 {
-			left, err = l.findRegion(original.TableId, left.Route.EndKey)
+			left, err = a.findRegion(original.TableId, left.Route.EndKey)
 		}
 		if err != nil || !bytes.Equal(left.Route.EndKey, original.EndKey) {
 			return err
 		}
-		right, err := l.findRegion(original.TableId, original.EndKey)
+		right, err := a.findRegion(original.TableId, original.EndKey)
 		if err != nil || !bytes.Equal(right.Route.StartKey, original.EndKey) {
 			return err
 		}
 		if left.Route.Incarnation == right.Route.Incarnation {
-			return l.mergeRegions(ctx, left.Route, right.Route)
+			return a.mergeRegions(ctx, left.Route, right.Route)
 		}
-		if err := l.colocateRegions(ctx, left, right); err != nil {
+		if err := a.colocateRegions(ctx, left, right); err != nil {
 			return err
 		}
 		return errRepeat
@@ -160,24 +160,24 @@ func (l *leader) executeMerge(ctx context.Context, request *pb.AdminRequest, key
 	if err != nil {
 		return err
 	}
-	return l.waitUntilOpen(ctx, original.TableId, 0, original.EndKey)
+	return a.waitUntilOpen(ctx, original.TableId, 0, original.EndKey)
 }
 
 // colocateRegions moves one region to the owner of the other.
-func (l *leader) colocateRegions(ctx context.Context, left, right metastore.Region) error {
-	planner := l.newPlanner()
+func (a *admin) colocateRegions(ctx context.Context, left, right metastore.Region) error {
+	planner := a.newPlanner()
 	for _, pair := range [...][2]metastore.Region{{left, right}, {right, left}} {
 		staying, moving := pair[0], pair[1]
 		if target := planner.candidates[staying.Route.ServerId]; target != nil && target.isPreferred && target.Incarnation == staying.Route.Incarnation {
-			return l.moveRegion(ctx, planner, moving, target.Server, "to be merged")
+			return a.moveRegion(ctx, planner, moving, target.Server, "to be merged")
 		}
 	}
 	return rpc.Errorf(rpc.CodeUnavailable, "neither owner of regions %d and %d is active", left.Route.RegionId, right.Route.RegionId)
 }
 
 // maintainRegions flushes or compacts one region, or all regions of a table.
-func (l *leader) maintainRegions(ctx context.Context, tableName string, maintain *pb.MaintainRegions) error {
-	table, err := l.findTable(tableName)
+func (a *admin) maintainRegions(ctx context.Context, tableName string, maintain *pb.MaintainRegions) error {
+	table, err := a.findTable(tableName)
 	if err != nil {
 		return err
 	}
@@ -185,28 +185,28 @@ func (l *leader) maintainRegions(ctx context.Context, tableName string, maintain
 	if maintain != nil && maintain.Key != nil {
 		keys = [][]byte{maintain.Key}
 	}
-	return l.visitOwners(ctx, table.Id, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
+	return a.visitOwners(ctx, table.Id, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
 		request := &pb.MaintainRegionsRequest{Regions: targets, Compact: maintain.GetCompact()}
-		_, err := callServer(ctx, l, incarnation, noderpc.MaintainRegions.Call, request)
+		_, err := callServer(ctx, a.term, incarnation, noderpc.MaintainRegions.Call, request)
 		return err
 	})
 }
 
 // waitUntilOpen returns when the regions that contain keys, or without keys all
 // regions of the table, have been open with at least schemaVersion.
-func (l *leader) waitUntilOpen(ctx context.Context, tableID, schemaVersion uint64, keys ...[]byte) error {
-	return l.visitOwners(ctx, tableID, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
-		return l.checkOpen(ctx, incarnation, targets, schemaVersion)
+func (a *admin) waitUntilOpen(ctx context.Context, tableID, schemaVersion uint64, keys ...[]byte) error {
+	return a.visitOwners(ctx, tableID, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
+		return a.checkOpen(ctx, incarnation, targets, schemaVersion)
 	})
 }
 
 // visitOwners calls visit concurrently for each owner of the regions that
 // contain keys, or without keys of all regions of the table. It repeats failed
 // visits with the current routes, until each region was visited successfully.
-func (l *leader) visitOwners(ctx context.Context, tableID uint64, keys [][]byte, visit func(incarnation uint64, targets []*pb.RegionTarget) error) error {
+func (a *admin) visitOwners(ctx context.Context, tableID uint64, keys [][]byte, visit func(incarnation uint64, targets []*pb.RegionTarget) error) error {
 	isVisited := map[uint64]bool{}
 	return retryOperation(ctx, func() error {
-		snapshot := l.GetCatalog()
+		snapshot := a.GetCatalog()
 		if snapshot.GetTable(tableID) == nil {
 			return newTableDroppedError(tableID)
 		}

@@ -22,8 +22,8 @@ import (
 const creationTimeout = 30 * time.Second
 
 // findTable returns the complete table with name.
-func (l *leader) findTable(name string) (*pb.Table, error) {
-	if table := l.GetCatalog().GetTableByName(name); table.GetState() == pb.Table_STATE_READY {
+func (a *admin) findTable(name string) (*pb.Table, error) {
+	if table := a.GetCatalog().GetTableByName(name); table.GetState() == pb.Table_STATE_READY {
 		return table, nil
 	}
 	return nil, rpc.Errorf(rpc.CodeNotFound, "table %.200q does not exist", name)
@@ -31,23 +31,23 @@ func (l *leader) findTable(name string) (*pb.Table, error) {
 
 // createTable stores the table as CREATING, adds its regions in batches, and
 // then makes it visible.
-func (l *leader) createTable(ctx context.Context, request *pb.AdminRequest, create *pb.CreateTable) error {
+func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, create *pb.CreateTable) error {
 	definition, startKeys, err := defineTable(request.Table, request.RequestId, create)
 	if err != nil {
 		return err
 	}
 	err = retryOperation(ctx, func() error {
-		if marker, err := metastore.GetEntry(ctx, l.config.Metastore, formatMarkerKey(request)); err != nil || marker.Revision != 0 {
+		if marker, err := metastore.GetEntry(ctx, a.config.Metastore, formatMarkerKey(request)); err != nil || marker.Revision != 0 {
 			return err
 		}
-		table, err := l.claimTableName(ctx, definition, len(startKeys))
+		table, err := a.claimTableName(ctx, definition, len(startKeys))
 		if err != nil || table.State == pb.Table_STATE_READY {
 			return err
 		}
-		if err := l.createRegions(ctx, table, startKeys); err != nil {
+		if err := a.createRegions(ctx, table, startKeys); err != nil {
 			return err
 		}
-		_, err = l.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+		_, err = a.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 			if table.State == pb.Table_STATE_DROPPING {
 				return fmt.Errorf("the creation of table %q expired", table.Name)
 			}
@@ -57,26 +57,26 @@ func (l *leader) createTable(ctx context.Context, request *pb.AdminRequest, crea
 		if err != nil {
 			return err
 		}
-		l.recordEvent("create", "", "created table %s with %s", table.Name, english.Plural(len(startKeys), "region", ""))
+		a.recordEvent("create", "", "created table %s with %s", table.Name, english.Plural(len(startKeys), "region", ""))
 		return nil
 	})
 	if err == nil {
-		err = l.tracker.mirror.Sync(ctx)
+		err = a.tracker.mirror.Sync(ctx)
 	}
-	table := l.GetCatalog().GetTableByName(request.Table)
+	table := a.GetCatalog().GetTableByName(request.Table)
 	if err != nil || table.GetCreationRequestId() != request.RequestId {
 		return err // Without an error, a later request has dropped the table.
 	}
-	return l.waitUntilOpen(ctx, table.Id, 0)
+	return a.waitUntilOpen(ctx, table.Id, 0)
 }
 
 // claimTableName returns the stored table that the request of definition
 // created, and stores it first if necessary.
-func (l *leader) claimTableName(ctx context.Context, definition *pb.Table, regionCount int) (table metastore.Table, err error) {
-	if err := l.tracker.mirror.Sync(ctx); err != nil {
+func (a *admin) claimTableName(ctx context.Context, definition *pb.Table, regionCount int) (table metastore.Table, err error) {
+	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return table, err
 	}
-	l.tracker.viewCluster(func(c clusterView) {
+	a.tracker.viewCluster(func(c clusterView) {
 		for _, stored := range c.Tables {
 			if stored.Name == definition.Name {
 				table = stored
@@ -85,10 +85,10 @@ func (l *leader) claimTableName(ctx context.Context, definition *pb.Table, regio
 	})
 	switch {
 	case table.Table == nil:
-		if definition.FirstRegionId, err = l.store.AllocateRegionIDs(ctx, regionCount); err != nil {
+		if definition.FirstRegionId, err = a.store.AllocateRegionIDs(ctx, regionCount); err != nil {
 			return table, err
 		}
-		if _, err = l.store.CreateTable(ctx, definition); err != nil && !errors.Is(err, metastore.ErrAlreadyExists) {
+		if _, err = a.store.CreateTable(ctx, definition); err != nil && !errors.Is(err, metastore.ErrAlreadyExists) {
 			return table, err
 		}
 		return table, errRepeat
@@ -103,8 +103,8 @@ func (l *leader) claimTableName(ctx context.Context, definition *pb.Table, regio
 
 // createRegions adds the regions that do not exist yet. Their ids follow from
 // their indexes, so two leaders cannot both add one.
-func (l *leader) createRegions(ctx context.Context, table metastore.Table, startKeys [][]byte) error {
-	existing := queryCluster(l.tracker, func(c clusterView) map[uint64]struct{} { return maps.Clone(c.regionsByTable[table.Id]) })
+func (a *admin) createRegions(ctx context.Context, table metastore.Table, startKeys [][]byte) error {
+	existing := queryCluster(a.tracker, func(c clusterView) map[uint64]struct{} { return maps.Clone(c.regionsByTable[table.Id]) })
 	var routes []*pb.Route
 	for index, startKey := range startKeys {
 		route := &pb.Route{RegionId: table.FirstRegionId + uint64(index), TableId: table.Id, StartKey: startKey, Epoch: 1}
@@ -115,16 +115,16 @@ func (l *leader) createRegions(ctx context.Context, table metastore.Table, start
 			routes = append(routes, route)
 		}
 	}
-	planner := l.newPlanner()
+	planner := a.newPlanner()
 	if len(planner.preferred) == 0 {
 		return rpc.Errorf(rpc.CodeUnavailable, "no active server can take the regions of table %q", table.Name)
 	}
 	regions := planner.planCreation(routes, table.Schema)
 	// One batch at a time leaves the metastore free for fences and flushes.
 	for _, batch := range divideIntoBatches(regions) {
-		l.runLocked(func() { l.creationTimes[table.Id] = time.Now() })
+		a.runLocked(func() { a.creationTimes[table.Id] = time.Now() })
 		replacement := metastore.Replacement{New: regions[batch.start:batch.end], Conditions: []*metastore.Condition{metastore.RequireTable(table)}}
-		if _, err := l.store.ReplaceRegions(ctx, replacement); err != nil {
+		if _, err := a.store.ReplaceRegions(ctx, replacement); err != nil {
 			return fmt.Errorf("create regions of table %q: %w", table.Name, err)
 		}
 	}
@@ -132,22 +132,22 @@ func (l *leader) createRegions(ctx context.Context, table metastore.Table, start
 }
 
 // expireCreation drops a table whose creation stopped making progress.
-func (l *leader) expireCreation(ctx context.Context, tableID uint64) error {
-	defer l.runLocked(func() { delete(l.creationTimes, tableID) })
+func (a *admin) expireCreation(ctx context.Context, tableID uint64) error {
+	defer a.runLocked(func() { delete(a.creationTimes, tableID) })
 	isCreating := func(c clusterView) bool {
 		return c.Tables[tableID].Table != nil && c.Tables[tableID].State == pb.Table_STATE_CREATING
 	}
 	for lastProgress := time.Now(); time.Since(lastProgress) < creationTimeout; {
-		if !clock.Sleep(ctx, reconcileInterval) || !queryCluster(l.tracker, isCreating) {
+		if !clock.Sleep(ctx, reconcileInterval) || !queryCluster(a.tracker, isCreating) {
 			return nil
 		}
-		l.runLocked(func() {
-			if l.creationTimes[tableID].After(lastProgress) {
-				lastProgress = l.creationTimes[tableID]
+		a.runLocked(func() {
+			if a.creationTimes[tableID].After(lastProgress) {
+				lastProgress = a.creationTimes[tableID]
 			}
 		})
 	}
-	_, err := l.store.UpdateTable(ctx, tableID, func(table *pb.Table) error {
+	_, err := a.store.UpdateTable(ctx, tableID, func(table *pb.Table) error {
 		if table.State == pb.Table_STATE_CREATING {
 			table.State = pb.Table_STATE_DROPPING
 		}
@@ -157,39 +157,39 @@ func (l *leader) expireCreation(ctx context.Context, tableID uint64) error {
 }
 
 // alterTable returns when every region has the new schema.
-func (l *leader) alterTable(ctx context.Context, request *pb.AdminRequest, alter *pb.AlterTable) error {
-	table, err := l.findTable(request.Table)
+func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter *pb.AlterTable) error {
+	table, err := a.findTable(request.Table)
 	if err != nil {
 		return err
 	}
 	var altered metastore.Table
 	err = retryOperation(ctx, func() error {
 		// Regions apply versions one by one, so the previous change completes first.
-		appliedVersion, err := l.waitForSchema(ctx, table.Id)
+		appliedVersion, err := a.waitForSchema(ctx, table.Id)
 		if err != nil {
 			return err
 		}
-		altered, err = l.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+		altered, err = a.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 			if table.Schema.Version != appliedVersion {
 				return fmt.Errorf("table %q has another schema change in progress", table.Name)
 			}
 			return applyAlteration(table, alter)
 		})
 		if err == nil && altered.Schema.Version > appliedVersion {
-			l.recordEvent("alter", "", "changed table %s to schema version %d", table.Name, altered.Schema.Version)
+			a.recordEvent("alter", "", "changed table %s to schema version %d", table.Name, altered.Schema.Version)
 		}
 		return convertNotFound(err, table.Id)
 	})
 	if err != nil {
 		return err
 	}
-	return l.waitUntilOpen(ctx, table.Id, altered.Schema.Version)
+	return a.waitUntilOpen(ctx, table.Id, altered.Schema.Version)
 }
 
 // waitForSchema returns the table's schema version once every manifest has it.
-func (l *leader) waitForSchema(ctx context.Context, tableID uint64) (version uint64, err error) {
+func (a *admin) waitForSchema(ctx context.Context, tableID uint64) (version uint64, err error) {
 	var table *pb.Table
-	err = l.tracker.waitUntil(ctx, func(c clusterView) bool {
+	err = a.tracker.waitUntil(ctx, func(c clusterView) bool {
 		table = c.catalog.GetTable(tableID)
 		return table == nil || c.isSchemaApplied(table)
 	})
@@ -200,40 +200,40 @@ func (l *leader) waitForSchema(ctx context.Context, tableID uint64) (version uin
 }
 
 // setGrant returns when every server that may hold a lease enforces the grant.
-func (l *leader) setGrant(ctx context.Context, request *pb.AdminRequest, grant *pb.SetGrant) error {
+func (a *admin) setGrant(ctx context.Context, request *pb.AdminRequest, grant *pb.SetGrant) error {
 	if _, isKnown := pb.Right_name[int32(grant.GetRight())]; !isKnown || grant.GetClient() == "" {
 		return rpc.Errorf(rpc.CodeInvalid, "grant has client=%.200q and right=%d, expected a name and a known right", grant.GetClient(), grant.GetRight())
 	}
-	table, err := l.findTable(request.Table)
+	table, err := a.findTable(request.Table)
 	if err != nil {
 		return err
 	}
-	_, err = l.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
+	_, err = a.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 		table.Grants = setEntry(table.Grants, grant.Client, grant.Right, grant.Right != pb.Right_RIGHT_NONE)
 		return checkTableSize(table)
 	})
 	if err != nil {
 		return convertNotFound(err, table.Id)
 	}
-	return l.waitForCatalogReplicas(ctx)
+	return a.waitForCatalogReplicas(ctx)
 }
 
 // waitForCatalogReplicas returns when each incarnation has the current catalog
 // version, or has expired.
-func (l *leader) waitForCatalogReplicas(ctx context.Context) error {
-	if err := l.tracker.mirror.Sync(ctx); err != nil {
+func (a *admin) waitForCatalogReplicas(ctx context.Context) error {
+	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return err
 	}
-	request := &pb.ServerReportRequest{MinCatalogVersion: l.GetCatalog().GetVersion()}
+	request := &pb.ServerReportRequest{MinCatalogVersion: a.GetCatalog().GetVersion()}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCallCount)
-	for _, incarnation := range queryCluster(l.tracker, func(c clusterView) []uint64 { return slices.Collect(maps.Keys(c.Incarnations)) }) {
+	for _, incarnation := range queryCluster(a.tracker, func(c clusterView) []uint64 { return slices.Collect(maps.Keys(c.Incarnations)) }) {
 		group.Go(func() error {
 			return retryOperation(ctx, func() error {
-				if queryCluster(l.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
+				if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 					return nil
 				}
-				_, err := l.fetchReport(ctx, incarnation, request)
+				_, err := a.fetchReport(ctx, incarnation, request)
 				return err
 			})
 		})
@@ -242,15 +242,15 @@ func (l *leader) waitForCatalogReplicas(ctx context.Context) error {
 }
 
 // dropTable marks the table, and returns when deleteTable has finished.
-func (l *leader) dropTable(ctx context.Context, request *pb.AdminRequest) error {
-	resolved, err := l.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
-		table, err := l.findTable(request.Table)
+func (a *admin) dropTable(ctx context.Context, request *pb.AdminRequest) error {
+	resolved, err := a.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
+		table, err := a.findTable(request.Table)
 		return &pb.Route{TableId: table.GetId()}, err
 	})
 	if err != nil {
 		return err
 	}
-	table, err := l.getRequestStore(request).UpdateTable(ctx, resolved.TableId, func(table *pb.Table) error {
+	table, err := a.getRequestStore(request).UpdateTable(ctx, resolved.TableId, func(table *pb.Table) error {
 		table.State = pb.Table_STATE_DROPPING
 		return nil
 	})
@@ -260,20 +260,20 @@ func (l *leader) dropTable(ctx context.Context, request *pb.AdminRequest) error 
 	if err == nil && table.State != pb.Table_STATE_DROPPING {
 		return nil // An earlier attempt was refused, which settleOutcome reports.
 	}
-	return l.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[resolved.TableId].Table == nil })
+	return a.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[resolved.TableId].Table == nil })
 }
 
 // deleteTable deletes the regions of a DROPPING table, and then the table. It
 // first waits until their owners have closed them, so that no write to the old
 // table is acknowledged after its name is free.
-func (l *leader) deleteTable(ctx context.Context, tableID uint64) error {
-	name := queryCluster(l.tracker, func(c clusterView) string { return c.Tables[tableID].GetName() })
+func (a *admin) deleteTable(ctx context.Context, tableID uint64) error {
+	name := queryCluster(a.tracker, func(c clusterView) string { return c.Tables[tableID].GetName() })
 	err := retryOperation(ctx, func() error {
-		if err := l.tracker.mirror.Sync(ctx); err != nil {
+		if err := a.tracker.mirror.Sync(ctx); err != nil {
 			return err
 		}
 		var regions []metastore.Region
-		l.tracker.viewCluster(func(c clusterView) {
+		a.tracker.viewCluster(func(c clusterView) {
 			for regionID := range c.regionsByTable[tableID] {
 				regions = append(regions, c.Regions[regionID])
 			}
@@ -281,11 +281,11 @@ func (l *leader) deleteTable(ctx context.Context, tableID uint64) error {
 		if len(regions) == 0 {
 			return nil
 		}
-		if err := l.checkClosed(ctx, regions); err != nil {
+		if err := a.checkClosed(ctx, regions); err != nil {
 			return err
 		}
 		for _, batch := range divideIntoBatches(regions) {
-			if _, err := l.store.ReplaceRegions(ctx, metastore.Replacement{Old: regions[batch.start:batch.end]}); err != nil {
+			if _, err := a.store.ReplaceRegions(ctx, metastore.Replacement{Old: regions[batch.start:batch.end]}); err != nil {
 				return err
 			}
 		}
@@ -294,15 +294,15 @@ func (l *leader) deleteTable(ctx context.Context, tableID uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := l.store.DeleteTable(ctx, tableID); err != nil {
+	if err := a.store.DeleteTable(ctx, tableID); err != nil {
 		return err
 	}
-	l.recordEvent("drop", "", "dropped table %s", name)
-	return l.tracker.mirror.Sync(ctx)
+	a.recordEvent("drop", "", "dropped table %s", name)
+	return a.tracker.mirror.Sync(ctx)
 }
 
 // checkClosed succeeds if no owner can still serve one of regions.
-func (l *leader) checkClosed(ctx context.Context, regions []metastore.Region) error {
+func (a *admin) checkClosed(ctx context.Context, regions []metastore.Region) error {
 	routesByOwner := map[uint64][]*pb.Route{}
 	for _, region := range regions {
 		routesByOwner[region.Route.Incarnation] = append(routesByOwner[region.Route.Incarnation], region.Route)
@@ -310,11 +310,11 @@ func (l *leader) checkClosed(ctx context.Context, regions []metastore.Region) er
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCallCount)
 	for incarnation, routes := range routesByOwner {
-		if queryCluster(l.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
+		if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 			continue
 		}
 		group.Go(func() error {
-			sample, err := l.fetchSample(ctx, incarnation)
+			sample, err := a.fetchSample(ctx, incarnation)
 			for _, route := range routes {
 				if sample.getRegion(route.RegionId, route.Epoch).RegionReport != nil {
 					return fmt.Errorf("region %d is still open", route.RegionId)

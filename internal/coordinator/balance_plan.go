@@ -73,7 +73,8 @@ func (s *balanceServer) hasBudget() bool {
 	return s.moveCount < maxMovesPerServer && s.copiedBytes < maxMoveBytes
 }
 
-type balancer struct {
+// balancePass is the state of planBalance.
+type balancePass struct {
 	balancePlan
 	servers     []*balanceServer
 	serversByID map[uint64]*balanceServer
@@ -91,7 +92,7 @@ func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint
 		return balancePlan{}
 	}
 	var total load
-	b := &balancer{serversByID: map[uint64]*balanceServer{}, isPlanned: map[*balanceRegion]bool{}}
+	b := &balancePass{serversByID: map[uint64]*balanceServer{}, isPlanned: map[*balanceRegion]bool{}}
 	for _, candidate := range servers {
 		server := &balanceServer{candidate: candidate}
 		b.servers, b.serversByID[server.Id] = append(b.servers, server), server
@@ -125,21 +126,23 @@ func getHotThreshold(meanRate float64) float64 {
 	return max(hotRateFactor*meanRate, meanRate+minExcessRate)
 }
 
-func (b *balancer) isHot(requestRate float64) bool { return requestRate > getHotThreshold(b.meanRate) }
+func (b *balancePass) isHot(requestRate float64) bool {
+	return requestRate > getHotThreshold(b.meanRate)
+}
 
 // isStillHot reports whether server is hot by its smoothed rate and by its latest
 // one. The smoothed rate alone stays high long after a burst has ended.
-func (b *balancer) isStillHot(server *balanceServer) bool {
+func (b *balancePass) isStillHot(server *balanceServer) bool {
 	return b.isHot(server.requestRate) && server.requestRate+server.rateChange > getHotThreshold(b.meanRate+b.meanRateChange)
 }
 
-func (b *balancer) isCountUneven(server *balanceServer) bool {
+func (b *balancePass) isCountUneven(server *balanceServer) bool {
 	return math.Abs(float64(server.regionCount)-b.meanCount) > max(1, countTolerance*b.meanCount)
 }
 
 // planSplits splits large regions, and on a hot server the regions that are too
 // busy for any server to receive.
-func (b *balancer) planSplits(server *balanceServer, splitBytes uint64) {
+func (b *balancePass) planSplits(server *balanceServer, splitBytes uint64) {
 	splitCount := 0
 	for _, region := range server.owned {
 		byLoad := b.isStillHot(server) && region.requestRate > max(b.meanRate, minExcessRate/2)
@@ -152,7 +155,7 @@ func (b *balancer) planSplits(server *balanceServer, splitBytes uint64) {
 }
 
 // planLoadMoves moves busy regions of a hot server to the least busy servers.
-func (b *balancer) planLoadMoves(source *balanceServer) {
+func (b *balancePass) planLoadMoves(source *balanceServer) {
 	for _, region := range source.owned {
 		excessRate := source.requestRate - goalRateFactor*b.meanRate
 		// The small regions that remain could not remove the excess.
@@ -177,7 +180,7 @@ func (b *balancer) planLoadMoves(source *balanceServer) {
 // planCountMoves moves regions from servers above the mean count to servers
 // below it: until no two counts differ by more than one where that needs no
 // copy, and otherwise until they are within copyTolerance.
-func (b *balancer) planCountMoves() {
+func (b *balancePass) planCountMoves() {
 	servers := slices.SortedStableFunc(slices.Values(b.servers), func(a, b *balanceServer) int { return cmp.Compare(a.regionCount, b.regionCount) })
 	// The emptiest servers fill first. Otherwise the others would copy regions
 	// that a returned server still holds.
@@ -203,17 +206,17 @@ func (b *balancer) planCountMoves() {
 	}
 }
 
-func (b *balancer) canDonate(source, target *balanceServer) bool {
+func (b *balancePass) canDonate(source, target *balanceServer) bool {
 	return source.hasBudget() && float64(source.regionCount) > b.meanCount && source.regionCount > target.regionCount+1
 }
 
-func (b *balancer) isWorthCopying(source, target *balanceServer) bool {
+func (b *balancePass) isWorthCopying(source, target *balanceServer) bool {
 	return float64(source.regionCount-target.regionCount) > copyTolerance*b.meanCount
 }
 
 // selectCountMove returns the region of the fullest donor that best evens out
 // the request rates as well, or nil.
-func (b *balancer) selectCountMove(target *balanceServer, regions []*balanceRegion) (best *balanceRegion) {
+func (b *balancePass) selectCountMove(target *balanceServer, regions []*balanceRegion) (best *balanceRegion) {
 	var bestCount int
 	var bestError float64
 	for _, region := range regions {
@@ -230,7 +233,7 @@ func (b *balancer) selectCountMove(target *balanceServer, regions []*balanceRegi
 	return best
 }
 
-func (b *balancer) addMove(region *balanceRegion, target *balanceServer, reason string) {
+func (b *balancePass) addMove(region *balanceRegion, target *balanceServer, reason string) {
 	source := b.serversByID[region.Route.ServerId]
 	source.addRegions(-1, -region.requestRate)
 	target.addRegions(1, region.requestRate)

@@ -20,41 +20,59 @@ const (
 	splitExemption   = 5 * time.Minute
 )
 
-// runBalancer executes one balancing pass per report interval.
-func (l *leader) runBalancer() {
+// balancer moves and splits the regions of live servers: to even out load, and to
+// unload servers that are draining or impaired.
+type balancer struct {
+	*term
+	// exemptions and splitFailureTimes are keyed by region id. A pass skips a
+	// region until its exemption ends.
+	exemptions          map[uint64]time.Time
+	splitFailureTimes   map[uint64]time.Time
+	lastImpairmentFence time.Time
+}
+
+func newBalancer(t *term) *balancer {
+	return &balancer{term: t, exemptions: map[uint64]time.Time{}, splitFailureTimes: map[uint64]time.Time{}}
+}
+
+// exemptRegion makes the passes skip regionID for duration.
+func (b *balancer) exemptRegion(regionID uint64, duration time.Duration) {
+	b.runLocked(func() { b.exemptions[regionID] = time.Now().Add(duration) })
+}
+
+// runPasses executes one balancing pass per report interval.
+func (b *balancer) runPasses() {
 	var plan balancePlan
-	// splitFailureTimes is keyed by region id and guarded by l.mutex.
-	splitFailureTimes := map[uint64]time.Time{}
-	for clock.Sleep(l.ctx, l.getReportInterval()) {
-		l.runLocked(func() {
-			maps.DeleteFunc(l.exemptions, func(_ uint64, end time.Time) bool { return time.Now().After(end) })
-			maps.DeleteFunc(splitFailureTimes, func(_ uint64, failed time.Time) bool { return time.Since(failed) > splitExemption })
+	for clock.Sleep(b.ctx, b.getReportInterval()) {
+		b.runLocked(func() {
+			maps.DeleteFunc(b.exemptions, func(_ uint64, end time.Time) bool { return time.Now().After(end) })
+			maps.DeleteFunc(b.splitFailureTimes, func(_ uint64, failed time.Time) bool { return time.Since(failed) > splitExemption })
 		})
-		if queryCluster(l.tracker, func(c clusterView) bool {
+		if queryCluster(b.tracker, func(c clusterView) bool {
 			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < settleDuration
 		}) {
 			continue
 		}
-		planner := l.newPlanner()
-		servers, regions := l.collectBalanceInput(planner, splitFailureTimes)
-		plan = planBalance(servers, regions, l.config.SplitBytes, plan.isEqualizing)
-		l.executeBalancePlan(planner, plan, splitFailureTimes)
+		planner := b.newPlanner()
+		servers, regions := b.collectBalanceInput(planner)
+		plan = planBalance(servers, regions, b.config.SplitBytes, plan.isEqualizing)
+		b.executeBalancePlan(planner, plan)
 	}
 }
 
 // collectBalanceInput returns the preferred servers that answer, and those of
 // their regions that the balancer may change.
-func (l *leader) collectBalanceInput(planner *planner, splitFailureTimes map[uint64]time.Time) (servers []*candidate, regions []*balanceRegion) {
-	var exemptions map[uint64]time.Time
-	l.runLocked(func() { exemptions = maps.Clone(l.exemptions) })
-	snapshot := l.GetCatalog()
+func (b *balancer) collectBalanceInput(planner *planner) (servers []*candidate, regions []*balanceRegion) {
+	var exemptions, splitFailureTimes map[uint64]time.Time
+	b.runLocked(func() { exemptions, splitFailureTimes = maps.Clone(b.exemptions), maps.Clone(b.splitFailureTimes) })
+	snapshot := b.GetCatalog()
 	for _, server := range planner.preferred {
-		sample := l.reports.getSample(server.Incarnation)
-		if sample == nil || time.Since(sample.time) > 2*l.getReportInterval() || sample.report.Impairment != "" {
+		sample := b.reports.getSample(server.Incarnation)
+		if sample == nil || time.Since(sample.time) > 2*b.getReportInterval() || sample.report.Impairment != "" {
 			continue
 		}
 		servers = append(servers, server)
-		for _, region := range l.listRatedRegions(server.Incarnation) {
+		for _, region := range b.listRatedRegions(server.Incarnation) {
 			route := region.Route
 			open := sample.getRegion(route.RegionId, route.Epoch)
 			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= settleDuration && exemptions[route.RegionId].IsZero() &&
@@ -68,7 +86,7 @@ func (l *leader) collectBalanceInput(planner *planner, splitFailureTimes map[uin
 
 // executeBalancePlan returns when every step has ended. Each server splits or
 // receives one region at a time.
-func (l *leader) executeBalancePlan(planner *planner, plan balancePlan, splitFailureTimes map[uint64]time.Time) {
+func (b *balancer) executeBalancePlan(planner *planner, plan balancePlan) {
 	type step struct {
 		regionID uint64
 		execute  func() error
@@ -80,9 +98,9 @@ func (l *leader) executeBalancePlan(planner *planner, plan balancePlan, splitFai
 			reason = "it is hot"
 		}
 		stepsByServer[route.ServerId] = append(stepsByServer[route.ServerId], step{route.RegionId, func() error {
-			err := l.splitRegion(l.ctx, route, &pb.SplitRegionRequest{ByLoad: split.byLoad}, reason)
+			err := b.splitRegion(b.ctx, route, &pb.SplitRegionRequest{ByLoad: split.byLoad}, reason)
 			if rpc.GetCode(err) == rpc.CodeInvalid {
-				l.runLocked(func() { splitFailureTimes[route.RegionId] = time.Now() })
+				b.runLocked(func() { b.splitFailureTimes[route.RegionId] = time.Now() })
 				return nil
 			}
 			return err
@@ -90,19 +108,19 @@ func (l *leader) executeBalancePlan(planner *planner, plan balancePlan, splitFai
 	}
 	for _, move := range plan.moves {
 		stepsByServer[move.target.Id] = append(stepsByServer[move.target.Id], step{move.region.Route.RegionId, func() error {
-			return l.moveRegion(l.ctx, planner, move.region.Region, move.target.Server, move.reason)
+			return b.moveRegion(b.ctx, planner, move.region.Region, move.target.Server, move.reason)
 		}})
 	}
 	var group sync.WaitGroup
 	for _, steps := range stepsByServer {
 		group.Go(func() {
 			for _, step := range steps {
-				if queryCluster(l.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
+				if queryCluster(b.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
 					return
 				}
-				if err := step.execute(); err != nil && l.ctx.Err() == nil {
-					l.config.Logger.Info("a balancing step failed", "region", step.regionID, "error", err)
-					l.runLocked(func() { l.exemptions[step.regionID] = time.Now().Add(failureExemption) })
+				if err := step.execute(); err != nil && b.ctx.Err() == nil {
+					b.config.Logger.Info("a balancing step failed", "region", step.regionID, "error", err)
+					b.exemptRegion(step.regionID, failureExemption)
 					return
 				}
 			}

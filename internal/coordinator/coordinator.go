@@ -156,13 +156,13 @@ func (c *Coordinator) GetStatus(ctx context.Context) (*pb.ClusterStatus, error) 
 // followLeadership runs a leader whenever the metastore member leads.
 func (c *Coordinator) followLeadership(ctx context.Context) {
 	for c.waitForLeadership(ctx, true) {
-		term, cancel := context.WithCancel(ctx)
+		termCtx, cancel := context.WithCancel(ctx)
 		c.loops.Go(func() {
-			c.waitForLeadership(term, false)
+			c.waitForLeadership(termCtx, false)
 			cancel()
 		})
-		if c.tracker.mirror.Sync(term) == nil {
-			leader := newLeader(term, c)
+		if c.tracker.mirror.Sync(termCtx) == nil {
+			leader := newLeader(termCtx, c)
 			c.leader.Store(leader)
 			leader.runTerm()
 			c.leader.Store(nil)

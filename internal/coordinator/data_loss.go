@@ -18,12 +18,12 @@ const maxAbandonmentWait = 5 * time.Second
 
 // acceptDataLoss records that recovery need not wait for a server that is down.
 // It applies the loss before it returns, because the server's next start ends the record.
-func (l *leader) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, name string) error {
-	server, err := l.findServer(name)
+func (a *admin) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, name string) error {
+	server, err := a.findServer(name)
 	if err != nil {
 		return err
 	}
-	err = l.getRequestStore(request).UpdateServer(ctx, server.Id, func(server *pb.Server) error {
+	err = a.getRequestStore(request).UpdateServer(ctx, server.Id, func(server *pb.Server) error {
 		if server.Live {
 			return rpc.Errorf(rpc.CodeInvalid, "server %q is live; only the data of a stopped server can be declared lost", name)
 		}
@@ -33,17 +33,17 @@ func (l *leader) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, n
 	if err != nil {
 		return err
 	}
-	l.recordEvent("accept-data-loss", name, "an operator declared the copies on %s lost", name)
-	if err := l.tracker.mirror.Sync(ctx); err != nil {
+	a.recordEvent("accept-data-loss", name, "an operator declared the copies on %s lost", name)
+	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return err
 	}
 	isPending := func(c clusterView) bool { return c.hasUnexpiredFence() || len(c.listOwnersOfLostFiles(server.Id)) > 0 }
-	for deadline := time.Now().Add(maxAbandonmentWait); queryCluster(l.tracker, isPending) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxAbandonmentWait); queryCluster(a.tracker, isPending) && time.Now().Before(deadline); {
 		if !clock.Sleep(ctx, recoveryRetryInterval) {
 			return ctx.Err()
 		}
 	}
-	return l.abandonLogRecords(ctx)
+	return a.recovery.abandonLogRecords(ctx)
 }
 
 func (c clusterView) hasUnexpiredFence() bool {
@@ -57,9 +57,9 @@ func (c clusterView) hasUnexpiredFence() bool {
 
 // abandonLogRecords drops, from the dead logs that regions need, the records whose
 // every copy is declared lost.
-func (l *leader) abandonLogRecords(ctx context.Context) error {
+func (r *recovery) abandonLogRecords(ctx context.Context) error {
 	var incarnations []uint64
-	l.tracker.viewCluster(func(c clusterView) {
+	r.tracker.viewCluster(func(c clusterView) {
 		for id := range c.Incarnations {
 			if c.isExpired(id) && len(c.regionsByLog[id]) > 0 {
 				incarnations = append(incarnations, id)
@@ -67,9 +67,9 @@ func (l *leader) abandonLogRecords(ctx context.Context) error {
 		}
 	})
 	for _, incarnation := range incarnations {
-		err := wal.Recover(ctx, l.logs, incarnation)
+		err := wal.Recover(ctx, r.logs, incarnation)
 		for errors.Is(err, metastore.ErrConflict) {
-			err = wal.Recover(ctx, l.logs, incarnation)
+			err = wal.Recover(ctx, r.logs, incarnation)
 		}
 		if _, isAwaiting := errors.AsType[*wal.AwaitError](err); err != nil && !isAwaiting && !errors.Is(err, metastore.ErrNotFound) {
 			return err
@@ -80,9 +80,9 @@ func (l *leader) abandonLogRecords(ctx context.Context) error {
 
 // abandonFiles fences the live owners of regions with a file whose every copy is
 // declared lost. Their recovery removes the file from the manifest.
-func (l *leader) abandonFiles(ctx context.Context, serverID uint64) error {
-	for incarnation := range queryCluster(l.tracker, func(c clusterView) map[uint64]bool { return c.listOwnersOfLostFiles(serverID) }) {
-		if err := l.fenceIncarnation(ctx, incarnation, "it must reopen a region without a lost file"); err != nil {
+func (r *recovery) abandonFiles(ctx context.Context, serverID uint64) error {
+	for incarnation := range queryCluster(r.tracker, func(c clusterView) map[uint64]bool { return c.listOwnersOfLostFiles(serverID) }) {
+		if err := r.fenceIncarnation(ctx, incarnation, "it must reopen a region without a lost file"); err != nil {
 			return err
 		}
 	}

@@ -27,40 +27,40 @@ type logHealth struct {
 
 // maintainDeadLog repairs the log of an expired incarnation that owns no regions
 // while manifests reference it, and then deletes the log and the incarnation.
-func (l *leader) maintainDeadLog(ctx context.Context, incarnation uint64) error {
-	defer l.runLocked(func() { delete(l.deadLogs, incarnation) })
+func (r *recovery) maintainDeadLog(ctx context.Context, incarnation uint64) error {
+	defer r.runLocked(func() { delete(r.deadLogs, incarnation) })
 	nextRepair := time.Now().Add(logRepairDelay)
 	// Only live incarnations gain references, so an unreferenced log stays so.
-	for queryCluster(l.tracker, func(c clusterView) bool { return len(c.regionsByLog[incarnation]) > 0 }) {
+	for queryCluster(r.tracker, func(c clusterView) bool { return len(c.regionsByLog[incarnation]) > 0 }) {
 		if !time.Now().Before(nextRepair) {
-			health := l.repairDeadLog(ctx, incarnation)
-			l.runLocked(func() { l.deadLogs[incarnation] = health })
+			health := r.repairDeadLog(ctx, incarnation)
+			r.runLocked(func() { r.deadLogs[incarnation] = health })
 			nextRepair = time.Now().Add(logRepairInterval)
 		}
 		if !clock.Sleep(ctx, reconcileInterval) {
 			return ctx.Err()
 		}
 	}
-	if err := wal.DeleteLog(ctx, l.logs, incarnation); err != nil {
+	if err := wal.DeleteLog(ctx, r.logs, incarnation); err != nil {
 		return err
 	}
-	if err := l.store.DeleteIncarnation(ctx, incarnation); err != nil {
+	if err := r.store.DeleteIncarnation(ctx, incarnation); err != nil {
 		return err
 	}
-	l.reports.samples.Delete(incarnation)
-	return l.tracker.mirror.Sync(ctx)
+	r.reports.samples.Delete(incarnation)
+	return r.tracker.mirror.Sync(ctx)
 }
 
-func (l *leader) repairDeadLog(ctx context.Context, incarnation uint64) (health logHealth) {
+func (r *recovery) repairDeadLog(ctx context.Context, incarnation uint64) (health logHealth) {
 	// Recovering a final log drops the segments whose loss was accepted since.
-	err := wal.Recover(ctx, l.logs, incarnation)
+	err := wal.Recover(ctx, r.logs, incarnation)
 	if err == nil {
-		health.underReplicatedCount, err = wal.RepairLog(ctx, l.logs, incarnation)
+		health.underReplicatedCount, err = wal.RepairLog(ctx, r.logs, incarnation)
 	}
 	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
-		health.awaited = fmt.Sprintf("the log of incarnation %d awaits %s", incarnation, l.describeServers(awaitError.ServerIDs))
+		health.awaited = fmt.Sprintf("the log of incarnation %d awaits %s", incarnation, r.describeServers(awaitError.ServerIDs))
 	} else if err != nil && ctx.Err() == nil {
-		l.config.Logger.Warn("log repair failed and will be repeated", "incarnation", incarnation, "error", err)
+		r.config.Logger.Warn("log repair failed and will be repeated", "incarnation", incarnation, "error", err)
 	}
 	return health
 }

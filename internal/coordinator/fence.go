@@ -7,28 +7,28 @@ import (
 )
 
 // fenceIncarnation returns when the mirror shows incarnation as fenced.
-func (l *leader) fenceIncarnation(ctx context.Context, incarnation uint64, reason string) error {
-	server, _, err := l.getLiveServer(incarnation)
+func (t *term) fenceIncarnation(ctx context.Context, incarnation uint64, reason string) error {
+	server, _, err := t.getLiveServer(incarnation)
 	if err != nil {
 		return nil // Already fenced.
 	}
-	if err := l.store.FenceIncarnation(ctx, incarnation); err != nil {
+	if err := t.store.FenceIncarnation(ctx, incarnation); err != nil {
 		return err
 	}
-	l.counters.fences.Add(1)
-	l.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
-	return l.tracker.waitUntil(ctx, func(c clusterView) bool { return c.lifetimes[incarnation] == nil })
+	t.counters.fences.Add(1)
+	t.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
+	return t.tracker.waitUntil(ctx, func(c clusterView) bool { return c.lifetimes[incarnation] == nil })
 }
 
 // expireIncarnation returns when a fenced incarnation is marked as expired.
-func (l *leader) expireIncarnation(ctx context.Context, incarnation uint64) error {
-	if queryCluster(l.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
+func (t *term) expireIncarnation(ctx context.Context, incarnation uint64) error {
+	if queryCluster(t.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 		return nil
 	}
-	if err := l.monitor.ConfirmExpiry(ctx, []uint64{incarnation}); err != nil {
+	if err := t.monitor.ConfirmExpiry(ctx, []uint64{incarnation}); err != nil {
 		return err
 	}
-	return l.store.MarkExpired(ctx, incarnation)
+	return t.store.MarkExpired(ctx, incarnation)
 }
 
 // isExpired reports whether incarnation can no longer serve any region.

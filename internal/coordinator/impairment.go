@@ -3,9 +3,11 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
@@ -29,21 +31,39 @@ const (
 	unreachableTimeout = 8 * time.Second
 )
 
+// monitorIncarnation polls the reports of a live incarnation until its fence.
+func (b *balancer) monitorIncarnation(ctx context.Context, incarnation uint64) error {
+	server, unfenced, err := b.getLiveServer(incarnation)
+	if err != nil {
+		return nil // Fenced since the reconcile pass.
+	}
+	ctx, cancel := syncutil.MergeContexts(ctx, unfenced)
+	defer cancel()
+	start := time.Now()
+	// The random first delay spreads the polls of all servers over the interval.
+	for delay := rand.N(b.getReportInterval()); clock.Sleep(ctx, delay); delay = b.getReportInterval() {
+		if impairment, _ := b.fetchImpairment(ctx, incarnation, start); impairment != "" {
+			b.unloadImpairedServer(ctx, server, start)
+		}
+	}
+	return nil
+}
+
 // fetchImpairment says why a server cannot make progress, or returns "". A server
 // that the leader alone cannot reach keeps its lease but can report nothing, so
 // a long silence is an impairment too, provided that most other servers answer.
-func (l *leader) fetchImpairment(ctx context.Context, incarnation uint64, monitorStart time.Time) (string, error) {
-	sample, err := l.fetchSample(ctx, incarnation)
+func (b *balancer) fetchImpairment(ctx context.Context, incarnation uint64, monitorStart time.Time) (string, error) {
+	sample, err := b.fetchSample(ctx, incarnation)
 	if err == nil {
 		return sample.report.Impairment, nil
 	}
 	lastReply := monitorStart
-	if last := l.reports.getSample(incarnation); last != nil {
+	if last := b.reports.getSample(incarnation); last != nil {
 		lastReply = last.time
 	}
-	deadline := lastReply.Add(l.getReportInterval() + unreachableTimeout)
-	if time.Now().After(deadline) && hasHealthyMajority(l.tracker.directory.ListServers(), func(server *pb.Server) bool {
-		other := l.reports.getSample(server.Incarnation)
+	deadline := lastReply.Add(b.getReportInterval() + unreachableTimeout)
+	if time.Now().After(deadline) && hasHealthyMajority(b.tracker.directory.ListServers(), func(server *pb.Server) bool {
+		other := b.reports.getSample(server.Incarnation)
 		return other != nil && other.time.After(deadline)
 	}) {
 		return "it does not answer the coordinator leader", nil
@@ -54,36 +74,36 @@ func (l *leader) fetchImpairment(ctx context.Context, incarnation uint64, monito
 // unloadImpairedServer takes the regions from a server that has an
 // impairment: by moves if it can complete them, and otherwise by a fence. It
 // returns when the impairment or the incarnation ends.
-func (l *leader) unloadImpairedServer(ctx context.Context, server *pb.Server, monitorStart time.Time) {
+func (b *balancer) unloadImpairedServer(ctx context.Context, server *pb.Server, monitorStart time.Time) {
 	for clock.Sleep(ctx, impairmentPollInterval) {
-		impairment, err := l.fetchImpairment(ctx, server.Incarnation, monitorStart)
+		impairment, err := b.fetchImpairment(ctx, server.Incarnation, monitorStart)
 		if err != nil {
 			continue
 		}
 		if impairment == "" {
 			return
 		}
-		l.runLocked(func() { l.impairmentTimes[server.Id] = time.Now() })
-		if len(l.tracker.listOwnedRegions(server.Incarnation)) == 0 || !l.checkHealthyMajority(ctx) {
+		b.runLocked(func() { b.impairmentTimes[server.Id] = time.Now() })
+		if len(b.tracker.listOwnedRegions(server.Incarnation)) == 0 || !b.checkHealthyMajority(ctx) {
 			continue
 		}
 		err = errRepeat
 		for deadline := time.Now().Add(maxImpairedDrainDuration); errors.Is(err, errRepeat) && time.Now().Before(deadline); {
-			err = l.drainRegions(ctx, server, "its owner is impaired: "+impairment, impairedMoveTimeout)
+			err = b.drainRegions(ctx, server, "its owner is impaired: "+impairment, impairedMoveTimeout)
 		}
-		if err != nil && l.checkHealthyMajority(ctx) && l.reserveImpairmentFence() {
+		if err != nil && b.checkHealthyMajority(ctx) && b.reserveImpairmentFence() {
 			// The fence ends ctx, so it runs in the context of the term.
-			if err := l.fenceIncarnation(l.ctx, server.Incarnation, "it is impaired: "+impairment); err != nil && l.ctx.Err() == nil {
-				l.config.Logger.Warn("an impaired server was not fenced", "server", server.Name, "error", err)
+			if err := b.fenceIncarnation(b.ctx, server.Incarnation, "it is impaired: "+impairment); err != nil && b.ctx.Err() == nil {
+				b.config.Logger.Warn("an impaired server was not fenced", "server", server.Name, "error", err)
 			}
 		}
 	}
 }
 
 // checkHealthyMajority evaluates hasHealthyMajority on recent reports of all servers.
-func (l *leader) checkHealthyMajority(ctx context.Context) bool {
-	samples := l.collectSamples(ctx, l.getReportInterval()/2)
-	return ctx.Err() == nil && hasHealthyMajority(l.tracker.directory.ListServers(), func(server *pb.Server) bool {
+func (b *balancer) checkHealthyMajority(ctx context.Context) bool {
+	samples := b.collectSamples(ctx, b.getReportInterval()/2)
+	return ctx.Err() == nil && hasHealthyMajority(b.tracker.directory.ListServers(), func(server *pb.Server) bool {
 		sample := samples[server.Incarnation]
 		return sample != nil && sample.report.Impairment == ""
 	})
@@ -98,10 +118,10 @@ func hasHealthyMajority(servers []*pb.Server, isHealthy func(*pb.Server) bool) b
 	return healthyCount >= placement.ReplicaCount && 2*healthyCount > liveCount
 }
 
-func (l *leader) reserveImpairmentFence() (isReserved bool) {
-	l.runLocked(func() {
-		if isReserved = time.Since(l.lastImpairmentFence) >= impairmentFenceInterval; isReserved {
-			l.lastImpairmentFence = time.Now()
+func (b *balancer) reserveImpairmentFence() (isReserved bool) {
+	b.runLocked(func() {
+		if isReserved = time.Since(b.lastImpairmentFence) >= impairmentFenceInterval; isReserved {
+			b.lastImpairmentFence = time.Now()
 		}
 	})
 	return isReserved

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -30,10 +31,25 @@ const (
 	recoveryRetryInterval = 200 * time.Millisecond
 )
 
-// recoveryProgress is what other recoveries and the status know of a recovery.
+// recovery gives the regions of dead incarnations to live servers, and maintains
+// their logs until no region needs them.
+type recovery struct {
+	*term
+	// planMutex makes concurrent reassignments plan one at a time, so that each
+	// counts the load that the others add.
+	planMutex             sync.Mutex
+	progressByIncarnation map[uint64]recoveryProgress
+	// deadLogs is keyed by incarnation.
+	deadLogs map[uint64]logHealth
+}
+
+func newRecovery(t *term) *recovery {
+	return &recovery{term: t, progressByIncarnation: map[uint64]recoveryProgress{}, deadLogs: map[uint64]logHealth{}}
+}
+
+// recoveryProgress is what the status shows of a reassignment.
 type recoveryProgress struct {
-	startTime  time.Time
-	addedLoads map[uint64]load
+	startTime time.Time
 	// awaited names the machines that the recovery waits for; it may be empty.
 	awaited string
 }
@@ -43,41 +59,44 @@ type recoveryProgress struct {
 //
 //	fence ─┬─ wait for lease expiry ───────────────────┬─ assign
 //	       └─ recover log ─ plan ─ new owners replay ──┘
-func (l *leader) recoverIncarnation(ctx context.Context, incarnation uint64) error {
+func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64) error {
 	progress := recoveryProgress{startTime: time.Now()}
-	defer l.runLocked(func() { delete(l.recoveries, incarnation) })
-	if err := l.fenceIncarnation(ctx, incarnation, "a majority of coordinators suspects it"); err != nil {
+	defer r.runLocked(func() {
+		delete(r.progressByIncarnation, incarnation)
+		delete(r.recoveryLoads, incarnation)
+	})
+	if err := r.fenceIncarnation(ctx, incarnation, "a majority of coordinators suspects it"); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	expired := make(chan struct{})
 	group.Go(func() error {
-		if err := l.expireIncarnation(ctx, incarnation); err != nil {
+		if err := r.expireIncarnation(ctx, incarnation); err != nil {
 			return err
 		}
 		close(expired)
 		return nil
 	})
 	// The mirror includes the fence, so these regions and manifests are final.
-	if regions := l.tracker.listOwnedRegions(incarnation); len(regions) > 0 {
-		recovery := &recovery{
-			leader: l, incarnation: incarnation, serverName: l.getServerName(regions[0].Route.ServerId), progress: progress,
+	if regions := r.tracker.listOwnedRegions(incarnation); len(regions) > 0 {
+		reassignment := &reassignment{
+			recovery: r, incarnation: incarnation, serverName: r.getServerName(regions[0].Route.ServerId), progress: progress,
 		}
-		group.Go(func() error { return recovery.reassignRegions(ctx, expired) })
+		group.Go(func() error { return reassignment.reassignRegions(ctx, expired) })
 	}
 	return group.Wait()
 }
 
-// recovery reassigns the regions of one fenced incarnation.
-type recovery struct {
-	*leader
+// reassignment gives away the regions of one fenced incarnation.
+type reassignment struct {
+	*recovery
 	incarnation uint64
 	serverName  string
 	progress    recoveryProgress
 	plan        recoveryPlan
 }
 
-func (r *recovery) reassignRegions(ctx context.Context, expired <-chan struct{}) error {
+func (r *reassignment) reassignRegions(ctx context.Context, expired <-chan struct{}) error {
 	r.publishProgress()
 	if err := r.repeatUntilDone(ctx, r.finalizeLog); err != nil {
 		return err
@@ -92,12 +111,12 @@ func (r *recovery) reassignRegions(ctx context.Context, expired <-chan struct{})
 	}
 }
 
-func (r *recovery) publishProgress() {
-	r.runLocked(func() { r.recoveries[r.incarnation] = r.progress })
+func (r *reassignment) publishProgress() {
+	r.runLocked(func() { r.progressByIncarnation[r.incarnation] = r.progress })
 }
 
 // setAwaited records what blocks the recovery; empty means nothing.
-func (r *recovery) setAwaited(awaited string) {
+func (r *reassignment) setAwaited(awaited string) {
 	if awaited != r.progress.awaited && awaited != "" {
 		r.recordEvent("await", r.serverName, "%s", awaited)
 	}
@@ -107,7 +126,7 @@ func (r *recovery) setAwaited(awaited string) {
 
 // repeatUntilDone repeats attempt until it returns true or no region remains,
 // which happens when their table is dropped.
-func (r *recovery) repeatUntilDone(ctx context.Context, attempt func(context.Context) bool) error {
+func (r *reassignment) repeatUntilDone(ctx context.Context, attempt func(context.Context) bool) error {
 	for {
 		changed := r.tracker.membershipChanged.WatchNext()
 		if queryCluster(r.tracker, func(c clusterView) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
@@ -119,7 +138,7 @@ func (r *recovery) repeatUntilDone(ctx context.Context, attempt func(context.Con
 	}
 }
 
-func (r *recovery) finalizeLog(ctx context.Context) bool {
+func (r *reassignment) finalizeLog(ctx context.Context) bool {
 	err := wal.Recover(ctx, r.logs, r.incarnation)
 	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
 		r.setAwaited(fmt.Sprintf("the log of %s awaits %s", r.serverName, r.describeServers(awaitError.ServerIDs)))
@@ -130,18 +149,17 @@ func (r *recovery) finalizeLog(ctx context.Context) bool {
 }
 
 // updatePlan plans for the current servers, keeping earlier choices.
-func (r *recovery) updatePlan() {
+func (r *reassignment) updatePlan() {
 	r.planMutex.Lock()
 	defer r.planMutex.Unlock()
-	r.progress.addedLoads = nil
-	r.publishProgress()
+	r.runLocked(func() { delete(r.recoveryLoads, r.incarnation) })
 	regions := r.listRatedRegions(r.incarnation)
 	planner := r.newPlanner()
 	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.tracker, clusterView.isRestarting) {
 		regions = slices.DeleteFunc(regions, func(region ratedRegion) bool { return planner.isUnreachable(region.Route.ServerId) })
 	}
 	r.plan = planner.planRecovery(regions, r.plan)
-	r.progress.addedLoads = r.plan.addedLoads
+	r.runLocked(func() { r.recoveryLoads[r.incarnation] = r.plan.addedLoads })
 	switch {
 	case len(planner.candidates) == 0:
 		r.setAwaited(fmt.Sprintf("the regions of %s await a live server", r.serverName))
@@ -165,7 +183,7 @@ func (c clusterView) isRestarting() bool {
 }
 
 // prepareOwners lets the planned owners replay during the lease wait.
-func (r *recovery) prepareOwners() {
+func (r *reassignment) prepareOwners() {
 	requests := map[uint64]*pb.PrepareRegionsRequest{}
 	for index, region := range r.plan.replacements {
 		owner := region.Route.Incarnation
@@ -178,7 +196,7 @@ func (r *recovery) prepareOwners() {
 		r.goroutines.Go(func() {
 			ctx, cancel := context.WithTimeout(r.ctx, prepareTimeout)
 			defer cancel()
-			if _, err := callServer(ctx, r.leader, owner, noderpc.PrepareRegions.Call, request); err != nil {
+			if _, err := callServer(ctx, r.term, owner, noderpc.PrepareRegions.Call, request); err != nil {
 				r.config.Logger.Debug("the owner will replay after the assignment instead", "error", err)
 			}
 		})
@@ -186,7 +204,7 @@ func (r *recovery) prepareOwners() {
 }
 
 // assignRegions commits the plan, and reports whether no region remains.
-func (r *recovery) assignRegions(ctx context.Context) bool {
+func (r *reassignment) assignRegions(ctx context.Context) bool {
 	r.updatePlan()
 	if len(r.plan.assigned) == 0 {
 		return false

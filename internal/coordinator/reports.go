@@ -3,14 +3,11 @@ package coordinator
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -110,46 +107,28 @@ func (r *reportCache) getSample(incarnation uint64) *serverSample {
 	return sample
 }
 
-func (l *leader) getReportInterval() time.Duration {
-	return l.tracker.directory.ScaleInterval(minReportInterval, reportSpacing)
-}
-
-// monitorIncarnation polls the reports of a live incarnation until its fence.
-func (l *leader) monitorIncarnation(ctx context.Context, incarnation uint64) error {
-	server, unfenced, err := l.getLiveServer(incarnation)
-	if err != nil {
-		return nil // Fenced since the reconcile pass.
-	}
-	ctx, cancel := syncutil.MergeContexts(ctx, unfenced)
-	defer cancel()
-	start := time.Now()
-	// The random first delay spreads the polls of all servers over the interval.
-	for delay := rand.N(l.getReportInterval()); clock.Sleep(ctx, delay); delay = l.getReportInterval() {
-		if impairment, _ := l.fetchImpairment(ctx, incarnation, start); impairment != "" {
-			l.unloadImpairedServer(ctx, server, start)
-		}
-	}
-	return nil
+func (t *term) getReportInterval() time.Duration {
+	return t.tracker.directory.ScaleInterval(minReportInterval, reportSpacing)
 }
 
 // fetchSample requests a full report and caches its digest.
-func (l *leader) fetchSample(ctx context.Context, incarnation uint64) (*serverSample, error) {
+func (t *term) fetchSample(ctx context.Context, incarnation uint64) (*serverSample, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	revision := queryCluster(l.tracker, func(c clusterView) int64 { return c.Revision })
-	owned := l.tracker.listOwnedRegions(incarnation)
-	report, err := l.fetchReport(ctx, incarnation, &pb.ServerReportRequest{})
+	revision := queryCluster(t.tracker, func(c clusterView) int64 { return c.Revision })
+	owned := t.tracker.listOwnedRegions(incarnation)
+	report, err := t.fetchReport(ctx, incarnation, &pb.ServerReportRequest{})
 	if err != nil {
 		return nil, err
 	}
-	sample := buildSample(report, owned, l.reports.getSample(incarnation), time.Now())
+	sample := buildSample(report, owned, t.reports.getSample(incarnation), time.Now())
 	sample.revision = revision
-	l.reports.samples.Store(incarnation, sample)
+	t.reports.samples.Store(incarnation, sample)
 	return sample, nil
 }
 
-func (l *leader) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
-	report, err := callServer(ctx, l, incarnation, noderpc.GetServerReport.Call, request)
+func (t *term) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
+	report, err := callServer(ctx, t, incarnation, noderpc.GetServerReport.Call, request)
 	if err == nil && report.Incarnation != incarnation {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "report has incarnation=%d, expected %d", report.Incarnation, incarnation)
 	}
@@ -158,12 +137,12 @@ func (l *leader) fetchReport(ctx context.Context, incarnation uint64, request *p
 
 // collectSamples returns a sample of each live incarnation that answers. It
 // reuses a sample younger than maxAge that shows all current regions open.
-func (l *leader) collectSamples(ctx context.Context, maxAge time.Duration) map[uint64]*serverSample {
+func (t *term) collectSamples(ctx context.Context, maxAge time.Duration) map[uint64]*serverSample {
 	samples := map[uint64]*serverSample{}
 	var outdated []uint64
-	l.tracker.viewCluster(func(c clusterView) {
+	t.tracker.viewCluster(func(c clusterView) {
 		for incarnation, current := range c.lifetimes {
-			sample := l.reports.getSample(incarnation)
+			sample := t.reports.getSample(incarnation)
 			if sample != nil && time.Since(sample.time) < maxAge && sample.revision >= current.routeRevision && sample.closedRegionCount == 0 {
 				samples[incarnation] = sample
 			} else {
@@ -176,7 +155,7 @@ func (l *leader) collectSamples(ctx context.Context, maxAge time.Duration) map[u
 	group.SetLimit(maxConcurrentCallCount)
 	for index, incarnation := range outdated {
 		group.Go(func() error {
-			fetched[index], _ = l.fetchSample(ctx, incarnation) // A server that fails has no sample.
+			fetched[index], _ = t.fetchSample(ctx, incarnation) // A server that fails has no sample.
 			return nil
 		})
 	}

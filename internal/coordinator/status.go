@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -17,18 +16,18 @@ import (
 // status uses, which bounds the reports that frequent status requests cause.
 const statusAgePerServer = 5 * time.Millisecond
 
-func (l *leader) buildStatus(ctx context.Context) *pb.ClusterStatus {
-	samples := l.collectSamples(ctx, time.Duration(len(l.tracker.directory.ListServers()))*statusAgePerServer)
-	status := &pb.ClusterStatus{Leader: l.config.Name}
-	for slot, address := range l.config.Roster.GetAddresses() {
+func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
+	samples := a.collectSamples(ctx, time.Duration(len(a.tracker.directory.ListServers()))*statusAgePerServer)
+	status := &pb.ClusterStatus{Leader: a.config.Name}
+	for slot, address := range a.config.Roster.GetAddresses() {
 		status.Coordinators = append(status.Coordinators,
-			&pb.CoordinatorStatus{Name: l.config.Coordinators[slot].Name, PeerAddress: address, Reachable: l.monitor.IsReachable(slot)})
+			&pb.CoordinatorStatus{Name: a.config.Coordinators[slot].Name, PeerAddress: address, Reachable: a.monitor.IsReachable(slot)})
 	}
-	if sizer, ok := l.config.Metastore.(interface{ GetSizeBytes() int64 }); ok {
+	if sizer, ok := a.config.Metastore.(interface{ GetSizeBytes() int64 }); ok {
 		status.MetastoreBytes = uint64(sizer.GetSizeBytes())
 	}
 	var awaitedIDs []uint64
-	l.tracker.viewCluster(func(c clusterView) {
+	a.tracker.viewCluster(func(c clusterView) {
 		status.Settings = c.Settings
 		awaitedIDs = addServerStatus(status, c, samples)
 	})
@@ -37,14 +36,14 @@ func (l *leader) buildStatus(ctx context.Context) *pb.ClusterStatus {
 			fmt.Sprintf("writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount))
 	}
 	if len(awaitedIDs) > 0 {
-		status.Awaited = append(status.Awaited, "files without a live copy await "+l.describeServers(awaitedIDs))
+		status.Awaited = append(status.Awaited, "files without a live copy await "+a.describeServers(awaitedIDs))
 	}
-	l.runLocked(func() {
-		status.Events = slices.Clone(l.events)
-		for _, progress := range l.recoveries {
+	a.runLocked(func() {
+		status.Events = slices.Clone(a.events)
+		for _, progress := range a.recovery.progressByIncarnation {
 			status.Awaited = append(status.Awaited, progress.awaited)
 		}
-		for _, health := range l.deadLogs {
+		for _, health := range a.recovery.deadLogs {
 			status.Awaited = append(status.Awaited, health.awaited)
 			status.UnderReplicatedCount += uint64(health.underReplicatedCount)
 		}
@@ -114,34 +113,23 @@ func countLiveCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (count 
 	return count
 }
 
-// describeServers names servers and their machines for an operator.
-func (l *leader) describeServers(serverIDs []uint64) string {
-	descriptions := make([]string, len(serverIDs))
-	for index, serverID := range serverIDs {
-		descriptions[index] = l.getServerName(serverID)
-		if server := l.tracker.directory.GetServer(serverID); server != nil {
-			descriptions[index] += fmt.Sprintf(" (machine %s)", server.MachineId)
-		}
-	}
-	slices.Sort(descriptions)
-	return strings.Join(descriptions, ", ")
-}
-
 // listRegions describes the regions of a table, in key order, from new reports.
-func (l *leader) listRegions(ctx context.Context, tableName string) (regions []*pb.RegionStatus, err error) {
-	table, err := l.findTable(tableName)
+func (a *admin) listRegions(ctx context.Context, tableName string) (regions []*pb.RegionStatus, err error) {
+	table, err := a.findTable(tableName)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := l.GetCatalog()
-	samples := l.collectSamples(ctx, 0)
+	snapshot := a.GetCatalog()
+	samples := a.collectSamples(ctx, 0)
 	var transitions map[uint64]transition
 	var recoveries map[uint64]recoveryProgress
-	l.runLocked(func() { transitions, recoveries = maps.Clone(l.transitions), maps.Clone(l.recoveries) })
+	a.runLocked(func() {
+		transitions, recoveries = maps.Clone(a.transitions), maps.Clone(a.recovery.progressByIncarnation)
+	})
 	for route := range snapshot.IterateRoutes(table.Id) {
 		sample := samples[route.Incarnation]
 		open := sample.getRegion(route.RegionId, route.Epoch)
-		region := &pb.RegionStatus{Route: route, Server: l.getServerName(route.ServerId), Report: open.RegionReport, RequestRate: open.requestRate}
+		region := &pb.RegionStatus{Route: route, Server: a.getServerName(route.ServerId), Report: open.RegionReport, RequestRate: open.requestRate}
 		if progress, isRecovering := recoveries[route.Incarnation]; isRecovering {
 			region.Transition, region.TransitionMilliseconds = cmp.Or(progress.awaited, "recovering"), time.Since(progress.startTime).Milliseconds()
 		} else if current, exists := transitions[route.RegionId]; exists {

@@ -29,25 +29,25 @@ func newTarget(route *pb.Route) *pb.RegionTarget {
 
 // runTransition calls execute while routes are marked as in transition, and
 // returns when the mirror shows its outcome.
-func (l *leader) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) (err error) {
+func (t *term) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) (err error) {
 	started.startTime = time.Now()
-	l.runLocked(func() {
+	t.runLocked(func() {
 		for _, route := range routes {
-			if other, exists := l.transitions[route.RegionId]; exists {
+			if other, exists := t.transitions[route.RegionId]; exists {
 				err = rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
 				return
 			}
 		}
 		for _, route := range routes {
-			l.transitions[route.RegionId] = started
+			t.transitions[route.RegionId] = started
 		}
 	})
 	if err != nil {
 		return err
 	}
-	defer l.runLocked(func() {
+	defer t.runLocked(func() {
 		for _, route := range routes {
-			delete(l.transitions, route.RegionId)
+			delete(t.transitions, route.RegionId)
 		}
 	})
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
@@ -55,11 +55,11 @@ func (l *leader) runTransition(ctx context.Context, started transition, routes [
 	if err := execute(ctx); err != nil {
 		return err
 	}
-	return l.tracker.mirror.Sync(ctx)
+	return t.tracker.mirror.Sync(ctx)
 }
 
 // moveRegion makes one attempt to move region to target.
-func (l *leader) moveRegion(ctx context.Context, planner *planner, region metastore.Region, target *pb.Server, reason string) error {
+func (t *term) moveRegion(ctx context.Context, planner *planner, region metastore.Region, target *pb.Server, reason string) error {
 	route := region.Route
 	request := &pb.MoveRegionRequest{
 		Region:           newTarget(route),
@@ -67,46 +67,46 @@ func (l *leader) moveRegion(ctx context.Context, planner *planner, region metast
 		ReplicaServerIds: planner.selectCopyset(target.Id, region.Manifest.ReplicaServerIds, route.RegionId),
 	}
 	started := transition{description: "moving to " + target.Name, targetID: target.Id}
-	return l.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, route.Incarnation, noderpc.MoveRegion.Call, request); err != nil {
+	return t.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, t, route.Incarnation, noderpc.MoveRegion.Call, request); err != nil {
 			return err
 		}
-		l.counters.moves.Add(1)
-		l.recordEvent("move", l.getServerName(route.ServerId), "moved region %d to %s: %s", route.RegionId, target.Name, reason)
+		t.counters.moves.Add(1)
+		t.recordEvent("move", t.getServerName(route.ServerId), "moved region %d to %s: %s", route.RegionId, target.Name, reason)
 		return nil
 	})
 }
 
 // splitRegion makes one attempt to split a region. It sets request.Region.
-func (l *leader) splitRegion(ctx context.Context, route *pb.Route, request *pb.SplitRegionRequest, reason string) error {
+func (t *term) splitRegion(ctx context.Context, route *pb.Route, request *pb.SplitRegionRequest, reason string) error {
 	request.Region = newTarget(route)
-	return l.runTransition(ctx, transition{description: "splitting"}, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, route.Incarnation, noderpc.SplitRegion.Call, request); err != nil {
+	return t.runTransition(ctx, transition{description: "splitting"}, []*pb.Route{route}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, t, route.Incarnation, noderpc.SplitRegion.Call, request); err != nil {
 			return err
 		}
-		l.counters.splits.Add(1)
-		l.recordEvent("split", l.getServerName(route.ServerId), "split region %d: %s", route.RegionId, reason)
+		t.counters.splits.Add(1)
+		t.recordEvent("split", t.getServerName(route.ServerId), "split region %d: %s", route.RegionId, reason)
 		return nil
 	})
 }
 
 // mergeRegions makes one attempt to merge two adjacent regions of one owner.
-func (l *leader) mergeRegions(ctx context.Context, left, right *pb.Route) error {
+func (t *term) mergeRegions(ctx context.Context, left, right *pb.Route) error {
 	request := &pb.MergeRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
-	return l.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, l, left.Incarnation, noderpc.MergeRegions.Call, request); err != nil {
+	return t.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, t, left.Incarnation, noderpc.MergeRegions.Call, request); err != nil {
 			return err
 		}
-		l.counters.merges.Add(1)
-		l.recordEvent("merge", l.getServerName(left.ServerId), "merged regions %d and %d", left.RegionId, right.RegionId)
+		t.counters.merges.Add(1)
+		t.recordEvent("merge", t.getServerName(left.ServerId), "merged regions %d and %d", left.RegionId, right.RegionId)
 		return nil
 	})
 }
 
 // checkOpen succeeds if incarnation has the routes open with at least
 // schemaVersion, or opens them within noderpc.ReportWaitDuration.
-func (l *leader) checkOpen(ctx context.Context, incarnation uint64, targets []*pb.RegionTarget, schemaVersion uint64) error {
-	report, err := l.fetchReport(ctx, incarnation, &pb.ServerReportRequest{Regions: targets, MinSchemaVersion: schemaVersion})
+func (t *term) checkOpen(ctx context.Context, incarnation uint64, targets []*pb.RegionTarget, schemaVersion uint64) error {
+	report, err := t.fetchReport(ctx, incarnation, &pb.ServerReportRequest{Regions: targets, MinSchemaVersion: schemaVersion})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
+)
+
+// maxConcurrentDrainCount bounds the concurrent moves from one server.
+const maxConcurrentDrainCount = 8
+
+// drainServer moves regions away from a server while it is not active.
+func (b *balancer) drainServer(ctx context.Context, serverID uint64) error {
+	return retryOperation(ctx, func() error {
+		server := b.tracker.directory.GetServer(serverID)
+		if !server.GetLive() || server.State == pb.Server_STATE_ACTIVE {
+			return nil
+		}
+		return b.drainRegions(ctx, server, "its owner is draining", transitionTimeout)
+	})
+}
+
+// drainRegions moves one group of regions away from server, each within
+// timeout. It returns errRepeat while others remain.
+func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, reason string, timeout time.Duration) error {
+	regions := b.listRatedRegions(server.Incarnation)
+	if len(regions) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// A random group keeps a region that cannot move from blocking the others.
+	rand.Shuffle(len(regions), func(i, j int) { regions[i], regions[j] = regions[j], regions[i] })
+	planner := b.newPlanner()
+	var group errgroup.Group
+	for _, region := range regions[:min(len(regions), maxConcurrentDrainCount)] {
+		target := planner.selectOwner(region.Manifest, server.Id)
+		if target == nil {
+			return fmt.Errorf("no other active server can take the regions of %s", server.Name)
+		}
+		target.addRegions(1, region.requestRate)
+		group.Go(func() error { return b.moveRegion(ctx, planner, region.Region, target.Server, reason) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return errRepeat
+}
+
+// removeServer deletes a REMOVING server once nothing stored refers to it.
+// Region owners and log writers replace its copies on their own.
+func (b *balancer) removeServer(ctx context.Context, serverID uint64) error {
+	var server *pb.Server
+	isUnused := queryCluster(b.tracker, func(c clusterView) bool {
+		server = c.Servers[serverID]
+		return server.GetState() == pb.Server_STATE_REMOVING && len(c.regionsByOwner[server.Incarnation]) == 0 &&
+			len(c.regionsByHolder[serverID]) == 0
+	})
+	if !isUnused {
+		return nil
+	}
+	if isReferenced, err := wal.IsServerReferenced(ctx, b.logs, serverID); err != nil || isReferenced {
+		return err
+	}
+	if err := b.fenceIncarnation(ctx, server.Incarnation, "its server leaves the cluster"); err != nil {
+		return err
+	}
+	if err := b.store.DeleteServer(ctx, serverID); err != nil {
+		return err
+	}
+	b.recordEvent("remove", server.Name, "removed %s from the cluster", server.Name)
+	return b.tracker.mirror.Sync(ctx)
+}
