@@ -62,6 +62,11 @@ const (
 	MethodProbeProcess  Method = 99
 )
 
+// Package clustertime.
+const (
+	MethodReadClock Method = 108
+)
+
 // Package logstore.
 const (
 	MethodAppendLog  Method = 112

@@ -45,6 +45,7 @@ type AdminRequest struct {
 	//	*AdminRequest_SetServerState
 	//	*AdminRequest_AcceptDataLoss
 	//	*AdminRequest_SetGrant
+	//	*AdminRequest_ConfirmTime
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,6 +219,15 @@ func (x *AdminRequest) GetSetGrant() *SetGrant {
 	return nil
 }
 
+func (x *AdminRequest) GetConfirmTime() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ConfirmTime); ok {
+			return x.ConfirmTime
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Operation interface {
 	isAdminRequest_Operation()
 }
@@ -274,6 +284,10 @@ type AdminRequest_SetGrant struct {
 	SetGrant *SetGrant `protobuf:"bytes,15,opt,name=set_grant,json=setGrant,proto3,oneof"`
 }
 
+type AdminRequest_ConfirmTime struct {
+	ConfirmTime *Empty `protobuf:"bytes,16,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateTable) isAdminRequest_Operation() {}
 
 func (*AdminRequest_AlterTable) isAdminRequest_Operation() {}
@@ -299,6 +313,8 @@ func (*AdminRequest_SetServerState) isAdminRequest_Operation() {}
 func (*AdminRequest_AcceptDataLoss) isAdminRequest_Operation() {}
 
 func (*AdminRequest_SetGrant) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ConfirmTime) isAdminRequest_Operation() {}
 
 type AdminResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -639,6 +655,7 @@ type MaintainRegions struct {
 	// Absent selects every region of the table.
 	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3,oneof" json:"key,omitempty"`
 	Compact       bool   `protobuf:"varint,2,opt,name=compact,proto3" json:"compact,omitempty"`
+	RepairClock   bool   `protobuf:"varint,3,opt,name=repair_clock,json=repairClock,proto3" json:"repair_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +700,13 @@ func (x *MaintainRegions) GetKey() []byte {
 func (x *MaintainRegions) GetCompact() bool {
 	if x != nil {
 		return x.Compact
+	}
+	return false
+}
+
+func (x *MaintainRegions) GetRepairClock() bool {
+	if x != nil {
+		return x.RepairClock
 	}
 	return false
 }
@@ -1144,8 +1168,13 @@ type ClusterStatus struct {
 	Events         []*Event  `protobuf:"bytes,8,rep,name=events,proto3" json:"events,omitempty"`
 	Settings       *Settings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	MetastoreBytes uint64    `protobuf:"varint,10,opt,name=metastore_bytes,json=metastoreBytes,proto3" json:"metastore_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Zero until the leader has learned cluster time.
+	ClusterMicroseconds int64 `protobuf:"varint,11,opt,name=cluster_microseconds,json=clusterMicroseconds,proto3" json:"cluster_microseconds,omitempty"`
+	IsExpiryHeld        bool  `protobuf:"varint,12,opt,name=is_expiry_held,json=isExpiryHeld,proto3" json:"is_expiry_held,omitempty"`
+	// Names each node and table whose clock is off.
+	ClockWarnings []string `protobuf:"bytes,13,rep,name=clock_warnings,json=clockWarnings,proto3" json:"clock_warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1248,6 +1277,27 @@ func (x *ClusterStatus) GetMetastoreBytes() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetClusterMicroseconds() int64 {
+	if x != nil {
+		return x.ClusterMicroseconds
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetIsExpiryHeld() bool {
+	if x != nil {
+		return x.IsExpiryHeld
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetClockWarnings() []string {
+	if x != nil {
+		return x.ClockWarnings
+	}
+	return nil
+}
+
 // ServerCounters are one server's cumulative counters, by metric name.
 type ServerCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1297,7 +1347,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\"\xf3\x06\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\"\xac\a\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -1319,7 +1369,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\fset_settings\x18\f \x01(\v2\x15.regiondb.v1.SettingsH\x00R\vsetSettings\x12G\n" +
 	"\x10set_server_state\x18\r \x01(\v2\x1b.regiondb.v1.SetServerStateH\x00R\x0esetServerState\x12G\n" +
 	"\x10accept_data_loss\x18\x0e \x01(\v2\x1b.regiondb.v1.AcceptDataLossH\x00R\x0eacceptDataLoss\x124\n" +
-	"\tset_grant\x18\x0f \x01(\v2\x15.regiondb.v1.SetGrantH\x00R\bsetGrantB\v\n" +
+	"\tset_grant\x18\x0f \x01(\v2\x15.regiondb.v1.SetGrantH\x00R\bsetGrant\x127\n" +
+	"\fconfirm_time\x18\x10 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\vconfirmTimeB\v\n" +
 	"\toperation\"\xa1\x01\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
@@ -1351,10 +1402,11 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"MoveRegion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
-	"\rtarget_server\x18\x02 \x01(\tR\ftargetServer\"J\n" +
+	"\rtarget_server\x18\x02 \x01(\tR\ftargetServer\"m\n" +
 	"\x0fMaintainRegions\x12\x15\n" +
 	"\x03key\x18\x01 \x01(\fH\x00R\x03key\x88\x01\x01\x12\x18\n" +
-	"\acompact\x18\x02 \x01(\bR\acompactB\x06\n" +
+	"\acompact\x18\x02 \x01(\bR\acompact\x12!\n" +
+	"\frepair_clock\x18\x03 \x01(\bR\vrepairClockB\x06\n" +
 	"\x04_key\"Y\n" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12/\n" +
@@ -1389,7 +1441,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xd5\x03\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xd5\x04\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -1401,7 +1453,10 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x06events\x18\b \x03(\v2\x12.regiondb.v1.EventR\x06events\x121\n" +
 	"\bsettings\x18\t \x01(\v2\x15.regiondb.v1.SettingsR\bsettings\x12'\n" +
 	"\x0fmetastore_bytes\x18\n" +
-	" \x01(\x04R\x0emetastoreBytes\"\x8c\x01\n" +
+	" \x01(\x04R\x0emetastoreBytes\x121\n" +
+	"\x14cluster_microseconds\x18\v \x01(\x03R\x13clusterMicroseconds\x12$\n" +
+	"\x0eis_expiry_held\x18\f \x01(\bR\fisExpiryHeld\x12%\n" +
+	"\x0eclock_warnings\x18\r \x03(\tR\rclockWarnings\"\x8c\x01\n" +
 	"\x0eServerCounters\x12?\n" +
 	"\x06values\x18\x01 \x03(\v2'.regiondb.v1.ServerCounters.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1465,27 +1520,28 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	8,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
 	9,  // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
 	10, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	11, // 13: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	15, // 14: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	22, // 15: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	17, // 16: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	22, // 17: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	18, // 18: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	23, // 19: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	24, // 20: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	25, // 21: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	26, // 22: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	27, // 23: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	13, // 24: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	12, // 25: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	14, // 26: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	21, // 27: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	19, // 28: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	11, // 14: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	15, // 15: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	22, // 16: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	17, // 17: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	22, // 18: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	18, // 19: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	23, // 20: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	24, // 21: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	25, // 22: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	26, // 23: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	27, // 24: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	13, // 25: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	12, // 26: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	14, // 27: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	21, // 28: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	19, // 29: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -1509,6 +1565,7 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_SetServerState)(nil),
 		(*AdminRequest_AcceptDataLoss)(nil),
 		(*AdminRequest_SetGrant)(nil),
+		(*AdminRequest_ConfirmTime)(nil),
 	}
 	file_regiondb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -392,9 +392,11 @@ func (x *MergeRegionsRequest) GetRight() *RegionTarget {
 // MaintainRegionsRequest asks the owner to flush regions, and optionally to
 // compact each into one file.
 type MaintainRegionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Regions       []*RegionTarget        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
-	Compact       bool                   `protobuf:"varint,2,opt,name=compact,proto3" json:"compact,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Regions []*RegionTarget        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	Compact bool                   `protobuf:"varint,2,opt,name=compact,proto3" json:"compact,omitempty"`
+	// Instead, set back each clock that is ahead of cluster time.
+	RepairClock   bool `protobuf:"varint,3,opt,name=repair_clock,json=repairClock,proto3" json:"repair_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *MaintainRegionsRequest) GetRegions() []*RegionTarget {
 func (x *MaintainRegionsRequest) GetCompact() bool {
 	if x != nil {
 		return x.Compact
+	}
+	return false
+}
+
+func (x *MaintainRegionsRequest) GetRepairClock() bool {
+	if x != nil {
+		return x.RepairClock
 	}
 	return false
 }
@@ -637,8 +646,12 @@ type ServerReport struct {
 	OpenErrors                  map[uint64]string `protobuf:"bytes,4,rep,name=open_errors,json=openErrors,proto3" json:"open_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	UnderReplicatedSegmentCount uint64            `protobuf:"varint,5,opt,name=under_replicated_segment_count,json=underReplicatedSegmentCount,proto3" json:"under_replicated_segment_count,omitempty"`
 	DiskFreeBytes               uint64            `protobuf:"varint,6,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Wall clock less cluster time.
+	ClockErrorMicroseconds int64 `protobuf:"zigzag64,7,opt,name=clock_error_microseconds,json=clockErrorMicroseconds,proto3" json:"clock_error_microseconds,omitempty"`
+	// Tables with a region whose clock is ahead of cluster time.
+	FutureClockTableIds []uint64 `protobuf:"varint,8,rep,packed,name=future_clock_table_ids,json=futureClockTableIds,proto3" json:"future_clock_table_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
@@ -711,6 +724,20 @@ func (x *ServerReport) GetDiskFreeBytes() uint64 {
 		return x.DiskFreeBytes
 	}
 	return 0
+}
+
+func (x *ServerReport) GetClockErrorMicroseconds() int64 {
+	if x != nil {
+		return x.ClockErrorMicroseconds
+	}
+	return 0
+}
+
+func (x *ServerReport) GetFutureClockTableIds() []uint64 {
+	if x != nil {
+		return x.FutureClockTableIds
+	}
+	return nil
 }
 
 // ListFileReferencesRequest asks which files the manifests place on a server,
@@ -827,10 +854,11 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"u\n" +
 	"\x13MergeRegionsRequest\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x04left\x12/\n" +
-	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"g\n" +
+	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"\x8a\x01\n" +
 	"\x16MaintainRegionsRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12\x18\n" +
-	"\acompact\x18\x02 \x01(\bR\acompact\"\xf8\x02\n" +
+	"\acompact\x18\x02 \x01(\bR\acompact\x12!\n" +
+	"\frepair_clock\x18\x03 \x01(\bR\vrepairClock\"\xf8\x02\n" +
 	"\fRegionReport\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -850,7 +878,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xfd\x02\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xec\x03\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -860,7 +888,9 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\vopen_errors\x18\x04 \x03(\v2).regiondb.v1.ServerReport.OpenErrorsEntryR\n" +
 	"openErrors\x12C\n" +
 	"\x1eunder_replicated_segment_count\x18\x05 \x01(\x04R\x1bunderReplicatedSegmentCount\x12&\n" +
-	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x1a=\n" +
+	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x128\n" +
+	"\x18clock_error_microseconds\x18\a \x01(\x12R\x16clockErrorMicroseconds\x123\n" +
+	"\x16future_clock_table_ids\x18\b \x03(\x04R\x13futureClockTableIds\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +

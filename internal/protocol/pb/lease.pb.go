@@ -145,7 +145,8 @@ type Grant struct {
 	// Counted from when the heartbeat was sent. Zero if the incarnation is fenced.
 	LeaseNanoseconds int64 `protobuf:"varint,2,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
 	// Period at which the grantor expects heartbeats.
-	HeartbeatIntervalNanoseconds int64 `protobuf:"varint,3,opt,name=heartbeat_interval_nanoseconds,json=heartbeatIntervalNanoseconds,proto3" json:"heartbeat_interval_nanoseconds,omitempty"`
+	HeartbeatIntervalNanoseconds int64         `protobuf:"varint,3,opt,name=heartbeat_interval_nanoseconds,json=heartbeatIntervalNanoseconds,proto3" json:"heartbeat_interval_nanoseconds,omitempty"`
+	Clock                        *ClockReading `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields                protoimpl.UnknownFields
 	sizeCache                    protoimpl.SizeCache
 }
@@ -201,6 +202,120 @@ func (x *Grant) GetHeartbeatIntervalNanoseconds() int64 {
 	return 0
 }
 
+func (x *Grant) GetClock() *ClockReading {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+// ClockReading holds one coordinator's clocks, in Unix microseconds.
+type ClockReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero until the coordinator has learned cluster time.
+	ClusterMicroseconds int64 `protobuf:"varint,1,opt,name=cluster_microseconds,json=clusterMicroseconds,proto3" json:"cluster_microseconds,omitempty"`
+	IsExpiryHeld        bool  `protobuf:"varint,2,opt,name=is_expiry_held,json=isExpiryHeld,proto3" json:"is_expiry_held,omitempty"`
+	WallMicroseconds    int64 `protobuf:"varint,3,opt,name=wall_microseconds,json=wallMicroseconds,proto3" json:"wall_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_regiondb_v1_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClockReading) GetClusterMicroseconds() int64 {
+	if x != nil {
+		return x.ClusterMicroseconds
+	}
+	return 0
+}
+
+func (x *ClockReading) GetIsExpiryHeld() bool {
+	if x != nil {
+		return x.IsExpiryHeld
+	}
+	return false
+}
+
+func (x *ClockReading) GetWallMicroseconds() int64 {
+	if x != nil {
+		return x.WallMicroseconds
+	}
+	return 0
+}
+
+// TimeCheckpoint is a recent cluster time at which expiry was not held.
+type TimeCheckpoint struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	UnixMicroseconds int64                  `protobuf:"varint,1,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TimeCheckpoint) Reset() {
+	*x = TimeCheckpoint{}
+	mi := &file_regiondb_v1_lease_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeCheckpoint) ProtoMessage() {}
+
+func (x *TimeCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_lease_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeCheckpoint.ProtoReflect.Descriptor instead.
+func (*TimeCheckpoint) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TimeCheckpoint) GetUnixMicroseconds() int64 {
+	if x != nil {
+		return x.UnixMicroseconds
+	}
+	return 0
+}
+
 // IncarnationList is sorted by id.
 type IncarnationList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -211,7 +326,7 @@ type IncarnationList struct {
 
 func (x *IncarnationList) Reset() {
 	*x = IncarnationList{}
-	mi := &file_regiondb_v1_lease_proto_msgTypes[3]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +338,7 @@ func (x *IncarnationList) String() string {
 func (*IncarnationList) ProtoMessage() {}
 
 func (x *IncarnationList) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_lease_proto_msgTypes[3]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +351,7 @@ func (x *IncarnationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationList.ProtoReflect.Descriptor instead.
 func (*IncarnationList) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IncarnationList) GetIncarnations() []uint64 {
@@ -257,7 +372,7 @@ type SuspicionReport struct {
 
 func (x *SuspicionReport) Reset() {
 	*x = SuspicionReport{}
-	mi := &file_regiondb_v1_lease_proto_msgTypes[4]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +384,7 @@ func (x *SuspicionReport) String() string {
 func (*SuspicionReport) ProtoMessage() {}
 
 func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_lease_proto_msgTypes[4]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +397,7 @@ func (x *SuspicionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspicionReport.ProtoReflect.Descriptor instead.
 func (*SuspicionReport) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SuspicionReport) GetSlot() *GrantorSlot {
@@ -309,7 +424,7 @@ type ProcessIdentity struct {
 
 func (x *ProcessIdentity) Reset() {
 	*x = ProcessIdentity{}
-	mi := &file_regiondb_v1_lease_proto_msgTypes[5]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +436,7 @@ func (x *ProcessIdentity) String() string {
 func (*ProcessIdentity) ProtoMessage() {}
 
 func (x *ProcessIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_lease_proto_msgTypes[5]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +449,7 @@ func (x *ProcessIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessIdentity.ProtoReflect.Descriptor instead.
 func (*ProcessIdentity) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProcessIdentity) GetProcessId() uint64 {
@@ -360,7 +475,7 @@ type SlotClaim struct {
 
 func (x *SlotClaim) Reset() {
 	*x = SlotClaim{}
-	mi := &file_regiondb_v1_lease_proto_msgTypes[6]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +487,7 @@ func (x *SlotClaim) String() string {
 func (*SlotClaim) ProtoMessage() {}
 
 func (x *SlotClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_lease_proto_msgTypes[6]
+	mi := &file_regiondb_v1_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +500,7 @@ func (x *SlotClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotClaim.ProtoReflect.Descriptor instead.
 func (*SlotClaim) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SlotClaim) GetProcessId() uint64 {
@@ -435,11 +550,18 @@ const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\tsurrender\x18\x03 \x01(\bR\tsurrender\"9\n" +
 	"\vGrantorSlot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xa8\x01\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xd9\x01\n" +
 	"\x05Grant\x12,\n" +
 	"\x04slot\x18\x01 \x01(\v2\x18.regiondb.v1.GrantorSlotR\x04slot\x12+\n" +
 	"\x11lease_nanoseconds\x18\x02 \x01(\x03R\x10leaseNanoseconds\x12D\n" +
-	"\x1eheartbeat_interval_nanoseconds\x18\x03 \x01(\x03R\x1cheartbeatIntervalNanoseconds\"5\n" +
+	"\x1eheartbeat_interval_nanoseconds\x18\x03 \x01(\x03R\x1cheartbeatIntervalNanoseconds\x12/\n" +
+	"\x05clock\x18\x04 \x01(\v2\x19.regiondb.v1.ClockReadingR\x05clock\"\x94\x01\n" +
+	"\fClockReading\x121\n" +
+	"\x14cluster_microseconds\x18\x01 \x01(\x03R\x13clusterMicroseconds\x12$\n" +
+	"\x0eis_expiry_held\x18\x02 \x01(\bR\fisExpiryHeld\x12+\n" +
+	"\x11wall_microseconds\x18\x03 \x01(\x03R\x10wallMicroseconds\"=\n" +
+	"\x0eTimeCheckpoint\x12+\n" +
+	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\"5\n" +
 	"\x0fIncarnationList\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"c\n" +
 	"\x0fSuspicionReport\x12,\n" +
@@ -469,24 +591,27 @@ func file_regiondb_v1_lease_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_lease_proto_rawDescData
 }
 
-var file_regiondb_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_regiondb_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_regiondb_v1_lease_proto_goTypes = []any{
 	(*Heartbeat)(nil),       // 0: regiondb.v1.Heartbeat
 	(*GrantorSlot)(nil),     // 1: regiondb.v1.GrantorSlot
 	(*Grant)(nil),           // 2: regiondb.v1.Grant
-	(*IncarnationList)(nil), // 3: regiondb.v1.IncarnationList
-	(*SuspicionReport)(nil), // 4: regiondb.v1.SuspicionReport
-	(*ProcessIdentity)(nil), // 5: regiondb.v1.ProcessIdentity
-	(*SlotClaim)(nil),       // 6: regiondb.v1.SlotClaim
+	(*ClockReading)(nil),    // 3: regiondb.v1.ClockReading
+	(*TimeCheckpoint)(nil),  // 4: regiondb.v1.TimeCheckpoint
+	(*IncarnationList)(nil), // 5: regiondb.v1.IncarnationList
+	(*SuspicionReport)(nil), // 6: regiondb.v1.SuspicionReport
+	(*ProcessIdentity)(nil), // 7: regiondb.v1.ProcessIdentity
+	(*SlotClaim)(nil),       // 8: regiondb.v1.SlotClaim
 }
 var file_regiondb_v1_lease_proto_depIdxs = []int32{
 	1, // 0: regiondb.v1.Grant.slot:type_name -> regiondb.v1.GrantorSlot
-	1, // 1: regiondb.v1.SuspicionReport.slot:type_name -> regiondb.v1.GrantorSlot
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: regiondb.v1.Grant.clock:type_name -> regiondb.v1.ClockReading
+	1, // 2: regiondb.v1.SuspicionReport.slot:type_name -> regiondb.v1.GrantorSlot
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_lease_proto_init() }
@@ -500,7 +625,7 @@ func file_regiondb_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_lease_proto_rawDesc), len(file_regiondb_v1_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

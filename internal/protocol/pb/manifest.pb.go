@@ -39,15 +39,19 @@ type Manifest struct {
 	Schema *Schema `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`
 	// Identifies the commit, to resolve a write with an unknown outcome.
 	OperationId uint64 `protobuf:"fixed64,7,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	// Lower bound of server-assigned timestamps and the TTL clock, in
-	// microseconds.
+	// Lower bound of the region's clock, in microseconds.
 	TimestampMark int64 `protobuf:"varint,8,opt,name=timestamp_mark,json=timestampMark,proto3" json:"timestamp_mark,omitempty"`
-	// The files and logs hold every request id issued at or after this time.
+	// The files and logs hold every request id issued at or after this time,
+	// except those in forgotten_requests.
 	RequestFloor int64 `protobuf:"varint,9,opt,name=request_floor,json=requestFloor,proto3" json:"request_floor,omitempty"`
 	// Set while any file has precedes_schema_change.
-	SchemaChange  *SchemaChange `protobuf:"bytes,10,opt,name=schema_change,json=schemaChange,proto3" json:"schema_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SchemaChange *SchemaChange `protobuf:"bytes,10,opt,name=schema_change,json=schemaChange,proto3" json:"schema_change,omitempty"`
+	// Upper bound of the TTL clock at flushed_sequence; zero unless expiry is held.
+	ExpiryLimit int64 `protobuf:"varint,11,opt,name=expiry_limit,json=expiryLimit,proto3" json:"expiry_limit,omitempty"`
+	// Issue times in the future whose ids were dropped; sorted and disjoint.
+	ForgottenRequests []*IssueTimeRange `protobuf:"bytes,12,rep,name=forgotten_requests,json=forgottenRequests,proto3" json:"forgotten_requests,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -150,6 +154,73 @@ func (x *Manifest) GetSchemaChange() *SchemaChange {
 	return nil
 }
 
+func (x *Manifest) GetExpiryLimit() int64 {
+	if x != nil {
+		return x.ExpiryLimit
+	}
+	return 0
+}
+
+func (x *Manifest) GetForgottenRequests() []*IssueTimeRange {
+	if x != nil {
+		return x.ForgottenRequests
+	}
+	return nil
+}
+
+// IssueTimeRange is the issue times [start, end) of request ids.
+type IssueTimeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssueTimeRange) Reset() {
+	*x = IssueTimeRange{}
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssueTimeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssueTimeRange) ProtoMessage() {}
+
+func (x *IssueTimeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssueTimeRange.ProtoReflect.Descriptor instead.
+func (*IssueTimeRange) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IssueTimeRange) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *IssueTimeRange) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // SchemaChange holds the limits under which older files are read until a
 // compaction has rewritten them.
 type SchemaChange struct {
@@ -163,7 +234,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +246,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +259,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{1}
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SchemaChange) GetPreviousSchema() *Schema {
@@ -229,7 +300,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -241,7 +312,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -254,7 +325,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{2}
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FileReference) GetFile() *StoredFile {
@@ -317,7 +388,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xba\x03\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xa9\x04\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -329,7 +400,12 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x0etimestamp_mark\x18\b \x01(\x03R\rtimestampMark\x12#\n" +
 	"\rrequest_floor\x18\t \x01(\x03R\frequestFloor\x12>\n" +
 	"\rschema_change\x18\n" +
-	" \x01(\v2\x19.regiondb.v1.SchemaChangeR\fschemaChange\"j\n" +
+	" \x01(\v2\x19.regiondb.v1.SchemaChangeR\fschemaChange\x12!\n" +
+	"\fexpiry_limit\x18\v \x01(\x03R\vexpiryLimit\x12J\n" +
+	"\x12forgotten_requests\x18\f \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x11forgottenRequests\"8\n" +
+	"\x0eIssueTimeRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"j\n" +
 	"\fSchemaChange\x12<\n" +
 	"\x0fprevious_schema\x18\x01 \x01(\v2\x13.regiondb.v1.SchemaR\x0epreviousSchema\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xd1\x02\n" +
@@ -355,27 +431,29 @@ func file_regiondb_v1_manifest_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_manifest_proto_rawDescData
 }
 
-var file_regiondb_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_regiondb_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_regiondb_v1_manifest_proto_goTypes = []any{
-	(*Manifest)(nil),      // 0: regiondb.v1.Manifest
-	(*SchemaChange)(nil),  // 1: regiondb.v1.SchemaChange
-	(*FileReference)(nil), // 2: regiondb.v1.FileReference
-	(*LogSource)(nil),     // 3: regiondb.v1.LogSource
-	(*Schema)(nil),        // 4: regiondb.v1.Schema
-	(*StoredFile)(nil),    // 5: regiondb.v1.StoredFile
+	(*Manifest)(nil),       // 0: regiondb.v1.Manifest
+	(*IssueTimeRange)(nil), // 1: regiondb.v1.IssueTimeRange
+	(*SchemaChange)(nil),   // 2: regiondb.v1.SchemaChange
+	(*FileReference)(nil),  // 3: regiondb.v1.FileReference
+	(*LogSource)(nil),      // 4: regiondb.v1.LogSource
+	(*Schema)(nil),         // 5: regiondb.v1.Schema
+	(*StoredFile)(nil),     // 6: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_manifest_proto_depIdxs = []int32{
-	2, // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
-	3, // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
-	4, // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
-	1, // 3: regiondb.v1.Manifest.schema_change:type_name -> regiondb.v1.SchemaChange
-	4, // 4: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
-	5, // 5: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
+	4, // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
+	5, // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
+	2, // 3: regiondb.v1.Manifest.schema_change:type_name -> regiondb.v1.SchemaChange
+	1, // 4: regiondb.v1.Manifest.forgotten_requests:type_name -> regiondb.v1.IssueTimeRange
+	5, // 5: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
+	6, // 6: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_manifest_proto_init() }
@@ -390,7 +468,7 @@ func file_regiondb_v1_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_manifest_proto_rawDesc), len(file_regiondb_v1_manifest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
