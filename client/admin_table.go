@@ -20,6 +20,8 @@ type Family struct {
 	MaxVersions int
 	// TTL is the age, by its timestamp, at which a version expires. Zero keeps it.
 	TTL time.Duration
+	// MinVersions is the number of newest versions per column that do not expire.
+	MinVersions int
 }
 
 // Right is a level of access to a table. Each level includes the lower ones.
@@ -54,6 +56,10 @@ type TableChange struct {
 	DropFamilies []string
 	// SetAttributes replaces attributes. An empty value deletes one.
 	SetAttributes map[string][]byte
+	// ExpectedFamilies is a precondition. The change fails with ErrNotFound if a
+	// family that maps to true is missing, and with ErrAlreadyExists if one that
+	// maps to false exists.
+	ExpectedFamilies map[string]bool
 }
 
 // TableInfo describes a table.
@@ -82,7 +88,7 @@ func (t *Table) Alter(ctx context.Context, change TableChange) error {
 	if err != nil {
 		return fmt.Errorf("alter table %q: %w", t.name, err)
 	}
-	alter := &pb.AlterTable{SetFamilies: families, DropFamilies: change.DropFamilies, SetAttributes: change.SetAttributes}
+	alter := &pb.AlterTable{SetFamilies: families, DropFamilies: change.DropFamilies, SetAttributes: change.SetAttributes, ExpectedFamilies: change.ExpectedFamilies}
 	return t.applyChange(ctx, "alter", &pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 }
 
@@ -147,7 +153,12 @@ func encodeFamilies(families []Family) ([]*pb.Family, error) {
 			return nil, fmt.Errorf("family %q has maxVersions=%d and ttl=%v, expected 0 to %d, and 0 or at least 1µs: %w",
 				family.Name, family.MaxVersions, family.TTL, math.MaxInt32, ErrInvalid)
 		}
-		encoded[index] = &pb.Family{Name: family.Name, MaxVersions: uint32(family.MaxVersions), TtlMicroseconds: family.TTL.Microseconds()}
+		if family.MinVersions < 0 || family.MinVersions > math.MaxInt32 {
+			return nil, fmt.Errorf("family %q has minVersions=%d, expected 0 to %d: %w", family.Name, family.MinVersions, math.MaxInt32, ErrInvalid)
+		}
+		encoded[index] = &pb.Family{
+			Name: family.Name, MaxVersions: uint32(family.MaxVersions), TtlMicroseconds: family.TTL.Microseconds(), MinVersions: uint32(family.MinVersions),
+		}
 	}
 	return encoded, nil
 }
@@ -156,7 +167,7 @@ func decodeTable(table *pb.Table) TableInfo {
 	info := TableInfo{ID: table.Id, Name: table.Name, Grants: map[string]Right{}, Attributes: table.Attributes}
 	for _, family := range table.Schema.GetFamilies() {
 		ttl := time.Duration(family.TtlMicroseconds) * time.Microsecond
-		info.Families = append(info.Families, Family{family.Name, int(family.MaxVersions), ttl})
+		info.Families = append(info.Families, Family{family.Name, int(family.MaxVersions), ttl, int(family.MinVersions)})
 	}
 	for clientName, level := range table.Grants {
 		info.Grants[clientName] = Right(formatEnum(level, "RIGHT_"))

@@ -59,6 +59,14 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 	findFamily := func(name string) int {
 		return slices.IndexFunc(schema.Families, func(family *pb.Family) bool { return family.Name == name })
 	}
+	for name, isExpected := range alter.GetExpectedFamilies() {
+		switch exists := findFamily(name) >= 0; {
+		case exists && !isExpected:
+			return rpc.Errorf(rpc.CodeAlreadyExists, "table %q already has the family %q", table.Name, name)
+		case !exists && isExpected:
+			return rpc.Errorf(rpc.CodeNotFound, "table %q has no family %.200q", table.Name, name)
+		}
+	}
 	isNamed := map[string]bool{}
 	for _, name := range alter.GetDropFamilies() {
 		index := findFamily(name)
@@ -100,6 +108,9 @@ func validateFamily(family *pb.Family) error {
 	}
 	if family.TtlMicroseconds < 0 {
 		return rpc.Errorf(rpc.CodeInvalid, "family %q has a negative TTL of %d microseconds", family.Name, family.TtlMicroseconds)
+	}
+	if family.MaxVersions > 0 && family.MinVersions > family.MaxVersions {
+		return rpc.Errorf(rpc.CodeInvalid, "family %q has min_versions=%d, expected at most max_versions=%d", family.Name, family.MinVersions, family.MaxVersions)
 	}
 	return nil
 }

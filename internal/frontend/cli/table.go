@@ -42,6 +42,7 @@ func newTableCommand() *cobra.Command {
 type familyFlags struct {
 	names       []string
 	maxVersions int
+	minVersions int
 	ttl         time.Duration
 }
 
@@ -50,13 +51,14 @@ func addFamilyFlags(command *cobra.Command) *familyFlags {
 	flags.StringSliceVar(&families.names, "family", nil, "column family `NAME`; repeatable")
 	flags.IntVar(&families.maxVersions, "max-versions", 1, "versions kept per column; 0 keeps all")
 	flags.DurationVar(&families.ttl, "ttl", 0, "age at which a version expires, such as 720h; 0 keeps it")
+	flags.IntVar(&families.minVersions, "min-versions", 0, "newest versions per column that --ttl does not expire")
 	return families
 }
 
 func (f *familyFlags) listFamilies() []client.Family {
 	var families []client.Family
 	for _, name := range f.names {
-		families = append(families, client.Family{Name: name, MaxVersions: f.maxVersions, TTL: f.ttl})
+		families = append(families, client.Family{Name: name, MaxVersions: f.maxVersions, TTL: f.ttl, MinVersions: f.minVersions})
 	}
 	return families
 }
@@ -117,7 +119,7 @@ func newTableAlterCommand() *cobra.Command {
 	}
 	families := addFamilyFlags(command)
 	dropped := command.Flags().StringSlice("drop-family", nil, "delete the family `NAME` with its cells; repeatable")
-	command.MarkFlagsOneRequired("family", "drop-family", "max-versions", "ttl")
+	command.MarkFlagsOneRequired("family", "drop-family", "max-versions", "min-versions", "ttl")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
 		table := run.client.Table(arguments[0])
 		info, err := table.Describe(run.ctx)
@@ -125,13 +127,14 @@ func newTableAlterCommand() *cobra.Command {
 			return err
 		}
 		hasMaxVersions, hasTTL := command.Flags().Changed("max-versions"), command.Flags().Changed("ttl")
+		hasMinVersions := command.Flags().Changed("min-versions")
 		existing := map[string]client.Family{}
 		for _, family := range info.Families {
 			if !slices.Contains(*dropped, family.Name) {
 				existing[family.Name] = family
 			}
 		}
-		if len(families.names) == 0 && (hasMaxVersions || hasTTL) {
+		if len(families.names) == 0 && (hasMaxVersions || hasMinVersions || hasTTL) {
 			families.names = slices.Sorted(maps.Keys(existing))
 		}
 		change := client.TableChange{DropFamilies: *dropped}
@@ -139,6 +142,9 @@ func newTableAlterCommand() *cobra.Command {
 			old, found := existing[family.Name]
 			if found && !hasMaxVersions {
 				family.MaxVersions = old.MaxVersions
+			}
+			if found && !hasMinVersions {
+				family.MinVersions = old.MinVersions
 			}
 			if found && !hasTTL {
 				family.TTL = old.TTL
@@ -160,6 +166,7 @@ type jsonFamily struct {
 	Name        string  `json:"name"`
 	MaxVersions int     `json:"max_versions"`
 	TTLSeconds  float64 `json:"ttl_seconds"`
+	MinVersions int     `json:"min_versions,omitempty"`
 }
 
 func describeFamily(family client.Family) string {
@@ -169,6 +176,9 @@ func describeFamily(family client.Family) string {
 	}
 	if family.TTL > 0 {
 		ttl = family.TTL.String()
+	}
+	if family.MinVersions > 0 {
+		ttl += ", min versions: " + strconv.Itoa(family.MinVersions)
 	}
 	return fmt.Sprintf("%s (versions: %s, ttl: %s)", family.Name, maxVersions, ttl)
 }
@@ -187,7 +197,7 @@ func newTableListCommand() *cobra.Command {
 			families := []jsonFamily{}
 			var descriptions, grants []string
 			for _, family := range table.Families {
-				families = append(families, jsonFamily{family.Name, family.MaxVersions, family.TTL.Seconds()})
+				families = append(families, jsonFamily{family.Name, family.MaxVersions, family.TTL.Seconds(), family.MinVersions})
 				descriptions = append(descriptions, describeFamily(family))
 			}
 			for _, name := range slices.Sorted(maps.Keys(table.Grants)) {

@@ -498,8 +498,10 @@ type AlterTable struct {
 	DropFamilies []string  `protobuf:"bytes,2,rep,name=drop_families,json=dropFamilies,proto3" json:"drop_families,omitempty"`
 	// An empty value deletes the attribute.
 	SetAttributes map[string][]byte `protobuf:"bytes,3,rep,name=set_attributes,json=setAttributes,proto3" json:"set_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A precondition: whether each of these families exists.
+	ExpectedFamilies map[string]bool `protobuf:"bytes,4,rep,name=expected_families,json=expectedFamilies,proto3" json:"expected_families,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AlterTable) Reset() {
@@ -549,6 +551,13 @@ func (x *AlterTable) GetDropFamilies() []string {
 func (x *AlterTable) GetSetAttributes() map[string][]byte {
 	if x != nil {
 		return x.SetAttributes
+	}
+	return nil
+}
+
+func (x *AlterTable) GetExpectedFamilies() map[string]bool {
+	if x != nil {
+		return x.ExpectedFamilies
 	}
 	return nil
 }
@@ -1388,15 +1397,19 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"attributes\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfe\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x03\n" +
 	"\n" +
 	"AlterTable\x126\n" +
 	"\fset_families\x18\x01 \x03(\v2\x13.regiondb.v1.FamilyR\vsetFamilies\x12#\n" +
 	"\rdrop_families\x18\x02 \x03(\tR\fdropFamilies\x12Q\n" +
-	"\x0eset_attributes\x18\x03 \x03(\v2*.regiondb.v1.AlterTable.SetAttributesEntryR\rsetAttributes\x1a@\n" +
+	"\x0eset_attributes\x18\x03 \x03(\v2*.regiondb.v1.AlterTable.SetAttributesEntryR\rsetAttributes\x12Z\n" +
+	"\x11expected_families\x18\x04 \x03(\v2-.regiondb.v1.AlterTable.ExpectedFamiliesEntryR\x10expectedFamilies\x1a@\n" +
 	"\x12SetAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1d\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aC\n" +
+	"\x15ExpectedFamiliesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\x1d\n" +
 	"\tRegionKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"C\n" +
 	"\n" +
@@ -1475,7 +1488,7 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),      // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),     // 1: regiondb.v1.AdminResponse
@@ -1496,52 +1509,54 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*ServerCounters)(nil),    // 16: regiondb.v1.ServerCounters
 	nil,                       // 17: regiondb.v1.CreateTable.AttributesEntry
 	nil,                       // 18: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                       // 19: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),             // 20: regiondb.v1.Empty
-	(*Settings)(nil),          // 21: regiondb.v1.Settings
-	(*Family)(nil),            // 22: regiondb.v1.Family
-	(Server_State)(0),         // 23: regiondb.v1.Server.State
-	(Right)(0),                // 24: regiondb.v1.Right
-	(*Route)(nil),             // 25: regiondb.v1.Route
-	(*RegionReport)(nil),      // 26: regiondb.v1.RegionReport
-	(*Server)(nil),            // 27: regiondb.v1.Server
+	nil,                       // 19: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                       // 20: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),             // 21: regiondb.v1.Empty
+	(*Settings)(nil),          // 22: regiondb.v1.Settings
+	(*Family)(nil),            // 23: regiondb.v1.Family
+	(Server_State)(0),         // 24: regiondb.v1.Server.State
+	(Right)(0),                // 25: regiondb.v1.Right
+	(*Route)(nil),             // 26: regiondb.v1.Route
+	(*RegionReport)(nil),      // 27: regiondb.v1.RegionReport
+	(*Server)(nil),            // 28: regiondb.v1.Server
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
 	4,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	20, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	20, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	21, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	21, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
 	6,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
 	5,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
 	5,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
 	7,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	20, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	21, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	21, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	22, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
 	8,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
 	9,  // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
 	10, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	20, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	21, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
 	11, // 14: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
 	15, // 15: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	22, // 16: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	23, // 16: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
 	17, // 17: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	22, // 18: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	23, // 18: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
 	18, // 19: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	23, // 20: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	24, // 21: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	25, // 22: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	26, // 23: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	27, // 24: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	13, // 25: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	12, // 26: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	14, // 27: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	21, // 28: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	19, // 29: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 20: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	24, // 21: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	25, // 22: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	26, // 23: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	27, // 24: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	28, // 25: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	13, // 26: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	12, // 27: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	14, // 28: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	22, // 29: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	20, // 30: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -1574,7 +1589,7 @@ func file_regiondb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

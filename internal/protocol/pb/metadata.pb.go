@@ -291,8 +291,10 @@ type Family struct {
 	MaxVersions uint32 `protobuf:"varint,2,opt,name=max_versions,json=maxVersions,proto3" json:"max_versions,omitempty"`
 	// Zero disables expiry.
 	TtlMicroseconds int64 `protobuf:"varint,3,opt,name=ttl_microseconds,json=ttlMicroseconds,proto3" json:"ttl_microseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of newest versions of a column that do not expire.
+	MinVersions   uint32 `protobuf:"varint,4,opt,name=min_versions,json=minVersions,proto3" json:"min_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Family) Reset() {
@@ -342,6 +344,13 @@ func (x *Family) GetMaxVersions() uint32 {
 func (x *Family) GetTtlMicroseconds() int64 {
 	if x != nil {
 		return x.TtlMicroseconds
+	}
+	return 0
+}
+
+func (x *Family) GetMinVersions() uint32 {
+	if x != nil {
+		return x.MinVersions
 	}
 	return 0
 }
@@ -1136,11 +1145,12 @@ var File_regiondb_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/metadata.proto\x12\vregiondb.v1\"j\n" +
+	"\x1aregiondb/v1/metadata.proto\x12\vregiondb.v1\"\x8d\x01\n" +
 	"\x06Family\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmax_versions\x18\x02 \x01(\rR\vmaxVersions\x12)\n" +
-	"\x10ttl_microseconds\x18\x03 \x01(\x03R\x0fttlMicroseconds\"S\n" +
+	"\x10ttl_microseconds\x18\x03 \x01(\x03R\x0fttlMicroseconds\x12!\n" +
+	"\fmin_versions\x18\x04 \x01(\rR\vminVersions\"S\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\xb2\x04\n" +

@@ -217,7 +217,7 @@ func (c *Combiner) reduceItems(key []byte, isComplete bool) {
 // admitCell applies the retention, and then the selection, to the next version
 // of a column that no tombstone hides.
 func (c *Combiner) admitCell(timestamp int64, rule familyRule, column *columnState) bool {
-	if timestamp == column.lastTimestamp || column.versionCount == rule.maxVersions || timestamp < c.retention.Now-rule.ttl {
+	if timestamp == column.lastTimestamp || !rule.keepsVersion(column.versionCount, timestamp, c.retention.Now) {
 		return false
 	}
 	column.lastTimestamp = timestamp

@@ -117,8 +117,12 @@ func TestMergeMatchesModel(t *testing.T) {
 			t.Parallel()
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), hasOneLayout: seed%2 == 0}
 			g.keyPrefix = selectOne(g, "", "meter", strings.Repeat("long", 10), strings.Repeat("long", 80))
+			expiringFamily := &pb.Family{Name: "ttl", MaxVersions: 1, TtlMicroseconds: 12}
+			if seed%3 == 2 {
+				expiringFamily.MinVersions, expiringFamily.MaxVersions = 2, 4
+			}
 			files := newStore(t, &pb.Family{Name: "all"}, &pb.Family{Name: "one", MaxVersions: 1},
-				&pb.Family{Name: "two", MaxVersions: 2}, &pb.Family{Name: "ttl", MaxVersions: 1, TtlMicroseconds: 12})
+				&pb.Family{Name: "two", MaxVersions: 2}, expiringFamily)
 			files.blockBytes = selectOne(g, 1, 200, 4096)
 			expected := model.NewTable(files.retention.Schema)
 			for g.fileIndex = range 14 {

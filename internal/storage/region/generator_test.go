@@ -77,7 +77,8 @@ func (g *generator) drawSchema(version uint64) *pb.Schema {
 		}
 		family := &pb.Family{Name: name, MaxVersions: []uint32{0, 1, 1, 2, 3}[g.IntN(5)]}
 		if g.drawChance(35) {
-			family.TtlMicroseconds = (20+g.Int64N(300))*stepTime + stepTime/2
+			stepCount := 20 + g.Int64N(300)
+			family.TtlMicroseconds, family.MinVersions = stepCount*stepTime+stepTime/2, []uint32{0, 0, 1, 2}[stepCount%4]
 		}
 		schema.Families = append(schema.Families, family)
 	}

@@ -164,9 +164,6 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 
 func (r *resolver) insertVersion(cell row.Cell) {
 	family := findFamily(r.schema, cell.Family)
-	if family.TtlMicroseconds > 0 && cell.Timestamp < r.timestamp-family.TtlMicroseconds {
-		return
-	}
 	versions := r.getVersions(cell.GetColumn())
 	index, exists := slices.BinarySearchFunc(versions, cell.Timestamp, func(version row.Cell, timestamp int64) int {
 		return cmp.Compare(version.Timestamp, timestamp)
@@ -174,6 +171,10 @@ func (r *resolver) insertVersion(cell row.Cell) {
 	if exists {
 		versions[index] = cell
 	} else if versions = slices.Insert(versions, index, cell); family.MaxVersions > 0 && len(versions) > int(family.MaxVersions) {
+		versions = versions[1:]
+	}
+	// One insertion leaves at most one expired version beyond MinVersions.
+	if family.TtlMicroseconds > 0 && versions[0].Timestamp < r.timestamp-family.TtlMicroseconds && len(versions) > int(family.MinVersions) {
 		versions = versions[1:]
 	}
 	r.setVersions(cell.GetColumn(), versions)

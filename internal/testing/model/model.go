@@ -156,7 +156,7 @@ func (t *Table) applyLimits(cells []row.Cell) []row.Cell {
 		family := t.families[string(cell.Family)]
 		return family != nil &&
 			(family.MaxVersions == 0 || newerCount < family.MaxVersions) &&
-			(family.TtlMicroseconds == 0 || cell.Timestamp >= t.clock-family.TtlMicroseconds)
+			(family.TtlMicroseconds == 0 || cell.Timestamp >= t.clock-family.TtlMicroseconds || newerCount < family.MinVersions)
 	})
 }
 
