@@ -101,7 +101,7 @@ func (s *Server) runIncarnations(ctx context.Context, current *incarnation) erro
 // serveUntilFenced serves until the incarnation is fenced or stop ends.
 func (n *incarnation) serveUntilFenced(stop context.Context) {
 	n.tasks.Go(n.followAssignments)
-	n.tasks.Go(n.trimLog)
+	n.tasks.Go(n.runLogTrimming)
 	n.tasks.Go(func() { n.repairer.Run(n.ctx) })
 	select {
 	case <-n.holder.WatchFenced():
@@ -137,18 +137,22 @@ func (n *incarnation) startTask(task func()) {
 	}
 }
 
+func (n *incarnation) runLogTrimming() {
+	for clock.WaitForTick(n.ctx, logTrimInterval) {
+		n.trimLog()
+	}
+}
+
 // trimLog releases flushed records, and flushes the regions that keep the log
 // above its cap.
 func (n *incarnation) trimLog() {
 	engine := n.server.engine
-	for clock.WaitForTick(n.ctx, logTrimInterval) {
-		position := engine.GetOldestUnflushedPosition(n.log.GetNextPosition())
-		// Regions that were closed unflushed no longer count in position, but
-		// their records must stay. They are closed only after ctx has ended.
-		if n.ctx.Err() != nil {
-			return
-		}
-		n.log.Truncate(position)
-		engine.FlushBefore(n.log.GetFlushPosition(n.server.config.MaxLogBytes))
+	position := engine.GetOldestUnflushedPosition(n.log.GetNextPosition())
+	// Regions that were closed unflushed no longer count in position, but
+	// their records must stay. They are closed only after ctx has ended.
+	if n.ctx.Err() != nil {
+		return
 	}
+	n.log.Truncate(position)
+	engine.FlushBefore(n.log.GetFlushPosition(n.server.config.MaxLogBytes))
 }

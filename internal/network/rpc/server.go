@@ -48,7 +48,7 @@ func NewFairServer(logger *slog.Logger) *Server {
 	return s
 }
 
-// Handle sets or replaces the handler of method.
+// Handle sets the handler of method. It panics if method has one.
 func (s *Server) Handle(method Method, handler Handler) {
 	if !s.handlers[method].CompareAndSwap(nil, &handler) {
 		panic(fmt.Sprintf("method %d already has a handler", method))

@@ -164,14 +164,25 @@ func (r *Region) acquireSources() (*sourceSet, int64) {
 		if set == nil {
 			return nil, 0
 		}
-		if count := set.referenceCount.Load(); count == 0 || !set.referenceCount.CompareAndSwap(count, count+1) {
-			continue
-		}
-		if readPoint := r.readPoint.Load(); r.sources.Load() == set {
+		if readPoint, isPinned := r.tryPinSources(set); isPinned {
 			return set, readPoint
 		}
-		set.releaseReference()
 	}
+}
+
+// tryPinSources fails if set has been replaced: the read point may then cover
+// writes that are only in the memtable of its successor.
+func (r *Region) tryPinSources(set *sourceSet) (readPoint int64, isPinned bool) {
+	count := set.referenceCount.Load()
+	if count == 0 || !set.referenceCount.CompareAndSwap(count, count+1) {
+		return 0, false
+	}
+	readPoint = r.readPoint.Load()
+	if r.sources.Load() != set {
+		set.releaseReference()
+		return 0, false
+	}
+	return readPoint, true
 }
 
 // replaceSources publishes a new set. The caller holds the mutex.
