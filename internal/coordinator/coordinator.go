@@ -41,9 +41,9 @@ type Config struct {
 	MachineID string
 	// Coordinators lists every slot, in the same order on every coordinator.
 	Coordinators []*pb.Coordinator
-	// Roster follows replacements of coordinators. Nil means Coordinators.
-	Roster    *metastore.Roster
-	Metastore Metastore
+	// CoordinatorDirectory follows replacements of coordinators. Nil means Coordinators.
+	CoordinatorDirectory *metastore.CoordinatorDirectory
+	Metastore            Metastore
 	// PeerServer receives the handlers. The caller serves and closes it.
 	PeerServer *rpc.Server
 	Network    transport.Network
@@ -81,22 +81,22 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		return nil, fmt.Errorf("start coordinator: name %q is not among the %d coordinators", config.Name, len(config.Coordinators))
 	}
 	config.SplitBytes = cmp.Or(config.SplitBytes, defaultSplitBytes)
-	if config.Roster == nil {
+	if config.CoordinatorDirectory == nil {
 		var addresses []string
 		for _, coordinator := range config.Coordinators {
 			addresses = append(addresses, coordinator.PeerAddress)
 		}
-		config.Roster = metastore.NewRoster(addresses)
+		config.CoordinatorDirectory = metastore.NewCoordinatorDirectory(addresses)
 	}
 	c := &Coordinator{
 		config:  config,
 		store:   metastore.NewStore(config.Metastore),
 		tracker: newTracker(config.Metastore, config.Logger),
-		monitor: lease.NewMonitor(lease.MonitorConfig{Roster: config.Roster, Network: config.Network, Logger: config.Logger}),
+		monitor: lease.NewMonitor(lease.MonitorConfig{CoordinatorDirectory: config.CoordinatorDirectory, Network: config.Network, Logger: config.Logger}),
 		pool:    rpc.NewPool(config.Network),
-		remote:  metastore.NewRemote(config.Network, config.Roster),
+		remote:  metastore.NewRemote(config.Network, config.CoordinatorDirectory),
 	}
-	c.control = noderpc.NewClient(c.pool, config.Roster.GetAddresses)
+	c.control = noderpc.NewClient(c.pool, config.CoordinatorDirectory.GetAddresses)
 	c.logs = wal.Environment{
 		Metastore: config.Metastore, Directory: c.tracker.directory, Pool: rpc.NewPool(config.Network), Logger: config.Logger,
 	}

@@ -19,7 +19,7 @@ const statusAgePerServer = 5 * time.Millisecond
 func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
 	samples := a.collectSamples(ctx, time.Duration(len(a.tracker.directory.ListServers()))*statusAgePerServer)
 	status := &pb.ClusterStatus{Leader: a.config.Name}
-	for slot, address := range a.config.Roster.GetAddresses() {
+	for slot, address := range a.config.CoordinatorDirectory.GetAddresses() {
 		status.Coordinators = append(status.Coordinators,
 			&pb.CoordinatorStatus{Name: a.config.Coordinators[slot].Name, PeerAddress: address, Reachable: a.monitor.IsReachable(slot)})
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 // loadTracker returns a tracker that has applied a state with these records.
@@ -30,7 +31,7 @@ func loadTracker(servers []*pb.Server, regions []ratedRegion) (*tracker, *metast
 		state.Regions[region.Route.RegionId] = region.Region
 		changes.Regions = append(changes.Regions, metastore.Change[metastore.Region]{ID: region.Route.RegionId, New: region.Region})
 	}
-	t := newTracker(metastore.NewMemory(), slog.New(slog.DiscardHandler))
+	t := newTracker(memkv.New(), slog.New(slog.DiscardHandler))
 	t.applyChanges(state, changes)
 	return t, state
 }

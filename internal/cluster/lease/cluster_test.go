@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
 )
 
@@ -23,10 +24,10 @@ var logger = slog.New(slog.DiscardHandler)
 // and a metastore on host "metastore". Durations are simulated.
 type testCluster struct {
 	*testing.T
-	fabric  *memnet.Fabric
-	store   *metastore.Store
-	roster  *metastore.Roster
-	monitor *Monitor
+	fabric               *memnet.Fabric
+	store                *metastore.Store
+	coordinatorDirectory *metastore.CoordinatorDirectory
+	monitor              *Monitor
 	// stops ends the goroutines of the process on each host.
 	stops        map[string]func()
 	processCount uint64
@@ -40,8 +41,8 @@ type testServer struct {
 func runCluster(t *testing.T, test func(*testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			T: t, fabric: memnet.New(1), store: metastore.NewStore(metastore.NewMemory()),
-			roster: metastore.NewRoster([]string{"c0:1", "c1:1", "c2:1"}), stops: map[string]func(){},
+			T: t, fabric: memnet.New(1), store: metastore.NewStore(memkv.New()),
+			coordinatorDirectory: metastore.NewCoordinatorDirectory([]string{"c0:1", "c1:1", "c2:1"}), stops: map[string]func(){},
 		}
 		c.fabric.SetDelay(100*time.Microsecond, 500*time.Microsecond)
 		c.startProcess("metastore", func(server *rpc.Server) func(context.Context) {
@@ -51,7 +52,7 @@ func runCluster(t *testing.T, test func(*testCluster)) {
 		for slot := range 3 {
 			c.startGrantor(slot, fmt.Sprint("c", slot))
 		}
-		c.monitor = NewMonitor(MonitorConfig{Roster: c.roster, Network: c.fabric.GetHost("leader"), Logger: logger})
+		c.monitor = NewMonitor(MonitorConfig{CoordinatorDirectory: c.coordinatorDirectory, Network: c.fabric.GetHost("leader"), Logger: logger})
 		c.startProcess("leader", func(*rpc.Server) func(context.Context) { return c.monitor.Run })
 		defer func() {
 			for host := range c.stops {
@@ -88,7 +89,7 @@ func (c *testCluster) killProcess(host string) {
 
 func (c *testCluster) startGrantor(slot int, host string) {
 	network := c.fabric.GetHost(host)
-	remote := metastore.NewRemote(network, metastore.NewRoster([]string{"metastore:1"}))
+	remote := metastore.NewRemote(network, metastore.NewCoordinatorDirectory([]string{"metastore:1"}))
 	grantor := NewGrantor(GrantorConfig{
 		Slot: slot, SlotCount: 3, Coordinator: &pb.Coordinator{PeerAddress: host + ":1", MachineId: host},
 		Metastore: remote, Network: network, Logger: logger,
@@ -103,14 +104,14 @@ func (c *testCluster) startGrantor(slot int, host string) {
 }
 
 // startServer starts a process on host that holds a lease from grantors, or from
-// all of the roster.
+// all of the directory.
 func (c *testCluster) startServer(host string, grantors ...string) testServer {
 	c.processCount++
 	record, err := c.store.RegisterServer(c.Context(), &pb.Server{Name: host, PeerAddress: host + ":1", ProcessId: c.processCount})
 	require.NoError(c, err)
-	config := HolderConfig{Incarnation: record.Incarnation, ProcessID: record.ProcessId, Roster: c.roster, Network: c.fabric.GetHost(host), Logger: logger}
+	config := HolderConfig{Incarnation: record.Incarnation, ProcessID: record.ProcessId, Roster: c.coordinatorDirectory, Network: c.fabric.GetHost(host), Logger: logger}
 	if len(grantors) > 0 {
-		config.Roster = metastore.NewRoster(grantors)
+		config.Roster = metastore.NewCoordinatorDirectory(grantors)
 	}
 	var holder *Holder
 	c.startProcess(host, func(server *rpc.Server) func(context.Context) {

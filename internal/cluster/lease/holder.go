@@ -29,7 +29,7 @@ const (
 type HolderConfig struct {
 	Incarnation uint64
 	ProcessID   uint64
-	Roster      *metastore.Roster
+	Roster      *metastore.CoordinatorDirectory
 	// Network carries the holder's own connections, which no other traffic shares.
 	Network transport.Network
 	Logger  *slog.Logger

@@ -229,7 +229,7 @@ func TestReplacementWaitsUntilItsPredecessorStopsGranting(t *testing.T) {
 		time.Sleep(time.Second)
 		c.restrictToSlotZero()
 		c.fabric.Block("c0", "metastore")
-		c.roster.SetCoordinators([]*pb.Coordinator{{PeerAddress: "new:1"}, {PeerAddress: "c1:1"}, {PeerAddress: "c2:1"}})
+		c.coordinatorDirectory.SetCoordinators([]*pb.Coordinator{{PeerAddress: "new:1"}, {PeerAddress: "c1:1"}, {PeerAddress: "c2:1"}})
 		c.startGrantor(0, "new")
 		time.Sleep(time.Second)
 		// A restart of the replacement does not shorten its wait.

@@ -20,10 +20,10 @@ const pollTimeout = 3 * pollDuration
 
 // MonitorConfig configures a Monitor.
 type MonitorConfig struct {
-	// Roster lists every slot, in order.
-	Roster  *metastore.Roster
-	Network transport.Network
-	Logger  *slog.Logger
+	// CoordinatorDirectory lists every slot, in order.
+	CoordinatorDirectory *metastore.CoordinatorDirectory
+	Network              transport.Network
+	Logger               *slog.Logger
 }
 
 // Monitor asks the grantors for the decisions that need a majority of them.
@@ -42,7 +42,7 @@ func NewMonitor(config MonitorConfig) *Monitor {
 	return &Monitor{
 		config:  config,
 		pool:    rpc.NewPool(config.Network),
-		reports: make([]*pb.SuspicionReport, len(config.Roster.GetCoordinators())),
+		reports: make([]*pb.SuspicionReport, len(config.CoordinatorDirectory.GetCoordinators())),
 	}
 }
 
@@ -57,7 +57,7 @@ func (m *Monitor) Run(ctx context.Context) {
 }
 
 func (m *Monitor) getClient(slot int) *rpc.Client {
-	return m.pool.GetClient(m.config.Roster.GetCoordinators()[slot].PeerAddress)
+	return m.pool.GetClient(m.config.CoordinatorDirectory.GetCoordinators()[slot].PeerAddress)
 }
 
 func (m *Monitor) pollGrantor(ctx context.Context, slot int) {

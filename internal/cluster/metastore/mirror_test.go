@@ -1,4 +1,4 @@
-package metastore
+package metastore_test
 
 import (
 	"context"
@@ -8,30 +8,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 // heldWatchKV delays every watch until release is closed.
 type heldWatchKV struct {
-	*Memory
+	*memkv.KV
 	release chan struct{}
 }
 
-func (kv heldWatchKV) Watch(ctx context.Context, afterRevision int64, apply func([]Event) error) error {
+func (kv heldWatchKV) Watch(ctx context.Context, afterRevision int64, apply func([]metastore.Event) error) error {
 	<-kv.release
-	return kv.Memory.Watch(ctx, afterRevision, apply)
+	return kv.KV.Watch(ctx, afterRevision, apply)
 }
 
 func TestMirrorReportsOnlyWhatChanged(t *testing.T) {
 	for name, compacts := range map[string]bool{"watch": false, "listing after a compaction": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				ctx, kv := t.Context(), heldWatchKV{NewMemory(), make(chan struct{})}
-				store := NewStore(kv)
+				ctx, kv := t.Context(), heldWatchKV{memkv.New(), make(chan struct{})}
+				store := metastore.NewStore(kv)
 				a, b, c := registerServer(t, store, "a"), registerServer(t, store, "b"), registerServer(t, store, "c")
 				flushed, dropped, idle := createRegion(t, store, a), createRegion(t, store, b), createRegion(t, store, c)
-				var history []*Changes
-				mirror := NewMirror(kv, slog.New(slog.DiscardHandler), func(_ *State, changes *Changes) { history = append(history, changes) })
+				var history []*metastore.Changes
+				mirror := metastore.NewMirror(kv, slog.New(slog.DiscardHandler), func(_ *metastore.State, changes *metastore.Changes) { history = append(history, changes) })
 				go func() { require.NoError(t, mirror.Run(ctx)) }()
 				require.NoError(t, mirror.Sync(ctx))
 				require.Len(t, history[0].Regions, 3)
@@ -39,7 +41,7 @@ func TestMirrorReportsOnlyWhatChanged(t *testing.T) {
 
 				revision, err := store.CommitManifest(ctx, a.Incarnation, flushed.Manifest, flushed.ManifestRevision)
 				require.NoError(t, err)
-				_, err = store.ReplaceRegions(ctx, Replacement{Old: []Region{dropped}})
+				_, err = store.ReplaceRegions(ctx, metastore.Replacement{Old: []metastore.Region{dropped}})
 				require.NoError(t, err)
 				require.NoError(t, store.DeleteTable(ctx, dropped.Route.RegionId))
 				require.NoError(t, store.FenceIncarnation(ctx, b.Incarnation))
@@ -61,7 +63,7 @@ func TestMirrorReportsOnlyWhatChanged(t *testing.T) {
 				require.Zero(t, changes.Tables[0].New)
 				require.Len(t, changes.Servers, 1)
 				require.False(t, changes.Servers[0].New.Live)
-				mirror.ViewState(func(state *State) {
+				mirror.ViewState(func(state *metastore.State) {
 					require.Len(t, state.Regions, 2)
 					requireEqualRegions(t, idle, state.Regions[idle.Route.RegionId])
 					require.Equal(t, pb.Incarnation_STATE_FENCED, state.Incarnations[b.Incarnation].State)
@@ -73,8 +75,8 @@ func TestMirrorReportsOnlyWhatChanged(t *testing.T) {
 }
 
 func TestMirrorStopsAtAnUnknownFormat(t *testing.T) {
-	kv := NewMemory()
-	_, err := kv.Txn(t.Context(), &Txn{Puts: []*Entry{{Key: FormatKey(serverPrefix, 1), Value: []byte{2}}}})
+	kv := memkv.New()
+	_, err := kv.Txn(t.Context(), &metastore.Txn{Puts: []*metastore.Entry{{Key: metastore.FormatKey(metastore.ServerPrefix, 1), Value: []byte{2}}}})
 	require.NoError(t, err)
-	require.ErrorContains(t, NewMirror(kv, slog.New(slog.DiscardHandler), nil).Run(t.Context()), "format version is [2], expected [1]")
+	require.ErrorContains(t, metastore.NewMirror(kv, slog.New(slog.DiscardHandler), nil).Run(t.Context()), "format version is [2], expected [1]")
 }

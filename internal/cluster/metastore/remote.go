@@ -57,17 +57,17 @@ func withWireErrors[Request, Response any](
 // Remote is a KV over the coordinators' peer ports. It calls one coordinator
 // until an attempt fails, and then the next.
 type Remote struct {
-	pool   *rpc.Pool
-	roster *Roster
+	pool                 *rpc.Pool
+	coordinatorDirectory *CoordinatorDirectory
 
 	mutex          sync.Mutex
-	cursor         int // modulo the roster's length
+	cursor         int // modulo the coordinatorDirectory's length
 	attemptTimeout time.Duration
 }
 
-// NewRemote returns a KV that starts with a random coordinator of roster.
-func NewRemote(network transport.Network, roster *Roster) *Remote {
-	return &Remote{pool: rpc.NewPool(network), roster: roster, cursor: rand.IntN(1 << 16), attemptTimeout: minAttemptTimeout}
+// NewRemote returns a KV that starts with a random coordinator of directory.
+func NewRemote(network transport.Network, coordinatorDirectory *CoordinatorDirectory) *Remote {
+	return &Remote{pool: rpc.NewPool(network), coordinatorDirectory: coordinatorDirectory, cursor: rand.IntN(1 << 16), attemptTimeout: minAttemptTimeout}
 }
 
 // Close closes the connections.
@@ -91,7 +91,7 @@ func (r *Remote) ListPage(ctx context.Context, request *PageRequest) (*Page, err
 func callCoordinator[Request, Response proto.Message](
 	ctx context.Context, r *Remote, procedure rpc.Procedure[Request, Response], request Request,
 ) (response Response, err error) {
-	coordinators := r.roster.GetCoordinators()
+	coordinators := r.coordinatorDirectory.GetCoordinators()
 	if len(coordinators) == 0 {
 		return response, fmt.Errorf("no coordinator address is configured: %w", ErrInvalid)
 	}

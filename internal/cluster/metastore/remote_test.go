@@ -1,4 +1,4 @@
-package metastore
+package metastore_test
 
 import (
 	"log/slog"
@@ -9,18 +9,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
 )
 
 // serveKV serves kv on port 1 of host; a nil kv registers no methods.
-func serveKV(t *testing.T, fabric *memnet.Fabric, host string, kv KV) {
+func serveKV(t *testing.T, fabric *memnet.Fabric, host string, kv metastore.KV) {
 	listener, err := fabric.GetHost(host).Listen(host + ":1")
 	require.NoError(t, err)
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
 	if kv != nil {
-		RegisterHandlers(server, kv)
+		metastore.RegisterHandlers(server, kv)
 	}
 	server.Serve(listener)
 	t.Cleanup(server.Close)
@@ -28,29 +30,29 @@ func serveKV(t *testing.T, fabric *memnet.Fabric, host string, kv KV) {
 
 func TestRemoteFailsOverAndFollowsReplacements(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, fabric, kv := t.Context(), memnet.New(1), NewMemory()
+		ctx, fabric, kv := t.Context(), memnet.New(1), memkv.New()
 		serveKV(t, fabric, "silent", kv)
 		serveKV(t, fabric, "starting", nil)
 		serveKV(t, fabric, "healthy", kv)
 		serveKV(t, fabric, "replacement", kv)
 		fabric.Isolate("silent")
-		roster := NewRoster([]string{"silent:1", "dead:1", "starting:1", "healthy:1"})
-		remote := NewRemote(fabric.GetHost("server"), roster)
+		coordinatorDirectory := metastore.NewCoordinatorDirectory([]string{"silent:1", "dead:1", "starting:1", "healthy:1"})
+		remote := metastore.NewRemote(fabric.GetHost("server"), coordinatorDirectory)
 		defer remote.Close()
-		remote.cursor = 0
+		remote.ResetCursor()
 
 		start := time.Now()
-		registerServer(t, NewStore(remote), "a")
+		registerServer(t, metastore.NewStore(remote), "a")
 		require.Less(t, time.Since(start), time.Second)
 
 		kv.CompactHistory()
-		_, err := remote.ListPage(ctx, &PageRequest{Revision: 1})
-		require.ErrorIs(t, err, ErrCompacted)
+		_, err := remote.ListPage(ctx, &metastore.PageRequest{Revision: 1})
+		require.ErrorIs(t, err, metastore.ErrCompacted)
 
-		go roster.FollowStore(ctx, remote, membership.NewDirectory())
-		require.NoError(t, NewStore(kv).SetCoordinator(ctx, []*pb.Coordinator{{Name: "c", PeerAddress: "replacement:1"}}, 0))
-		time.Sleep(2 * rosterRefreshInterval)
+		go coordinatorDirectory.FollowStore(ctx, remote, membership.NewDirectory())
+		require.NoError(t, metastore.NewStore(kv).SetCoordinator(ctx, []*pb.Coordinator{{Name: "c", PeerAddress: "replacement:1"}}, 0))
+		time.Sleep(2 * metastore.DirectoryRefreshInterval)
 		fabric.CrashHost("healthy")
-		registerServer(t, NewStore(remote), "b")
+		registerServer(t, metastore.NewStore(remote), "b")
 	})
 }

@@ -196,7 +196,7 @@ func (r Replacement) resolveFailure(txn *Txn, entries []*Entry) (revision int64,
 	isFenced := false
 	for index, entry := range entries {
 		switch prefix, id := parseKey(entry.Key); {
-		case isSatisfied(txn.Conditions[index], entry.Revision):
+		case IsSatisfied(txn.Conditions[index], entry.Revision):
 		case entry.Revision != 0 && bytes.Equal(entry.Value, values[entry.Key]):
 			return entry.Revision, nil
 		case prefix == manifestPrefix:

@@ -1,4 +1,4 @@
-package metastore
+package metastore_test
 
 import (
 	"context"
@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 var errLostReply = errors.New("outcome unknown")
@@ -18,14 +20,14 @@ var errLostReply = errors.New("outcome unknown")
 // faultyKV fails the first attempt of each write. The attempt commits at once,
 // or is kept for replayAttempts.
 type faultyKV struct {
-	KV
+	metastore.KV
 	mutex    sync.Mutex
-	attempts map[*Txn]func() (*TxnResult, error)
+	attempts map[*metastore.Txn]func() (*metastore.TxnResult, error)
 }
 
-func newFaultyKV(kv KV, commitsAtOnce bool) *faultyKV {
-	faulty := &faultyKV{attempts: map[*Txn]func() (*TxnResult, error){}}
-	faulty.KV = InterceptTxns(kv, func(_ context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error) {
+func newFaultyKV(kv metastore.KV, commitsAtOnce bool) *faultyKV {
+	faulty := &faultyKV{attempts: map[*metastore.Txn]func() (*metastore.TxnResult, error){}}
+	faulty.KV = memkv.InterceptTxns(kv, func(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
 		faulty.mutex.Lock()
 		defer faulty.mutex.Unlock()
 		if faulty.attempts[txn] != nil || len(txn.Puts)+len(txn.Deletes) == 0 {
@@ -51,37 +53,37 @@ func (f *faultyKV) replayAttempts(t *testing.T) {
 
 // runWithFaults runs test with reliable replies, with lost replies, and with
 // attempts that arrive after the test.
-func runWithFaults(t *testing.T, test func(*testing.T, *Store)) {
-	t.Run("reliable", func(t *testing.T) { test(t, NewStore(NewMemory())) })
+func runWithFaults(t *testing.T, test func(*testing.T, *metastore.Store)) {
+	t.Run("reliable", func(t *testing.T) { test(t, metastore.NewStore(memkv.New())) })
 	for name, commitsAtOnce := range map[string]bool{"lost reply": true, "delayed attempt": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				faulty := newFaultyKV(NewMemory(), commitsAtOnce)
-				test(t, NewStore(faulty))
+				faulty := newFaultyKV(memkv.New(), commitsAtOnce)
+				test(t, metastore.NewStore(faulty))
 				faulty.replayAttempts(t)
 			})
 		})
 	}
 }
 
-func registerServer(t *testing.T, store *Store, name string) *pb.Server {
-	server, err := store.RegisterServer(t.Context(), &pb.Server{Name: name, ProcessId: drawRandomID()})
+func registerServer(t *testing.T, store *metastore.Store, name string) *pb.Server {
+	server, err := store.RegisterServer(t.Context(), &pb.Server{Name: name, ProcessId: metastore.DrawRandomID()})
 	require.NoError(t, err)
 	return server
 }
 
-func requireState(t *testing.T, store *Store, id uint64, expectedState pb.Incarnation_State) {
+func requireState(t *testing.T, store *metastore.Store, id uint64, expectedState pb.Incarnation_State) {
 	t.Helper()
 	incarnation, err := store.GetIncarnation(t.Context(), id)
 	require.NoError(t, err)
 	require.Equal(t, expectedState, incarnation.State)
-	result, err := store.kv.Txn(t.Context(), &Txn{Conditions: []*Condition{RequireLive(id)}})
+	result, err := store.GetKV().Txn(t.Context(), &metastore.Txn{Conditions: []*metastore.Condition{metastore.RequireLive(id)}})
 	require.NoError(t, err)
 	require.Equal(t, expectedState == pb.Incarnation_STATE_LIVE, result.Committed)
 }
 
 func TestRegistrationFencesThePreviousIncarnation(t *testing.T) {
-	runWithFaults(t, func(t *testing.T, store *Store) {
+	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
 		ctx := t.Context()
 		first := registerServer(t, store, "a")
 		require.NoError(t, store.UpdateServer(ctx, first.Id, func(server *pb.Server) error {
@@ -96,7 +98,7 @@ func TestRegistrationFencesThePreviousIncarnation(t *testing.T) {
 		require.NoError(t, store.FenceIncarnation(ctx, first.Incarnation))
 		requireState(t, store, second.Incarnation, pb.Incarnation_STATE_LIVE)
 		_, err := store.RegisterServer(ctx, first)
-		require.ErrorIs(t, err, ErrSuperseded)
+		require.ErrorIs(t, err, metastore.ErrSuperseded)
 
 		third, err := store.RegisterServer(ctx, second)
 		require.NoError(t, err)
@@ -109,15 +111,15 @@ func TestRegistrationFencesThePreviousIncarnation(t *testing.T) {
 }
 
 func TestIncarnationOnlyAdvances(t *testing.T) {
-	runWithFaults(t, func(t *testing.T, store *Store) {
+	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
 		ctx, server := t.Context(), registerServer(t, store, "a")
-		require.ErrorIs(t, store.MarkExpired(ctx, server.Incarnation), ErrRejected)
-		require.ErrorIs(t, store.DeleteServer(ctx, server.Id), ErrRejected)
+		require.ErrorIs(t, store.MarkExpired(ctx, server.Incarnation), metastore.ErrRejected)
+		require.ErrorIs(t, store.DeleteServer(ctx, server.Id), metastore.ErrRejected)
 		require.NoError(t, store.FenceIncarnation(ctx, server.Incarnation))
 		stored, err := store.GetServer(ctx, server.Id)
 		require.NoError(t, err)
 		require.False(t, stored.Live)
-		require.ErrorIs(t, store.DeleteIncarnation(ctx, server.Incarnation), ErrRejected)
+		require.ErrorIs(t, store.DeleteIncarnation(ctx, server.Incarnation), metastore.ErrRejected)
 		for range 2 {
 			require.NoError(t, store.MarkExpired(ctx, server.Incarnation))
 			require.NoError(t, store.FenceIncarnation(ctx, server.Incarnation))
@@ -126,18 +128,18 @@ func TestIncarnationOnlyAdvances(t *testing.T) {
 		require.NoError(t, store.DeleteIncarnation(ctx, server.Incarnation))
 		require.NoError(t, store.DeleteServer(ctx, server.Id))
 		_, err = store.RegisterServer(ctx, server)
-		require.ErrorIs(t, err, ErrSuperseded)
+		require.ErrorIs(t, err, metastore.ErrSuperseded)
 		require.NotEqual(t, server.Id, registerServer(t, store, "a").Id)
 	})
 }
 
 func TestTableLifeCycle(t *testing.T) {
-	runWithFaults(t, func(t *testing.T, store *Store) {
+	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
 		ctx := t.Context()
 		table, err := store.CreateTable(ctx, &pb.Table{Name: "meters"})
 		require.NoError(t, err)
 		_, err = store.CreateTable(ctx, &pb.Table{Name: "meters"})
-		require.ErrorIs(t, err, ErrAlreadyExists)
+		require.ErrorIs(t, err, metastore.ErrAlreadyExists)
 		updated, err := store.UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 			table.Schema = &pb.Schema{Version: table.Schema.GetVersion() + 1}
 			return nil
@@ -147,7 +149,7 @@ func TestTableLifeCycle(t *testing.T) {
 
 		require.NoError(t, store.DeleteTable(ctx, table.Id))
 		_, err = store.UpdateTable(ctx, table.Id, func(*pb.Table) error { return nil })
-		require.ErrorIs(t, err, ErrNotFound)
+		require.ErrorIs(t, err, metastore.ErrNotFound)
 		recreated, err := store.CreateTable(ctx, &pb.Table{Name: "meters"})
 		require.NoError(t, err)
 		require.Greater(t, recreated.Id, table.Id)
@@ -155,7 +157,7 @@ func TestTableLifeCycle(t *testing.T) {
 }
 
 func TestConcurrentCallersGetDistinctIDs(t *testing.T) {
-	runWithFaults(t, func(t *testing.T, store *Store) {
+	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
 		var callers sync.WaitGroup
 		firstIDs, clusterIDs, errs := make([]uint64, 20), make([]uint64, 20), make([]error, 40)
 		for index := range firstIDs {
@@ -173,39 +175,39 @@ func TestConcurrentCallersGetDistinctIDs(t *testing.T) {
 }
 
 func TestValidateTxnNamesTheCause(t *testing.T) {
-	put := &Entry{Key: "a/1"}
-	tooMany := &Txn{}
-	for index := range MaxTxnOperationCount + 1 {
+	put := &metastore.Entry{Key: "a/1"}
+	tooMany := &metastore.Txn{}
+	for index := range metastore.MaxTxnOperationCount + 1 {
 		tooMany.Reads = append(tooMany.Reads, fmt.Sprint(index))
 	}
 	for _, testCase := range []struct {
-		txn           *Txn
+		txn           *metastore.Txn
 		expectedError string
 	}{
-		{&Txn{Puts: []*Entry{put, put}}, "written twice"},
-		{&Txn{Puts: []*Entry{put}, Deletes: []string{"a/1"}}, "written twice"},
-		{&Txn{Deletes: []string{""}}, "empty"},
-		{&Txn{Reads: []string{"\xff"}}, "not UTF-8"},
-		{&Txn{Puts: []*Entry{{Key: "a", Value: make([]byte, MaxTxnBytes)}}}, "bytes, limit"},
+		{&metastore.Txn{Puts: []*metastore.Entry{put, put}}, "written twice"},
+		{&metastore.Txn{Puts: []*metastore.Entry{put}, Deletes: []string{"a/1"}}, "written twice"},
+		{&metastore.Txn{Deletes: []string{""}}, "empty"},
+		{&metastore.Txn{Reads: []string{"\xff"}}, "not UTF-8"},
+		{&metastore.Txn{Puts: []*metastore.Entry{{Key: "a", Value: make([]byte, metastore.MaxTxnBytes)}}}, "bytes, limit"},
 		{tooMany, "operationCount=4097"},
 	} {
-		_, err := CommitTxn(t.Context(), NewMemory(), testCase.txn)
-		require.ErrorIs(t, err, ErrInvalid)
+		_, err := metastore.CommitTxn(t.Context(), memkv.New(), testCase.txn)
+		require.ErrorIs(t, err, metastore.ErrInvalid)
 		require.ErrorContains(t, err, testCase.expectedError)
 	}
 }
 
 func FuzzDecodeValue(f *testing.F) {
-	f.Add(EncodeValue(&pb.Route{RegionId: 7, StartKey: []byte("a")}))
-	f.Add([]byte{formatVersion + 1})
+	f.Add(metastore.EncodeValue(&pb.Route{RegionId: 7, StartKey: []byte("a")}))
+	f.Add([]byte{metastore.FormatVersion + 1})
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, value []byte) {
-		route, err := decodeRecord[pb.Route](&Entry{Key: "route/7", Value: value, Revision: 1})
+		route, err := metastore.DecodeRoute(&metastore.Entry{Key: "route/7", Value: value, Revision: 1})
 		if err != nil {
 			require.ErrorContains(t, err, "route/7")
 			return
 		}
-		require.EqualValues(t, formatVersion, value[0])
-		require.NoError(t, DecodeValue(&Entry{Value: EncodeValue(route), Revision: 1}, &pb.Route{}))
+		require.EqualValues(t, metastore.FormatVersion, value[0])
+		require.NoError(t, metastore.DecodeValue(&metastore.Entry{Value: metastore.EncodeValue(route), Revision: 1}, &pb.Route{}))
 	})
 }

@@ -39,8 +39,8 @@ func ValidateTxn(txn *Txn) error {
 	return nil
 }
 
-// isSatisfied reports whether condition holds for a key at revision.
-func isSatisfied(condition *Condition, revision int64) bool {
+// IsSatisfied reports whether condition holds for a key at revision.
+func IsSatisfied(condition *Condition, revision int64) bool {
 	if condition.AnyRevision {
 		return revision != 0
 	}

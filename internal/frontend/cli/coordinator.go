@@ -82,7 +82,7 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 	defer peerServer.Close()
 	member.Register(peerServer)
 	node, err := coordinator.Start(ctx, coordinator.Config{
-		Name: f.name, MachineID: f.machineID, Coordinators: members, Roster: member.GetRoster(), Metastore: member,
+		Name: f.name, MachineID: f.machineID, Coordinators: members, CoordinatorDirectory: member.GetCoordinatorDirectory(), Metastore: member,
 		PeerServer: peerServer, Network: network, Clock: process.clock, Logger: process.logger,
 	})
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // real files and loopback sockets.
 func startDiskCluster(b *testing.B, serverCount int) *Writer {
 	config := Config{Environment: Environment{
-		Metastore: metastore.NewMemory(), Pool: rpc.NewPool(transport.TCP{}), Logger: slog.New(slog.DiscardHandler),
+		Metastore: memkv.New(), Pool: rpc.NewPool(transport.TCP{}), Logger: slog.New(slog.DiscardHandler),
 	}}
 	b.Cleanup(config.Pool.Close)
 	var servers []*pb.Server

@@ -22,6 +22,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
 )
 
@@ -62,7 +63,7 @@ type testNode struct {
 // runCluster runs test inside a synctest bubble.
 func runCluster(t *testing.T, nodeCount int, seed uint64, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		kv := metastore.NewMemory()
+		kv := memkv.New()
 		c := &testCluster{
 			T: t, random: rand.New(rand.NewPCG(seed, 0)), fabric: memnet.New(seed),
 			metadata: metastore.NewStore(kv), directory: membership.NewDirectory(), serverKV: kv,

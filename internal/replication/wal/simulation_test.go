@@ -18,6 +18,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 var (
@@ -215,7 +216,7 @@ func (s *simulation) startRecovery(log *testLog) {
 func injectUnknownOutcomes(kv metastore.KV, seed uint64) metastore.KV {
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(seed, 1))
-	return metastore.InterceptTxns(kv, func(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+	return memkv.InterceptTxns(kv, func(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
 		mutex.Lock()
 		isLost, delay := random.IntN(5) == 0, time.Duration(random.Int64N(int64(time.Second)))>>random.IntN(12)
 		mutex.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 func TestAcknowledgmentWaitsForEachOfThreeSyncs(t *testing.T) {
@@ -67,7 +68,7 @@ func TestWriterSwitchesWithoutTheMetastore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 6, 1, func(c *testCluster) {
 				var isUnavailable atomic.Bool
-				c.nodes[0].environment.Metastore = metastore.InterceptTxns(c.serverKV,
+				c.nodes[0].environment.Metastore = memkv.InterceptTxns(c.serverKV,
 					func(_ context.Context, _ *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
 						if isUnavailable.Load() {
 							return nil, errors.New("metastore is unavailable")

@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 // SetLeader makes exactly the named coordinators believe that they lead.
@@ -56,7 +57,7 @@ func (m member) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResu
 		return nil, err
 	}
 	if interceptor := m.cluster.options.Interceptor; interceptor != nil {
-		return metastore.InterceptTxns(m.cluster.Metastore, interceptor).Txn(ctx, txn)
+		return memkv.InterceptTxns(m.cluster.Metastore, interceptor).Txn(ctx, txn)
 	}
 	return m.cluster.Metastore.Txn(ctx, txn)
 }

@@ -22,13 +22,13 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 	"github.com/kobalt-grid/regiondb/internal/testing/memnet"
 )
 
@@ -52,7 +52,7 @@ type Options struct {
 	// SplitBytes is coordinator.Config.SplitBytes.
 	SplitBytes uint64
 	// Interceptor, if set, handles the coordinators' metastore transactions.
-	Interceptor metastore.Interceptor
+	Interceptor memkv.Interceptor
 	// AwaitMetastore, if set, precedes each metastore call of a coordinator, and
 	// each batch of its watch. It may block, or fail the call.
 	AwaitMetastore func(ctx context.Context, coordinatorName string) error
@@ -66,7 +66,7 @@ type Options struct {
 // methods from the test's goroutine.
 type Cluster struct {
 	Fabric    *memnet.Fabric
-	Metastore *metastore.Memory
+	Metastore *memkv.KV
 	// Disks holds each server's disk by name. Delete or replace the entry of a
 	// stopped server to restart it on an empty or old disk.
 	Disks map[string]*memfs.FS
@@ -96,7 +96,7 @@ func Start(t *testing.T, options Options) *Cluster {
 		}
 	}
 	c := &Cluster{
-		Fabric: memnet.New(options.Seed), Metastore: metastore.NewMemory(), Disks: map[string]*memfs.FS{},
+		Fabric: memnet.New(options.Seed), Metastore: memkv.New(), Disks: map[string]*memfs.FS{},
 		Servers: map[string]*server.Server{}, Coordinators: map[string]*coordinator.Coordinator{},
 		t: t, options: options, peerServers: map[string]*rpc.Server{}, processes: map[string]*process{},
 		clocks: map[string]*clock.Offset{},

@@ -83,7 +83,7 @@ func (m *Member) assignSlot(ctx context.Context, store *metastore.Store, request
 	if err := store.SetCoordinator(ctx, request.Coordinators, int(request.Slot)); err != nil {
 		return err
 	}
-	m.roster.SetCoordinators(slices.Replace(coordinators, int(request.Slot), int(request.Slot)+1, caller))
+	m.coordinatorDirectory.SetCoordinators(slices.Replace(coordinators, int(request.Slot), int(request.Slot)+1, caller))
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (c *processCluster) killProcesses(slots ...int) {
 // waitUntilAllServe waits for a linearizable read through each member.
 func (c *processCluster) waitUntilAllServe() {
 	for _, coordinator := range c.coordinators {
-		remote := metastore.NewRemote(transport.TCP{}, metastore.NewRoster([]string{coordinator.PeerAddress}))
+		remote := metastore.NewRemote(transport.TCP{}, metastore.NewCoordinatorDirectory([]string{coordinator.PeerAddress}))
 		_, err := metastore.GetEntry(c.getContext(), remote, "test/")
 		remote.Close()
 		require.NoError(c, err, coordinator.Name)
@@ -108,9 +108,9 @@ func TestCrashesLoseNoWrite(t *testing.T) {
 			defer c.killProcesses(c.listSlots()...)
 			c.waitUntilAllServe()
 
-			roster := metastore.NewRoster(nil)
-			roster.SetCoordinators(c.coordinators)
-			remote := metastore.NewRemote(transport.TCP{}, roster)
+			coordinatorDirectory := metastore.NewCoordinatorDirectory(nil)
+			coordinatorDirectory.SetCoordinators(c.coordinators)
+			remote := metastore.NewRemote(transport.TCP{}, coordinatorDirectory)
 			defer remote.Close()
 			ctx, stopWriters := context.WithCancel(t.Context())
 			defer stopWriters()

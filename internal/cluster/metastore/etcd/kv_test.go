@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
 
 func drawTxn(random *rand.Rand, revision int64) *metastore.Txn {
@@ -50,7 +51,7 @@ func readEvents(t *testing.T, kv metastore.WatchableKV, afterRevision, lastRevis
 }
 
 func TestMemberBehavesLikeMemory(t *testing.T) {
-	c, memory, random := startCluster(t, 1), metastore.NewMemory(), rand.New(rand.NewPCG(1, 2))
+	c, memory, random := startCluster(t, 1), memkv.New(), rand.New(rand.NewPCG(1, 2))
 	ctx, member := c.getContext(), c.nodes[0].Member
 	require.NoError(t, metastore.NewStore(memory).SetCoordinator(ctx, c.coordinators, 0))
 	revision := int64(2)

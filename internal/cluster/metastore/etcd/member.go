@@ -19,11 +19,11 @@ import (
 // Member is one coordinator's part of the metastore. It implements
 // metastore.WatchableKV; calls fail with rpc.CodeUnavailable while it is not ready.
 type Member struct {
-	config Config
-	slot   int
-	disk   disk
-	roster *metastore.Roster
-	pool   *rpc.Pool
+	config               Config
+	slot                 int
+	disk                 disk
+	coordinatorDirectory *metastore.CoordinatorDirectory
+	pool                 *rpc.Pool
 	// membershipLock is a semaphore for changes to the Raft group.
 	membershipLock chan struct{}
 
@@ -50,16 +50,16 @@ func NewMember(config Config) (*Member, error) {
 		return nil, fmt.Errorf("metastore directory: %w", err)
 	}
 	m := &Member{
-		config:          config,
-		slot:            slot,
-		disk:            disk{directory: config.Directory, logger: config.Logger, zapLogger: newZapLogger(config.Logger)},
-		roster:          metastore.NewRoster(nil),
-		pool:            rpc.NewPool(config.Network),
-		membershipLock:  make(chan struct{}, 1),
-		callerAddresses: make([]atomic.Pointer[string], len(config.Coordinators)),
+		config:               config,
+		slot:                 slot,
+		disk:                 disk{directory: config.Directory, logger: config.Logger, zapLogger: newZapLogger(config.Logger)},
+		coordinatorDirectory: metastore.NewCoordinatorDirectory(nil),
+		pool:                 rpc.NewPool(config.Network),
+		membershipLock:       make(chan struct{}, 1),
+		callerAddresses:      make([]atomic.Pointer[string], len(config.Coordinators)),
 	}
 	m.logTime = time.Now()
-	m.roster.SetCoordinators(config.Coordinators)
+	m.coordinatorDirectory.SetCoordinators(config.Coordinators)
 	m.acceptRisk.Store(config.AcceptRisk)
 	return m, nil
 }
@@ -79,7 +79,7 @@ func (m *Member) Run(ctx context.Context) error {
 	defer m.pool.Close()
 	defer follower.Wait()
 	defer cancel()
-	follower.Go(func() { m.roster.FollowStore(ctx, m, membership.NewDirectory()) })
+	follower.Go(func() { m.coordinatorDirectory.FollowStore(ctx, m, membership.NewDirectory()) })
 	for {
 		voter, err := m.passGate(ctx)
 		if err == nil {
@@ -98,9 +98,9 @@ func (m *Member) Run(ctx context.Context) error {
 	}
 }
 
-// GetRoster returns the member's view of the coordinators, by slot.
-func (m *Member) GetRoster() *metastore.Roster {
-	return m.roster
+// GetCoordinatorDirectory returns the member's view of the coordinators, by slot.
+func (m *Member) GetCoordinatorDirectory() *metastore.CoordinatorDirectory {
+	return m.coordinatorDirectory
 }
 
 // IsReady reports whether the member serves and knows a leader.

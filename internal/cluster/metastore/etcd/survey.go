@@ -69,7 +69,7 @@ func (m *Member) takeSurvey(ctx context.Context) survey {
 	defer cancel()
 	answers := make(survey, len(m.config.Coordinators))
 	var calls sync.WaitGroup
-	for slot, coordinator := range m.roster.GetCoordinators() {
+	for slot, coordinator := range m.coordinatorDirectory.GetCoordinators() {
 		if slot == m.slot {
 			answers[slot] = answer{coordinator: coordinator, report: m.getReport()}
 			continue

@@ -1,4 +1,6 @@
-package metastore
+// Package memkv is a linearizable in-memory metastore with fault injection, for
+// tests. It works inside testing/synctest.
+package memkv
 
 import (
 	"context"
@@ -9,27 +11,28 @@ import (
 	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 )
 
-// Memory is a WatchableKV for tests. It keeps its whole history.
-type Memory struct {
+// KV is a metastore.WatchableKV. It keeps its whole history.
+type KV struct {
 	mutex             sync.Mutex
 	revision          int64
 	compactedRevision int64
-	keys              []string           // sorted; includes deleted keys
-	versions          map[string][]Event // by key, oldest first
-	events            []Event            // by revision
+	keys              []string                     // sorted; includes deleted keys
+	versions          map[string][]metastore.Event // by key, oldest first
+	events            []metastore.Event            // by revision
 	changed           syncutil.Broadcast
 }
 
-// NewMemory returns an empty store at revision 1.
-func NewMemory() *Memory {
-	return &Memory{revision: 1, versions: map[string][]Event{}}
+// New returns an empty store at revision 1.
+func New() *KV {
+	return &KV{revision: 1, versions: map[string][]metastore.Event{}}
 }
 
-// Txn implements KV.
-func (m *Memory) Txn(ctx context.Context, txn *Txn) (*TxnResult, error) {
-	if err := ValidateTxn(txn); err != nil {
+// Txn implements metastore.KV.
+func (m *KV) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnResult, error) {
+	if err := metastore.ValidateTxn(txn); err != nil {
 		return nil, err
 	}
 	if err := ctx.Err(); err != nil {
@@ -37,28 +40,28 @@ func (m *Memory) Txn(ctx context.Context, txn *Txn) (*TxnResult, error) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	committed := !slices.ContainsFunc(txn.Conditions, func(condition *Condition) bool {
-		return !isSatisfied(condition, m.getEntry(condition.Key, m.revision).Revision)
+	committed := !slices.ContainsFunc(txn.Conditions, func(condition *metastore.Condition) bool {
+		return !metastore.IsSatisfied(condition, m.getEntry(condition.Key, m.revision).Revision)
 	})
 	if committed {
 		m.applyWrites(txn)
 	}
-	result := &TxnResult{Committed: committed, Revision: m.revision}
+	result := &metastore.TxnResult{Committed: committed, Revision: m.revision}
 	for _, key := range txn.Reads {
 		result.Entries = append(result.Entries, m.getEntry(key, m.revision))
 	}
 	return result, nil
 }
 
-func (m *Memory) applyWrites(txn *Txn) {
+func (m *KV) applyWrites(txn *metastore.Txn) {
 	revision, eventCount := m.revision+1, len(m.events)
 	for _, key := range txn.Deletes {
 		if m.getEntry(key, revision).Revision != 0 {
-			m.appendEvent(Event{Entry: &Entry{Key: key, Revision: revision}, Deleted: true})
+			m.appendEvent(metastore.Event{Entry: &metastore.Entry{Key: key, Revision: revision}, Deleted: true})
 		}
 	}
 	for _, put := range txn.Puts {
-		m.appendEvent(Event{Entry: &Entry{Key: put.Key, Value: slices.Clone(put.Value), Revision: revision}})
+		m.appendEvent(metastore.Event{Entry: &metastore.Entry{Key: put.Key, Value: slices.Clone(put.Value), Revision: revision}})
 	}
 	if len(m.events) > eventCount {
 		m.revision = revision
@@ -66,7 +69,7 @@ func (m *Memory) applyWrites(txn *Txn) {
 	}
 }
 
-func (m *Memory) appendEvent(event Event) {
+func (m *KV) appendEvent(event metastore.Event) {
 	key := event.Entry.Key
 	if index, found := slices.BinarySearch(m.keys, key); !found {
 		m.keys = slices.Insert(m.keys, index, key)
@@ -75,38 +78,38 @@ func (m *Memory) appendEvent(event Event) {
 	m.events = append(m.events, event)
 }
 
-func (m *Memory) getEntry(key string, revision int64) *Entry {
+func (m *KV) getEntry(key string, revision int64) *metastore.Entry {
 	versions := m.versions[key]
 	count := countEventsUpTo(versions, revision)
 	if count == 0 || versions[count-1].Deleted {
-		return &Entry{Key: key}
+		return &metastore.Entry{Key: key}
 	}
 	return versions[count-1].Entry
 }
 
-func countEventsUpTo(events []Event, revision int64) int {
+func countEventsUpTo(events []metastore.Event, revision int64) int {
 	return sort.Search(len(events), func(index int) bool { return events[index].Entry.Revision > revision })
 }
 
-func (m *Memory) selectKeys(prefix, afterKey string) []string {
+func (m *KV) selectKeys(prefix, afterKey string) []string {
 	start, _ := slices.BinarySearch(m.keys, max(prefix, afterKey+"\x00"))
 	keys := m.keys[start:]
 	return keys[:sort.Search(len(keys), func(index int) bool { return !strings.HasPrefix(keys[index], prefix) })]
 }
 
-// ListPage implements KV.
-func (m *Memory) ListPage(ctx context.Context, request *PageRequest) (*Page, error) {
+// ListPage implements metastore.KV.
+func (m *KV) ListPage(ctx context.Context, request *metastore.PageRequest) (*metastore.Page, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	page := &Page{Revision: request.Revision}
+	page := &metastore.Page{Revision: request.Revision}
 	if page.Revision == 0 {
 		page.Revision = m.revision
 	}
 	if page.Revision < m.compactedRevision {
-		return nil, fmt.Errorf("list at revision %d: %w", page.Revision, ErrCompacted)
+		return nil, fmt.Errorf("list at revision %d: %w", page.Revision, metastore.ErrCompacted)
 	}
 	for _, key := range m.selectKeys(request.Prefix, request.AfterKey) {
 		entry := m.getEntry(key, page.Revision)
@@ -122,15 +125,15 @@ func (m *Memory) ListPage(ctx context.Context, request *PageRequest) (*Page, err
 	return page, nil
 }
 
-// Watch implements WatchableKV.
-func (m *Memory) Watch(ctx context.Context, afterRevision int64, apply func([]Event) error) error {
+// Watch implements metastore.WatchableKV.
+func (m *KV) Watch(ctx context.Context, afterRevision int64, apply func([]metastore.Event) error) error {
 	for {
 		m.mutex.Lock()
 		events := slices.Clip(m.events[countEventsUpTo(m.events, afterRevision):])
 		changed, compactedRevision := m.changed.WatchNext(), m.compactedRevision
 		m.mutex.Unlock()
 		if afterRevision < compactedRevision {
-			return fmt.Errorf("watch after revision %d: %w", afterRevision, ErrCompacted)
+			return fmt.Errorf("watch after revision %d: %w", afterRevision, metastore.ErrCompacted)
 		}
 		if len(events) > 0 {
 			if err := apply(events); err != nil {
@@ -147,28 +150,8 @@ func (m *Memory) Watch(ctx context.Context, afterRevision int64, apply func([]Ev
 }
 
 // CompactHistory makes lists and watches fail below the current revision.
-func (m *Memory) CompactHistory() {
+func (m *KV) CompactHistory() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.compactedRevision = m.revision
-}
-
-// Interceptor handles a transaction in place of a KV. To inject a fault, it
-// calls next now, later or never, and returns an error.
-type Interceptor func(ctx context.Context, txn *Txn, next func() (*TxnResult, error)) (*TxnResult, error)
-
-// InterceptTxns returns a KV that passes each transaction of kv to interceptor.
-func InterceptTxns(kv KV, interceptor Interceptor) KV {
-	return interceptedKV{kv, interceptor}
-}
-
-type interceptedKV struct {
-	KV
-	interceptor Interceptor
-}
-
-func (kv interceptedKV) Txn(ctx context.Context, txn *Txn) (*TxnResult, error) {
-	return kv.interceptor(ctx, txn, func() (*TxnResult, error) {
-		return kv.KV.Txn(context.WithoutCancel(ctx), txn)
-	})
 }

@@ -12,39 +12,39 @@ import (
 )
 
 const (
-	rosterRefreshInterval = 3 * time.Second
-	rosterRefreshSpacing  = 50 * time.Millisecond
+	directoryRefreshInterval = 3 * time.Second
+	directoryRefreshSpacing  = 50 * time.Millisecond
 )
 
-// Roster is a node's view of the coordinators. It starts from configured
+// CoordinatorDirectory is a node's view of the coordinators. It starts from configured
 // addresses and follows replacements. A stale view costs only availability.
-type Roster struct {
+type CoordinatorDirectory struct {
 	coordinators atomic.Pointer[[]*pb.Coordinator]
 }
 
-// NewRoster returns a roster of unnamed coordinators at the peer addresses.
-func NewRoster(addresses []string) *Roster {
+// NewCoordinatorDirectory returns a directory of unnamed coordinators at the peer addresses.
+func NewCoordinatorDirectory(addresses []string) *CoordinatorDirectory {
 	coordinators := make([]*pb.Coordinator, len(addresses))
 	for index, address := range addresses {
 		coordinators[index] = &pb.Coordinator{PeerAddress: address}
 	}
-	roster := &Roster{}
-	roster.SetCoordinators(coordinators)
-	return roster
+	coordinatorDirectory := &CoordinatorDirectory{}
+	coordinatorDirectory.SetCoordinators(coordinators)
+	return coordinatorDirectory
 }
 
 // SetCoordinators replaces the view.
-func (r *Roster) SetCoordinators(coordinators []*pb.Coordinator) {
+func (r *CoordinatorDirectory) SetCoordinators(coordinators []*pb.Coordinator) {
 	r.coordinators.Store(&coordinators)
 }
 
 // GetCoordinators returns the view, which callers must not modify.
-func (r *Roster) GetCoordinators() []*pb.Coordinator {
+func (r *CoordinatorDirectory) GetCoordinators() []*pb.Coordinator {
 	return *r.coordinators.Load()
 }
 
 // GetAddresses returns the coordinators' peer addresses.
-func (r *Roster) GetAddresses() []string {
+func (r *CoordinatorDirectory) GetAddresses() []string {
 	coordinators := r.GetCoordinators()
 	addresses := make([]string, len(coordinators))
 	for index, coordinator := range coordinators {
@@ -53,13 +53,13 @@ func (r *Roster) GetAddresses() []string {
 	return addresses
 }
 
-// FollowStore keeps the roster equal to the list stored in kv, until ctx ends.
-func (r *Roster) FollowStore(ctx context.Context, kv KV, servers *membership.Directory) {
+// FollowStore keeps the directory equal to the list stored in kv, until ctx ends.
+func (r *CoordinatorDirectory) FollowStore(ctx context.Context, kv KV, servers *membership.Directory) {
 	for {
 		if coordinators, err := NewStore(kv).GetCoordinators(ctx); err == nil {
 			r.SetCoordinators(coordinators)
 		}
-		if !clock.Sleep(ctx, servers.ScaleInterval(rosterRefreshInterval, rosterRefreshSpacing)) {
+		if !clock.Sleep(ctx, servers.ScaleInterval(directoryRefreshInterval, directoryRefreshSpacing)) {
 			return
 		}
 	}

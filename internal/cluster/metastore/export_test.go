@@ -1,0 +1,18 @@
+package metastore
+
+import "github.com/kobalt-grid/regiondb/internal/protocol/pb"
+
+// Exports for the external tests, which package memkv needs to avoid an import cycle.
+const (
+	DirectoryRefreshInterval = directoryRefreshInterval
+	FormatVersion            = formatVersion
+	ServerPrefix             = serverPrefix
+)
+
+var (
+	DecodeRoute  = decodeRecord[pb.Route]
+	DrawRandomID = drawRandomID
+)
+
+// ResetCursor makes the next call go to the first coordinator.
+func (r *Remote) ResetCursor() { r.cursor = 0 }
