@@ -182,6 +182,16 @@ func TestTwoEmptyDisksNeedTheOperator(t *testing.T) {
 	c.requireAllKeys(0, 1, 2)
 }
 
+func TestLeadershipMovesToTheRequestedSlot(t *testing.T) {
+	c := startCluster(t, 3)
+	leader := c.findLeader()
+	target := (leader + 1) % 3
+	require.ErrorContains(t, c.nodes[target].TransferLeadership(c.getContext(), leader), "does not lead")
+	c.waitUntil("the target leads", func() bool {
+		return c.nodes[c.findLeader()].TransferLeadership(c.getContext(), target) == nil && c.nodes[target].IsLeader()
+	})
+}
+
 func TestTwoOfFiveRejoinAtOnce(t *testing.T) {
 	c := startCluster(t, 5)
 	c.stopNodes(0, 3)

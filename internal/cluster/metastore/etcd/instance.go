@@ -13,6 +13,7 @@ import (
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -130,6 +131,16 @@ func (i *instance) hasLeader() bool {
 
 func (i *instance) isLeader() bool {
 	return i.server.Leader() == i.server.MemberID()
+}
+
+// findMember returns the Raft member of the coordinator with name, or nil.
+func (i *instance) findMember(name string) *membership.Member {
+	for _, member := range i.server.Cluster().Members() {
+		if member.Name == name {
+			return member
+		}
+	}
+	return nil
 }
 
 func (i *instance) countVoters() (count int) {

@@ -115,6 +115,28 @@ func (m *Member) IsLeader() bool {
 	return serving != nil && serving.isLeader()
 }
 
+// TransferLeadership makes the voter in slot the leader. It fails unless this
+// member leads.
+func (m *Member) TransferLeadership(ctx context.Context, slot int) error {
+	leader, err := m.getServing()
+	if err != nil {
+		return err
+	}
+	name := m.config.Coordinators[slot].Name
+	target := leader.findMember(name)
+	if !leader.isLeader() || target == nil || target.IsLearner {
+		return rpc.Errorf(rpc.CodeUnavailable, "transfer the leadership: %s does not lead, or %s does not vote", m.config.Name, name)
+	}
+	// The call ends with the leader change, so the new leader is its only result.
+	err = leader.callServer(ctx, callTimeout, func(ctx context.Context) error {
+		return leader.server.MoveLeader(ctx, uint64(leader.server.MemberID()), uint64(target.ID))
+	})
+	if leader.server.Leader() == target.ID {
+		return nil
+	}
+	return err
+}
+
 // GetSizeBytes returns the size of the database file, or 0 before it serves.
 func (m *Member) GetSizeBytes() int64 {
 	if serving := m.serving.Load(); serving != nil {
