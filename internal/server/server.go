@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
@@ -44,6 +45,8 @@ type Config struct {
 	DataDirectory       string
 	// EngineBytes bounds the block cache and the memtables together.
 	EngineBytes int64
+	// Budget bounds the requests in progress; nil is the default.
+	Budget *admission.Budget
 	// MaxLogBytes bounds the unflushed log, and so the time to recover it.
 	MaxLogBytes uint64
 	// FlushBytes is the memtable size that triggers a flush; zero is the default.
@@ -151,6 +154,9 @@ func (s *Server) GetMinProcessorCount() int {
 	}
 	return calmCount
 }
+
+// GetBudget returns the budget that all ports of the process share.
+func (s *Server) GetBudget() *admission.Budget { return s.config.Budget }
 
 // GetCatalog returns the server's catalog replica.
 func (s *Server) GetCatalog() *catalog.Snapshot {

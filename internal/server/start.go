@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
@@ -27,6 +28,7 @@ import (
 
 const (
 	defaultEngineBytes  = 512 << 20
+	defaultRequestBytes = 192 << 20
 	defaultMaxLogBytes  = 256 << 20
 	joinWarningInterval = 5 * time.Second
 )
@@ -35,6 +37,7 @@ const (
 // for the coordinators until ctx ends; ctx does not affect the running server.
 func Start(ctx context.Context, config Config) (*Server, error) {
 	config.EngineBytes = cmp.Or(config.EngineBytes, defaultEngineBytes)
+	config.Budget = cmp.Or(config.Budget, admission.NewBudget(defaultRequestBytes))
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
 	s := &Server{
 		config:     config,

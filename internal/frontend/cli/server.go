@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime/debug"
 
-	"github.com/shirou/gopsutil/v4/mem"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -19,12 +17,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
-)
-
-const (
-	minMemoryMiB = 128
-	// baseMemoryBytes is the part of the budget for code, stacks and buffers.
-	baseMemoryBytes = 64 << 20
 )
 
 type serverFlags struct {
@@ -53,7 +45,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&f.advertise, "advertise", "", "address at which clients reach --listen (default: --listen, with the host name for a wildcard)")
 	flags.StringVar(&f.peerAdvertise, "peer-advertise", "", "address at which nodes reach --peer-listen (default: likewise)")
 	flags.StringVar(&f.rack, "rack", "", "replicas are placed in distinct racks when possible")
-	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, "memory budget of the process (default: half of the machine's memory)")
+	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, "memory budget of the process (default: half of the machine's or container's memory, at most GOMEMLIMIT)")
 	flags.BoolVar(&f.bypassPageCache, "bypass-page-cache", false, "keep files out of the page cache, so that the budget covers all caching")
 	return command
 }
@@ -68,7 +60,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 			return fmt.Errorf("--coordinators entry is %q, expected HOST:PORT: %w", address, err)
 		}
 	}
-	engineBytes, err := applyMemoryBudget(f.memoryMiB)
+	engineBytes, requestBudget, err := applyMemoryBudget(f.memoryMiB)
 	if err != nil {
 		return err
 	}
@@ -92,7 +84,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 			BigtableAddress: process.getAdvertisedAddress(f.bigtableListen),
 		},
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
-		DataDirectory: f.dataDirectory, EngineBytes: engineBytes, BypassPageCache: f.bypassPageCache,
+		DataDirectory: f.dataDirectory, EngineBytes: engineBytes, Budget: requestBudget, BypassPageCache: f.bypassPageCache,
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
 		FS:            vfs.OS{}, Clock: process.clock, Logger: process.logger,
@@ -129,22 +121,4 @@ func (f *serverFlags) serveAdapters(
 	case <-node.WatchStopped():
 	}
 	return nil
-}
-
-// applyMemoryBudget limits the Go heap and returns the engine's share of the
-// budget. The rest is for connections, logs and the garbage collector's slack.
-func applyMemoryBudget(memoryMiB int64) (engineBytes int64, err error) {
-	budgetBytes := memoryMiB << 20
-	if memoryMiB == 0 {
-		machine, err := mem.VirtualMemory()
-		if err != nil {
-			return 0, fmt.Errorf("find the machine's memory size; set --memory-mib: %w", err)
-		}
-		budgetBytes = int64(machine.Total / 2)
-	}
-	if budgetBytes < minMemoryMiB<<20 {
-		return 0, fmt.Errorf("--memory-mib is %d, expected at least %d", budgetBytes>>20, minMemoryMiB)
-	}
-	debug.SetMemoryLimit(budgetBytes - baseMemoryBytes/2)
-	return (budgetBytes - baseMemoryBytes) * 2 / 3, nil
 }

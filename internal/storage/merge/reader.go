@@ -3,6 +3,7 @@ package merge
 import (
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -20,6 +21,8 @@ type Query struct {
 	TailCount int
 	// Outcomes is nil, or has one zero element per source for the read to fill.
 	Outcomes []Outcome
+	// Memory is as in Request.
+	Memory *admission.Reservation
 	// RefusesWideRow is as in Request.
 	RefusesWideRow bool
 }
@@ -71,7 +74,7 @@ func (r *Reader) setQuery(query *Query) {
 	}
 	r.combiner.setRules(query.Retention, selection)
 	r.combiner.selection.SortColumns()
-	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, RefusesWideRow: query.RefusesWideRow}
+	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, Memory: query.Memory, RefusesWideRow: query.RefusesWideRow}
 }
 
 // Get appends the row with the given key to page, if it has a selected cell.

@@ -3,6 +3,7 @@ package merge
 import (
 	"errors"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -41,6 +42,9 @@ type Request struct {
 	Selection *row.Selection
 	MayBlock  bool
 	Access    Access
+	// Memory may be nil. It is charged before each allocation that grows with a
+	// row's size, and an error from it ends the read.
+	Memory *admission.Reservation
 }
 
 // Source is a sorted set of row deltas and range tombstones. The bytes that a

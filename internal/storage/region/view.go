@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -14,6 +15,8 @@ import (
 type View struct {
 	// Trace, if set, receives what each read did with each source.
 	Trace *Trace
+	// Memory, if set, is charged for the working memory and the page of each read.
+	Memory *admission.Reservation
 	// RefusesWideRow makes Get return merge.ErrWideRow instead of reading a row of many blocks.
 	RefusesWideRow bool
 
@@ -108,6 +111,7 @@ func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch,
 	}
 	scratch := v.region.engine.readScratches.Get().(*readScratch)
 	scratch.prepareQuery(v.sources, v.readPoint, selection, mayBlock)
+	scratch.query.Memory = v.Memory
 	scratch.query.RefusesWideRow = v.RefusesWideRow
 	if v.Trace != nil {
 		scratch.query.Outcomes = make([]merge.Outcome, len(scratch.query.Sources))

@@ -1,0 +1,169 @@
+package admission
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// MaxSmallBytes and maxMediumBytes are the upper bounds of the first two size classes.
+	MaxSmallBytes  = 256 << 10
+	maxMediumBytes = 8 << 20
+	classCount     = 3
+	// bytesPerWaiter of a class's capacity permit one waiter.
+	bytesPerWaiter = 32 << 10
+)
+
+// ErrExhausted means that the memory is not available now. A retry may succeed.
+var ErrExhausted = errors.New("the memory budget for requests is exhausted")
+
+// Budget is the memory that a process gives to requests.
+type Budget struct {
+	// Requests is for payloads and goroutines, from their arrival to the reply.
+	Requests Pool
+	// Work is for working memory, and for replies until they are written.
+	Work Pool
+}
+
+// NewBudget divides capacityBytes equally among the size classes of both pools.
+func NewBudget(capacityBytes int64) *Budget {
+	b := new(Budget)
+	for _, pool := range []*Pool{&b.Requests, &b.Work} {
+		for index := range pool.classes {
+			pool.classes[index].capacityBytes = int(capacityBytes / (2 * classCount))
+		}
+	}
+	return b
+}
+
+// Pool grants reservations. It is safe for concurrent use.
+type Pool struct {
+	classes      [classCount]sizeClass
+	refusalCount atomic.Uint64
+}
+
+// Counters describes a Pool. PeakBytes is the sum of its size classes' peaks.
+type Counters struct{ ReservedBytes, PeakBytes, WaiterCount, RefusalCount uint64 }
+
+// GetCounters returns the pool's current counters.
+func (p *Pool) GetCounters() Counters {
+	counters := Counters{RefusalCount: p.refusalCount.Load()}
+	for index := range p.classes {
+		class := &p.classes[index]
+		class.mutex.Lock()
+		counters.ReservedBytes += uint64(class.reservedBytes)
+		counters.PeakBytes += uint64(class.peakBytes)
+		counters.WaiterCount += uint64(class.waiters.Len())
+		class.mutex.Unlock()
+	}
+	return counters
+}
+
+// IsExhausted reports whether a reservation of byteCount would have to wait.
+func (p *Pool) IsExhausted(byteCount int) bool {
+	class := p.getClass(byteCount)
+	class.mutex.Lock()
+	defer class.mutex.Unlock()
+	return class.waiters.Len() > 0 || !class.hasRoom(0, byteCount)
+}
+
+func (p *Pool) getClass(byteCount int) *sizeClass {
+	switch {
+	case byteCount <= MaxSmallBytes:
+		return &p.classes[0]
+	case byteCount <= maxMediumBytes:
+		return &p.classes[1]
+	default:
+		return &p.classes[2]
+	}
+}
+
+func (p *Pool) refuseBytes(byteCount int) error {
+	p.refusalCount.Add(1)
+	return fmt.Errorf("reserve %d bytes of the %d for requests of that size: %w",
+		byteCount, p.getClass(byteCount).capacityBytes, ErrExhausted)
+}
+
+// sizeClass is a weighted semaphore. Unlike semaphore.Weighted, it can be
+// overdrawn, and a holder can grow ahead of the waiters.
+type sizeClass struct {
+	capacityBytes int
+
+	mutex                    sync.Mutex
+	reservedBytes, peakBytes int
+	waiters                  list.List // of *waiter
+}
+
+type waiter struct {
+	byteCount int
+	granted   chan struct{}
+}
+
+// hasRoom reports whether a holder of heldBytes may have byteCount instead.
+func (c *sizeClass) hasRoom(heldBytes, byteCount int) bool {
+	otherBytes := c.reservedBytes - heldBytes
+	return otherBytes == 0 || otherBytes+byteCount <= c.capacityBytes
+}
+
+func (c *sizeClass) addBytesLocked(byteCount int) {
+	c.reservedBytes += byteCount
+	c.peakBytes = max(c.peakBytes, c.reservedBytes)
+}
+
+// tryGrow raises heldBytes, which may be zero, to byteCount.
+func (c *sizeClass) tryGrow(heldBytes, byteCount int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if heldBytes == 0 && c.waiters.Len() > 0 || !c.hasRoom(heldBytes, byteCount) {
+		return false
+	}
+	c.addBytesLocked(byteCount - heldBytes)
+	return true
+}
+
+// addBytes ignores the capacity. A negative byteCount releases memory.
+func (c *sizeClass) addBytes(byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addBytesLocked(byteCount)
+	c.grantWaitersLocked()
+}
+
+func (c *sizeClass) grantWaitersLocked() {
+	for first := c.waiters.Front(); first != nil && c.hasRoom(0, first.Value.(*waiter).byteCount); first = c.waiters.Front() {
+		next := c.waiters.Remove(first).(*waiter)
+		c.addBytesLocked(next.byteCount)
+		close(next.granted)
+	}
+}
+
+// waitForBytes reports false if ctx has ended or the class has too many waiters.
+func (c *sizeClass) waitForBytes(ctx context.Context, byteCount int) bool {
+	c.mutex.Lock()
+	if c.waiters.Len() > c.capacityBytes/bytesPerWaiter {
+		c.mutex.Unlock()
+		return false
+	}
+	granted := make(chan struct{})
+	element := c.waiters.PushBack(&waiter{byteCount, granted})
+	c.grantWaitersLocked()
+	c.mutex.Unlock()
+	select {
+	case <-granted:
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	select {
+	case <-granted:
+		return true
+	default:
+		c.waiters.Remove(element)
+		c.grantWaitersLocked()
+		return false
+	}
+}

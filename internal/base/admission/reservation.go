@@ -1,0 +1,155 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+)
+
+// minGrowthBytes lets most calls of Charge return without locking.
+const minGrowthBytes = 8 << 10
+
+// Reservation is the memory that one request holds in a Pool. It is not safe
+// for concurrent use. The zero Reservation has no pool and grants everything.
+type Reservation struct {
+	pool      *Pool
+	class     *sizeClass // of heldBytes, or nil
+	heldBytes int
+	// chargedBytes is the sum of the current attempt's charges, a refused one included.
+	chargedBytes int
+	isFixed      bool
+	ctx          context.Context // set during Run
+}
+
+// NewReservation returns an empty reservation.
+func (p *Pool) NewReservation() Reservation { return Reservation{pool: p} }
+
+// NewAllowance returns a reservation without a pool, whose Charge fails above
+// limitBytes. It is for work that neither blocks nor keeps its memory.
+func NewAllowance(limitBytes int) Reservation {
+	return Reservation{heldBytes: limitBytes, isFixed: true}
+}
+
+// TryResize sets the size to byteCount if that needs no waiting.
+func (r *Reservation) TryResize(byteCount int) bool {
+	if r.pool == nil || byteCount <= r.heldBytes {
+		r.Resize(byteCount)
+		return true
+	}
+	class, heldInClass := r.pool.getClass(byteCount), 0
+	if class == r.class {
+		heldInClass = r.heldBytes
+	}
+	if !class.tryGrow(heldInClass, byteCount) {
+		return false
+	}
+	if class != r.class {
+		r.Resize(0)
+	}
+	r.class, r.heldBytes = class, byteCount
+	return true
+}
+
+// Resize sets the size to byteCount even if that overdraws the pool. It is for
+// shrinking, which keeps the size class, and for memory that is already allocated.
+func (r *Reservation) Resize(byteCount int) {
+	previous, previousBytes := r.class, r.heldBytes
+	r.heldBytes = byteCount
+	if byteCount == 0 {
+		r.class = nil
+	}
+	if r.pool != nil && byteCount > previousBytes {
+		r.class = r.pool.getClass(byteCount)
+		r.class.addBytes(byteCount)
+	} else {
+		previousBytes -= byteCount
+	}
+	if previous != nil {
+		previous.addBytes(-previousBytes)
+	}
+}
+
+// Release empties the reservation, which can then be used again.
+func (r *Reservation) Release() {
+	r.Resize(0)
+	r.chargedBytes = 0
+}
+
+// Transfer moves the memory to the result, and leaves r empty.
+func (r *Reservation) Transfer() Reservation {
+	moved := Reservation{pool: r.pool, class: r.class, heldBytes: r.heldBytes}
+	r.class, r.heldBytes, r.chargedBytes = nil, 0, 0
+	return moved
+}
+
+// Acquire releases the reservation and waits for byteCount. It fails with the
+// error of ctx, or with ErrExhausted after timeout or behind too many waiters.
+func (r *Reservation) Acquire(ctx context.Context, byteCount int, timeout time.Duration) error {
+	r.Release()
+	if r.TryResize(byteCount) {
+		return nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	class := r.pool.getClass(byteCount)
+	if !class.waitForBytes(waitContext, byteCount) {
+		return cmp.Or(ctx.Err(), r.pool.refuseBytes(byteCount))
+	}
+	r.class, r.heldBytes = class, byteCount
+	return nil
+}
+
+// Run is for work whose size is unknown in advance. attempt calls Charge before
+// it allocates, and must have no effect if that fails. Run then waits for twice
+// the charged memory and repeats it. The waits end timeout after the call. The
+// caller releases the reservation.
+func (r *Reservation) Run(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	r.ctx = ctx
+	defer func() { r.ctx = nil }()
+	for deadline := time.Now().Add(timeout); ; {
+		r.chargedBytes = 0
+		if err := attempt(); !errors.Is(err, ErrExhausted) || r.chargedBytes <= r.heldBytes {
+			return err
+		}
+		if err := r.Acquire(ctx, 2*r.chargedBytes, time.Until(deadline)); err != nil {
+			return err
+		}
+	}
+}
+
+// Charge accounts for byteCount of working memory without waiting. It fails with
+// ErrExhausted, or as CheckCanceled does. A nil reservation accepts every charge.
+func (r *Reservation) Charge(byteCount int) error {
+	if r == nil {
+		return nil
+	}
+	r.chargedBytes += byteCount
+	if r.chargedBytes <= r.heldBytes {
+		return nil
+	}
+	return r.growToCharged()
+}
+
+func (r *Reservation) growToCharged() error {
+	if r.isFixed || !r.TryResize(r.chargedBytes+max(r.chargedBytes/8, minGrowthBytes)) {
+		return ErrExhausted
+	}
+	return r.CheckCanceled()
+}
+
+// Refund reverses a successful Charge, so that later charges reuse its memory.
+func (r *Reservation) Refund(byteCount int) {
+	if r != nil {
+		r.chargedBytes -= byteCount
+	}
+}
+
+// CheckCanceled returns the error of Run's context. Long work that charges nothing
+// calls it, to stop when the caller has gone. A nil reservation returns nil.
+func (r *Reservation) CheckCanceled() error {
+	if r == nil || r.ctx == nil {
+		return nil
+	}
+	return r.ctx.Err()
+}
