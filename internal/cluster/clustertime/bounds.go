@@ -1,0 +1,41 @@
+package clustertime
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+)
+
+// offsetBounds encloses the offset of another clock from the local uptime, in
+// microseconds.
+type offsetBounds struct{ lower, upper int64 }
+
+// measureOffset takes a time that was read between sendUptime and now.
+func measureOffset(microseconds int64, sendUptime time.Duration) offsetBounds {
+	return offsetBounds{microseconds - clock.GetUptime().Microseconds(), microseconds - sendUptime.Microseconds()}
+}
+
+// combineBounds returns the tightest bounds of which each is supported by
+// quorum of the measurements. There must be that many.
+func combineBounds(measurements []offsetBounds, quorum int) offsetBounds {
+	var lowers, uppers []int64
+	for _, measured := range measurements {
+		lowers, uppers = append(lowers, measured.lower), append(uppers, measured.upper)
+	}
+	slices.Sort(lowers)
+	slices.Sort(uppers)
+	return offsetBounds{lowers[len(lowers)-quorum], uppers[quorum-1]}
+}
+
+func (b offsetBounds) clampOffset(offset int64) int64 { return min(max(offset, b.lower), b.upper) }
+
+// addUptime returns the current time of the clock that has offset.
+func addUptime(offset int64) int64 { return offset + clock.GetUptime().Microseconds() }
+
+func getMajority(count int) int { return count/2 + 1 }
+
+// isWithin reports whether two times in microseconds differ by at most tolerance.
+func isWithin(left, right int64, tolerance time.Duration) bool {
+	return max(left-right, right-left) <= tolerance.Microseconds()
+}

@@ -1,0 +1,93 @@
+package clustertime
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// A wall clock within wallTolerance of cluster time is used instead of it,
+	// because NTP is more precise than the delay of a grant.
+	wallTolerance = 10 * time.Millisecond
+	// readingLifetime is how long the reading of a silent coordinator counts.
+	readingLifetime = 2 * time.Second
+)
+
+// Clock is a server's copy of cluster time. It is safe for concurrent use.
+type Clock struct {
+	wall clock.Clock
+	// current is nil before the first reading.
+	current atomic.Pointer[estimate]
+
+	mutex    sync.Mutex
+	readings map[uint32]slotReading
+}
+
+// estimate is cluster time as an offset from the local uptime, in microseconds.
+type estimate struct {
+	offset       int64
+	isExpiryHeld bool
+}
+
+type slotReading struct {
+	bounds       offsetBounds
+	isExpiryHeld bool
+	sendUptime   time.Duration
+}
+
+// NewClock returns a clock that has no time until RecordReading supplies one.
+func NewClock(wall clock.Clock) *Clock {
+	return &Clock{wall: wall, readings: map[uint32]slotReading{}}
+}
+
+// RecordReading takes a coordinator's reply to a request that was sent at sendUptime.
+func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime time.Duration) {
+	if reading.GetClusterMicroseconds() == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readings[slot] = slotReading{measureOffset(reading.ClusterMicroseconds, sendUptime), reading.IsExpiryHeld, sendUptime}
+	var measurements []offsetBounds
+	next := &estimate{offset: c.readings[slot].bounds.lower}
+	if previous := c.current.Load(); previous != nil {
+		next.offset = previous.offset
+	}
+	for _, recorded := range c.readings {
+		if sendUptime-recorded.sendUptime < readingLifetime {
+			measurements, next.isExpiryHeld = append(measurements, recorded.bounds), next.isExpiryHeld || recorded.isExpiryHeld
+		}
+	}
+	next.offset = combineBounds(measurements, getMajority(len(measurements))).clampOffset(next.offset)
+	c.current.Store(next)
+}
+
+// ReadTime returns cluster time in Unix microseconds, and whether cells must not
+// expire by it. Before the first reading, the time is zero and expiry is held.
+func (c *Clock) ReadTime() (microseconds int64, isExpiryHeld bool) {
+	current := c.current.Load()
+	if current == nil {
+		return 0, true
+	}
+	wallTime, clusterTime := c.wall.GetMicroseconds(), addUptime(current.offset)
+	if isWithin(wallTime, clusterTime, wallTolerance) {
+		return wallTime, current.isExpiryHeld
+	}
+	return clusterTime, current.isExpiryHeld
+}
+
+// HasTime reports whether a reading has arrived.
+func (c *Clock) HasTime() bool { return c.current.Load() != nil }
+
+// GetWallClockError returns the wall clock less cluster time in microseconds, or
+// zero before the first reading.
+func (c *Clock) GetWallClockError() int64 {
+	if current := c.current.Load(); current != nil {
+		return c.wall.GetMicroseconds() - addUptime(current.offset)
+	}
+	return 0
+}

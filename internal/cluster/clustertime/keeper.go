@@ -1,0 +1,212 @@
+package clustertime
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// MaxStep is the largest step of cluster time that needs no confirmation.
+const MaxStep = 15 * time.Minute
+
+const (
+	checkpointKey      = "cluster/time"
+	checkpointInterval = time.Minute
+	surveyInterval     = 500 * time.Millisecond
+	// startInterval replaces surveyInterval until the keeper has a time.
+	startInterval = 50 * time.Millisecond
+	callTimeout   = time.Second
+	// Wall clocks that differ by more than agreementTolerance disagree. A start
+	// then waits up to tieBreakTimeout for the absent coordinators.
+	agreementTolerance = 2 * callTimeout
+	tieBreakTimeout    = 3 * time.Second
+)
+
+var readClockProcedure = rpc.Procedure[*pb.Empty, *pb.ClockReading]{Method: rpc.MethodReadClock}
+
+// KeeperConfig configures a Keeper.
+type KeeperConfig struct {
+	// Slot is this coordinator's index in Roster.
+	Slot      int
+	Roster    *metastore.Roster
+	Wall      clock.Clock
+	Metastore metastore.KV
+	Pool      *rpc.Pool
+	Logger    *slog.Logger
+}
+
+// Keeper maintains cluster time on one coordinator.
+type Keeper struct {
+	config KeeperConfig
+	// current is nil until the keeper has a time. Only Run stores it.
+	current    atomic.Pointer[estimate]
+	lastSurvey atomic.Pointer[survey]
+	// checkpointTime is that of the last checkpoint that Run read.
+	checkpointTime int64
+}
+
+// survey holds the replies of the coordinators that answered, this one included.
+type survey []surveyReply
+
+type surveyReply struct {
+	slot          int
+	reading       *pb.ClockReading
+	wall, cluster offsetBounds
+}
+
+// NewKeeper returns a keeper that has no time until Run has learned it.
+func NewKeeper(config KeeperConfig) *Keeper { return &Keeper{config: config} }
+
+// Register adds the keeper's method to a coordinator's peer port.
+func (k *Keeper) Register(server *rpc.Server) {
+	readClockProcedure.Handle(server, func(context.Context, *pb.Empty) (*pb.ClockReading, error) { return k.ReadClock(), nil })
+}
+
+// ReadClock returns this coordinator's clocks. It does not block.
+func (k *Keeper) ReadClock() *pb.ClockReading {
+	reading := &pb.ClockReading{WallMicroseconds: k.config.Wall.GetMicroseconds()}
+	if current := k.current.Load(); current != nil {
+		reading.ClusterMicroseconds, reading.IsExpiryHeld = addUptime(current.offset), current.isExpiryHeld
+	}
+	return reading
+}
+
+// GetWallClockErrors returns, by slot, each reachable coordinator's wall clock less
+// cluster time, in microseconds.
+func (k *Keeper) GetWallClockErrors() map[int]int64 {
+	clockErrors := map[int]int64{}
+	if current := k.current.Load(); current != nil {
+		for _, reply := range *k.lastSurvey.Load() {
+			clockErrors[reply.slot] = reply.wall.clampOffset(current.offset) - current.offset
+		}
+	}
+	return clockErrors
+}
+
+// Run maintains cluster time until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	k.learnTime(ctx)
+	for clock.WaitForTick(ctx, surveyInterval) {
+		if walls, hasMajority := k.combineWallClocks(k.surveyClocks(ctx)); hasMajority {
+			if err := k.followWallClocks(ctx, walls); err != nil {
+				k.config.Logger.Debug("checkpoint of cluster time failed", "error", err)
+			}
+		}
+	}
+}
+
+// ConfirmTime declares the time of a majority of the wall clocks correct. It
+// returns when every reachable coordinator has that time and lets cells expire.
+func (k *Keeper) ConfirmTime(ctx context.Context) error {
+	walls, hasMajority := k.combineWallClocks(k.surveyClocks(ctx))
+	if !hasMajority {
+		return rpc.Errorf(rpc.CodeUnavailable, "no majority of the coordinators answers")
+	}
+	if !isWithin(walls.lower, walls.upper, agreementTolerance) {
+		return rpc.Errorf(rpc.CodeInvalid, "no majority of the coordinators' clocks agrees within %v; correct them first", agreementTolerance)
+	}
+	if err := k.writeCheckpoint(ctx, addUptime(walls.lower)); err != nil {
+		return err
+	}
+	for slices.ContainsFunc(k.surveyClocks(ctx), func(reply surveyReply) bool {
+		return reply.reading.IsExpiryHeld || !isWithin(reply.cluster.lower, walls.lower, MaxStep)
+	}) && clock.Sleep(ctx, surveyInterval) {
+	}
+	return ctx.Err()
+}
+
+func (k *Keeper) surveyClocks(ctx context.Context) survey {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	addresses := k.config.Roster.GetAddresses()
+	replies := make(survey, len(addresses))
+	var calls sync.WaitGroup
+	for slot, address := range addresses {
+		calls.Go(func() {
+			sendUptime := clock.GetUptime()
+			if reading, err := k.fetchReading(ctx, slot, address); err == nil {
+				replies[slot] = surveyReply{
+					slot, reading, measureOffset(reading.WallMicroseconds, sendUptime), measureOffset(reading.ClusterMicroseconds, sendUptime),
+				}
+			}
+		})
+	}
+	calls.Wait()
+	replies = slices.DeleteFunc(replies, func(reply surveyReply) bool { return reply.reading == nil })
+	k.lastSurvey.Store(&replies)
+	return replies
+}
+
+func (k *Keeper) fetchReading(ctx context.Context, slot int, address string) (*pb.ClockReading, error) {
+	if slot == k.config.Slot {
+		return k.ReadClock(), nil
+	}
+	return readClockProcedure.Call(ctx, k.config.Pool.GetClient(address), &pb.Empty{})
+}
+
+// combineWallClocks returns the median if all coordinators replied, and otherwise
+// the range of what the median can be.
+func (k *Keeper) combineWallClocks(replies survey) (walls offsetBounds, hasMajority bool) {
+	majority := getMajority(len(k.config.Roster.GetCoordinators()))
+	if len(replies) < majority {
+		return offsetBounds{}, false
+	}
+	var measurements []offsetBounds
+	for _, reply := range replies {
+		measurements = append(measurements, reply.wall)
+	}
+	return combineBounds(measurements, majority), true
+}
+
+// followWallClocks corrects the estimate and renews the checkpoint. A checkpoint
+// near the wall clocks is their confirmation.
+func (k *Keeper) followWallClocks(ctx context.Context, walls offsetBounds) error {
+	current := k.current.Load()
+	target := walls.clampOffset(current.offset)
+	if isWithin(target, current.offset, MaxStep) {
+		current = &estimate{target, current.isExpiryHeld}
+		k.current.Store(current)
+		if !current.isExpiryHeld && isWithin(addUptime(target), k.checkpointTime, checkpointInterval) {
+			return nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	revision, err := k.readCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	if isWithin(addUptime(target), k.checkpointTime, MaxStep) {
+		current = &estimate{offset: target}
+		k.current.Store(current)
+	}
+	if now := addUptime(current.offset); !current.isExpiryHeld && !isWithin(now, k.checkpointTime, checkpointInterval) {
+		return k.writeCheckpoint(ctx, now, metastore.RequireRevision(checkpointKey, revision))
+	}
+	return nil
+}
+
+// readCheckpoint sets checkpointTime, to zero if there is no checkpoint.
+func (k *Keeper) readCheckpoint(ctx context.Context) (revision int64, err error) {
+	checkpoint := &pb.TimeCheckpoint{}
+	entry, err := metastore.GetEntry(ctx, k.config.Metastore, checkpointKey)
+	if err == nil && entry.Revision != 0 {
+		err = metastore.DecodeValue(entry, checkpoint)
+	}
+	k.checkpointTime = checkpoint.UnixMicroseconds
+	return entry.GetRevision(), err
+}
+
+func (k *Keeper) writeCheckpoint(ctx context.Context, microseconds int64, conditions ...*metastore.Condition) error {
+	put := metastore.NewPut(checkpointKey, &pb.TimeCheckpoint{UnixMicroseconds: microseconds})
+	_, err := metastore.CommitTxn(ctx, k.config.Metastore, &metastore.Txn{Conditions: conditions, Puts: []*metastore.Entry{put}})
+	return err
+}
