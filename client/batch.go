@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -15,13 +16,16 @@ const (
 	batchFrameBytes = 1 << 20
 )
 
+// errUnresolvedRow is of no kind that callers retry.
+var errUnresolvedRow = errors.New("another mutation of the row in this batch may still apply")
+
 // batchEntry is one row of a MultiGet or MutateBatch.
 type batchEntry struct {
 	key   []byte
 	write *writeState // nil for a read
 	route route       // of the last attempt
-	// hasPredecessor is set if the last attempt's frame had an earlier write of key.
-	hasPredecessor bool
+	// predecessor is the previous write of key in the last attempt's frame, or nil.
+	predecessor *batchEntry
 
 	isDone bool
 	reply  []byte
@@ -47,6 +51,9 @@ type batch struct {
 	method  rpc.Method
 	entries []batchEntry
 	encode  func(payload []byte, index int, target clientrpc.Target) []byte
+	// unresolvedKeys holds the rows of the writes that ended with an unknown outcome.
+	// A delayed attempt of such a write could overwrite any later one.
+	unresolvedKeys map[string]bool
 
 	// retryRoute and retry belong to the round's entry that is due first.
 	retryRoute *route
@@ -88,6 +95,18 @@ func (e *batchEntry) finishEntry(reply []byte, err error) {
 	}
 }
 
+// failEntry finishes entry while the rest of the batch continues.
+func (b *batch) failEntry(entry *batchEntry, err error) {
+	entry.finishEntry(nil, err)
+	if !errors.Is(entry.err, ErrOutcomeUnknown) {
+		return
+	}
+	if b.unresolvedKeys == nil {
+		b.unresolvedKeys = map[string]bool{}
+	}
+	b.unresolvedKeys[string(entry.key)] = true
+}
+
 // buildFrames encodes the next attempts of the entries from index first. To keep
 // their order, the unfinished writes of a row are sent in one frame without a gap.
 func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
@@ -108,7 +127,11 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			return frames, err
 		}
 		if err := entry.write.checkTarget(entry.route.target); err != nil {
-			entry.finishEntry(nil, err)
+			b.failEntry(entry, err)
+			continue
+		}
+		if b.unresolvedKeys[string(entry.key)] {
+			b.failEntry(entry, errUnresolvedRow)
 			continue
 		}
 		frame := frames[entry.route.server.connection]
@@ -132,8 +155,9 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 				entry.write.id, id = id, getNextID(id)
 			}
 			distance := 0
-			if entry.hasPredecessor = hasPredecessor; hasPredecessor {
-				distance = len(frame.entries) - predecessor.index
+			entry.predecessor = nil
+			if hasPredecessor {
+				distance, entry.predecessor = len(frame.entries)-predecessor.index, frame.entries[predecessor.index]
 			}
 			payload = clientrpc.AppendPredecessorDistance(payload, distance)
 			latestWrites[string(entry.key)] = framePosition{frame, len(frame.entries)}
@@ -173,7 +197,7 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 		case err != nil:
 		case index >= len(outcomes):
 			return // The reply reached its size limit.
-		case entry.hasPredecessor && clientrpc.IsSkippedOutcome(outcomes[index]):
+		case entry.predecessor != nil && clientrpc.IsSkippedOutcome(outcomes[index]):
 			entry.write.discardUnusedID()
 			continue
 		default:
@@ -181,8 +205,20 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 		}
 		if err == nil {
 			entry.finishEntry(reply, nil)
+			entry.abandonRepeatablePredecessors()
 		} else {
 			b.scheduleRetry(entry, err)
+		}
+	}
+}
+
+// abandonRepeatablePredecessors ends the retries of the writes that precede the
+// acknowledged write e and have an id without issue time. They are in the log, and
+// would apply again, after e, once the region has forgotten their ids.
+func (e *batchEntry) abandonRepeatablePredecessors() {
+	for earlier := e.predecessor; earlier != nil && (!earlier.isDone || earlier.err != nil); earlier = earlier.predecessor {
+		if earlier.write.id.GetIssueTime() == 0 {
+			earlier.finishEntry(nil, ErrOutcomeUnknown)
 		}
 	}
 }
@@ -191,7 +227,7 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 func (b *batch) scheduleRetry(entry *batchEntry, attemptErr error) {
 	plan, err := b.planRetry(&entry.route, entry.write, attemptErr)
 	if err != nil {
-		entry.finishEntry(nil, err)
+		b.failEntry(entry, err)
 		return
 	}
 	// The round may wait for another entry, whose plan starts no poll.

@@ -57,7 +57,8 @@ type BatchResult struct {
 
 // MutateBatch applies mutations with few requests, and returns their outcomes in
 // the same order. Each mutation is atomic and succeeds or fails by itself. Those
-// of one row apply in order. The error wraps that of the first failed mutation.
+// of one row apply in order, so once one fails with [ErrOutcomeUnknown], the unfinished
+// ones of its row fail too. The error wraps that of the first failed mutation.
 func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]BatchResult, error) {
 	entries, writes := make([]batchEntry, len(mutations)), make([]writeState, len(mutations))
 	for index, mutation := range mutations {
