@@ -1,10 +1,12 @@
 package filestore
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -87,6 +89,10 @@ func (s *Store) scrubCopy(file *pb.StoredFile, throttle func(byteCount int)) {
 	defer s.OpenFile(file).Close()
 	if s.getCopyState(id) == copyIntact {
 		damage := s.verifyCopy(file, throttle)
+		if isProcessError(damage) {
+			s.config.Logger.Warn("cannot verify local copy", "file", id, "error", damage)
+			return
+		}
 		if damage == nil || !s.markDamaged(id) {
 			return
 		}
@@ -95,6 +101,13 @@ func (s *Store) scrubCopy(file *pb.StoredFile, throttle func(byteCount int)) {
 	if err := s.copyFile(s.ctx, file, file.ReplicaServerIds, s.config.ServerID, true); err != nil && s.ctx.Err() == nil {
 		s.config.Logger.Warn("cannot repair local copy", "file", id, "error", err)
 	}
+}
+
+// isProcessError reports whether err says nothing about a file's contents: the process
+// lacks descriptors or memory, or the file system refuses direct I/O.
+func isProcessError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EINVAL}, errno)
 }
 
 func (s *Store) verifyCopy(file *pb.StoredFile, throttle func(byteCount int)) error {

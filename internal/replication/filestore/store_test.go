@@ -136,6 +136,24 @@ func TestScrubRepairsCopiesThatNobodyReads(t *testing.T) {
 	})
 }
 
+func TestScrubMarksNoCopyForAnErrorOfTheProcess(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EINVAL, syscall.EMFILE} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				c.addRegion(1, 2, 3).flushFile(100_000, nil)
+				c.nodes[2].disk.SetFault(func(operation memfs.Operation, _ string) error {
+					if operation == memfs.OperationOpen {
+						return errno
+					}
+					return nil
+				})
+				time.Sleep(time.Minute)
+				require.Zero(t, c.nodes[2].store.GetCounters().DamagedCopyCount)
+			})
+		})
+	}
+}
+
 // countingFS counts the open files.
 type countingFS struct {
 	vfs.FS
