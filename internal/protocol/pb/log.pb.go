@@ -37,7 +37,11 @@ type LogState struct {
 	// of one of these.
 	OpenSegments []*OpenSegment `protobuf:"bytes,4,rep,name=open_segments,json=openSegments,proto3" json:"open_segments,omitempty"`
 	// The log ends at closed_position and has no open segments.
-	IsFinal       bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// Set by a recovery that could not give three copies to the records from
+	// closed_position on, which may be unacknowledged. The log is sealed, and will
+	// end within this range. server_ids names the servers that hold all of it.
+	UndecidedTail *ClosedSegment `protobuf:"bytes,6,opt,name=undecided_tail,json=undecidedTail,proto3" json:"undecided_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +109,13 @@ func (x *LogState) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *LogState) GetUndecidedTail() *ClosedSegment {
+	if x != nil {
+		return x.UndecidedTail
+	}
+	return nil
 }
 
 // ClosedSegment is the records in [start_position, end_position).
@@ -385,10 +396,12 @@ type InspectLogResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ProcessId uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// Includes ranges that failed verification later.
-	SyncedRanges  []*LogRange `protobuf:"bytes,2,rep,name=synced_ranges,json=syncedRanges,proto3" json:"synced_ranges,omitempty"`
-	IntactRanges  []*LogRange `protobuf:"bytes,3,rep,name=intact_ranges,json=intactRanges,proto3" json:"intact_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncedRanges []*LogRange `protobuf:"bytes,2,rep,name=synced_ranges,json=syncedRanges,proto3" json:"synced_ranges,omitempty"`
+	IntactRanges []*LogRange `protobuf:"bytes,3,rep,name=intact_ranges,json=intactRanges,proto3" json:"intact_ranges,omitempty"`
+	// The highest acknowledged position that the writer sent to this process.
+	AcknowledgedPosition uint64 `protobuf:"varint,4,opt,name=acknowledged_position,json=acknowledgedPosition,proto3" json:"acknowledged_position,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *InspectLogResponse) Reset() {
@@ -440,6 +453,13 @@ func (x *InspectLogResponse) GetIntactRanges() []*LogRange {
 		return x.IntactRanges
 	}
 	return nil
+}
+
+func (x *InspectLogResponse) GetAcknowledgedPosition() uint64 {
+	if x != nil {
+		return x.AcknowledgedPosition
+	}
+	return 0
 }
 
 // RecordFilter selects the records of one region and epoch.
@@ -630,13 +650,14 @@ var File_regiondb_v1_log_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x15regiondb/v1/log.proto\x12\vregiondb.v1\"\xf9\x01\n" +
+	"\x15regiondb/v1/log.proto\x12\vregiondb.v1\"\xbc\x02\n" +
 	"\bLogState\x12%\n" +
 	"\x0estart_position\x18\x01 \x01(\x04R\rstartPosition\x12'\n" +
 	"\x0fclosed_position\x18\x02 \x01(\x04R\x0eclosedPosition\x12C\n" +
 	"\x0fclosed_segments\x18\x03 \x03(\v2\x1a.regiondb.v1.ClosedSegmentR\x0eclosedSegments\x12=\n" +
 	"\ropen_segments\x18\x04 \x03(\v2\x18.regiondb.v1.OpenSegmentR\fopenSegments\x12\x19\n" +
-	"\bis_final\x18\x05 \x01(\bR\aisFinal\"x\n" +
+	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12A\n" +
+	"\x0eundecided_tail\x18\x06 \x01(\v2\x1a.regiondb.v1.ClosedSegmentR\rundecidedTail\"x\n" +
 	"\rClosedSegment\x12%\n" +
 	"\x0estart_position\x18\x01 \x01(\x04R\rstartPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1d\n" +
@@ -654,12 +675,13 @@ const file_regiondb_v1_log_proto_rawDesc = "" +
 	"\x11InspectLogRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\bR\x04seal\"\xab\x01\n" +
+	"\x04seal\x18\x03 \x01(\bR\x04seal\"\xe0\x01\n" +
 	"\x12InspectLogResponse\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12:\n" +
 	"\rsynced_ranges\x18\x02 \x03(\v2\x15.regiondb.v1.LogRangeR\fsyncedRanges\x12:\n" +
-	"\rintact_ranges\x18\x03 \x03(\v2\x15.regiondb.v1.LogRangeR\fintactRanges\"h\n" +
+	"\rintact_ranges\x18\x03 \x03(\v2\x15.regiondb.v1.LogRangeR\fintactRanges\x123\n" +
+	"\x15acknowledged_position\x18\x04 \x01(\x04R\x14acknowledgedPosition\"h\n" +
 	"\fRecordFilter\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -701,15 +723,16 @@ var file_regiondb_v1_log_proto_goTypes = []any{
 var file_regiondb_v1_log_proto_depIdxs = []int32{
 	1, // 0: regiondb.v1.LogState.closed_segments:type_name -> regiondb.v1.ClosedSegment
 	2, // 1: regiondb.v1.LogState.open_segments:type_name -> regiondb.v1.OpenSegment
-	3, // 2: regiondb.v1.OpenSegment.replicas:type_name -> regiondb.v1.SegmentReplica
-	4, // 3: regiondb.v1.InspectLogResponse.synced_ranges:type_name -> regiondb.v1.LogRange
-	4, // 4: regiondb.v1.InspectLogResponse.intact_ranges:type_name -> regiondb.v1.LogRange
-	7, // 5: regiondb.v1.ReadLogRequest.filter:type_name -> regiondb.v1.RecordFilter
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 2: regiondb.v1.LogState.undecided_tail:type_name -> regiondb.v1.ClosedSegment
+	3, // 3: regiondb.v1.OpenSegment.replicas:type_name -> regiondb.v1.SegmentReplica
+	4, // 4: regiondb.v1.InspectLogResponse.synced_ranges:type_name -> regiondb.v1.LogRange
+	4, // 5: regiondb.v1.InspectLogResponse.intact_ranges:type_name -> regiondb.v1.LogRange
+	7, // 6: regiondb.v1.ReadLogRequest.filter:type_name -> regiondb.v1.RecordFilter
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_log_proto_init() }

@@ -14,10 +14,9 @@ import (
 
 const (
 	// fileNameFormat carries the format version and the marker.
-	fileNameFormat = "journal-v1-%016x"
-	// targetFileBytes is the size after which the journal starts another file.
-	targetFileBytes = 16 << 20
-	maxSpareFiles   = 2
+	fileNameFormat   = "journal-v1-%016x"
+	defaultFileBytes = 16 << 20
+	maxSpareFiles    = 2
 )
 
 // journalFile is one file of the journal. Files have no order.
@@ -67,8 +66,9 @@ func (s *Store) scanJournal() error {
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
-// syncAndReadFile syncs because a killed process may have left writes in the
-// page cache, which would be reported and then lost with the power.
+// syncAndReadFile returns only durable contents. The page cache can hold others:
+// the dirty pages of a killed process, and the pages of a failed sync, which Linux
+// marks clean, so that no later sync writes them or reports the error again.
 func (s *Store) syncAndReadFile(file *journalFile, buffer []byte) ([]byte, error) {
 	handle, err := s.config.FS.OpenFile(s.getPath(file))
 	if err != nil {
@@ -78,6 +78,7 @@ func (s *Store) syncAndReadFile(file *journalFile, buffer []byte) ([]byte, error
 	if err := handle.Sync(); err != nil {
 		return nil, err
 	}
+	handle.DropCache(0, 0)
 	sizeBytes, err := handle.GetSize()
 	if err != nil {
 		return nil, err

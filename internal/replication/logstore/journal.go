@@ -155,7 +155,7 @@ func (w *journalWriter) takeGroup() bool {
 		s.queueChanged.Wait()
 	}
 	w.group, s.queue, s.syncStart = s.queue, w.group, time.Now()
-	if s.retiresActiveFile || w.offset >= targetFileBytes {
+	if s.retiresActiveFile || w.offset >= s.config.FileBytes {
 		w.file, s.retiresActiveFile = nil, false
 	}
 	return true
@@ -184,9 +184,9 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 	// Writing whole pages spares the kernel a read of a recycled file's page.
 	alignment := int64(pageBytes)
 	if w.offset > w.sizeBytes && len(data) < largeGroupBytes {
-		alignment = zeroedStepBytes
+		alignment = min(zeroedStepBytes, w.store.config.FileBytes)
 	}
-	w.group.data = append(data, make([]byte, -w.offset&(alignment-1))...)
+	w.group.data = append(data, make([]byte, (alignment-w.offset%alignment)%alignment)...)
 	w.sizeBytes = max(w.sizeBytes, offset+int64(len(w.group.data)))
 	if _, err := w.handle.WriteAt(w.group.data, offset); err != nil {
 		return 0, err

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// compactionSlackBytes is how far the files may exceed twice their live bytes.
-	compactionSlackBytes = 4 * targetFileBytes
-	scrubBytesPerSecond  = 16 << 20
+	// slackFileCount is by how many files the journal may exceed twice its live bytes.
+	slackFileCount      = 4
+	scrubBytesPerSecond = 16 << 20
 )
 
 // ListIncarnations returns the logs of which the store holds records.
@@ -71,7 +71,7 @@ func (s *Store) selectSparseFiles() (selected []*journalFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	liveBytes, totalLiveBytes := s.countLiveBytes()
-	excessBytes := sumFileBytes(s.files) - 2*totalLiveBytes - compactionSlackBytes
+	excessBytes := sumFileBytes(s.files) - 2*totalLiveBytes - slackFileCount*s.config.FileBytes
 	byLiveBytes := func(a, b *journalFile) int { return cmp.Compare(liveBytes[a], liveBytes[b]) }
 	for _, file := range slices.SortedFunc(slices.Values(s.files), byLiveBytes) {
 		if excessBytes > 0 && file != s.activeFile {
@@ -140,7 +140,7 @@ func (s *Store) releaseEmptyFiles() (err error) {
 		switch {
 		case liveBytes[file] > 0 || file == s.activeFile:
 			return false
-		case len(s.spareFiles) < maxSpareFiles && file.sizeBytes >= targetFileBytes && file.sizeBytes < 2*targetFileBytes:
+		case len(s.spareFiles) < maxSpareFiles && file.sizeBytes >= s.config.FileBytes && file.sizeBytes < 2*s.config.FileBytes:
 			s.spareFiles = append(s.spareFiles, file)
 		default:
 			removed = append(removed, file)

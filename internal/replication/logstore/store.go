@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -18,6 +19,8 @@ type Config struct {
 	// ProcessID equals the process id in the server's record.
 	ProcessID uint64
 	Logger    *slog.Logger
+	// FileBytes is the size after which the journal starts another file. Zero selects 16 MiB.
+	FileBytes int64
 }
 
 // Counters describe a store's work since Open, and its current contents.
@@ -52,6 +55,7 @@ type Store struct {
 
 // Open indexes the journal in config.Directory and starts to accept appends.
 func Open(config Config) (*Store, error) {
+	config.FileBytes = cmp.Or(config.FileBytes, defaultFileBytes)
 	s := &Store{
 		config:  config,
 		chunks:  newChunkCache(),

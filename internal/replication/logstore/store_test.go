@@ -197,7 +197,7 @@ func TestRecycledFileDoesNotReplayItsOldTail(t *testing.T) {
 	require.NoError(t, s.disk.RemoveFile(s.getPath(s.spareFiles[0])))
 
 	s.reopenStore(s.disk.Kill())
-	require.Greater(t, s.GetCounters().DiskBytes, uint64(targetFileBytes))
+	require.Greater(t, s.GetCounters().DiskBytes, uint64(defaultFileBytes))
 	require.Equal(t, []uint64{2}, s.ListIncarnations())
 	require.Equal(t, RangeSet{{0, s.getEnd(2)}}, s.inspectLog(2, false).Synced)
 }
@@ -218,7 +218,7 @@ func TestSlowLogDoesNotPinTheFilesOfAFastLog(t *testing.T) {
 		s.TruncateLog(2, s.getEnd(2))
 		require.NoError(t, s.ReclaimSpace(t.Context()))
 	}
-	require.LessOrEqual(t, sumFileBytes(s.files), int64(compactionSlackBytes+targetFileBytes))
+	require.LessOrEqual(t, sumFileBytes(s.files), int64((slackFileCount+1)*defaultFileBytes))
 	require.NoError(t, s.disk.SyncDirectory(testDirectory))
 	s.reopenStore(s.disk.Crash(nil))
 	s.requireReadable(1, Range{0, s.getEnd(1)})
@@ -305,4 +305,17 @@ func FuzzScanJournal(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRestartAfterFailedSyncReportsOnlyDurableRecords(t *testing.T) {
+	s := newTestStore(t)
+	s.appendRecords(0, 10, 1000)
+	s.disk.SetFault(failOperation(memfs.OperationSync))
+	require.True(t, IsDiskFailure(<-s.startAppend(s.newRequest(0, 1000))))
+
+	s.reopenStore(s.disk.Kill())
+	reported := s.inspectLog(0, false).Synced
+	s.reopenStore(s.disk.Crash(nil))
+	require.Equal(t, reported, s.inspectLog(0, false).Synced)
+	s.requireReadable(0, reported[0])
 }

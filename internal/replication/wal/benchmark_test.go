@@ -97,7 +97,7 @@ func BenchmarkBulkAppend(b *testing.B) {
 // BenchmarkFailover recovers a log of 256 MiB and replays all its regions over
 // 12 connection pools. Run it with -benchtime 1x.
 func BenchmarkFailover(b *testing.B) {
-	const recordCount, tailCount = 256 << 20 / benchmarkRecordBytes, segmentBytes / 2 / benchmarkRecordBytes
+	const recordCount, tailCount = 256 << 20 / benchmarkRecordBytes, defaultSegmentBytes / 2 / benchmarkRecordBytes
 	writer := startDiskCluster(b, 13)
 	appendInBulk(b, writer, recordCount-tailCount)
 	time.Sleep(time.Second) // the stored state catches up, as it does at ordinary rates

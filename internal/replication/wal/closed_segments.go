@@ -26,7 +26,7 @@ type closedSegments struct {
 	repairCount, storedRepairCount int
 }
 
-func (c *closedSegments) addRecords(sizeBytes uint64, holders []*pb.SegmentReplica) {
+func (c *closedSegments) addRecords(sizeBytes uint64, holders []*pb.SegmentReplica, segmentBytes uint64) {
 	last := len(c.segments) - 1
 	if last < 0 || c.segments[last].span.GetSize() >= segmentBytes || !slices.EqualFunc(c.segments[last].holders, holders, isSameProcess) {
 		c.segments = append(c.segments, closedSegment{logstore.Range{Start: c.endPosition}, holders})

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// segmentBytes is the size at which the writer moves on to other peers. That
-	// spreads a replay over all its peers, and bounds the tail that recovery copies.
-	segmentBytes = 8 << 20
 	// suspicionTimeout is how long a failed or lagging process is avoided.
 	suspicionTimeout = 30 * time.Second
 	// removalSuspicionAge ranks a server that is being removed among the suspects.
@@ -67,7 +64,7 @@ func (o *openSegments) hasSuspect(segment *openSegment) bool {
 
 // activateStandby replaces an absent, suspected or full active segment, and
 // reports whether it did. It needs no metastore.
-func (o *openSegments) activateStandby() bool {
+func (o *openSegments) activateStandby(segmentBytes uint64) bool {
 	isImpaired := o.active == nil || o.hasSuspect(o.active)
 	if !isImpaired && o.active.sentBytes < segmentBytes {
 		return false

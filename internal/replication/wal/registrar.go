@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// maxUnstoredBytes is how far the stored closed position may trail, when no
-	// change of segments causes a commit.
-	maxUnstoredBytes = segmentBytes
 	// commitsPerSecond and commitBurst bound one writer's load on the metastore.
 	commitsPerSecond = 10
 	commitBurst      = 10
@@ -37,7 +34,7 @@ func (w *Writer) runRegistrar(ctx context.Context) {
 		segments := w.planSegments()
 		state, repairCount := w.closed.buildState(), w.closed.repairCount
 		needsCommit := !haveSameMembers(segments, registered) || repairCount != w.closed.storedRepairCount ||
-			state.StartPosition != w.stored.StartPosition || state.ClosedPosition-w.stored.ClosedPosition >= maxUnstoredBytes
+			state.StartPosition != w.stored.StartPosition || state.ClosedPosition-w.stored.ClosedPosition >= w.config.SegmentBytes
 		var suspicionExpiry <-chan time.Time
 		if len(w.open.suspects) > 0 {
 			suspicionExpiry = time.After(suspicionTimeout / 2)

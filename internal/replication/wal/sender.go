@@ -95,7 +95,7 @@ func (w *Writer) suspectReplica(segment *openSegment, index int, cause error) {
 // selectSegment activates a standby if the active segment is impaired or full.
 func (w *Writer) selectSegment() {
 	previous := w.open.active
-	if !w.open.activateStandby() {
+	if !w.open.activateStandby(w.config.SegmentBytes) {
 		return
 	}
 	syncutil.SendSignal(w.wakeRegistrar)
@@ -216,12 +216,12 @@ func (w *Writer) deliverResults() {
 
 // closeBatch moves a durable batch into the closed segments.
 func (w *Writer) closeBatch(durable *batch) {
-	w.closed.addRecords(durable.getSize(), durable.attempt.segment.replicas)
+	w.closed.addRecords(durable.getSize(), durable.attempt.segment.replicas, w.config.SegmentBytes)
 	w.isStalled = false
 	if w.isWindowFull {
 		syncutil.SendSignal(w.wakeSender)
 	}
-	if w.closed.endPosition-w.stored.ClosedPosition >= maxUnstoredBytes {
+	if w.closed.endPosition-w.stored.ClosedPosition >= w.config.SegmentBytes {
 		syncutil.SendSignal(w.wakeRegistrar)
 	}
 }

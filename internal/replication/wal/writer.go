@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,6 +16,7 @@ import (
 )
 
 const (
+	defaultSegmentBytes = 8 << 20
 	// MaxPayloadBytes limits one record.
 	MaxPayloadBytes = 48 << 20
 	// maxQueuedBytes limits the records that are not yet acknowledged.
@@ -36,6 +38,10 @@ type Config struct {
 	ServerID    uint64
 	// Store is the server's own store.
 	Store *logstore.Store
+	// SegmentBytes is the size at which the writer moves on to other peers and stores
+	// its closed position. That spreads a replay over all its peers, and bounds the
+	// tail that recovery copies. Zero selects 8 MiB.
+	SegmentBytes uint64
 }
 
 // Counters describe a writer's work.
@@ -93,6 +99,7 @@ type Writer struct {
 // NewWriter starts a writer and returns at once. Append refuses until the
 // directory lists the incarnation as live and a segment is registered.
 func NewWriter(config Config) *Writer {
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	config.Logger = config.Logger.With("log", config.Incarnation)
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &Writer{

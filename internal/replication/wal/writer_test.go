@@ -191,7 +191,7 @@ func TestRotationSpreadsSegmentsAndTruncationFreesSpace(t *testing.T) {
 
 		log.truncateLog(log.positions[250])
 		time.Sleep(2 * maxCollectionInterval)
-		require.LessOrEqual(c, log.GetCounters().RetainedBytes, uint64(2*segmentBytes))
+		require.LessOrEqual(c, log.GetCounters().RetainedBytes, uint64(2*defaultSegmentBytes))
 		require.Less(c, c.nodes[0].store.GetCounters().DiskBytes, uint64(56<<20), "one live and two spare files")
 		c.fenceNode(c.nodes[0])
 		require.Less(c, len(log.requireRecovery()), 64)

@@ -1,6 +1,8 @@
 package memfs
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"maps"
@@ -18,10 +20,13 @@ type inode struct {
 	// syncedSectors holds, by offset, the durable contents of each sector
 	// below syncedSize that changed since the last sync.
 	syncedSectors map[int][]byte
+	// failedSectors is syncedSectors for the sectors whose sync failed. As on Linux,
+	// they stay cached and count as clean, so a later sync does not write them.
+	failedSectors map[int][]byte
 }
 
 func (n *inode) cloneContents() *inode {
-	return &inode{slices.Clone(n.data), n.syncedSize, maps.Clone(n.syncedSectors)}
+	return &inode{slices.Clone(n.data), n.syncedSize, maps.Clone(n.syncedSectors), maps.Clone(n.failedSectors)}
 }
 
 // saveSectors must precede every change to the bytes in [start, end).
@@ -30,7 +35,10 @@ func (n *inode) saveSectors(start, end int) {
 		if n.syncedSectors == nil {
 			n.syncedSectors = map[int][]byte{}
 		}
-		if n.syncedSectors[offset] == nil {
+		if durable := n.failedSectors[offset]; durable != nil {
+			n.syncedSectors[offset] = durable
+			delete(n.failedSectors, offset)
+		} else if n.syncedSectors[offset] == nil {
 			n.syncedSectors[offset] = slices.Clone(n.data[offset:min(offset+sectorBytes, n.syncedSize)])
 		}
 	}
@@ -49,9 +57,32 @@ func (n *inode) markSynced() {
 	n.syncedSize, n.syncedSectors = len(n.data), nil
 }
 
+// failSync marks the changed sectors clean without making them durable.
+func (n *inode) failSync() {
+	durable := n.cloneContents()
+	durable.discardUnsynced(func() bool { return false })
+	durable.setSize(len(n.data))
+	n.failedSectors = map[int][]byte{}
+	for offset := 0; offset < len(n.data); offset += sectorBytes {
+		if end := min(offset+sectorBytes, len(n.data)); !bytes.Equal(n.data[offset:end], durable.data[offset:end]) {
+			n.failedSectors[offset] = slices.Clone(durable.data[offset:end])
+		}
+	}
+	n.markSynced()
+}
+
+// evictFailedSectors replaces the cached contents of the failed sectors by the durable ones.
+func (n *inode) evictFailedSectors() {
+	for offset, durable := range n.failedSectors {
+		copy(n.data[offset:], durable)
+	}
+	n.failedSectors = nil
+}
+
 // discardUnsynced reverts the size and each changed sector unless survives
 // returns true for it.
 func (n *inode) discardUnsynced(survives func() bool) {
+	n.evictFailedSectors()
 	if !survives() {
 		n.setSize(n.syncedSize)
 	}
@@ -115,10 +146,16 @@ func (f *memoryFile) Write(data []byte) (int, error) {
 }
 
 func (f *memoryFile) Sync() error {
-	return f.runOperation(OperationSync, func() error {
+	err := f.runOperation(OperationSync, func() error {
 		f.node.markSynced()
 		return nil
 	})
+	if err != nil && !errors.Is(err, ErrCrashed) && !errors.Is(err, fs.ErrClosed) {
+		f.disk.mutex.Lock()
+		defer f.disk.mutex.Unlock()
+		f.node.failSync()
+	}
+	return err
 }
 
 func (f *memoryFile) GetSize() (sizeBytes int64, err error) {
@@ -129,7 +166,12 @@ func (f *memoryFile) GetSize() (sizeBytes int64, err error) {
 	return sizeBytes, err
 }
 
-func (*memoryFile) DropCache(_, _ int64) {}
+// DropCache evicts the whole file, whatever the range.
+func (f *memoryFile) DropCache(_, _ int64) {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	f.node.evictFailedSectors()
+}
 
 func (f *memoryFile) Close() error {
 	f.disk.mutex.Lock()
