@@ -114,9 +114,15 @@ func TestSyncedAppendsSurvivePowerLoss(t *testing.T) {
 func TestOpenSyncsWhatItReports(t *testing.T) {
 	s := newTestStore(t)
 	s.appendRecords(1, 1, 10)
-	s.disk.SetFault(failOperation(memfs.OperationSync))
+	var diskWithDirtyPages *memfs.FS
+	s.disk.SetFault(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.OperationSync {
+			diskWithDirtyPages = s.disk.Kill()
+		}
+		return nil
+	})
 	require.Error(t, <-s.startAppend(s.newRequest(1, 10)))
-	s.reopenStore(s.disk.Kill())
+	s.reopenStore(diskWithDirtyPages)
 	require.Equal(t, RangeSet{{0, s.getEnd(1)}}, s.inspectLog(1, false).Synced)
 	s.reopenStore(s.disk.Crash(nil))
 	s.requireReadable(1, Range{0, s.getEnd(1)})
