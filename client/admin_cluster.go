@@ -20,6 +20,12 @@ type Status struct {
 	// UnderReplicatedCount counts files and log segments with under three copies.
 	UnderReplicatedCount uint64 `json:"under_replicated_count"`
 	MetastoreBytes       uint64 `json:"metastore_bytes"`
+	// Time is cluster time, which supplies timestamps and decides expiry.
+	Time time.Time `json:"time"`
+	// ExpiryHeld is set while no cell expires until ConfirmTime.
+	ExpiryHeld bool `json:"expiry_held"`
+	// ClockWarnings names each node and table whose clock is off.
+	ClockWarnings []string `json:"clock_warnings"`
 	// Awaited says what recovery waits for.
 	Awaited      []string            `json:"awaited"`
 	Settings     Settings            `json:"settings"`
@@ -85,6 +91,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		UnavailableRegionCount: source.GetUnavailableRegionCount(), UnderReplicatedCount: source.GetUnderReplicatedCount(),
 		Settings: Settings{source.GetSettings().GetCompactionPaused(), source.GetSettings().GetBalancerPaused()},
 		Awaited:  append([]string{}, source.GetAwaited()...), Events: []Event{},
+		Time: time.UnixMicro(source.GetClusterMicroseconds()), ExpiryHeld: source.GetIsExpiryHeld(),
+		ClockWarnings: append([]string{}, source.GetClockWarnings()...),
 	}
 	for _, coordinator := range source.GetCoordinators() {
 		status.Coordinators = append(status.Coordinators, CoordinatorStatus{coordinator.Name, coordinator.PeerAddress, coordinator.Reachable})

@@ -25,8 +25,8 @@ func NewRequestID(issueTime time.Time, token []byte) RequestID {
 	return id
 }
 
-// requestIDSource issues ids by the client's clock plus an offset, which grows
-// when a region finds the clock too far behind.
+// requestIDSource issues ids by the client's clock plus an offset, which changes
+// when a region refuses the issue time of one of them.
 type requestIDSource struct {
 	clock              Clock
 	offsetMicroseconds atomic.Int64
@@ -36,14 +36,8 @@ func (s *requestIDSource) issueID() RequestID {
 	return row.NewRequestID(time.UnixMicro(s.clock.GetMicroseconds() + s.offsetMicroseconds.Load()))
 }
 
-func (s *requestIDSource) advanceTo(microseconds int64) {
-	required := microseconds - s.clock.GetMicroseconds()
-	for {
-		current := s.offsetMicroseconds.Load()
-		if current >= required || s.offsetMicroseconds.CompareAndSwap(current, required) {
-			return
-		}
-	}
+func (s *requestIDSource) setTime(microseconds int64) {
+	s.offsetMicroseconds.Store(microseconds - s.clock.GetMicroseconds())
 }
 
 // getNextID returns the successor of id. Regions store consecutive ids as one
@@ -99,8 +93,12 @@ func (w *writeState) discardUnusedID() {
 func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requestIDSource) (mayRetry bool) {
 	w.clusterID, w.tableID = target.ClusterID, target.TableID
 	if acceptedMicroseconds, found := clientrpc.ParseRequestIDError(err); found {
-		ids.advanceTo(acceptedMicroseconds)
-		if w.mayHaveApplied = w.mayHaveApplied || w.isCallerID; w.mayHaveApplied {
+		if w.isCallerID {
+			w.mayHaveApplied = true
+		} else {
+			ids.setTime(acceptedMicroseconds)
+		}
+		if w.mayHaveApplied {
 			return false
 		}
 		w.id = RequestID{}

@@ -65,6 +65,8 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		err = a.executeMerge(ctx, request, operation.MergeRegion.GetKey())
 	case *pb.AdminRequest_MaintainRegions:
 		err = a.maintainRegions(ctx, request.Table, operation.MaintainRegions)
+	case *pb.AdminRequest_ConfirmTime:
+		err = a.confirmTime(ctx)
 	case *pb.AdminRequest_GetStatus:
 		response.Status = a.buildStatus(ctx)
 	case *pb.AdminRequest_SetSettings:

@@ -186,7 +186,7 @@ func (a *admin) maintainRegions(ctx context.Context, tableName string, maintain 
 		keys = [][]byte{maintain.Key}
 	}
 	return a.visitOwners(ctx, table.Id, keys, func(incarnation uint64, targets []*pb.RegionTarget) error {
-		request := &pb.MaintainRegionsRequest{Regions: targets, Compact: maintain.GetCompact()}
+		request := &pb.MaintainRegionsRequest{Regions: targets, Compact: maintain.GetCompact(), RepairClock: maintain.GetRepairClock()}
 		_, err := callServer(ctx, a.term, incarnation, noderpc.MaintainRegions.Call, request)
 		return err
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -55,14 +56,15 @@ type Config struct {
 
 // Coordinator is one running coordinator.
 type Coordinator struct {
-	config   Config
-	store    *metastore.Store
-	tracker  *tracker
-	monitor  *lease.Monitor
-	pool     *rpc.Pool
-	control  *noderpc.Client
-	logs     wal.Environment
-	counters counters
+	config     Config
+	store      *metastore.Store
+	tracker    *tracker
+	monitor    *lease.Monitor
+	pool       *rpc.Pool
+	control    *noderpc.Client
+	logs       wal.Environment
+	counters   counters
+	timeKeeper *clustertime.Keeper
 	// leader is nil on a follower.
 	leader atomic.Pointer[leader]
 
@@ -100,7 +102,12 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 	c.logs = wal.Environment{
 		Metastore: config.Metastore, Directory: c.tracker.directory, Pool: rpc.NewPool(config.Network), Logger: config.Logger,
 	}
+	c.timeKeeper = clustertime.NewKeeper(clustertime.KeeperConfig{
+		Slot: slot, CoordinatorDirectory: config.CoordinatorDirectory, Wall: config.Clock, Metastore: c.remote, Pool: c.pool, Logger: config.Logger,
+	})
+	c.timeKeeper.Register(config.PeerServer)
 	grantor := lease.NewGrantor(lease.GrantorConfig{
+		ReadClock:   c.timeKeeper.ReadClock,
 		Slot:        slot,
 		SlotCount:   len(config.Coordinators),
 		Coordinator: &pb.Coordinator{Name: config.Name, PeerAddress: config.Coordinators[slot].PeerAddress, MachineId: config.MachineID},
@@ -113,7 +120,7 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 	c.registerHandlers(config.PeerServer)
 
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	for _, run := range []func(context.Context){grantor.Run, c.monitor.Run, c.followMetastore, c.followLeadership} {
+	for _, run := range []func(context.Context){c.timeKeeper.Run, grantor.Run, c.monitor.Run, c.followMetastore, c.followLeadership} {
 		c.loops.Go(func() { run(c.ctx) })
 	}
 	return c, nil

@@ -31,6 +31,7 @@ func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		status.Settings = c.Settings
 		awaitedIDs = addServerStatus(status, c, samples)
 	})
+	a.addClockStatus(status, samples)
 	if machineCount := countLiveMachines(status.Servers); machineCount < placement.ReplicaCount {
 		status.Awaited = append(status.Awaited,
 			fmt.Sprintf("writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount))

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -134,6 +135,7 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 			return err
 		}
 	}
+	owned.SetGranularity(row.GetGranularity(n.server.catalog.GetSnapshot().GetTable(stored.Route.TableId).GetAttributes()))
 	n.publishRegion(owned)
 	n.applyTable(owned, n.server.catalog.GetSnapshot())
 	return nil
@@ -155,6 +157,7 @@ func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot)
 		n.removeRegion(owned)
 		return
 	}
+	owned.SetGranularity(row.GetGranularity(table.Attributes))
 	if !owned.isBehindSchema(table) || !owned.isChangingSchema.CompareAndSwap(false, true) {
 		return
 	}

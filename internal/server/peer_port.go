@@ -67,11 +67,15 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 		OpenErrors:                  n.listOpenErrors(),
 		UnderReplicatedSegmentCount: uint64(n.log.GetHealth().UnderReplicatedCount),
 		DiskFreeBytes:               uint64(s.diskFreeBytes.Load()),
+		ClockErrorMicroseconds:      s.clusterTime.GetWallClockError(),
 	}
 	for _, owned := range regions {
 		regionReport := owned.GetReport()
 		regionReport.UnderReplicatedFileCount = n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
 		report.Regions = append(report.Regions, regionReport)
+		if owned.HasFutureClock() {
+			report.FutureClockTableIds = append(report.FutureClockTableIds, owned.route.TableId)
+		}
 	}
 	return report, nil
 }
@@ -118,6 +122,9 @@ func (s *Server) maintainRegions(ctx context.Context, request *pb.MaintainRegion
 	group.SetLimit(maintenanceConcurrency)
 	for _, owned := range regions {
 		group.Go(func() error {
+			if request.RepairClock {
+				return owned.RepairClock(ctx)
+			}
 			if request.Compact {
 				return owned.Compact(ctx)
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -74,6 +75,7 @@ type Server struct {
 	controlPool  *rpc.Pool
 	catalog      *catalog.Replica
 	directory    *membership.Directory
+	clusterTime  *clustertime.Clock
 
 	logEnvironment wal.Environment
 	logReader      *wal.Reader
@@ -130,6 +132,8 @@ func (s *Server) CheckHealth() error {
 	switch health := current.log.GetHealth(); {
 	case !current.holder.IsValid():
 		return errLeaseLapsed
+	case !s.clusterTime.HasTime():
+		return errors.New("no coordinator has sent cluster time yet")
 	case !health.IsWritable:
 		return errors.New("the log has no segment on three machines")
 	case s.getImpairment(current) != "":

@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -40,15 +41,16 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	config.Budget = cmp.Or(config.Budget, admission.NewBudget(defaultRequestBytes))
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
 	s := &Server{
-		config:     config,
-		logger:     config.Logger,
-		processID:  rand.Uint64(),
-		roster:     metastore.NewRoster(config.Coordinators),
-		catalog:    catalog.NewReplica(),
-		directory:  membership.NewDirectory(),
-		stopped:    make(chan struct{}),
-		scanGate:   processors.NewGate(),
-		replayGate: processors.NewGate(),
+		config:      config,
+		logger:      config.Logger,
+		processID:   rand.Uint64(),
+		roster:      metastore.NewRoster(config.Coordinators),
+		catalog:     catalog.NewReplica(),
+		directory:   membership.NewDirectory(),
+		clusterTime: clustertime.NewClock(config.Clock),
+		stopped:     make(chan struct{}),
+		scanGate:    processors.NewGate(),
+		replayGate:  processors.NewGate(),
 	}
 	if err := s.startComponents(ctx); err != nil {
 		s.runCleanups()
@@ -173,7 +175,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 
 	s.engine = region.NewEngine(region.Config{
 		MemoryBytes: s.config.EngineBytes, FlushBytes: s.config.FlushBytes,
-		Files: s.files, Clock: s.config.Clock, Logger: s.logger,
+		Files: s.files, Clock: s.clusterTime, Logger: s.logger,
 	})
 	s.addCleanup(s.engine.Close)
 	s.addCleanup(peerServer.Close) // Its handlers must end before the stores close.

@@ -99,6 +99,10 @@ func (s *Server) mergeRegions(ctx context.Context, request *pb.MergeRegionsReque
 		if left.TableId != right.TableId || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey) {
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: they are not adjacent", left.RegionId, right.RegionId)
 		}
+		if regions[0].HasFutureClock() || regions[1].HasFutureClock() {
+			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: the clock of one is in the future; run `regiondb clock repair` first",
+				left.RegionId, right.RegionId)
+		}
 		mergedID, err := s.metastore.AllocateRegionIDs(ctx, 1)
 		if err != nil {
 			return err

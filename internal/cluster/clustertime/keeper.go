@@ -34,13 +34,13 @@ var readClockProcedure = rpc.Procedure[*pb.Empty, *pb.ClockReading]{Method: rpc.
 
 // KeeperConfig configures a Keeper.
 type KeeperConfig struct {
-	// Slot is this coordinator's index in Roster.
-	Slot      int
-	Roster    *metastore.Roster
-	Wall      clock.Clock
-	Metastore metastore.KV
-	Pool      *rpc.Pool
-	Logger    *slog.Logger
+	// Slot is this coordinator's index in CoordinatorDirectory.
+	Slot                 int
+	CoordinatorDirectory *metastore.CoordinatorDirectory
+	Wall                 clock.Clock
+	Metastore            metastore.KV
+	Pool                 *rpc.Pool
+	Logger               *slog.Logger
 }
 
 // Keeper maintains cluster time on one coordinator.
@@ -126,7 +126,7 @@ func (k *Keeper) ConfirmTime(ctx context.Context) error {
 func (k *Keeper) surveyClocks(ctx context.Context) survey {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	addresses := k.config.Roster.GetAddresses()
+	addresses := k.config.CoordinatorDirectory.GetAddresses()
 	replies := make(survey, len(addresses))
 	var calls sync.WaitGroup
 	for slot, address := range addresses {
@@ -155,7 +155,7 @@ func (k *Keeper) fetchReading(ctx context.Context, slot int, address string) (*p
 // combineWallClocks returns the median if all coordinators replied, and otherwise
 // the range of what the median can be.
 func (k *Keeper) combineWallClocks(replies survey) (walls offsetBounds, hasMajority bool) {
-	majority := getMajority(len(k.config.Roster.GetCoordinators()))
+	majority := getMajority(len(k.config.CoordinatorDirectory.GetCoordinators()))
 	if len(replies) < majority {
 		return offsetBounds{}, false
 	}

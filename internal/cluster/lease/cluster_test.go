@@ -92,7 +92,7 @@ func (c *testCluster) startGrantor(slot int, host string) {
 	remote := metastore.NewRemote(network, metastore.NewCoordinatorDirectory([]string{"metastore:1"}))
 	grantor := NewGrantor(GrantorConfig{
 		Slot: slot, SlotCount: 3, Coordinator: &pb.Coordinator{PeerAddress: host + ":1", MachineId: host},
-		Metastore: remote, Network: network, Logger: logger,
+		ReadClock: func() *pb.ClockReading { return nil }, Metastore: remote, Network: network, Logger: logger,
 	})
 	c.startProcess(host, func(server *rpc.Server) func(context.Context) {
 		grantor.Register(server)

@@ -8,7 +8,8 @@
 //
 // Invariants:
 //   - A holder counts a grant from when it sent the heartbeat, less a drift
-//     margin; a grantor counts it from when it replied. Both use monotonic time.
+//     margin; a grantor counts it from when it replied. Both use monotonic time,
+//     and that of the holder includes suspends.
 //   - A grantor grants only to incarnations that a linearizable read found live,
 //     and only within membershipTimeout of a read that found its own slot claim.
 //   - A grantor confirms an expiry only after it stopped granting to the

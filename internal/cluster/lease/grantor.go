@@ -29,6 +29,8 @@ type GrantorConfig struct {
 	// the local metastore member rejoins.
 	Metastore metastore.KV
 	Network   transport.Network
+	// ReadClock supplies the clock reading of each grant. It must not block.
+	ReadClock func() *pb.ClockReading
 	Logger    *slog.Logger
 }
 
@@ -42,15 +44,15 @@ type Grantor struct {
 	workers         sync.WaitGroup
 
 	mutex sync.Mutex
-	// timing is scaled to the allow-list, and grantReply encodes it.
-	timing     grantTiming
-	grantReply []byte
+	// timing is scaled to the allow-list.
+	timing grantTiming
 	// grantees holds the allow-list, and former members until their grants expire.
 	grantees map[uint64]*grantee
 	// pendingRefresh is the next refresh to begin.
 	pendingRefresh *refresh
-	// refreshTime is when the last successful refresh began.
-	refreshTime time.Time
+	// refreshTime and refreshUptime are when the last successful refresh began.
+	refreshTime   time.Time
+	refreshUptime time.Duration
 	// inheritedExpiry bounds the grants of the slot's earlier processes.
 	inheritedExpiry time.Time
 	heartbeatTime   time.Time
@@ -143,12 +145,15 @@ func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) ([]byte, error) {
 	switch {
 	case holder.isFenced:
 		return g.fenceReply, nil
-	case now.Sub(g.refreshTime) >= membershipTimeout:
+	case g.refreshTime.IsZero() || clock.GetUptime()-g.refreshUptime >= membershipTimeout:
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "grantor has not read the metastore for %v", membershipTimeout)
 	}
 	// An earlier grant may be longer, if the cluster has shrunk.
 	holder.expiry = now.Add(max(g.timing.lease, holder.expiry.Sub(now)))
-	return g.grantReply, nil
+	return encodeMessage(&pb.Grant{
+		Slot: g.slot, LeaseNanoseconds: int64(g.timing.lease), HeartbeatIntervalNanoseconds: int64(g.timing.heartbeatInterval),
+		Clock: g.config.ReadClock(),
+	}), nil
 }
 
 // confirmExpiry replies when no grant of this slot to the incarnations is or

@@ -12,7 +12,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
@@ -32,7 +34,9 @@ type HolderConfig struct {
 	Roster      *metastore.CoordinatorDirectory
 	// Network carries the holder's own connections, which no other traffic shares.
 	Network transport.Network
-	Logger  *slog.Logger
+	// Time receives the clock readings of the grants.
+	Time   *clustertime.Clock
+	Logger *slog.Logger
 }
 
 // Holder renews the lease of one registered incarnation. A lapsed lease becomes
@@ -40,7 +44,7 @@ type HolderConfig struct {
 type Holder struct {
 	config HolderConfig
 	pool   *rpc.Pool
-	origin time.Time // of the durations below
+	origin time.Duration // the uptime from which the durations below count
 
 	expiry   atomic.Int64 // written under mutex
 	interval atomic.Int64 // between heartbeats, from the latest grant
@@ -57,7 +61,7 @@ func StartHolder(config HolderConfig) *Holder {
 	h := &Holder{
 		config:       config,
 		pool:         rpc.NewPool(config.Network),
-		origin:       time.Now(),
+		origin:       clock.GetUptime(),
 		fenced:       make(chan struct{}),
 		stopped:      make(chan struct{}),
 		slotExpiries: map[uint32]time.Duration{},
@@ -69,7 +73,7 @@ func StartHolder(config HolderConfig) *Holder {
 
 // IsValid reports whether the incarnation may serve at this instant.
 func (h *Holder) IsValid() bool {
-	return int64(time.Since(h.origin)) < h.expiry.Load()
+	return int64(clock.GetUptime()-h.origin) < h.expiry.Load()
 }
 
 // WaitUntilValid waits for a valid lease. It returns metastore.ErrFenced once
@@ -163,7 +167,7 @@ type grantorLink struct {
 }
 
 func (h *Holder) sendHeartbeat(link *grantorLink, payload []byte) {
-	now := time.Since(h.origin)
+	now := clock.GetUptime() - h.origin
 	switch {
 	case !link.isOutstanding.Swap(true):
 		link.waitStart = now
@@ -195,6 +199,7 @@ func (h *Holder) handleReply(sendTime time.Duration, reply []byte, err error) {
 		h.endLease()
 		return
 	}
+	h.config.Time.RecordReading(grant.Slot.GetIndex(), grant.Clock, h.origin+sendTime)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.slotExpiries == nil {

@@ -27,9 +27,10 @@ const (
 // every request that waits for it.
 type refresh struct {
 	// deferred holds heartbeats of incarnations that were not on the allow-list.
-	deferred []deferredHeartbeat
-	live     map[uint64]bool // set before done is closed
-	done     chan struct{}
+	deferred    []deferredHeartbeat
+	live        map[uint64]bool // set before done is closed
+	done        chan struct{}
+	startUptime time.Duration
 }
 
 type deferredHeartbeat struct {
@@ -155,7 +156,7 @@ func (g *Grantor) waitForOccupancy(ctx context.Context) error {
 func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	g.mutex.Lock()
 	current, startTime := g.pendingRefresh, time.Now()
-	g.pendingRefresh = newRefresh()
+	g.pendingRefresh, current.startUptime = newRefresh(), clock.GetUptime()
 	g.mutex.Unlock()
 
 	servers, err := metastore.NewStore(g.config.Metastore).ListLive(ctx)
@@ -186,10 +187,7 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 
 func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime time.Time, servers []*pb.Server, timing grantTiming) {
 	g.mutex.Lock()
-	g.refreshTime, g.timing = startTime, timing
-	g.grantReply = encodeMessage(&pb.Grant{
-		Slot: g.slot, LeaseNanoseconds: int64(g.timing.lease), HeartbeatIntervalNanoseconds: int64(g.timing.heartbeatInterval),
-	})
+	g.refreshTime, g.refreshUptime, g.timing = startTime, current.startUptime, timing
 	for _, server := range servers {
 		current.live[server.Incarnation] = true
 		if g.grantees[server.Incarnation] == nil {

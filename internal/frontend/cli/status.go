@@ -33,6 +33,9 @@ func printStatus(output printer, status *client.Status) {
 	output.printLine("regions:           %d, %d unavailable", status.RegionCount, status.UnavailableRegionCount)
 	output.printLine("under-replicated:  %d (files and log segments)", status.UnderReplicatedCount)
 	printSettings(output, status.Settings)
+	for _, warning := range status.ClockWarnings {
+		output.printLine("clock:             %s", escapeText(warning))
+	}
 	for _, awaited := range status.Awaited {
 		output.printLine("waiting:           %s", escapeText(awaited))
 	}

@@ -63,13 +63,13 @@ func (m *Memtable) GetSize() int64 {
 // FindMiddleKey returns a key that about halves the keys, or nil if none does.
 func (m *Memtable) FindMiddleKey() []byte { return m.rows.findMiddleKey() }
 
-// Put copies delta into the memtable as the write at retention.Now. delta must
+// Put copies delta into the memtable as the write at timestamp. delta must
 // not be a result of combiner.
-func (m *Memtable) Put(delta *row.Delta, retention merge.Retention, combiner *merge.Combiner) {
+func (m *Memtable) Put(delta *row.Delta, timestamp int64, retention merge.Retention, combiner *merge.Combiner) {
 	keyHash := merge.HashKey(delta.Key)
 	existing := m.index.findNode(&m.rows, delta.Key, keyHash)
 	if existing == nil {
-		m.index.addNode(keyHash, m.rows.insertKey(delta.Key, m.addVersion(delta, retention.Now, 0, 0)))
+		m.index.addNode(keyHash, m.rows.insertKey(delta.Key, m.addVersion(delta, timestamp, 0, 0)))
 		return
 	}
 	previous := address(existing.newestVersion.Load())
@@ -90,7 +90,7 @@ func (m *Memtable) Put(delta *row.Delta, retention merge.Retention, combiner *me
 	if len(inputs) > 1 {
 		delta = combiner.Fold(inputs, retention)
 	}
-	existing.newestVersion.Store(uint32(m.addVersion(delta, retention.Now, previous, base)))
+	existing.newestVersion.Store(uint32(m.addVersion(delta, timestamp, previous, base)))
 	clear(inputs)
 	m.foldInputs = inputs
 }

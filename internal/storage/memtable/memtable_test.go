@@ -27,7 +27,7 @@ func newTestTable() *testTable {
 func (t *testTable) putCell(key, qualifier, value string) {
 	t.retention.Now++
 	operations := []row.Operation{{Kind: row.SetCell, Family: []byte("f"), Qualifier: []byte(qualifier), Timestamp: row.ServerTimestamp, Value: []byte(value)}}
-	t.Put(t.builder.BuildDelta([]byte(key), operations, t.retention.Now, t.retention), t.retention, &t.foldCombiner)
+	t.Put(t.builder.BuildDelta([]byte(key), operations, t.retention.Now, t.retention), t.retention.Now, t.retention, &t.foldCombiner)
 }
 
 func (t *testTable) newQuery(readPoint int64) *merge.Query {

@@ -31,10 +31,10 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 	defer cancel()
 	r.mutex.Lock()
 	r.cancelCompaction = cancel
-	requestFloor, err := r.requests.floor, r.checkWritable()
+	horizon, err := r.requests.requestHorizon, r.checkWritable()
 	r.mutex.Unlock()
 	if err == nil {
-		err = r.replaceFiles(jobContext, selectFiles, requestFloor)
+		err = r.replaceFiles(jobContext, selectFiles, horizon)
 	}
 	switch {
 	case err == nil:
@@ -46,7 +46,7 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 	}
 }
 
-func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, requestFloor int64) error {
+func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, horizon requestHorizon) error {
 	set, readPoint := r.acquireSources()
 	if set == nil {
 		return ErrClosed
@@ -56,16 +56,11 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	if inputs.isEmpty() {
 		return nil
 	}
-	job := fileJob{
-		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
+	job, err := newCompactionJob(set, inputs, readPoint, horizon)
+	if err != nil {
+		return err
 	}
-	addRequest := skipDuplicateEntries(job.requests.addEntry)
-	for _, input := range set.files[inputs.start:inputs.end] {
-		if err := input.readRequests(requestFloor, addRequest); err != nil {
-			return err
-		}
-	}
-	output, err := r.writeFile(ctx, &job)
+	output, err := r.writeFile(ctx, job)
 	if err != nil {
 		return err
 	}
@@ -73,7 +68,6 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	err = r.commitChange(ctx, change{output: output, update: func(manifest *pb.Manifest) {
 		manifest.Files = slices.Replace(manifest.Files, inputs.start, inputs.end, output.listReferences()...)
 		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)
-		manifest.RequestFloor = max(manifest.RequestFloor, requestFloor)
 		clearFinishedSchemaChange(manifest)
 	}})
 	if err != nil {
@@ -85,4 +79,18 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	r.engine.counters.compactionCount.Add(1)
 	r.engine.counters.compactedBytes.Add(sumReferencedBytes(output.listReferences()))
 	return nil
+}
+
+// newCompactionJob reads the request ids of inputs that horizon does not cover.
+func newCompactionJob(set *sourceSet, inputs fileInterval, readPoint int64, horizon requestHorizon) (*fileJob, error) {
+	job := &fileJob{
+		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
+	}
+	addRequest := horizon.skipForgotten(skipDuplicateEntries(job.requests.addEntry))
+	for _, input := range set.files[inputs.start:inputs.end] {
+		if err := input.readRequests(horizon.floor, addRequest); err != nil {
+			return nil, err
+		}
+	}
+	return job, nil
 }

@@ -61,15 +61,15 @@ func (r *Region) executeDeferredWrites() {
 }
 
 // resolveWithoutMutex releases the mutex while it reads the row of deferred. It
-// discards the resolution if the schema changed meanwhile.
+// discards the resolution if the schema or the clock changed meanwhile.
 func (r *Region) resolveWithoutMutex(deferred *write) error {
 	set, _ := r.acquireSources()
 	defer set.releaseReference()
-	timestamp := r.getNextTimestamp()
+	now, previousTimestamp := r.getWriteTime(), r.timestamp
 	r.mutex.Unlock()
-	resolved, err := r.engine.resolveMutation(set, timestamp, deferred.key, deferred.mutation, true)
+	resolved, err := r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, true)
 	r.mutex.Lock()
-	if r.manifest.Schema.Version == set.manifest.Schema.Version {
+	if r.manifest.Schema.Version == set.manifest.Schema.Version && r.timestamp == previousTimestamp {
 		deferred.resolution = resolved
 	}
 	if err != nil && !errors.Is(err, ErrInvalid) {

@@ -5,7 +5,8 @@
 // A write takes the next sequence number and a strictly higher timestamp, is
 // appended to the log and the memtable, and stays pending until the log reports
 // it durable. The read point is the timestamp of the last durable record. It is
-// also the TTL clock, so every answer is a function of the log alone.
+// also the TTL clock, unless that record holds expiry at an earlier time. So every
+// answer is a function of the log alone.
 //
 // To follow a request, start at View.Get or View.Scan in view.go, or at Mutate in
 // write.go, which continues in execute.go and pending.go.
@@ -16,7 +17,7 @@
 //   - A read-modify-write sees every earlier write, pending ones too. Every
 //     reply that depends on a pending write waits until that write is durable.
 //   - A request id applies at most once. The files and logs of a manifest hold
-//     every applied id at or above its floor, and an id below it is refused.
+//     every applied id that its requestHorizon does not refuse.
 //   - Files hold only durable records. A memtable leaves the view, and its log
 //     records are released, only after a manifest with its file is committed.
 //   - A compaction replaces files that are adjacent in age. A mergedFile does so

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -36,7 +35,7 @@ type Config struct {
 	// MemoryBytes bounds the block cache, the memtables and the request ids.
 	MemoryBytes int64
 	Files       storedfile.Store
-	Clock       clock.Clock
+	Clock       Clock
 	Logger      *slog.Logger
 	// FlushBytes is the memtable size that triggers a flush, and BlockBytes the
 	// block size of new files. Zero selects the default.

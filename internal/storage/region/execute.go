@@ -18,12 +18,16 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	if err := r.checkWritable(); err != nil {
 		return pendingReply{}, err
 	}
-	id := executed.id
+	id, now := executed.id, r.getWriteTime()
+	if now.clusterTime == 0 {
+		return pendingReply{}, fmt.Errorf("write to region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
+	}
 	if !id.IsZero() {
+		r.requests.followTime(now.clusterTime)
 		if id.GetIssueTime() == 0 {
-			id = r.requests.assignIssueTime(id, r.getNextTimestamp())
+			id = r.requests.assignIssueTime(id, now.clusterTime)
 		}
-		result, isApplied, err := r.requests.findResult(id)
+		result, isApplied, err := r.requests.findResult(id, now.clusterTime)
 		if err != nil {
 			return pendingReply{}, err
 		}
@@ -37,10 +41,10 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		return pendingReply{}, fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", r.id, ErrOverloaded)
 	}
 	built := &scratch.record
-	*built = record{id: id, timestamp: r.getNextTimestamp()}
+	*built = record{id: id, timestamp: now.timestamp, expiryLimit: now.expiryLimit}
 	if executed.mutation == nil {
 		buildRangeRecord(built, executed.keys)
-	} else if err := r.buildRowRecord(scratch, set, executed); err != nil {
+	} else if err := r.buildRowRecord(scratch, set, executed, now); err != nil {
 		return pendingReply{}, err
 	}
 	if err := r.appendRecord(scratch); err != nil {
@@ -62,10 +66,6 @@ func (r *Region) checkWritable() error {
 	return nil
 }
 
-func (r *Region) getNextTimestamp() int64 {
-	return max(r.timestamp+1, r.engine.config.Clock.GetMicroseconds())
-}
-
 func buildRangeRecord(built *record, keys row.Range) {
 	built.result = encodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
 	if !keys.IsEmpty() {
@@ -74,29 +74,33 @@ func buildRangeRecord(built *record, keys row.Range) {
 }
 
 // buildRowRecord completes scratch.record.
-func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed *write) (err error) {
+func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed *write, now writeTime) (err error) {
 	built, operations := &scratch.record, executed.mutation.Operations
 	if err := checkMutatedFamilies(set.schema, executed.mutation); err != nil {
 		return err
 	}
+	if err := checkTimestamps(set, executed.mutation, now); err != nil {
+		return err
+	}
 	if executed.delta != nil {
 		if built.kind, built.delta = recordDelta, *executed.delta; built.delta.MinTimestamp == row.ServerTimestamp {
-			built.delta.MinTimestamp = built.timestamp
+			built.delta.MinTimestamp = now.cellTimestamp
 		}
 		return nil
 	}
 	if needsRead(executed.mutation) {
 		resolved := executed.resolution
 		if resolved == nil {
-			if resolved, err = r.engine.resolveMutation(set, built.timestamp, executed.key, executed.mutation, false); err != nil {
+			if resolved, err = r.engine.resolveMutation(set, now, executed.key, executed.mutation, false); err != nil {
 				return err
 			}
 		}
-		operations, built.result, built.timestamp = resolved.operations, resolved.result, resolved.timestamp
+		operations, built.result, now = resolved.operations, resolved.result, resolved.time
+		built.timestamp, built.expiryLimit = now.timestamp, now.expiryLimit
 	}
 	if len(operations) > 0 {
-		retention := merge.Retention{Schema: set.schema, Now: built.timestamp}
-		built.kind, built.delta = recordDelta, *scratch.builder.BuildDelta(executed.key, operations, built.timestamp, retention)
+		retention := merge.Retention{Schema: set.schema, Now: built.getExpiryTime()}
+		built.kind, built.delta = recordDelta, *scratch.builder.BuildDelta(executed.key, operations, now.cellTimestamp, retention)
 	}
 	return nil
 }
@@ -124,7 +128,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	active := set.active
 	switch applied.kind {
 	case recordDelta:
-		active.table.Put(&applied.delta, merge.Retention{Schema: set.schema, Now: applied.timestamp}, combiner)
+		active.table.Put(&applied.delta, applied.timestamp, merge.Retention{Schema: set.schema, Now: applied.getExpiryTime()}, combiner)
 	case recordDeleteRange:
 		active.table.DeleteRange(applied.keys, applied.timestamp)
 	}
@@ -133,28 +137,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 		r.requests.addEntry(entry)
 		active.requests.addEntry(entry)
 	}
-	r.sequence, r.timestamp = sequence, max(r.timestamp, applied.timestamp)
+	r.sequence, r.timestamp, r.expiryLimit = sequence, max(r.timestamp, applied.timestamp), applied.expiryLimit
 	active.lastSequence, active.lastTimestamp = r.sequence, r.timestamp
 	r.engine.chargeBuffer(active)
-}
-
-// advanceClock logs the time if the region has cells that can expire and no
-// recent write has done so.
-func (r *Region) advanceClock() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.checkWritable() != nil || len(r.deferred) > 0 || !r.pending.isEmpty() || getShortestTTL(r.manifest.Schema) == 0 {
-		return
-	}
-	set, timestamp := r.sources.Load(), r.getNextTimestamp()
-	isEmpty := len(set.files) == 0 && set.frozen == nil && set.active.table.GetSize() == 0
-	if isEmpty || timestamp-r.timestamp < tickInterval.Microseconds()/2 {
-		return
-	}
-	scratch := r.engine.writeScratches.Get().(*writeScratch)
-	defer r.engine.writeScratches.Put(scratch)
-	scratch.record = record{timestamp: timestamp}
-	if r.appendRecord(scratch) == nil {
-		r.pending.pushReply(pendingReply{recordTimestamp: timestamp})
-	}
 }

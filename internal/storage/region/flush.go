@@ -53,7 +53,7 @@ func (r *Region) freezeActiveBuffer() {
 
 func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	r.mutex.Lock()
-	requestFloor, err := r.requests.floor, r.closeCause
+	horizon, err := r.requests.requestHorizon, r.closeCause
 	r.mutex.Unlock()
 	set, _ := r.acquireSources()
 	if set == nil {
@@ -72,7 +72,7 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	job := fileJob{
 		set: set, inputs: []merge.Source{&snapshot}, olderCount: len(set.files), timestamp: frozen.lastTimestamp, isPaced: isPaced,
 	}
-	if err := decodeRequestBlock(frozen.requests.data, requestFloor, job.requests.addEntry); err != nil {
+	if err := decodeRequestBlock(frozen.requests.data, horizon.floor, horizon.skipForgotten(job.requests.addEntry)); err != nil {
 		return err
 	}
 	output, err := r.writeFile(ctx, &job)
@@ -84,7 +84,6 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 		manifest.Files = append(manifest.Files, output.listReferences()...)
 		manifest.FlushedSequence = frozen.lastSequence
 		manifest.TimestampMark = max(manifest.TimestampMark, frozen.lastTimestamp)
-		manifest.RequestFloor = max(manifest.RequestFloor, requestFloor)
 		// The first buffer holds every record of the inherited logs.
 		manifest.Logs = manifest.Logs[len(manifest.Logs)-1:]
 	}})

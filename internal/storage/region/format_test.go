@@ -44,7 +44,7 @@ func TestConsecutiveRequestIDsShareOneEntry(t *testing.T) {
 	var table requestTable
 	require.NoError(t, decodeRequestBlock(block.data, 0, table.addEntry))
 	for member := range byte(128) {
-		_, isApplied, err := table.findResult(row.RequestID{7: 1, 15: member})
+		_, isApplied, err := table.findResult(row.RequestID{7: 1, 15: member}, 1)
 		require.NoError(t, err)
 		require.Equal(t, member < 63, isApplied)
 	}

@@ -25,15 +25,17 @@ const (
 // harness is one region of a fixture, with family "f", in a synctest bubble.
 type harness struct {
 	*regiontest.Fixture
-	t      *testing.T
-	clock  *clock.Manual
-	region *regiontest.Region
+	t            *testing.T
+	clock        *clock.Manual
+	clusterClock regiontest.Clock
+	region       *regiontest.Region
 }
 
 func runWithRegion(t *testing.T, config region.Config, family *pb.Family, test func(h *harness)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{t: t, clock: clock.NewManual(startTime)}
-		config.Clock = h.clock
+		h.clusterClock.Clock = h.clock
+		config.Clock = &h.clusterClock
 		h.Fixture = regiontest.NewFixture(config)
 		defer func() { h.Close() }()
 		h.Engine.SetCompactionPaused(true)

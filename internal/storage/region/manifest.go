@@ -19,6 +19,8 @@ type change struct {
 	output *outputFile
 	// isFlush removes the frozen buffer.
 	isFlush bool
+	// setsClock gives the region the clocks of the manifest. No record may be pending.
+	setsClock bool
 }
 
 // UpdateManifest commits the changes that update makes to the replica lists of
@@ -35,6 +37,7 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 	}
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
+	horizon, expiryLimit := r.requests.requestHorizon, r.durableExpiryLimit.Load()
 	manifest, err := r.manifest, errors.Join(r.closeCause, ctx.Err())
 	if err == nil && r.isQuiesced {
 		err = ErrUnavailable
@@ -44,6 +47,7 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 		return err
 	}
 	manifest = proto.CloneOf(manifest)
+	manifest.RequestFloor, manifest.ForgottenRequests, manifest.ExpiryLimit = horizon.floor, horizon.forgotten, expiryLimit
 	committed.update(manifest)
 	err = r.commit(r.lifetime, manifest)
 
@@ -60,9 +64,9 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 	if set == nil {
 		return ErrClosed
 	}
-	if manifest.TimestampMark > r.timestamp { // A schema change, while no record is pending.
-		r.timestamp = manifest.TimestampMark
-		r.readPoint.Store(r.timestamp)
+	if committed.setsClock {
+		// The limit must precede the new sources, whose mark may be above it.
+		r.durableExpiryLimit.Store(manifest.ExpiryLimit)
 	}
 	frozen := set.frozen
 	if committed.isFlush {
@@ -73,6 +77,11 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 		r.replaceSources(manifest, set.active, frozen, committed.output.file)
 	} else {
 		r.replaceSources(manifest, set.active, frozen)
+	}
+	if committed.setsClock {
+		r.timestamp, r.expiryLimit = manifest.TimestampMark, manifest.ExpiryLimit
+		r.minCellTimestamp, set.active.lastTimestamp = min(r.minCellTimestamp, roundUp(r.timestamp, r.granularity)), r.timestamp
+		r.publishReadPoint(r.timestamp, r.expiryLimit)
 	}
 	return nil
 }
@@ -112,7 +121,15 @@ func MergeManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	merged.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
 	merged.TimestampMark = max(left.TimestampMark, right.TimestampMark)
 	merged.RequestFloor = max(left.RequestFloor, right.RequestFloor)
+	merged.ForgottenRequests = uniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
+	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {
+		merged.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))
+	}
 	return merged, nil
+}
+
+func getFlushedExpiryTime(manifest *pb.Manifest) int64 {
+	return limitExpiry(manifest.TimestampMark, manifest.ExpiryLimit)
 }
 
 func clearFinishedSchemaChange(manifest *pb.Manifest) {

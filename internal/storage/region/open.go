@@ -37,7 +37,8 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 		engine: e, id: route.RegionId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
 		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
 		manifest: manifest, epoch: route.Epoch, closeCause: ErrClosed,
-		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, requests: requestTable{floor: manifest.RequestFloor},
+		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, expiryLimit: manifest.ExpiryLimit, granularity: 1,
+		requests: requestTable{requestHorizon: getRequestHorizon(manifest)},
 	}
 	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
 	r.onDurable = r.completeRecord
@@ -56,7 +57,7 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 // loadState runs before the region is shared, so it needs no mutex.
 func (r *Region) loadState(ctx context.Context, logs LogReader) error {
 	for _, listed := range r.sources.Load().files {
-		if err := listed.readRequests(r.requests.floor, r.requests.addEntry); err != nil {
+		if err := listed.readRequests(r.requests.floor, r.requests.skipForgotten(r.requests.addEntry)); err != nil {
 			return err
 		}
 	}
@@ -65,7 +66,7 @@ func (r *Region) loadState(ctx context.Context, logs LogReader) error {
 			return fmt.Errorf("replay log of incarnation=%d, epoch=%d: %w", source.Incarnation, source.Epoch, err)
 		}
 	}
-	r.readPoint.Store(r.timestamp)
+	r.publishReadPoint(r.timestamp, r.expiryLimit)
 	return nil
 }
 

@@ -17,10 +17,12 @@ type fileJob struct {
 	inputs []merge.Source
 	// olderCount is the number of files of set that are older than inputs.
 	olderCount int
-	// timestamp is a durable value of the TTL clock.
+	// timestamp is that of a durable record.
 	timestamp int64
 	requests  requestBlock
 	isPaced   bool
+	// rewriter is set only by RepairClock.
+	rewriter *timestampRewriter
 }
 
 // outputFile is a file that is synced but not yet committed. It is nil if the
@@ -60,8 +62,9 @@ func (r *Region) writeFile(ctx context.Context, job *fileJob) (output *outputFil
 	}()
 	sink := &rowSink{
 		Writer: sstable.NewWriter(destination, r.engine.config.BlockBytes), pacer: r.engine.pacer, isPaced: job.isPaced, sliceStartTime: time.Now(),
+		rewriter: job.rewriter,
 	}
-	retention := merge.Retention{Schema: job.set.schema, Now: job.timestamp}
+	retention := merge.Retention{Schema: job.set.schema, Now: r.getExpiryTime(job.set, job.timestamp)}
 	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), retention, sink); err != nil {
 		return nil, err
 	}
@@ -113,6 +116,7 @@ func (f *lazyFile) Write(data []byte) (int, error) {
 type rowSink struct {
 	*sstable.Writer
 	pacer           *pacer
+	rewriter        *timestampRewriter
 	isPaced         bool
 	sliceStartTime  time.Time
 	slicedBytes     int
@@ -121,6 +125,13 @@ type rowSink struct {
 }
 
 func (s *rowSink) Add(delta *row.Delta) error {
+	if s.rewriter != nil {
+		rewritten, err := s.rewriter.rewriteRow(delta)
+		if err != nil {
+			return err
+		}
+		delta = rewritten
+	}
 	s.hasRows = true
 	if s.slicedBytes += delta.GetSize(); s.isPaced && s.slicedBytes >= sliceBytes {
 		s.slicedBytes, s.sliceStartTime = 0, s.pacer.finishSlice(s.sliceStartTime)

@@ -11,8 +11,10 @@ type pendingReply struct {
 	// recordTimestamp is zero if the reply has no record of its own and waits
 	// only for the earlier ones, as a duplicate waits for its original.
 	recordTimestamp int64
-	done            func(row.Result, error)
-	result          encodedResult
+	// expiryLimit is set by queueReply.
+	expiryLimit int64
+	done        func(row.Result, error)
+	result      encodedResult
 }
 
 func (p pendingReply) sendReply(err error) {
@@ -67,6 +69,7 @@ func (r *Region) queueReply(reply pendingReply) bool {
 	if reply.recordTimestamp == 0 && r.pending.isEmpty() {
 		return false
 	}
+	reply.expiryLimit = r.expiryLimit
 	r.pending.pushReply(reply)
 	return true
 }
@@ -83,7 +86,7 @@ func (r *Region) completeRecord(err error) {
 		return
 	}
 	completed := r.pending.popReply()
-	r.readPoint.Store(completed.recordTimestamp)
+	r.publishReadPoint(completed.recordTimestamp, completed.expiryLimit)
 	var dependents []pendingReply
 	for !r.pending.isEmpty() && r.pending.peekReply().recordTimestamp == 0 {
 		dependents = append(dependents, r.pending.popReply())

@@ -62,7 +62,7 @@ func runComparison(t *testing.T, seed uint64) {
 	c.generator = generator{Rand: rand.New(rand.NewPCG(seed, 0)), now: startTime}
 	c.keyCount, c.qualifierCount = []int{4, 16, 120}[c.IntN(3)], []int{2, 4, 40}[c.IntN(3)]
 	c.fixture = regiontest.NewFixture(region.Config{
-		Clock: c.clock, BlockBytes: []int{64, 512, 0}[c.IntN(3)], FlushBytes: []int64{8 << 10, 0}[c.IntN(2)],
+		Clock: &regiontest.Clock{Clock: c.clock}, BlockBytes: []int{64, 512, 0}[c.IntN(3)], FlushBytes: []int64{8 << 10, 0}[c.IntN(2)],
 	})
 	defer func() { c.fixture.Close() }()
 	c.schema = c.drawSchema(1)

@@ -20,19 +20,31 @@ const (
 	recordDeleteRange
 )
 
+// expiryLimitFlag is set in the stored kind of a record that has an expiry limit.
+const expiryLimitFlag = 0x40
+
 // record is the payload of one log record. It holds the effect of a write, so
 // replay evaluates no condition and reads no file.
 type record struct {
 	kind      recordKind
 	timestamp int64
-	id        row.RequestID
-	result    encodedResult
-	delta     row.Delta
-	keys      row.Range
+	// expiryLimit is as in writeTime.
+	expiryLimit int64
+	id          row.RequestID
+	result      encodedResult
+	delta       row.Delta
+	keys        row.Range
 }
 
+func (r *record) getExpiryTime() int64 { return limitExpiry(r.timestamp, r.expiryLimit) }
+
 func (r *record) appendEncoding(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, recordVersion, byte(r.kind)), uint64(r.timestamp))
+	if r.expiryLimit == 0 {
+		buffer = append(buffer, recordVersion, byte(r.kind))
+	} else {
+		buffer = binary.AppendUvarint(append(buffer, recordVersion, byte(r.kind)|expiryLimitFlag), uint64(r.expiryLimit))
+	}
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.timestamp))
 	buffer = row.AppendBytes(append(buffer, r.id[:]...), r.result)
 	switch r.kind {
 	case recordDelta:
@@ -50,7 +62,12 @@ func (r *record) decodePayload(payload []byte) error {
 	if version := decoder.ReadUvarint(); version != recordVersion {
 		return fmt.Errorf("log record has version=%d, expected %d: %w", version, recordVersion, row.ErrMalformed)
 	}
-	kind, timestamp, id := decoder.ReadUvarint(), decoder.ReadFixed(8), decoder.ReadFixed(row.RequestIDBytes)
+	kind := decoder.ReadUvarint()
+	r.expiryLimit = 0
+	if kind&expiryLimitFlag != 0 {
+		kind, r.expiryLimit = kind&^expiryLimitFlag, decoder.ReadInt64()
+	}
+	timestamp, id := decoder.ReadFixed(8), decoder.ReadFixed(row.RequestIDBytes)
 	r.result = decoder.ReadBytes()
 	rest, err := decoder.GetRest("log record")
 	if err != nil {

@@ -37,8 +37,10 @@ type Region struct {
 	// sources and readPoint are stored under the mutex and loaded without it.
 	sources   atomic.Pointer[sourceSet]
 	readPoint atomic.Int64
-	counters  regionCounters
-	keySample keySample
+	// durableExpiryLimit is that of the record at readPoint.
+	durableExpiryLimit atomic.Int64
+	counters           regionCounters
+	keySample          keySample
 
 	// These locks are acquired in this order.
 	pauseLock, compactionLock, flushLock, commitLock cancelableLock
@@ -56,11 +58,14 @@ type Region struct {
 	// isPaused refuses writes and compactions; isQuiesced also refuses commits.
 	isPaused, isQuiesced bool
 	cancelCompaction     context.CancelFunc
-	// sequence and timestamp are those of the last record, durable or not.
-	sequence  uint64
-	timestamp int64
-	requests  requestTable
-	pending   pendingQueue
+	// sequence, timestamp and expiryLimit are those of the last record, durable or not.
+	sequence               uint64
+	timestamp, expiryLimit int64
+	// minCellTimestamp keeps a new cell from being rounded down below one that was
+	// written before granularity applied.
+	granularity, minCellTimestamp int64
+	requests                      requestTable
+	pending                       pendingQueue
 	// deferred holds the writes behind a read-modify-write that reads a file.
 	deferred      []*write
 	deferredBytes int

@@ -44,12 +44,10 @@ func newRequestEntry(id row.RequestID, result []byte) requestEntry {
 	return requestEntry{requestGroup{id.GetIssueTime(), random >> memberBits}, 1 << (random % (1 << memberBits)), result}
 }
 
-// requestTable remembers applied request ids and their results. It consults no
-// wall clock: ids age by elapsed time, and the floor is in the clients' time.
+// requestTable remembers applied request ids and their results. It is complete for
+// the issue times that its horizon does not cover.
 type requestTable struct {
-	// floor is the lowest issue time for which the table is complete.
-	floor      int64
-	newestTime int64
+	requestHorizon
 	// buckets are ordered by issue time.
 	buckets []*requestBucket
 }
@@ -68,24 +66,21 @@ type resultKey struct {
 }
 
 // findResult returns the result of an applied id, or an error if it cannot tell.
-func (t *requestTable) findResult(id row.RequestID) (result []byte, isApplied bool, err error) {
+func (t *requestTable) findResult(id row.RequestID, now int64) (result []byte, isApplied bool, err error) {
 	entry := newRequestEntry(id, nil)
-	switch issueTime := entry.group.issueTime; {
-	case issueTime > maxIssueTime:
+	if issueTime := entry.group.issueTime; issueTime > maxIssueTime {
 		return nil, false, fmt.Errorf("request id has issueTime=%d, limit %d: %w", issueTime, maxIssueTime, ErrInvalid)
-	case issueTime < max(t.floor, 1):
-		return nil, false, &StaleRequestError{RegionTime: max(t.floor, t.newestTime, 1)}
 	}
 	index, exists := t.findBucket(entry.group)
 	if !exists || t.buckets[index].members[entry.group]&entry.members == 0 {
-		return nil, false, nil
+		return nil, false, t.checkIssueTime(entry.group.issueTime, now)
 	}
 	span := t.buckets[index].resultSpans[resultKey{entry.group, entry.members}]
 	return t.buckets[index].results[span[0]:span[1]], true, nil
 }
 
 // assignIssueTime completes an id that has no issue time with the start of the
-// bucket that holds it, or else of the newest one. So such an id is never stale:
+// bucket that holds it, or else of the current one. So such an id is never stale:
 // once it is forgotten, it applies again.
 func (t *requestTable) assignIssueTime(id row.RequestID, now int64) row.RequestID {
 	for _, bucket := range t.buckets {
@@ -94,14 +89,11 @@ func (t *requestTable) assignIssueTime(id row.RequestID, now int64) row.RequestI
 			return id
 		}
 	}
-	binary.BigEndian.PutUint64(id[:], uint64(max(t.floor, t.newestTime, now)>>bucketTimeBits<<bucketTimeBits))
+	binary.BigEndian.PutUint64(id[:], uint64(max(t.floor, now)>>bucketTimeBits<<bucketTimeBits))
 	return id
 }
 
 func (t *requestTable) addEntry(entry requestEntry) {
-	if entry.group.issueTime < t.floor {
-		return
-	}
 	index, exists := t.findBucket(entry.group)
 	if !exists {
 		t.buckets = slices.Insert(t.buckets, index, &requestBucket{
@@ -111,7 +103,6 @@ func (t *requestTable) addEntry(entry requestEntry) {
 	bucket := t.buckets[index]
 	bucket.idleTime = 0
 	bucket.members[entry.group] |= entry.members
-	t.newestTime = max(t.newestTime, entry.group.issueTime)
 	if len(entry.result) > 0 {
 		if bucket.resultSpans == nil {
 			bucket.resultSpans = map[resultKey][2]int{}
@@ -131,17 +122,18 @@ func (t *requestTable) findBucket(group requestGroup) (index int, exists bool) {
 	return index, index < len(t.buckets) && t.buckets[index].number == number
 }
 
-// expireEntries ages the buckets by elapsed and raises the floor past every bucket
-// that has been idle for window. It returns the remaining memory.
-func (t *requestTable) expireEntries(elapsed, window time.Duration) (sizeBytes int64) {
-	expiredCount := 0
-	for index, bucket := range t.buckets {
+// expireEntries ages the buckets by elapsed, and drops those that have been idle for
+// window if the horizon can cover them. It returns the remaining memory.
+func (t *requestTable) expireEntries(elapsed, window time.Duration, now int64) (sizeBytes int64) {
+	t.followTime(now)
+	t.buckets = slices.DeleteFunc(t.buckets, func(bucket *requestBucket) bool {
+		bucket.idleTime += elapsed
+		start, end := bucket.number<<bucketTimeBits, (bucket.number+1)<<bucketTimeBits
+		return now != 0 && (end <= t.floor || bucket.idleTime > window && t.forgetRange(start, end, now, window))
+	})
+	for _, bucket := range t.buckets {
 		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + cap(bucket.results))
-		if bucket.idleTime += elapsed; bucket.idleTime > window {
-			expiredCount, sizeBytes, t.floor = index+1, 0, (bucket.number+1)<<bucketTimeBits
-		}
 	}
-	t.buckets = slices.Delete(t.buckets, 0, expiredCount)
 	return sizeBytes
 }
 

@@ -22,7 +22,7 @@ const (
 // on nothing, and the result. A mutation that the row's content rejects has no
 // operations, but is logged too, so that a late duplicate cannot succeed.
 type resolution struct {
-	timestamp  int64
+	time       writeTime
 	operations []row.Operation
 	result     encodedResult
 }
@@ -42,12 +42,13 @@ func isDependent(operation *row.Operation) bool {
 		operation.Kind == row.DeleteColumn && !operation.TimeRange.IsUnbounded()
 }
 
-// resolveMutation evaluates mutation as the write at timestamp, which is above
-// that of every write in set.
-func (e *Engine) resolveMutation(set *sourceSet, timestamp int64, key []byte, mutation *row.Mutation, mayBlock bool) (*resolution, error) {
+// resolveMutation evaluates mutation as the write at now, which is after
+// every write in set.
+func (e *Engine) resolveMutation(set *sourceSet, now writeTime, key []byte, mutation *row.Mutation, mayBlock bool) (*resolution, error) {
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
-	scratch.prepareQuery(set, timestamp, selectDependencies(mutation), mayBlock)
+	expiryTime := limitExpiry(now.timestamp, now.expiryLimit)
+	scratch.prepareQuery(set, now.timestamp, expiryTime, selectDependencies(mutation), mayBlock)
 	current, err := scratch.reader.GetRow(&scratch.query, key)
 	if err != nil {
 		return nil, err
@@ -55,7 +56,7 @@ func (e *Engine) resolveMutation(set *sourceSet, timestamp int64, key []byte, mu
 	if current == nil {
 		current = &row.Row{}
 	}
-	state := resolver{schema: set.schema, timestamp: timestamp, families: map[string]map[string][]row.Cell{}}
+	state := resolver{schema: set.schema, now: now, expiryTime: expiryTime, families: map[string]map[string][]row.Cell{}}
 	if err := state.loadRow(current); err != nil {
 		return nil, err
 	}
@@ -67,10 +68,10 @@ func (e *Engine) resolveMutation(set *sourceSet, timestamp int64, key []byte, mu
 	}
 	for index := range operations {
 		if rejection := state.applyOperation(&operations[index]); rejection != nil {
-			return &resolution{timestamp: timestamp, result: encodeRejection(rejection)}, nil
+			return &resolution{time: now, result: encodeRejection(rejection)}, nil
 		}
 	}
-	return &resolution{timestamp: timestamp, operations: state.operations, result: encodeResult(&state.result)}, nil
+	return &resolution{time: now, operations: state.operations, result: encodeResult(&state.result)}, nil
 }
 
 // selectDependencies returns the cells that the effect of mutation depends on.
@@ -101,8 +102,9 @@ func selectDependencies(mutation *row.Mutation) *row.Selection {
 // resolver applies operations to the cells that were read, and emits
 // equivalent operations that need no read.
 type resolver struct {
-	schema    *pb.Schema
-	timestamp int64
+	schema     *pb.Schema
+	now        writeTime
+	expiryTime int64
 	// families holds the cells by family and qualifier, oldest first.
 	families     map[string]map[string][]row.Cell
 	operations   []row.Operation
@@ -155,7 +157,7 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 		clear(r.families)
 	case row.SetCell:
 		r.insertVersion(row.Cell{
-			Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.GetTimestamp(r.timestamp), Value: operation.Value,
+			Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.GetTimestamp(r.now.cellTimestamp), Value: operation.Value,
 		})
 	}
 	r.operations = append(r.operations, *operation)
@@ -174,7 +176,7 @@ func (r *resolver) insertVersion(cell row.Cell) {
 		versions = versions[1:]
 	}
 	// One insertion leaves at most one expired version beyond MinVersions.
-	if family.TtlMicroseconds > 0 && versions[0].Timestamp < r.timestamp-family.TtlMicroseconds && len(versions) > int(family.MinVersions) {
+	if family.TtlMicroseconds > 0 && versions[0].Timestamp < r.expiryTime-family.TtlMicroseconds && len(versions) > int(family.MinVersions) {
 		versions = versions[1:]
 	}
 	r.setVersions(cell.GetColumn(), versions)
@@ -189,7 +191,7 @@ func (r *resolver) modifyCell(operation *row.Operation) error {
 	} else if operation.Kind == row.Increment {
 		cell.Value = make([]byte, 8)
 	}
-	cell.Timestamp = max(cell.Timestamp, r.timestamp)
+	cell.Timestamp = max(roundUp(cell.Timestamp, r.now.granularity), r.now.cellTimestamp)
 	switch length := len(cell.Value); {
 	case operation.Kind == row.Increment && length != 8:
 		return fmt.Errorf("increment column %s:%q: its value has %d bytes, expected 8", cell.Family, cell.Qualifier, length)

@@ -123,12 +123,13 @@ func (s *scheduler) advanceTime() {
 	if s.engine.requestBytes.Load() > s.engine.getBudget(requestPercent) {
 		window = minRequestWindow
 	}
+	clusterTime, _ := s.engine.config.Clock.ReadTime()
 	var requestBytes int64
 	for _, r := range s.engine.listRegions() {
 		r.advanceClock()
 		r.dropIdleMergedFile()
 		r.mutex.Lock()
-		requestBytes += r.requests.expireEntries(tickInterval, window)
+		requestBytes += r.requests.expireEntries(tickInterval, window, clusterTime)
 		r.pending.shrinkRing()
 		r.mutex.Unlock()
 	}
@@ -218,7 +219,7 @@ func (s *scheduler) startWarming(regions []*Region) {
 }
 
 func (r *Region) planCompaction(manifest *pb.Manifest) compactionPlan {
-	return planCompaction(manifest, r.readPoint.Load(), r.counters.avoidableReadCost.Load())
+	return planCompaction(manifest, limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load()), r.counters.avoidableReadCost.Load())
 }
 
 func (r *Region) runCompaction(needsFlush bool) error {

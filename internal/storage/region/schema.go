@@ -35,10 +35,13 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	if err := r.pauseWrites(ctx); err != nil {
 		return err
 	}
-	return r.commitChange(ctx, change{update: func(manifest *pb.Manifest) {
-		manifest.TimestampMark = max(manifest.TimestampMark, r.engine.config.Clock.GetMicroseconds())
+	r.mutex.Lock()
+	now := r.getWriteTime()
+	r.mutex.Unlock()
+	return r.commitChange(ctx, change{setsClock: true, update: func(manifest *pb.Manifest) {
+		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.clusterTime), now.expiryLimit
 		if len(manifest.Files) > 0 && !isExtension(manifest.Schema, schema) {
-			manifest.SchemaChange = &pb.SchemaChange{PreviousSchema: manifest.Schema, Timestamp: manifest.TimestampMark}
+			manifest.SchemaChange = &pb.SchemaChange{PreviousSchema: manifest.Schema, Timestamp: getFlushedExpiryTime(manifest)}
 			for _, reference := range manifest.Files {
 				reference.PrecedesSchemaChange = true
 			}

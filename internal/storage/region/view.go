@@ -20,9 +20,9 @@ type View struct {
 	// RefusesWideRow makes Get return merge.ErrWideRow instead of reading a row of many blocks.
 	RefusesWideRow bool
 
-	region    *Region
-	sources   *sourceSet
-	readPoint int64
+	region                *Region
+	sources               *sourceSet
+	readPoint, expiryTime int64
 }
 
 // ScanLimits bounds one page. Zero means no row limit and the default size.
@@ -46,7 +46,10 @@ type readScratch struct {
 // allocating. The caller must Release the view.
 func (r *Region) AcquireView() View {
 	sources, readPoint := r.acquireSources()
-	return View{region: r, sources: sources, readPoint: readPoint}
+	if sources == nil {
+		return View{region: r}
+	}
+	return View{region: r, sources: sources, readPoint: readPoint, expiryTime: r.getExpiryTime(sources, readPoint)}
 }
 
 // Release unpins the view.
@@ -110,7 +113,7 @@ func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch,
 		return nil, err
 	}
 	scratch := v.region.engine.readScratches.Get().(*readScratch)
-	scratch.prepareQuery(v.sources, v.readPoint, selection, mayBlock)
+	scratch.prepareQuery(v.sources, v.readPoint, v.expiryTime, selection, mayBlock)
 	scratch.query.Memory = v.Memory
 	scratch.query.RefusesWideRow = v.RefusesWideRow
 	if v.Trace != nil {
@@ -130,7 +133,7 @@ func (v *View) finishRead(scratch *readScratch, key []byte, err error) {
 }
 
 // prepareQuery sets the query to a read of set at readPoint.
-func (s *readScratch) prepareQuery(set *sourceSet, readPoint int64, selection *row.Selection, mayBlock bool) {
+func (s *readScratch) prepareQuery(set *sourceSet, readPoint, expiryTime int64, selection *row.Selection, mayBlock bool) {
 	s.snapshots[0].Reset(&set.active.table, readPoint)
 	sources := append(s.query.Sources[:0], &s.snapshots[0])
 	if set.frozen != nil {
@@ -139,7 +142,7 @@ func (s *readScratch) prepareQuery(set *sourceSet, readPoint int64, selection *r
 	}
 	s.query = merge.Query{
 		Sources: append(sources, set.fileSources...), Selection: selection, MayBlock: mayBlock,
-		Retention: merge.Retention{Schema: set.schema, Now: readPoint}, Tail: set.tail, TailCount: set.tailCount,
+		Retention: merge.Retention{Schema: set.schema, Now: expiryTime}, Tail: set.tail, TailCount: set.tailCount,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,6 +47,15 @@ type Region struct {
 	Route *pb.Route
 }
 
+// Clock is a region.Clock that takes its time from a wall clock.
+type Clock struct {
+	clock.Clock
+	IsExpiryHeld atomic.Bool
+}
+
+// ReadTime implements region.Clock.
+func (c *Clock) ReadTime() (int64, bool) { return c.GetMicroseconds(), c.IsExpiryHeld.Load() }
+
 // NewFixture starts an engine. Unset fields of config default to 256 MiB,
 // in-memory files, the system clock and no log output.
 func NewFixture(config region.Config) *Fixture {
@@ -55,7 +65,7 @@ func NewFixture(config region.Config) *Fixture {
 		config.Files = f.Files
 	}
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 256<<20)
-	config.Clock = cmp.Or[clock.Clock](config.Clock, clock.System{})
+	config.Clock = cmp.Or[region.Clock](config.Clock, &Clock{Clock: clock.System{}})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	f.config = config
 	f.startIncarnation()

@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// maxClockError is the error of a wall clock above which the status names its node.
+const maxClockError = time.Second
+
+func (a *admin) confirmTime(ctx context.Context) error {
+	if err := a.timeKeeper.ConfirmTime(ctx); err != nil {
+		return err
+	}
+	a.recordEvent("clock", "", "confirmed the time %s", formatTime(a.timeKeeper.ReadClock().ClusterMicroseconds))
+	return nil
+}
+
+// addClockStatus fills in cluster time and the clock warnings.
+func (a *admin) addClockStatus(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
+	reading := a.timeKeeper.ReadClock()
+	status.ClusterMicroseconds, status.IsExpiryHeld = reading.ClusterMicroseconds, reading.IsExpiryHeld
+	addWarning := func(format string, arguments ...any) {
+		status.ClockWarnings = append(status.ClockWarnings, fmt.Sprintf(format, arguments...))
+	}
+	checkWallClock := func(node string, errorMicroseconds int64) (magnitude time.Duration) {
+		clockError, direction := time.UnixMicro(errorMicroseconds).Sub(time.UnixMicro(0)), "ahead of" // Sub saturates.
+		if clockError < 0 {
+			direction = "behind"
+		}
+		if clockError.Abs() > maxClockError {
+			addWarning("the clock of %s is %v %s cluster time", node, clockError.Abs().Round(time.Second), direction)
+		}
+		return clockError.Abs()
+	}
+	steppedCount := 0
+	for slot, clockError := range a.timeKeeper.GetWallClockErrors() {
+		if checkWallClock(a.config.Coordinators[slot].Name, clockError) > clustertime.MaxStep {
+			steppedCount++
+		}
+	}
+	for _, server := range status.Servers {
+		if sample := samples[server.Server.Incarnation]; sample != nil {
+			checkWallClock(a.describeServers([]uint64{server.Server.Id}), sample.report.ClockErrorMicroseconds)
+			for _, tableID := range sample.report.FutureClockTableIds {
+				addWarning("table %[1]s has regions whose clock is in the future, which hides new writes; run: regiondb clock repair %[1]s",
+					a.GetCatalog().GetTable(tableID).GetName())
+			}
+		}
+	}
+	if steppedCount > len(a.config.Coordinators)/2 {
+		addWarning("cluster time does not follow a step of the coordinators' clocks; if they are right, run: regiondb clock confirm")
+	} else if reading.IsExpiryHeld {
+		addWarning("expiry is held, because the clocks advanced by over %v while the cluster was stopped; if it is now %s, run: regiondb clock confirm",
+			clustertime.MaxStep, formatTime(reading.ClusterMicroseconds))
+	}
+	slices.Sort(status.ClockWarnings)
+	status.ClockWarnings = slices.Compact(status.ClockWarnings)
+}
+
+func formatTime(unixMicroseconds int64) string {
+	return time.UnixMicro(unixMicroseconds).UTC().Format(time.RFC3339)
+}

@@ -1,0 +1,97 @@
+package region
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// RepairClock sets a clock that is in the future back to cluster time. It rewrites
+// all files while writes pause, so that no expired cell returns, and no cell with a
+// timestamp from that clock hides a later write.
+func (r *Region) RepairClock(ctx context.Context) error {
+	if !r.HasFutureClock() {
+		return nil
+	}
+	ctx, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	defer cancel()
+	if err := r.acquirePauseLock(ctx); err != nil {
+		return err
+	}
+	defer r.resumeWrites()
+	if err := r.pauseWrites(ctx); err != nil {
+		return err
+	}
+	if err := r.acquireLock(ctx, r.compactionLock); err != nil {
+		return err
+	}
+	defer r.compactionLock.releaseLock()
+	if err := r.rewriteFutureTimestamps(ctx); err != nil {
+		return fmt.Errorf("repair the clock of region %d: %w", r.id, err)
+	}
+	return nil
+}
+
+// rewriteFutureTimestamps requires empty memtables and compactionLock.
+func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
+	set, readPoint := r.acquireSources()
+	if set == nil {
+		return ErrClosed
+	}
+	defer set.releaseReference()
+	r.mutex.Lock()
+	now, horizon := r.getWriteTime(), r.requests.requestHorizon
+	r.mutex.Unlock()
+	if !isInFuture(readPoint, now.clusterTime) {
+		return nil
+	}
+	job, err := newCompactionJob(set, selectAllFiles(set.manifest), readPoint, horizon)
+	if err != nil {
+		return err
+	}
+	job.isPaced, job.rewriter = false, &timestampRewriter{futureTime: roundUp(readPoint, now.granularity), now: now}
+	output, err := r.writeFile(ctx, job)
+	if err != nil {
+		return err
+	}
+	defer output.releaseFile()
+	return r.commitChange(ctx, change{output: output, setsClock: true, update: func(manifest *pb.Manifest) {
+		manifest.Files, manifest.SchemaChange, manifest.TimestampMark = output.listReferences(), nil, now.clusterTime
+	}})
+}
+
+// timestampRewriter moves the timestamps in (now.clusterTime, futureTime] to the
+// present. The versions of a column stay distinct and in order.
+type timestampRewriter struct {
+	futureTime int64
+	now        writeTime
+	cells      []row.Cell
+	builder    row.Builder
+	rewritten  row.Delta
+}
+
+// rewriteRow takes a complete row. The result is valid until the next call.
+func (w *timestampRewriter) rewriteRow(source *row.Delta) (_ *row.Delta, err error) {
+	if w.cells, err = source.AppendCells(w.cells[:0]); err != nil {
+		return nil, err
+	}
+	w.builder.Reset()
+	var maxTimestamp int64
+	for index := range w.cells {
+		cell := &w.cells[index]
+		if index == 0 || cell.GetColumn().Compare(w.cells[index-1].GetColumn()) != 0 {
+			maxTimestamp = w.now.clusterTime
+		}
+		if cell.Timestamp > maxTimestamp && cell.Timestamp <= w.futureTime {
+			cell.Timestamp = roundDown(maxTimestamp, w.now.granularity)
+		}
+		maxTimestamp = min(maxTimestamp, cell.Timestamp-1)
+		w.builder.AddCell(cell)
+	}
+	w.builder.Build(source.Key, &w.rewritten)
+	w.rewritten.Flags |= row.Complete
+	return &w.rewritten, nil
+}
