@@ -49,9 +49,13 @@ const (
 
 // The start gate, in package etcd.
 const (
-	MethodGateReport  Method = 80
-	MethodGateAdmit   Method = 81
-	MethodGatePromote Method = 82
+	MethodGateReport      Method = 80
+	MethodGateAdmit       Method = 81
+	MethodGatePromote     Method = 82
+	MethodGatePromise     Method = 83
+	MethodGateExclude     Method = 84
+	MethodGetQuorumStatus Method = 85
+	MethodDeclareGone     Method = 86
 )
 
 // Package lease.

@@ -46,6 +46,8 @@ type AdminRequest struct {
 	//	*AdminRequest_AcceptDataLoss
 	//	*AdminRequest_SetGrant
 	//	*AdminRequest_ConfirmTime
+	//	*AdminRequest_GetQuorumStatus
+	//	*AdminRequest_DeclareGone
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -228,6 +230,24 @@ func (x *AdminRequest) GetConfirmTime() *Empty {
 	return nil
 }
 
+func (x *AdminRequest) GetGetQuorumStatus() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_GetQuorumStatus); ok {
+			return x.GetQuorumStatus
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetDeclareGone() *DeclareGone {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_DeclareGone); ok {
+			return x.DeclareGone
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Operation interface {
 	isAdminRequest_Operation()
 }
@@ -288,6 +308,15 @@ type AdminRequest_ConfirmTime struct {
 	ConfirmTime *Empty `protobuf:"bytes,16,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
 }
 
+type AdminRequest_GetQuorumStatus struct {
+	// These two need no leader.
+	GetQuorumStatus *Empty `protobuf:"bytes,17,opt,name=get_quorum_status,json=getQuorumStatus,proto3,oneof"`
+}
+
+type AdminRequest_DeclareGone struct {
+	DeclareGone *DeclareGone `protobuf:"bytes,18,opt,name=declare_gone,json=declareGone,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateTable) isAdminRequest_Operation() {}
 
 func (*AdminRequest_AlterTable) isAdminRequest_Operation() {}
@@ -316,14 +345,20 @@ func (*AdminRequest_SetGrant) isAdminRequest_Operation() {}
 
 func (*AdminRequest_ConfirmTime) isAdminRequest_Operation() {}
 
+func (*AdminRequest_GetQuorumStatus) isAdminRequest_Operation() {}
+
+func (*AdminRequest_DeclareGone) isAdminRequest_Operation() {}
+
 type AdminResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Catalog version that includes the effect of the operation.
 	CatalogVersion int64           `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Regions        []*RegionStatus `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	Status         *ClusterStatus  `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of declare_gone: what the declaration can lose.
+	Consequence   string `protobuf:"bytes,4,opt,name=consequence,proto3" json:"consequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -375,6 +410,13 @@ func (x *AdminResponse) GetStatus() *ClusterStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *AdminResponse) GetConsequence() string {
+	if x != nil {
+		return x.Consequence
+	}
+	return ""
 }
 
 // AdminOutcome is the stored outcome of a request: empty if it made its change.
@@ -818,6 +860,114 @@ func (x *AcceptDataLoss) GetServer() string {
 	return ""
 }
 
+// DeclareGone ends the wait for the disks of coordinators or servers.
+type DeclareGone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Without it, a declaration that may drop the only copy of a write is refused.
+	AcceptDataLoss bool `protobuf:"varint,2,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeclareGone) Reset() {
+	*x = DeclareGone{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareGone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareGone) ProtoMessage() {}
+
+func (x *DeclareGone) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareGone.ProtoReflect.Descriptor instead.
+func (*DeclareGone) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeclareGone) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *DeclareGone) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+// Remedy is the declaration that would end a wait.
+type Remedy struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Declaration *DeclareGone           `protobuf:"bytes,1,opt,name=declaration,proto3" json:"declaration,omitempty"`
+	// What the declaration can lose, in sentences.
+	Consequence   string `protobuf:"bytes,2,opt,name=consequence,proto3" json:"consequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remedy) Reset() {
+	*x = Remedy{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remedy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remedy) ProtoMessage() {}
+
+func (x *Remedy) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remedy.ProtoReflect.Descriptor instead.
+func (*Remedy) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Remedy) GetDeclaration() *DeclareGone {
+	if x != nil {
+		return x.Declaration
+	}
+	return nil
+}
+
+func (x *Remedy) GetConsequence() string {
+	if x != nil {
+		return x.Consequence
+	}
+	return ""
+}
+
 type SetGrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -828,7 +978,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +990,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1003,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetGrant) GetClient() string {
@@ -887,7 +1037,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1049,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1062,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegionStatus) GetRoute() *Route {
@@ -970,7 +1120,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1132,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1145,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServerStatus) GetServer() *Server {
@@ -1044,7 +1194,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1206,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1219,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CoordinatorStatus) GetName() string {
@@ -1107,7 +1257,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1269,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1282,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetUnixMicroseconds() int64 {
@@ -1182,13 +1332,14 @@ type ClusterStatus struct {
 	IsExpiryHeld        bool  `protobuf:"varint,12,opt,name=is_expiry_held,json=isExpiryHeld,proto3" json:"is_expiry_held,omitempty"`
 	// Names each node and table whose clock is off.
 	ClockWarnings []string `protobuf:"bytes,13,rep,name=clock_warnings,json=clockWarnings,proto3" json:"clock_warnings,omitempty"`
+	Remedy        *Remedy  `protobuf:"bytes,14,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1351,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1364,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1307,6 +1458,13 @@ func (x *ClusterStatus) GetClockWarnings() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetRemedy() *Remedy {
+	if x != nil {
+		return x.Remedy
+	}
+	return nil
+}
+
 // ServerCounters are one server's cumulative counters, by metric name.
 type ServerCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1317,7 +1475,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1487,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1500,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -1356,7 +1514,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\"\xac\a\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\"\xad\b\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -1379,12 +1537,15 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x10set_server_state\x18\r \x01(\v2\x1b.regiondb.v1.SetServerStateH\x00R\x0esetServerState\x12G\n" +
 	"\x10accept_data_loss\x18\x0e \x01(\v2\x1b.regiondb.v1.AcceptDataLossH\x00R\x0eacceptDataLoss\x124\n" +
 	"\tset_grant\x18\x0f \x01(\v2\x15.regiondb.v1.SetGrantH\x00R\bsetGrant\x127\n" +
-	"\fconfirm_time\x18\x10 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\vconfirmTimeB\v\n" +
-	"\toperation\"\xa1\x01\n" +
+	"\fconfirm_time\x18\x10 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\vconfirmTime\x12@\n" +
+	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
+	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
+	"\toperation\"\xc3\x01\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
-	"\x06status\x18\x03 \x01(\v2\x1a.regiondb.v1.ClusterStatusR\x06status\"<\n" +
+	"\x06status\x18\x03 \x01(\v2\x1a.regiondb.v1.ClusterStatusR\x06status\x12 \n" +
+	"\vconsequence\x18\x04 \x01(\tR\vconsequence\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"\xe6\x01\n" +
@@ -1425,7 +1586,13 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.regiondb.v1.Server.StateR\x05state\"(\n" +
 	"\x0eAcceptDataLoss\x12\x16\n" +
-	"\x06server\x18\x01 \x01(\tR\x06server\"L\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\"M\n" +
+	"\vDeclareGone\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
+	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"f\n" +
+	"\x06Remedy\x12:\n" +
+	"\vdeclaration\x18\x01 \x01(\v2\x18.regiondb.v1.DeclareGoneR\vdeclaration\x12 \n" +
+	"\vconsequence\x18\x02 \x01(\tR\vconsequence\"L\n" +
 	"\bSetGrant\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12(\n" +
 	"\x05right\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05right\"\xff\x01\n" +
@@ -1454,7 +1621,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xd5\x04\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\x82\x05\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -1469,7 +1636,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\x0emetastoreBytes\x121\n" +
 	"\x14cluster_microseconds\x18\v \x01(\x03R\x13clusterMicroseconds\x12$\n" +
 	"\x0eis_expiry_held\x18\f \x01(\bR\fisExpiryHeld\x12%\n" +
-	"\x0eclock_warnings\x18\r \x03(\tR\rclockWarnings\"\x8c\x01\n" +
+	"\x0eclock_warnings\x18\r \x03(\tR\rclockWarnings\x12+\n" +
+	"\x06remedy\x18\x0e \x01(\v2\x13.regiondb.v1.RemedyR\x06remedy\"\x8c\x01\n" +
 	"\x0eServerCounters\x12?\n" +
 	"\x06values\x18\x01 \x03(\v2'.regiondb.v1.ServerCounters.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1488,7 +1656,7 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),      // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),     // 1: regiondb.v1.AdminResponse
@@ -1500,63 +1668,69 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*MaintainRegions)(nil),   // 7: regiondb.v1.MaintainRegions
 	(*SetServerState)(nil),    // 8: regiondb.v1.SetServerState
 	(*AcceptDataLoss)(nil),    // 9: regiondb.v1.AcceptDataLoss
-	(*SetGrant)(nil),          // 10: regiondb.v1.SetGrant
-	(*RegionStatus)(nil),      // 11: regiondb.v1.RegionStatus
-	(*ServerStatus)(nil),      // 12: regiondb.v1.ServerStatus
-	(*CoordinatorStatus)(nil), // 13: regiondb.v1.CoordinatorStatus
-	(*Event)(nil),             // 14: regiondb.v1.Event
-	(*ClusterStatus)(nil),     // 15: regiondb.v1.ClusterStatus
-	(*ServerCounters)(nil),    // 16: regiondb.v1.ServerCounters
-	nil,                       // 17: regiondb.v1.CreateTable.AttributesEntry
-	nil,                       // 18: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                       // 19: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	nil,                       // 20: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),             // 21: regiondb.v1.Empty
-	(*Settings)(nil),          // 22: regiondb.v1.Settings
-	(*Family)(nil),            // 23: regiondb.v1.Family
-	(Server_State)(0),         // 24: regiondb.v1.Server.State
-	(Right)(0),                // 25: regiondb.v1.Right
-	(*Route)(nil),             // 26: regiondb.v1.Route
-	(*RegionReport)(nil),      // 27: regiondb.v1.RegionReport
-	(*Server)(nil),            // 28: regiondb.v1.Server
+	(*DeclareGone)(nil),       // 10: regiondb.v1.DeclareGone
+	(*Remedy)(nil),            // 11: regiondb.v1.Remedy
+	(*SetGrant)(nil),          // 12: regiondb.v1.SetGrant
+	(*RegionStatus)(nil),      // 13: regiondb.v1.RegionStatus
+	(*ServerStatus)(nil),      // 14: regiondb.v1.ServerStatus
+	(*CoordinatorStatus)(nil), // 15: regiondb.v1.CoordinatorStatus
+	(*Event)(nil),             // 16: regiondb.v1.Event
+	(*ClusterStatus)(nil),     // 17: regiondb.v1.ClusterStatus
+	(*ServerCounters)(nil),    // 18: regiondb.v1.ServerCounters
+	nil,                       // 19: regiondb.v1.CreateTable.AttributesEntry
+	nil,                       // 20: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                       // 21: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                       // 22: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),             // 23: regiondb.v1.Empty
+	(*Settings)(nil),          // 24: regiondb.v1.Settings
+	(*Family)(nil),            // 25: regiondb.v1.Family
+	(Server_State)(0),         // 26: regiondb.v1.Server.State
+	(Right)(0),                // 27: regiondb.v1.Right
+	(*Route)(nil),             // 28: regiondb.v1.Route
+	(*RegionReport)(nil),      // 29: regiondb.v1.RegionReport
+	(*Server)(nil),            // 30: regiondb.v1.Server
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
 	4,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	21, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	21, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	23, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	23, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
 	6,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
 	5,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
 	5,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
 	7,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	21, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	22, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	23, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	24, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
 	8,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
 	9,  // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
-	10, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	21, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
-	11, // 14: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	15, // 15: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	23, // 16: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	17, // 17: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	23, // 18: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	18, // 19: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	19, // 20: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	24, // 21: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	25, // 22: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	26, // 23: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	27, // 24: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	28, // 25: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	13, // 26: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	12, // 27: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	14, // 28: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	22, // 29: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	20, // 30: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	12, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
+	23, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	23, // 14: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	10, // 15: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	13, // 16: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	17, // 17: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	25, // 18: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	19, // 19: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	25, // 20: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	20, // 21: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	21, // 22: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	26, // 23: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	10, // 24: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
+	27, // 25: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	28, // 26: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	29, // 27: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	30, // 28: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	15, // 29: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	14, // 30: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	16, // 31: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	24, // 32: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	11, // 33: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
+	22, // 34: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -1581,6 +1755,8 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_AcceptDataLoss)(nil),
 		(*AdminRequest_SetGrant)(nil),
 		(*AdminRequest_ConfirmTime)(nil),
+		(*AdminRequest_GetQuorumStatus)(nil),
+		(*AdminRequest_DeclareGone)(nil),
 	}
 	file_regiondb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -1589,7 +1765,7 @@ func file_regiondb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

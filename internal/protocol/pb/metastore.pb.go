@@ -599,8 +599,14 @@ type GateRequest struct {
 	// Admission: the caller may take its slot from another address.
 	Replace bool `protobuf:"varint,3,opt,name=replace,proto3" json:"replace,omitempty"`
 	// Promotion: the learner, and whether it applied the log up to its admission.
-	MemberId      uint64 `protobuf:"fixed64,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	CaughtUp      bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	MemberId uint64 `protobuf:"fixed64,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	CaughtUp bool   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// Promise: the first term of the caller's new group, and the stop_id that
+	// each slot reported.
+	SeedTerm uint64   `protobuf:"varint,6,opt,name=seed_term,json=seedTerm,proto3" json:"seed_term,omitempty"`
+	StopIds  []uint64 `protobuf:"fixed64,7,rep,packed,name=stop_ids,json=stopIds,proto3" json:"stop_ids,omitempty"`
+	// Version of the gate's rules. A member refuses any other than its own.
+	Version       uint32 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +676,27 @@ func (x *GateRequest) GetCaughtUp() bool {
 	return false
 }
 
+func (x *GateRequest) GetSeedTerm() uint64 {
+	if x != nil {
+		return x.SeedTerm
+	}
+	return 0
+}
+
+func (x *GateRequest) GetStopIds() []uint64 {
+	if x != nil {
+		return x.StopIds
+	}
+	return nil
+}
+
+func (x *GateRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // GateReport is one coordinator's state in the start gate.
 type GateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -690,6 +717,18 @@ type GateReport struct {
 	HasLeader     bool   `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	IsLeader      bool   `protobuf:"varint,11,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	IsServing     bool   `protobuf:"varint,12,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
+	// The process has run since it last voted, so its disk is not an old copy.
+	IsIntact bool `protobuf:"varint,13,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	// The seed_term of this process's latest promise, or zero.
+	PromisedTerm uint64 `protobuf:"varint,14,opt,name=promised_term,json=promisedTerm,proto3" json:"promised_term,omitempty"`
+	// Present while the member's log proves that a slot acknowledges nothing.
+	Proof *ExclusionProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Slots that the member's log excludes, and with which it may not yet form a
+	// bare majority.
+	BlockedSlots []uint32 `protobuf:"varint,16,rep,packed,name=blocked_slots,json=blockedSlots,proto3" json:"blocked_slots,omitempty"`
+	// Slots that an operator declared gone.
+	GoneSlots     []uint32 `protobuf:"varint,17,rep,packed,name=gone_slots,json=goneSlots,proto3" json:"gone_slots,omitempty"`
+	Version       uint32   `protobuf:"varint,18,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +847,156 @@ func (x *GateReport) GetIsServing() bool {
 	return false
 }
 
+func (x *GateReport) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
+}
+
+func (x *GateReport) GetPromisedTerm() uint64 {
+	if x != nil {
+		return x.PromisedTerm
+	}
+	return 0
+}
+
+func (x *GateReport) GetProof() *ExclusionProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *GateReport) GetBlockedSlots() []uint32 {
+	if x != nil {
+		return x.BlockedSlots
+	}
+	return nil
+}
+
+func (x *GateReport) GetGoneSlots() []uint32 {
+	if x != nil {
+		return x.GoneSlots
+	}
+	return nil
+}
+
+func (x *GateReport) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Exclusion records that a slot has no vote in the Raft group.
+type Exclusion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if no slot is excluded.
+	Slot *uint32 `protobuf:"varint,1,opt,name=slot,proto3,oneof" json:"slot,omitempty"`
+	// The exclusion binds the voters until it is cleared, not just for a lease.
+	IsPermanent   bool `protobuf:"varint,2,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exclusion) Reset() {
+	*x = Exclusion{}
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exclusion) ProtoMessage() {}
+
+func (x *Exclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
+func (*Exclusion) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Exclusion) GetSlot() uint32 {
+	if x != nil && x.Slot != nil {
+		return *x.Slot
+	}
+	return 0
+}
+
+func (x *Exclusion) GetIsPermanent() bool {
+	if x != nil {
+		return x.IsPermanent
+	}
+	return false
+}
+
+// ExclusionProof identifies a committed Exclusion that still binds the voters.
+type ExclusionProof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaftClusterId uint64                 `protobuf:"fixed64,1,opt,name=raft_cluster_id,json=raftClusterId,proto3" json:"raft_cluster_id,omitempty"`
+	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExclusionProof) Reset() {
+	*x = ExclusionProof{}
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExclusionProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExclusionProof) ProtoMessage() {}
+
+func (x *ExclusionProof) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExclusionProof.ProtoReflect.Descriptor instead.
+func (*ExclusionProof) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ExclusionProof) GetRaftClusterId() uint64 {
+	if x != nil {
+		return x.RaftClusterId
+	}
+	return 0
+}
+
+func (x *ExclusionProof) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 // RaftMember is a member of the metastore's Raft group.
 type RaftMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -821,7 +1010,7 @@ type RaftMember struct {
 
 func (x *RaftMember) Reset() {
 	*x = RaftMember{}
-	mi := &file_regiondb_v1_metastore_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +1022,7 @@ func (x *RaftMember) String() string {
 func (*RaftMember) ProtoMessage() {}
 
 func (x *RaftMember) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metastore_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +1035,7 @@ func (x *RaftMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMember.ProtoReflect.Descriptor instead.
 func (*RaftMember) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftMember) GetId() uint64 {
@@ -891,7 +1080,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_regiondb_v1_metastore_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1092,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metastore_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metastore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1105,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_metastore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Admission) GetRaftClusterId() uint64 {
@@ -993,13 +1182,16 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x04 \x01(\tR\tmachineId\"O\n" +
 	"\x0fCoordinatorList\x12<\n" +
-	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\xb3\x01\n" +
+	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\x85\x02\n" +
 	"\vGateRequest\x12<\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x1b\n" +
 	"\tmember_id\x18\x04 \x01(\x06R\bmemberId\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xf9\x02\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1b\n" +
+	"\tseed_term\x18\x06 \x01(\x04R\bseedTerm\x12\x19\n" +
+	"\bstop_ids\x18\a \x03(\x06R\astopIds\x12\x18\n" +
+	"\aversion\x18\b \x01(\rR\aversion\"\xcc\x04\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
@@ -1019,7 +1211,21 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	" \x01(\bR\thasLeader\x12\x1b\n" +
 	"\tis_leader\x18\v \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
-	"is_serving\x18\f \x01(\bR\tisServing\"a\n" +
+	"is_serving\x18\f \x01(\bR\tisServing\x12\x1b\n" +
+	"\tis_intact\x18\r \x01(\bR\bisIntact\x12#\n" +
+	"\rpromised_term\x18\x0e \x01(\x04R\fpromisedTerm\x121\n" +
+	"\x05proof\x18\x0f \x01(\v2\x1b.regiondb.v1.ExclusionProofR\x05proof\x12#\n" +
+	"\rblocked_slots\x18\x10 \x03(\rR\fblockedSlots\x12\x1d\n" +
+	"\n" +
+	"gone_slots\x18\x11 \x03(\rR\tgoneSlots\x12\x18\n" +
+	"\aversion\x18\x12 \x01(\rR\aversion\"P\n" +
+	"\tExclusion\x12\x17\n" +
+	"\x04slot\x18\x01 \x01(\rH\x00R\x04slot\x88\x01\x01\x12!\n" +
+	"\fis_permanent\x18\x02 \x01(\bR\visPermanentB\a\n" +
+	"\x05_slot\"L\n" +
+	"\x0eExclusionProof\x12&\n" +
+	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"a\n" +
 	"\n" +
 	"RaftMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1045,7 +1251,7 @@ func file_regiondb_v1_metastore_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_metastore_proto_rawDescData
 }
 
-var file_regiondb_v1_metastore_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_regiondb_v1_metastore_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_regiondb_v1_metastore_proto_goTypes = []any{
 	(*MetastoreEntry)(nil),       // 0: regiondb.v1.MetastoreEntry
 	(*MetastoreCondition)(nil),   // 1: regiondb.v1.MetastoreCondition
@@ -1058,8 +1264,10 @@ var file_regiondb_v1_metastore_proto_goTypes = []any{
 	(*CoordinatorList)(nil),      // 8: regiondb.v1.CoordinatorList
 	(*GateRequest)(nil),          // 9: regiondb.v1.GateRequest
 	(*GateReport)(nil),           // 10: regiondb.v1.GateReport
-	(*RaftMember)(nil),           // 11: regiondb.v1.RaftMember
-	(*Admission)(nil),            // 12: regiondb.v1.Admission
+	(*Exclusion)(nil),            // 11: regiondb.v1.Exclusion
+	(*ExclusionProof)(nil),       // 12: regiondb.v1.ExclusionProof
+	(*RaftMember)(nil),           // 13: regiondb.v1.RaftMember
+	(*Admission)(nil),            // 14: regiondb.v1.Admission
 }
 var file_regiondb_v1_metastore_proto_depIdxs = []int32{
 	1,  // 0: regiondb.v1.MetastoreTxn.conditions:type_name -> regiondb.v1.MetastoreCondition
@@ -1068,12 +1276,13 @@ var file_regiondb_v1_metastore_proto_depIdxs = []int32{
 	0,  // 3: regiondb.v1.MetastorePage.entries:type_name -> regiondb.v1.MetastoreEntry
 	7,  // 4: regiondb.v1.CoordinatorList.coordinators:type_name -> regiondb.v1.Coordinator
 	7,  // 5: regiondb.v1.GateRequest.coordinators:type_name -> regiondb.v1.Coordinator
-	11, // 6: regiondb.v1.Admission.members:type_name -> regiondb.v1.RaftMember
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 6: regiondb.v1.GateReport.proof:type_name -> regiondb.v1.ExclusionProof
+	13, // 7: regiondb.v1.Admission.members:type_name -> regiondb.v1.RaftMember
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metastore_proto_init() }
@@ -1081,13 +1290,14 @@ func file_regiondb_v1_metastore_proto_init() {
 	if File_regiondb_v1_metastore_proto != nil {
 		return
 	}
+	file_regiondb_v1_metastore_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metastore_proto_rawDesc), len(file_regiondb_v1_metastore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
