@@ -1,17 +1,15 @@
 package merge
 
 import (
-	"bytes"
-	"cmp"
 	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// Combiner merges the deltas of one row. It sorts their cells and tombstones
-// into one list and keeps, in one pass, the cells that survive. With at most two
-// versions, for example:
+// Combiner merges the deltas of one row. It passes over their cells and tombstones
+// once, in order, and keeps the cells that survive. With at most two versions, for
+// example:
 //
 //	age 0:  f:a@7           delete f:b
 //	age 1:  f:a@9  f:a@7                f:b@3
@@ -29,26 +27,12 @@ type Combiner struct {
 	lastPlan      int
 	projectedData []byte
 
-	items   []item
-	order   []int32
-	builder row.Builder
-	result  row.Delta
-}
-
-type itemKind uint8
-
-// Tombstones sort before the cells that they may hide.
-const (
-	familyTombstoneItem itemKind = iota
-	columnTombstoneItem
-	cellItem
-)
-
-// item is a cell or a tombstone. A tombstone hides the cells of a greater age.
-type item struct {
-	row.Cell
-	age  int32
-	kind itemKind
+	// The items come from queue or, in BuildDelta, from operationItems.
+	queue          cellQueue
+	operationItems []item
+	state          rowState
+	builder        row.Builder
+	result         row.Delta
 }
 
 const noTombstoneAge = math.MaxInt32
@@ -61,7 +45,7 @@ func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTime
 		return &c.result
 	}
 	c.setRules(retention, &row.Selection{})
-	c.items = c.items[:0]
+	items := slices.Grow(c.operationItems[:0], len(operations))
 	isComplete := false
 	for index := range operations {
 		operation := &operations[index]
@@ -69,23 +53,31 @@ func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTime
 		next.Family, next.Qualifier = operation.Family, operation.Qualifier
 		switch operation.Kind {
 		case row.DeleteRow:
-			c.items, isComplete = c.items[:0], true
+			items, isComplete = items[:0], true
 			continue
 		case row.DeleteFamily:
 			next.kind, next.Qualifier = familyTombstoneItem, nil
 		case row.SetCell:
 			next.kind, next.Timestamp, next.Value = cellItem, operation.GetTimestamp(serverTimestamp), operation.Value
 		}
-		c.items = append(c.items, next)
+		items = append(items, next)
 	}
-	c.reduceItems(key, isComplete)
-	return &c.result
+	slices.SortFunc(items, func(left, right item) int { return compareItems(&left, &right) })
+	c.startRow(isComplete)
+	for index := range items {
+		c.applyItem(&items[index])
+	}
+	clear(items)
+	c.operationItems = items
+	return c.finishRow(key)
 }
 
-// Fold returns the net effect of one or more deltas, given newest first.
+// Fold returns the net effect of one or more deltas, given newest first. None may
+// have Fragments.
 func (c *Combiner) Fold(deltas []row.Delta, retention Retention) *row.Delta {
 	c.setRules(retention, &row.Selection{})
-	return c.combineDeltas(deltas, false)
+	result, _ := c.combineDeltas(deltas, false, math.MaxInt) // Only fragments can fail.
+	return result
 }
 
 // setRules sets the rules of the calls that follow.
@@ -101,64 +93,44 @@ func (c *Combiner) setRules(retention Retention, selection *row.Selection) {
 
 // combineDeltas merges deltas, given newest first. isComplete states that nothing
 // older exists, which makes the result Complete and its tombstones needless.
-func (c *Combiner) combineDeltas(deltas []row.Delta, isComplete bool) *row.Delta {
+//
+// It returns nil if the cells exceed maxBytes. The builder then has the first of
+// them, and the caller continues with applyItems.
+func (c *Combiner) combineDeltas(deltas []row.Delta, isComplete bool, maxBytes int) (*row.Delta, error) {
+	hasFragments := false
 	for index := range deltas {
+		hasFragments = hasFragments || deltas[index].Fragments != nil
 		if deltas[index].Flags&row.Complete != 0 {
 			deltas, isComplete = deltas[:index+1], true
 			break
 		}
 	}
-	if c.applyPlan(deltas) || c.applyOverlay(deltas) {
+	if !hasFragments && (c.applyPlan(deltas) || c.applyOverlay(deltas)) {
 		if isComplete {
 			c.result.Flags |= row.Complete
 		}
-		return &c.result
+		return &c.result, nil
 	}
-	c.items = c.items[:0]
-	for index := range deltas {
-		c.addItems(&deltas[index], int32(index))
+	c.startRow(isComplete)
+	if err := c.queue.openDeltas(deltas, &c.selection); err != nil {
+		return nil, err
 	}
-	c.reduceItems(deltas[0].Key, isComplete)
-	return &c.result
+	if err := c.applyItems(maxBytes); err != nil || !c.queue.isEmpty() {
+		return nil, err
+	}
+	return c.finishRow(deltas[0].Key), nil
 }
 
-func (c *Combiner) addItems(delta *row.Delta, age int32) {
-	for tombstones := row.NewDecoder(delta.Tombstones); !tombstones.IsEmpty(); {
-		tombstone := tombstones.ReadTombstone()
-		next := item{age: age, kind: columnTombstoneItem}
-		next.Family, next.Qualifier = tombstone.Column.Family, tombstone.Column.Qualifier
-		if tombstone.IsFamily {
-			next.kind = familyTombstoneItem
-		}
-		c.items = append(c.items, next)
-	}
-	// Without an upper time bound, a selection's versions are each delta's newest.
-	maxVersions := uint32(math.MaxUint32)
-	if c.selection.MaxVersions > 0 && c.selection.TimeRange.End == 0 {
-		maxVersions = c.selection.MaxVersions
-	}
-	var cells row.CellReader
-	for cells.Reset(&delta.Row); cells.NextColumn(c.selection.Qualifiers); {
-		isSelected := c.hasAllColumns || c.selection.HasColumn(cells.Cell.GetColumn())
-		for count := uint32(1); isSelected; count++ {
-			c.items = append(c.items, item{Cell: cells.Cell, age: age, kind: cellItem})
-			isSelected = count < maxVersions && cells.HasOlderVersion && cells.Next()
-		}
-	}
+// rowState tracks one row while its items pass in order.
+type rowState struct {
+	isComplete bool
+	// previous is the column of the previous item. No family's name is empty.
+	previous           row.Column
+	rule               familyRule
+	familyTombstoneAge int32
+	column             columnState
 }
 
-func (c *Combiner) compareItems(leftIndex, rightIndex int32) int {
-	left, right := &c.items[leftIndex], &c.items[rightIndex]
-	if order := bytes.Compare(left.Family, right.Family); order != 0 {
-		return order
-	}
-	if order := bytes.Compare(left.Qualifier, right.Qualifier); order != 0 {
-		return order
-	}
-	return cmp.Or(int(left.kind)-int(right.kind), cmp.Compare(right.Timestamp, left.Timestamp), int(left.age-right.age))
-}
-
-// columnState tracks one column while its items pass in order.
 type columnState struct {
 	tombstoneAge  int32
 	lastTimestamp int64
@@ -166,52 +138,65 @@ type columnState struct {
 	selectedCount uint32
 }
 
-// reduceItems sets c.result to the items that survive.
-func (c *Combiner) reduceItems(key []byte, isComplete bool) {
-	c.order = c.order[:0]
-	for index := range c.items {
-		c.order = append(c.order, int32(index))
-	}
-	slices.SortFunc(c.order, c.compareItems)
-
+func (c *Combiner) startRow(isComplete bool) {
 	c.builder.Reset()
-	var (
-		previous           *item
-		rule               familyRule
-		familyTombstoneAge int32
-		column             columnState
-	)
-	for _, index := range c.order {
-		current := &c.items[index]
-		isNewFamily := previous == nil || string(current.Family) != string(previous.Family)
-		if isNewFamily {
-			rule, familyTombstoneAge = c.retention.getRule(current.Family), noTombstoneAge
-		}
-		if isNewFamily || string(current.Qualifier) != string(previous.Qualifier) {
-			column = columnState{tombstoneAge: familyTombstoneAge, lastTimestamp: -1}
-		}
-		previous = current
-		switch {
-		case current.age > column.tombstoneAge || rule.maxVersions == 0:
-		case current.kind == cellItem:
-			if c.admitCell(current.Timestamp, rule, &column) {
-				c.builder.AddCell(&current.Cell)
-			}
-		default:
-			isFamily := current.kind == familyTombstoneItem
-			if column.tombstoneAge == noTombstoneAge && !isComplete {
-				c.builder.AddTombstone(&row.Tombstone{Column: current.GetColumn(), IsFamily: isFamily})
-			}
-			if column.tombstoneAge = current.age; isFamily {
-				familyTombstoneAge = current.age
-			}
+	c.state = rowState{isComplete: isComplete}
+}
+
+// applyItems empties the queue, or stops when the builder has maxBytes.
+func (c *Combiner) applyItems(maxBytes int) error {
+	for !c.queue.isEmpty() && c.builder.GetSize() < maxBytes {
+		c.applyItem(c.queue.peekItem())
+		if err := c.queue.popItem(); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// applyItem adds the next item to the builder if it survives.
+func (c *Combiner) applyItem(current *item) {
+	state, column := &c.state, &c.state.column
+	isNewFamily := string(current.Family) != string(state.previous.Family)
+	if isNewFamily {
+		state.rule, state.familyTombstoneAge = c.retention.getRule(current.Family), noTombstoneAge
+	}
+	if isNewFamily || string(current.Qualifier) != string(state.previous.Qualifier) {
+		state.previous, *column = current.GetColumn(), columnState{tombstoneAge: state.familyTombstoneAge, lastTimestamp: -1}
+	}
+	switch {
+	case current.age > column.tombstoneAge || state.rule.maxVersions == 0:
+	case current.kind == cellItem:
+		if c.admitCell(current.Timestamp, state.rule, column) {
+			c.builder.AddCell(&current.Cell)
+		}
+	default:
+		isFamily := current.kind == familyTombstoneItem
+		if column.tombstoneAge == noTombstoneAge && !state.isComplete {
+			c.builder.AddTombstone(&row.Tombstone{Column: current.GetColumn(), IsFamily: isFamily})
+		}
+		column.tombstoneAge = current.age
+		if isFamily {
+			state.familyTombstoneAge = current.age
+		}
+	}
+}
+
+func (c *Combiner) finishRow(key []byte) *row.Delta {
 	c.builder.Build(key, &c.result)
-	if isComplete {
+	if c.state.isComplete {
 		c.result.Flags |= row.Complete
 	}
-	clear(c.items)
+	c.queue.closeDeltas()
+	return &c.result
+}
+
+// ReleaseLargeBuffers frees what a wide row has left, before the Combiner is idle.
+func (c *Combiner) ReleaseLargeBuffers() {
+	const maxIdleBytes, maxIdleItemCount = 1 << 20, 1 << 12
+	if c.builder.GetCapacity()+cap(c.projectedData) > maxIdleBytes || cap(c.operationItems) > maxIdleItemCount {
+		*c = Combiner{}
+	}
 }
 
 // admitCell applies the retention, and then the selection, to the next version

@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -89,8 +90,11 @@ func (c *compaction) writeRow(deltas []row.Delta, isCovered bool) error {
 			return c.output.Add(result)
 		}
 	}
-	result := c.combiner.combineDeltas(deltas, holderCount == 0)
-	if len(result.Data) == 0 && len(result.Tombstones) == 0 && (holderCount == 0 || result.Flags&row.Complete == 0) {
+	result, err := c.combiner.streamDeltas(deltas, holderCount == 0)
+	if err != nil {
+		return err
+	}
+	if !result.HasCells() && len(result.Tombstones) == 0 && (holderCount == 0 || result.Flags&row.Complete == 0) {
 		return nil
 	}
 	return c.output.Add(result)
@@ -121,7 +125,7 @@ func (c *compaction) countHolders(key []byte) int {
 // completeRow merges deltas with those of the older sources. It returns nil if
 // the row is large or unreadable.
 func (c *compaction) completeRow(deltas []row.Delta) *row.Delta {
-	if len(deltas[0].Data) > maxCompletedRowBytes {
+	if slices.ContainsFunc(deltas, func(delta row.Delta) bool { return delta.Fragments != nil }) || len(deltas[0].Data) > maxCompletedRowBytes {
 		return nil
 	}
 	var err error
@@ -129,7 +133,7 @@ func (c *compaction) completeRow(deltas []row.Delta) *row.Delta {
 		c.hasLookupFailed = !errors.Is(err, ErrWideRow)
 		return nil
 	}
-	if result := c.combiner.combineDeltas(c.deltas, true); result.GetSize() <= maxCompletedRowBytes {
+	if result, _ := c.combiner.combineDeltas(c.deltas, true, maxCompletedRowBytes); result != nil && result.GetSize() <= maxCompletedRowBytes {
 		return result
 	}
 	return nil

@@ -16,9 +16,17 @@ func NewGroup(sources []Source, retention Retention) Source {
 }
 
 // foldDeltas returns a delta that owns its bytes, as the Source contract requires.
-func (g *group) foldDeltas(combiner *Combiner, deltas []row.Delta) (row.Delta, error) {
-	var result row.Delta
-	_, err := result.Decode(combiner.Fold(deltas, g.retention).Append(nil))
+// If it has Fragments, it owns combiner too.
+func (g *group) foldDeltas(combiner *Combiner, deltas []row.Delta) (result row.Delta, err error) {
+	combiner.setRules(g.retention, &row.Selection{})
+	folded, err := combiner.streamDeltas(deltas, false)
+	if err != nil {
+		return result, err
+	}
+	if folded.Fragments != nil {
+		return *folded, nil
+	}
+	_, err = result.Decode(folded.Append(nil))
 	return result, err
 }
 
@@ -56,14 +64,14 @@ func (g *group) GetOutline(request *Request, outline *Outline) error {
 }
 
 func (g *group) NewIterator(request *Request) Iterator {
-	return &groupIterator{group: g, request: *request}
+	return &groupIterator{group: g, request: *request, combiner: &Combiner{}}
 }
 
 type groupIterator struct {
 	group    *group
 	request  Request
 	merger   merger
-	combiner Combiner
+	combiner *Combiner
 	delta    row.Delta
 }
 
@@ -91,7 +99,10 @@ func (i *groupIterator) Next() (*row.Delta, error) {
 		i.delta = row.Delta{Row: row.Row{Key: append([]byte(nil), i.merger.key...)}}
 		return &i.delta, nil
 	}
-	i.delta, err = i.group.foldDeltas(&i.combiner, i.merger.deltas)
+	i.delta, err = i.group.foldDeltas(i.combiner, i.merger.deltas)
+	if i.delta.Fragments != nil {
+		i.combiner = &Combiner{}
+	}
 	return &i.delta, err
 }
 

@@ -96,9 +96,9 @@ func (r *Reader) GetRow(query *Query, key []byte) (*row.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := r.resolveRow(r.deltas)
+	result, err := r.resolveRow(r.deltas)
 	r.Stats.SkippedCount = r.countSkipped(r.deltas, r.Stats.SourceCount, result)
-	return result, nil
+	return result, err
 }
 
 // countSkipped returns how many of the entryCount entries of one row were needless.
@@ -108,7 +108,7 @@ func (r *Reader) countSkipped(deltas []row.Delta, entryCount int, result *row.Ro
 	}
 	// The selection, rather than a delete or the TTL, may have removed the row.
 	isSelective := !r.combiner.hasAllColumns || !r.combiner.selection.TimeRange.IsUnbounded()
-	if isSelective && len(deltas) > 0 && (len(deltas[0].Data) > 0 || deltas[0].Flags&row.Complete == 0) {
+	if isSelective && len(deltas) > 0 && (deltas[0].HasCells() || deltas[0].Flags&row.Complete == 0) {
 		return entryCount - 1
 	}
 	return entryCount
@@ -135,7 +135,8 @@ func getDeltas(sources []Source, request *Request, deltas []row.Delta, outcomes 
 		if len(deltas) == previousCount {
 			continue
 		}
-		if sourceCount++; outcomes != nil {
+		sourceCount++
+		if outcomes != nil {
 			outcomes[index] = OutcomeMerged
 		}
 		if endsWithComplete(deltas) {
@@ -146,24 +147,41 @@ func getDeltas(sources []Source, request *Request, deltas []row.Delta, outcomes 
 }
 
 // resolveRow returns what a reader sees of deltas, or nil if that is no cell.
-func (r *Reader) resolveRow(deltas []row.Delta) *row.Row {
+func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 	if len(deltas) == 0 {
-		return nil
+		return nil, nil
 	}
-	result := &r.combiner.combineDeltas(deltas, true).Row
-	if len(result.Data) == 0 {
-		return nil
+	key, keysOnly, maxBytes := deltas[0].Key, r.combiner.selection.KeysOnly, fragmentBytes
+	if keysOnly {
+		maxBytes = 1 // One cell shows that the row exists.
 	}
-	if r.combiner.selection.KeysOnly {
-		*result = row.Row{Key: result.Key}
+	result, err := r.combiner.combineDeltas(deltas, true, maxBytes)
+	switch {
+	case result != nil || err != nil:
+	case keysOnly:
+		result = r.combiner.finishRow(key)
+	default:
+		result, err = r.combiner.finishWideRow(key, r.request.Memory)
 	}
-	return result
+	if err != nil || len(result.Data) == 0 {
+		return nil, err
+	}
+	if keysOnly {
+		result.Row = row.Row{Key: key}
+	}
+	return &result.Row, nil
+}
+
+// ReleaseLargeBuffers frees what a wide row has left, before the Reader is idle.
+func (r *Reader) ReleaseLargeBuffers() { r.combiner.ReleaseLargeBuffers() }
+
+func newRowSizeError(key []byte) error {
+	return fmt.Errorf("row %q has over %d selected bytes; select fewer columns or versions: %w", key, row.MaxRowBytes, row.ErrInvalid)
 }
 
 func appendRow(page *row.PageBuilder, result *row.Row) error {
 	if size := len(result.Layout) + len(result.Data); size > row.MaxRowBytes {
-		return fmt.Errorf("row %q has %d selected bytes, limit %d; select fewer columns or versions: %w",
-			result.Key, size, row.MaxRowBytes, row.ErrInvalid)
+		return newRowSizeError(result.Key)
 	}
 	page.AppendRow(result)
 	return nil

@@ -109,7 +109,10 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		if hasRow, err := merger.advanceRow(); !hasRow || err != nil {
 			return err
 		}
-		result := r.resolveRow(merger.deltas)
+		result, err := r.resolveRow(merger.deltas)
+		if err != nil {
+			return err
+		}
 		skippedCount := r.countSkipped(merger.deltas, merger.entryCount, result)
 		merger.stats.SkippedCount += skippedCount
 		if unselectedCount += len(merger.deltas) - skippedCount; result != nil {

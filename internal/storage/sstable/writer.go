@@ -63,7 +63,7 @@ func (w *Writer) Add(delta *row.Delta) error {
 	w.updateProperties(delta)
 	hash := merge.HashKey(delta.Key)
 	w.hashes = append(w.hashes, hash)
-	if delta.GetSize() > maxInlineDeltaBytes {
+	if delta.Fragments != nil || delta.GetSize() > maxInlineDeltaBytes {
 		delta = w.writeWideRow(delta)
 	}
 	w.block.addDelta(delta, hash)
@@ -80,22 +80,27 @@ func (w *Writer) updateProperties(delta *row.Delta) {
 	}
 	properties.LastKey = append(properties.LastKey[:0], delta.Key...)
 	properties.DataBytes += uint64(delta.GetSize())
-	if len(delta.Data) == 0 || len(delta.Tombstones) > 0 {
+	if !delta.HasCells() || len(delta.Tombstones) > 0 {
 		properties.TombstoneCount++
 	}
 	if len(delta.Data) == 0 {
 		return
 	}
-	if !w.hasCells || delta.MinTimestamp < properties.MinTimestamp {
-		properties.MinTimestamp, w.hasCells = delta.MinTimestamp, true
-	}
-	properties.MaxTimestamp = max(properties.MaxTimestamp, delta.MinTimestamp)
+	w.includeTimestamp(delta.MinTimestamp)
 	if delta.Flags&row.MultiTimestamp != 0 {
 		var cells row.CellReader
 		for cells.Reset(&delta.Row); cells.Next(); {
-			properties.MaxTimestamp = max(properties.MaxTimestamp, cells.Cell.Timestamp)
+			w.includeTimestamp(cells.Cell.Timestamp)
 		}
 	}
+}
+
+func (w *Writer) includeTimestamp(timestamp int64) {
+	properties := &w.metadata.Properties
+	if !w.hasCells || timestamp < properties.MinTimestamp {
+		properties.MinTimestamp, w.hasCells = timestamp, true
+	}
+	properties.MaxTimestamp = max(properties.MaxTimestamp, timestamp)
 }
 
 func (w *Writer) finishDataBlock() {

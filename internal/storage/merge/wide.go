@@ -1,0 +1,70 @@
+package merge
+
+import (
+	"cmp"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// fragmentBytes is the size from which a merged row counts as wide, and the
+	// step in which it is produced.
+	fragmentBytes = 64 << 10
+	// builderOverhead is the ratio of a Builder's buffers to its size.
+	builderOverhead = 3
+)
+
+// streamDeltas is combineDeltas for a consumer that accepts Fragments. It must read
+// them before the Combiner's next call.
+func (c *Combiner) streamDeltas(deltas []row.Delta, isComplete bool) (*row.Delta, error) {
+	if result, err := c.combineDeltas(deltas, isComplete, fragmentBytes); result != nil || err != nil {
+		return result, err
+	}
+	// A delta's tombstones must be known before its cells, and depend on none.
+	tombstones := make([]row.Delta, len(deltas))
+	for index, delta := range deltas {
+		tombstones[index] = row.Delta{Row: row.Row{Key: delta.Key}, Flags: delta.Flags & row.Complete, Tombstones: delta.Tombstones}
+	}
+	if c.state.isComplete {
+		tombstones[0].Flags = row.Complete
+	}
+	result := new(Combiner).Fold(tombstones, c.retention)
+	result.Fragments = (*fragmentReader)(c)
+	return result, nil
+}
+
+// fragmentReader yields the rest of the row that a Combiner has begun.
+type fragmentReader Combiner
+
+func (r *fragmentReader) ReadFragment() (*row.Row, error) {
+	c := (*Combiner)(r)
+	if err := c.applyItems(fragmentBytes); err != nil || c.builder.GetSize() == 0 {
+		c.queue.closeDeltas()
+		return nil, err
+	}
+	// The fragment takes the builder's buffers, because its bytes must not change.
+	c.builder.Build(nil, &c.result)
+	c.builder = row.Builder{}
+	return &c.result.Row, nil
+}
+
+// finishWideRow completes in memory the row that combineDeltas has begun.
+func (c *Combiner) finishWideRow(key []byte, memory *admission.Reservation) (*row.Delta, error) {
+	for chargedBytes := 0; ; {
+		size := c.builder.GetSize()
+		if size > row.MaxRowBytes {
+			return nil, newRowSizeError(key)
+		}
+		if err := cmp.Or(memory.CheckCanceled(), memory.Charge(builderOverhead*(size-chargedBytes))); err != nil {
+			return nil, err
+		}
+		if c.queue.isEmpty() {
+			return c.finishRow(key), nil
+		}
+		chargedBytes = size
+		if err := c.applyItems(size + fragmentBytes); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package sstable
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// fragmentReader walks the directories of a wide row, and loads each selected
+// fragment when the merge reaches it.
+type fragmentReader struct {
+	file    *Reader
+	request *merge.Request
+	// path holds the unread spans of each directory from the root down.
+	path          []openDirectory
+	fragment      row.Delta
+	fragmentCount int
+}
+
+type openDirectory struct {
+	spans        row.Decoder
+	hasOneFamily bool
+}
+
+// expandWideRow appends the delta that an Indirect entry stands for. Its fragments
+// can be read while request is valid.
+func (r *Reader) expandWideRow(request *merge.Request, entry row.Delta, deltas []row.Delta) ([]row.Delta, error) {
+	fragments := &fragmentReader{file: r, request: request, path: make([]openDirectory, 0, 4)}
+	tombstones, err := fragments.enterDirectory(decodeHandle(entry.Data), false)
+	return append(deltas, row.Delta{
+		Row: row.Row{Key: entry.Key}, Flags: entry.Flags & row.Complete, Tombstones: tombstones, Fragments: fragments,
+	}), err
+}
+
+func (r *fragmentReader) enterDirectory(location handle, hasOneFamily bool) (tombstones []byte, err error) {
+	if len(r.path) == maxDirectoryDepth {
+		return nil, r.file.wrapError(fmt.Errorf("wide row has more than %d levels: %w", maxDirectoryDepth, ErrCorrupt))
+	}
+	payload, err := r.file.loadWideBlock(r.request, location)
+	r.path = append(r.path, openDirectory{row.NewDecoder(payload), hasOneFamily})
+	return r.path[len(r.path)-1].spans.ReadBytes(), err
+}
+
+func (r *fragmentReader) ReadFragment() (_ *row.Row, err error) {
+	selection := r.request.Selection
+	for len(r.path) > 0 && err == nil {
+		directory := &r.path[len(r.path)-1]
+		if directory.spans.IsEmpty() {
+			r.path, err = r.path[:len(r.path)-1], r.file.wrapError(markCorrupt(directory.spans.Finish("wide row directory")))
+			continue
+		}
+		var next span
+		next.readBounds(&directory.spans)
+		switch {
+		case directory.hasOneFamily && bytes.Compare(next.last.Qualifier, selection.Qualifiers.Start) < 0:
+		case directory.hasOneFamily && !selection.Qualifiers.EndsAfter(next.first.Qualifier):
+			r.path = r.path[:len(r.path)-1]
+		case !next.isSelected(selection):
+		case next.isDirectory:
+			_, err = r.enterDirectory(next.block, string(next.first.Family) == string(next.last.Family))
+		default:
+			return &r.fragment.Row, r.loadFragment(next.block)
+		}
+	}
+	return nil, err
+}
+
+func (r *fragmentReader) loadFragment(location handle) error {
+	// A read that must not block must not take milliseconds either.
+	const maxInlineFragmentCount = 256
+	r.fragmentCount++
+	if !r.request.MayBlock && r.fragmentCount > maxInlineFragmentCount {
+		return merge.ErrWouldBlock
+	}
+	if err := r.request.Memory.CheckCanceled(); err != nil {
+		return err
+	}
+	payload, err := r.file.loadWideBlock(r.request, location)
+	if err != nil {
+		return err
+	}
+	_, err = r.fragment.Decode(payload)
+	return r.file.wrapError(markCorrupt(err))
+}
+
+// loadWideBlock overlaps the processor cache misses of a directory or fragment, which
+// are parsed field by field. The rest of a large one is mostly values.
+func (r *Reader) loadWideBlock(request *merge.Request, location handle) ([]byte, error) {
+	const maxTouchedBytes = 1 << 10
+	payload, err := r.loadBlock(location, request.Access, request.MayBlock, nil)
+	runtime.KeepAlive(touchCacheLines(payload[:min(len(payload), maxTouchedBytes)]))
+	return payload, err
+}
