@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
@@ -82,6 +83,8 @@ func Restore(ctx context.Context, cluster *client.Client, tableName, directory s
 	progress.TotalRowCount.Store(rowCount)
 	spec := client.TableSpec{Name: tableName, SplitKeys: manifest.SplitKeys, Attributes: map[string][]byte{restoreAttribute: []byte("true")}}
 	maps.Copy(spec.Attributes, manifest.Attributes)
+	// The granularity applies last, because cells that precede it keep their timestamps.
+	delete(spec.Attributes, row.MillisecondsAttribute)
 	for _, family := range manifest.Families {
 		spec.Families = append(spec.Families, client.Family(family))
 	}
@@ -94,7 +97,9 @@ func Restore(ctx context.Context, cluster *client.Client, tableName, directory s
 		return cmp.Or(writer.finishWrites(), err)
 	})
 	if err == nil {
-		err = table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{restoreAttribute: nil}})
+		err = table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{
+			restoreAttribute: nil, row.MillisecondsAttribute: manifest.Attributes[row.MillisecondsAttribute],
+		}})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; table %q is incomplete, drop it and restore again", err, tableName)
