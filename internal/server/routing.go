@@ -119,6 +119,9 @@ func translateError(err error) error {
 	if stale, ok := errors.AsType[*region.StaleRequestError](err); ok {
 		return clientrpc.NewRequestIDError(stale.RegionTime)
 	}
+	if rpc.GetCode(err) == rpc.CodeCorrupt && !errors.Is(err, region.ErrOutcomeUnknown) {
+		return rpc.Errorf(rpc.CodeCorrupt, "%w", err)
+	}
 	for _, mapping := range []struct {
 		sentinel error
 		code     rpc.Code

@@ -3,6 +3,7 @@ package bigtable
 import (
 	"context"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -24,10 +25,12 @@ const (
 	gcRuleAttributePrefix = "bigtable.v1.gc_rule."
 )
 
-// openedTable is a table on which the caller has the right that it asked for.
+// openedTable is a table on which the caller has the right that it asked for, or
+// whose native client has no more rights than the caller.
 type openedTable struct {
 	*client.Table
-	hasMilliseconds bool
+	// hasMilliseconds reports whether the granularity is MILLIS.
+	hasMilliseconds func() (bool, error)
 }
 
 // dataRequest is a request of the data API.
@@ -47,24 +50,61 @@ func (s *Server) openTarget(ctx context.Context, request dataRequest, right pb.R
 	return s.openTable(ctx, request.GetTableName(), right)
 }
 
-// openTable checks the caller's right. The node's catalog can admit a call, but
-// it may be behind, so a refusal rests on the cluster's current record.
+// openTable binds a table to the caller's rights, without a coordinator. A node's
+// catalog can admit a call, but it may be behind, so it cannot refuse one.
 func (s *Server) openTable(ctx context.Context, resourceName string, right pb.Right) (openedTable, error) {
-	_, name, _ := strings.Cut(resourceName, tableNameSeparator)
-	if name == "" {
-		return openedTable{}, newInvalidError("table name is %.200q, expected projects/P/instances/I/tables/T", resourceName)
+	name, err := parseTableName(resourceName)
+	if err != nil {
+		return openedTable{}, err
+	}
+	if s.node == nil {
+		return s.openDelegatedTable(ctx, name)
 	}
 	table, identity := s.cluster.Table(name), getIdentity(ctx)
 	record := s.node.GetCatalog().GetTableByName(name)
+	attributes := record.GetAttributes()
 	if record.GetState() != pb.Table_STATE_READY || security.Authorize(identity, right, record) != nil ||
 		(identity.Role == transport.RoleClient && s.node.CheckHealth() != nil) {
-		info, err := table.Describe(ctx)
+		info, err := authorizeTable(ctx, table, right)
 		if err != nil {
 			return openedTable{}, err
 		}
-		record = encodeRecord(info)
+		attributes = info.Attributes
 	}
-	return openedTable{table, len(record.Attributes[millisecondsAttribute]) > 0}, security.Authorize(identity, right, record)
+	hasMilliseconds := len(attributes[millisecondsAttribute]) > 0
+	return openedTable{table, func() (bool, error) { return hasMilliseconds, nil }}, nil
+}
+
+// openDelegatedTable leaves it to the servers to check the table and the right.
+func (s *Server) openDelegatedTable(ctx context.Context, name string) (_ openedTable, err error) {
+	cluster := s.cluster
+	if identity := getIdentity(ctx); identity.Role == transport.RoleClient {
+		cluster, err = s.delegates.getClient(identity.Name)
+	} else {
+		err = authorizeCluster(ctx, pb.Right_RIGHT_ADMIN)
+	}
+	if err != nil {
+		return openedTable{}, err
+	}
+	table := cluster.Table(name)
+	return openedTable{table, sync.OnceValues(func() (bool, error) { return s.granularities.hasMilliseconds(ctx, s.cluster.Table(name), name) })}, nil
+}
+
+// authorizeTable checks the caller's right against the cluster's current record.
+func authorizeTable(ctx context.Context, table *client.Table, right pb.Right) (client.TableInfo, error) {
+	info, err := table.Describe(ctx)
+	if err != nil {
+		return info, err
+	}
+	return info, security.Authorize(getIdentity(ctx), right, encodeRecord(info))
+}
+
+func parseTableName(resourceName string) (string, error) {
+	_, name, _ := strings.Cut(resourceName, tableNameSeparator)
+	if name == "" {
+		return "", newInvalidError("table name is %.200q, expected projects/P/instances/I/tables/T", resourceName)
+	}
+	return name, nil
 }
 
 // encodeRecord returns the name, grants and attributes of info as a record.

@@ -21,7 +21,7 @@ import (
 
 // startSecureAdapter returns the address of an adapter with TLS, and the
 // configuration of the client "meter".
-func (f *fixture) startSecureAdapter() (address string, clientConfig *tls.Config) {
+func (f *fixture) startSecureAdapter(host Node) (address string, clientConfig *tls.Config) {
 	directory := f.t.TempDir()
 	_, err := security.CreateCertificates(directory, nil, []string{"meter"})
 	require.NoError(f.t, err)
@@ -29,7 +29,7 @@ func (f *fixture) startSecureAdapter() (address string, clientConfig *tls.Config
 	require.NoError(f.t, err)
 	meter, err := security.Load(filepath.Join(directory, "clients", "meter"))
 	require.NoError(f.t, err)
-	_, address = f.startAdapter("secure-adapter", node.NewListenConfig())
+	_, address = f.startAdapter("secure-adapter", host, node.NewListenConfig())
 	return address, meter.NewDialConfig()
 }
 
@@ -38,12 +38,18 @@ func withTLS(config *tls.Config) grpc.DialOption {
 }
 
 func TestEveryMethodChecksItsRight(t *testing.T) {
+	t.Run("gateway", func(t *testing.T) { checkEveryMethod(t, func(*fixture) Node { return nil }) })
+	t.Run("server", func(t *testing.T) { checkEveryMethod(t, func(f *fixture) Node { return f.Servers[adapterNodeName] }) })
+}
+
+func checkEveryMethod(t *testing.T, getNode func(*fixture) Node) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		address, config := f.startSecureAdapter()
+		address, config := f.startSecureAdapter(getNode(f))
 		meter, ctx := f.dialAdapter(address, withTLS(config)), t.Context()
 		getError := func(_ any, err error) error { return err }
 		rights := []client.Right{client.RightNone, client.RightRead, client.RightWrite, client.RightAdmin}
-		for level, right := range rights {
+		for _, level := range []int{0, 1, 2, 1, 0, 3} {
+			right := rights[level]
 			require.NoError(t, f.native.Grant(ctx, "meter", right))
 			listed, err := meter.admin.ListTables(ctx, &adminpb.ListTablesRequest{Parent: instanceName})
 			require.NoError(t, err)
@@ -58,10 +64,12 @@ func TestEveryMethodChecksItsRight(t *testing.T) {
 					getError(meter.admin.CheckConsistency(ctx, &adminpb.CheckConsistencyRequest{Name: tableName})),
 				},
 				client.RightWrite: {
-					meter.mutateRow(ctx, "k1", ""),
-					getError(meter.mutateRows(ctx, "")),
-					getError(meter.data.CheckAndMutateRow(ctx, &bigtablepb.CheckAndMutateRowRequest{TableName: tableName})),
-					getError(meter.data.ReadModifyWriteRow(ctx, &bigtablepb.ReadModifyWriteRowRequest{TableName: tableName})),
+					meter.mutateRow(ctx, "k1", "mutations "+formatSetCell("1")),
+					getError(meter.mutateRows(ctx, `entries { row_key: "k1" mutations { delete_from_row {} } }`)),
+					getError(meter.data.CheckAndMutateRow(ctx, parseMessage[bigtablepb.CheckAndMutateRowRequest](
+						`table_name: %q row_key: "k1" true_mutations %s false_mutations %[2]s`, tableName, formatSetCell("1")))),
+					getError(meter.data.ReadModifyWriteRow(ctx, parseMessage[bigtablepb.ReadModifyWriteRowRequest](
+						`table_name: %q row_key: "k1" rules { family_name: "a" append_value: "1" }`, tableName))),
 					getError(meter.admin.DropRowRange(ctx, &adminpb.DropRowRangeRequest{Name: tableName})),
 				},
 				client.RightAdmin: {
@@ -89,7 +97,7 @@ func TestEveryMethodChecksItsRight(t *testing.T) {
 
 func TestIsolatedNodeLearnsOfRevocation(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		address, config := f.startSecureAdapter()
+		address, config := f.startSecureAdapter(f.Servers[adapterNodeName])
 		meter := f.dialAdapter(address, withTLS(config))
 		require.NoError(t, f.native.Grant(t.Context(), "meter", client.RightWrite))
 		time.Sleep(time.Second)

@@ -34,7 +34,7 @@ func (s *adminService) CreateTable(ctx context.Context, request *adminpb.CreateT
 	case definition.GetRowKeySchema() != nil:
 		return nil, newUnimplementedError("Table.row_key_schema")
 	}
-	families, attributes, err := s.encodeFamilies(request.Table.GetColumnFamilies())
+	families, attributes, err := encodeFamilies(request.Table.GetColumnFamilies())
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +46,7 @@ func (s *adminService) CreateTable(ctx context.Context, request *adminpb.CreateT
 			spec.SplitKeys = append(spec.SplitKeys, split.Key)
 		}
 	}
+	defer s.granularities.evictTable(request.TableId)
 	resourceName := request.Parent + tableNameSeparator + request.TableId
 	return convertTable(resourceName, client.TableInfo{Families: families, Attributes: attributes}), s.cluster.CreateTable(ctx, spec)
 }
@@ -121,7 +122,7 @@ func (s *adminService) DeleteTable(ctx context.Context, request *adminpb.DeleteT
 
 // DropRowRange deletes the rows with a prefix, or all rows.
 func (s *adminService) DropRowRange(ctx context.Context, request *adminpb.DropRowRangeRequest) (*emptypb.Empty, error) {
-	table, err := s.openTable(ctx, request.Name, pb.Right_RIGHT_WRITE)
+	table, _, err := s.describeTable(ctx, request.Name, pb.Right_RIGHT_WRITE)
 	if err != nil {
 		return nil, err
 	}
@@ -136,26 +137,27 @@ func (s *adminService) DropRowRange(ctx context.Context, request *adminpb.DropRo
 
 // GenerateConsistencyToken returns a token that is consistent at once.
 func (s *adminService) GenerateConsistencyToken(ctx context.Context, request *adminpb.GenerateConsistencyTokenRequest) (*adminpb.GenerateConsistencyTokenResponse, error) {
-	_, err := s.openTable(ctx, request.Name, pb.Right_RIGHT_READ)
+	_, _, err := s.describeTable(ctx, request.Name, pb.Right_RIGHT_READ)
 	return &adminpb.GenerateConsistencyTokenResponse{ConsistencyToken: consistencyToken}, err
 }
 
 // CheckConsistency accepts the token of GenerateConsistencyToken.
 func (s *adminService) CheckConsistency(ctx context.Context, request *adminpb.CheckConsistencyRequest) (*adminpb.CheckConsistencyResponse, error) {
-	_, err := s.openTable(ctx, request.Name, pb.Right_RIGHT_READ)
+	_, _, err := s.describeTable(ctx, request.Name, pb.Right_RIGHT_READ)
 	if err == nil && request.ConsistencyToken != consistencyToken {
 		err = newInvalidError("consistency_token %.64q is not from GenerateConsistencyToken", request.ConsistencyToken)
 	}
 	return &adminpb.CheckConsistencyResponse{Consistent: true}, err
 }
 
-// describeTable is openTable that also returns the current definition.
-func (s *adminService) describeTable(ctx context.Context, resourceName string, right pb.Right) (openedTable, *adminpb.Table, error) {
-	table, err := s.openTable(ctx, resourceName, right)
+// describeTable checks the caller's right, and returns the current definition.
+func (s *adminService) describeTable(ctx context.Context, resourceName string, right pb.Right) (*client.Table, *adminpb.Table, error) {
+	name, err := parseTableName(resourceName)
 	if err != nil {
-		return table, nil, err
+		return nil, nil, err
 	}
-	info, err := table.Describe(ctx)
+	table := s.cluster.Table(name)
+	info, err := authorizeTable(ctx, table, right)
 	return table, convertTable(resourceName, info), err
 }
 

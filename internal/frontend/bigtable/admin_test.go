@@ -3,12 +3,15 @@ package bigtable
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -37,8 +40,10 @@ func TestGCRulesBecomeFamilyLimits(t *testing.T) {
 			{"max_age { seconds: 3600 }", client.Family{TTL: time.Hour}},
 			{"union {" + hour + three + two + "}", client.Family{MaxVersions: 2, TTL: time.Hour}},
 			{"intersection {" + two + three + "}", client.Family{MaxVersions: 3}},
-			{"intersection {" + two + hour + "}", client.Family{}},
-			{"union {" + three + "rules { intersection {" + two + hour + "} } }", client.Family{MaxVersions: 3}},
+			{"intersection {" + two + hour + "}", client.Family{MinVersions: 2, TTL: time.Hour}},
+			{"intersection {" + two + "rules { union {" + three + hour + "} } }", client.Family{MinVersions: 2, MaxVersions: 3, TTL: time.Hour}},
+			{"union {" + two + "rules { intersection {" + three + hour + "} } }", client.Family{MaxVersions: 2}},
+			{"union {" + three + "rules { intersection {" + two + hour + "} } }", client.Family{MinVersions: 2, MaxVersions: 3, TTL: time.Hour}},
 			{"", client.Family{}},
 		} {
 			require.NoError(t, f.modifyFamilies(t.Context(), fmt.Sprintf(`modifications { id: "a" update { gc_rule { %s } } }`, testCase.rule)))
@@ -50,6 +55,41 @@ func TestGCRulesBecomeFamilyLimits(t *testing.T) {
 		}
 		require.NoError(t, f.native.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "a", MaxVersions: 2, TTL: time.Hour}}}))
 		f.requireRule(t, "a", "union {"+two+hour+"}")
+		require.NoError(t, f.native.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "a", MinVersions: 2, TTL: time.Hour}}}))
+		f.requireRule(t, "a", "intersection {"+two+hour+"}")
+		requireStatus(t, codes.Unimplemented, "two ages", f.modifyFamilies(t.Context(),
+			`modifications { id: "a" update { gc_rule { union { rules { max_age { seconds: 7200 } } rules { intersection {`+two+hour+`} } } } } }`))
+	})
+}
+
+func TestIntersectionExpiresAllButNewestVersions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.modifyFamilies(t.Context(),
+			`modifications { id: "a" update { gc_rule { intersection { rules { max_age { seconds: 25 } } rules { max_num_versions: 2 } } } } }`))
+		for _, ageSeconds := range []int64{40, 0, 30, 20, 10} {
+			require.NoError(t, f.mutateRow(t.Context(), "k1", fmt.Sprintf(
+				`mutations { set_cell { family_name: "a" timestamp_micros: %d value: "%d" } }`, (time.Now().Unix()-ageSeconds)*1e6, ageSeconds)))
+		}
+		require.Equal(t, []string{"0", "10", "20"}, f.readValues(t, ""))
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"0", "10"}, f.readValues(t, ""))
+		require.NoError(t, f.modifyFamilies(t.Context(), `modifications { id: "a" update {} }`))
+		require.Equal(t, []string{"0", "10"}, f.readValues(t, ""))
+	})
+}
+
+func TestOneOfConcurrentFamilyCreationsSucceeds(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var creators sync.WaitGroup
+		results := make([]codes.Code, 4)
+		for index := range results {
+			creators.Go(func() {
+				results[index] = status.Code(f.modifyFamilies(t.Context(), fmt.Sprintf(`modifications { id: "c" create { gc_rule { max_num_versions: %d } } }`, index+1)))
+			})
+		}
+		creators.Wait()
+		require.ElementsMatch(t, []codes.Code{codes.OK, codes.AlreadyExists, codes.AlreadyExists, codes.AlreadyExists}, results)
+		f.requireRule(t, "c", fmt.Sprint("max_num_versions: ", slices.Index(results, codes.OK)+1))
 	})
 }
 

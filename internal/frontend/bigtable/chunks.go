@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc/codes"
@@ -81,11 +82,16 @@ func (w *chunkWriter) isGoClient() bool {
 	return strings.Contains(strings.Join(metadata.ValueFromIncomingContext(w.stream.Context(), "user-agent"), " "), "grpc-go/")
 }
 
+// writeLargeRow ends messages between cells, and splits only values that no
+// message could hold.
 func (w *chunkWriter) writeLargeRow(key []byte, cells []filter.Cell) error {
 	for index := range cells {
-		length := len(cells[index].Value)
-		for start := 0; start == 0 || start < length; start += messageBytes {
-			if w.appendChunk(key, cells, index, start, min(start+messageBytes, length)); len(w.chunks) < messageBytes {
+		value := cells[index].Value
+		for start, isLast := 0, false; !isLast; {
+			end := start + measureChunk(value[start:])
+			w.appendChunk(key, cells, index, start, end)
+			start, isLast = end, end == len(value)
+			if len(w.chunks) < messageBytes {
 				continue
 			}
 			if err := w.flushChunks(); err != nil {
@@ -94,6 +100,19 @@ func (w *chunkWriter) writeLargeRow(key []byte, cells []filter.Cell) error {
 		}
 	}
 	return nil
+}
+
+// measureChunk returns how many bytes of value go into one chunk. The Node client
+// decodes each chunk by itself, so none ends inside a UTF-8 sequence.
+func measureChunk(value []byte) int {
+	if len(value) <= largeRowBytes {
+		return len(value)
+	}
+	length := messageBytes
+	for length > messageBytes-utf8.UTFMax && !utf8.RuneStart(value[length]) {
+		length--
+	}
+	return length
 }
 
 // appendChunk encodes the bytes [start, end) of the value of cells[index]. It

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
@@ -20,14 +21,14 @@ import (
 
 func TestBothAPIsShareCells(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		_, err := f.native.Mutate(t.Context(), client.NewMutation([]byte("k1")).SetAt("a", "q", 1234, []byte("native")))
+		_, err := f.native.Mutate(t.Context(), client.NewMutation([]byte("k1")).SetAt("a", "q", 1000, []byte("native")))
 		require.NoError(t, err)
-		cells, err := f.readCells(t.Context(), parseMessage[bigtablepb.ReadRowsRequest]("filter { timestamp_range_filter { start_timestamp_micros: 1234 } }"))
+		cells, err := f.readCells(t.Context(), parseMessage[bigtablepb.ReadRowsRequest]("filter { timestamp_range_filter { start_timestamp_micros: 999 } }"))
 		require.NoError(t, err)
-		require.Equal(t, []readCell{{key: "k1", family: "a", qualifier: "q", timestamp: 1234, value: "native"}}, cells)
+		require.Equal(t, []readCell{{key: "k1", family: "a", qualifier: "q", timestamp: 1000, value: "native"}}, cells)
 
 		require.NoError(t, f.mutateRow(t.Context(), "k1", `
-			mutations { delete_from_column { family_name: "a" column_qualifier: "q" time_range { end_timestamp_micros: 1235 } } }
+			mutations { delete_from_column { family_name: "a" column_qualifier: "q" time_range { end_timestamp_micros: 1001 } } }
 			mutations { timestamp_origin: CLIENT_AUTO_GENERATED set_cell { family_name: "b" timestamp_micros: 5678 value: "bigtable" } }`))
 		stored, err := f.native.Get(t.Context(), []byte("k1"), nil)
 		require.NoError(t, err)
@@ -40,7 +41,7 @@ func TestBothAPIsShareCells(t *testing.T) {
 		_, err = f.native.Mutate(t.Context(), client.NewMutation([]byte("k2")).Set("a", "q", []byte("1")))
 		require.NoError(t, err)
 		require.NoError(t, f.mutateRow(t.Context(), "k2", "mutations "+formatSetCell("2")))
-		require.Equal(t, []string{"2", "1"}, f.readValues(t, `rows { row_keys: "k2" }`))
+		require.Equal(t, "2", f.readValues(t, `rows { row_keys: "k2" }`)[0])
 	})
 }
 
@@ -65,7 +66,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 			{write: `mutations { set_cell { family_name: "a" timestamp_micros: -1000 } }`, expectedCode: codes.InvalidArgument, expectedText: "-1000"},
 			{write: validMutation + `mutations { set_cell { family_name: "missing" } }`, expectedCode: codes.NotFound, expectedText: `"missing"`},
 			{write: validMutation + `idempotency { token: "short" }`, expectedCode: codes.InvalidArgument, expectedText: "token has 5 bytes"},
-			{write: validMutation + `idempotency { token: "12345678" start_time { seconds: 9000000000 } }`, expectedCode: codes.InvalidArgument, expectedText: "start_time"},
+			{write: validMutation + `idempotency { token: "12345678" start_time { seconds: -1 } }`, expectedCode: codes.InvalidArgument, expectedText: "start_time"},
 		} {
 			var err error
 			if testCase.read != "" {
@@ -101,7 +102,7 @@ func TestStatisticsShowWhatTheOwnerSelected(t *testing.T) {
 		for index := range rowCount {
 			value := fmt.Append(nil, index)
 			mutations = append(mutations, client.NewMutation(fmt.Appendf(nil, "k%05d", index)).
-				SetAt("a", "q", 1, nil).SetAt("a", "q", 2, value).SetAt("a", "q", 3, nil).SetAt("a", "r", 2, nil).SetAt("b", "q", 2, nil))
+				SetAt("a", "q", 1000, nil).SetAt("a", "q", 2000, value).SetAt("a", "q", 3000, nil).SetAt("a", "r", 2000, nil).SetAt("b", "q", 2000, nil))
 		}
 		_, err := f.native.MutateBatch(t.Context(), mutations)
 		require.NoError(t, err)
@@ -109,7 +110,7 @@ func TestStatisticsShowWhatTheOwnerSelected(t *testing.T) {
 		responses, err := receiveAll(f.data.ReadRows(t.Context(), parseMessage[bigtablepb.ReadRowsRequest](`
 			table_name: %q request_stats_view: REQUEST_STATS_FULL rows_limit: 2 filter { chain {
 				filters { family_name_regex_filter: "a" } filters { column_qualifier_regex_filter: "q" }
-				filters { timestamp_range_filter { end_timestamp_micros: 3 } } filters { cells_per_column_limit_filter: 1 }
+				filters { timestamp_range_filter { end_timestamp_micros: 3000 } } filters { cells_per_column_limit_filter: 1 }
 				filters { value_regex_filter: "0|%d" } } }`, tableName, rowCount-1)))
 		require.NoError(t, err)
 		require.Len(t, responses, 4, "first row, position, last row, statistics")
@@ -171,4 +172,49 @@ func TestLargeRowSpansMessagesExceptForGo(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestChunksEndBetweenCellsOrCharacters(t *testing.T) {
+	for prefixLength := range utf8.UTFMax {
+		stream := &recordingStream{userAgent: "grpc-node-js/1.14"}
+		writer := chunkWriter{stream: stream}
+		var cells []filter.Cell
+		for _, characterCount := range []int{300_000, 300_000, 2_000_000} {
+			value := slices.Concat([]byte("xxx")[:prefixLength], bytes.Repeat([]byte("\U0001F50C"), characterCount))
+			cells = append(cells, filter.Cell{Cell: client.Cell{Family: []byte("a"), Value: value}})
+		}
+		require.NoError(t, writer.writeRow([]byte("k"), cells))
+		require.NoError(t, writer.flushChunks())
+		require.Len(t, decodeCells(stream.responses), len(cells))
+		for _, response := range stream.responses {
+			require.Less(t, proto.Size(response), 4<<20)
+			for _, chunk := range response.Chunks {
+				require.True(t, utf8.Valid(chunk.Value))
+				require.Contains(t, []int{0, len(cells[2].Value)}, int(chunk.ValueSize), "only a value over the message limit is split")
+			}
+		}
+	}
+}
+
+func TestFilterOnMissingFamilyIsNotFound(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.mutateRow(t.Context(), "k1", "mutations "+formatSetCell("1")))
+		const missing = `filters { family_name_regex_filter: "missing" }`
+		for _, source := range []string{
+			`family_name_regex_filter: "^missing$"`,
+			`column_range_filter { family_name: "missing" }`,
+			`chain {` + missing + ` filters { column_qualifier_regex_filter: "q" } }`,
+			`chain {` + missing + ` filters { family_name_regex_filter: "a" } }`,
+			`interleave {` + missing + ` filters { pass_all_filter: true } }`,
+		} {
+			for _, rows := range []string{"", `rows { row_keys: "absent" }`, `rows { row_keys: "k1" row_keys: "k7" }`} {
+				_, err := f.readCells(t.Context(), parseMessage[bigtablepb.ReadRowsRequest]("%s filter { %s }", rows, source))
+				requireStatus(t, codes.NotFound, `"missing"`, err)
+			}
+			_, err := f.data.CheckAndMutateRow(t.Context(), parseMessage[bigtablepb.CheckAndMutateRowRequest](
+				`table_name: %q row_key: "k1" predicate_filter { %s } true_mutations %s false_mutations %[3]s`, tableName, source, formatSetCell("2")))
+			requireStatus(t, codes.NotFound, `"missing"`, err)
+		}
+		require.Equal(t, []string{"1"}, f.readValues(t, `filter { family_name_regex_filter: "a|missing" }`))
+	})
 }

@@ -75,6 +75,9 @@ func TestCloseAnswersCallsInProgress(t *testing.T) {
 func TestEntriesOfOneRowKeepOrderUnderRetries(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const entryCount = 300
+		// In a MICROS table each entry gets its own version.
+		require.NoError(t, f.native.Drop(t.Context()))
+		require.NoError(t, f.OpenClient().CreateTable(t.Context(), client.TableSpec{Name: tableID, Families: []client.Family{{Name: "a"}}}))
 		var entries strings.Builder
 		var expectedValues []string
 		for index := range entryCount {
@@ -102,7 +105,7 @@ func TestEntriesOfOneRowKeepOrderUnderRetries(t *testing.T) {
 func TestIdempotencyTokenAppliesOnce(t *testing.T) {
 	for _, hasStartTime := range []bool{true, false} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
-			_, address := f.startAdapter("other-adapter", nil)
+			_, address := f.startAdapter("other-adapter", f.Servers[adapterNodeName], nil)
 			otherAdapter := f.dialAdapter(address)
 			require.Empty(t, otherAdapter.readValues(t, ""))
 			startTime := ""

@@ -6,13 +6,11 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -34,11 +32,14 @@ func (s *adminService) ModifyColumnFamilies(ctx context.Context, request *adminp
 	}
 	storedFamilies := maps.Clone(definition.ColumnFamilies)
 	changedFamilies, droppedNames := map[string]*adminpb.ColumnFamily{}, map[string]bool{}
+	// The coordinator repeats the checks of existence, atomically with the change.
+	expectedFamilies := map[string]bool{}
 	for _, modification := range request.Modifications {
 		if err := checkModification(definition, modification); err != nil {
 			return nil, err
 		}
 		name := modification.Id
+		expectedFamilies[name] = storedFamilies[name] != nil
 		if family := cmp.Or(modification.GetCreate(), modification.GetUpdate()); family != nil {
 			definition.ColumnFamilies[name], changedFamilies[name] = family, family
 			continue
@@ -49,8 +50,8 @@ func (s *adminService) ModifyColumnFamilies(ctx context.Context, request *adminp
 			droppedNames[name] = true
 		}
 	}
-	change := client.TableChange{DropFamilies: slices.Sorted(maps.Keys(droppedNames))}
-	if change.SetFamilies, change.SetAttributes, err = s.encodeFamilies(changedFamilies); err != nil {
+	change := client.TableChange{DropFamilies: slices.Sorted(maps.Keys(droppedNames)), ExpectedFamilies: expectedFamilies}
+	if change.SetFamilies, change.SetAttributes, err = encodeFamilies(changedFamilies); err != nil {
 		return nil, err
 	}
 	for name := range droppedNames {
@@ -80,7 +81,7 @@ func checkModification(definition *adminpb.Table, modification *adminpb.ModifyCo
 }
 
 // encodeFamilies returns native families, and attributes that keep their rules.
-func (s *adminService) encodeFamilies(families map[string]*adminpb.ColumnFamily) (encoded []client.Family, attributes map[string][]byte, err error) {
+func encodeFamilies(families map[string]*adminpb.ColumnFamily) (encoded []client.Family, attributes map[string][]byte, err error) {
 	attributes = map[string][]byte{}
 	for name, family := range families {
 		switch rule := family.GetGcRule(); {
@@ -95,75 +96,10 @@ func (s *adminService) encodeFamilies(families map[string]*adminpb.ColumnFamily)
 		if err != nil {
 			return nil, nil, err
 		}
-		if family.GetGcRule().GetRule() != nil && limits == (client.Family{Name: name}) {
-			s.logger.Warn("GC rule implies no version limit and no TTL, so the family keeps every cell", "family", name, "rule", family.GcRule)
-		}
 		if attributes[gcRuleAttributePrefix+name], err = proto.Marshal(family.GetGcRule()); err != nil {
 			return nil, nil, err
 		}
 		encoded = append(encoded, limits)
 	}
 	return encoded, attributes, nil
-}
-
-// convertGCRule returns the tightest limits that remove only cells that rule
-// removes. They remove fewer if rule intersects a version count with an age.
-func convertGCRule(name string, source *adminpb.GcRule) (limits client.Family, err error) {
-	limits.Name = name
-	var parts []*adminpb.GcRule
-	switch rule := source.GetRule().(type) {
-	case *adminpb.GcRule_MaxNumVersions:
-		if limits.MaxVersions = int(rule.MaxNumVersions); limits.MaxVersions < 1 {
-			return limits, newInvalidError("max_num_versions of family %q is %d, expected at least 1", name, limits.MaxVersions)
-		}
-	case *adminpb.GcRule_MaxAge:
-		if limits.TTL = rule.MaxAge.AsDuration().Truncate(time.Microsecond); limits.TTL < time.Millisecond {
-			return limits, newInvalidError("max_age of family %q is %v, expected at least 1ms", name, limits.TTL)
-		}
-	case *adminpb.GcRule_Union_:
-		parts = rule.Union.GetRules()
-	case *adminpb.GcRule_Intersection_:
-		parts = rule.Intersection.GetRules()
-	}
-	for index, part := range parts {
-		partLimits, err := convertGCRule(name, part)
-		if err != nil {
-			return limits, err
-		}
-		isUnion := source.GetUnion() != nil || index == 0
-		limits.MaxVersions = combineLimits(limits.MaxVersions, partLimits.MaxVersions, isUnion)
-		limits.TTL = combineLimits(limits.TTL, partLimits.TTL, isUnion)
-	}
-	return limits, nil
-}
-
-// combineLimits returns the tighter limit for a union and the looser one for an
-// intersection. Zero is unlimited.
-func combineLimits[Limit int | time.Duration](a, b Limit, isUnion bool) Limit {
-	if hasUnlimited := a == 0 || b == 0; isUnion == hasUnlimited {
-		return max(a, b)
-	}
-	return min(a, b)
-}
-
-// decodeGCRule returns the rule that was given through this API, unless the
-// family's limits were since set through the native one.
-func decodeGCRule(family client.Family, attributes map[string][]byte) *adminpb.GcRule {
-	if stored := new(adminpb.GcRule); proto.Unmarshal(attributes[gcRuleAttributePrefix+family.Name], stored) == nil {
-		if limits, err := convertGCRule(family.Name, stored); err == nil && limits == family {
-			return stored
-		}
-	}
-	versionRule := &adminpb.GcRule{Rule: &adminpb.GcRule_MaxNumVersions{MaxNumVersions: int32(family.MaxVersions)}}
-	ageRule := &adminpb.GcRule{Rule: &adminpb.GcRule_MaxAge{MaxAge: durationpb.New(family.TTL)}}
-	switch {
-	case family.MaxVersions == 0 && family.TTL == 0:
-		return &adminpb.GcRule{}
-	case family.TTL == 0:
-		return versionRule
-	case family.MaxVersions == 0:
-		return ageRule
-	default:
-		return &adminpb.GcRule{Rule: &adminpb.GcRule_Union_{Union: &adminpb.GcRule_Union{Rules: []*adminpb.GcRule{versionRule, ageRule}}}}
-	}
 }

@@ -29,7 +29,7 @@ const (
 	tableID      = "readings"
 	tableName    = instanceName + tableNameSeparator + tableID
 	adapterHost  = "adapter"
-	// adapterNodeName is the server whose catalog the adapters read.
+	// adapterNodeName is the server in which an adapter runs that is no gateway.
 	adapterNodeName = "server-1"
 )
 
@@ -61,7 +61,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, Cluster: memcluster.Start(t, memcluster.Options{ServerCount: 5})}
 	f.native = f.OpenClient().Table(tableID)
 	var address string
-	f.adapter, address = f.startAdapter(adapterHost, nil)
+	f.adapter, address = f.startAdapter(adapterHost, nil, nil)
 	f.stubs = f.dialAdapter(address)
 	f.createTable(t)
 	return f
@@ -72,12 +72,13 @@ func runWithFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t)) })
 }
 
-func (f *fixture) startAdapter(hostName string, tlsConfig *tls.Config) (*Server, string) {
+// startAdapter starts a gateway if node is nil.
+func (f *fixture) startAdapter(hostName string, node Node, tlsConfig *tls.Config) (*Server, string) {
 	host, address := f.Fabric.GetHost(hostName), hostName+":3"
 	listener, err := host.Listen(address)
 	require.NoError(f.t, err)
-	config := Config{Node: f.Servers[adapterNodeName], TLS: tlsConfig, Client: client.Config{Network: host}, Logger: slog.New(slog.DiscardHandler)}
-	config.Client.Seeds = []string{config.Node.GetCatalog().ListServers()[0].ClientAddress}
+	config := Config{Node: node, TLS: tlsConfig, Client: client.Config{Network: host}, Logger: slog.New(slog.DiscardHandler)}
+	config.Client.Seeds = f.GetClientConfig().Seeds
 	adapter, err := Start(listener, config)
 	require.NoError(f.t, err)
 	f.t.Cleanup(adapter.Close)

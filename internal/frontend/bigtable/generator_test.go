@@ -94,7 +94,7 @@ func (g generator) generateRootFilter() string {
 
 // generateColumnPredicate returns a filter that may have a native condition.
 func (g generator) generateColumnPredicate() string {
-	return fmt.Sprintf(`chain { filters { family_name_regex_filter: "%s" } filters { column_qualifier_regex_filter: "q" } %s %s }`, g.chooseOption("a", "b", "missing"),
+	return fmt.Sprintf(`chain { filters { family_name_regex_filter: "%s" } filters { column_qualifier_regex_filter: "q" } %s %s }`, g.chooseOption("a", "b", "a|missing"),
 		g.chooseOption("", "filters { cells_per_column_limit_filter: 1 }"), g.chooseOption("", `filters { value_regex_filter: "1" }`))
 }
 

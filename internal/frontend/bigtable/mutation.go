@@ -3,7 +3,6 @@ package bigtable
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 
@@ -15,9 +14,6 @@ const (
 	serverTimestamp            = -1
 	microsecondsPerMillisecond = 1000
 	minTokenBytes              = 8
-	// maxClockSkew bounds how far ahead a token's start time may be. A region
-	// that has seen an id soon refuses the ids that were issued before it.
-	maxClockSkew = 10 * time.Second
 )
 
 // rowWrite is a MutateRowRequest or an entry of a MutateRowsRequest.
@@ -49,8 +45,8 @@ func deriveRequestID(key []byte, idempotency *bigtablepb.Idempotency) (client.Re
 	switch {
 	case len(idempotency.Token) < minTokenBytes:
 		return client.RequestID{}, newInvalidError("idempotency token has %d bytes, expected at least %d", len(idempotency.Token), minTokenBytes)
-	case startTime.Unix() < 0 || time.Until(startTime) > maxClockSkew:
-		return client.RequestID{}, newInvalidError("idempotency start_time is %v, expected 1970 to %v after the server's time", startTime, maxClockSkew)
+	case startTime.Unix() < 0:
+		return client.RequestID{}, newInvalidError("idempotency start_time is %v, expected 1970 or later", startTime)
 	}
 	return client.NewRequestID(startTime, slices.Concat(binary.AppendUvarint(nil, uint64(len(key))), key, idempotency.Token)), nil
 }
@@ -84,14 +80,18 @@ func (t openedTable) addOperations(mutation *client.Mutation, operations []*bigt
 }
 
 // convertTimestamp applies the table's granularity to a caller's timestamp. The
-// server's are never truncated: an earlier write could then hide a later one.
+// region applies it to those of the server.
 func (t openedTable) convertTimestamp(timestamp int64, origin bigtablepb.Mutation_TimestampOrigin) (int64, error) {
-	fraction := timestamp % microsecondsPerMillisecond
-	switch {
-	case timestamp < serverTimestamp:
+	if timestamp < serverTimestamp {
 		return 0, newInvalidError("timestamp_micros is %d, expected at least %d", timestamp, serverTimestamp)
-	case timestamp == serverTimestamp || fraction == 0 || !t.hasMilliseconds:
+	}
+	fraction := timestamp % microsecondsPerMillisecond
+	if timestamp == serverTimestamp || fraction == 0 {
 		return timestamp, nil
+	}
+	switch hasMilliseconds, err := t.hasMilliseconds(); {
+	case err != nil || !hasMilliseconds:
+		return timestamp, err
 	case origin == bigtablepb.Mutation_CLIENT_AUTO_GENERATED:
 		return timestamp - fraction, nil
 	default:

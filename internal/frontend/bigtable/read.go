@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -68,6 +69,12 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	if err != nil {
 		return err
 	}
+	// Otherwise the owner checks the table and the families with each read.
+	if len(ranges) == 0 || !r.plan.SelectsNamedFamilies() {
+		if err := checkFamilies(ctx, r.table, chooseProbeKey(ranges), r.plan.NamedFamilies); err != nil {
+			return err
+		}
+	}
 	r.readMemory = readMemories.Get().(*readMemory)
 	r.writer.stream = stream
 	defer r.releaseMemory()
@@ -110,8 +117,10 @@ func (r *rowReader) readRanges(ctx context.Context, ranges []client.Range) error
 		}
 		switch {
 		case isUnknownFamily(err) && !r.plan.Selection.HasAllColumns():
-			// In a filter, an unknown family matches nothing. Only the owner's
-			// schema is current, so the selection cannot be checked beforehand.
+			// Among alternatives, as in "a|b", a missing family matches nothing.
+			if err := checkFamilies(ctx, r.table, chooseProbeKey(ranges), r.plan.NamedFamilies); err != nil {
+				return err
+			}
 			r.plan.ClearSelection()
 		case err != nil:
 			return err
@@ -128,6 +137,28 @@ func isRowKey(keys client.Range) bool {
 
 func isUnknownFamily(err error) bool {
 	return errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrTableNotFound)
+}
+
+// checkFamilies fails unless the caller may read the table and it has families. It
+// asks the owner of key, because only an owner's schema is current.
+func checkFamilies(ctx context.Context, table *client.Table, key []byte, families []string) error {
+	selection := client.Selection{Qualifiers: filter.NewPointRange(nil), MaxVersions: 1, KeysOnly: true}
+	for _, family := range families {
+		selection.Families = append(selection.Families, []byte(family))
+	}
+	_, err := table.Get(ctx, key, &selection)
+	if isUnknownFamily(err) {
+		return fmt.Errorf("filter names the families %q: requested column family not found: %w", families, errors.Unwrap(err))
+	}
+	return err
+}
+
+// chooseProbeKey returns a valid row key, if possible in a region that ranges need.
+func chooseProbeKey(ranges []client.Range) []byte {
+	if len(ranges) == 0 || len(ranges[0].Start) == 0 {
+		return []byte{0}
+	}
+	return ranges[0].Start[:min(len(ranges[0].Start), row.MaxKeyBytes)]
 }
 
 func (r *rowReader) getRows(ctx context.Context, keys [][]byte) (err error) {

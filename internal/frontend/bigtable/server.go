@@ -44,21 +44,24 @@ type Node interface {
 
 // Config configures a Server.
 type Config struct {
+	// Node is nil in a gateway.
 	Node Node
-	// Client configures the native client, which needs a node's rights.
+	// Client configures the native client, which needs a node's rights if TLS is set.
 	Client client.Config
 	// TLS secures the port. Nil selects plaintext.
 	TLS    *tls.Config
 	Logger *slog.Logger
 }
 
-// Server is the Bigtable port of one region server.
+// Server is the Bigtable port of a gateway or of a region server.
 type Server struct {
-	node      Node
-	cluster   *client.Client
-	logger    *slog.Logger
-	rpcServer *grpc.Server
-	serving   sync.WaitGroup
+	node          Node
+	cluster       *client.Client
+	delegates     delegatedClients
+	granularities granularityCache
+	logger        *slog.Logger
+	rpcServer     *grpc.Server
+	serving       sync.WaitGroup
 	// callCount and batchBytes are of the calls in progress.
 	callCount, batchBytes atomic.Int64
 }
@@ -83,6 +86,7 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{node: config.Node, cluster: cluster, logger: config.Logger}
+	s.delegates.config, s.delegates.byName = config.Client, map[string]*client.Client{}
 	options := append(listTransportOptions(), grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream))
 	if config.TLS != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
@@ -112,13 +116,18 @@ func listTransportOptions() []grpc.ServerOption {
 // drainTimeout still gets its own status: after a broken connection the caller
 // would repeat a write that may have applied.
 func (s *Server) Close() {
-	failCalls := time.AfterFunc(drainTimeout, func() { s.cluster.Close() })
+	failCalls := time.AfterFunc(drainTimeout, s.closeClients)
 	defer failCalls.Stop()
 	disconnect := time.AfterFunc(drainTimeout+replyTimeout, s.rpcServer.Stop)
 	defer disconnect.Stop()
 	s.rpcServer.GracefulStop()
-	s.cluster.Close()
+	s.closeClients()
 	s.serving.Wait()
+}
+
+func (s *Server) closeClients() {
+	s.cluster.Close()
+	s.delegates.closeClients()
 }
 
 func (s *Server) interceptUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {

@@ -3,6 +3,7 @@ package bigtable
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -77,6 +78,9 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 		}
 	}
 	results, _ := table.MutateBatch(ctx, mutations) // Each result has its own error.
+	if err := findTableError(results); err != nil {
+		return err
+	}
 	for resultIndex, result := range results {
 		setOutcome(indexes[resultIndex], result.Err)
 	}
@@ -86,6 +90,18 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 		}
 	}
 	return nil
+}
+
+// findTableError returns an error if every mutation was refused because the table
+// is missing or the caller lacks the right. Bigtable then fails the whole call.
+func findTableError(results []client.BatchResult) (err error) {
+	for _, result := range results {
+		err = result.Err
+		if errors.Is(err, client.ErrOutcomeUnknown) || !errors.Is(err, client.ErrTableNotFound) && !errors.Is(err, client.ErrPermissionDenied) {
+			return nil
+		}
+	}
+	return err
 }
 
 // measureBatch counts an entry without mutations as one operation.
@@ -118,10 +134,15 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 	if err := cmp.Or(table.addOperations(mutation, request.TrueMutations), table.addOperations(mutation.Else(), request.FalseMutations)); err != nil {
 		return nil, err
 	}
-	if condition, exists := plan.ConvertToCondition(); exists {
-		// An unknown family is an error in a mutation, but not in the predicate.
+	if condition, exists := plan.ConvertToCondition(); exists && plan.SelectsNamedFamilies() {
+		// A missing family is no error if the predicate has it among alternatives.
 		if result, err := table.Mutate(ctx, mutation.If(condition)); classifyError(err) != codes.NotFound {
 			return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: result.Matched}, err
+		}
+	}
+	if len(plan.NamedFamilies) > 0 {
+		if err := checkFamilies(ctx, table.Table, request.RowKey, plan.NamedFamilies); err != nil {
+			return nil, err
 		}
 	}
 	plan.ClearSelection()

@@ -78,7 +78,7 @@ func (f *clusterFlags) newSubcommand(
 }
 
 func (f *clusterFlags) newUpCommand() *cobra.Command {
-	options := localcluster.Options{Detach: true}
+	options := localcluster.Options{Detach: true, Gateway: true}
 	var direct bool
 	command := &cobra.Command{
 		Use:     "up",
@@ -104,10 +104,10 @@ func (f *clusterFlags) newUpCommand() *cobra.Command {
 				scheme = "https"
 				fmt.Fprintf(output, "export REGIONDB_CERTS=%s\n", shellescape.Quote(certificates))
 			} else {
-				fmt.Fprintf(output, "export BIGTABLE_EMULATOR_HOST=%s\n", first.BigtableAddress)
+				fmt.Fprintf(output, "export BIGTABLE_EMULATOR_HOST=%s\n", cluster.GetGatewayAddress())
 			}
 			// Standard output is for eval, which would hide this line.
-			command.PrintErrf("%d servers are ready; console: %s://%s/\n", len(seeds), scheme, first.HTTPAddress)
+			command.PrintErrf("%d servers are ready; Bigtable gateway: %s; console: %s://%s/\n", len(seeds), cluster.GetGatewayAddress(), scheme, first.HTTPAddress)
 			return nil
 		},
 	}

@@ -44,8 +44,12 @@ func (f *connectionFlags) getConfig() (client.Config, error) {
 	if len(seeds) == 0 {
 		return client.Config{}, errors.New("no cluster is given: pass --cluster HOST:PORT or set REGIONDB_CLUSTER")
 	}
-	credentials, err := security.Load(cmp.Or(f.certificateDirectory, os.Getenv("REGIONDB_CERTS")))
+	credentials, err := f.loadCredentials()
 	return client.Config{Seeds: seeds, TLS: credentials.NewDialConfig(), Timeout: f.timeout}, err
+}
+
+func (f *connectionFlags) loadCredentials() (*security.Credentials, error) {
+	return security.Load(cmp.Or(f.certificateDirectory, os.Getenv("REGIONDB_CERTS")))
 }
 
 // invocation is one run of a client command.

@@ -52,7 +52,7 @@ func NewRootCommand() *cobra.Command {
 	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newDeleteCommand(), newDeleteRangeCommand())
 	addHelpGroup(root, "Bulk data:", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	addHelpGroup(root, "Administration:", newStatusCommand(), newSettingsCommand(), newTableCommand(), newRegionCommand(), newNodeCommand(), newClockCommand())
-	addHelpGroup(root, "Deployment:", newClusterCommand(), newServerCommand(), newCoordinatorCommand(), newCertificatesCommand())
+	addHelpGroup(root, "Deployment:", newClusterCommand(), newServerCommand(), newCoordinatorCommand(), newGatewayCommand(), newCertificatesCommand())
 	addHelpGroup(root, "Load and fault tests:", newDemoCommand(), newBenchCommand(), newVerifyCommand())
 	return root
 }

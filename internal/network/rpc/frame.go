@@ -1,21 +1,11 @@
 package rpc
 
-import (
-	"encoding/binary"
-	"fmt"
-	"io"
-	"net"
-	"time"
-)
+import "encoding/binary"
 
 // MaxPayloadBytes limits the payload of a request or a reply.
 const MaxPayloadBytes = 64 << 20
 
 const (
-	protocolMagic    = "RGDB"
-	protocolVersion  = 2
-	handshakeTimeout = 10 * time.Second
-
 	headerBytes            = 12
 	maxTimeoutMilliseconds = 1<<24 - 1
 )
@@ -49,27 +39,4 @@ func checkPayloadSize(payloadBytes int) error {
 		return Errorf(CodeInvalid, "frame payload has %d bytes, limit is %d", payloadBytes, MaxPayloadBytes)
 	}
 	return nil
-}
-
-// exchangeHandshake sends the local protocol version and checks the peer's.
-func exchangeHandshake(conn net.Conn) error {
-	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return err
-	}
-	handshake := binary.LittleEndian.AppendUint32([]byte(protocolMagic), protocolVersion)
-	_, writeErr := conn.Write(handshake)
-	// A peer that rejects the connection may have sent the reason, so the read's error takes precedence.
-	if _, err := io.ReadFull(conn, handshake); err != nil {
-		return fmt.Errorf("read handshake: %w", err)
-	}
-	if writeErr != nil {
-		return fmt.Errorf("write handshake: %w", writeErr)
-	}
-	if string(handshake[:4]) != protocolMagic {
-		return fmt.Errorf("handshake starts with %q, expected %q: the peer uses TLS or another protocol", handshake[:4], protocolMagic)
-	}
-	if version := binary.LittleEndian.Uint32(handshake[4:]); version != protocolVersion {
-		return fmt.Errorf("peer has protocol version %d, expected %d", version, protocolVersion)
-	}
-	return conn.SetDeadline(time.Time{})
 }

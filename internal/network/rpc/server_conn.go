@@ -51,9 +51,9 @@ func (s *Server) serveConnection(conn net.Conn) {
 	defer endConnection()
 	defer context.AfterFunc(ctx, endConnection)()
 
-	err := exchangeHandshake(conn)
+	identity, err := identifyPeer(conn)
 	if err == nil {
-		c.identity = transport.GetIdentity(conn)
+		c.identity = identity
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
 		c.call.conn = c
 		c.writer.attachConnection(conn, func(error) { cancel() })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 
@@ -43,13 +44,15 @@ func (s *Store) addSources(id fileID, serverIDs []uint64) {
 	}
 }
 
-// ReadVerified implements storedfile.Reader.
+// ReadVerified implements storedfile.Reader. It fails with rpc.CodeCorrupt if a copy is
+// damaged and every server has answered without an intact one.
 func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) error) error {
 	s, id := r.store, r.entry.id
 	if offset < 0 || uint64(offset)+uint64(len(buffer)) > r.file.SizeBytes {
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v: offset=%d and length=%d exceed size=%d", id, offset, len(buffer), r.file.SizeBytes)
 	}
 	failures := s.disk.readCopy(id, buffer, offset)
+	hasDamagedCopy, mayHaveIntactCopy := failures == nil || errors.Is(failures, io.EOF), isProcessError(failures)
 	if failures == nil {
 		if failures = verify(buffer); failures == nil {
 			return nil
@@ -65,11 +68,17 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 				s.remoteReadCount.Add(1)
 				return nil
 			}
+			hasDamagedCopy = true
+		} else if rpc.GetCode(err) != rpc.CodeNotFound {
+			mayHaveIntactCopy = true
 		}
 		failures = errors.Join(failures, err)
 	}
 	if errors.Is(failures, errTimeout) {
 		s.runLocked(s.partition.recordFailure)
+	}
+	if hasDamagedCopy && !mayHaveIntactCopy {
+		return rpc.Errorf(rpc.CodeCorrupt, "read file %v at offset %d: no replica is intact: %w", id, offset, failures)
 	}
 	return rpc.Errorf(rpc.CodeUnavailable, "read file %v at offset %d: no replica is readable: %w", id, offset, failures)
 }

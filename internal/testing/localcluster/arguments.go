@@ -15,13 +15,15 @@ const defaultMemoryMiB = 2048
 // buildArguments returns the command line of a node.
 func (c *Cluster) buildArguments(current *description, node *Node) []string {
 	options := current.Options
-	arguments := []string{
-		node.Role, "--name", node.Name, "--machine-id", node.Name, "--data-dir", node.DataDirectory,
-		"--peer-listen", node.Peer.Listen, "--http-listen", node.HTTPAddress,
-	}
+	arguments := []string{node.Role}
 	if options.TLS {
 		arguments = append(arguments, "--certs", filepath.Join(c.getCertificateRoot(), "node"))
 	}
+	if node.Role == RoleGateway {
+		return append(arguments, "--listen", node.Address, "--cluster", strings.Join(current.Seeds, ","))
+	}
+	arguments = append(arguments, "--name", node.Name, "--machine-id", node.Name, "--data-dir", node.DataDirectory,
+		"--peer-listen", node.Peer.Listen, "--http-listen", node.HTTPAddress)
 	if options.ClockFaults {
 		arguments = append(arguments, "--clock-offset-file", c.getClockOffsetPath(node.Name))
 	}

@@ -19,13 +19,15 @@ import (
 )
 
 // Options describe a cluster. When StartCluster restarts one, it keeps the stored
-// options, except Executable and Detach.
+// options, except Executable, Detach and Gateway.
 type Options struct {
 	Directory string `json:"-"`
 	// Executable is the regiondb binary; the default is the running program.
 	Executable string `json:"-"`
 	// Detach lets the processes outlive the caller.
 	Detach bool `json:"-"`
+	// Gateway starts a gateway for the Bigtable API.
+	Gateway bool `json:"-"`
 
 	ServerCount int `json:"-"`
 	// CoordinatorCount defaults to 3.
@@ -68,7 +70,11 @@ func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster.description.Store(existing)
-	if err := cluster.startAll(ctx); err != nil {
+	err = cluster.startAll(ctx)
+	if err == nil && options.Gateway {
+		err = cluster.startGateway(ctx)
+	}
+	if err != nil {
 		if !existing.Bootstrapped || !options.Detach {
 			err = errors.Join(err, cluster.KillAll())
 		}
@@ -163,8 +169,8 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	return c.waitUntilAvailable(ctx)
 }
 
-// StopAll stops the cluster cleanly: the servers first, because they need the
-// coordinators to close their logs. It kills what still runs when ctx ends.
+// StopAll stops the cluster cleanly: the servers before the coordinators, which
+// they need to close their logs. It kills what still runs when ctx ends.
 func (c *Cluster) StopAll(ctx context.Context) error {
 	return c.stopProcesses(ctx, syscall.SIGTERM)
 }
@@ -176,7 +182,12 @@ func (c *Cluster) KillAll() error {
 
 func (c *Cluster) stopProcesses(ctx context.Context, signal syscall.Signal) error {
 	current := c.description.Load()
+	var gatewayErr error
+	if current.Gateway != nil {
+		gatewayErr = c.stopNodes(ctx, signal, GatewayName)
+	}
 	return errors.Join(
+		gatewayErr,
 		c.stopNodes(ctx, signal, listNames(current.listNodes(RoleServer))...),
 		c.stopNodes(ctx, signal, listNames(current.listNodes(RoleCoordinator))...),
 		c.updateDescription(func(current *description) error {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 const (
 	RoleServer      = "server"
 	RoleCoordinator = "coordinator"
+	RoleGateway     = "gateway"
 )
 
 const (
@@ -32,11 +34,14 @@ type Node struct {
 	Address         string `json:"address"`
 	BigtableAddress string `json:"bigtable_address,omitempty"`
 	HTTPAddress     string `json:"http_address"`
-	DataDirectory   string `json:"data_directory"`
+	DataDirectory   string `json:"data_directory,omitempty"`
 	// Peer is the node-to-node port, and Raft a coordinator's consensus port.
-	Peer Endpoint `json:"peer"`
+	Peer Endpoint `json:"peer,omitzero"`
 	Raft Endpoint `json:"raft,omitzero"`
 }
+
+// getIdentifyingArgument returns an argument that only the node's process has.
+func (n *Node) getIdentifyingArgument() string { return cmp.Or(n.DataDirectory, n.Address) }
 
 // Endpoint is a port that other nodes may reach through the relay.
 type Endpoint struct {
@@ -46,17 +51,22 @@ type Endpoint struct {
 
 // description is the content of cluster.json.
 type description struct {
-	Version      int      `json:"version"`
-	Seeds        []string `json:"seeds"`
-	Nodes        []Node   `json:"nodes"`
-	Options      Options  `json:"options"`
-	RelayPID     int      `json:"relay_pid,omitempty"`
-	RelayAddress string   `json:"relay_address,omitempty"`
+	Version        int      `json:"version"`
+	Seeds          []string `json:"seeds"`
+	Nodes          []Node   `json:"nodes"`
+	Options        Options  `json:"options"`
+	RelayPID       int      `json:"relay_pid,omitempty"`
+	RelayAddress   string   `json:"relay_address,omitempty"`
+	Gateway        *Node    `json:"gateway,omitempty"`
+	GatewayAddress string   `json:"gateway_address,omitempty"`
 	// Bootstrapped is set once the coordinators have formed a cluster.
 	Bootstrapped bool `json:"bootstrapped"`
 }
 
 func (d *description) findNode(name string) (*Node, error) {
+	if name == GatewayName && d.Gateway != nil {
+		return d.Gateway, nil
+	}
 	index := slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Name == name })
 	if index < 0 {
 		return nil, fmt.Errorf("cluster has no node named %q", name)

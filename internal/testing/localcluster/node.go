@@ -1,11 +1,13 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -56,7 +58,7 @@ func (c *Cluster) StopNode(ctx context.Context, name string) error {
 // IsNodeRunning reports whether the node has a process, paused or not.
 func (c *Cluster) IsNodeRunning(name string) bool {
 	node, err := c.GetNode(name)
-	return err == nil && isRunning(node.PID, node.DataDirectory)
+	return err == nil && isRunning(node.PID, node.getIdentifyingArgument())
 }
 
 // declareNode adds a node to current and returns its name.
@@ -98,7 +100,7 @@ func (c *Cluster) spawnNodes(ctx context.Context, names ...string) error {
 			if err != nil {
 				return err
 			}
-			if isRunning(node.PID, node.DataDirectory) {
+			if isRunning(node.PID, node.getIdentifyingArgument()) {
 				continue
 			}
 			if err := c.spawnProcess(ctx, current, node); err != nil {
@@ -112,11 +114,11 @@ func (c *Cluster) spawnNodes(ctx context.Context, names ...string) error {
 func (c *Cluster) spawnProcess(ctx context.Context, current *description, node *Node) error {
 	ctx, cancel := context.WithTimeout(ctx, portReleaseTimeout)
 	defer cancel()
-	addresses := []string{node.Address, node.Peer.Listen, node.HTTPAddress}
+	addresses := slices.DeleteFunc([]string{node.Address, node.Peer.Listen, node.HTTPAddress}, func(address string) bool { return address == "" })
 	if err := waitUntil(ctx, func() error { return checkAddressesFree(addresses) }); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(node.DataDirectory, 0o755); err != nil {
+	if err := os.MkdirAll(cmp.Or(node.DataDirectory, filepath.Dir(c.GetLogPath(node.Name))), 0o755); err != nil {
 		return err
 	}
 	started, err := startChild(c.getLaunchOptions(current), c.GetLogPath(node.Name), c.buildArguments(current, node))
@@ -140,7 +142,7 @@ func (c *Cluster) stopNodes(ctx context.Context, signal syscall.Signal, names ..
 		}
 		stoppedPIDs[node.PID] = true
 		group.Go(func() error {
-			err := stopProcess(ctx, node.PID, node.DataDirectory, signal)
+			err := stopProcess(ctx, node.PID, node.getIdentifyingArgument(), signal)
 			if started := c.getLastChild(name); err == nil && started != nil && started.pid == node.PID {
 				<-started.exited
 			}
@@ -151,9 +153,9 @@ func (c *Cluster) stopNodes(ctx context.Context, signal syscall.Signal, names ..
 		return err
 	}
 	return c.updateDescription(func(current *description) error {
-		for index := range current.Nodes {
-			if stoppedPIDs[current.Nodes[index].PID] {
-				current.Nodes[index].PID = 0
+		for _, name := range names {
+			if node, err := current.findNode(name); err == nil && stoppedPIDs[node.PID] {
+				node.PID = 0
 			}
 		}
 		return nil

@@ -50,7 +50,9 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context, names ...string) error {
 		}
 		for ; len(names) > 0; names = names[1:] {
 			node, err := c.GetNode(names[0])
-			if err == nil {
+			if node.Role == RoleGateway {
+				err = probeListener(node.Address)
+			} else if err == nil {
 				err = probeHealth(prober, scheme+"://"+node.HTTPAddress+"/healthz")
 			}
 			if err != nil {

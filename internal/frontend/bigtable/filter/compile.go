@@ -57,6 +57,15 @@ type chain []step
 type scope struct {
 	depth         int
 	isInCondition bool
+	// namedFamilies collects Plan.NamedFamilies.
+	namedFamilies map[string]bool
+}
+
+// addNamedFamily records the family of columns, if they have exactly one.
+func (s scope) addNamedFamily(columns columnSet) {
+	if len(columns) == 1 && columns[0].family != "" {
+		s.namedFamilies[columns[0].family] = true
+	}
 }
 
 func newError(format string, arguments ...any) error {
@@ -116,11 +125,14 @@ func (s scope) compileStep(source *bigtablepb.RowFilter) (step, error) {
 		return step{}, newError("row_sample_filter is %v, expected 0 to 1", filter.RowSampleFilter)
 
 	case *bigtablepb.RowFilter_FamilyNameRegexFilter:
-		return compileFamilyPattern(filter.FamilyNameRegexFilter)
+		compiled, err := compileFamilyPattern(filter.FamilyNameRegexFilter)
+		s.addNamedFamily(compiled.columns)
+		return compiled, err
 	case *bigtablepb.RowFilter_ColumnQualifierRegexFilter:
 		return compileQualifierPattern(filter.ColumnQualifierRegexFilter)
 	case *bigtablepb.RowFilter_ColumnRangeFilter:
 		family, qualifiers := filter.ColumnRangeFilter.GetFamilyName(), convertColumnRange(filter.ColumnRangeFilter)
+		s.addNamedFamily(selectFamily(family, client.Range{}))
 		return step{kind: kindColumn, columns: selectFamily(family, qualifiers), isExact: true, apply: keepCells(func(cell *Cell) bool {
 			return string(cell.Family) == family && qualifiers.Contains(cell.Qualifier)
 		})}, nil

@@ -10,6 +10,7 @@ package filter
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -25,6 +26,9 @@ type Plan struct {
 	Keys client.Range
 	// Selection is what to read of each row.
 	Selection client.Selection
+	// NamedFamilies must exist. They are those of column ranges, and of family
+	// expressions that have one match.
+	NamedFamilies []string
 
 	steps, remainder chain
 }
@@ -37,19 +41,31 @@ func Compile(source *bigtablepb.RowFilter) (Plan, error) {
 	if size := proto.Size(source); size > maxFilterBytes {
 		return Plan{}, newError("filter has %d bytes, the limit is %d", size, maxFilterBytes)
 	}
-	steps, err := scope{}.compileChain(source)
+	root := scope{namedFamilies: map[string]bool{}}
+	steps, err := root.compileChain(source)
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{steps: steps}
+	plan := Plan{NamedFamilies: slices.Sorted(maps.Keys(root.namedFamilies)), steps: steps}
 	columns, areColumnsExact := steps.findColumns()
 	selection, isSelectionExact := columns.convertToSelection()
 	plan.Selection = selection
 	plan.pushSteps(areColumnsExact && isSelectionExact)
 	if times := plan.Selection.TimeRange; len(columns) == 0 || (times.End != 0 && times.End <= times.Start) {
-		return Plan{Keys: newEmptyRange(), steps: steps, remainder: chain{newBlockStep()}}, nil
+		return Plan{Keys: newEmptyRange(), NamedFamilies: plan.NamedFamilies, steps: steps, remainder: chain{newBlockStep()}}, nil
 	}
 	return plan, nil
+}
+
+// SelectsNamedFamilies reports whether Selection has each of NamedFamilies.
+func (p *Plan) SelectsNamedFamilies() bool {
+	for _, name := range p.NamedFamilies {
+		if !slices.ContainsFunc(p.Selection.Families, func(family []byte) bool { return string(family) == name }) &&
+			!slices.ContainsFunc(p.Selection.Columns, func(column client.Column) bool { return string(column.Family) == name }) {
+			return false
+		}
+	}
+	return true
 }
 
 // ClearSelection makes the plan read whole rows and evaluate the whole filter.

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+type gatewayFlags struct {
+	connectionFlags
+	listen              string
+	plaintext, insecure bool
+}
+
+func newGatewayCommand() *cobra.Command {
+	var f gatewayFlags
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve the Bigtable API beside an application, in the foreground",
+		Long: "Serve the Bigtable API beside an application, in the foreground. The gateway stores nothing,\n" +
+			"and its callers' connections outlive every server.",
+		Example: "  regiondb gateway --cluster db1:7101,db2:7101,db3:7101 --certs certs/clients/dashboard --plaintext\n" +
+			"  export BIGTABLE_EMULATOR_HOST=127.0.0.1:7200",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.runGateway(command.Context()) },
+	}
+	f.addFlags(command, client.DefaultTimeout)
+	flags := command.Flags()
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7200", "address of the Bigtable API")
+	flags.BoolVar(&f.plaintext, "plaintext", false, "accept callers without TLS, and give them the rights of --certs")
+	flags.BoolVar(&f.insecure, "insecure", false, "allow plaintext beyond loopback: anyone who reaches the port has the gateway's rights")
+	return command
+}
+
+func (f *gatewayFlags) runGateway(ctx context.Context) error {
+	config, err := f.getConfig()
+	if err != nil {
+		return err
+	}
+	credentials, err := f.loadListenCredentials()
+	if err != nil {
+		return err
+	}
+	if err := security.CheckListenAddresses(credentials, f.insecure, f.listen); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", f.listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	gateway, err := bigtable.Start(listener, bigtable.Config{Client: config, TLS: credentials.NewListenConfig(), Logger: logger})
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	logger.Info("serving the Bigtable API", "version", version, "address", listener.Addr().String())
+	<-ctx.Done()
+	return nil
+}
+
+// loadListenCredentials returns the certificate that callers see, or nil for plaintext.
+func (f *gatewayFlags) loadListenCredentials() (*security.Credentials, error) {
+	if f.plaintext {
+		return nil, nil
+	}
+	credentials, err := f.loadCredentials()
+	if identity := credentials.GetIdentity(); credentials != nil && identity.Role != transport.RoleNode {
+		return nil, fmt.Errorf("certificate %q has role %v, but serving TLS needs a node certificate; "+
+			"pass --plaintext to give local callers this certificate's rights", identity.Name, identity.Role)
+	}
+	return credentials, err
+}

@@ -1,0 +1,97 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+const (
+	protocolMagic    = "RGDB"
+	protocolVersion  = 2
+	handshakeTimeout = 10 * time.Second
+
+	// delegationMagic, a length and a client name may precede a caller's handshake.
+	delegationMagic       = "RGAS"
+	maxDelegatedNameBytes = 1 << 10
+)
+
+// exchangeHandshake sends the local protocol version and checks the peer's.
+func exchangeHandshake(conn net.Conn) error {
+	identity, err := identifyPeer(conn)
+	if err == nil && identity != transport.GetIdentity(conn) {
+		return fmt.Errorf("unexpected delegation to client %q", identity.Name)
+	}
+	return err
+}
+
+// identifyPeer is exchangeHandshake that returns whose rights the peer has.
+func identifyPeer(conn net.Conn) (identity transport.Identity, err error) {
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return identity, err
+	}
+	handshake := binary.LittleEndian.AppendUint32([]byte(protocolMagic), protocolVersion)
+	_, writeErr := conn.Write(handshake)
+	// A peer that rejects the connection may have sent the reason, so the read's error takes precedence.
+	if identity, err = readHandshake(conn, handshake); err != nil {
+		return identity, fmt.Errorf("read handshake: %w", err)
+	}
+	if writeErr != nil {
+		return identity, fmt.Errorf("write handshake: %w", writeErr)
+	}
+	if string(handshake[:4]) != protocolMagic {
+		return identity, fmt.Errorf("handshake starts with %q, expected %q: the peer uses TLS or another protocol", handshake[:4], protocolMagic)
+	}
+	if version := binary.LittleEndian.Uint32(handshake[4:]); version != protocolVersion {
+		return identity, fmt.Errorf("peer has protocol version %d, expected %d", version, protocolVersion)
+	}
+	return identity, conn.SetDeadline(time.Time{})
+}
+
+// readHandshake fills handshake, and applies a delegation that precedes it. Only
+// a peer with all rights may delegate, so a delegation never adds a right.
+func readHandshake(conn net.Conn, handshake []byte) (transport.Identity, error) {
+	if _, err := io.ReadFull(conn, handshake); err != nil {
+		return transport.Identity{}, err
+	}
+	peer, nameBytes := transport.GetIdentity(conn), binary.LittleEndian.Uint32(handshake[4:])
+	switch {
+	case string(handshake[:4]) != delegationMagic:
+		return peer, nil
+	case peer.Role != transport.RoleNode && peer.Role != transport.RolePlaintext:
+		return peer, fmt.Errorf("delegating peer %q has role %v, expected node", peer.Name, peer.Role)
+	case nameBytes > maxDelegatedNameBytes:
+		return peer, fmt.Errorf("delegated client name has %d bytes, the limit is %d", nameBytes, maxDelegatedNameBytes)
+	}
+	rest := make([]byte, int(nameBytes)+len(handshake))
+	_, err := io.ReadFull(conn, rest)
+	copy(handshake, rest[nameBytes:])
+	return transport.Identity{Role: transport.RoleClient, Name: string(rest[:nameBytes])}, err
+}
+
+// DelegatedNetwork dials connections that have only the rights of the client
+// ClientName. Network must authenticate as a node.
+type DelegatedNetwork struct {
+	transport.Network
+	ClientName string
+}
+
+// Dial implements transport.Network.
+func (n DelegatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	delegation := binary.LittleEndian.AppendUint32([]byte(delegationMagic), uint32(len(n.ClientName)))
+	if _, err := conn.Write(append(delegation, n.ClientName...)); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}

@@ -1,0 +1,111 @@
+package integration
+
+import (
+	"context"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
+)
+
+var (
+	gatewayRoundCount   = flag.Int("gateway-rounds", 1, "how often TestGatewayHidesServerRestarts kills and restarts each server")
+	shouldBypassGateway = flag.Bool("bypass-gateway", false, "use the Bigtable port of server-1, with which TestGatewayHidesServerRestarts fails")
+)
+
+// runReversalTrial writes a new row with Google's client, and deletes it natively as
+// soon as it is visible. It reports whether a resend brought the row back.
+func (f *fixture) runReversalTrial(ctx context.Context, table *bigtable.Table, key string) (hasReappeared bool, _ error) {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		mutation := bigtable.NewMutation()
+		mutation.Set(family, "q", bigtable.Now(), []byte("1"))
+		return table.Apply(groupCtx, key, mutation)
+	})
+	group.Go(func() error {
+		for {
+			result, err := f.table.Mutate(groupCtx, client.NewMutation([]byte(key)).If(client.ColumnExists(family, "q")).DeleteRow())
+			if err != nil || result.Matched {
+				return err
+			}
+		}
+	})
+	if err := group.Wait(); err != nil {
+		return false, err
+	}
+	stored, err := table.ReadRow(ctx, key)
+	return len(stored) > 0, err
+}
+
+func TestGatewayHidesServerRestarts(t *testing.T) {
+	f := newFixture(t, localcluster.Options{ServerCount: 4, CoordinatorCount: 1, Gateway: true})
+	address := f.GetGatewayAddress()
+	if *shouldBypassGateway {
+		address = f.ListNodes()[0].BigtableAddress
+	}
+	// In emulator mode the client looks for no credentials and contacts no metadata server.
+	t.Setenv("BIGTABLE_EMULATOR_HOST", address)
+	t.Setenv("CBT_ENABLE_DIRECTPATH", "false")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*gatewayRoundCount)*2*waitTimeout)
+	defer cancel()
+	stock, err := bigtable.NewClientWithConfig(ctx, "project", "instance", bigtable.ClientConfig{MetricsProvider: bigtable.NoopMetricsProvider{}})
+	require.NoError(t, err)
+	defer stock.Close()
+	table := stock.Open(tableName)
+
+	var callers errgroup.Group
+	var isStopped atomic.Bool
+	var trialCount, reappearedCount, incrementCount, failedIncrementCount atomic.Int64
+	increment := bigtable.NewReadModifyWrite()
+	increment.Increment(family, "count", 1)
+	for writer := range writerCount {
+		callers.Go(func() error {
+			for !isStopped.Load() {
+				hasReappeared, err := f.runReversalTrial(ctx, table, string(formatKey(writer, int(trialCount.Add(1)))))
+				if err != nil {
+					return err
+				}
+				if hasReappeared {
+					reappearedCount.Add(1)
+				}
+			}
+			return nil
+		})
+	}
+	callers.Go(func() error {
+		for ; !isStopped.Load() && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			incrementCount.Add(1)
+			if _, err := table.ApplyReadModifyWrite(ctx, "counter", increment); err != nil {
+				failedIncrementCount.Add(1)
+			}
+		}
+		return nil
+	})
+	for index := range 4 * *gatewayRoundCount {
+		name := fmt.Sprint("server-", 1+index%4)
+		require.NoError(t, f.StopNode(ctx, name))
+		require.NoError(t, f.StartNode(ctx, name))
+		time.Sleep(300 * time.Millisecond)
+		victim := f.findOwner(formatKey(index%writerCount, 0))
+		require.NoError(t, f.KillNode(victim))
+		require.NoError(t, f.StartNode(ctx, victim))
+	}
+	isStopped.Store(true)
+	require.NoError(t, callers.Wait())
+	t.Logf("%d of %d deleted rows reappeared; %d of %d increments failed",
+		reappearedCount.Load(), trialCount.Load(), failedIncrementCount.Load(), incrementCount.Load())
+	require.Zero(t, reappearedCount.Load())
+	require.Zero(t, failedIncrementCount.Load())
+	counter, err := f.table.Get(ctx, []byte("counter"), nil)
+	require.NoError(t, err)
+	require.EqualValues(t, incrementCount.Load(), binary.BigEndian.Uint64(counter.GetValue(family, "count")))
+}
