@@ -32,6 +32,9 @@ type Identity struct {
 
 // GetIdentity returns the peer of conn, which must have transferred data.
 func GetIdentity(conn net.Conn) Identity {
+	if wrapper, ok := conn.(interface{ UnwrapConn() net.Conn }); ok {
+		return GetIdentity(wrapper.UnwrapConn())
+	}
 	if encrypted, ok := conn.(interface{ ConnectionState() tls.ConnectionState }); ok {
 		return GetTLSIdentity(new(encrypted.ConnectionState()))
 	}

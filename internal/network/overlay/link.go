@@ -1,0 +1,189 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+)
+
+const (
+	tickInterval = 250 * time.Millisecond
+	// A link is stalled when a write has had no answer for this many ticks.
+	stalledTickCount = 4
+	// The interval between the checks of a failed link doubles from
+	// minCheckInterval to maxCheckInterval, or to checkSpacing times the number
+	// of servers, because all of them may be searching for one dead coordinator.
+	minCheckInterval = 500 * time.Millisecond
+	maxCheckInterval = 4 * time.Second
+	checkSpacing     = 20 * time.Millisecond
+)
+
+// State says how a node reaches a peer.
+type State uint32
+
+// The states of a link.
+const (
+	// StateDirect: no failure is known.
+	StateDirect State = iota
+	// StateRelayed: the direct link has failed, and other nodes relay the connections.
+	StateRelayed
+	// StateUnreachable: no path was found, and the peer is silent.
+	StateUnreachable
+	// StateRefused: no path was found, and the peer's machine refuses connections.
+	StateRefused
+)
+
+// route is one period in which a link uses the same relays.
+type route struct {
+	relays []string
+	// ctx ends when another route replaces this one.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newRoute(relays []string) *route {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &route{relays, ctx, cancel}
+}
+
+// link is what all connections to one address share.
+type link struct {
+	address string
+	route   atomic.Pointer[route]
+	state   atomic.Uint32
+	// silence is zero if bytes have arrived since the last write, and otherwise
+	// one more than the ticks since the first unanswered write.
+	silence atomic.Int32
+
+	// The fields below belong to the check in progress while isChecking is set,
+	// and otherwise to monitorLinks.
+	isChecking    atomic.Bool
+	checkInterval time.Duration
+	nextCheckTime time.Time
+}
+
+func newLink(address string) *link {
+	l := &link{address: address}
+	l.route.Store(newRoute(nil))
+	return l
+}
+
+func (l *link) getState() State { return State(l.state.Load()) }
+
+func (l *link) noteWrite() { l.silence.CompareAndSwap(0, 1) }
+
+func (l *link) noteAnswer() { l.silence.Store(0) }
+
+// addTick reports whether the link is stalled. A paused node misses ticks, so its
+// own pause stalls no link.
+func (l *link) addTick() bool {
+	silence := l.silence.Load()
+	return silence > 0 && l.silence.CompareAndSwap(silence, silence+1) && silence >= stalledTickCount
+}
+
+// isCheckDue reports whether a working route has stalled, or a failed direct link
+// has waited for its interval.
+func (l *link) isCheckDue(isStalled bool) bool {
+	state := l.getState()
+	return (isStalled && state <= StateRelayed) || (state != StateDirect && time.Now().After(l.nextCheckTime))
+}
+
+// monitorLinks starts the checks that are due, until ctx ends.
+func (n *Network) monitorLinks(ctx context.Context) {
+	var nextSweepTime time.Time
+	for clock.WaitForTick(ctx, tickInterval) {
+		links := n.listLinks()
+		// Links fail together. While one is relayed, the idle ones are checked before their next use.
+		isSweeping := time.Now().After(nextSweepTime) && slices.ContainsFunc(links, func(l *link) bool { return l.getState() == StateRelayed })
+		if isSweeping {
+			nextSweepTime = time.Now().Add(n.getMaxCheckInterval())
+		}
+		for _, link := range links {
+			if isSweeping {
+				link.noteWrite()
+			}
+			isStalled := link.addTick()
+			if !link.isChecking.Load() && link.isCheckDue(isStalled) {
+				link.isChecking.Store(true)
+				n.goroutines.Go(func() { n.checkLink(ctx, link, isStalled) })
+			}
+		}
+	}
+}
+
+func (n *Network) getMaxCheckInterval() time.Duration {
+	return max(maxCheckInterval, time.Duration(len(n.config.ListServers()))*checkSpacing)
+}
+
+// checkLink updates the route and the state of link, and schedules its next check.
+func (n *Network) checkLink(ctx context.Context, link *link, isStalled bool) {
+	defer link.isChecking.Store(false)
+	previous, maxInterval := link.route.Load(), n.getMaxCheckInterval()
+	relays, state := n.selectRoute(ctx, link.address, previous.relays, isStalled)
+	if ctx.Err() != nil {
+		return
+	}
+	if !slices.Equal(relays, previous.relays) {
+		n.config.Logger.Warn("the route to a peer changed", "peer", link.address, "relays", relays)
+		link.route.Store(newRoute(relays))
+		previous.cancel()
+	}
+	link.checkInterval = min(2*link.checkInterval, maxInterval)
+	if link.getState() != state {
+		link.checkInterval = minCheckInterval
+	}
+	link.state.Store(uint32(state))
+	link.nextCheckTime = time.Now().Add(link.checkInterval)
+	// After several failed searches, only a new write or dial starts another.
+	if isStalled && (state <= StateRelayed || link.checkInterval == maxInterval) {
+		link.noteAnswer()
+	}
+}
+
+// selectRoute returns the relays through which address is to be dialed, given the
+// current ones. Unless the link is stalled, it tries only the direct link.
+func (n *Network) selectRoute(ctx context.Context, address string, current []string, isStalled bool) (relays []string, state State) {
+	if !n.config.isMember(address) {
+		return nil, StateDirect
+	}
+	if !isStalled {
+		_, err := n.probePath(ctx, nil, address)
+		if err != nil && len(current) > 0 {
+			return current, StateRelayed
+		}
+		return nil, classifyProbe(nil, err)
+	}
+	_, err := n.probePath(ctx, current, address)
+	if err == nil {
+		return current, classifyProbe(current, nil)
+	}
+	relays, isFound := n.searchPaths(ctx, address)
+	if !isFound {
+		return nil, classifyProbe(current, err)
+	}
+	// The peer may have resumed or restarted between the probe and the search.
+	if _, err := n.probePath(ctx, current, address); err == nil {
+		relays = current
+	}
+	return relays, classifyProbe(relays, nil)
+}
+
+// classifyProbe returns the state that a probe through relays has shown.
+func classifyProbe(relays []string, err error) State {
+	switch isDirect := len(relays) == 0; {
+	case err == nil && isDirect:
+		return StateDirect
+	case err == nil:
+		return StateRelayed
+	case isDirect && (errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)):
+		return StateRefused
+	default:
+		return StateUnreachable
+	}
+}

@@ -1,0 +1,116 @@
+package overlay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+// Config configures a Network.
+type Config struct {
+	// Direct carries every hop, and authenticates it if the cluster uses TLS.
+	Direct transport.Network
+	// Address is this node's advertised peer address.
+	Address string
+	// ListServers and ListCoordinators return the nodes' current peer addresses.
+	ListServers, ListCoordinators func() []string
+	Logger                        *slog.Logger
+}
+
+func (c Config) isMember(address string) bool {
+	return slices.Contains(c.ListCoordinators(), address) || slices.Contains(c.ListServers(), address)
+}
+
+// Network is one node's transport.Network for its peer port. It is safe for
+// concurrent use.
+type Network struct {
+	config     Config
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex sync.Mutex
+	links map[string]*link // by address
+}
+
+// Start returns a network that maintains its routes until Close.
+func Start(config Config) *Network {
+	ctx, cancel := context.WithCancel(context.Background())
+	n := &Network{config: config, cancel: cancel, links: map[string]*link{}}
+	n.goroutines.Go(func() { n.monitorLinks(ctx) })
+	return n
+}
+
+// Close stops the probes. It closes no listener or connection.
+func (n *Network) Close() {
+	n.cancel()
+	n.goroutines.Wait()
+}
+
+// Dial implements transport.Network. A dial in progress follows a change of route.
+func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
+	link := n.getLink(address)
+	for {
+		link.noteWrite()
+		current := link.route.Load()
+		dialed, err := n.dialRoute(ctx, current, address)
+		if err == nil {
+			stopWatching := context.AfterFunc(current.ctx, func() { _ = dialed.Close() })
+			return wrapConn(&conn{Conn: dialed, link: link, stopWatching: stopWatching}), nil
+		}
+		if ctx.Err() != nil || current.ctx.Err() == nil {
+			return nil, err
+		}
+	}
+}
+
+func (n *Network) dialRoute(ctx context.Context, current *route, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	if len(current.relays) == 0 {
+		return n.config.Direct.Dial(ctx, address)
+	}
+	tunnel, _, err := dialPath(ctx, n.config.Direct, slices.Concat(current.relays, []string{address}))
+	if err != nil {
+		// The cause is not wrapped: a relay's refusal does not mean that the peer's process has ended.
+		return nil, fmt.Errorf("dial %s through relays %q: %s", address, current.relays, err.Error())
+	}
+	return tunnel, nil
+}
+
+func (n *Network) getLink(address string) *link {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.links[address] == nil {
+		n.links[address] = newLink(address)
+	}
+	return n.links[address]
+}
+
+func (n *Network) listLinks() []*link {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Collect(maps.Values(n.links))
+}
+
+// LinkStatus is the result of the latest check of the link to one peer.
+type LinkStatus struct {
+	Address string
+	State   State
+}
+
+// ListLinkStatuses describes the link to each address that was dialed, sorted by address.
+func (n *Network) ListLinkStatuses() (statuses []LinkStatus) {
+	for _, link := range n.listLinks() {
+		statuses = append(statuses, LinkStatus{link.address, link.getState()})
+	}
+	slices.SortFunc(statuses, func(a, b LinkStatus) int { return cmp.Compare(a.Address, b.Address) })
+	return statuses
+}

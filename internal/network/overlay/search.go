@@ -1,0 +1,94 @@
+package overlay
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+)
+
+const (
+	probeTimeout = 1500 * time.Millisecond
+	// maxSampledServerCount bounds the servers that one search tries as relays,
+	// so that its cost does not grow with the cluster. Each search draws anew.
+	maxSampledServerCount = 12
+	// coordinatorDelay lets a path through servers win, which keeps the
+	// coordinators off the path of writes wherever that is possible.
+	coordinatorDelay = 200 * time.Millisecond
+)
+
+// probePath checks that the process at address answers through relays.
+// reachedCount is the number of nodes on the path that did.
+func (n *Network) probePath(ctx context.Context, relays []string, address string) (reachedCount int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	tunnel, reachedCount, err := dialPath(ctx, n.config.Direct, slices.Concat(relays, []string{address, probeAddress}))
+	if err == nil {
+		_ = tunnel.Close()
+	}
+	return reachedCount, err
+}
+
+// sampleRelays returns the coordinators and some servers, without this node and address.
+func (n *Network) sampleRelays(address string) []string {
+	isEndpoint := func(other string) bool { return other == address || other == n.config.Address }
+	servers := slices.DeleteFunc(slices.Clone(n.config.ListServers()), isEndpoint)
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	return slices.DeleteFunc(slices.Concat(servers[:min(len(servers), maxSampledServerCount)], n.config.ListCoordinators()), isEndpoint)
+}
+
+// searchPaths returns the relays of a shortest path to address. It is a
+// breadth-first search: each level extends the paths to the nodes that the previous
+// level reached by each node that is not reached yet.
+func (n *Network) searchPaths(ctx context.Context, address string) (relays []string, isFound bool) {
+	unreached := n.sampleRelays(address)
+	for frontier := [][]string{nil}; len(frontier) > 0; {
+		var candidates [][]string
+		for _, prefix := range frontier {
+			for _, relay := range unreached {
+				candidates = append(candidates, slices.Concat(prefix, []string{relay}))
+			}
+		}
+		relays, pathsByRelay := n.probeCandidates(ctx, candidates, address)
+		if relays != nil {
+			return relays, true
+		}
+		frontier = slices.Collect(maps.Values(pathsByRelay))
+		unreached = slices.DeleteFunc(unreached, func(relay string) bool { return pathsByRelay[relay] != nil })
+	}
+	return nil, false
+}
+
+// probeCandidates probes all candidates at once, and returns the first through
+// which address answers. Without one, it returns a path to each last relay that answered.
+func (n *Network) probeCandidates(ctx context.Context, candidates [][]string, address string) (relays []string, pathsByRelay map[string][]string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	coordinators := n.config.ListCoordinators()
+	pathsByRelay = map[string][]string{}
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, candidate := range candidates {
+		probes.Go(func() {
+			if slices.ContainsFunc(candidate, func(relay string) bool { return slices.Contains(coordinators, relay) }) {
+				clock.Sleep(ctx, coordinatorDelay)
+			}
+			reachedCount, err := n.probePath(ctx, candidate, address)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch last := candidate[len(candidate)-1]; {
+			case err == nil && relays == nil:
+				relays = candidate
+				cancel()
+			case reachedCount == len(candidate) && pathsByRelay[last] == nil:
+				pathsByRelay[last] = candidate
+			}
+		})
+	}
+	probes.Wait()
+	return relays, pathsByRelay
+}
