@@ -13,10 +13,13 @@ import (
 
 // Status is the coordinator leader's view of the cluster.
 type Status struct {
-	Leader                 string `json:"leader"`
-	LiveServerCount        int    `json:"live_server_count"`
-	RegionCount            uint64 `json:"region_count"`
+	Leader          string `json:"leader"`
+	LiveServerCount int    `json:"live_server_count"`
+	RegionCount     uint64 `json:"region_count"`
+	// UnavailableRegionCount counts the regions that cannot be read or cannot be
+	// written, and ReadOnlyRegionCount those of them that can be read.
 	UnavailableRegionCount uint64 `json:"unavailable_region_count"`
+	ReadOnlyRegionCount    uint64 `json:"read_only_region_count"`
 	// UnderReplicatedCount counts files and log segments with under three copies.
 	UnderReplicatedCount uint64 `json:"under_replicated_count"`
 	MetastoreBytes       uint64 `json:"metastore_bytes"`
@@ -26,6 +29,8 @@ type Status struct {
 	ExpiryHeld bool `json:"expiry_held"`
 	// ClockWarnings names each node and table whose clock is off.
 	ClockWarnings []string `json:"clock_warnings"`
+	// Cuts names the failed links between nodes.
+	Cuts []string `json:"cuts"`
 	// Awaited says what recovery waits for.
 	Awaited      []string            `json:"awaited"`
 	Settings     Settings            `json:"settings"`
@@ -92,6 +97,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		Settings: Settings{source.GetSettings().GetCompactionPaused(), source.GetSettings().GetBalancerPaused()},
 		Awaited:  append([]string{}, source.GetAwaited()...), Events: []Event{},
 		Time: time.UnixMicro(source.GetClusterMicroseconds()), ExpiryHeld: source.GetIsExpiryHeld(),
+		Cuts: append([]string{}, source.GetCuts()...), ReadOnlyRegionCount: source.GetReadOnlyRegionCount(),
 		ClockWarnings: append([]string{}, source.GetClockWarnings()...),
 	}
 	for _, coordinator := range source.GetCoordinators() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -45,7 +47,7 @@ type Config struct {
 	// CoordinatorDirectory follows replacements of coordinators. Nil means Coordinators.
 	CoordinatorDirectory *metastore.CoordinatorDirectory
 	Metastore            Metastore
-	// PeerServer receives the handlers. The caller serves and closes it.
+	// PeerServer receives the handlers. The caller closes it.
 	PeerServer *rpc.Server
 	Network    transport.Network
 	Clock      clock.Clock
@@ -59,6 +61,7 @@ type Coordinator struct {
 	config     Config
 	store      *metastore.Store
 	tracker    *tracker
+	network    *overlay.Network
 	monitor    *lease.Monitor
 	pool       *rpc.Pool
 	control    *noderpc.Client
@@ -90,17 +93,23 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		}
 		config.CoordinatorDirectory = metastore.NewCoordinatorDirectory(addresses)
 	}
+	tracker := newTracker(config.Metastore, config.Logger)
+	network := overlay.Start(overlay.Config{
+		Direct: config.Network, Address: config.Coordinators[slot].PeerAddress,
+		ListServers: tracker.directory.ListPeerAddresses, ListCoordinators: config.CoordinatorDirectory.GetAddresses, Logger: config.Logger,
+	})
 	c := &Coordinator{
 		config:  config,
 		store:   metastore.NewStore(config.Metastore),
-		tracker: newTracker(config.Metastore, config.Logger),
-		monitor: lease.NewMonitor(lease.MonitorConfig{CoordinatorDirectory: config.CoordinatorDirectory, Network: config.Network, Logger: config.Logger}),
-		pool:    rpc.NewPool(config.Network),
-		remote:  metastore.NewRemote(config.Network, config.CoordinatorDirectory),
+		tracker: tracker,
+		network: network,
+		monitor: lease.NewMonitor(lease.MonitorConfig{CoordinatorDirectory: config.CoordinatorDirectory, Network: network, Logger: config.Logger}),
+		pool:    rpc.NewPool(network),
+		remote:  metastore.NewRemote(network, config.CoordinatorDirectory),
 	}
 	c.control = noderpc.NewClient(c.pool, config.CoordinatorDirectory.GetAddresses)
 	c.logs = wal.Environment{
-		Metastore: config.Metastore, Directory: c.tracker.directory, Pool: rpc.NewPool(config.Network), Logger: config.Logger,
+		Metastore: config.Metastore, Directory: c.tracker.directory, Pool: rpc.NewPool(network), Logger: config.Logger,
 	}
 	c.timeKeeper = clustertime.NewKeeper(clustertime.KeeperConfig{
 		Slot: slot, CoordinatorDirectory: config.CoordinatorDirectory, Wall: config.Clock, Metastore: c.remote, Pool: c.pool, Logger: config.Logger,
@@ -112,7 +121,7 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		SlotCount:   len(config.Coordinators),
 		Coordinator: &pb.Coordinator{Name: config.Name, PeerAddress: config.Coordinators[slot].PeerAddress, MachineId: config.MachineID},
 		Metastore:   c.remote,
-		Network:     config.Network,
+		Network:     network,
 		Logger:      config.Logger,
 	})
 	grantor.Register(config.PeerServer)
@@ -124,6 +133,11 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		c.loops.Go(func() { run(c.ctx) })
 	}
 	return c, nil
+}
+
+// ServePeers serves Config.PeerServer on listener, and relays connections for other nodes.
+func (c *Coordinator) ServePeers(listener net.Listener) {
+	c.config.PeerServer.Serve(c.network.WrapListener(listener))
 }
 
 // GetContext returns a context that ends when the coordinator stops. If it stops
@@ -144,6 +158,7 @@ func (c *Coordinator) Close() {
 	c.remote.Close()
 	c.pool.Close()
 	c.logs.Pool.Close()
+	c.network.Close()
 }
 
 // GetCatalog returns this coordinator's copy of the catalog.

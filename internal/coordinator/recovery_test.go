@@ -278,7 +278,7 @@ func TestServerWithoutRouteToPeersAndLeaderGivesUpItsRegions(t *testing.T) {
 		require.Less(t, time.Since(start), 30*time.Second)
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, f.countRegionsByServer()["server-1"])
-		require.Equal(t, uint64(1), f.getLeaderCounters().FenceCount)
+		require.Zero(t, f.getLeaderCounters().FenceCount)
 		f.requireRows()
 	})
 }

@@ -32,6 +32,7 @@ func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		awaitedIDs = addServerStatus(status, c, samples)
 	})
 	a.addClockStatus(status, samples)
+	a.addCuts(status, samples)
 	if machineCount := countLiveMachines(status.Servers); machineCount < placement.ReplicaCount {
 		status.Awaited = append(status.Awaited,
 			fmt.Sprintf("writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount))
@@ -55,17 +56,10 @@ func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
 }
 
 // addServerStatus fills in the servers and the counts, and returns the servers
-// that the files of live owners' regions wait for. The regions of a server
-// without a sample count as unavailable.
+// that the files of live owners' regions wait for.
 func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
 	status.RegionCount = uint64(len(c.Regions))
-	for incarnation, regionIDs := range c.regionsByOwner {
-		closedCount := len(regionIDs)
-		if sample := samples[incarnation]; sample != nil && c.lifetimes[incarnation] != nil {
-			closedCount = sample.closedRegionCount
-		}
-		status.UnavailableRegionCount += uint64(closedCount)
-	}
+	addUnavailableCounts(status, c, samples)
 	var reportedFileCount uint64
 	for _, server := range c.catalog.ListServers() {
 		serverStatus := &pb.ServerStatus{Server: server, RegionCount: uint64(len(c.regionsByOwner[server.Incarnation]))}

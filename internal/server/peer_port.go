@@ -3,12 +3,15 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 // maintenanceConcurrency bounds the flushes or compactions of one request.
@@ -63,12 +66,15 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	n := s.current.Load()
 	report := &pb.ServerReport{
 		Incarnation:                 n.id,
-		Impairment:                  s.getImpairment(n),
+		Impairment:                  cmp.Or(s.getImpairment(n), s.getLinkImpairment()),
 		OpenErrors:                  n.listOpenErrors(),
 		UnderReplicatedSegmentCount: uint64(n.log.GetHealth().UnderReplicatedCount),
 		DiskFreeBytes:               uint64(s.diskFreeBytes.Load()),
 		ClockErrorMicroseconds:      s.clusterTime.GetWallClockError(),
 	}
+	report.IsLeaseLapsed, report.IsReadOnly = !n.holder.IsValid(), !n.log.GetHealth().IsWritable
+	report.RelayedAddresses = s.peerNetwork.ListAddresses(overlay.StateRelayed)
+	report.UnreachableAddresses = s.peerNetwork.ListAddresses(overlay.StateUnreachable)
 	for _, owned := range regions {
 		regionReport := owned.GetReport()
 		regionReport.UnderReplicatedFileCount = n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
@@ -83,6 +89,22 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 // getImpairment says why the server cannot make progress, or returns "".
 func (s *Server) getImpairment(n *incarnation) string {
 	return cmp.Or(n.log.GetHealth().Impairment, s.engine.GetImpairment(), s.files.GetImpairment())
+}
+
+// getLinkImpairment returns a description if every write of the server passes
+// through a relay, and otherwise "". The server works, but another owner costs less.
+func (s *Server) getLinkImpairment() string {
+	countPeers := func(state overlay.State) int {
+		addresses := s.peerNetwork.ListAddresses(state)
+		return placement.CountMachines(s.directory.ListServers(), func(peer *pb.Server) bool {
+			_, isListed := slices.BinarySearch(addresses, peer.PeerAddress)
+			return isListed && peer.MachineId != s.config.Record.MachineId
+		})
+	}
+	if countPeers(overlay.StateRelayed) == 0 || countPeers(overlay.StateDirect) >= placement.ReplicaCount-1 {
+		return ""
+	}
+	return "it has direct links to fewer than two other server machines"
 }
 
 func (n *incarnation) listOpenErrors() map[uint64]string {

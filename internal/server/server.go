@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -69,6 +70,8 @@ type Server struct {
 	serverID  uint64
 	clusterID uint64
 
+	// peerNetwork routes over config.PeerNetwork.
+	peerNetwork  *overlay.Network
 	roster       *metastore.Roster
 	metastore    *metastore.Store
 	coordinators *noderpc.Client

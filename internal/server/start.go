@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -72,7 +73,12 @@ func (s *Server) startComponents(ctx context.Context) error {
 		return err
 	}
 	s.addCleanup(func() { clientListener.Close() })
-	peerListener, err := s.config.PeerNetwork.Listen(s.config.PeerListenAddress)
+	s.peerNetwork = overlay.Start(overlay.Config{
+		Direct: s.config.PeerNetwork, Address: s.config.Record.PeerAddress,
+		ListServers: s.directory.ListPeerAddresses, ListCoordinators: s.roster.GetAddresses, Logger: s.logger,
+	})
+	s.addCleanup(s.peerNetwork.Close)
+	peerListener, err := s.peerNetwork.Listen(s.config.PeerListenAddress)
 	if err != nil {
 		return err
 	}
@@ -104,10 +110,10 @@ func (s *Server) startComponents(ctx context.Context) error {
 }
 
 func (s *Server) connectToCoordinators() {
-	remote := metastore.NewRemote(s.config.PeerNetwork, s.roster)
+	remote := metastore.NewRemote(s.peerNetwork, s.roster)
 	s.addCleanup(remote.Close)
 	s.metastore = metastore.NewStore(remote)
-	s.controlPool = rpc.NewPool(s.config.PeerNetwork)
+	s.controlPool = rpc.NewPool(s.peerNetwork)
 	s.addCleanup(s.controlPool.Close)
 	s.coordinators = noderpc.NewClient(s.controlPool, s.roster.GetAddresses)
 }
@@ -145,7 +151,7 @@ func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
 }
 
 func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
-	logPool := rpc.NewPool(s.config.PeerNetwork)
+	logPool := rpc.NewPool(s.peerNetwork)
 	s.addCleanup(logPool.Close)
 	s.logEnvironment = wal.Environment{
 		Metastore: s.metastore.GetKV(), Directory: s.directory, Pool: logPool, Logger: s.logger,
@@ -163,7 +169,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 
 	s.files, err = filestore.Open(filestore.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "files"),
-		ServerID: s.serverID, Membership: s.directory, Network: s.config.PeerNetwork, Logger: s.logger,
+		ServerID: s.serverID, Membership: s.directory, Network: s.peerNetwork, Logger: s.logger,
 		ListReferences: s.coordinators.ListFileReferences, IsFenced: s.isFenced,
 		BypassPageCache: s.config.BypassPageCache,
 	})

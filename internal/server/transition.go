@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -30,6 +32,9 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 	if !target.GetLive() {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "move to server %d: it is not live", request.TargetServerId)
 	}
+	if err := s.checkLinkToTarget(target); err != nil {
+		return nil, err
+	}
 	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) error {
 		owned := regions[0]
 		if err := owned.owner.repairer.Relocate(ctx, owned.Region, request.ReplicaServerIds); err != nil {
@@ -38,12 +43,25 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 		if err := s.warmTarget(ctx, target, owned.route); err != nil {
 			return err
 		}
+		if err := s.checkLinkToTarget(target); err != nil {
+			return err
+		}
 		return owned.owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
 			route := deriveRoute(owned.route, owned.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
 			route.ServerId, route.Incarnation = target.Id, target.Incarnation
 			return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
 		})
 	})
+}
+
+// checkLinkToTarget refuses a move across a cut, which would copy files through
+// relays to a server that may not have found its own routes yet. A server that
+// depends on relays has no other way to give up its regions.
+func (s *Server) checkLinkToTarget(target *pb.Server) error {
+	if slices.Contains(s.peerNetwork.ListAddresses(overlay.StateRelayed), target.PeerAddress) && s.getLinkImpairment() == "" {
+		return rpc.Errorf(rpc.CodeUnavailable, "move to %s: the direct link to it has failed", target.Name)
+	}
+	return nil
 }
 
 // warmTarget fails only if target is unreachable. It would then miss the final

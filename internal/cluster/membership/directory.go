@@ -45,6 +45,16 @@ func (d *Directory) ListServers() []*pb.Server {
 	return d.current.Load().servers
 }
 
+// ListPeerAddresses returns the peer address of each server, live or not.
+func (d *Directory) ListPeerAddresses() []string {
+	servers := d.ListServers()
+	addresses := make([]string, len(servers))
+	for index, server := range servers {
+		addresses[index] = server.PeerAddress
+	}
+	return addresses
+}
+
 // GetServer returns the record with serverID, or nil.
 func (d *Directory) GetServer(serverID uint64) *pb.Server {
 	servers := d.ListServers()

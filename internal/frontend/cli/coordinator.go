@@ -89,7 +89,7 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 		return errors.Join(err, listener.Close())
 	}
 	defer node.Close()
-	peerServer.Serve(listener)
+	node.ServePeers(listener)
 
 	checkHealth := func() error {
 		if member.IsReady() {

@@ -31,8 +31,14 @@ func newStatusCommand() *cobra.Command {
 func printStatus(output printer, status *client.Status) {
 	output.printLine("servers:           %d of %d live", status.LiveServerCount, len(status.Servers))
 	output.printLine("regions:           %d, %d unavailable", status.RegionCount, status.UnavailableRegionCount)
+	if status.ReadOnlyRegionCount > 0 {
+		output.printLine("read-only:         %d of the unavailable regions", status.ReadOnlyRegionCount)
+	}
 	output.printLine("under-replicated:  %d (files and log segments)", status.UnderReplicatedCount)
 	printSettings(output, status.Settings)
+	for _, cut := range status.Cuts {
+		output.printLine("network cut:       %s", escapeText(cut))
+	}
 	for _, warning := range status.ClockWarnings {
 		output.printLine("clock:             %s", escapeText(warning))
 	}

@@ -147,25 +147,31 @@ func (n *Network) checkLink(ctx context.Context, link *link, isStalled bool) {
 }
 
 // selectRoute returns the relays through which address is to be dialed, given the
-// current ones. Unless the link is stalled, it tries only the direct link.
+// current ones. It searches only if the link is stalled and its route fails a probe.
 func (n *Network) selectRoute(ctx context.Context, address string, current []string, isStalled bool) (relays []string, state State) {
 	if !n.config.isMember(address) {
 		return nil, StateDirect
 	}
-	if !isStalled {
-		_, err := n.probePath(ctx, nil, address)
-		if err != nil && len(current) > 0 {
-			return current, StateRelayed
+	if isStalled {
+		if _, err := n.probePath(ctx, current, address); err != nil {
+			return n.replaceRoute(ctx, address, current, err)
 		}
-		return nil, classifyProbe(nil, err)
+		if len(current) == 0 {
+			return nil, StateDirect
+		}
 	}
-	_, err := n.probePath(ctx, current, address)
-	if err == nil {
-		return current, classifyProbe(current, nil)
+	_, err := n.probePath(ctx, nil, address)
+	if err != nil && len(current) > 0 {
+		return current, StateRelayed
 	}
+	return nil, classifyProbe(nil, err)
+}
+
+// replaceRoute is selectRoute after a probe through current has failed with probeErr.
+func (n *Network) replaceRoute(ctx context.Context, address string, current []string, probeErr error) (relays []string, state State) {
 	relays, isFound := n.searchPaths(ctx, address)
 	if !isFound {
-		return nil, classifyProbe(current, err)
+		return nil, classifyProbe(current, probeErr)
 	}
 	// The peer may have resumed or restarted between the probe and the search.
 	if _, err := n.probePath(ctx, current, address); err == nil {

@@ -24,17 +24,22 @@ type acceptResult struct {
 	err  error
 }
 
-// Listen implements transport.Network. The dialer of a connection must write its
-// first eight bytes before it reads.
+// Listen implements transport.Network.
 func (n *Network) Listen(address string) (net.Listener, error) {
 	direct, err := n.config.Direct.Listen(address)
 	if err != nil {
 		return nil, err
 	}
+	return n.WrapListener(direct), nil
+}
+
+// WrapListener adds probes and tunnels to a listener of Config.Direct. The dialer
+// of any other connection must write its first eight bytes before it reads.
+func (n *Network) WrapListener(direct net.Listener) net.Listener {
 	l := &listener{Listener: direct, config: n.config, results: make(chan acceptResult)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.goroutines.Go(l.acceptConnections)
-	return l, nil
+	return l
 }
 
 func (l *listener) Accept() (net.Conn, error) {

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -100,17 +99,13 @@ func (n *Network) listLinks() []*link {
 	return slices.Collect(maps.Values(n.links))
 }
 
-// LinkStatus is the result of the latest check of the link to one peer.
-type LinkStatus struct {
-	Address string
-	State   State
-}
-
-// ListLinkStatuses describes the link to each address that was dialed, sorted by address.
-func (n *Network) ListLinkStatuses() (statuses []LinkStatus) {
+// ListAddresses returns the sorted addresses that were dialed and whose links are in state.
+func (n *Network) ListAddresses(state State) (addresses []string) {
 	for _, link := range n.listLinks() {
-		statuses = append(statuses, LinkStatus{link.address, link.getState()})
+		if link.getState() == state {
+			addresses = append(addresses, link.address)
+		}
 	}
-	slices.SortFunc(statuses, func(a, b LinkStatus) int { return cmp.Compare(a.Address, b.Address) })
-	return statuses
+	slices.Sort(addresses)
+	return addresses
 }

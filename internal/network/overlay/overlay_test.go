@@ -98,7 +98,7 @@ func (f *fixture) requireEcho(timeout time.Duration) {
 func (f *fixture) requireRoute(expectedState State, expectedRelays ...string) {
 	f.t.Helper()
 	synctest.Wait()
-	require.Equal(f.t, []LinkStatus{{"b" + port, expectedState}}, f.networks["a"].ListLinkStatuses())
+	require.Equal(f.t, []string{"b" + port}, f.networks["a"].ListAddresses(expectedState))
 	require.Equal(f.t, expectedRelays, f.networks["a"].getLink("b"+port).route.Load().relays)
 }
 

@@ -1333,8 +1333,12 @@ type ClusterStatus struct {
 	// Names each node and table whose clock is off.
 	ClockWarnings []string `protobuf:"bytes,13,rep,name=clock_warnings,json=clockWarnings,proto3" json:"clock_warnings,omitempty"`
 	Remedy        *Remedy  `protobuf:"bytes,14,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Names the failed links between nodes.
+	Cuts []string `protobuf:"bytes,15,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// The unavailable regions that can still be read.
+	ReadOnlyRegionCount uint64 `protobuf:"varint,16,opt,name=read_only_region_count,json=readOnlyRegionCount,proto3" json:"read_only_region_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1463,6 +1467,20 @@ func (x *ClusterStatus) GetRemedy() *Remedy {
 		return x.Remedy
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetCuts() []string {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetReadOnlyRegionCount() uint64 {
+	if x != nil {
+		return x.ReadOnlyRegionCount
+	}
+	return 0
 }
 
 // ServerCounters are one server's cumulative counters, by metric name.
@@ -1621,7 +1639,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\x82\x05\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xcb\x05\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -1637,7 +1655,9 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x14cluster_microseconds\x18\v \x01(\x03R\x13clusterMicroseconds\x12$\n" +
 	"\x0eis_expiry_held\x18\f \x01(\bR\fisExpiryHeld\x12%\n" +
 	"\x0eclock_warnings\x18\r \x03(\tR\rclockWarnings\x12+\n" +
-	"\x06remedy\x18\x0e \x01(\v2\x13.regiondb.v1.RemedyR\x06remedy\"\x8c\x01\n" +
+	"\x06remedy\x18\x0e \x01(\v2\x13.regiondb.v1.RemedyR\x06remedy\x12\x12\n" +
+	"\x04cuts\x18\x0f \x03(\tR\x04cuts\x123\n" +
+	"\x16read_only_region_count\x18\x10 \x01(\x04R\x13readOnlyRegionCount\"\x8c\x01\n" +
 	"\x0eServerCounters\x12?\n" +
 	"\x06values\x18\x01 \x03(\v2'.regiondb.v1.ServerCounters.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +

@@ -650,8 +650,16 @@ type ServerReport struct {
 	ClockErrorMicroseconds int64 `protobuf:"zigzag64,7,opt,name=clock_error_microseconds,json=clockErrorMicroseconds,proto3" json:"clock_error_microseconds,omitempty"`
 	// Tables with a region whose clock is ahead of cluster time.
 	FutureClockTableIds []uint64 `protobuf:"varint,8,rep,packed,name=future_clock_table_ids,json=futureClockTableIds,proto3" json:"future_clock_table_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The peer addresses that it reaches only through relays.
+	RelayedAddresses []string `protobuf:"bytes,9,rep,name=relayed_addresses,json=relayedAddresses,proto3" json:"relayed_addresses,omitempty"`
+	// The peer addresses that do not answer it on any path.
+	UnreachableAddresses []string `protobuf:"bytes,10,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
+	// It answers no request.
+	IsLeaseLapsed bool `protobuf:"varint,11,opt,name=is_lease_lapsed,json=isLeaseLapsed,proto3" json:"is_lease_lapsed,omitempty"`
+	// Its log accepts no record.
+	IsReadOnly    bool `protobuf:"varint,12,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
@@ -738,6 +746,34 @@ func (x *ServerReport) GetFutureClockTableIds() []uint64 {
 		return x.FutureClockTableIds
 	}
 	return nil
+}
+
+func (x *ServerReport) GetRelayedAddresses() []string {
+	if x != nil {
+		return x.RelayedAddresses
+	}
+	return nil
+}
+
+func (x *ServerReport) GetUnreachableAddresses() []string {
+	if x != nil {
+		return x.UnreachableAddresses
+	}
+	return nil
+}
+
+func (x *ServerReport) GetIsLeaseLapsed() bool {
+	if x != nil {
+		return x.IsLeaseLapsed
+	}
+	return false
+}
+
+func (x *ServerReport) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
 }
 
 // ListFileReferencesRequest asks which files the manifests place on a server,
@@ -878,7 +914,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xec\x03\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\x98\x05\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -890,7 +926,13 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x1eunder_replicated_segment_count\x18\x05 \x01(\x04R\x1bunderReplicatedSegmentCount\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x128\n" +
 	"\x18clock_error_microseconds\x18\a \x01(\x12R\x16clockErrorMicroseconds\x123\n" +
-	"\x16future_clock_table_ids\x18\b \x03(\x04R\x13futureClockTableIds\x1a=\n" +
+	"\x16future_clock_table_ids\x18\b \x03(\x04R\x13futureClockTableIds\x12+\n" +
+	"\x11relayed_addresses\x18\t \x03(\tR\x10relayedAddresses\x123\n" +
+	"\x15unreachable_addresses\x18\n" +
+	" \x03(\tR\x14unreachableAddresses\x12&\n" +
+	"\x0fis_lease_lapsed\x18\v \x01(\bR\risLeaseLapsed\x12 \n" +
+	"\fis_read_only\x18\f \x01(\bR\n" +
+	"isReadOnly\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +

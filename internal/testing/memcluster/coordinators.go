@@ -26,7 +26,7 @@ func (c *Cluster) StartCoordinator(name string) {
 		Network: host, Clock: c.GetClock(name), Logger: logger, SplitBytes: c.options.SplitBytes,
 	})
 	require.NoError(c.t, err)
-	c.peerServers[name].Serve(listener)
+	c.Coordinators[name].ServePeers(listener)
 }
 
 // KillCoordinator ends a coordinator. It does not choose another leader.

@@ -7,6 +7,7 @@
 package memcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -40,15 +41,17 @@ const (
 	// LogVariable names the environment variable that enables the nodes' logs.
 	LogVariable = "REGIONDB_TEST_LOG"
 
-	coordinatorCount = 3
-	peerPort         = ":1"
+	defaultCoordinatorCount = 3
+	peerPort                = ":1"
 )
 
 // Options configure a cluster.
 type Options struct {
 	// ServerCount servers start at once, named "server-1" and so on.
 	ServerCount int
-	Seed        uint64
+	// CoordinatorCount is three if it is zero.
+	CoordinatorCount int
+	Seed             uint64
 	// SplitBytes is coordinator.Config.SplitBytes.
 	SplitBytes uint64
 	// Interceptor, if set, handles the coordinators' metastore transactions.
@@ -86,7 +89,7 @@ type Cluster struct {
 	killed sync.WaitGroup
 }
 
-// Start starts "coordinator-1" (the leader) to "coordinator-3" and the servers.
+// Start starts "coordinator-1" (the leader), the other coordinators and the servers.
 // The end of the test stops them.
 func Start(t *testing.T, options Options) *Cluster {
 	if options.Logger == nil {
@@ -103,7 +106,7 @@ func Start(t *testing.T, options Options) *Cluster {
 	}
 	t.Cleanup(c.stopAll)
 	c.Fabric.SetDelay(100*time.Microsecond, 500*time.Microsecond)
-	for number := 1; number <= coordinatorCount; number++ {
+	for number := 1; number <= cmp.Or(options.CoordinatorCount, defaultCoordinatorCount); number++ {
 		name := fmt.Sprint("coordinator-", number)
 		c.slots = append(c.slots, &pb.Coordinator{Name: name, PeerAddress: name + peerPort})
 	}

@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// addUnavailableCounts counts the regions that cannot be read or written.
+func addUnavailableCounts(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample) {
+	hasEnoughMachines := placement.CountMachines(c.catalog.ListServers(), func(*pb.Server) bool { return true }) >= placement.ReplicaCount
+	incompleteCounts := map[uint64]int{}
+	for regionID := range c.findRegionsWithUnreadableFiles() {
+		if route := c.Regions[regionID].Route; samples[route.Incarnation].getRegion(regionID, route.Epoch).RegionReport != nil {
+			incompleteCounts[route.Incarnation]++
+		}
+	}
+	for incarnation, regionIDs := range c.regionsByOwner {
+		sample, unreadableCount := samples[incarnation], len(regionIDs)
+		if sample != nil && c.lifetimes[incarnation] != nil && !sample.report.IsLeaseLapsed {
+			unreadableCount = min(sample.closedRegionCount+incompleteCounts[incarnation], len(regionIDs))
+			if sample.report.IsReadOnly || !hasEnoughMachines {
+				status.ReadOnlyRegionCount += uint64(len(regionIDs) - unreadableCount)
+			}
+		}
+		status.UnavailableRegionCount += uint64(unreadableCount)
+	}
+	status.UnavailableRegionCount += status.ReadOnlyRegionCount
+}
+
+// findRegionsWithUnreadableFiles returns the regions with a file that no live server holds.
+func (c clusterView) findRegionsWithUnreadableFiles() map[uint64]bool {
+	isUnreadable := func(reference *pb.FileReference) bool { return countLiveCopies(reference.File, c.Servers) == 0 }
+	found := map[uint64]bool{}
+	for serverID, regionIDs := range c.regionsByHolder {
+		if c.Servers[serverID].GetLive() {
+			continue
+		}
+		for regionID := range regionIDs {
+			if slices.ContainsFunc(c.Regions[regionID].Manifest.Files, isUnreadable) {
+				found[regionID] = true
+			}
+		}
+	}
+	return found
+}
+
+// addCuts names the failed links of the leader and of the servers that answer it.
+func (a *admin) addCuts(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
+	namesByAddress := map[string]string{}
+	for _, coordinator := range status.Coordinators {
+		namesByAddress[coordinator.PeerAddress] = coordinator.Name
+	}
+	relayed := map[string][]string{a.config.Name: a.network.ListAddresses(overlay.StateRelayed)}
+	unreachable := map[string][]string{a.config.Name: a.network.ListAddresses(overlay.StateUnreachable)}
+	for _, serverStatus := range status.Servers {
+		server := serverStatus.Server
+		namesByAddress[server.PeerAddress] = server.Name
+		if sample := samples[server.Incarnation]; sample != nil {
+			relayed[server.Name], unreachable[server.Name] = sample.report.RelayedAddresses, sample.report.UnreachableAddresses
+		}
+	}
+	status.Cuts = slices.Concat(
+		describeCuts("%s cannot reach %s", unreachable, namesByAddress),
+		describeCuts("%s can reach %s only through other nodes", relayed, namesByAddress))
+}
+
+// describeCuts formats one line for all targets that the same sources have lost.
+func describeCuts(format string, addressesBySource map[string][]string, namesByAddress map[string]string) (lines []string) {
+	sourcesByTarget := map[string][]string{}
+	for _, source := range slices.Sorted(maps.Keys(addressesBySource)) {
+		for _, address := range addressesBySource[source] {
+			target := cmp.Or(namesByAddress[address], address)
+			sourcesByTarget[target] = append(sourcesByTarget[target], source)
+		}
+	}
+	targetsBySources := map[string][]string{}
+	for _, target := range slices.Sorted(maps.Keys(sourcesByTarget)) {
+		sources := strings.Join(sourcesByTarget[target], ", ")
+		targetsBySources[sources] = append(targetsBySources[sources], target)
+	}
+	for _, sources := range slices.Sorted(maps.Keys(targetsBySources)) {
+		lines = append(lines, fmt.Sprintf(format, sources, strings.Join(targetsBySources[sources], ", ")))
+	}
+	return lines
+}
