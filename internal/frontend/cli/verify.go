@@ -35,12 +35,14 @@ ignored.`,
 	flags := command.Flags()
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "time during which faults begin")
 	flags.Uint64Var(&options.Load.Seed, "seed", 0, "seed of the operations and faults (default: a random one)")
+	flags.StringSliceVar(&options.FaultNames, "faults", nil, "inject only these kinds, `KIND[,KIND...]` (default: all)")
 	flags.StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
 	flags.StringVar(&apiName, "api", "native", "API of the reads and writes: native or bigtable")
 	flags.StringVar(&options.Directory, "dir", "", "keep the history and the nodes' data and logs in this new `DIRECTORY` (default: a temporary one)")
 	flags.DurationVar(&options.FinalReadTimeout, "final-read-timeout", 5*time.Minute, "how long to wait for the cluster after the load, to read every row")
 	flags.StringVar(&connection.cluster, "cluster", "", "use the cluster of these servers, `HOST:PORT[,HOST:PORT...]`, instead of starting one")
 	flags.StringVar(&connection.certificateDirectory, "certs", "", "with --cluster: use TLS with the administrator's certificates in `DIRECTORY`")
+	command.MarkFlagsMutuallyExclusive("cluster", "faults")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		switch {
 		case options.Duration <= 0:

@@ -2,58 +2,69 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
 	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
+	"github.com/shirou/gopsutil/v4/process"
 )
-
-// KillNode sends SIGKILL to each named node and returns when they are gone.
-func (c *Cluster) KillNode(names ...string) error {
-	return c.stopNodes(context.Background(), syscall.SIGKILL, names...)
-}
 
 // pauseTimeout bounds the wait for a system call that a signal cannot interrupt.
 const pauseTimeout = 30 * time.Second
 
-// PauseNode freezes the node's process, and returns when its files no longer change.
-func (c *Cluster) PauseNode(name string) error {
+// ListServerNames returns the names of all servers.
+func (c *Cluster) ListServerNames() []string {
+	return listNames(c.description.Load().listNodes(RoleServer))
+}
+
+// ListCoordinatorNames returns the names of all coordinators.
+func (c *Cluster) ListCoordinatorNames() []string {
+	return listNames(c.description.Load().listNodes(RoleCoordinator))
+}
+
+// KillNode sends SIGKILL to the serving process of each named node, and to no
+// other process of its group. It returns when they are gone.
+func (c *Cluster) KillNode(names ...string) error {
+	return c.stopNodes(context.Background(), syscall.SIGKILL, names...)
+}
+
+// PauseNode freezes every process of the node's process group, and returns when
+// its files no longer change.
+func (c *Cluster) PauseNode(name string) error { return c.applyToProcess(name, pauseProcessGroup) }
+
+// ResumeNode continues a paused node.
+func (c *Cluster) ResumeNode(name string) error {
 	return c.applyToProcess(name, func(pid int) error {
-		if err := syscall.Kill(pid, syscall.SIGSTOP); err != nil {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
-		defer cancel()
-		return waitUntil(ctx, func() error { return checkStopped(pid) })
+		_, err := signalProcessGroup(pid, syscall.SIGCONT)
+		return err
 	})
 }
 
-// ResumeNode continues a paused process.
-func (c *Cluster) ResumeNode(name string) error {
-	return c.applyToProcess(name, func(pid int) error { return syscall.Kill(pid, syscall.SIGCONT) })
+// signalProcessGroup signals the group that pid belongs to.
+func signalProcessGroup(pid int, signal syscall.Signal) (groupID int, err error) {
+	groupID, err = syscall.Getpgid(pid)
+	if err != nil {
+		return 0, err
+	}
+	return groupID, syscall.Kill(-groupID, signal)
 }
 
-// SetDiskFull makes the file writes of the node's process fail, or succeed
-// again.
-func (c *Cluster) SetDiskFull(name string, full bool) error {
-	return c.applyToProcess(name, func(pid int) error { return setFileWritesRefused(pid, full) })
-}
-
-// WipeNode empties the data directory of a stopped node.
-func (c *Cluster) WipeNode(name string) error {
-	node, err := c.GetNode(name)
+func pauseProcessGroup(pid int) error {
+	groupID, err := signalProcessGroup(pid, syscall.SIGSTOP)
 	if err != nil {
 		return err
 	}
-	if isRunning(node.PID, node.DataDirectory) {
-		return fmt.Errorf("wipe %s: process %d is running", name, node.PID)
+	ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
+	defer cancel()
+	pids, err := process.Pids()
+	for _, memberPID := range pids {
+		if memberGroupID, _ := syscall.Getpgid(int(memberPID)); memberGroupID == groupID {
+			err = errors.Join(err, waitUntil(ctx, func() error { return checkStopped(int(memberPID)) }))
+		}
 	}
-	if err := os.RemoveAll(node.DataDirectory); err != nil {
-		return err
-	}
-	return os.Mkdir(node.DataDirectory, 0o755)
+	return err
 }
 
 // SetClockOffset steps the node's wall clock to the real time plus offset. The

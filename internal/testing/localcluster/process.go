@@ -107,10 +107,14 @@ func stopProcess(ctx context.Context, pid int, argument string, signal syscall.S
 	if !isRunning(pid, argument) {
 		return nil
 	}
-	for _, next := range []syscall.Signal{signal, syscall.SIGCONT} {
-		if err := syscall.Kill(pid, next); err != nil && !errors.Is(err, syscall.ESRCH) {
-			return fmt.Errorf("signal process %d: %w", pid, err)
-		}
+	// The whole group continues, so that the processes of a paused node can exit.
+	groupID, err := syscall.Getpgid(pid)
+	if err == nil {
+		err = syscall.Kill(pid, signal)
+		_ = syscall.Kill(-groupID, syscall.SIGCONT) // The group may have ended.
+	}
+	if err != nil && !errors.Is(err, syscall.ESRCH) {
+		return fmt.Errorf("signal process %d: %w", pid, err)
 	}
 	for isRunning(pid, argument) {
 		if ctx.Err() != nil {

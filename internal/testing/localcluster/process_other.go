@@ -14,7 +14,7 @@ import (
 const maxRSSUnitBytes = 1
 
 func newProcessAttributes(detach bool) *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setsid: detach}
+	return &syscall.SysProcAttr{Setsid: detach, Setpgid: !detach}
 }
 
 func readEphemeralPortRange() (first, last int) { return 49152, 65535 }

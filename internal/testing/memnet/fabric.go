@@ -80,6 +80,16 @@ func (f *Fabric) Block(from, to string) {
 	f.getLink(direction{from, to}).blocked = true
 }
 
+// Unblock ends the Block of one direction.
+func (f *Fabric) Unblock(from, to string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if link := f.getLink(direction{from, to}); link.blocked {
+		link.blocked = false
+		f.notifyHealed()
+	}
+}
+
 // Partition blocks both directions between two sets of hosts.
 func (f *Fabric) Partition(sideA, sideB []string) {
 	for _, a := range sideA {
@@ -105,6 +115,10 @@ func (f *Fabric) Heal() {
 	for _, link := range f.links {
 		link.blocked = false
 	}
+	f.notifyHealed()
+}
+
+func (f *Fabric) notifyHealed() {
 	f.healed.notifyAll()
 	for _, c := range slices.Clone(f.conns) {
 		c.input.changed.notifyAll()

@@ -4,14 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 )
 
 const (
@@ -20,11 +22,9 @@ const (
 	repairTimeout = 5 * time.Minute
 )
 
-func (s *simulation) checkAvailability(situation string) {
-	ctx, cancel := context.WithTimeout(s.t.Context(), maxUnavailable)
-	defer cancel()
-	if err := s.load.WaitUntilAvailable(ctx); err != nil {
-		s.t.Errorf("availability: the table is unavailable for %v %s: %v\n%s", maxUnavailable, situation, err, s.describeStatus())
+func (s *simulation) reportUnavailability(err error) {
+	if err != nil {
+		s.t.Errorf("availability: %v\n%s", err, s.describeStatus())
 	}
 }
 
@@ -32,8 +32,7 @@ func (s *simulation) checkAvailability(situation string) {
 func (s *simulation) restartFailedServers() {
 	for _, name := range s.serverNames {
 		if err := s.AwaitServer(name); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
-			s.killNode(name)
-			s.startNode(name)
+			assert.NoError(s.t, errors.Join(s.KillNode(name), s.SpawnNode(s.t.Context(), name)))
 		}
 	}
 }
@@ -43,7 +42,7 @@ func (s *simulation) checkServers() {
 	for _, name := range s.serverNames {
 		err := s.AwaitServer(name)
 		if err == nil {
-			err = s.retryUntil(maxUnavailable, 100*time.Millisecond, s.Servers[name].CheckHealth)
+			err = s.retryUntil(fault.MaxUnavailable, 100*time.Millisecond, s.Servers[name].CheckHealth)
 		}
 		if err != nil {
 			s.t.Errorf("health: server %s is unhealthy without a fault: %v", name, err)
@@ -64,14 +63,17 @@ func (s *simulation) checkRepair() {
 		return err
 	})
 	require.NoError(s.t, err, "repair: the cluster is degraded after %v without a fault", repairTimeout)
-	s.cutPowerOfAll("")
-	if !s.hasCorruption { // Only the daily scrub finds every corrupt copy.
-		for _, name := range s.shuffleNames(s.serverNames)[:maxDamagedCount] {
-			s.recordEvent("empty_disk", name)
-			s.Disks[name] = memfs.New()
+	nodes := fault.DrawOrder(s.random, slices.Concat(s.serverNames, s.coordinatorNames))
+	for _, name := range nodes {
+		s.CutPower(name, false)
+	}
+	if !s.injector.HasCorruption() { // Only the daily scrub finds every corrupt copy.
+		for _, name := range fault.DrawOrder(s.random, s.serverNames)[:maxDiskCount] {
+			s.load.RecordEvent("empty_disk", name)
+			require.NoError(s.t, s.WipeNode(name))
 		}
 	}
-	s.endFaults()
+	require.NoError(s.t, s.SpawnNode(s.t.Context(), nodes...))
 	require.Equal(s.t, expectedRows, s.scanTable())
 }
 

@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 )
 
 const (
@@ -35,7 +35,7 @@ type metastoreModel struct {
 	isFaulty     atomic.Bool
 }
 
-func newMetastoreModel(random *rand.Rand, tasks *sync.WaitGroup) *metastoreModel {
+func newMetastoreModel(random fault.Random, tasks *sync.WaitGroup) *metastoreModel {
 	return &metastoreModel{random: &sharedRandom{random: random}, tasks: tasks, writes: make(chan struct{})}
 }
 
@@ -83,31 +83,30 @@ func (m *metastoreModel) announceWrite() {
 
 // electLeader gives the metastore to the coordinators that reach a majority,
 // and makes one of them lead. A deposed leader may not notice until the faults end.
-func (s *simulation) electLeader() {
-	running := s.listRunningCoordinators()
+func (c *cluster) electLeader() {
 	var connected []string
-	for _, name := range s.coordinatorNames {
-		hasPeer := slices.ContainsFunc(running, func(peer string) bool {
-			return peer != name && !s.round.blocked[[2]string{name, peer}] && !s.round.blocked[[2]string{peer, name}]
+	for _, name := range c.coordinatorNames {
+		hasPeer := slices.ContainsFunc(c.coordinatorNames, func(peer string) bool {
+			return peer != name && c.Coordinators[peer] != nil && !c.isBlocked(name, peer) && !c.isBlocked(peer, name)
 		})
-		if hasPeer && !s.round.stopped[name] {
+		if hasPeer && c.Coordinators[name] != nil {
 			connected = append(connected, name)
-			s.metastore.disconnected.Delete(name)
+			c.metastore.disconnected.Delete(name)
 		} else {
-			s.metastore.disconnected.Store(name, true)
+			c.metastore.disconnected.Store(name, true)
 		}
 	}
-	if len(connected) > 0 && !slices.Contains(connected, s.round.leaderName) {
-		s.addLeader(drawOne(s, connected...))
+	if len(connected) > 0 && !slices.Contains(connected, c.leaderName) {
+		c.AddLeader(fault.DrawOne(c.random, connected...))
 	}
 }
 
-// addLeader elects node. The former leader goes on acting as one.
-func (s *simulation) addLeader(node string) {
-	s.recordEvent("leader", node)
-	s.SetLeader(s.round.leaderName, node)
-	s.round.leaderName = node
-	if s.drawChance(2) {
-		s.Metastore.CompactHistory()
+func (c *cluster) AddLeader(name string) {
+	c.SetLeader(c.leaderName, name)
+	c.leaderName = name
+	if c.random.DrawChance(2) {
+		c.Metastore.CompactHistory()
 	}
 }
+
+func (c *cluster) SetMetastoreFaulty(isFaulty bool) { c.metastore.isFaulty.Store(isFaulty) }

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 )
 
 const (
@@ -17,72 +20,74 @@ const (
 	actionTimeout  = 10 * time.Second
 )
 
-// round is the state of the faults in effect.
-type round struct {
-	// stopped holds the nodes without a process, and blocked the cut directions.
-	stopped   map[string]bool
-	blocked   map[[2]string]bool
-	slowLinks [][2]string
-	// leaderName is the elected coordinator, or empty.
-	leaderName string
-}
-
 func (s *simulation) runRound() {
-	time.Sleep(s.timeScale * s.drawDuration(50*time.Millisecond, 800*time.Millisecond))
-	s.saveOldDisks()
-	if s.drawChance(3) {
-		s.runSingleFault()
+	time.Sleep(s.timeScale * s.random.DrawDuration(50*time.Millisecond, 800*time.Millisecond))
+	s.saveDisks()
+	if first := fault.DrawOne(s.random, s.kinds...); first.IsScenario || s.random.DrawChance(3) {
+		s.runSingleFault(first)
 	} else {
-		s.runOverlappingFaults()
+		s.runOverlappingFaults(first)
 	}
-	s.recordEvent("end_faults")
 	s.endFaults()
-	if s.drawChance(3) {
-		s.injectFault(drawOne(s, s.faults...))
-		time.Sleep(s.drawDuration(20*time.Millisecond, time.Second))
-		s.recordEvent("end_faults")
+	if s.random.DrawChance(3) {
+		s.injectFurtherFault()
+		time.Sleep(s.random.DrawDuration(20*time.Millisecond, time.Second))
 		s.endFaults()
 	}
 	s.restartFailedServers()
-	s.checkAvailability("after the faults ended")
+	s.reportUnavailability(fault.CheckAvailable(s.t.Context(), s.load, "after the faults ended"))
 	s.checkServers()
 }
 
-// runSingleFault requires the cluster to work around one lasting fault.
-func (s *simulation) runSingleFault() {
-	injected := drawOne(s, s.faults...)
-	node := s.injectFault(injected)
-	// One copy of everything must be left, and three machines for new writes.
-	hasCopy := len(s.damaged) < maxDamagedCount || s.damaged[node]
-	if injected.isMasked && hasCopy && len(s.serverNames) > 3 {
-		s.checkAvailability(fmt.Sprintf("during %s of %s", injected.name, node))
-	}
-	time.Sleep(s.timeScale * s.drawDuration(100*time.Millisecond, 2*time.Second))
-}
-
-func (s *simulation) runOverlappingFaults() {
-	for range 2 + s.random.IntN(maxFaultsPerRound-1) {
-		s.injectFault(drawOne(s, s.faults...))
-		if s.drawChance(4) {
-			s.startNodes()
+// saveDisks copies each disk that has no copy, and renews some other copies.
+func (s *simulation) saveDisks() {
+	for _, name := range s.serverNames {
+		if !s.injector.HasSavedDisk(name) || s.random.DrawChance(2) {
+			assert.NoError(s.t, s.injector.SaveDisk(name))
 		}
 	}
-	time.Sleep(s.timeScale * s.drawDuration(20*time.Millisecond, time.Second, 3*time.Second))
 }
 
-// injectFault returns the node that it affected.
-func (s *simulation) injectFault(injected fault) string {
-	node := s.awaitTrigger()
-	if candidates := injected.listNodes(s); len(candidates) == 0 {
-		return ""
-	} else if !slices.Contains(candidates, node) || s.drawChance(3) {
-		node = drawOne(s, candidates...)
+// runSingleFault requires the cluster to work around one lasting fault.
+func (s *simulation) runSingleFault(kind fault.Kind) {
+	target := s.injectFault(kind)
+	if s.injector.IsMasked(kind, target) {
+		s.reportUnavailability(fault.CheckMasked(s.t.Context(), s.load, kind, target))
 	}
-	s.recordEvent(injected.name, node)
-	injected.begin(s, node)
-	s.electLeader()
-	return node
+	time.Sleep(s.timeScale * s.random.DrawDuration(100*time.Millisecond, 2*time.Second))
 }
+
+func (s *simulation) runOverlappingFaults(first fault.Kind) {
+	s.injectFault(first)
+	for range 1 + s.random.IntN(maxFaultsPerRound-1) {
+		s.startNodesByChance()
+		s.injectFurtherFault()
+	}
+	s.startNodesByChance()
+	time.Sleep(s.timeScale * s.random.DrawDuration(20*time.Millisecond, time.Second, 3*time.Second))
+}
+
+func (s *simulation) startNodesByChance() {
+	if s.random.DrawChance(4) {
+		assert.NoError(s.t, s.injector.StartStoppedNodes(s.t.Context()))
+	}
+}
+
+// injectFurtherFault hits a cluster that is not healthy, so it skips a scenario.
+func (s *simulation) injectFurtherFault() {
+	if kind := fault.DrawOne(s.random, s.kinds...); !kind.IsScenario {
+		s.injectFault(kind)
+	}
+}
+
+// injectFault returns the target that it affected.
+func (s *simulation) injectFault(kind fault.Kind) string {
+	target, err := s.injector.BeginFault(s.t.Context(), kind, s.awaitTrigger())
+	assert.NoError(s.t, err)
+	return target
+}
+
+func (s *simulation) endFaults() { assert.NoError(s.t, s.injector.EndFaults(s.t.Context())) }
 
 // awaitTrigger returns at an instant at which a fault is likely to interrupt
 // something, with the server that is busy then, if it is known.
@@ -107,7 +112,7 @@ func (s *simulation) awaitTrigger() (busyServer string) {
 			}
 		}
 	}
-	time.Sleep(s.drawDuration(1, time.Millisecond, 5*time.Millisecond))
+	time.Sleep(s.random.DrawDuration(1, time.Millisecond, 5*time.Millisecond))
 	return busyServer
 }
 
@@ -115,9 +120,9 @@ func (s *simulation) awaitTrigger() (busyServer string) {
 // may fail.
 func (s *simulation) startRegionAction() (owner string) {
 	table, key := s.client.Table(tableName), fmt.Appendf(nil, "row%05d", s.random.IntN(keyCount))
-	owner, otherServer := s.FindOwner(tableName, key), drawOne(s, s.serverNames...)
+	owner, otherServer := s.FindOwner(tableName, key), fault.DrawOne(s.random, s.serverNames...)
 	// The load has its own families, and keeps one version of each column.
-	change := drawOne(s,
+	change := fault.DrawOne(s.random,
 		client.TableChange{SetFamilies: []client.Family{{Name: "unused", MaxVersions: 1 + s.random.IntN(3)}}},
 		client.TableChange{DropFamilies: []string{"unused"}},
 		client.TableChange{SetFamilies: []client.Family{{Name: "left", MaxVersions: 1, TTL: time.Duration(1+s.random.IntN(9)) * 1000 * time.Hour}}})
@@ -131,48 +136,12 @@ func (s *simulation) startRegionAction() (owner string) {
 		"drain":   func(ctx context.Context, _ []byte) error { return s.client.DrainServer(ctx, owner) },
 		"undrain": func(ctx context.Context, _ []byte) error { return s.client.UndrainServer(ctx, otherServer) },
 	}
-	name := drawOne(s, slices.Sorted(maps.Keys(actions))...)
-	s.recordEvent("start_"+name, string(key))
+	name := fault.DrawOne(s.random, slices.Sorted(maps.Keys(actions))...)
+	s.load.RecordEvent("start_"+name, string(key))
 	s.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.t.Context(), actionTimeout)
 		defer cancel()
 		_ = actions[name](ctx, key)
 	})
 	return owner
-}
-
-// endFaults ends every fault, and starts every stopped node.
-func (s *simulation) endFaults() {
-	clear(s.round.blocked)
-	s.Fabric.Heal()
-	for _, link := range s.round.slowLinks {
-		s.Fabric.SetLinkDelay(link[0], link[1], 0, time.Millisecond)
-	}
-	s.round.slowLinks = nil
-	s.metastore.isFaulty.Store(false)
-	s.startNodes()
-	for _, name := range s.serverNames {
-		s.restoreDisk(name)
-	}
-	s.SetLeader(s.round.leaderName)
-}
-
-func (s *simulation) startNodes() {
-	for _, name := range s.shuffleNames(s.listAllNodes()) {
-		if s.round.stopped[name] {
-			s.startNode(name)
-		}
-	}
-	s.electLeader()
-}
-
-func (s *simulation) startNode(name string) {
-	delete(s.round.stopped, name)
-	s.recordEvent("start", name)
-	if slices.Contains(s.coordinatorNames, name) {
-		s.StartCoordinator(name)
-	} else {
-		s.restoreDisk(name)
-		s.SpawnServer(name)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,7 @@ func TestFixedSeeds(t *testing.T) {
 	for seed := range uint64(fixedSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			simulation.Run(t, seed, io.Discard)
+			simulation.Run(t, simulation.Options{Seed: seed, LogOutput: io.Discard})
 		})
 	}
 }
@@ -38,7 +39,8 @@ func TestOneSeed(t *testing.T) {
 	if os.Getenv(memcluster.LogVariable) != "" {
 		logOutput = os.Stdout
 	}
-	recorded := simulation.Run(t, seed, logOutput)
+	faultNames := strings.FieldsFunc(os.Getenv("REGIONDB_FAULTS"), func(character rune) bool { return character == ',' })
+	recorded := simulation.Run(t, simulation.Options{Seed: seed, LogOutput: logOutput, FaultNames: faultNames})
 	digest := sha256.New()
 	require.NoError(t, recorded.Write(digest))
 	fmt.Printf("seed=%d operations=%d seconds=%.0f history=%.8x\n",

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/checker"
-	"github.com/kobalt-grid/regiondb/internal/testing/verify/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/load"
 )
@@ -46,7 +46,7 @@ func buildReport(recorded *history.History, result checker.Result, options Optio
 		report.OperationCounts[recorded.Operations[index].Kind]++
 		report.OutcomeCounts[recorded.Operations[index].Outcome]++
 	}
-	faultKinds := append(fault.ListKindNames(), load.RegionActions...)
+	faultKinds := slices.Concat(fault.ListKindNames(), load.RegionActions, []string{eventSecondFault})
 	for _, event := range recorded.Events {
 		if slices.Contains(faultKinds, event.Kind) {
 			report.FaultCounts[event.Kind]++

@@ -9,13 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/checker"
-	"github.com/kobalt-grid/regiondb/internal/testing/verify/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/load"
 )
@@ -26,6 +27,8 @@ const (
 	startTimeout    = 2 * time.Minute
 	dropTimeout     = 30 * time.Second
 	historyFileName = "history.jsonl"
+	// Seeds that are multiples of these have five coordinators, and skewed clocks.
+	fiveCoordinatorPeriod, clockSkewPeriod = 3, 5
 )
 
 // crashPattern matches the first line of a crash or race report in a node's log.
@@ -37,6 +40,8 @@ type Options struct {
 	// Load.Client selects an existing cluster. Without seeds, the run starts a
 	// local one and injects faults.
 	Load load.Options
+	// FaultNames limits the kinds of fault. The default is all.
+	FaultNames []string
 	// FinalReadTimeout bounds the wait for the read of all rows after the load.
 	FinalReadTimeout time.Duration
 	// Directory gets the history and the local cluster. If it is empty, the run
@@ -98,14 +103,18 @@ func runOnExistingCluster(ctx context.Context, options Options) (*Report, error)
 func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 	startCtx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	coordinatorCount := 3
+	if options.Load.Seed%fiveCoordinatorPeriod == 0 {
+		coordinatorCount = 5
+	}
 	cluster, err := localcluster.StartCluster(startCtx, localcluster.Options{
 		Directory: options.Directory, Executable: options.Executable,
-		ServerCount: serverCount, MemoryMiB: serverMemoryMiB, Relay: true, ClockFaults: true,
+		ServerCount: serverCount, CoordinatorCount: coordinatorCount, MemoryMiB: serverMemoryMiB, Relay: true, ClockFaults: true,
 	})
 	if err != nil {
 		return nil, err
 	}
-	recorded, violations, err := runEpisodes(ctx, cluster, options)
+	recorded, violations, err := recordHistory(ctx, cluster, options)
 	if err = errors.Join(err, ctx.Err(), cluster.KillAll()); err != nil {
 		return nil, err
 	}
@@ -123,7 +132,20 @@ func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 	return buildReport(recorded, result, options)
 }
 
-func runEpisodes(ctx context.Context, cluster *localcluster.Cluster, options Options) (*history.History, []checker.Violation, error) {
+// selectKinds returns the faults of a run. Few seeds skew the cluster's time by
+// default, because the load then cannot check the order of timestamps.
+func selectKinds(cluster fault.Cluster, options Options) ([]fault.Kind, error) {
+	kinds, err := fault.ListKinds(cluster, options.FaultNames)
+	maySkew := len(options.FaultNames) > 0 || options.Load.Seed%clockSkewPeriod == 0
+	return slices.DeleteFunc(kinds, func(kind fault.Kind) bool { return kind.SkewsClusterTime && !maySkew }), err
+}
+
+func recordHistory(ctx context.Context, cluster *localcluster.Cluster, options Options) (*history.History, []checker.Violation, error) {
+	kinds, err := selectKinds(cluster, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	options.Load.HasClockSkew = slices.ContainsFunc(kinds, func(kind fault.Kind) bool { return kind.SkewsClusterTime })
 	administrator, err := cluster.OpenClient()
 	if err != nil {
 		return nil, nil, err
@@ -135,7 +157,7 @@ func runEpisodes(ctx context.Context, cluster *localcluster.Cluster, options Opt
 		return nil, nil, err
 	}
 	var violations []checker.Violation
-	if err := fault.NewInjector(cluster, administrator, running, options.Load.Seed).RunEpisodes(ctx, options.Duration); err != nil {
+	if err := newScheduler(cluster, administrator, running, kinds, options.Load.Seed).runEpisodes(ctx, options.Duration); err != nil {
 		violations = append(violations, checker.Violation{Promise: checker.PromiseAvailability, Message: err.Error()})
 		// The faults may still be in force, so the final read may never succeed.
 		options.FinalReadTimeout = time.Second

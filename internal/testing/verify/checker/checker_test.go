@@ -148,3 +148,29 @@ func TestTimeoutIsViolation(t *testing.T) {
 	recorded.Operations = append(recorded.Operations[:1], recorded.Operations[3:]...)
 	require.Equal(t, []string{PromiseUndecided}, listPromises(CheckHistory(recorded, Options{RowTimeout: 50 * time.Millisecond})))
 }
+
+func TestEntriesOfOneRowInABatchMustApplyInOrder(t *testing.T) {
+	first, second := newPut("a", "first"), newPut("a", "second")
+	unknownFirst, unknownSecond := setOutcome(first, history.OutcomeUnknown), setOutcome(second, history.OutcomeUnknown)
+	testCases := []struct {
+		name, readValue string
+		entries         operations
+		isValid         bool
+	}{
+		{"in order", "second", operations{first, second}, true},
+		{"reordered", "first", operations{first, second}, false},
+		{"unknown entry applies first or never", "second", operations{unknownFirst, second}, true},
+		{"unknown entry overwrites a later acknowledged one", "first", operations{unknownFirst, second}, false},
+		{"unknown last entry never applies", "first", operations{first, unknownSecond}, true},
+		{"unknown entry is skipped", "old", operations{unknownFirst, newMutation("a", history.Mutation{Action: history.ActionDeleteFamily}, history.Result{})}, true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			recorded := buildHistory(append(testCase.entries, newGet("a", newPair(testCase.readValue))))
+			batch := recorded.Operations[3:5]
+			batch[0].BatchIndex, batch[1].BatchIndex = 1, 2
+			batch[0].Return, batch[1].Call = batch[1].Return, batch[0].Call
+			require.Equal(t, testCase.isValid, len(CheckHistory(recorded, Options{}).Violations) == 0)
+		})
+	}
+}

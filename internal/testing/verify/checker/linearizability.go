@@ -20,15 +20,28 @@ const (
 	maxUndecidedCount = 3
 )
 
+type rowState struct {
+	row       history.Row
+	sequences openSequences
+}
+
 var rowModel = porcupine.Model{
-	Init: func() any { return history.Row{} },
+	Init: func() any { return rowState{} },
 	Step: func(state, input, _ any) (bool, any) {
-		current, next := state.(history.Row), input.(*step)
+		current, next := state.(rowState), input.(*step)
 		if next.isRead() {
-			return next.row == current, state
+			return next.row == current.row, state
 		}
-		changed, result := current.ApplyMutation(next.mutation)
-		return next.operation.Outcome == history.OutcomeUnknown || result == next.operation.Result, changed
+		isUnknown := next.operation.Outcome == history.OutcomeUnknown
+		sequences, isOvertaken := current.sequences.orderStep(next)
+		if isOvertaken { // This order stands for a write that never applied.
+			return isUnknown, rowState{current.row, sequences}
+		}
+		changed, result := current.row.ApplyMutation(next.mutation)
+		return isUnknown || result == next.operation.Result, rowState{changed, sequences}
+	},
+	Equal: func(a, b any) bool {
+		return a.(rowState).row == b.(rowState).row && maps.Equal(a.(rowState).sequences, b.(rowState).sequences)
 	},
 }
 
@@ -65,14 +78,14 @@ func explainRow(key string, steps []porcupine.Operation, timeout time.Duration) 
 			order = candidate
 		}
 	}
-	var state history.Row
+	modelState := rowModel.Init()
 	var writes []string
 	writtenValues := map[string]bool{}
 	remaining := slices.Clone(steps)
 	for _, index := range order {
 		remaining[index].Input = nil
 		if applied := steps[index].Input.(*step); !applied.isRead() {
-			state, _ = state.ApplyMutation(applied.mutation)
+			_, modelState = rowModel.Step(modelState, applied, nil)
 			writtenValues[applied.mutation.Value] = true
 			writes = append(writes, describeOperation(applied.operation))
 		}
@@ -82,6 +95,7 @@ func explainRow(key string, steps []porcupine.Operation, timeout time.Duration) 
 		return Violation{PromiseUndecided, "row " + key}
 	}
 	blocked := slices.MinFunc(remaining, func(a, b porcupine.Operation) int { return cmp.Compare(a.Return, b.Return) }).Input.(*step)
+	state := modelState.(rowState).row
 	observed := describeOperation(blocked.operation)
 	if blocked.operation.Kind == history.KindScan {
 		observed += fmt.Sprintf(" -> %+v", blocked.row)

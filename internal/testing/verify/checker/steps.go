@@ -16,6 +16,8 @@ type step struct {
 	operation *history.Operation
 	mutation  history.Mutation
 	row       history.Row
+	// sequence is set for an entry of a batch.
+	sequence *sequence
 }
 
 func (s *step) isRead() bool { return s.mutation.Action == "" }
@@ -43,6 +45,9 @@ func divideByRow(recorded *history.History) rowSteps {
 		case isOK:
 			rows.addStep(operation.Key, &step{operation: operation, row: operation.Row}, operation.Return)
 		}
+	}
+	for _, steps := range rows {
+		linkSequences(steps)
 	}
 	return rows
 }

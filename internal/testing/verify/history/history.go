@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Kind is the type of an operation.
 type Kind string
@@ -33,6 +33,8 @@ const (
 	OutcomeOK Outcome = "ok"
 	// OutcomeUnavailable is a timeout or a retryable error; nothing applied.
 	OutcomeUnavailable Outcome = "unavailable"
+	// OutcomeRefused is a write that names a dropped family; nothing applied.
+	OutcomeRefused Outcome = "refused"
 	// OutcomeUnknown is a write that may have applied, or may still apply.
 	OutcomeUnknown Outcome = "unknown"
 	// OutcomeError is an error that no valid request may get.
@@ -53,6 +55,9 @@ type Operation struct {
 	Key      string   `json:"key,omitempty"`
 	Mutation Mutation `json:"mutation,omitzero"`
 	Result   Result   `json:"result,omitzero"`
+	// BatchIndex counts from 1 the mutations that must apply in order. They share
+	// Client and Call.
+	BatchIndex int `json:"batch_index,omitempty"`
 	// Row is the reply of a get or a probe.
 	Row Row `json:"row,omitzero"`
 	// Range is the request of a scan or a range delete.

@@ -25,6 +25,6 @@ func TestReadReturnsWrittenHistory(t *testing.T) {
 }
 
 func TestReadRefusesOtherVersion(t *testing.T) {
-	_, err := Read(strings.NewReader(`{"version": 2}`))
-	require.ErrorContains(t, err, "version=2")
+	_, err := Read(strings.NewReader(`{"version": 1}`))
+	require.ErrorContains(t, err, "version=1")
 }

@@ -19,6 +19,7 @@ type Action string
 const (
 	ActionPut            Action = "put"
 	ActionReplace        Action = "replace"
+	ActionReplaceExpired Action = "replace_expired"
 	ActionIncrement      Action = "increment"
 	ActionAppend         Action = "append"
 	ActionCompareAndSet  Action = "compare_and_set"
@@ -36,6 +37,9 @@ type Mutation struct {
 	Expected string `json:"expected,omitempty"`
 	// Delta is positive.
 	Delta int64 `json:"delta,omitempty"`
+	// Timestamp is the client's, or zero for the server's. The load chooses it so that
+	// it hides no write, and has expired only with ActionReplaceExpired.
+	Timestamp int64 `json:"timestamp,omitempty"`
 }
 
 // Result is the reply of a mutation.
@@ -63,7 +67,7 @@ func (r Row) ApplyMutation(mutation Mutation) (Row, Result) {
 		if result.IsSwapped = r.Register == mutation.Expected; result.IsSwapped {
 			r.Register = mutation.Value
 		}
-	case ActionDeleteRow:
+	case ActionDeleteRow, ActionReplaceExpired:
 		r = Row{}
 	case ActionDeleteFamily:
 		r = Row{Left: r.Left, Right: r.Right}

@@ -288,7 +288,7 @@ func (s *bigtableStore) compareAndSet(ctx context.Context, write Write) (reply R
 		{Filter: &bigtablepb.RowFilter_CellsPerColumnLimitFilter{CellsPerColumnLimitFilter: 1}},
 	}[mathrand.IntN(2):]
 	request := &bigtablepb.CheckAndMutateRowRequest{TableName: s.tableName, RowKey: []byte(write.Key)}
-	if set := []*bigtablepb.Mutation{buildSetCell(stateFamily, registerQualifier, write.Value)}; write.Expected == "" {
+	if set := []*bigtablepb.Mutation{buildSetCell(stateFamily, registerQualifier, write.Mutation)}; write.Expected == "" {
 		request.FalseMutations = set
 	} else {
 		request.TrueMutations = set
@@ -320,11 +320,11 @@ func buildEntry(write Write) *bigtablepb.MutateRowsRequest_Entry {
 		entry.Idempotency.StartTime = timestamppb.Now()
 	}
 	first := &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_DeleteFromRow_{DeleteFromRow: &bigtablepb.Mutation_DeleteFromRow{}}}
-	left, right := buildSetCell(leftFamily, pairQualifier, write.Value), buildSetCell(rightFamily, pairQualifier, write.Value)
+	left, right := buildSetCell(leftFamily, pairQualifier, write.Mutation), buildSetCell(rightFamily, pairQualifier, write.Mutation)
 	entry.Mutations = []*bigtablepb.Mutation{first}
 	switch write.Action {
-	case history.ActionReplace:
-		entry.Mutations = append(entry.Mutations, buildSetCell(stateFamily, registerQualifier, write.Value), left, right)
+	case history.ActionReplace, history.ActionReplaceExpired:
+		entry.Mutations = append(entry.Mutations, buildSetCell(stateFamily, registerQualifier, write.Mutation), left, right)
 	case history.ActionPut:
 		entry.Mutations = []*bigtablepb.Mutation{left, right}
 	case history.ActionDeleteFamily:
@@ -337,8 +337,8 @@ func buildEntry(write Write) *bigtablepb.MutateRowsRequest_Entry {
 	return entry
 }
 
-func buildSetCell(family, qualifier, value string) *bigtablepb.Mutation {
+func buildSetCell(family, qualifier string, mutation history.Mutation) *bigtablepb.Mutation {
 	return &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: &bigtablepb.Mutation_SetCell{
-		FamilyName: family, ColumnQualifier: []byte(qualifier), TimestampMicros: -1, Value: padValue(value),
+		FamilyName: family, ColumnQualifier: []byte(qualifier), TimestampMicros: cmp.Or(mutation.Timestamp, -1), Value: padValue(mutation.Value),
 	}}}
 }

@@ -42,6 +42,9 @@ type Options struct {
 	// ThinkTime is a worker's mean pause between operations, by default 20 ms.
 	// The pauses of probes and region actions are multiples of it.
 	ThinkTime time.Duration
+	// HasClockSkew allows the cluster's time to step by up to a day. The load then
+	// omits the writes that depend on it.
+	HasClockSkew bool
 	// OpenStore replaces the native client of the workers.
 	OpenStore func(config client.Config, tableName string) (Store, error)
 }
@@ -51,7 +54,14 @@ type Load struct {
 	options  Options
 	recorder *recorder
 	// popularKeys holds the keys by descending frequency of use.
-	popularKeys   []string
+	popularKeys []string
+	// The last timedKeyCount of popularKeys belong to the timed writers.
+	timedKeyCount  int
+	hasTTL         bool
+	clusterClock   clusterClock
+	clientClocks   map[string]*clock.Offset
+	requestIDCount atomic.Uint64
+
 	administrator *client.Client
 	// auditor does the preload and the reads of the whole table.
 	auditor session
@@ -79,12 +89,15 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 	}
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	l := &Load{
-		options: options, popularKeys: slices.Clone(keys),
+		options: options, popularKeys: slices.Clone(keys), hasTTL: random.IntN(4) > 0, clientClocks: map[string]*clock.Offset{},
 		recorder: &recorder{history: history.History{StartTime: time.Now(), Keys: keys}, registers: map[string]string{}},
 	}
 	random.Shuffle(len(keys), func(i, j int) { l.popularKeys[i], l.popularKeys[j] = l.popularKeys[j], l.popularKeys[i] })
+	if !options.HasClockSkew {
+		l.timedKeyCount = min(len(keys)/timedKeyPeriod, maxTimedKeyCount)
+	}
 	var err error
-	if l.administrator, err = client.Open(options.Client); err != nil {
+	if l.administrator, err = client.Open(l.addClientClock("administrator", options.Client)); err != nil {
 		return nil, err
 	}
 	runCtx, stop := context.WithCancel(ctx)
@@ -109,7 +122,7 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	var shared session
 	for index := range l.options.WorkerCount {
 		if index%workersPerClient == 0 {
-			config := l.options.Client
+			config := l.addClientClock(fmt.Sprint("client-", index/workersPerClient), l.options.Client)
 			if index/workersPerClient%2 == 1 {
 				config.Network = &lossyNetwork{Network: config.Network, random: forkRandom()}
 			}
@@ -120,6 +133,10 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 		shared.name = fmt.Sprint("w", index)
 		started := newWorker(l, shared, forkRandom())
 		l.tasks.Go(func() { started.runOperations(ctx) })
+	}
+	for index, key := range l.popularKeys[len(l.popularKeys)-l.timedKeyCount:] {
+		writer, writerRandom := session{l.recorder, l.stores[index%len(l.stores)], fmt.Sprint("t", index)}, forkRandom()
+		l.tasks.Go(func() { l.runTimedWriter(ctx, writer, key, writerRandom) })
 	}
 	for _, address := range l.options.Client.Seeds {
 		probeRandom := forkRandom()
@@ -145,8 +162,12 @@ func (l *Load) openSession(name string, config client.Config) (session, error) {
 func (l *Load) createTable(ctx context.Context) (uint64, error) {
 	keys := l.recorder.history.Keys
 	spec := client.TableSpec{Name: l.options.Table}
-	for _, family := range []string{leftFamily, rightFamily, stateFamily} {
-		spec.Families = append(spec.Families, client.Family{Name: family, MaxVersions: 1})
+	for _, name := range []string{leftFamily, rightFamily, stateFamily} {
+		family := client.Family{Name: name, MaxVersions: 1}
+		if l.hasTTL {
+			family.TTL = tableTTL
+		}
+		spec.Families = append(spec.Families, family)
 	}
 	for _, key := range selectEvenly(keys, initialRegionCount)[1:] {
 		spec.SplitKeys = append(spec.SplitKeys, []byte(key))
@@ -154,10 +175,15 @@ func (l *Load) createTable(ctx context.Context) (uint64, error) {
 	if err := l.administrator.CreateTable(ctx, spec); err != nil {
 		return 0, err
 	}
+	var err error
+	l.clusterClock, err = measureClusterClock(ctx, l.administrator.Table(spec.Name), keys[0])
+	if err != nil {
+		return 0, fmt.Errorf("measure the cluster's time: %w", err)
+	}
 	for batch := range slices.Chunk(keys, batchSize) {
 		var writes []Write
 		for _, key := range batch {
-			writes = append(writes, Write{key, history.Mutation{Action: history.ActionReplace, Value: "initial-" + key}})
+			writes = append(writes, Write{Key: key, Mutation: history.Mutation{Action: history.ActionReplace, Value: "initial-" + key}})
 		}
 		if err := l.auditor.writeRows(ctx, writes...); err != nil {
 			return 0, fmt.Errorf("preload table %s: %w", spec.Name, err)
@@ -176,7 +202,7 @@ func (l *Load) WaitUntilAvailable(ctx context.Context) error {
 	return l.retryAudit(ctx, func(ctx context.Context) error {
 		var writes []Write
 		for _, key := range selectEvenly(l.recorder.history.Keys, canaryCount) {
-			writes = append(writes, Write{key, history.Mutation{Action: history.ActionIncrement, Delta: 1}})
+			writes = append(writes, Write{Key: key, Mutation: history.Mutation{Action: history.ActionIncrement, Delta: 1}, RequestID: l.issueRequestID()})
 		}
 		if err := l.auditor.scanRange(ctx, history.Range{}, 0); err != nil {
 			return err

@@ -2,6 +2,8 @@ package load
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
@@ -52,26 +54,44 @@ func (s nativeStore) MutateRows(ctx context.Context, writes []Write) []Reply {
 	}
 	replies := make([]Reply, len(writes))
 	for index, result := range results {
-		if replies[index].Err = result.Err; result.Err != nil {
-			continue
-		}
-		written, err := decodeRow(client.Row{Cells: result.Cells})
-		replies[index] = Reply{history.Result{Counter: written.Counter, List: written.List}, err}
-		if write := writes[index]; write.Action == history.ActionCompareAndSet {
-			replies[index].IsSwapped = result.Matched == (write.Expected != "")
-		}
+		replies[index] = decodeResult(writes[index], result)
+		replies[index].IsOrdered = len(writes) > 1
 	}
 	return replies
 }
 
+func decodeResult(write Write, result client.BatchResult) Reply {
+	if write.NamesUnusedFamily && errors.Is(result.Err, client.ErrNotFound) && !errors.Is(result.Err, client.ErrTableNotFound) {
+		return Reply{Err: fmt.Errorf("%w: %w", errDroppedFamily, result.Err)}
+	}
+	if result.Err != nil {
+		return Reply{Err: result.Err}
+	}
+	written, err := decodeRow(client.Row{Cells: result.Cells})
+	isSwapped := write.Action == history.ActionCompareAndSet && result.Matched == (write.Expected != "")
+	return Reply{Result: history.Result{IsSwapped: isSwapped, Counter: written.Counter, List: written.List}, Err: err}
+}
+
 func buildMutation(write Write) *client.Mutation {
-	mutation, value := client.NewMutation([]byte(write.Key)), padValue(write.Value)
+	mutation, value := client.NewMutation([]byte(write.Key)).WithRequestID(write.RequestID), padValue(write.Value)
+	setCell := func(family, qualifier string) {
+		if write.Timestamp == 0 {
+			mutation.Set(family, qualifier, value)
+		} else {
+			mutation.SetAt(family, qualifier, write.Timestamp, value)
+		}
+	}
+	if write.NamesUnusedFamily {
+		mutation.DeleteFamily(unusedFamily)
+	}
 	switch write.Action {
-	case history.ActionReplace:
-		mutation.DeleteRow().Set(stateFamily, registerQualifier, value)
+	case history.ActionReplace, history.ActionReplaceExpired:
+		mutation.DeleteRow()
+		setCell(stateFamily, registerQualifier)
 		fallthrough
 	case history.ActionPut:
-		mutation.Set(leftFamily, pairQualifier, value).Set(rightFamily, pairQualifier, value)
+		setCell(leftFamily, pairQualifier)
+		setCell(rightFamily, pairQualifier)
 	case history.ActionIncrement:
 		mutation.Increment(stateFamily, counterQualifier, write.Delta)
 	case history.ActionAppend:

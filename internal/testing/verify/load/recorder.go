@@ -13,6 +13,9 @@ import (
 // recentKeyCount is the number of acknowledged writes whose keys are remembered.
 const recentKeyCount = 64
 
+// errDroppedFamily marks the refusal of a write with NamesUnusedFamily.
+var errDroppedFamily = errors.New("family is dropped")
+
 // recorder collects the history. It is safe for concurrent use.
 type recorder struct {
 	mutex      sync.Mutex
@@ -72,6 +75,8 @@ func classifyError(err error) history.Outcome {
 		return history.OutcomeOK
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return history.OutcomeUnknown
+	case errors.Is(err, errDroppedFamily):
+		return history.OutcomeRefused
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return history.OutcomeUnavailable
@@ -103,10 +108,14 @@ func (s session) readRows(ctx context.Context, keys ...string) error {
 func (s session) writeRows(ctx context.Context, writes ...Write) (err error) {
 	call := s.getTime()
 	for index, reply := range s.store.MutateRows(ctx, writes) {
-		s.recordOperation(history.Operation{
+		operation := history.Operation{
 			Kind: history.KindMutate, Client: s.name, Call: call,
 			Key: writes[index].Key, Mutation: writes[index].Mutation, Result: reply.Result,
-		}, reply.Err)
+		}
+		if reply.IsOrdered {
+			operation.BatchIndex = index + 1
+		}
+		s.recordOperation(operation, reply.Err)
 		if err == nil {
 			err = reply.Err
 		}

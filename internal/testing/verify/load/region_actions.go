@@ -34,7 +34,7 @@ func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 		actionCtx, cancel := context.WithTimeout(ctx, regionActionTimeout)
 		var action string
 		var err error
-		switch choice := random.IntN(20); {
+		switch choice := random.IntN(22); {
 		case choice < 4:
 			action, err = "move", table.MoveRegion(actionCtx, key, "")
 		case choice < 8:
@@ -43,9 +43,12 @@ func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 			action, err = "flush", table.FlushRegion(actionCtx, key)
 		case choice < 14:
 			action, err = "compact", table.CompactRegion(actionCtx, key)
-		case choice < 15:
+		case choice < 17:
 			// A changed limit makes every region flush and rewrite its files.
 			change := client.TableChange{SetFamilies: []client.Family{{Name: unusedFamily, MaxVersions: 1 + random.IntN(100)}}}
+			if random.IntN(2) == 0 {
+				change = client.TableChange{DropFamilies: []string{unusedFamily}}
+			}
 			action, key, err = "alter", nil, table.Alter(actionCtx, change)
 		case random.IntN(2*targetRegionCount) >= int(l.regionCount.Load()):
 			if action, err = "split", table.SplitRegion(actionCtx, key); err == nil {

@@ -29,12 +29,18 @@ type Store interface {
 type Write struct {
 	Key string
 	history.Mutation
+	// RequestID, unless it is zero, is the caller's own id for a native write.
+	RequestID client.RequestID
+	// NamesUnusedFamily makes a native write invalid while unusedFamily is dropped.
+	NamesUnusedFamily bool
 }
 
 // Reply is the outcome of a Write.
 type Reply struct {
 	history.Result
 	Err error
+	// IsOrdered is set for the writes of a call that must apply in their order.
+	IsOrdered bool
 }
 
 // The families, and the qualifiers of the fields of history.Row.

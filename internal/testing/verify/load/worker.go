@@ -43,7 +43,7 @@ type worker struct {
 }
 
 func newWorker(load *Load, session session, random *rand.Rand) *worker {
-	return &worker{session: session, load: load, random: random, ranks: rand.NewZipf(random, 1.2, 8, uint64(len(load.popularKeys)-1))}
+	return &worker{session: session, load: load, random: random, ranks: rand.NewZipf(random, 1.2, 8, uint64(len(load.popularKeys)-load.timedKeyCount-1))}
 }
 
 func (w *worker) runOperations(ctx context.Context) {
@@ -64,8 +64,10 @@ func (w *worker) issueOperation(ctx context.Context) error {
 		return w.readRows(ctx, w.drawReadKey())
 	case permille < 420:
 		return w.readRows(ctx, drawSeveral(w.random, w.drawReadKey)...)
-	case permille < 880:
+	case permille < 820:
 		return w.writeRows(ctx, w.drawWrite())
+	case permille < 880:
+		return w.writeRows(ctx, w.drawWritesOfOneRow()...)
 	case permille < 930:
 		return w.writeRows(ctx, drawSeveral(w.random, w.drawWrite)...)
 	case permille < 935:
@@ -92,15 +94,36 @@ func (w *worker) drawReadKey() string {
 	return w.getRecentKey(w.random.Int())
 }
 
-func (w *worker) drawWrite() Write {
-	write := Write{Key: w.load.popularKeys[w.ranks.Uint64()]}
-	switch write.Action = weightedActions[w.random.IntN(len(weightedActions))]; write.Action {
+// drawWritesOfOneRow returns a batch of which some entries may be refused.
+func (w *worker) drawWritesOfOneRow() []Write {
+	key := w.drawWriteKey()
+	return drawSeveral(w.random, func() Write {
+		write := w.drawWriteOf(key)
+		write.NamesUnusedFamily = write.Action == history.ActionPut || write.Action == history.ActionAppend && w.random.IntN(2) == 0
+		return write
+	})
+}
+
+func (w *worker) drawWriteKey() string { return w.load.popularKeys[w.ranks.Uint64()] }
+
+func (w *worker) drawWrite() Write { return w.drawWriteOf(w.drawWriteKey()) }
+
+func (w *worker) drawWriteOf(key string) Write {
+	write := Write{Key: key, Mutation: history.Mutation{Action: weightedActions[w.random.IntN(len(weightedActions))]}}
+	if write.Action == history.ActionReplace {
+		if choice := w.random.IntN(4); choice == 0 && w.load.hasTTL {
+			write.Action, write.Timestamp = history.ActionReplaceExpired, w.load.getTimestamp(expiredAge)
+		} else if choice == 1 {
+			write.Timestamp = w.load.getTimestamp(liveAge)
+		}
+	}
+	switch write.Action {
 	case history.ActionIncrement:
 		write.Delta = 1 + w.random.Int64N(1000)
 	case history.ActionCompareAndSet:
 		write.Expected = w.getRegister(write.Key)
 		fallthrough
-	case history.ActionPut, history.ActionReplace, history.ActionAppend:
+	case history.ActionPut, history.ActionReplace, history.ActionReplaceExpired, history.ActionAppend:
 		w.valueCount++
 		write.Value = fmt.Sprintf("%s-%d;", w.name, w.valueCount)
 	}
