@@ -55,14 +55,7 @@ func (s *simulation) checkServers() {
 func (s *simulation) checkRepair() {
 	time.Sleep(auditTimeout)
 	expectedRows := s.scanTable()
-	err := s.retryUntil(repairTimeout, 5*time.Second, func() error {
-		status, err := s.client.GetStatus(s.t.Context())
-		if err == nil && status.UnderReplicatedCount+status.UnavailableRegionCount > 0 {
-			err = errors.New(s.describeStatus())
-		}
-		return err
-	})
-	require.NoError(s.t, err, "repair: the cluster is degraded after %v without a fault", repairTimeout)
+	s.waitUntilRepaired(5 * time.Second)
 	nodes := fault.DrawOrder(s.random, slices.Concat(s.serverNames, s.coordinatorNames))
 	for _, name := range nodes {
 		s.CutPower(name, false)
@@ -75,6 +68,17 @@ func (s *simulation) checkRepair() {
 	}
 	require.NoError(s.t, s.SpawnNode(s.t.Context(), nodes...))
 	require.Equal(s.t, expectedRows, s.scanTable())
+}
+
+func (s *simulation) waitUntilRepaired(pollInterval time.Duration) {
+	err := s.retryUntil(repairTimeout, pollInterval, func() error {
+		status, err := s.client.GetStatus(s.t.Context())
+		if err == nil && status.UnderReplicatedCount+status.UnavailableRegionCount > 0 {
+			err = errors.New(s.describeStatus())
+		}
+		return err
+	})
+	require.NoError(s.t, err, "repair: the cluster is degraded after %v without a fault", repairTimeout)
 }
 
 func (s *simulation) scanTable() (rows []string) {

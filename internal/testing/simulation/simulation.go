@@ -12,7 +12,9 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -68,15 +70,23 @@ type Options struct {
 	LogOutput io.Writer
 	// FaultNames limits the kinds of fault. The default is all.
 	FaultNames []string
+
+	// The scripted tests of this package set the remaining fields.
+	serverCount     int
+	configureServer func(*server.Config)
+	clientTLS       *tls.Config
 }
 
 // Run simulates one seed, and fails t on any violation.
-func Run(t *testing.T, options Options) (recorded *history.History) {
+func Run(t *testing.T, options Options) *history.History {
+	return runScript(t, options, (*simulation).runRounds)
+}
+
+// runScript runs script under the load, and checks the history.
+func runScript(t *testing.T, options Options, script func(*simulation)) (recorded *history.History) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, options)
-		for index := 0; index < roundCount && !t.Failed(); index++ {
-			s.runRound()
-		}
+		script(s)
 		recorded = s.finishLoad()
 		if s.timeScale > 1 && !t.Failed() {
 			s.checkRepair()
@@ -97,9 +107,13 @@ func startSimulation(t *testing.T, options Options) *simulation {
 	t.Cleanup(s.tasks.Wait)
 	flushBytes, maxLogBytes := fault.DrawOne[int64](random, 0, 2<<10, 16<<10), fault.DrawOne[uint64](random, 0, 8<<10, 64<<10)
 	s.cluster = startCluster(t, random, newMetastoreModel(random.ForkRandom(), &s.tasks), memcluster.Options{
-		ServerCount: fault.DrawOne(random, 3, 4, 4, 4, 5, 5, 6), SplitBytes: fault.DrawOne[uint64](random, 0, 0, 8<<10), Seed: seed, Logger: logger,
+		ServerCount: cmp.Or(options.serverCount, fault.DrawOne(random, 3, 4, 4, 4, 5, 5, 6)),
+		SplitBytes:  fault.DrawOne[uint64](random, 0, 0, 8<<10), Seed: seed, Logger: logger,
 		ConfigureServer: func(config *server.Config) {
 			config.EngineBytes, config.FlushBytes, config.MaxLogBytes = engineBytes, flushBytes, maxLogBytes
+			if options.configureServer != nil {
+				options.configureServer(config)
+			}
 		},
 	})
 	kinds, err := fault.ListKinds(s.cluster, options.FaultNames)
@@ -108,9 +122,11 @@ func startSimulation(t *testing.T, options Options) *simulation {
 		s.kinds = append(s.kinds, fault.DrawOne(random, kinds...))
 	}
 
-	s.client = s.OpenClient()
+	clientConfig := s.GetClientConfig()
+	clientConfig.TLS = options.clientTLS
+	s.client = s.openClient(clientConfig)
 	running, err := load.Start(t.Context(), load.Options{
-		Client: s.GetClientConfig(), Table: tableName, Seed: seed,
+		Client: clientConfig, Table: tableName, Seed: seed,
 		KeyCount: keyCount, WorkerCount: workerCount, ThinkTime: fault.DrawOne[time.Duration](random, 15, 50) * time.Millisecond * s.timeScale,
 		HasClockSkew: slices.ContainsFunc(s.kinds, func(kind fault.Kind) bool { return kind.SkewsClusterTime }),
 	})
@@ -118,6 +134,19 @@ func startSimulation(t *testing.T, options Options) *simulation {
 	s.load = loggedLoad{running, logger}
 	s.injector = fault.NewInjector(s.cluster, s.load, seed, maxDiskCount)
 	return s
+}
+
+func (s *simulation) runRounds() {
+	for index := 0; index < roundCount && !s.t.Failed(); index++ {
+		s.runRound()
+	}
+}
+
+func (s *simulation) openClient(config client.Config) *client.Client {
+	opened, err := client.Open(config)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { opened.Close() })
+	return opened
 }
 
 func (s *simulation) finishLoad() *history.History {

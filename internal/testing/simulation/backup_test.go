@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+	"github.com/kobalt-grid/regiondb/internal/testing/fault"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+// formatGeneration returns values that sort as their generations do.
+func formatGeneration(generation int64) string { return fmt.Sprintf("%08d", generation) }
+
+func writeGeneration(ctx context.Context, table *client.Table, generation int64) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var mutations []*client.Mutation
+	for index := range scriptRowCount {
+		value := []byte(formatGeneration(generation))
+		mutations = append(mutations, client.NewMutation(formatScriptKey(index)).Set("left", "q", value).Set("right", "q", value))
+	}
+	_, err := table.MutateBatch(ctx, mutations)
+	return err
+}
+
+func TestBackupUnderFaultsHoldsWholeRowsAndEveryEarlierWrite(t *testing.T) {
+	// Each row of a backup has a generation from minGeneration to maxGeneration.
+	type backup struct {
+		directory                    string
+		minGeneration, maxGeneration int64
+	}
+	runSeeds(t, Options{}, func(s *simulation) {
+		t, ctx, table := s.t, s.t.Context(), s.client.Table(scriptTableName)
+		require.NoError(t, s.client.CreateTable(ctx, newScriptTable(client.Family{Name: "left", MaxVersions: 1}, client.Family{Name: "right", MaxVersions: 1})))
+		require.NoError(t, writeGeneration(ctx, table, 0))
+		var acknowledgedGeneration atomic.Int64
+		var isFinished atomic.Bool
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for !isFinished.Load() && assert.NoError(t, writeGeneration(ctx, table, acknowledgedGeneration.Load()+1)) {
+				acknowledgedGeneration.Add(1)
+				time.Sleep(s.timeScale * 30 * time.Millisecond)
+			}
+		})
+		var backups []backup
+		s.repeatDuringRounds(time.Second, func(ctx context.Context, _ fault.Random) error {
+			directory, minGeneration := t.TempDir(), acknowledgedGeneration.Load()
+			_, err := bulk.Backup(ctx, table, directory, &bulk.Progress{})
+			backups = append(backups, backup{directory, minGeneration, acknowledgedGeneration.Load() + 1})
+			return err
+		})
+		isFinished.Store(true)
+		writer.Wait()
+
+		require.NotEmpty(t, backups)
+		secondCluster := memcluster.Start(t, memcluster.Options{ServerCount: 3}).OpenClient()
+		for index, taken := range backups {
+			name := fmt.Sprint("restored", index)
+			_, err := bulk.Restore(ctx, secondCluster, name, taken.directory, &bulk.Progress{})
+			require.NoError(t, err)
+			rows, err := scanValues(ctx, secondCluster.Table(name))
+			require.NoError(t, err)
+			require.Len(t, rows, scriptRowCount)
+			for key, values := range rows {
+				require.Equal(t, []string{values[0], values[0]}, values, key)
+				require.GreaterOrEqual(t, values[0], formatGeneration(taken.minGeneration), key)
+				require.LessOrEqual(t, values[0], formatGeneration(taken.maxGeneration), key)
+			}
+		}
+	})
+}
