@@ -16,6 +16,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [A backlog of files, merged in memory](merged-backlog.md)
 - [Pacing flushes and compactions](background-pacing.md)
 - [The read point is a logged timestamp](region-clock.md)
+- [Cluster time](cluster-time.md)
 - [Request ids that need no correct clock](request-ids.md)
 - [Raising a limit without restoring cells](schema-changes.md)
 

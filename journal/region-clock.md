@@ -1,5 +1,7 @@
 # The read point is a logged timestamp
 
+The TTL clock is the timestamp of the last durable record, unless that record holds expiry; see [cluster time](cluster-time.md).
+
 ## Problem
 
 A cell that a reader has seen expire must never come back. With expiry by the server's wall clock it does: after a clock

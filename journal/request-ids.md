@@ -1,5 +1,8 @@
 # Request ids that need no correct clock
 
+A region accepts an id from any future time, and its floor stays one retry window behind [cluster time](cluster-time.md).
+So no id makes it refuse that of a client with a correct clock.
+
 ## Problem
 
 A region must forget request ids, and must refuse an id that it may have forgotten. The usual rule compares the id's
@@ -11,7 +14,7 @@ table overhead, and random bytes do not compress in the files.
 
 ## Options
 
-Compared by reasoning; only the last of each group was built.
+Compared by reasoning; the last of each group was built for release 0.1.0.
 
 - Refuse ids too far from the server's clock and return that clock. A stepped server makes clients keep one offset per
   region, and a step during a retry turns into "outcome unknown".
@@ -26,11 +29,25 @@ For size:
 - Clients number the mutations of a batch consecutively, and one entry holds a bitmap of 64 neighbours. A file then
   spends 25 bytes on up to 64 rows of a batch, and 25 bytes on a single write instead of 16.
 
-## Decision
+## Ids from the future
 
-Ids from the future are never refused. A client with a fast clock therefore raises the floor of the regions it writes to
-after one window. Each other client is refused once, adopts the time in the refusal and goes on with a new id. Only a
-retry that is in flight across that jump ends as "outcome unknown".
+A floor in the clients' time was wrong. One id issued at 2^62 µs made a region refuse every write from 90 s later on, and
+each client that adopted the time in the refusal then failed on every table.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse such ids | A 0.2.0 client moves its id clock only forward, so one with a fast clock could never write. |
+| Keep them until cluster time passes them | Unbounded memory for a client that is a year ahead. |
+| Keep those up to 10 minutes ahead; record the others as at most 8 forgotten ranges | Chosen. |
+
+A range must lapse before correct clocks reach it, and does so a minute earlier. The price is that an id which was over
+10 minutes ahead applies again if it is resent once it is within a minute of cluster time: at least 10 minutes after its first use.
+
+A stored floor that is over 10 minutes ahead is lowered to the present. On real processes, a region that 0.2.0 had
+disabled took its first write after the upgrade. Two 0.2.0 clients then appended for 100 s to a region that had seen
+an id at 2^62: one a day ahead, and one that sent each of its own ids twice. All 969 and 967 appends applied once.
+
+## Duplicates
 
 A duplicate does not record which pending write is its original. It waits for all pending writes of the region, which
 costs nothing in the common case and at most one log round trip otherwise.
