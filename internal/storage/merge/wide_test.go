@@ -51,9 +51,9 @@ func TestWideRowMatchesModel(t *testing.T) {
 
 func (g *generator) drawManyOperations() (operations []row.Operation) {
 	columnCount := selectOne(g, 3, 200, 5000)
-	for range 4000 {
-		next := newSetCell(selectOne(g, "all", "all", "one", "two"), fmt.Sprint("a", g.IntN(columnCount)), g.Int64N(5000), fmt.Sprint(g.Int(), strings.Repeat("v", 80)))
-		if g.IntN(1000) == 0 {
+	for range 400 {
+		next := newSetCell(selectOne(g, "all", "all", "one", "two"), fmt.Sprint("a", g.IntN(columnCount)), g.Int64N(5000), fmt.Sprint(g.Int(), strings.Repeat("v", 1000)))
+		if g.IntN(150) == 0 {
 			next = row.Operation{Kind: selectOne(g, row.DeleteColumn, row.DeleteColumn, row.DeleteFamily), Family: next.Family, Qualifier: next.Qualifier}
 		}
 		operations = append(operations, next)

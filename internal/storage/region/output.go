@@ -133,10 +133,32 @@ func (s *rowSink) Add(delta *row.Delta) error {
 		delta = rewritten
 	}
 	s.hasRows = true
-	if s.slicedBytes += delta.GetSize(); s.isPaced && s.slicedBytes >= sliceBytes {
-		s.slicedBytes, s.sliceStartTime = 0, s.pacer.finishSlice(s.sliceStartTime)
+	s.paceBytes(delta.GetSize())
+	if delta.Fragments != nil {
+		delta.Fragments = pacedFragments{delta.Fragments, s}
 	}
 	return s.Writer.Add(delta)
+}
+
+func (s *rowSink) paceBytes(byteCount int) {
+	s.slicedBytes += byteCount
+	if s.isPaced && s.slicedBytes >= sliceBytes {
+		s.slicedBytes, s.sliceStartTime = 0, s.pacer.finishSlice(s.sliceStartTime)
+	}
+}
+
+// pacedFragments paces a job within one wide row.
+type pacedFragments struct {
+	fragments row.FragmentReader
+	sink      *rowSink
+}
+
+func (p pacedFragments) ReadFragment() (*row.Row, error) {
+	fragment, err := p.fragments.ReadFragment()
+	if fragment != nil {
+		p.sink.paceBytes(len(fragment.Layout) + len(fragment.Data))
+	}
+	return fragment, err
 }
 
 func (s *rowSink) SetRangeTombstones(tombstones []row.Range) {
