@@ -152,7 +152,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 				if id.IsZero() {
 					id = b.table.client.requestIDs.issueID()
 				}
-				entry.write.id, id = id, getNextID(id)
+				entry.write.id, id = id.WithFingerprint(entry.write.fingerprint), getNextID(id)
 			}
 			distance := 0
 			entry.predecessor = nil

@@ -6,11 +6,12 @@ import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 // optionally under a condition. Its methods return the mutation, for chaining.
 // It refers to the key and values without copying them.
 type Mutation struct {
-	key      []byte
-	id       RequestID
-	mutation row.Mutation
-	isInElse bool
-	names    []byte // backs the families and qualifiers of the operations
+	key         []byte
+	id          RequestID
+	fingerprint uint32
+	mutation    row.Mutation
+	isInElse    bool
+	names       []byte // backs the families and qualifiers of the operations
 }
 
 // NewMutation returns a mutation of the row with key, without operations.
@@ -86,6 +87,13 @@ func (m *Mutation) WithRequestID(id RequestID) *Mutation {
 	return m
 }
 
+// WithFingerprint makes a nonzero hash of the caller's choice part of the request
+// id, for [FingerprintIsNew]. It has no effect together with WithRequestID.
+func (m *Mutation) WithFingerprint(fingerprint uint32) *Mutation {
+	m.fingerprint = fingerprint
+	return m
+}
+
 func (m *Mutation) addOperation(family, qualifier string, operation row.Operation) *Mutation {
 	start := len(m.names)
 	m.names = append(append(m.names, family...), qualifier...)
@@ -109,6 +117,13 @@ func ColumnExists(family, qualifier string) Condition {
 // ColumnEquals holds if the column's newest version has value.
 func ColumnEquals(family, qualifier string, value []byte) Condition {
 	return Condition{row.Condition{Kind: row.ConditionValueEquals, Family: []byte(family), Qualifier: []byte(qualifier), Value: value}}
+}
+
+// FingerprintIsNew holds unless the region has seen another mutation with this one's
+// fingerprint within its retry window. It is for adapters whose callers resend writes
+// without an id, and it permits no Else.
+func FingerprintIsNew() Condition {
+	return Condition{row.Condition{Kind: row.ConditionNewFingerprint}}
 }
 
 // RowEquals holds if the row has exactly the cells of expected, which is the

@@ -54,6 +54,8 @@ var errTableReplaced = errors.New("an attempt was sent to a table that was dropp
 // writeState follows one write across its attempts.
 type writeState struct {
 	id RequestID
+	// fingerprint is that of each id that the client issues.
+	fingerprint uint32
 	// isCallerID is set if the caller chose id, and may have used it before.
 	isCallerID bool
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
@@ -75,7 +77,7 @@ func (w *writeState) checkTarget(target clientrpc.Target) error {
 // getID returns the id of the next attempt, and issues one if there is none.
 func (w *writeState) getID(ids *requestIDSource) RequestID {
 	if w.id.IsZero() {
-		w.id = ids.issueID()
+		w.id = ids.issueID().WithFingerprint(w.fingerprint)
 	}
 	return w.id
 }

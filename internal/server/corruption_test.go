@@ -41,7 +41,7 @@ func (f *fixture) corruptCopies(isEntire bool) (copyCount int) {
 
 func TestThreeCorruptCopiesFailAtOnce(t *testing.T) {
 	for name, testCase := range map[string]struct{ isEntire, shouldReopen bool }{
-		"one block": {}, "whole file": {isEntire: true}, "one block, reopened": {shouldReopen: true},
+		"one block": {}, "whole file": {isEntire: true}, "one block, reopened": {shouldReopen: true}, "whole file, reopened": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {

@@ -107,8 +107,18 @@ func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	case <-changed:
 		return nil
 	case <-ctx.Done():
-		return errNotOpen
+		return s.current.Load().explainUnopened(s.catalog.GetSnapshot().FindTargetRoute(*target).GetRegionId())
 	}
+}
+
+// explainUnopened returns the error for a request whose region has not opened in time.
+func (n *incarnation) explainUnopened(regionID uint64) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err := n.opening[regionID]; rpc.GetCode(err) == rpc.CodeCorrupt {
+		return rpc.Errorf(rpc.CodeCorrupt, "open region %d: %w", regionID, err)
+	}
+	return errNotOpen
 }
 
 // translateError gives an error of the region engine its wire code.

@@ -23,17 +23,21 @@ type rowWrite interface {
 	GetIdempotency() *bigtablepb.Idempotency
 }
 
-func (t openedTable) convertWrite(write rowWrite) (*client.Mutation, error) {
+func hasToken(write rowWrite) bool { return len(write.GetIdempotency().GetToken()) > 0 }
+
+func (t openedTable) convertWrite(write rowWrite, attempt attemptKind) (*client.Mutation, error) {
 	if len(write.GetMutations()) == 0 {
 		return nil, newInvalidError("row %.64q has no mutations", write.GetRowKey())
 	}
 	mutation := client.NewMutation(write.GetRowKey())
-	if idempotency := write.GetIdempotency(); len(idempotency.GetToken()) > 0 {
-		id, err := deriveRequestID(write.GetRowKey(), idempotency)
+	if hasToken(write) {
+		id, err := deriveRequestID(write.GetRowKey(), write.GetIdempotency())
 		if err != nil {
 			return nil, err
 		}
 		mutation.WithRequestID(id)
+	} else {
+		attempt.markMutation(mutation, write)
 	}
 	return mutation, t.addOperations(mutation, write.GetMutations())
 }

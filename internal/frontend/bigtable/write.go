@@ -39,12 +39,13 @@ func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateR
 	if err != nil {
 		return nil, err
 	}
-	mutation, err := table.convertWrite(request)
+	attempt := classifyAttempt(ctx)
+	mutation, err := table.convertWrite(request, attempt)
 	if err != nil {
 		return nil, err
 	}
-	_, err = table.Mutate(ctx, mutation)
-	return &bigtablepb.MutateRowResponse{}, err
+	result, err := table.Mutate(ctx, mutation)
+	return &bigtablepb.MutateRowResponse{}, attempt.checkOutcome(ctx, table, request, client.BatchResult{Result: result, Err: err})
 }
 
 // MutateRows applies each entry atomically, and those of one row in order. Once
@@ -70,8 +71,9 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 		outcomes[index] = &bigtablepb.MutateRowsResponse_Entry{Index: int64(index), Status: cmp.Or(convertError(err).Proto(), success)}
 	}
 	mutations, indexes := make([]*client.Mutation, 0, len(outcomes)), make([]int, 0, len(outcomes))
+	attempt := classifyAttempt(ctx)
 	for index, entry := range request.Entries {
-		if mutation, err := table.convertWrite(entry); err != nil {
+		if mutation, err := table.convertWrite(entry, attempt); err != nil {
 			setOutcome(index, err)
 		} else {
 			mutations, indexes = append(mutations, mutation), append(indexes, index)
@@ -82,7 +84,8 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 		return err
 	}
 	for resultIndex, result := range results {
-		setOutcome(indexes[resultIndex], result.Err)
+		index := indexes[resultIndex]
+		setOutcome(index, attempt.checkOutcome(ctx, table, request.Entries[index], result))
 	}
 	for entries := range slices.Chunk(outcomes, entriesPerMessage) {
 		if err := stream.Send(&bigtablepb.MutateRowsResponse{Entries: entries}); err != nil {

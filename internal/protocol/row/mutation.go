@@ -63,6 +63,9 @@ const (
 	ConditionValueEquals
 	// ConditionDigestEquals holds if Row.GetDigest of the whole row is Value.
 	ConditionDigestEquals
+	// ConditionNewFingerprint holds if no other request id that the region remembers
+	// has the fingerprint of the mutation's.
+	ConditionNewFingerprint
 )
 
 // Condition is a predicate on the current row.
@@ -112,9 +115,9 @@ func (m *Mutation) Validate() error {
 
 func (m *Mutation) validateCondition() error {
 	switch condition := &m.Condition; condition.Kind {
-	case ConditionNone:
+	case ConditionNone, ConditionNewFingerprint:
 		if len(m.ElseOperations) > 0 {
-			return fmt.Errorf("mutation has else-operations but no condition: %w", ErrInvalid)
+			return fmt.Errorf("mutation has else-operations but no condition on the row: %w", ErrInvalid)
 		}
 		return validateSize("operation count", len(m.Operations), 1, MaxOperationCount)
 	case ConditionColumnExists, ConditionValueEquals:

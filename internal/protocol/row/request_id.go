@@ -25,5 +25,17 @@ func NewRequestID(issueTime time.Time) RequestID {
 // GetIssueTime returns the issue time in Unix microseconds.
 func (id RequestID) GetIssueTime() int64 { return int64(binary.BigEndian.Uint64(id[:])) }
 
+// GetFingerprint returns the four bytes after the issue time. They are random, unless
+// the client set them to a hash of the write, for ConditionNewFingerprint.
+func (id RequestID) GetFingerprint() uint32 { return binary.BigEndian.Uint32(id[8:]) }
+
+// WithFingerprint returns id with fingerprint, or unchanged if that is zero.
+func (id RequestID) WithFingerprint(fingerprint uint32) RequestID {
+	if fingerprint != 0 {
+		binary.BigEndian.PutUint32(id[8:], fingerprint)
+	}
+	return id
+}
+
 // IsZero reports whether id is the zero RequestID.
 func (id RequestID) IsZero() bool { return id == RequestID{} }

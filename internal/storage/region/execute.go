@@ -88,6 +88,12 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 		}
 		return nil
 	}
+	if executed.mutation.Condition.Kind == row.ConditionNewFingerprint {
+		if r.requests.hasFingerprint(executed.id.GetFingerprint()) {
+			return nil
+		}
+		built.result = encodeResult(&row.Result{Matched: true})
+	}
 	if needsRead(executed.mutation) {
 		resolved := executed.resolution
 		if resolved == nil {

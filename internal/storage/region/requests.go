@@ -20,8 +20,8 @@ const (
 	bucketTimeBits = 22
 	// memberBits is the number of low id bits that one bitmap covers.
 	memberBits = 6
-	// requestMapEntryBytes estimates the memory of one entry of a bucket's maps.
-	requestMapEntryBytes = 48
+	// These estimate the memory of one entry of a bucket's maps.
+	requestMapEntryBytes, fingerprintEntryBytes = 48, 16
 )
 
 // requestGroup is a request id without its low bits. The ids of one batch are
@@ -30,6 +30,8 @@ type requestGroup struct {
 	issueTime int64
 	prefix    uint64
 }
+
+func (g requestGroup) getFingerprint() uint32 { return uint32(g.prefix >> (32 - memberBits)) }
 
 // requestEntry is a set of applied ids of one group. An entry that has a
 // result has one member.
@@ -58,6 +60,8 @@ type requestBucket struct {
 	members     map[requestGroup]uint64
 	resultSpans map[resultKey][2]int
 	results     []byte
+	// fingerprints indexes members. It is nil until hasFingerprint needs it.
+	fingerprints map[uint32]bool
 }
 
 type resultKey struct {
@@ -93,6 +97,22 @@ func (t *requestTable) assignIssueTime(id row.RequestID, now int64) row.RequestI
 	return id
 }
 
+// hasFingerprint reports whether a remembered id has fingerprint.
+func (t *requestTable) hasFingerprint(fingerprint uint32) bool {
+	for _, bucket := range slices.Backward(t.buckets) {
+		if bucket.fingerprints == nil {
+			bucket.fingerprints = make(map[uint32]bool, len(bucket.members))
+			for group := range bucket.members {
+				bucket.fingerprints[group.getFingerprint()] = true
+			}
+		}
+		if bucket.fingerprints[fingerprint] {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *requestTable) addEntry(entry requestEntry) {
 	index, exists := t.findBucket(entry.group)
 	if !exists {
@@ -103,6 +123,9 @@ func (t *requestTable) addEntry(entry requestEntry) {
 	bucket := t.buckets[index]
 	bucket.idleTime = 0
 	bucket.members[entry.group] |= entry.members
+	if bucket.fingerprints != nil {
+		bucket.fingerprints[entry.group.getFingerprint()] = true
+	}
 	if len(entry.result) > 0 {
 		if bucket.resultSpans == nil {
 			bucket.resultSpans = map[resultKey][2]int{}
@@ -132,7 +155,7 @@ func (t *requestTable) expireEntries(elapsed, window time.Duration, now int64) (
 		return now != 0 && (end <= t.floor || bucket.idleTime > window && t.forgetRange(start, end, now, window))
 	})
 	for _, bucket := range t.buckets {
-		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + cap(bucket.results))
+		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + len(bucket.fingerprints)*fingerprintEntryBytes + cap(bucket.results))
 	}
 	return sizeBytes
 }

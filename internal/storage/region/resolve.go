@@ -34,7 +34,7 @@ func needsRead(mutation *row.Mutation) bool {
 			return true
 		}
 	}
-	return mutation.Condition.Kind != row.ConditionNone
+	return mutation.Condition.Kind != row.ConditionNone && mutation.Condition.Kind != row.ConditionNewFingerprint
 }
 
 func isDependent(operation *row.Operation) bool {
@@ -134,6 +134,9 @@ func (r *resolver) setVersions(column row.Column, versions []row.Cell) {
 }
 
 func (r *resolver) isMatch(condition *row.Condition, current *row.Row) bool {
+	if condition.Kind == row.ConditionNewFingerprint {
+		return true // buildRowRecord checks it.
+	}
 	if condition.Kind == row.ConditionDigestEquals {
 		return bytes.Equal(current.GetDigest(), condition.Value)
 	}

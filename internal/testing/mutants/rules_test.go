@@ -96,4 +96,14 @@ var mutants = []mutant{
 		"storage/region/request_horizon.go", "case forgotten != nil &&", "case false &&",
 		"storage/region", "RequestIDFromTheFuture",
 	},
+	{
+		"a marked Bigtable resend does not apply twice",
+		"storage/region/execute.go", "r.requests.hasFingerprint(executed.id.GetFingerprint())", "false",
+		"frontend/bigtable", "MarkedResend",
+	},
+	{
+		"a gateway's caller has only its own rights",
+		"frontend/bigtable/access.go", "cluster, err = s.delegates.getClient(identity.Name)", "",
+		"frontend/bigtable", "EveryMethodChecksItsRight",
+	},
 }
