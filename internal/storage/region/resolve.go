@@ -2,7 +2,6 @@ package region
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -48,7 +47,8 @@ func (e *Engine) resolveMutation(set *sourceSet, now writeTime, key []byte, muta
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
 	expiryTime := limitExpiry(now.timestamp, now.expiryLimit)
-	scratch.prepareQuery(set, now.timestamp, expiryTime, selectDependencies(mutation), mayBlock)
+	dependencies, selection := selectDependencies(mutation)
+	scratch.prepareQuery(set, now.timestamp, expiryTime, selection, mayBlock)
 	current, err := scratch.reader.GetRow(&scratch.query, key)
 	if err != nil {
 		return nil, err
@@ -56,9 +56,9 @@ func (e *Engine) resolveMutation(set *sourceSet, now writeTime, key []byte, muta
 	if current == nil {
 		current = &row.Row{}
 	}
-	state := resolver{schema: set.schema, now: now, expiryTime: expiryTime, families: map[string]map[string][]row.Cell{}}
-	if err := state.loadRow(current); err != nil {
-		return nil, err
+	state := resolver{schema: set.schema, now: now, expiryTime: expiryTime}
+	if rejection := state.columns.loadRow(current, dependencies); rejection != nil {
+		return &resolution{time: now, result: encodeRejection(rejection)}, nil
 	}
 	operations := mutation.Operations
 	if mutation.Condition.Kind != row.ConditionNone {
@@ -66,71 +66,49 @@ func (e *Engine) resolveMutation(set *sourceSet, now writeTime, key []byte, muta
 			operations = mutation.ElseOperations
 		}
 	}
-	for index := range operations {
-		if rejection := state.applyOperation(&operations[index]); rejection != nil {
-			return &resolution{time: now, result: encodeRejection(rejection)}, nil
-		}
+	if rejection := state.applyOperations(operations); rejection != nil {
+		return &resolution{time: now, result: encodeRejection(rejection)}, nil
 	}
 	return &resolution{time: now, operations: state.operations, result: encodeResult(&state.result)}, nil
 }
 
-// selectDependencies returns the cells that the effect of mutation depends on.
-func selectDependencies(mutation *row.Mutation) *row.Selection {
-	selection := &row.Selection{MaxVersions: 1}
-	switch condition := &mutation.Condition; condition.Kind {
-	case row.ConditionDigestEquals:
-		return nil
-	case row.ConditionColumnExists, row.ConditionValueEquals:
-		selection.Columns = append(selection.Columns, row.Column{Family: condition.Family, Qualifier: condition.Qualifier})
+// selectDependencies returns the columns whose versions the resolver needs, and the
+// cells to read for them and for the condition.
+func selectDependencies(mutation *row.Mutation) (columns []row.Column, selection *row.Selection) {
+	selection = &row.Selection{MaxVersions: 1}
+	condition := &mutation.Condition
+	if condition.Kind == row.ConditionColumnExists || condition.Kind == row.ConditionValueEquals {
+		columns = append(columns, row.Column{Family: condition.Family, Qualifier: condition.Qualifier})
 	}
 	for _, operations := range [][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := range operations {
 			if operation := &operations[index]; isDependent(operation) {
-				selection.Columns = append(selection.Columns, operation.GetColumn())
+				columns = append(columns, operation.GetColumn())
 				if operation.Kind == row.DeleteColumn {
 					selection.MaxVersions = 0
 				}
 			}
 		}
 	}
-	if len(selection.Columns) > row.MaxSelectorCount {
-		selection.Columns = nil
+	if condition.Kind == row.ConditionDigestEquals {
+		return columns, nil
 	}
-	return selection
+	if len(columns) <= row.MaxSelectorCount {
+		selection.Columns = columns
+	}
+	return columns, selection
 }
 
 // resolver applies operations to the cells that were read, and emits
 // equivalent operations that need no read.
 type resolver struct {
-	schema     *pb.Schema
-	now        writeTime
-	expiryTime int64
-	// families holds the cells by family and qualifier, oldest first.
-	families     map[string]map[string][]row.Cell
+	schema       *pb.Schema
+	now          writeTime
+	expiryTime   int64
+	columns      columnSet
 	operations   []row.Operation
 	result       row.Result
 	derivedBytes int
-}
-
-func (r *resolver) loadRow(current *row.Row) error {
-	// The emitted operations outlive the reader that owns current.
-	owned := row.Row{Layout: bytes.Clone(current.Layout), MinTimestamp: current.MinTimestamp, Data: bytes.Clone(current.Data)}
-	cells, err := owned.AppendCells(nil)
-	for _, cell := range slices.Backward(cells) {
-		r.setVersions(cell.GetColumn(), append(r.getVersions(cell.GetColumn()), cell))
-	}
-	return err
-}
-
-func (r *resolver) getVersions(column row.Column) []row.Cell {
-	return r.families[string(column.Family)][string(column.Qualifier)]
-}
-
-func (r *resolver) setVersions(column row.Column, versions []row.Cell) {
-	if r.families[string(column.Family)] == nil {
-		r.families[string(column.Family)] = map[string][]row.Cell{}
-	}
-	r.families[string(column.Family)][string(column.Qualifier)] = versions
 }
 
 func (r *resolver) isMatch(condition *row.Condition, current *row.Row) bool {
@@ -140,9 +118,27 @@ func (r *resolver) isMatch(condition *row.Condition, current *row.Row) bool {
 	if condition.Kind == row.ConditionDigestEquals {
 		return bytes.Equal(current.GetDigest(), condition.Value)
 	}
-	versions := r.getVersions(row.Column{Family: condition.Family, Qualifier: condition.Qualifier})
-	return len(versions) > 0 &&
-		(condition.Kind == row.ConditionColumnExists || bytes.Equal(versions[len(versions)-1].Value, condition.Value))
+	newest, exists := r.columns.findColumn(row.Column{Family: condition.Family, Qualifier: condition.Qualifier}).versions.Max()
+	return exists && (condition.Kind == row.ConditionColumnExists || bytes.Equal(newest.value, condition.Value))
+}
+
+// applyOperations resolves the deletions of a column's time ranges, however many,
+// into one column tombstone and the surviving versions, so that a version beyond
+// the limit cannot return.
+func (r *resolver) applyOperations(operations []row.Operation) error {
+	for index := range operations {
+		if err := r.applyOperation(&operations[index]); err != nil {
+			return err
+		}
+	}
+	for _, column := range r.columns.all {
+		if column.needsRewrite {
+			if err := r.rewriteColumn(column); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *resolver) applyOperation(operation *row.Operation) error {
@@ -150,14 +146,16 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 	case row.Increment, row.Append:
 		return r.modifyCell(operation)
 	case row.DeleteColumn:
-		if isDependent(operation) {
-			return r.deleteVersions(operation)
+		if column := r.columns.findColumn(operation.GetColumn()); isDependent(operation) {
+			column.deleteVersions(operation.TimeRange)
+			return nil
+		} else if column != nil {
+			column.versions.Clear(false)
 		}
-		r.setVersions(operation.GetColumn(), nil)
 	case row.DeleteFamily:
-		delete(r.families, string(operation.Family))
+		r.columns.deleteFamily(string(operation.Family))
 	case row.DeleteRow:
-		clear(r.families)
+		r.columns.deleteRow()
 	case row.SetCell:
 		r.insertVersion(row.Cell{
 			Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.GetTimestamp(r.now.cellTimestamp), Value: operation.Value,
@@ -168,29 +166,26 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 }
 
 func (r *resolver) insertVersion(cell row.Cell) {
-	family := findFamily(r.schema, cell.Family)
-	versions := r.getVersions(cell.GetColumn())
-	index, exists := slices.BinarySearchFunc(versions, cell.Timestamp, func(version row.Cell, timestamp int64) int {
-		return cmp.Compare(version.Timestamp, timestamp)
-	})
-	if exists {
-		versions[index] = cell
-	} else if versions = slices.Insert(versions, index, cell); family.MaxVersions > 0 && len(versions) > int(family.MaxVersions) {
-		versions = versions[1:]
+	column := r.columns.findColumn(cell.GetColumn())
+	if column == nil {
+		return
 	}
-	// One insertion leaves at most one expired version beyond MinVersions.
-	if family.TtlMicroseconds > 0 && versions[0].Timestamp < r.expiryTime-family.TtlMicroseconds && len(versions) > int(family.MinVersions) {
-		versions = versions[1:]
+	r.columns.insertVersion(column, cellVersion{timestamp: cell.Timestamp, value: cell.Value})
+	// One insertion pushes out at most one version.
+	family, versionCount := findFamily(r.schema, cell.Family), column.versions.Len()
+	oldest, _ := column.versions.Min()
+	isExpired := family.TtlMicroseconds > 0 && oldest.timestamp < r.expiryTime-family.TtlMicroseconds
+	if family.MaxVersions > 0 && versionCount > int(family.MaxVersions) || isExpired && versionCount > int(family.MinVersions) {
+		column.versions.DeleteMin()
 	}
-	r.setVersions(cell.GetColumn(), versions)
 }
 
 // modifyCell resolves an Increment or Append. The new cell is never older than
 // the one it was computed from, so it becomes the newest version.
 func (r *resolver) modifyCell(operation *row.Operation) error {
 	cell := row.Cell{Family: operation.Family, Qualifier: operation.Qualifier}
-	if versions := r.getVersions(operation.GetColumn()); len(versions) > 0 {
-		cell = versions[len(versions)-1]
+	if newest, exists := r.columns.findColumn(operation.GetColumn()).versions.Max(); exists {
+		cell.Timestamp, cell.Value = newest.timestamp, newest.value
 	} else if operation.Kind == row.Increment {
 		cell.Value = make([]byte, 8)
 	}
@@ -208,34 +203,32 @@ func (r *resolver) modifyCell(operation *row.Operation) error {
 	}
 	r.insertVersion(cell)
 	r.result.Cells = append(r.result.Cells, cell)
-	return r.emitCell(&cell)
+	r.emitCell(&cell)
+	return r.countDerivedCell(&cell)
 }
 
-// deleteVersions resolves the deletion of a time range into a column tombstone
-// and the surviving versions, so that a version beyond the limit cannot return.
-func (r *resolver) deleteVersions(operation *row.Operation) error {
-	versions := r.getVersions(operation.GetColumn())
-	previousCount := len(versions)
-	versions = slices.DeleteFunc(versions, func(version row.Cell) bool { return operation.TimeRange.Contains(version.Timestamp) })
-	if len(versions) == previousCount {
-		return nil
-	}
-	r.setVersions(operation.GetColumn(), versions)
-	r.operations = append(r.operations, row.Operation{Kind: row.DeleteColumn, Family: operation.Family, Qualifier: operation.Qualifier})
-	for index := range versions {
-		if err := r.emitCell(&versions[index]); err != nil {
-			return err
+func (r *resolver) rewriteColumn(column *columnVersions) (err error) {
+	r.operations = slices.Grow(r.operations, 1+column.versions.Len())
+	r.operations = append(r.operations, row.Operation{Kind: row.DeleteColumn, Family: column.Family, Qualifier: column.Qualifier})
+	for version := range column.listVersions(0) {
+		cell := row.Cell{Family: column.Family, Qualifier: column.Qualifier, Timestamp: version.timestamp, Value: version.value}
+		r.emitCell(&cell)
+		if version.isStored && err == nil {
+			err = r.countDerivedCell(&cell)
 		}
 	}
-	return nil
+	return err
 }
 
-// emitCell writes a cell that derives from the row. Such cells are bounded
-// because the log record holds them, twice if they are in the result.
-func (r *resolver) emitCell(cell *row.Cell) error {
+func (r *resolver) emitCell(cell *row.Cell) {
 	r.operations = append(r.operations, row.Operation{
 		Kind: row.SetCell, Family: cell.Family, Qualifier: cell.Qualifier, Timestamp: cell.Timestamp, Value: cell.Value,
 	})
+}
+
+// countDerivedCell bounds the cells that derive from the row, because the log
+// record holds them, twice if they are in the result.
+func (r *resolver) countDerivedCell(cell *row.Cell) error {
 	r.derivedBytes += len(cell.Family) + len(cell.Qualifier) + len(cell.Value) + cellOverheadBytes
 	if r.derivedBytes > maxDerivedBytes {
 		return fmt.Errorf("mutation rewrites over %d bytes of existing cells, at column %s:%q", maxDerivedBytes, cell.Family, cell.Qualifier)
