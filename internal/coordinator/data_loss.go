@@ -23,9 +23,12 @@ func (a *admin) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, na
 	if err != nil {
 		return err
 	}
+	if server.Live {
+		return a.recovery.abandonMissingData(ctx, server)
+	}
 	err = a.getRequestStore(request).UpdateServer(ctx, server.Id, func(server *pb.Server) error {
 		if server.Live {
-			return rpc.Errorf(rpc.CodeInvalid, "server %q is live; only the data of a stopped server can be declared lost", name)
+			return rpc.Errorf(rpc.CodeInvalid, "server %q has started again; check the status before you accept a loss", name)
 		}
 		server.DataLossAccepted = true
 		return nil

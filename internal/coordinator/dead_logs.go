@@ -20,24 +20,30 @@ const (
 
 // logHealth is the result of the last repair of a dead incarnation's log.
 type logHealth struct {
+	isUndecided          bool
 	underReplicatedCount int
-	// awaited names the machines that an unreadable segment waits for.
-	awaited string
+	// awaited names the machines that an undecided tail or an unreadable segment waits for.
+	awaited    string
+	awaitedIDs []uint64
 }
 
-// maintainDeadLog repairs the log of an expired incarnation that owns no regions
-// while manifests reference it, and then deletes the log and the incarnation.
+// maintainDeadLog finalizes and repairs the log of an expired incarnation that owns no
+// regions while manifests reference it, and then deletes the log and the incarnation.
 func (r *recovery) maintainDeadLog(ctx context.Context, incarnation uint64) error {
 	defer r.runLocked(func() { delete(r.deadLogs, incarnation) })
 	nextRepair := time.Now().Add(logRepairDelay)
+	health := logHealth{isUndecided: true}
 	// Only live incarnations gain references, so an unreferenced log stays so.
 	for queryCluster(r.tracker, func(c clusterView) bool { return len(c.regionsByLog[incarnation]) > 0 }) {
-		if !time.Now().Before(nextRepair) {
-			health := r.repairDeadLog(ctx, incarnation)
-			r.runLocked(func() { r.deadLogs[incarnation] = health })
+		membershipChanged := r.tracker.membershipChanged.WatchNext()
+		if health.isUndecided {
+			health = r.decideTail(ctx, incarnation)
+		} else if !time.Now().Before(nextRepair) {
+			health = r.repairDeadLog(ctx, incarnation)
 			nextRepair = time.Now().Add(logRepairInterval)
 		}
-		if !clock.Sleep(ctx, reconcileInterval) {
+		r.runLocked(func() { r.deadLogs[incarnation] = health })
+		if !clock.WaitForSignal(ctx, membershipChanged, reconcileInterval) {
 			return ctx.Err()
 		}
 	}
@@ -51,6 +57,24 @@ func (r *recovery) maintainDeadLog(ctx context.Context, incarnation uint64) erro
 	return r.tracker.mirror.Sync(ctx)
 }
 
+// decideTail completes a recovery that had fewer than three machines.
+func (r *recovery) decideTail(ctx context.Context, incarnation uint64) logHealth {
+	err := wal.FinalizeLog(ctx, r.logs, incarnation)
+	if err == nil {
+		return logHealth{}
+	}
+	health := logHealth{isUndecided: true, underReplicatedCount: 1}
+	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
+		health.awaitedIDs = awaitError.ServerIDs
+		serverID := queryCluster(r.tracker, func(c clusterView) uint64 { return c.Incarnations[incarnation].GetServerId() })
+		health.awaited = fmt.Sprintf("the rows of the last writes to %s are unreadable until those have three copies, and await %s",
+			r.getServerName(serverID), r.describeServers(awaitError.ServerIDs))
+	} else if ctx.Err() == nil {
+		r.config.Logger.Warn("log recovery failed and will be repeated", "incarnation", incarnation, "error", err)
+	}
+	return health
+}
+
 func (r *recovery) repairDeadLog(ctx context.Context, incarnation uint64) (health logHealth) {
 	// Recovering a final log drops the segments whose loss was accepted since.
 	err := wal.Recover(ctx, r.logs, incarnation)
@@ -58,6 +82,7 @@ func (r *recovery) repairDeadLog(ctx context.Context, incarnation uint64) (healt
 		health.underReplicatedCount, err = wal.RepairLog(ctx, r.logs, incarnation)
 	}
 	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
+		health.awaitedIDs = awaitError.ServerIDs
 		health.awaited = fmt.Sprintf("the log of incarnation %d awaits %s", incarnation, r.describeServers(awaitError.ServerIDs))
 	} else if err != nil && ctx.Err() == nil {
 		r.config.Logger.Warn("log repair failed and will be repeated", "incarnation", incarnation, "error", err)

@@ -131,7 +131,10 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 		if err != nil {
 			return err
 		}
-		if err := start(opened); err != nil {
+		if opened.GetUndecidedLog() != 0 {
+			owned.Region = opened
+			defer n.scheduleReopening(owned, stored)
+		} else if err := start(opened); err != nil {
 			return err
 		}
 	}
@@ -139,6 +142,24 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 	n.publishRegion(owned)
 	n.applyTable(owned, n.server.catalog.GetSnapshot())
 	return nil
+}
+
+// scheduleReopening replaces a region with undecided records, which serves only reads,
+// once their log is final.
+func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Region) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.startTask(func() {
+		for clock.Sleep(n.ctx, retryInterval) && n.index.Load().byID[owned.route.RegionId] == owned {
+			isFinal, err := n.server.logReader.IsFinal(n.ctx, owned.GetUndecidedLog())
+			if isFinal {
+				err = n.openRegion(stored)
+			}
+			if err != nil && n.ctx.Err() == nil {
+				n.server.logger.Warn("reopen region", "region", owned.route.RegionId, "error", err)
+			}
+		}
+	})
 }
 
 // replayRegion replays every log of manifest except the one of route's owner.

@@ -360,7 +360,9 @@ type CheckCopiesResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MissingFiles []*FileKey             `protobuf:"bytes,1,rep,name=missing_files,json=missingFiles,proto3" json:"missing_files,omitempty"`
 	// The server cannot store new copies.
-	IsImpaired    bool `protobuf:"varint,2,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
+	IsImpaired bool `protobuf:"varint,2,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
+	// Those of missing_files of which the server has not even a damaged copy.
+	AbsentFiles   []*FileKey `protobuf:"bytes,3,rep,name=absent_files,json=absentFiles,proto3" json:"absent_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +409,13 @@ func (x *CheckCopiesResponse) GetIsImpaired() bool {
 		return x.IsImpaired
 	}
 	return false
+}
+
+func (x *CheckCopiesResponse) GetAbsentFiles() []*FileKey {
+	if x != nil {
+		return x.AbsentFiles
+	}
+	return nil
 }
 
 // ListHoldsRequest asks which files an incarnation may still commit.
@@ -533,11 +542,12 @@ const file_regiondb_v1_filestore_proto_rawDesc = "" +
 	"\x12CheckCopiesRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12*\n" +
 	"\x05files\x18\x02 \x03(\v2\x14.regiondb.v1.FileKeyR\x05files\x12-\n" +
-	"\x12holder_incarnation\x18\x03 \x01(\x04R\x11holderIncarnation\"q\n" +
+	"\x12holder_incarnation\x18\x03 \x01(\x04R\x11holderIncarnation\"\xaa\x01\n" +
 	"\x13CheckCopiesResponse\x129\n" +
 	"\rmissing_files\x18\x01 \x03(\v2\x14.regiondb.v1.FileKeyR\fmissingFiles\x12\x1f\n" +
 	"\vis_impaired\x18\x02 \x01(\bR\n" +
-	"isImpaired\"Q\n" +
+	"isImpaired\x127\n" +
+	"\fabsent_files\x18\x03 \x03(\v2\x14.regiondb.v1.FileKeyR\vabsentFiles\"Q\n" +
 	"\x10ListHoldsRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"?\n" +
@@ -572,12 +582,13 @@ var file_regiondb_v1_filestore_proto_depIdxs = []int32{
 	0, // 1: regiondb.v1.ReadChunkRequest.file:type_name -> regiondb.v1.FileKey
 	0, // 2: regiondb.v1.CheckCopiesRequest.files:type_name -> regiondb.v1.FileKey
 	0, // 3: regiondb.v1.CheckCopiesResponse.missing_files:type_name -> regiondb.v1.FileKey
-	0, // 4: regiondb.v1.ListHoldsResponse.files:type_name -> regiondb.v1.FileKey
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 4: regiondb.v1.CheckCopiesResponse.absent_files:type_name -> regiondb.v1.FileKey
+	0, // 5: regiondb.v1.ListHoldsResponse.files:type_name -> regiondb.v1.FileKey
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_filestore_proto_init() }

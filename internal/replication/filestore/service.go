@@ -111,14 +111,31 @@ func (s *Store) serveCheckCopies(ctx context.Context, request *pb.CheckCopiesReq
 				return nil, err
 			}
 		}
-		if s.getCopyState(getFileID(file)) != copyIntact {
+		state := s.getCopyState(getFileID(file))
+		if state != copyIntact {
 			response.MissingFiles = append(response.MissingFiles, file)
+		}
+		if state == copyAbsent {
+			response.AbsentFiles = append(response.AbsentFiles, file)
 		}
 	}
 	if request.HolderIncarnation != 0 {
 		return response, s.disk.syncDirectory()
 	}
 	return response, nil
+}
+
+// ListAbsentFiles returns those of files of which the server behind client has no copy.
+func ListAbsentFiles(ctx context.Context, client *rpc.Client, serverID uint64, files []*pb.StoredFile) ([]*pb.StoredFile, error) {
+	request := &pb.CheckCopiesRequest{ServerId: serverID}
+	for _, file := range files {
+		request.Files = append(request.Files, getFileID(file).encodeKey())
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	response, err := checkCopies.remote.Call(ctx, client, request)
+	isAbsent := indexFiles(response.GetAbsentFiles())
+	return slices.DeleteFunc(slices.Clone(files), func(file *pb.StoredFile) bool { return !isAbsent[getFileID(file)] }), err
 }
 
 // recordHolder is durable after the next sync of the directory.

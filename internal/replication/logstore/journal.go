@@ -44,6 +44,8 @@ type AppendRequest struct {
 	Incarnation uint64
 	Position    uint64
 	Records     []byte
+	// AcknowledgedPosition is zero, or a position below which every record had three copies.
+	AcknowledgedPosition uint64
 }
 
 // pendingAppend is an append whose entry is at offset of its group's data.
@@ -70,6 +72,9 @@ func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
 	defer s.mutex.Unlock()
 	if err := s.checkAppend(request); err != nil {
 		return err
+	}
+	if request.AcknowledgedPosition > s.acknowledgedPositions[request.Incarnation] {
+		s.acknowledgedPositions[request.Incarnation] = request.AcknowledgedPosition
 	}
 	queue := &s.queue
 	added := entry{request.Incarnation, request.Position, request.Records}

@@ -41,6 +41,7 @@ func (s *Store) TruncateLog(incarnation, position uint64) {
 func (s *Store) removeExtents(incarnation uint64, isRemoved func(*extent) bool) {
 	if s.logs[incarnation] = slices.DeleteFunc(s.logs[incarnation], isRemoved); len(s.logs[incarnation]) == 0 {
 		delete(s.logs, incarnation)
+		delete(s.acknowledgedPositions, incarnation)
 	}
 }
 
@@ -108,7 +109,9 @@ func (s *Store) relocateExtents(ctx context.Context, file *journalFile) error {
 		if !isComplete {
 			continue
 		}
-		request := AppendRequest{AppendCopy, s.config.ProcessID, source.incarnation, source.span.Start, records}
+		request := AppendRequest{
+			Mode: AppendCopy, ProcessID: s.config.ProcessID, Incarnation: source.incarnation, Position: source.span.Start, Records: records,
+		}
 		if err := s.Append(request, func(err error) { results <- err }); err != nil {
 			return fmt.Errorf("compact %s: %w", s.getPath(file), err)
 		}

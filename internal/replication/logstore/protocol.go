@@ -9,7 +9,7 @@ import (
 )
 
 // AppendHeaderBytes is the size of an append frame without its records.
-const AppendHeaderBytes = 25
+const AppendHeaderBytes = 33
 
 type (
 	inspectProcedure = rpc.Procedure[*pb.InspectLogRequest, *pb.InspectLogResponse]
@@ -23,6 +23,7 @@ func (r AppendRequest) PutHeader(frame []byte) {
 	binary.LittleEndian.PutUint64(frame[1:], r.ProcessID)
 	binary.LittleEndian.PutUint64(frame[9:], r.Incarnation)
 	binary.LittleEndian.PutUint64(frame[17:], r.Position)
+	binary.LittleEndian.PutUint64(frame[25:], r.AcknowledgedPosition)
 }
 
 func decodeAppendRequest(frame []byte) (AppendRequest, error) {
@@ -30,11 +31,12 @@ func decodeAppendRequest(frame []byte) (AppendRequest, error) {
 		return AppendRequest{}, rpc.Errorf(rpc.CodeInvalid, "append frame of %d bytes has no valid header", len(frame))
 	}
 	request := AppendRequest{
-		Mode:        AppendMode(frame[0]),
-		ProcessID:   binary.LittleEndian.Uint64(frame[1:]),
-		Incarnation: binary.LittleEndian.Uint64(frame[9:]),
-		Position:    binary.LittleEndian.Uint64(frame[17:]),
-		Records:     frame[AppendHeaderBytes:],
+		Mode:                 AppendMode(frame[0]),
+		ProcessID:            binary.LittleEndian.Uint64(frame[1:]),
+		Incarnation:          binary.LittleEndian.Uint64(frame[9:]),
+		Position:             binary.LittleEndian.Uint64(frame[17:]),
+		AcknowledgedPosition: binary.LittleEndian.Uint64(frame[25:]),
+		Records:              frame[AppendHeaderBytes:],
 	}
 	if verifiedBytes := len(verifyRecords(request.Records, request.Incarnation, request.Position)); verifiedBytes < len(request.Records) {
 		return AppendRequest{}, rpc.Errorf(rpc.CodeCorrupt, "append to log %d: invalid record at position %d",
@@ -62,7 +64,7 @@ func InspectLog(ctx context.Context, client *rpc.Client, request *pb.InspectLogR
 	if err != nil {
 		return Inventory{}, err
 	}
-	return Inventory{response.ProcessId, decodeRanges(response.SyncedRanges), decodeRanges(response.IntactRanges)}, nil
+	return Inventory{response.ProcessId, decodeRanges(response.SyncedRanges), decodeRanges(response.IntactRanges), response.AcknowledgedPosition}, nil
 }
 
 // ReadLog reads a non-empty prefix of a range from the store behind client.
@@ -103,9 +105,10 @@ func (s *Store) handleInspect(_ context.Context, request *pb.InspectLogRequest) 
 	}
 	inventory := s.inspectLog(request.Incarnation, request.Seal)
 	return &pb.InspectLogResponse{
-		ProcessId:    inventory.ProcessID,
-		SyncedRanges: encodeRanges(inventory.Synced),
-		IntactRanges: encodeRanges(inventory.Intact),
+		ProcessId:            inventory.ProcessID,
+		SyncedRanges:         encodeRanges(inventory.Synced),
+		IntactRanges:         encodeRanges(inventory.Intact),
+		AcknowledgedPosition: inventory.AcknowledgedPosition,
 	}, nil
 }
 

@@ -60,3 +60,13 @@ func decodeRanges(messages []*pb.LogRange) RangeSet {
 	}
 	return MergeRanges(ranges)
 }
+
+// ClipRanges returns the part of the set below position.
+func (s RangeSet) ClipRanges(position uint64) (clipped RangeSet) {
+	for _, span := range s {
+		if span.Start < position {
+			clipped = append(clipped, Range{span.Start, min(span.End, position)})
+		}
+	}
+	return clipped
+}

@@ -1,7 +1,9 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
@@ -13,9 +15,12 @@ const maxChunkBytes = 4 << 20
 type extentReader struct {
 	store  *Store
 	buffer []byte
+	// hasIOError is set once a read has failed in a way that may be transient.
+	hasIOError bool
 }
 
-// readChunk returns the verified records of a non-empty prefix of span.
+// readChunk returns the verified records of a non-empty prefix of span. CodeCorrupt
+// means that the first record was synced here and is permanently lost.
 func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
 	reader := extentReader{store: s}
 	records := make([]byte, 0, min(span.GetSize(), maxChunkBytes+maxExtentBytes))
@@ -33,7 +38,11 @@ func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
 	}
 	records = records[:min(uint64(len(records)), span.GetSize())]
 	if records = cutRecords(records, maxChunkBytes); len(records) == 0 {
-		return nil, rpc.Errorf(rpc.CodeNotFound, "read log %d on server %d: no intact record at position %d",
+		code := rpc.CodeNotFound
+		if len(tried) > 0 && !reader.hasIOError {
+			code = rpc.CodeCorrupt
+		}
+		return nil, rpc.Errorf(code, "read log %d on server %d: no intact record at position %d",
 			incarnation, s.config.ServerID, span.Start)
 	}
 	return records, nil
@@ -60,6 +69,7 @@ func (r *extentReader) appendRecords(records []byte, source *extent, position ui
 
 	next := position
 	err := r.fillBuffer(snapshot)
+	r.hasIOError = r.hasIOError || err != nil && !errors.Is(err, fs.ErrNotExist)
 	for _, found := range iterateEntries(r.buffer, snapshot.file.marker) {
 		if found.incarnation == snapshot.incarnation && found.getRange().containsPosition(next) {
 			verified := verifyRecords(found.records[next-found.position:], found.incarnation, next)

@@ -44,6 +44,8 @@ type Store struct {
 	files      []*journalFile      // all but the spare files
 	spareFiles []*journalFile      // without extents, to be recycled
 	activeFile *journalFile        // the only one that can gain extents, or nil
+	// acknowledgedPositions holds, by incarnation, the highest one of any append.
+	acknowledgedPositions map[uint64]uint64
 	// retiresActiveFile is set when the active file was found damaged.
 	retiresActiveFile bool
 	queue             appendGroup
@@ -57,12 +59,13 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.FileBytes = cmp.Or(config.FileBytes, defaultFileBytes)
 	s := &Store{
-		config:  config,
-		chunks:  newChunkCache(),
-		grown:   make(chan struct{}, 1),
-		stopped: make(chan struct{}),
-		logs:    map[uint64]logIndex{},
-		sealed:  map[uint64]bool{},
+		config:                config,
+		chunks:                newChunkCache(),
+		grown:                 make(chan struct{}, 1),
+		stopped:               make(chan struct{}),
+		logs:                  map[uint64]logIndex{},
+		sealed:                map[uint64]bool{},
+		acknowledgedPositions: map[uint64]uint64{},
 	}
 	s.queueChanged.L = &s.mutex
 	if err := s.scanJournal(); err != nil {
@@ -103,6 +106,8 @@ type Inventory struct {
 	ProcessID uint64
 	// Synced includes ranges that failed verification later; Intact does not.
 	Synced, Intact RangeSet
+	// AcknowledgedPosition is the highest one that this process received. It is not stored.
+	AcknowledgedPosition uint64
 }
 
 func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
@@ -112,5 +117,8 @@ func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
 		s.sealed[incarnation] = true
 	}
 	log := s.logs[incarnation]
-	return Inventory{ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false)}
+	return Inventory{
+		ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false),
+		AcknowledgedPosition: s.acknowledgedPositions[incarnation],
+	}
 }

@@ -254,9 +254,9 @@ func TestDamagedRangeStaysSyncedUntilACopyReplacesIt(t *testing.T) {
 	require.Equal(t, RangeSet{whole}, s.inspectLog(1, false).Synced)
 	require.Empty(t, s.inspectLog(1, false).Intact)
 	_, err := s.readChunk(1, whole)
-	require.Equal(t, rpc.CodeNotFound, rpc.GetCode(err))
+	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(err))
 
-	require.NoError(t, <-s.startAppend(AppendRequest{AppendCopy, s.config.ProcessID, 1, 0, s.logs[1]}))
+	require.NoError(t, <-s.startAppend(AppendRequest{AppendCopy, s.config.ProcessID, 1, 0, s.logs[1], 0}))
 	s.TruncateLog(1, 0)
 	require.NoError(t, s.ReclaimSpace(t.Context()))
 	require.Zero(t, s.GetCounters().DamagedExtentCount)

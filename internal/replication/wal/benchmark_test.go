@@ -125,7 +125,7 @@ func BenchmarkFailover(b *testing.B) {
 			var count int64
 			defer func() { replayedCount.Add(count) }()
 			return readers[regionID%len(readers)].Replay(context.Background(), &pb.LogSource{Incarnation: incarnation, Epoch: 1},
-				uint64(regionID), 0, func(uint64, []byte) error { count++; return nil })
+				uint64(regionID), 0, func(uint64, []byte) error { count++; return nil }, rejectUndecidedRecord)
 		})
 	}
 	require.NoError(b, replays.Wait())

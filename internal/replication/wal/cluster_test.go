@@ -336,13 +336,17 @@ func (l *testLog) replayLog() (sequences []int, err error) {
 			}
 			sequences, previous = append(sequences, int(sequence)), sequence
 			return nil
-		})
+		}, rejectUndecidedRecord)
 		if err != nil {
 			return nil, err
 		}
 	}
 	slices.Sort(sequences)
 	return sequences, nil
+}
+
+func rejectUndecidedRecord(sequence uint64, _ []byte) error {
+	return fmt.Errorf("record with sequence=%d is undecided", sequence)
 }
 
 // requireRecovery recovers the log, checks that it is a run of records that

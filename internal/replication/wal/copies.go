@@ -218,6 +218,10 @@ func (c *copySet) sendCopy(ctx context.Context, serverID uint64, inventory *logs
 	return nil
 }
 
+func (c *copySet) newAwaitError(serverIDs []uint64) error {
+	return &AwaitError{Incarnation: c.incarnation, ServerIDs: slices.Clone(serverIDs), Cause: c.joinFailures(serverIDs)}
+}
+
 func (c *copySet) joinFailures(serverIDs []uint64) (err error) {
 	for _, serverID := range serverIDs {
 		err = errors.Join(err, c.failures[serverID])

@@ -18,5 +18,7 @@
 //   - Recovery needs, for each open segment, the seal of one registered process
 //     or the answers of all three servers. The log ends at the first gap in the
 //     union of the answers. The first stored decision wins.
+//   - A record is replayed only after it has had three copies. Until then it is in
+//     the undecided tail, whose end never grows.
 //   - An unreadable range is an error, never the end of the log.
 package wal

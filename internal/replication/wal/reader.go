@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 )
@@ -21,7 +22,7 @@ const (
 	readTimeout = 10 * time.Second
 )
 
-// Reader replays final logs. It is safe for concurrent use.
+// Reader replays recovered logs. It is safe for concurrent use.
 type Reader struct {
 	environment Environment
 	gate        *processors.Gate
@@ -40,16 +41,17 @@ type segmentRecords struct {
 
 // Replay calls apply, in log order, for the records of regionID that have the
 // source's epoch and a sequence above afterSequence. payload is valid during the
-// call, which must not block. Replay fails if the log is not final, and with an *AwaitError if no
-// server supplies some range.
+// call, which must not block. The records of an undecided tail go to withhold instead,
+// because they may yet be discarded. Replay fails if the log is not recovered, and with
+// an *AwaitError if no server supplies some range.
 func (r *Reader) Replay(
-	ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply func(sequence uint64, payload []byte) error,
+	ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply, withhold func(sequence uint64, payload []byte) error,
 ) error {
 	state, err := r.environment.getState(ctx, source.Incarnation)
 	if err != nil {
 		return err
 	}
-	if !state.IsFinal {
+	if !state.isRecovered() {
 		return fmt.Errorf("replay log %d: it is not recovered yet, or is deleted", source.Incarnation)
 	}
 	var fetches sync.WaitGroup
@@ -73,7 +75,17 @@ func (r *Reader) Replay(
 			return err
 		}
 	}
-	return nil
+	if state.IsFinal {
+		return nil
+	}
+	state.UndecidedTail.ServerIds = listTailServers(state.LogState)
+	return r.fetchSegment(ctx, source.Incarnation, state.UndecidedTail, filter).applyRecords(withhold)
+}
+
+// IsFinal reports whether the log of incarnation has no undecided tail.
+func (r *Reader) IsFinal(ctx context.Context, incarnation uint64) (bool, error) {
+	state, err := r.environment.getState(ctx, incarnation)
+	return state.GetIsFinal(), err
 }
 
 // HasLostRecords reports whether Recover has dropped records that precede others of
@@ -138,7 +150,9 @@ func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request 
 	defer cancel()
 	results := make(chan readResult, len(serverIDs))
 	unasked := e.sortLiveFirst(serverIDs)
-	var failures error
+	awaitError := &AwaitError{
+		Incarnation: request.Incarnation, ServerIDs: slices.Sorted(slices.Values(serverIDs)), isCorrupt: true, position: request.StartPosition,
+	}
 	for failureCount := 0; failureCount < len(serverIDs); {
 		var hedge <-chan time.Time
 		if len(unasked) > 0 {
@@ -153,7 +167,8 @@ func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request 
 			if result.err == nil {
 				return result.response, result.serverID, nil
 			}
-			failures = errors.Join(failures, result.err)
+			awaitError.Cause = errors.Join(awaitError.Cause, result.err)
+			awaitError.isCorrupt = awaitError.isCorrupt && rpc.GetCode(result.err) == rpc.CodeCorrupt
 			failureCount++
 		case <-hedge:
 		}
@@ -161,7 +176,7 @@ func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request 
 	if err := ctx.Err(); err != nil {
 		return nil, 0, fmt.Errorf("read log %d: %w", request.Incarnation, err)
 	}
-	return nil, 0, &AwaitError{request.Incarnation, slices.Sorted(slices.Values(serverIDs)), failures}
+	return nil, 0, awaitError
 }
 
 func (e Environment) sortLiveFirst(serverIDs []uint64) []uint64 {

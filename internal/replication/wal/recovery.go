@@ -1,25 +1,25 @@
 package wal
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
-	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
-// sealGracePeriod is how long recovery waits for further live servers once it
-// could decide. Each answer may save a copy of the tail.
-const sealGracePeriod = 20 * time.Millisecond
+// Recover makes the log of a fenced incarnation replayable. It is FinalizeLog, but
+// also succeeds if the tail stays undecided.
+func Recover(ctx context.Context, environment Environment, incarnation uint64) error {
+	_, err := environment.recoverLog(ctx, incarnation)
+	return err
+}
 
-// Recover makes the log of a fenced incarnation final: it seals the open
+// FinalizeLog makes the log of a fenced incarnation final: it seals the open
 // segments, copies their records to three machines, and stores the end. It is
 // idempotent and safe to run concurrently. After an error, call it again; an
 // *AwaitError names the servers that it needs.
@@ -27,41 +27,59 @@ const sealGracePeriod = 20 * time.Millisecond
 // A server whose loss an operator accepted, or that left the cluster, counts as
 // having nothing. Closed records that only such servers could supply are
 // dropped, also from a log that is already final.
-func Recover(ctx context.Context, environment Environment, incarnation uint64) error {
+func FinalizeLog(ctx context.Context, environment Environment, incarnation uint64) error {
+	state, err := environment.recoverLog(ctx, incarnation)
+	if err == nil && !state.IsFinal {
+		return &AwaitError{Incarnation: incarnation, ServerIDs: listOtherReplicas(state.OpenSegments, state.UndecidedTail.GetServerIds())}
+	}
+	return err
+}
+
+func (e Environment) recoverLog(ctx context.Context, incarnation uint64) (state storedState, err error) {
 	// The state is read after the fence, so the writer can no longer add a segment.
-	record, err := metastore.NewStore(environment.Metastore).GetIncarnation(ctx, incarnation)
+	record, err := metastore.NewStore(e.Metastore).GetIncarnation(ctx, incarnation)
 	if err != nil {
-		return fmt.Errorf("recover log %d: %w", incarnation, err)
+		return state, fmt.Errorf("recover log %d: %w", incarnation, err)
 	}
 	if record.State == pb.Incarnation_STATE_LIVE {
-		return fmt.Errorf("recover log %d: the incarnation is live: %w", incarnation, metastore.ErrRejected)
+		return state, fmt.Errorf("recover log %d: the incarnation is live: %w", incarnation, metastore.ErrRejected)
 	}
-	state, err := environment.getState(ctx, incarnation)
-	if err != nil {
-		return err
+	if state, err = e.getState(ctx, incarnation); err != nil {
+		return state, err
 	}
-	lost, err := environment.findLostServers(ctx, listServerIDs(state.ClosedSegments, state.OpenSegments))
+	lost, err := e.findLostServers(ctx, state.listServers())
 	if err != nil {
-		return err
+		return state, err
 	}
 	if !state.IsFinal {
-		tail, err := (&tailRecovery{
-			copySet: newCopySet(environment, incarnation), state: state.LogState, lost: lost,
+		recovered, err := (&tailRecovery{
+			copySet: newCopySet(e, incarnation), state: state.LogState, lost: lost,
 			isExpired: record.State == pb.Incarnation_STATE_EXPIRED,
 		}).recoverTail(ctx)
+		if err == nil && !proto.Equal(recovered, state.LogState) {
+			// A failed swap means that another recovery has stored its result.
+			state, _, err = e.swapState(ctx, incarnation, storedState{recovered, state.revision})
+		}
 		if err != nil {
-			return err
-		}
-		if tail.EndPosition > tail.StartPosition {
-			state.ClosedSegments = append(state.ClosedSegments, tail)
-		}
-		state.ClosedPosition, state.OpenSegments, state.IsFinal = tail.EndPosition, nil, true
-		// A failed swap means that another recovery has decided.
-		if state, _, err = environment.swapState(ctx, incarnation, state); err != nil {
-			return err
+			return state, err
 		}
 	}
-	return environment.dropLostRecords(ctx, incarnation, state, lost)
+	_, err = e.dropLostRecords(ctx, incarnation, state, lost, 0)
+	return state, err
+}
+
+// DropMissingRecords accepts the loss of the closed records of a recovered log that the
+// live server serverID should hold, and that no server can supply. It returns their size.
+func DropMissingRecords(ctx context.Context, environment Environment, incarnation, serverID uint64) (lostBytes uint64, err error) {
+	state, err := environment.getState(ctx, incarnation)
+	if err != nil || !state.isRecovered() {
+		return 0, err
+	}
+	lost, err := environment.findLostServers(ctx, state.listServers())
+	if err != nil {
+		return 0, err
+	}
+	return environment.dropLostRecords(ctx, incarnation, state, lost, serverID)
 }
 
 // findLostServers returns those of serverIDs whose data is given up. The
@@ -85,17 +103,18 @@ func (e Environment) findLostServers(ctx context.Context, serverIDs []uint64) (m
 }
 
 // dropLostRecords cuts the ranges that no server has out of each closed segment
-// whose servers have all answered or are lost, one at least.
-func (e Environment) dropLostRecords(ctx context.Context, incarnation uint64, state storedState, lost map[uint64]bool) error {
+// whose servers have all answered or are lost, if one is lost or is acceptedID.
+func (e Environment) dropLostRecords(
+	ctx context.Context, incarnation uint64, state storedState, lost map[uint64]bool, acceptedID uint64,
+) (lostBytes uint64, err error) {
 	affected := slices.DeleteFunc(slices.Clone(state.ClosedSegments), func(segment *pb.ClosedSegment) bool {
-		return !slices.ContainsFunc(segment.ServerIds, func(serverID uint64) bool { return lost[serverID] })
+		return !slices.ContainsFunc(segment.ServerIds, func(serverID uint64) bool { return lost[serverID] || serverID == acceptedID })
 	})
 	copies := newCopySet(e, incarnation)
 	copies.inspectSegments(ctx, affected)
 	isAwaited := func(serverID uint64) bool { return !lost[serverID] && !copies.hasAnswered(serverID) }
 
 	var kept []*pb.ClosedSegment
-	var lostBytes uint64
 	for _, segment := range state.ClosedSegments {
 		if !slices.Contains(affected, segment) || slices.ContainsFunc(segment.ServerIds, isAwaited) {
 			kept = append(kept, segment)
@@ -110,126 +129,13 @@ func (e Environment) dropLostRecords(ctx context.Context, incarnation uint64, st
 		}
 	}
 	if lostBytes == 0 {
-		return nil
+		return 0, nil
 	}
 	e.Logger.Warn("dropping lost log records", "log", incarnation, "bytes", lostBytes)
 	state.ClosedSegments = kept
 	_, isCommitted, err := e.swapState(ctx, incarnation, state)
 	if err == nil && !isCommitted {
-		return fmt.Errorf("drop lost records of log %d: %w", incarnation, metastore.ErrConflict)
+		return 0, fmt.Errorf("drop lost records of log %d: %w", incarnation, metastore.ErrConflict)
 	}
-	return err
-}
-
-// tailRecovery is one attempt to decide the records above the closed position.
-type tailRecovery struct {
-	*copySet
-	state *pb.LogState
-	lost  map[uint64]bool
-	// isExpired is set once the lease no longer delays the reassignment.
-	isExpired bool
-
-	results    <-chan inspection
-	unanswered []uint64
-}
-
-// recoverTail returns the tail as a closed segment, which may be empty.
-func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.ClosedSegment, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r.unanswered = listServerIDs(nil, r.state.OpenSegments)
-	r.results = r.startInspections(ctx, r.unanswered, true)
-	for {
-		if err := r.waitUntilDecided(); err != nil {
-			return nil, err
-		}
-		tail := &pb.ClosedSegment{StartPosition: r.state.ClosedPosition, EndPosition: r.findGap(r.state.ClosedPosition)}
-		if tail.EndPosition == tail.StartPosition {
-			return tail, nil
-		}
-		holders, err := r.replicateRange(ctx, getSpan(tail), r.listByProgress(tail.StartPosition))
-		unreadable, isUnreadable := errors.AsType[*AwaitError](err)
-		if !isUnreadable {
-			tail.ServerIds = mergeServerIDs(holders, listServerIDs(nil, r.state.OpenSegments))
-			return tail, cmp.Or(err, r.checkCopyCount(holders))
-		}
-		// The record may be unacknowledged. Decide again without the servers that claim it.
-		for _, serverID := range unreadable.ServerIDs {
-			delete(r.inventories, serverID)
-			r.failures[serverID] = unreadable.Cause
-		}
-	}
-}
-
-// waitUntilDecided collects answers until every open segment is decided.
-func (r *tailRecovery) waitUntilDecided() error {
-	var gracePeriodEnd <-chan time.Time
-	for {
-		awaited := r.listAwaitedServers()
-		switch isLive := func(serverID uint64) bool { return r.Directory.GetServer(serverID).GetLive() }; {
-		case len(awaited) > 0 && len(r.unanswered) == 0:
-			return &AwaitError{r.incarnation, awaited, r.joinFailures(awaited)}
-		case len(awaited) > 0:
-		case !slices.ContainsFunc(r.unanswered, isLive):
-			return nil
-		case gracePeriodEnd == nil:
-			gracePeriodEnd = time.After(sealGracePeriod)
-		}
-		select {
-		case result := <-r.results:
-			r.addInspection(result)
-			r.unanswered = slices.DeleteFunc(r.unanswered, func(serverID uint64) bool { return serverID == result.serverID })
-		case <-gracePeriodEnd:
-			return nil
-		}
-	}
-}
-
-// listAwaitedServers returns the silent servers of the undecided segments.
-//
-// A registered process that answers is a witness: it has every record that the
-// segment acknowledged, and its seal prevents further ones. Any other process
-// may run on an old or empty disk, so without a witness all three must answer.
-func (r *tailRecovery) listAwaitedServers() (awaited []uint64) {
-	isWitness := func(member *pb.SegmentReplica) bool {
-		return r.hasAnswered(member.ServerId) && r.inventories[member.ServerId].ProcessID == member.ProcessId
-	}
-	for _, segment := range r.state.OpenSegments {
-		if slices.ContainsFunc(segment.Replicas, isWitness) {
-			continue
-		}
-		for _, member := range segment.Replicas {
-			if !r.hasAnswered(member.ServerId) && !r.lost[member.ServerId] {
-				awaited = append(awaited, member.ServerId)
-			}
-		}
-	}
-	slices.Sort(awaited)
-	return slices.Compact(awaited)
-}
-
-// listByProgress returns the servers that answered, longest copy first.
-func (r *tailRecovery) listByProgress(position uint64) []uint64 {
-	return slices.SortedStableFunc(slices.Values(r.listAnswered()), func(a, b uint64) int {
-		return cmp.Compare(r.inventories[b].Intact.FindGap(position), r.inventories[a].Intact.FindGap(position))
-	})
-}
-
-// checkCopyCount accepts fewer than three copies only if no more machines are
-// live with a working disk. A silent server may be alive, or soon not live.
-// Until the lease expires, waiting for a machine to return delays no assignment.
-func (r *tailRecovery) checkCopyCount(holders []uint64) error {
-	possible := r.selectTargets(holders, 0, func(serverID uint64) bool { return logstore.IsDiskFailure(r.failures[serverID]) })
-	if len(holders) == 0 || len(holders) < len(possible) {
-		awaited := slices.DeleteFunc(possible, func(serverID uint64) bool { return slices.Contains(holders, serverID) })
-		return &AwaitError{r.incarnation, awaited, r.joinFailures(slices.Sorted(maps.Keys(r.failures)))}
-	}
-	if len(holders) < placement.ReplicaCount {
-		if !r.isExpired {
-			absent := slices.DeleteFunc(listServerIDs(nil, r.state.OpenSegments), func(serverID uint64) bool { return slices.Contains(holders, serverID) })
-			return &AwaitError{r.incarnation, absent, r.joinFailures(absent)}
-		}
-		r.Logger.Warn("log tail has too few copies", "log", r.incarnation, "servers", holders)
-	}
-	return nil
+	return lostBytes, err
 }

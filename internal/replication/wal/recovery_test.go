@@ -63,7 +63,7 @@ func TestReplaySelectsEpochAndSequences(t *testing.T) {
 			func(sequence uint64, _ []byte) error {
 				sequences = append(sequences, sequence)
 				return nil
-			}))
+			}, rejectUndecidedRecord))
 		require.Equal(c, []uint64{3, 4}, sequences)
 	})
 }
@@ -316,5 +316,47 @@ func TestRecoveryProceedsWithTheMachinesThatCanTakeACopy(t *testing.T) {
 		require.NoError(c, err)
 		require.Zero(c, underReplicatedCount)
 		require.Equal(c, 3, log.countCopies())
+	})
+}
+
+func TestThreeCopiesNeedNoAcknowledgedPosition(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(10, 100)
+		c.nodes[2].disk.SetFault(func(memfs.Operation, string) error { return syscall.EIO })
+		require.NoError(c, log.appendRecord(100))
+		time.Sleep(time.Second)
+		c.nodes[2].disk.SetCapacity(0)
+		for _, node := range c.nodes {
+			c.restartNode(node, nil)
+		}
+		require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
+		c.requireAwaited(FinalizeLog(c.Context(), c.coordinator, log.incarnation), c.nodes[2])
+		require.Equal(c, log.positions[10], log.getStoredState().ClosedPosition)
+
+		c.nodes[2].disk.SetCapacity(1 << 30)
+		require.Len(c, log.requireRecovery(), 11)
+	})
+}
+
+func TestServerWithCorruptCopyIsNoWitness(t *testing.T) {
+	runCluster(t, 5, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		active := log.listActiveNodes()
+		active[0].delaySyncs(func() time.Duration { return 10 * time.Millisecond })
+		require.NoError(c, log.appendRecord(1000))
+		time.Sleep(5 * time.Millisecond)
+		c.fabric.Block(active[0].name, active[1].name) // withholds the acknowledged position
+		log.waitUntilAcknowledged()
+		for _, node := range []*testNode{active[0], active[2]} {
+			c.killNode(node)
+			c.fenceNode(node)
+		}
+		c.corruptJournal(active[1], 500)
+		require.ErrorAs(c, log.recoverLog(), new(*AwaitError))
+
+		c.startNode(active[0])
+		c.startNode(active[2])
+		require.Len(c, log.requireRecovery(), 1)
 	})
 }

@@ -14,7 +14,7 @@ import (
 // repairBytesPerSecond throttles the repair of one log.
 const repairBytesPerSecond = 16 << 20
 
-// RepairLog brings the segments of a final log back to three copies, and moves
+// RepairLog brings the closed segments of a recovered log back to three copies, and moves
 // them off servers that are being removed. It returns how many segments still
 // have fewer copies. A segment without a readable copy gives an *AwaitError.
 func RepairLog(ctx context.Context, environment Environment, incarnation uint64) (underReplicatedCount int, err error) {
@@ -22,7 +22,7 @@ func RepairLog(ctx context.Context, environment Environment, incarnation uint64)
 	if err != nil {
 		return 0, err
 	}
-	if !state.IsFinal {
+	if !state.isRecovered() {
 		return 0, fmt.Errorf("repair log %d: it is not recovered yet, or is deleted", incarnation)
 	}
 	copies := newCopySet(environment, incarnation)
@@ -57,7 +57,7 @@ func (c *copySet) repairSegment(ctx context.Context, segment *pb.ClosedSegment) 
 	c.bytesPerSecond = repairBytesPerSecond
 	span := getSpan(segment)
 	if c.findGap(span.Start) < span.End {
-		return &AwaitError{c.incarnation, slices.Clone(segment.ServerIds), c.joinFailures(segment.ServerIds)}
+		return c.newAwaitError(segment.ServerIds)
 	}
 	targets, err := c.replicateRange(ctx, span, slices.Concat(c.listHolders(segment.ServerIds, span), segment.ServerIds))
 	if err != nil {

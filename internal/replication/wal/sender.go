@@ -51,11 +51,16 @@ func (w *Writer) runSender(ctx context.Context) {
 		w.selectSegment()
 		var delay time.Duration
 		sends, delay = w.collectSends(sends[:0], now)
-		needsPoll := len(w.queue) > 0 && w.open.active != nil
+		if len(sends) > 0 {
+			w.announcer.lastSendAt = now
+		}
+		announced, acknowledgedPosition := w.takeAnnouncement(), w.closed.endPosition
+		needsPoll := len(w.queue) > 0 && w.open.active != nil || w.needsAnnouncement()
 		w.mutex.Unlock()
 
+		w.sendAnnouncement(announced)
 		for _, due := range sends {
-			w.sendBatch(due)
+			w.sendBatch(due, acknowledgedPosition)
 		}
 		clear(sends)
 		if delay > 0 {
@@ -145,17 +150,21 @@ func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time
 
 // sendBatch runs without the mutex. The frame cannot be recycled meanwhile,
 // because that needs the reply to this send, which follows its copy.
-func (w *Writer) sendBatch(due send) {
+func (w *Writer) sendBatch(due send, acknowledgedPosition uint64) {
 	sent, index := due.attempt, due.replicaIndex
-	request := logstore.AppendRequest{
-		ProcessID: sent.segment.replicas[index].ProcessId, Incarnation: w.config.Incarnation,
-		Position: due.position, Records: due.frame[logstore.AppendHeaderBytes:],
-	}
-	if client := sent.segment.clients[index]; client != nil {
-		request.PutHeader(due.frame)
-		logstore.SendAppend(client, due.frame, func(_ []byte, err error) { w.handleReply(sent, index, err) })
-	} else if err := w.config.Store.Append(request, func(err error) { w.handleReply(sent, index, err) }); err != nil {
-		w.handleReply(sent, index, err)
+	request := logstore.AppendRequest{Position: due.position, AcknowledgedPosition: acknowledgedPosition}
+	w.sendFrame(sent.segment, index, request, due.frame, func(_ []byte, err error) { w.handleReply(sent, index, err) })
+}
+
+// sendFrame sends the records of frame, with the positions of request, to the replica at index.
+func (w *Writer) sendFrame(segment *openSegment, index int, request logstore.AppendRequest, frame []byte, onReply func([]byte, error)) {
+	request.ProcessID, request.Incarnation = segment.replicas[index].ProcessId, w.config.Incarnation
+	request.Records = frame[logstore.AppendHeaderBytes:]
+	if client := segment.clients[index]; client != nil {
+		request.PutHeader(frame)
+		logstore.SendAppend(client, frame, onReply)
+	} else if err := w.config.Store.Append(request, func(err error) { onReply(nil, err) }); err != nil {
+		onReply(nil, err)
 	}
 }
 
@@ -197,7 +206,9 @@ func (w *Writer) deliverResults() {
 		if err == nil {
 			w.closeBatch(oldest)
 		}
+		announced := w.takeAnnouncement()
 		w.mutex.Unlock()
+		w.sendAnnouncement(announced)
 		for _, onDurable := range oldest.callbacks {
 			onDurable(err)
 		}

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -44,7 +42,6 @@ type simulation struct {
 	*testCluster
 	logs        []*testLog
 	currentLogs map[*testNode]*testLog
-	warnings    strings.Builder // of the coordinator
 	recoveries  sync.WaitGroup
 	// Only these two disks lose synced data, so a record with three copies keeps one.
 	unreliableNodes []*testNode
@@ -53,7 +50,7 @@ type simulation struct {
 
 func (s *simulation) runSimulation() {
 	s.serverKV = injectUnknownOutcomes(s.serverKV, s.random.Uint64())
-	s.coordinator.Metastore, s.coordinator.Logger = s.serverKV, slog.New(slog.NewTextHandler(&s.warnings, nil))
+	s.coordinator.Metastore = s.serverKV
 	s.unreliableNodes, s.oldDisks = s.nodes[:2], [2]*memfs.FS{memfs.New(), memfs.New()}
 	for _, node := range s.nodes {
 		s.killNode(node)
@@ -95,17 +92,7 @@ func (s *simulation) runSimulation() {
 
 func (s *simulation) checkLog(log *testLog) {
 	time.Sleep(time.Millisecond)
-	require.NoError(s, log.recoverLog())
-	if _, err := log.replayLog(); err != nil && strings.Contains(s.warnings.String(), fmt.Sprintf(`too few copies" log=%d `, log.incarnation)) {
-		// Fewer than three machines could take the unacknowledged tail, and its
-		// disks were lost later. The log awaits them, and lacks nothing acknowledged.
-		require.ErrorAs(s, err, new(*AwaitError))
-		segments, copies := log.inspectCopies()
-		if count := log.getAcknowledgedCount(); count > 0 {
-			require.Greater(s, copies.findGap(segments[0].StartPosition), log.positions[count-1])
-		}
-		return
-	}
+	require.NoError(s, FinalizeLog(s.Context(), s.coordinator, log.incarnation))
 	sequences := log.requireRecovery()
 	underReplicatedCount, err := RepairLog(s.Context(), s.coordinator, log.incarnation)
 	require.NoError(s, err)
@@ -206,6 +193,8 @@ func (s *simulation) startRecovery(log *testLog) {
 			time.Sleep(delay)
 			ctx, cancel := context.WithTimeout(s.Context(), timeout)
 			defer cancel()
+			// Only after the expiry does a recovery proceed with fewer than three machines.
+			_ = s.metadata.MarkExpired(ctx, log.incarnation)
 			_ = Recover(ctx, s.coordinator, log.incarnation) // checkLog verifies whatever it decides
 		})
 	}

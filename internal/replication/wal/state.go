@@ -35,6 +35,10 @@ type AwaitError struct {
 	ServerIDs   []uint64
 	// Cause holds the failures of the servers, if any.
 	Cause error
+
+	// isCorrupt is set if each of the servers has permanently lost the record at position.
+	isCorrupt bool
+	position  uint64
 }
 
 func (e *AwaitError) Error() string {
@@ -50,6 +54,13 @@ func (e *AwaitError) Error() string {
 type storedState struct {
 	*pb.LogState
 	revision int64
+}
+
+// isRecovered reports whether the log is sealed and can be replayed.
+func (s storedState) isRecovered() bool { return s.IsFinal || s.UndecidedTail != nil }
+
+func (s storedState) listServers() []uint64 {
+	return listServerIDs(append(slices.Clip(s.ClosedSegments), s.UndecidedTail), s.OpenSegments)
 }
 
 func formatStateKey(incarnation uint64) string {
@@ -121,7 +132,7 @@ func listReplicaIDs(replicas []*pb.SegmentReplica) []uint64 {
 // listServerIDs returns the servers of the segments, sorted and distinct.
 func listServerIDs(closed []*pb.ClosedSegment, open []*pb.OpenSegment) (serverIDs []uint64) {
 	for _, segment := range closed {
-		serverIDs = append(serverIDs, segment.ServerIds...)
+		serverIDs = append(serverIDs, segment.GetServerIds()...)
 	}
 	for _, segment := range open {
 		serverIDs = append(serverIDs, listReplicaIDs(segment.Replicas)...)
@@ -150,7 +161,7 @@ func IsServerReferenced(ctx context.Context, environment Environment, serverID u
 		if err != nil {
 			return false, err
 		}
-		if slices.Contains(listServerIDs(state.ClosedSegments, state.OpenSegments), serverID) {
+		if slices.Contains(state.listServers(), serverID) {
 			return true, nil
 		}
 	}

@@ -85,6 +85,7 @@ type Writer struct {
 	closed       closedSegments
 	open         openSegments
 	pacer        pacer
+	announcer    announcer
 	lag          lagDetector
 	stored       storedState // the last state known to be committed
 	counters     Counters
@@ -110,6 +111,7 @@ func NewWriter(config Config) *Writer {
 		drained:       make(chan struct{}, 1),
 		batchPool:     sync.Pool{New: func() any { return &batch{frame: make([]byte, logstore.AppendHeaderBytes, 4<<10)} }},
 		open:          openSegments{ownerID: config.ServerID, seed: config.Incarnation, suspects: map[uint64]suspicion{}},
+		announcer:     newAnnouncer(),
 		stored:        storedState{LogState: &pb.LogState{}},
 	}
 	for _, run := range []func(context.Context){w.runSender, w.runRegistrar, w.runAuditor} {

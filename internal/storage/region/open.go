@@ -16,7 +16,8 @@ import (
 // LogReader reads the recovered logs of earlier owners.
 type LogReader interface {
 	// Replay calls apply for the region's records after afterSequence, in order.
-	Replay(ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply func(sequence uint64, payload []byte) error) error
+	// It calls withhold instead for those that have too few copies to be read.
+	Replay(ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply, withhold func(sequence uint64, payload []byte) error) error
 	// HasLostRecords reports whether an operator accepted the loss of a part of the log.
 	HasLostRecords(ctx context.Context, source *pb.LogSource) (bool, error)
 }
@@ -93,7 +94,8 @@ func (r *Region) replayLog(ctx context.Context, logs LogReader, source *pb.LogSo
 		}
 		r.applyRecord(sequence, &replayed, &combiner)
 		return nil
-	})
+	}, func(_ uint64, payload []byte) error { return r.undecided.addRecord(source.Incarnation, payload) })
+	r.undecided.mergeRanges()
 	if err != nil || gapErr == nil {
 		return errors.Join(gapErr, err)
 	}

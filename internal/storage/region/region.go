@@ -25,9 +25,10 @@ type ManifestCommitter func(ctx context.Context, manifest *pb.Manifest) error
 
 // Region is one open key range. Its methods are safe for concurrent use.
 type Region struct {
-	engine *Engine
-	id     uint64
-	keys   row.Range
+	engine    *Engine
+	id        uint64
+	keys      row.Range
+	undecided undecidedRows
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -79,6 +80,9 @@ func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit Mani
 	set := r.sources.Load()
 	if set == nil || r.log != nil {
 		return fmt.Errorf("start region %d: it is closed or already started", r.id)
+	}
+	if incarnation := r.GetUndecidedLog(); incarnation != 0 {
+		return fmt.Errorf("start region %d: the log of incarnation=%d has undecided records", r.id, incarnation)
 	}
 	if len(manifest.Logs) == 0 || manifest.Logs[len(manifest.Logs)-1].Epoch != epoch {
 		return fmt.Errorf("start region %d: the manifest's last log is not of epoch=%d", r.id, epoch)

@@ -237,7 +237,7 @@ func TestViewOutlivesCompaction(t *testing.T) {
 // replayFunc is a region.LogReader.
 type replayFunc func(apply func(uint64, []byte) error) error
 
-func (f replayFunc) Replay(_ context.Context, _ *pb.LogSource, _, _ uint64, apply func(uint64, []byte) error) error {
+func (f replayFunc) Replay(_ context.Context, _ *pb.LogSource, _, _ uint64, apply, _ func(uint64, []byte) error) error {
 	return f(apply)
 }
 
@@ -259,7 +259,7 @@ func TestOpenSkipsMissingRecordsOnlyAfterAcceptedLoss(t *testing.T) {
 					return nil
 				}
 				return apply(sequence, payload)
-			})
+			}, nil)
 		})
 		_, err := h.Engine.Open(h.t.Context(), &pb.Route{Epoch: 2}, manifest, withoutSecond)
 		require.ErrorContains(h.t, err, "sequence=3, expected 2")

@@ -65,6 +65,9 @@ func (v *View) Get(key []byte, selection *row.Selection, page *row.PageBuilder, 
 	if err := v.region.checkKey(key); err != nil {
 		return err
 	}
+	if err := v.region.undecided.checkKey(key); err != nil {
+		return err
+	}
 	scratch, err := v.startRead(selection, mayBlock)
 	if err != nil {
 		return err
@@ -82,7 +85,10 @@ func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *
 	if keys.IsEmpty() {
 		return nil, true, nil
 	}
-	clipped := keys.Intersect(v.region.keys)
+	clipped, err := v.region.undecided.clipScan(keys.Intersect(v.region.keys), reverse)
+	if err != nil {
+		return nil, false, err
+	}
 	start, clippedStart, end, clippedEnd := keys.Start, clipped.Start, keys.End, clipped.End
 	if reverse {
 		start, clippedStart, end, clippedEnd = end, clippedEnd, start, clippedStart

@@ -124,7 +124,7 @@ func (l *Log) Truncate(position uint64) {
 type Logs map[uint64]*Log
 
 // Replay implements region.LogReader.
-func (l Logs) Replay(_ context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply func(uint64, []byte) error) error {
+func (l Logs) Replay(_ context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply, _ func(uint64, []byte) error) error {
 	log := l[source.Incarnation]
 	log.mutex.Lock()
 	records := log.records[:log.syncedCount]

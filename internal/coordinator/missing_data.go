@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/filestore"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
+)
+
+// abandonMissingData accepts a loss on a live server, such as one on a replaced disk. It
+// drops the log records and files that the server should hold, and that each of their
+// holders reports absent or is declared to have lost. Nothing readable is dropped.
+func (r *recovery) abandonMissingData(ctx context.Context, server *pb.Server) error {
+	var logBytes uint64
+	var fileCount int
+	owners := map[uint64]bool{}
+	err := retryOperation(ctx, func() error {
+		for _, incarnation := range queryCluster(r.tracker, func(c clusterView) []uint64 { return slices.Sorted(maps.Keys(c.regionsByLog)) }) {
+			lostBytes, err := wal.DropMissingRecords(ctx, r.logs, incarnation, server.Id)
+			if err != nil {
+				return err
+			}
+			logBytes += lostBytes
+		}
+		removedCount, err := r.removeMissingFiles(ctx, server.Id, owners)
+		fileCount += removedCount
+		return err
+	})
+	// An owner whose manifest has changed can commit nothing, also if ctx has ended.
+	for incarnation := range owners {
+		if err := r.fenceIncarnation(r.ctx, incarnation, "it must reopen a region without a lost file"); err != nil {
+			return err
+		}
+	}
+	if logBytes > 0 || fileCount > 0 {
+		r.recordEvent("accept-data-loss", server.Name, "an operator accepted the loss of %d files and %d bytes of log records", fileCount, logBytes)
+	} else if err == nil {
+		return rpc.Errorf(rpc.CodeInvalid, "server %q is live, and all its data is present, or may be on another server", server.Name)
+	}
+	return err
+}
+
+// removeMissingFiles removes the files without a copy from the manifests of the regions
+// on serverID, and adds the incarnations that own those regions to owners.
+func (r *recovery) removeMissingFiles(ctx context.Context, serverID uint64, owners map[uint64]bool) (fileCount int, err error) {
+	regionIDs := queryCluster(r.tracker, func(c clusterView) []uint64 { return slices.Sorted(maps.Keys(c.regionsByHolder[serverID])) })
+	for _, regionID := range regionIDs {
+		// The swap below fails if a file has moved since this manifest.
+		region := queryCluster(r.tracker, func(c clusterView) metastore.Region { return c.Regions[regionID] })
+		missing, err := r.listMissingFiles(ctx, region.Manifest, serverID)
+		if err != nil {
+			return fileCount, err
+		}
+		if len(missing) == 0 {
+			continue
+		}
+		manifest := proto.CloneOf(region.Manifest)
+		manifest.Files = slices.DeleteFunc(manifest.Files, func(reference *pb.FileReference) bool { return missing[getFileID(reference.File)] })
+		if _, err := r.store.CommitManifest(r.ctx, region.Route.Incarnation, manifest, region.ManifestRevision); err != nil {
+			return fileCount, err
+		}
+		fileCount, owners[region.Route.Incarnation] = fileCount+len(missing), true
+	}
+	return fileCount, nil
+}
+
+// listMissingFiles returns the files of manifest that serverID should hold and no server has.
+func (r *recovery) listMissingFiles(ctx context.Context, manifest *pb.Manifest, serverID uint64) (map[fileID]bool, error) {
+	missing, filesByHolder := map[fileID]bool{}, map[uint64][]*pb.StoredFile{}
+	for _, reference := range manifest.GetFiles() {
+		if file := reference.File; slices.Contains(file.ReplicaServerIds, serverID) {
+			missing[getFileID(file)] = true
+			for _, holderID := range file.ReplicaServerIds {
+				filesByHolder[holderID] = append(filesByHolder[holderID], file)
+			}
+		}
+	}
+	for holderID, files := range filesByHolder {
+		absent, err := r.listAbsentFiles(ctx, r.tracker.directory.GetServer(holderID), files)
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			if !slices.Contains(absent, file) {
+				delete(missing, getFileID(file))
+			}
+		}
+	}
+	return missing, nil
+}
+
+// listAbsentFiles returns those of files that holder, which may be nil, is known to lack.
+func (r *recovery) listAbsentFiles(ctx context.Context, holder *pb.Server, files []*pb.StoredFile) ([]*pb.StoredFile, error) {
+	switch {
+	case holder.GetLive():
+		return filestore.ListAbsentFiles(ctx, r.pool.GetClient(holder.PeerAddress), holder.Id, files)
+	case holder == nil || holder.DataLossAccepted:
+		return files, nil
+	default:
+		return nil, nil
+	}
+}

@@ -1,0 +1,204 @@
+package wal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// sealGracePeriod is how long recovery waits for further live servers once it
+// could decide. Each answer may save a copy of the tail.
+const sealGracePeriod = 20 * time.Millisecond
+
+// tailRecovery is one attempt to decide the records above the closed position.
+type tailRecovery struct {
+	*copySet
+	state *pb.LogState
+	lost  map[uint64]bool
+	// isExpired is set once the lease no longer delays the reassignment.
+	isExpired bool
+
+	// endLimit is the end of the stored undecided tail, if there is one. Regions without
+	// a record below it accept writes already, so the log must not grow past it.
+	endLimit   uint64
+	corruptIDs []uint64
+	results    <-chan inspection
+	unanswered []uint64
+}
+
+// recoverTail returns the next state of the log, which is final or has an undecided tail.
+func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.endLimit = cmp.Or(r.state.UndecidedTail.GetEndPosition(), math.MaxUint64)
+	r.unanswered = listTailServers(r.state)
+	r.results = r.startInspections(ctx, r.unanswered, true)
+	for {
+		if err := r.waitUntilDecided(); err != nil {
+			return nil, err
+		}
+		tail := logstore.Range{Start: r.state.ClosedPosition, End: r.findEnd()}
+		if tail.GetSize() == 0 {
+			return r.buildState(tail, nil), nil
+		}
+		holders, err := r.replicateRange(ctx, tail, r.listByProgress(tail.Start))
+		switch unreadable, isUnreadable := errors.AsType[*AwaitError](err); {
+		case !isUnreadable:
+			return r.buildState(tail, holders), cmp.Or(err, r.checkCopyCount(holders))
+		case unreadable.isCorrupt && unreadable.position >= r.findReplicatedPosition():
+			r.forgetCorruptCopies(unreadable)
+		default:
+			// The record may be unacknowledged. Decide again without the servers that claim it.
+			for _, serverID := range unreadable.ServerIDs {
+				delete(r.inventories, serverID)
+				r.failures[serverID] = unreadable.Cause
+			}
+		}
+	}
+}
+
+func (r *tailRecovery) findEnd() uint64 { return min(r.findGap(r.state.ClosedPosition), r.endLimit) }
+
+// forgetCorruptCopies treats the servers that lost a record like servers that restarted
+// without it: they have answered, but are no witnesses.
+func (r *tailRecovery) forgetCorruptCopies(corrupt *AwaitError) {
+	for _, serverID := range corrupt.ServerIDs {
+		inventory := r.inventories[serverID]
+		inventory.Synced, inventory.Intact = inventory.Synced.ClipRanges(corrupt.position), inventory.Intact.ClipRanges(corrupt.position)
+		r.inventories[serverID], r.corruptIDs = inventory, append(r.corruptIDs, serverID)
+	}
+}
+
+// findReplicatedPosition returns a position below which every record has had three copies.
+func (r *tailRecovery) findReplicatedPosition() uint64 {
+	position := r.state.ClosedPosition
+	for _, inventory := range r.inventories {
+		position = max(position, inventory.AcknowledgedPosition)
+	}
+	for range r.state.OpenSegments { // The order in which the writer used them is unknown.
+		for _, segment := range r.state.OpenSegments {
+			end := uint64(math.MaxUint64)
+			for _, member := range segment.Replicas {
+				end = min(end, r.inventories[member.ServerId].Synced.FindGap(position))
+			}
+			position = end
+		}
+	}
+	return position
+}
+
+// buildState closes the part of tail that readers may see, and leaves the rest undecided.
+// holders have all of tail. An accepted loss of all other replicas stands for their copies.
+func (r *tailRecovery) buildState(tail logstore.Range, holders []uint64) *pb.LogState {
+	state := proto.CloneOf(r.state)
+	state.ClosedPosition = tail.End
+	mayReturn := func(serverID uint64) bool { return !r.lost[serverID] }
+	if len(holders) < placement.ReplicaCount && slices.ContainsFunc(listOtherReplicas(state.OpenSegments, holders), mayReturn) {
+		state.ClosedPosition = min(r.findReplicatedPosition(), tail.End)
+	}
+	if state.ClosedPosition > tail.Start {
+		state.ClosedSegments = append(state.ClosedSegments, &pb.ClosedSegment{
+			StartPosition: tail.Start, EndPosition: state.ClosedPosition, ServerIds: mergeServerIDs(holders, listTailServers(state)),
+		})
+	}
+	if state.ClosedPosition == tail.End {
+		state.OpenSegments, state.UndecidedTail, state.IsFinal = nil, nil, true
+	} else {
+		state.UndecidedTail = &pb.ClosedSegment{StartPosition: state.ClosedPosition, EndPosition: tail.End, ServerIds: holders}
+	}
+	return state
+}
+
+// listTailServers returns the servers that may hold records above the closed position.
+func listTailServers(state *pb.LogState) []uint64 {
+	return listServerIDs([]*pb.ClosedSegment{state.UndecidedTail}, state.OpenSegments)
+}
+
+// listOtherReplicas returns the servers of segments that are not among holders.
+func listOtherReplicas(segments []*pb.OpenSegment, holders []uint64) []uint64 {
+	return slices.DeleteFunc(listServerIDs(nil, segments), func(serverID uint64) bool { return slices.Contains(holders, serverID) })
+}
+
+// waitUntilDecided collects answers until every open segment is decided.
+func (r *tailRecovery) waitUntilDecided() error {
+	var gracePeriodEnd <-chan time.Time
+	for {
+		awaited := r.listAwaitedServers()
+		switch isLive := func(serverID uint64) bool { return r.Directory.GetServer(serverID).GetLive() }; {
+		case len(awaited) > 0 && len(r.unanswered) == 0:
+			return r.newAwaitError(awaited)
+		case len(awaited) > 0:
+		case !slices.ContainsFunc(r.unanswered, isLive):
+			return nil
+		case gracePeriodEnd == nil:
+			gracePeriodEnd = time.After(sealGracePeriod)
+		}
+		select {
+		case result := <-r.results:
+			r.addInspection(result)
+			r.unanswered = slices.DeleteFunc(r.unanswered, func(serverID uint64) bool { return serverID == result.serverID })
+		case <-gracePeriodEnd:
+			return nil
+		}
+	}
+}
+
+// listAwaitedServers returns the silent servers of the undecided segments.
+//
+// A registered process that answers is a witness: it has every record that the
+// segment acknowledged, and its seal prevents further ones. Any other process
+// may run on an old or empty disk, so without a witness all three must answer.
+// No answer can add to a complete copy of an undecided tail.
+func (r *tailRecovery) listAwaitedServers() (awaited []uint64) {
+	if r.findEnd() == r.endLimit {
+		return nil
+	}
+	isWitness := func(member *pb.SegmentReplica) bool {
+		return r.hasAnswered(member.ServerId) && r.inventories[member.ServerId].ProcessID == member.ProcessId &&
+			!slices.Contains(r.corruptIDs, member.ServerId)
+	}
+	for _, segment := range r.state.OpenSegments {
+		if slices.ContainsFunc(segment.Replicas, isWitness) {
+			continue
+		}
+		for _, member := range segment.Replicas {
+			if !r.hasAnswered(member.ServerId) && !r.lost[member.ServerId] {
+				awaited = append(awaited, member.ServerId)
+			}
+		}
+	}
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
+}
+
+// listByProgress returns the servers that answered, longest copy first.
+func (r *tailRecovery) listByProgress(position uint64) []uint64 {
+	return slices.SortedStableFunc(slices.Values(r.listAnswered()), func(a, b uint64) int {
+		return cmp.Compare(r.inventories[b].Intact.FindGap(position), r.inventories[a].Intact.FindGap(position))
+	})
+}
+
+// checkCopyCount accepts fewer than three copies only if no more machines are
+// live with a working disk. A silent server may be alive, or soon not live.
+// Until the lease expires, waiting for a machine to return delays no assignment.
+func (r *tailRecovery) checkCopyCount(holders []uint64) error {
+	possible := r.selectTargets(holders, 0, func(serverID uint64) bool { return logstore.IsDiskFailure(r.failures[serverID]) })
+	if len(holders) == 0 || len(holders) < len(possible) {
+		awaited := slices.DeleteFunc(possible, func(serverID uint64) bool { return slices.Contains(holders, serverID) })
+		return &AwaitError{Incarnation: r.incarnation, ServerIDs: awaited, Cause: r.joinFailures(slices.Sorted(maps.Keys(r.failures)))}
+	}
+	if len(holders) < placement.ReplicaCount && !r.isExpired {
+		return r.newAwaitError(listOtherReplicas(r.state.OpenSegments, holders))
+	}
+	return nil
+}
