@@ -116,9 +116,11 @@ func (k *Keeper) ConfirmTime(ctx context.Context) error {
 	if err := k.writeCheckpoint(ctx, addUptime(walls.lower)); err != nil {
 		return err
 	}
-	for slices.ContainsFunc(k.surveyClocks(ctx), func(reply surveyReply) bool {
+	isUnconfirmed := func(reply surveyReply) bool {
 		return reply.reading.IsExpiryHeld || !isWithin(reply.cluster.lower, walls.lower, MaxStep)
-	}) && clock.Sleep(ctx, surveyInterval) {
+	}
+	for ctx.Err() == nil && slices.ContainsFunc(k.surveyClocks(ctx), isUnconfirmed) {
+		clock.Sleep(ctx, surveyInterval)
 	}
 	return ctx.Err()
 }
