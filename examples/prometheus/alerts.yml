@@ -47,3 +47,7 @@ groups:
         expr: increase(regiondb_damaged_copies_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} returned corrupt data"}
+      - alert: CertificateExpiring
+        expr: regiondb_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}

@@ -87,7 +87,7 @@ func checkEveryMethod(t *testing.T, getNode func(*fixture) Node) {
 		_, err := meter.admin.CreateTable(ctx, &adminpb.CreateTableRequest{Parent: instanceName, TableId: "other"})
 		requireStatus(t, codes.PermissionDenied, "admin certificate", err)
 
-		config.Certificates = nil
+		config.GetClientCertificate = nil
 		for _, anonymous := range []stubs{f.dialAdapter(address, withTLS(config)), f.dialAdapter(address)} {
 			_, err = anonymous.data.PingAndWarm(ctx, &bigtablepb.PingAndWarmRequest{})
 			require.Equal(t, codes.Unavailable, status.Code(err))

@@ -13,11 +13,19 @@ func newCertificatesCommand() *cobra.Command {
 	var hosts, clientNames []string
 	create := &cobra.Command{
 		Use:   "create --dir DIRECTORY",
-		Short: "Create the authority and the node, admin and client certificates that are missing",
-		Long: "Create the authority and the node, admin and client certificates that are missing.\n" +
+		Short: "Create the authority and the node, admin and client certificates that are missing, and renew old ones",
+		Long: "Create the authority and the node, admin and client certificates that are missing,\n" +
+			"and renew those that have expired or expire within 30 days.\n" +
 			"Pass DIRECTORY/node, DIRECTORY/admin or DIRECTORY/clients/NAME as --certs. Keep DIRECTORY/ca off the nodes.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			renewedDirectories, err := security.RenewCertificates(directory)
+			for _, renewed := range renewedDirectories {
+				fmt.Fprintln(command.OutOrStdout(), "renewed", renewed)
+			}
+			if err != nil {
+				return err
+			}
 			createdDirectories, err := security.CreateCertificates(directory, hosts, clientNames)
 			for _, created := range createdDirectories {
 				fmt.Fprintln(command.OutOrStdout(), "created", created)

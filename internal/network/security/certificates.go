@@ -51,9 +51,9 @@ func CreateCertificates(directory string, hosts, clientNames []string) (createdD
 		}
 		createdDirectories = append(createdDirectories, authorityDirectory)
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(authorityDirectory, "ca.crt"), filepath.Join(authorityDirectory, "ca.key"))
+	authority, err := loadAuthority(authorityDirectory)
 	if err != nil {
-		return createdDirectories, fmt.Errorf("load authority %s: %w", authorityDirectory, err)
+		return createdDirectories, err
 	}
 	for _, leaf := range leaves {
 		leafDirectory := filepath.Join(directory, leaf.subdirectory)
@@ -70,6 +70,14 @@ func CreateCertificates(directory string, hosts, clientNames []string) (createdD
 		}
 	}
 	return createdDirectories, nil
+}
+
+func loadAuthority(directory string) (tls.Certificate, error) {
+	authority, err := tls.LoadX509KeyPair(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "ca.key"))
+	if err != nil {
+		err = fmt.Errorf("load authority %s: %w", directory, err)
+	}
+	return authority, err
 }
 
 type leafTemplate struct {
@@ -115,7 +123,7 @@ func checkHosts(nodeDirectory string, hosts []string) error {
 		return err
 	}
 	for _, host := range hosts {
-		if err := credentials.certificate.Leaf.VerifyHostname(host); err != nil {
+		if err := credentials.current.Load().Leaf.VerifyHostname(host); err != nil {
 			return fmt.Errorf("remove %s to issue it again: %w", nodeDirectory, err)
 		}
 	}

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
@@ -27,8 +30,16 @@ func locateFiles(directory string) Files {
 // selects plaintext, and every method accepts it.
 type Credentials struct {
 	files       Files
-	certificate tls.Certificate
 	authorities *x509.CertPool
+	// authorityPEM is the content of the file that authorities came from.
+	authorityPEM []byte
+	current      atomic.Pointer[verifiedCertificate]
+}
+
+type verifiedCertificate struct {
+	tls.Certificate
+	// expiry is the earliest end of validity in the certificate's chain.
+	expiry time.Time
 }
 
 // Load reads and verifies a certificate directory. An empty directory name returns nil.
@@ -44,18 +55,40 @@ func Load(directory string) (*Credentials, error) {
 	if !c.authorities.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("load %s: no PEM certificate", c.files.Authority)
 	}
-	if c.certificate, err = tls.LoadX509KeyPair(c.files.Certificate, c.files.Key); err != nil {
+	c.authorityPEM = authority
+	certificate, err := c.loadCertificate()
+	if err != nil {
+		return nil, err
+	}
+	c.current.Store(certificate)
+	return c, nil
+}
+
+// loadCertificate reads the key and the certificate, which intermediate
+// authorities may follow in its file.
+func (c *Credentials) loadCertificate() (*verifiedCertificate, error) {
+	pair, err := tls.LoadX509KeyPair(c.files.Certificate, c.files.Key)
+	if err != nil {
 		return nil, fmt.Errorf("load %s and its key: %w", c.files.Certificate, err)
 	}
-	options := x509.VerifyOptions{Roots: c.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := c.certificate.Leaf.Verify(options); err != nil {
+	intermediates, err := x509.ParseCertificates(slices.Concat(pair.Certificate[1:]...))
+	if err != nil {
+		return nil, fmt.Errorf("load %s: %w", c.files.Certificate, err)
+	}
+	options := x509.VerifyOptions{Roots: c.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, intermediate := range intermediates {
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := pair.Leaf.Verify(options)
+	if err != nil {
 		return nil, fmt.Errorf("verify %s: %w", c.files.Certificate, err)
 	}
-	if c.GetIdentity().Role == transport.RoleNone {
+	if transport.GetCertificateIdentity(pair.Leaf).Role == transport.RoleNone {
 		return nil, fmt.Errorf("load %s: organizational unit is %q, expected node, admin or client",
-			c.files.Certificate, c.certificate.Leaf.Subject.OrganizationalUnit)
+			c.files.Certificate, pair.Leaf.Subject.OrganizationalUnit)
 	}
-	return c, nil
+	firstToExpire := slices.MinFunc(chains[0], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+	return &verifiedCertificate{pair, firstToExpire.NotAfter}, nil
 }
 
 // GetIdentity returns the identity that peers see.
@@ -63,7 +96,7 @@ func (c *Credentials) GetIdentity() transport.Identity {
 	if c == nil {
 		return transport.GetTLSIdentity(nil)
 	}
-	return transport.GetCertificateIdentity(c.certificate.Leaf)
+	return transport.GetCertificateIdentity(c.current.Load().Leaf)
 }
 
 // GetFiles returns the paths that c was loaded from, for libraries that read them themselves.
@@ -117,8 +150,13 @@ func (c *Credentials) newConfig(clientAuth tls.ClientAuthType) *tls.Config {
 		return nil
 	}
 	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{c.certificate},
+		MinVersion: tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &c.current.Load().Certificate, nil
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.current.Load().Certificate, nil
+		},
 		RootCAs:                     c.authorities,
 		ClientCAs:                   c.authorities,
 		ClientAuth:                  clientAuth,

@@ -58,7 +58,8 @@ func TestPortsAcceptTheRightCertificates(t *testing.T) {
 	node, billing := loadCredentials(t, directory, "node"), loadCredentials(t, directory, "clients/billing")
 	peerPort, clientPort := startServer(t, node.NewPeerNetwork(transport.TCP{})), startServer(t, node.NewClientNetwork(transport.TCP{}))
 	foreign := loadCredentials(t, createDirectory(t), "node")
-	foreignCaller := &Credentials{certificate: foreign.certificate, authorities: node.authorities}
+	foreignCaller := &Credentials{authorities: node.authorities}
+	foreignCaller.current.Store(foreign.current.Load())
 	testCases := []struct {
 		name, address    string
 		caller           *Credentials
@@ -143,7 +144,7 @@ func TestCreateCertificatesOnlyAdds(t *testing.T) {
 	created, err := CreateCertificates(directory, []string{"10.1.2.3"}, []string{"billing", "outage-map"})
 	require.NoError(t, err)
 	require.Equal(t, []string{filepath.Join(directory, "clients/outage-map")}, created)
-	require.Equal(t, before.certificate.Certificate, loadCredentials(t, directory, "node").certificate.Certificate)
+	require.Equal(t, before.current.Load().Certificate, loadCredentials(t, directory, "node").current.Load().Certificate)
 	require.True(t, before.authorities.Equal(loadCredentials(t, directory, "clients/outage-map").authorities))
 	info, err := os.Stat(before.GetFiles().Key)
 	require.NoError(t, err)
