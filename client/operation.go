@@ -19,7 +19,7 @@ const (
 	// regions, as when only this client is cut off from it.
 	redialInterval = time.Second
 	// firstReplyTimeout is the silence after which a connection is replaced. It
-	// doubles each time, so that a large reply on a slow link completes.
+	// doubles each time, so that a large request on a slow link completes.
 	firstReplyTimeout = 5 * time.Second
 )
 
@@ -152,6 +152,7 @@ func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, des
 	o.beginStall()
 	defer current.timer.Stop()
 	current.timer.Reset(firstReplyTimeout << o.replyTimeoutCount)
+	readCount := connection.GetReadCount()
 	for router := o.table.client.router; ; {
 		cache := router.cache.Load()
 		if cache.isRerouted(o.table.name, destination) {
@@ -164,6 +165,12 @@ func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, des
 		case <-o.ctx.Done():
 			return current.abandonRequest(connection, o.ctx.Err())
 		case <-current.timer.C:
+			if latestReadCount := connection.GetReadCount(); latestReadCount != readCount {
+				// The connection is busy, not silent. Replacing it would repeat all its calls.
+				readCount = latestReadCount
+				current.timer.Reset(firstReplyTimeout)
+				continue
+			}
 			o.replyTimeoutCount++
 			defer connection.Disconnect()
 			return current.abandonRequest(connection, errSilent)

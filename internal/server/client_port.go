@@ -15,7 +15,7 @@ import (
 
 // serveClients registers every method of the client port.
 func (s *Server) serveClients(listener net.Listener) {
-	port := rpc.NewFairServer(s.logger)
+	port := rpc.NewFairServer(s.logger, s.config.Budget)
 	port.Handle(rpc.MethodGet, s.handleGet)
 	port.Handle(rpc.MethodMultiGet, s.handleMultiGet)
 	port.Handle(rpc.MethodScan, s.handleScan)

@@ -127,13 +127,13 @@ func TestFullQueueRefusesRequestsAndKeepsTheLease(t *testing.T) {
 			connection := f.connectToServer(owner)
 			go func() { codes <- rpc.GetCode(f.callMethod(connection, rpc.MethodMutate, payload)) }()
 		}
-		require.Equal(t, rpc.CodeOverloaded, <-codes, "a refusal precedes the replies to held requests")
 		require.Equal(t, "v", f.getValue("row000"))
-		counts := map[rpc.Code]int{rpc.CodeOverloaded: 1}
-		for range requestCount - 1 {
+		counts := map[rpc.Code]int{}
+		for range requestCount {
 			counts[<-codes]++
 		}
-		require.Equal(t, map[rpc.Code]int{rpc.CodeOverloaded: 9, rpc.CodeUnavailable: 31}, counts)
+		require.Contains(t, []int{1, 2}, counts[rpc.CodeUnavailable], "one request fits, and the next may follow it")
+		require.Equal(t, requestCount-counts[rpc.CodeUnavailable], counts[rpc.CodeOverloaded])
 
 		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(f.callMethod(f.connectToServer(owner), rpc.MethodMutate, payload)))
 		require.NoError(t, f.Servers[owner].CheckHealth())

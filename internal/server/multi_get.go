@@ -4,13 +4,18 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
-// maxConcurrentGetCount bounds the file reads that one multi-get has in flight.
-const maxConcurrentGetCount = 32
+const (
+	// maxConcurrentGetCount bounds the file reads that one multi-get has in flight.
+	maxConcurrentGetCount = 32
+	// concurrentGetBytes is the memory of each of them. Larger rows are read in turn.
+	concurrentGetBytes = 32 << 10
+)
 
 // appendMultiGet reads cached rows in turn. From a row that would block, it reads
 // a window of rows concurrently. It may omit the last outcomes, and the client
@@ -25,65 +30,67 @@ func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
 		return reply, region.ErrWouldBlock
 	}
 	r.from = caller{identity: from.identity}
-	for entries := r.entries; len(entries) > 0 && len(reply) <= clientrpc.MaxBatchReplyBytes; {
-		if extended, isAnswered := r.appendGetOutcome(reply, entries[0]); isAnswered {
-			reply, entries = extended, entries[1:]
-			continue
+	defer func() { r.from = from }()
+	for entries := r.entries; len(entries) > 0 && len(reply) <= clientrpc.MaxBatchReplyBytes && err == nil; {
+		reply, err = r.appendGetOutcome(reply, entries[0])
+		if errors.Is(err, region.ErrWouldBlock) && from.mayBlock() {
+			reply, entries, err = r.appendConcurrentGets(reply, from, entries)
+		} else {
+			entries = entries[1:]
 		}
-		if !from.mayBlock() {
-			return reply, region.ErrWouldBlock
-		}
-		reply, entries = r.appendConcurrentGets(reply, from, entries)
 	}
-	return reply, nil
+	if len(reply) > 0 && from.mayBlock() {
+		return reply, nil
+	}
+	return reply, err
 }
 
-// appendGetOutcome reports false if the get would block or has refused a wide row.
-func (r *reader) appendGetOutcome(reply, entry []byte) (extended []byte, isAnswered bool) {
-	reply, mark := clientrpc.BeginOutcome(reply)
-	reply, err := r.appendGet(reply, entry)
-	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, merge.ErrWideRow) {
-		return nil, false
+// appendGetOutcome fails, and leaves reply unchanged, if the get would block or lacks memory.
+func (r *reader) appendGetOutcome(reply, entry []byte) ([]byte, error) {
+	extended, mark := clientrpc.BeginOutcome(reply)
+	extended, err := r.appendGet(extended, entry)
+	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, admission.ErrExhausted) {
+		return reply, err
 	}
-	return clientrpc.EndOutcome(reply, mark, err), true
+	return clientrpc.EndOutcome(extended, mark, err), nil
 }
 
 // appendConcurrentGets reads the first entries, and appends their outcomes until
-// reply is full. It reads wide rows in turn, because one of them can fill the reply,
+// reply is full. It reads large rows in turn, because one of them can fill the reply,
 // and the others would be held in memory only to be discarded.
-func (r *reader) appendConcurrentGets(reply []byte, from caller, entries [][]byte) (extended []byte, rest [][]byte) {
-	outcomes := r.server.readNarrowRows(from, entries)
+func (r *reader) appendConcurrentGets(reply []byte, from caller, entries [][]byte) (extended []byte, rest [][]byte, err error) {
+	getCount := min(len(entries), maxConcurrentGetCount)
+	windowBytes := getCount * (rpc.GoroutineBytes + concurrentGetBytes)
+	if err := r.memory.Charge(windowBytes); err != nil {
+		return reply, entries, err
+	}
+	outcomes := r.server.readSmallRows(from, entries[:getCount])
 	nonBlockingCaller := r.from
 	r.from = from
-	for index := 0; index < len(outcomes) && len(reply) <= clientrpc.MaxBatchReplyBytes; index++ {
-		if outcomes[index] != nil {
-			reply = append(reply, outcomes[index]...)
+	for index := 0; index < getCount && len(reply) <= clientrpc.MaxBatchReplyBytes && err == nil; index++ {
+		if outcome := outcomes[index]; outcome != nil {
+			reply, windowBytes = append(reply, outcome...), windowBytes-len(outcome)
 		} else {
-			reply, _ = r.appendGetOutcome(reply, entries[index])
+			reply, err = r.appendGetOutcome(reply, entries[index])
 		}
 	}
 	r.from = nonBlockingCaller
-	return reply, entries[len(outcomes):]
+	if err == nil {
+		r.memory.Refund(windowBytes)
+	}
+	return reply, entries[getCount:], err
 }
 
-// readNarrowRows returns the outcomes of the first entries, with nil for a wide row.
-// Its goroutines count against the queue's limit.
-func (s *Server) readNarrowRows(from caller, entries [][]byte) [][]byte {
-	getCount := min(len(entries), maxConcurrentGetCount)
-	if cost := int64(getCount * queuedRequestOverhead); s.queue.reserveBytes(cost) {
-		defer s.queue.releaseBytes(cost)
-	} else {
-		getCount = 1
-	}
-	outcomes := make([][]byte, getCount)
+// readSmallRows returns the outcomes of entries, with nil for a large row.
+func (s *Server) readSmallRows(from caller, entries [][]byte) [][]byte {
+	outcomes := make([][]byte, len(entries))
 	var gets sync.WaitGroup
-	for index, entry := range entries[:getCount] {
+	for index, entry := range entries {
 		gets.Go(func() {
 			r := readerPool.Get().(*reader)
 			defer readerPool.Put(r)
-			r.server, r.from, r.refusesWideRow = s, from, true
+			r.server, r.from, r.memory = s, from, admission.NewAllowance(concurrentGetBytes)
 			outcomes[index], _ = r.appendGetOutcome(nil, entry)
-			r.refusesWideRow = false
 		})
 	}
 	gets.Wait()

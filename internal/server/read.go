@@ -1,10 +1,13 @@
 package server
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -17,7 +20,14 @@ const (
 	maxInlineRows = 32
 	// maxPooledBytes is the largest buffer that a pooled object keeps.
 	maxPooledBytes = 8 << 20
+	// inlineMemoryBytes is the memory that a read may use on its connection, uncharged.
+	inlineMemoryBytes = admission.MaxSmallBytes
+	// memoryTimeout is how long a read waits for memory before the client is told to
+	// retry. It also bounds the life of a request that its caller has abandoned.
+	memoryTimeout = 2 * time.Second
 )
+
+var errCongested error = rpc.Errorf(rpc.CodeOverloaded, "the connection has had unread replies for %v", memoryTimeout)
 
 // reader holds the reusable state of one read, so that a read allocates nothing.
 type reader struct {
@@ -27,8 +37,7 @@ type reader struct {
 	scan   clientrpc.ScanRequest
 	page   row.PageBuilder
 	trace  *region.Trace
-	// refusesWideRow is set during one of a multi-get's concurrent gets.
-	refusesWideRow bool
+	memory admission.Reservation
 	// entries and buffer are scratch space for a batch and a queued reply.
 	entries [][]byte
 	buffer  []byte
@@ -45,16 +54,16 @@ func (s *Server) handleScan(call *rpc.Call)       { s.serveRead(call, (*reader).
 func (s *Server) handleExplainGet(call *rpc.Call) { s.serveRead(call, (*reader).appendExplainedGet) }
 
 // serveRead answers from memory, straight into the connection's buffer. A read
-// that would block starts again from the queue.
+// that would block, or needs much memory, starts again from the queue.
 func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 	r := readerPool.Get().(*reader)
-	r.server, r.from = s, caller{identity: call.GetIdentity()}
+	r.server, r.from, r.memory = s, caller{identity: call.GetIdentity()}, admission.NewAllowance(inlineMemoryBytes)
 	reply, err := method(r, call.GetReplyBuffer(), call.Payload)
 	readerPool.Put(r)
 	switch {
 	case err == nil:
 		call.Reply(reply)
-	case errors.Is(err, region.ErrWouldBlock):
+	case errors.Is(err, region.ErrWouldBlock) || errors.Is(err, admission.ErrExhausted):
 		s.enqueueCall(call, func(from caller, payload []byte, responder rpc.Responder) {
 			s.serveQueuedRead(from, payload, responder, method)
 		})
@@ -66,16 +75,39 @@ func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Responder, method readMethod) {
 	r := readerPool.Get().(*reader)
 	defer readerPool.Put(r)
-	r.server, r.from = s, from
-	reply, err := method(r, r.buffer[:0], payload)
+	r.server, r.from, r.memory = s, from, s.config.Budget.Work.NewReservation()
+	var reply []byte
+	err := r.memory.Run(from.ctx, memoryTimeout, func() (err error) {
+		if err = r.waitForCaller(responder); err == nil {
+			reply, err = method(r, r.buffer[:0], payload)
+		}
+		return err
+	})
 	if err != nil {
+		r.memory.Release()
+		if errors.Is(err, admission.ErrExhausted) {
+			err = rpc.Errorf(rpc.CodeOverloaded, "%w", err)
+		}
 		responder.ReplyError(err)
 		return
 	}
-	responder.Reply(reply)
+	responder.ReplyReserved(reply, r.memory.Transfer())
 	if cap(reply) <= maxPooledBytes {
 		r.buffer = reply
 	}
+}
+
+// waitForCaller keeps a caller that reads slowly from filling the budget with replies.
+func (r *reader) waitForCaller(responder rpc.Responder) error {
+	if responder.IsCongested() {
+		r.memory.Release()
+		ctx, cancel := context.WithTimeout(r.from.ctx, memoryTimeout)
+		defer cancel()
+		if err := r.server.runBoundedWait(func() { responder.WaitWhileCongested(ctx) }); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, errCongested)
+		}
+	}
+	return r.from.ctx.Err()
 }
 
 // pinView returns a view of target's region that was current while this server
@@ -89,6 +121,7 @@ func (r *reader) pinView(target *clientrpc.Target) (view region.View, route *pb.
 		view.Release()
 		return false
 	})
+	view.Memory = &r.memory
 	return view, route, err
 }
 
@@ -109,7 +142,7 @@ func (r *reader) appendGet(reply, payload []byte) ([]byte, error) {
 	}
 	defer view.Release()
 	start := time.Now()
-	view.Trace, view.RefusesWideRow = r.trace, r.refusesWideRow
+	view.Trace = r.trace
 	r.page.Reset(reply)
 	if err := view.Get(request.Target.Key, &request.Selection, &r.page, r.from.mayBlock()); err != nil {
 		return reply, translateError(err)
@@ -141,8 +174,13 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 	latency := r.server.metrics.shortScanLatency
 	if isBulk {
 		latency = r.server.metrics.scanLatency
-		r.server.scanGate.Acquire()
+		if err := r.server.runBoundedWait(r.server.scanGate.Acquire); err != nil {
+			return reply, err
+		}
 		defer r.server.scanGate.Release()
+		if err := r.memory.CheckCanceled(); err != nil {
+			return reply, err
+		}
 	}
 	start := time.Now()
 	r.page.Reset(reply)

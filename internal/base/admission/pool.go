@@ -15,7 +15,10 @@ const (
 	maxMediumBytes = 8 << 20
 	classCount     = 3
 	// bytesPerWaiter of a class's capacity permit one waiter.
-	bytesPerWaiter = 32 << 10
+	bytesPerWaiter = 64 << 10
+	// bytesPerConnection of a budget permit one connection.
+	bytesPerConnection = 8 << 10
+	minConnectionCount = 8 << 10
 )
 
 // ErrExhausted means that the memory is not available now. A retry may succeed.
@@ -27,14 +30,23 @@ type Budget struct {
 	Requests Pool
 	// Work is for working memory, and for replies until they are written.
 	Work Pool
+	// MaxConnectionCount bounds the open connections of one port.
+	MaxConnectionCount int
+	// MaxWaiterCount bounds the waiters of one size class, so that their goroutines
+	// leave room in Requests for other requests.
+	MaxWaiterCount int
 }
 
 // NewBudget divides capacityBytes equally among the size classes of both pools.
 func NewBudget(capacityBytes int64) *Budget {
-	b := new(Budget)
+	classBytes := int(capacityBytes / (2 * classCount))
+	b := &Budget{
+		MaxConnectionCount: max(int(capacityBytes/bytesPerConnection), minConnectionCount),
+		MaxWaiterCount:     classBytes / bytesPerWaiter,
+	}
 	for _, pool := range []*Pool{&b.Requests, &b.Work} {
 		for index := range pool.classes {
-			pool.classes[index].capacityBytes = int(capacityBytes / (2 * classCount))
+			pool.classes[index].capacityBytes = classBytes
 		}
 	}
 	return b
@@ -61,14 +73,6 @@ func (p *Pool) GetCounters() Counters {
 		class.mutex.Unlock()
 	}
 	return counters
-}
-
-// IsExhausted reports whether a reservation of byteCount would have to wait.
-func (p *Pool) IsExhausted(byteCount int) bool {
-	class := p.getClass(byteCount)
-	class.mutex.Lock()
-	defer class.mutex.Unlock()
-	return class.waiters.Len() > 0 || !class.hasRoom(0, byteCount)
 }
 
 func (p *Pool) getClass(byteCount int) *sizeClass {

@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// minGrowthBytes lets most calls of Charge return without locking.
-const minGrowthBytes = 8 << 10
+// freeBytes of charges need no reservation, so the smallest requests never compete
+// for working memory. It is also the least step by which a reservation grows.
+const freeBytes = 16 << 10
 
 // Reservation is the memory that one request holds in a Pool. It is not safe
 // for concurrent use. The zero Reservation has no pool and grants everything.
@@ -16,7 +17,8 @@ type Reservation struct {
 	pool      *Pool
 	class     *sizeClass // of heldBytes, or nil
 	heldBytes int
-	// chargedBytes is the sum of the current attempt's charges, a refused one included.
+	// chargedBytes is the sum of the current attempt's charges or, after a refusal,
+	// the size for the next attempt.
 	chargedBytes int
 	isFixed      bool
 	ctx          context.Context // set during Run
@@ -30,6 +32,9 @@ func (p *Pool) NewReservation() Reservation { return Reservation{pool: p} }
 func NewAllowance(limitBytes int) Reservation {
 	return Reservation{heldBytes: limitBytes, isFixed: true}
 }
+
+// GetSize returns the bytes that the reservation holds.
+func (r *Reservation) GetSize() int { return r.heldBytes }
 
 // TryResize sets the size to byteCount if that needs no waiting.
 func (r *Reservation) TryResize(byteCount int) bool {
@@ -101,9 +106,9 @@ func (r *Reservation) Acquire(ctx context.Context, byteCount int, timeout time.D
 }
 
 // Run is for work whose size is unknown in advance. attempt calls Charge before
-// it allocates, and must have no effect if that fails. Run then waits for twice
-// the charged memory and repeats it. The waits end timeout after the call. The
-// caller releases the reservation.
+// it allocates, and must have no effect if that fails. Run then waits for the
+// refused charge plus twice the earlier ones, and repeats it. The waits end timeout
+// after the call. The caller releases the reservation.
 func (r *Reservation) Run(ctx context.Context, timeout time.Duration, attempt func() error) error {
 	r.ctx = ctx
 	defer func() { r.ctx = nil }()
@@ -112,7 +117,7 @@ func (r *Reservation) Run(ctx context.Context, timeout time.Duration, attempt fu
 		if err := attempt(); !errors.Is(err, ErrExhausted) || r.chargedBytes <= r.heldBytes {
 			return err
 		}
-		if err := r.Acquire(ctx, 2*r.chargedBytes, time.Until(deadline)); err != nil {
+		if err := r.Acquire(ctx, r.chargedBytes, time.Until(deadline)); err != nil {
 			return err
 		}
 	}
@@ -125,14 +130,15 @@ func (r *Reservation) Charge(byteCount int) error {
 		return nil
 	}
 	r.chargedBytes += byteCount
-	if r.chargedBytes <= r.heldBytes {
+	if r.chargedBytes <= max(r.heldBytes, freeBytes) {
 		return nil
 	}
-	return r.growToCharged()
+	return r.growToCharged(byteCount)
 }
 
-func (r *Reservation) growToCharged() error {
-	if r.isFixed || !r.TryResize(r.chargedBytes+max(r.chargedBytes/8, minGrowthBytes)) {
+func (r *Reservation) growToCharged(lastChargeBytes int) error {
+	if r.isFixed || !r.TryResize(r.chargedBytes+max(r.chargedBytes/8, freeBytes)) {
+		r.chargedBytes = 2*r.chargedBytes - lastChargeBytes + freeBytes
 		return ErrExhausted
 	}
 	return r.CheckCanceled()

@@ -3,6 +3,8 @@ package rpc
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
 
 const (
@@ -14,28 +16,40 @@ const (
 // borrow buffers only while they have data, so idle ones cost no memory.
 var bufferPools [maxBufferShift + 1]sync.Pool
 
-type buffer struct{ data []byte }
+type buffer struct {
+	data []byte
+
+	// The other fields are used in a frameWriter's queue.
+	next *buffer
+	// unreservedBytes is the part of data that no reservation covers.
+	unreservedBytes int
+	// reservations are those of the frames that end in data.
+	reservations []admission.Reservation
+}
 
 // acquireBuffer returns an empty buffer with at least capacityBytes.
 func acquireBuffer(capacityBytes int) *buffer {
 	shift := bits.Len(uint(max(capacityBytes, 1<<minBufferShift) - 1))
-	if shift <= maxBufferShift {
-		if pooled, ok := bufferPools[shift].Get().(*buffer); ok {
-			return pooled
-		}
+	if shift > maxBufferShift {
+		return &buffer{data: make([]byte, 0, capacityBytes)}
 	}
-	return &buffer{make([]byte, 0, 1<<shift)}
+	if pooled, ok := bufferPools[shift].Get().(*buffer); ok {
+		return pooled
+	}
+	return &buffer{data: make([]byte, 0, 1<<shift)}
 }
 
 func (b *buffer) returnToPool() {
-	if shift := bits.Len(uint(cap(b.data))) - 1; shift <= maxBufferShift {
-		b.data = b.data[:0]
-		bufferPools[shift].Put(b)
+	for index := range b.reservations {
+		b.reservations[index].Release()
+	}
+	if cap(b.data) <= 1<<maxBufferShift {
+		b.data, b.next, b.unreservedBytes, b.reservations = b.data[:0], nil, 0, b.reservations[:0]
+		bufferPools[bits.Len(uint(cap(b.data)))-1].Put(b)
 	}
 }
 
-// reserveBytes returns b, or a larger replacement, with room for extraBytes. A nil
-// b is empty.
+// reserveBytes makes room for extraBytes and returns b, or a new buffer if b is nil.
 func (b *buffer) reserveBytes(extraBytes int) *buffer {
 	if b == nil {
 		return acquireBuffer(extraBytes)
@@ -44,9 +58,9 @@ func (b *buffer) reserveBytes(extraBytes int) *buffer {
 		return b
 	}
 	larger := acquireBuffer(len(b.data) + extraBytes)
-	larger.data = append(larger.data, b.data...)
-	b.returnToPool()
-	return larger
+	b.data, larger.data = append(larger.data, b.data...), b.data
+	larger.returnToPool()
+	return b
 }
 
 func (b *buffer) getLength() int {

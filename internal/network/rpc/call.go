@@ -5,7 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
+)
+
+const (
+	// GoroutineBytes is what a call is charged for a goroutine.
+	GoroutineBytes = 8 << 10
+	// congestionBytes is the backlog of replies above which a connection is congested.
+	congestionBytes = 4 << 20
 )
 
 // Handler serves a request on the goroutine that read it, so it must not
@@ -62,20 +70,35 @@ func (c *Call) appendReply(code Code, payload []byte) {
 	c.conn.replies = replies
 }
 
+// ReserveGoroutine charges the call, until its answer, for a goroutine and a copy
+// of its payload. It reports false if the budget is exhausted.
+func (c *Call) ReserveGoroutine() bool {
+	memory := &c.conn.memory
+	return memory.TryResize(max(memory.GetSize(), len(c.Payload)+GoroutineBytes))
+}
+
 // Detach defers the answer to the returned Responder.
 func (c *Call) Detach() Responder {
 	c.conn.detachedCount.Add(1)
-	return Responder{c.conn, c.id}
+	return Responder{c.conn, c.id, c.conn.memory.Transfer()}
 }
 
-// RunAsync answers the call with the result of handler.
+// RunAsync answers the call with the result of handler. Such calls are bounded by
+// count, so that long polls take no memory from other requests.
 func (c *Call) RunAsync(handler AsyncHandler) {
+	server := c.conn.server
+	if limit := server.budget.MaxConnectionCount; server.asyncCallCount.Load() >= int64(limit) {
+		c.ReplyError(Errorf(CodeOverloaded, "the port has %d calls in progress", limit))
+		return
+	}
+	server.asyncCallCount.Add(1)
 	responder, payload := c.Detach(), slices.Clone(c.Payload)
 	ctx, cancel := c.GetConnectionContext(), func() {}
 	if c.Timeout > 0 {
 		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
 	}
-	c.conn.server.goroutines.Go(func() {
+	server.goroutines.Go(func() {
+		defer server.asyncCallCount.Add(-1)
 		defer cancel()
 		if reply, err := handler(ctx, payload); err != nil {
 			responder.ReplyError(err)
@@ -88,8 +111,29 @@ func (c *Call) RunAsync(handler AsyncHandler) {
 // Responder answers a detached call, exactly once and from any goroutine. It
 // never blocks: a peer that lets its reply queue overflow is disconnected.
 type Responder struct {
-	conn *serverConn
-	id   uint32
+	conn   *serverConn
+	id     uint32
+	memory admission.Reservation // of the request
+}
+
+// IsCongested reports whether the caller has yet to read megabytes of replies.
+func (r Responder) IsCongested() bool { return r.conn.writer.unwrittenBytes.Load() > congestionBytes }
+
+// WaitWhileCongested returns at the latest when ctx ends.
+func (r Responder) WaitWhileCongested(ctx context.Context) {
+	r.conn.writer.waitForBacklog(&r.conn.writer.unwrittenBytes, congestionBytes, ctx.Done())
+}
+
+// ReplyReserved is Reply with memory for the copy, which it holds until the copy is written.
+func (r Responder) ReplyReserved(payload []byte, memory admission.Reservation) {
+	if memory.GetSize() == 0 || len(payload) > MaxPayloadBytes {
+		memory.Release()
+		r.Reply(payload)
+		return
+	}
+	r.finishCall()
+	r.conn.writer.enqueueReservedFrame(header{callID: r.id}, payload, memory)
+	r.conn.flushOutsideBatch()
 }
 
 // Reply answers the call with a copy of payload.
@@ -104,14 +148,17 @@ func (r Responder) Reply(payload []byte) {
 // ReplyError answers the call with a non-nil error.
 func (r Responder) ReplyError(err error) { r.sendReply(encodeError(err)) }
 
-func (r Responder) sendReply(code Code, payload []byte) {
+func (r Responder) finishCall() {
 	r.conn.detachedCount.Add(-1)
+	r.memory.Release()
+}
+
+func (r Responder) sendReply(code Code, payload []byte) {
+	r.finishCall()
 	switch {
 	case r.conn.hasEnded.Load():
 	case r.conn.writer.enqueueFrame(header{callID: r.id, kind: uint8(code)}, payload):
-		if !r.conn.isInBatch.Load() {
-			r.conn.writer.flushQueue()
-		}
+		r.conn.flushOutsideBatch()
 	default:
 		r.conn.cancel()
 	}

@@ -21,9 +21,10 @@ type Client struct {
 	network transport.Network
 	address string
 
-	mutex   sync.Mutex // also guards the fields of clientConn that say so
-	current *clientConn
-	closed  bool
+	mutex     sync.Mutex // also guards the fields of clientConn that say so
+	current   *clientConn
+	closed    bool
+	readCount uint64
 }
 
 // NewClient returns a client without dialing.
@@ -33,6 +34,13 @@ func NewClient(network transport.Network, address string) *Client {
 
 // GetAddress returns the address that the client calls.
 func (c *Client) GetAddress() string { return c.address }
+
+// GetReadCount returns a count that rises whenever bytes of a reply arrive.
+func (c *Client) GetReadCount() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.readCount
+}
 
 // Call sends a request and returns a reply that the caller owns. The deadline
 // of ctx travels with the request.
@@ -135,11 +143,12 @@ func (c *Client) Connect(ctx context.Context) (lost <-chan struct{}, err error) 
 	}
 }
 
-// Disconnect drops the connection and fails its calls. The next call redials.
+// Disconnect drops the connection and fails its calls. The next call redials. A dial
+// in progress continues, because another would only resolve the host name again.
 func (c *Client) Disconnect() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current != nil {
+	if c.current != nil && c.current.isDialed.Load() {
 		c.current.failConnection(FailureCanceled, net.ErrClosed)
 	}
 }
@@ -147,9 +156,11 @@ func (c *Client) Disconnect() {
 // Close fails pending and future calls. It does not wait for their callbacks.
 func (c *Client) Close() {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.closed = true
-	c.mutex.Unlock()
-	c.Disconnect()
+	if c.current != nil {
+		c.current.failConnection(FailureCanceled, net.ErrClosed)
+	}
 }
 
 func (c *Client) newContextError(err error, sent bool) error {

@@ -8,19 +8,23 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
 const dialTimeout = 5 * time.Second
 
 // clientConn is one connection of a Client, from its dial to its failure.
 type clientConn struct {
-	client *Client
-	ctx    context.Context // its cause is a *TransportError
-	cancel context.CancelCauseFunc
-	ready  chan struct{} // closed after the handshake
-	writer frameWriter
+	client   *Client
+	ctx      context.Context // its cause is a *TransportError
+	cancel   context.CancelCauseFunc
+	ready    chan struct{} // closed after the handshake
+	writer   frameWriter
+	isDialed atomic.Bool
 
 	// client.mutex guards these fields.
 	established bool
@@ -41,13 +45,17 @@ func startClientConn(client *Client) *clientConn {
 
 // runConnection returns after the connection has failed.
 func (c *clientConn) runConnection() {
-	dialContext, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	dialContext, cancel := transport.WithConnectTimeout(c.ctx, dialTimeout)
 	conn, err := c.client.network.Dial(dialContext, c.client.address)
+	if err != nil && dialContext.Err() != nil {
+		err = context.Cause(dialContext)
+	}
 	cancel()
 	if err != nil {
 		c.failConnection(classifyConnectError(err, FailureUnreachable), err)
 		return
 	}
+	c.isDialed.Store(true)
 	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
 	if err := exchangeHandshake(conn); err != nil {
 		c.failConnection(classifyConnectError(err, FailureHandshake), err)
@@ -56,7 +64,7 @@ func (c *clientConn) runConnection() {
 	c.writer.attachConnection(conn, c.failEstablished)
 	c.markEstablished()
 	c.writer.flushQueue()
-	c.failEstablished(readFrames(conn, c, nil))
+	c.failEstablished((&frameReader{handler: c}).readFrames(conn))
 }
 
 // markEstablished drops the requests that were canceled during the dial, whose
@@ -64,19 +72,7 @@ func (c *clientConn) runConnection() {
 func (c *clientConn) markEstablished() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	if queue := c.writer.queue; queue != nil {
-		kept := queue.data[:0]
-		for rest := queue.data; len(rest) > 0; {
-			h := decodeHeader(rest)
-			end := headerBytes + int(h.payloadBytes)
-			if c.pending[h.callID] != nil {
-				kept = append(kept, rest[:end]...)
-			}
-			rest = rest[end:]
-		}
-		queue.data = kept
-		c.writer.unwrittenBytes.Store(int64(len(kept)))
-	}
+	c.writer.retainFrames(func(h header) bool { return c.pending[h.callID] != nil })
 	c.established = true
 	close(c.ready)
 }
@@ -108,11 +104,14 @@ func (c *clientConn) handleFrame(h header, payload []byte) error {
 	return nil
 }
 
+func (c *clientConn) admitFrame(header) bool { return true }
+
 func (c *clientConn) handleOversizedFrame(header, error) {}
 
 func (c *clientConn) finishBatch() (needsEnd bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
+	c.client.readCount++
 	return len(c.pending) > 0 || c.isWatched
 }
 

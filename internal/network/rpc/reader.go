@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
@@ -13,14 +14,15 @@ const (
 	turnBytes = 2 << 10
 	// blockingReadBytes is what an idle connection holds if it cannot read without blocking.
 	blockingReadBytes = 4 << 10
-	// maxReadAheadBytes bounds the memory that a header alone can claim.
-	maxReadAheadBytes = 2 << 20
 )
 
 // frameHandler consumes the frames of one connection.
 type frameHandler interface {
 	// handleFrame may use payload until it returns.
 	handleFrame(h header, payload []byte) error
+	// admitFrame precedes the allocation for a frame that exceeds the read buffer.
+	// If it reports false, the frame is skipped.
+	admitFrame(h header) bool
 	// handleOversizedFrame precedes the failure of the connection with err.
 	handleOversizedFrame(h header, err error)
 	// finishBatch follows the frames of one read. It reports whether the end
@@ -30,17 +32,22 @@ type frameHandler interface {
 
 // frameReader splits a stream into frames.
 type frameReader struct {
-	handler      frameHandler
-	yieldTurn    func()  // or nil
+	handler frameHandler
+	// If yieldTurn is not nil, a read is limited to turnBytes beyond the incomplete
+	// frame, and yieldTurn follows each full read that completed a frame.
+	yieldTurn func()
+	// setDeadline is nil, or sets the read deadline that enforces stallTimeout.
+	setDeadline func(time.Time) error
+
 	partial      *buffer // an incomplete frame, or nil
 	missingBytes int     // a lower bound of what partial lacks
+	skippedBytes int     // the unread part of a refused frame
+	// dueBytes are expected before the read deadline. Zero means that there is none.
+	dueBytes int
 }
 
-// readFrames passes frames to handler until conn or handler fails. If yieldTurn is
-// not nil, a read is limited to turnBytes beyond the incomplete frame, and yieldTurn
-// follows each full read that completed a frame.
-func readFrames(conn net.Conn, handler frameHandler, yieldTurn func()) error {
-	r := &frameReader{handler: handler, yieldTurn: yieldTurn}
+// readFrames passes frames to the handler until conn or the handler fails.
+func (r *frameReader) readFrames(conn net.Conn) error {
 	read, capacityBytes := conn.Read, blockingReadBytes
 	readAvailable := func() (err error) {
 		for hasMore := true; hasMore && err == nil; {
@@ -49,7 +56,8 @@ func readFrames(conn net.Conn, handler frameHandler, yieldTurn func()) error {
 		return err
 	}
 	if nonBlocking, ok := conn.(transport.NonBlockingReader); ok {
-		if read = nonBlocking.TryRead; yieldTurn == nil {
+		read = nonBlocking.TryRead
+		if r.yieldTurn == nil {
 			capacityBytes = readBytes
 		}
 		return nonBlocking.WatchReadable(readAvailable)
@@ -65,12 +73,18 @@ func readFrames(conn net.Conn, handler frameHandler, yieldTurn func()) error {
 // another one could only find the end of the stream, so it is normally
 // skipped: a request then costs one system call to read, not two.
 func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes int) (hasMore bool, err error) {
+	if r.skippedBytes > 0 {
+		return r.skipBatch(read)
+	}
 	b := r.partial
 	if b == nil {
 		b = acquireBuffer(capacityBytes)
 	}
 	space := b.data[len(b.data):cap(b.data)]
-	if r.yieldTurn != nil {
+	switch {
+	case cap(b.data) > capacityBytes: // It was admitted for one frame.
+		space = space[:r.missingBytes]
+	case r.yieldTurn != nil:
 		space = space[:min(len(space), r.missingBytes+turnBytes)]
 	}
 	byteCount, err := read(space)
@@ -83,16 +97,52 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 		if parseErr != nil {
 			return false, parseErr
 		}
-		if hasHandledFrame := len(b.data) < bufferedBytes; r.yieldTurn != nil && isFullRead && hasHandledFrame {
+		hasHandledFrame := len(b.data) < bufferedBytes
+		if r.yieldTurn != nil && isFullRead && hasHandledFrame {
 			r.yieldTurn()
 		}
-		b = b.reserveBytes(min(r.missingBytes, maxReadAheadBytes))
+		r.growForFrame(b)
+		r.updateDeadline(byteCount, hasHandledFrame, len(b.data)+r.skippedBytes > 0)
 	}
 	if r.partial = b; len(b.data) == 0 {
 		b.returnToPool()
 		r.partial = nil
 	}
 	return hasMore, err
+}
+
+// growForFrame makes room for the rest of the frame in b, or starts to skip it.
+func (r *frameReader) growForFrame(b *buffer) {
+	switch {
+	case len(b.data)+r.missingBytes <= cap(b.data):
+	case r.handler.admitFrame(decodeHeader(b.data)):
+		b.reserveBytes(r.missingBytes)
+	default:
+		b.data, r.skippedBytes, r.missingBytes = b.data[:0], r.missingBytes, 0
+	}
+}
+
+// skipBatch is readBatch inside a refused frame.
+func (r *frameReader) skipBatch(read func([]byte) (int, error)) (hasMore bool, err error) {
+	b := acquireBuffer(readBytes)
+	defer b.returnToPool()
+	byteCount, err := read(b.data[:min(r.skippedBytes, readBytes)])
+	r.skippedBytes -= byteCount
+	r.updateDeadline(byteCount, false, r.skippedBytes > 0)
+	return byteCount > 0, err
+}
+
+// updateDeadline follows a read of byteCount. The next read reports a failure.
+func (r *frameReader) updateDeadline(byteCount int, hasHandledFrame, isInsideFrame bool) {
+	switch {
+	case r.setDeadline == nil || !isInsideFrame && r.dueBytes == 0:
+	case !isInsideFrame:
+		r.dueBytes, _ = 0, r.setDeadline(time.Time{})
+	case hasHandledFrame || byteCount >= r.dueBytes:
+		r.dueBytes, _ = minProgressBytes, r.setDeadline(time.Now().Add(stallTimeout))
+	default:
+		r.dueBytes -= byteCount
+	}
 }
 
 // parseFrames handles the complete frames in data and moves the incomplete one

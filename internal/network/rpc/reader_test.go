@@ -10,11 +10,19 @@ import (
 )
 
 // frameRecorder encodes again the frames that it receives.
-type frameRecorder struct{ encoded []byte }
+type frameRecorder struct {
+	encoded       []byte
+	admittedBytes int
+}
 
 func (r *frameRecorder) handleFrame(h header, payload []byte) error {
 	r.encoded = appendFrame(r.encoded, h, payload)
 	return nil
+}
+
+func (r *frameRecorder) admitFrame(h header) bool {
+	r.admittedBytes = max(r.admittedBytes, headerBytes+int(h.payloadBytes))
+	return true
 }
 func (*frameRecorder) handleOversizedFrame(header, error) {}
 func (*frameRecorder) finishBatch() bool                  { return false }
@@ -44,7 +52,7 @@ func FuzzFrameReader(f *testing.F) {
 		for err == nil {
 			_, err = reader.readBatch(read, blockingReadBytes)
 			if reader.partial != nil {
-				require.LessOrEqual(t, cap(reader.partial.data), 2*(len(stream)+maxReadAheadBytes))
+				require.LessOrEqual(t, cap(reader.partial.data), max(2*recorder.admittedBytes, blockingReadBytes))
 			}
 		}
 		require.True(t, bytes.Equal(stream[:completeBytes], recorder.encoded))

@@ -286,8 +286,9 @@ func TestSilentServerFillsABoundedQueue(t *testing.T) {
 		fabric.Isolate("server")
 		results := make(chan error, 20)
 		payload := make([]byte, maxQueuedBytes/16)
-		for range 17 {
+		for range 18 { // The network has accepted a part of the first.
 			client.Send(methodEcho, payload, func(_ []byte, err error) { results <- err })
+			synctest.Wait()
 		}
 		require.Equal(t, CodeOverloaded, GetCode(<-results))
 		client.Close()

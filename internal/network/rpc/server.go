@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
 
 const (
@@ -16,11 +18,20 @@ const (
 	// maxYieldingCount keeps the run queue short. A goroutine that is preempted
 	// with a mutex locked would otherwise wait behind every busy connection.
 	maxYieldingCount = 4
+	// defaultBudgetBytes gives the incomplete frames of a port 32 MiB per size class.
+	defaultBudgetBytes = 192 << 20
+	// clientCopyCount is how often a client's request is in memory until its reply: in
+	// the frame or the queue, in the log, and in the frames for two replicas.
+	clientCopyCount = 4
 )
 
 // Server dispatches requests to handlers. It is safe for concurrent use.
 type Server struct {
-	logger          *slog.Logger
+	logger *slog.Logger
+	budget *admission.Budget
+	// copyCount is the multiple of its size that a frame is charged.
+	copyCount       int
+	asyncCallCount  atomic.Int64
 	handlers        [256]atomic.Pointer[Handler]
 	connectionCount atomic.Int64
 	isStarting      atomic.Bool
@@ -33,17 +44,22 @@ type Server struct {
 	goroutines sync.WaitGroup
 }
 
-// NewServer returns a server without handlers or listeners.
+// NewServer returns a server without handlers or listeners. It has a budget of its
+// own, so that the load on another port cannot delay it.
 func NewServer(logger *slog.Logger) *Server {
+	return newServer(logger, admission.NewBudget(defaultBudgetBytes), 1)
+}
+
+func newServer(logger *slog.Logger, budget *admission.Budget, copyCount int) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{logger: logger, ctx: ctx, cancel: cancel}
+	return &Server{logger: logger, budget: budget, copyCount: copyCount, ctx: ctx, cancel: cancel}
 }
 
 // NewFairServer returns a server whose connections yield after a few pipelined
 // requests. Their backlog then cannot starve the process's other connections,
 // such as those of replication and leases; see journal/overload.md.
-func NewFairServer(logger *slog.Logger) *Server {
-	s := NewServer(logger)
+func NewFairServer(logger *slog.Logger, budget *admission.Budget) *Server {
+	s := newServer(logger, budget, clientCopyCount)
 	s.turnSlots = make(chan struct{}, maxYieldingCount)
 	return s
 }
@@ -94,14 +110,15 @@ func (s *Server) Close() {
 
 func (s *Server) acceptConnections(listener net.Listener) {
 	for failing := false; ; {
-		conn, err := listener.Accept()
+		conn, err := s.acceptConnection(listener)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
+			s.connectionCount.Add(1)
 			s.goroutines.Go(func() { s.serveConnection(conn) })
 		} else {
-			// Connections wait in the backlog while descriptors are exhausted.
+			// Connections wait in the backlog while descriptors or the budget are exhausted.
 			// Closing them would tell their peers that this process is dead.
 			if !failing {
 				s.logger.Warn("accept failed; retrying", "address", listener.Addr(), "error", err)
@@ -110,4 +127,11 @@ func (s *Server) acceptConnections(listener net.Listener) {
 		}
 		failing = err != nil
 	}
+}
+
+func (s *Server) acceptConnection(listener net.Listener) (net.Conn, error) {
+	if limit := s.budget.MaxConnectionCount; s.GetConnectionCount() >= limit && s.ctx.Err() == nil {
+		return nil, fmt.Errorf("the memory budget permits %d connections", limit)
+	}
+	return listener.Accept()
 }

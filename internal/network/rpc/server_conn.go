@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
@@ -15,8 +16,16 @@ const (
 	maxDetachedCalls = 1 << 14
 	// replyBatchBytes is the size at which pipelined replies are written.
 	replyBatchBytes = 32 << 10
-	// pauseBacklogBytes is the reply backlog at which a connection's requests wait.
-	pauseBacklogBytes = 1 << 20
+	// pauseBacklogBytes is the backlog of replies without a reservation at which a
+	// connection's requests wait.
+	pauseBacklogBytes = 64 << 10
+	// admissionTimeout is how long a frame waits for memory. The sender's kernel ends a
+	// connection that accepts nothing for three seconds.
+	admissionTimeout = time.Second
+	// A connection is closed if it transfers neither the rest of a frame nor
+	// minProgressBytes of it within stallTimeout.
+	stallTimeout     = 5 * time.Second
+	minProgressBytes = 128 << 10
 )
 
 // serverConn is the server's side of a connection.
@@ -34,16 +43,18 @@ type serverConn struct {
 
 	// Only the reader uses these fields.
 	call      Call
-	replies   *buffer // inline replies of the current batch
-	isWatched bool    // a handler has received ctx
+	memory    admission.Reservation // of the current frame
+	replies   *buffer               // inline replies of the current batch
+	isWatched bool                  // a handler has received ctx
 }
 
 func (s *Server) serveConnection(conn net.Conn) {
-	s.connectionCount.Add(1)
 	defer s.connectionCount.Add(-1)
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	c := &serverConn{server: s, cancel: cancel}
+	c := &serverConn{server: s, cancel: cancel, writer: frameWriter{hasStallTimeout: true}, memory: s.budget.Requests.NewReservation()}
+	defer c.memory.Release()
+	defer c.writer.dropQueue()
 	endConnection := func() {
 		c.hasEnded.Store(true)
 		_ = conn.Close()
@@ -57,11 +68,11 @@ func (s *Server) serveConnection(conn net.Conn) {
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
 		c.call.conn = c
 		c.writer.attachConnection(conn, func(error) { cancel() })
-		var yieldTurn func()
+		reader := frameReader{handler: c, setDeadline: conn.SetReadDeadline}
 		if s.turnSlots != nil {
-			yieldTurn = c.yieldTurn
+			reader.yieldTurn = c.yieldTurn
 		}
-		err = readFrames(conn, c, yieldTurn)
+		err = reader.readFrames(conn)
 	}
 	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
 }
@@ -70,9 +81,9 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	if c.replies.getLength() >= replyBatchBytes {
 		c.finishBatch()
 	}
-	if c.writer.unwrittenBytes.Load() > pauseBacklogBytes {
+	if c.writer.unreservedBytes.Load() > pauseBacklogBytes {
 		c.finishBatch()
-		c.writer.waitForBacklog(pauseBacklogBytes, c.ctx.Done())
+		c.writer.waitForBacklog(&c.writer.unreservedBytes, pauseBacklogBytes, c.ctx.Done())
 		if err := c.ctx.Err(); err != nil {
 			return err
 		}
@@ -96,7 +107,18 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 		(*handler)(call)
 	}
 	call.Payload = nil
+	c.memory.Release()
 	return nil
+}
+
+func (c *serverConn) admitFrame(h header) bool {
+	err := c.memory.Acquire(c.ctx, c.server.copyCount*int(h.payloadBytes), admissionTimeout)
+	if err != nil {
+		c.call.id = h.callID
+		c.call.ReplyError(Errorf(CodeOverloaded, "receive a request of %d bytes: %w", h.payloadBytes, err))
+		c.finishBatch()
+	}
+	return err == nil
 }
 
 func (c *serverConn) handleOversizedFrame(h header, err error) {
@@ -115,6 +137,12 @@ func (c *serverConn) finishBatch() (needsEnd bool) {
 	c.isInBatch.Store(false)
 	c.writer.flushQueue()
 	return c.isWatched
+}
+
+func (c *serverConn) flushOutsideBatch() {
+	if !c.isInBatch.Load() {
+		c.writer.flushQueue()
+	}
 }
 
 // yieldTurn lets the other runnable goroutines run, and then flushes the detached

@@ -10,13 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
 func TestBacklogOfAFairServerLetsOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const requestCount, payloadBytes = 1000, 20
-	server, listener := NewFairServer(slog.New(slog.DiscardHandler)), openListener(t, transport.TCP{}, "127.0.0.1:0")
+	server, listener := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(defaultBudgetBytes)), openListener(t, transport.TCP{}, "127.0.0.1:0")
 	t.Cleanup(server.Close)
 	var handledCount atomic.Int64
 	observedCounts := make(chan int64, 1)

@@ -1,15 +1,22 @@
 package rpc
 
 import (
+	"encoding/binary"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
-// maxQueuedBytes bounds the unwritten frames of one connection.
-const maxQueuedBytes = 2 * MaxPayloadBytes
+const (
+	// maxQueuedBytes bounds one connection's unwritten frames that have no reservation.
+	maxQueuedBytes = 2 * MaxPayloadBytes
+	// chunkBytes is the size up to which a buffer of the queue grows.
+	chunkBytes = 1 << 20
+)
 
 // frameWriter writes frames without blocking its callers. The caller that
 // finds it idle writes directly; frames that arrive meanwhile are coalesced.
@@ -18,13 +25,18 @@ type frameWriter struct {
 	conn        net.Conn
 	nonBlocking transport.NonBlockingWriter // nil if conn lacks it
 	onError     func(error)
+	// hasStallTimeout fails the connection if the peer stops reading.
+	hasStallTimeout bool
 
-	unwrittenBytes atomic.Int64 // queued or being written
+	// unwrittenBytes are queued or being written. unreservedBytes is the part that no
+	// reservation covers.
+	unwrittenBytes, unreservedBytes atomic.Int64
 
-	mutex    sync.Mutex
-	queue    *buffer
-	busy     bool          // a write is in progress, or has failed
-	progress chan struct{} // if not nil, closed when the write in progress ends
+	mutex       sync.Mutex
+	first, last *buffer // the queue
+	busy        bool    // a write is in progress, or has failed
+	isClosed    bool
+	progress    chan struct{} // if not nil, closed when the write in progress ends
 }
 
 func (w *frameWriter) attachConnection(conn net.Conn, onError func(error)) {
@@ -36,38 +48,133 @@ func (w *frameWriter) attachConnection(conn net.Conn, onError func(error)) {
 func (w *frameWriter) enqueueFrame(h header, payload []byte) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.unwrittenBytes.Load() >= maxQueuedBytes {
+	if w.unreservedBytes.Load() >= maxQueuedBytes {
 		return false
 	}
-	w.queue = w.queue.reserveBytes(headerBytes + len(payload))
-	w.queue.data = appendFrame(w.queue.data, h, payload)
-	w.unwrittenBytes.Add(int64(headerBytes + len(payload)))
+	w.appendFrameLocked(h, payload, false)
 	return true
+}
+
+// enqueueReservedFrame copies a frame for the next flush, and releases memory once
+// the frame is written or dropped.
+func (w *frameWriter) enqueueReservedFrame(h header, payload []byte, memory admission.Reservation) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isClosed {
+		memory.Release()
+		return
+	}
+	w.appendFrameLocked(h, payload, true)
+	memory.Resize(len(payload))
+	w.last.reservations = append(w.last.reservations, memory)
+}
+
+func (w *frameWriter) appendFrameLocked(h header, payload []byte, isReserved bool) {
+	if w.last == nil {
+		w.linkBufferLocked(acquireBuffer(min(headerBytes+len(payload), chunkBytes)))
+	}
+	var encoded [headerBytes]byte
+	binary.LittleEndian.PutUint32(appendFrame(encoded[:0], h, nil), uint32(len(payload)))
+	w.appendBytesLocked(encoded[:], isReserved)
+	w.appendBytesLocked(payload, isReserved)
+}
+
+func (w *frameWriter) appendBytesLocked(data []byte, isReserved bool) {
+	w.unwrittenBytes.Add(int64(len(data)))
+	for len(data) > 0 {
+		if len(w.last.data) >= chunkBytes {
+			w.linkBufferLocked(acquireBuffer(min(len(data), chunkBytes)))
+		}
+		last := w.last
+		part := data[:min(len(data), chunkBytes-len(last.data))]
+		last.reserveBytes(len(part))
+		last.data, data = append(last.data, part...), data[len(part):]
+		if !isReserved {
+			last.unreservedBytes += len(part)
+			w.unreservedBytes.Add(int64(len(part)))
+		}
+	}
+}
+
+func (w *frameWriter) linkBufferLocked(added *buffer) {
+	if w.last == nil {
+		w.first = added
+	} else {
+		w.last.next = added
+	}
+	w.last = added
+}
+
+// takeFirstLocked returns nil if the queue is empty.
+func (w *frameWriter) takeFirstLocked() *buffer {
+	taken := w.first
+	if taken == w.last {
+		w.first, w.last = nil, nil
+	} else {
+		w.first = taken.next
+	}
+	return taken
 }
 
 // enqueueBuffer takes ownership of encoded frames for the next flush.
 func (w *frameWriter) enqueueBuffer(frames *buffer) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.unwrittenBytes.Add(int64(len(frames.data)))
-	if w.queue == nil {
-		w.queue = frames
+	if w.last != nil {
+		w.appendBytesLocked(frames.data, false)
+		frames.returnToPool()
 		return
 	}
-	w.queue = w.queue.reserveBytes(len(frames.data))
-	w.queue.data = append(w.queue.data, frames.data...)
-	frames.returnToPool()
+	frames.unreservedBytes = len(frames.data)
+	w.unwrittenBytes.Add(int64(len(frames.data)))
+	w.unreservedBytes.Add(int64(len(frames.data)))
+	w.linkBufferLocked(frames)
+}
+
+// retainFrames drops the frames that isRetained rejects. It precedes the first flush.
+func (w *frameWriter) retainFrames(isRetained func(header) bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	var frames []byte
+	for w.first != nil {
+		frames = append(frames, w.first.data...)
+		w.releaseBuffer(w.takeFirstLocked())
+	}
+	for len(frames) > 0 {
+		h := decodeHeader(frames)
+		end := headerBytes + int(h.payloadBytes)
+		if isRetained(h) {
+			w.appendFrameLocked(h, frames[headerBytes:end], false)
+		}
+		frames = frames[end:]
+	}
+}
+
+// dropQueue releases the queue of a closed connection, and its later reserved frames.
+func (w *frameWriter) dropQueue() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
+	for w.first != nil {
+		w.releaseBuffer(w.takeFirstLocked())
+	}
+}
+
+func (w *frameWriter) releaseBuffer(released *buffer) {
+	w.unwrittenBytes.Add(-int64(len(released.data)))
+	w.unreservedBytes.Add(-int64(released.unreservedBytes))
+	released.returnToPool()
 }
 
 // flushQueue starts to write the queue unless a write is in progress.
 func (w *frameWriter) flushQueue() {
 	w.mutex.Lock()
-	batch := w.queue
-	if w.busy || batch == nil {
+	if w.busy || w.first == nil {
 		w.mutex.Unlock()
 		return
 	}
-	w.queue, w.busy = nil, true
+	batch := w.takeFirstLocked()
+	w.busy = true
 	w.mutex.Unlock()
 
 	writtenBytes, done := 0, false
@@ -84,10 +191,30 @@ func (w *frameWriter) flushQueue() {
 
 func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 	for ; batch != nil; batch, writtenBytes = w.finishWrite(batch), 0 {
-		if _, err := w.conn.Write(batch.data[writtenBytes:]); err != nil {
+		if err := w.writeBytes(batch.data[writtenBytes:]); err != nil {
+			batch.returnToPool()
 			w.onError(err)
 			return
 		}
+	}
+}
+
+// writeBytes calls Write even for empty data, as transport.NonBlockingWriter requires.
+func (w *frameWriter) writeBytes(data []byte) error {
+	if !w.hasStallTimeout {
+		_, err := w.conn.Write(data)
+		return err
+	}
+	for {
+		_ = w.conn.SetWriteDeadline(time.Now().Add(stallTimeout)) // Write reports a failure
+		writtenBytes, err := w.conn.Write(data[:min(len(data), minProgressBytes)])
+		if err != nil {
+			return err
+		}
+		if writtenBytes == len(data) {
+			return w.conn.SetWriteDeadline(time.Time{})
+		}
+		data = data[writtenBytes:]
 	}
 }
 
@@ -95,27 +222,28 @@ func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 func (w *frameWriter) finishWrite(batch *buffer) *buffer {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.unwrittenBytes.Add(-int64(len(batch.data)))
-	batch.returnToPool()
+	w.releaseBuffer(batch)
 	if w.progress != nil {
 		close(w.progress)
 		w.progress = nil
 	}
-	next := w.queue
-	w.queue, w.busy = nil, next != nil
-	return next
+	w.busy = w.first != nil
+	return w.takeFirstLocked()
 }
 
-// waitForBacklog blocks until at most limitBytes are unwritten or done is closed.
-func (w *frameWriter) waitForBacklog(limitBytes int64, done <-chan struct{}) {
+// waitForBacklog blocks until backlogBytes, one of the writer's counters, is at most
+// limitBytes, or done is closed.
+func (w *frameWriter) waitForBacklog(backlogBytes *atomic.Int64, limitBytes int64, done <-chan struct{}) {
 	for {
 		w.mutex.Lock()
-		if w.unwrittenBytes.Load() <= limitBytes {
+		if backlogBytes.Load() <= limitBytes {
 			w.mutex.Unlock()
 			return
 		}
-		progress := make(chan struct{})
-		w.progress = progress
+		if w.progress == nil {
+			w.progress = make(chan struct{})
+		}
+		progress := w.progress
 		w.mutex.Unlock()
 		select {
 		case <-progress:

@@ -11,14 +11,13 @@ import (
 	"time"
 )
 
-const (
-	// connectAttemptTimeout replaces the kernel's exponential SYN back-off.
-	connectAttemptTimeout = time.Second
-	keepAliveIdle         = 10 * time.Second
-)
+const keepAliveIdle = 10 * time.Second
 
 // TCP is the plaintext network of the operating system.
-type TCP struct{}
+type TCP struct {
+	// Resolver is nil for the default one.
+	Resolver *net.Resolver
+}
 
 // Listen implements Network.
 func (TCP) Listen(address string) (net.Listener, error) {
@@ -29,21 +28,6 @@ func (TCP) Listen(address string) (net.Listener, error) {
 		return nil, err
 	}
 	return tcpListener{listener}, nil
-}
-
-// Dial implements Network. While the peer is silent, it starts a new attempt
-// every connectAttemptTimeout until ctx ends.
-func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectAttemptTimeout, KeepAlive: keepAliveIdle}
-	for {
-		conn, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			return newTCPConn(conn.(*net.TCPConn))
-		}
-		if netError, ok := errors.AsType[net.Error](err); !ok || !netError.Timeout() || ctx.Err() != nil {
-			return nil, err
-		}
-	}
 }
 
 type tcpListener struct{ net.Listener }

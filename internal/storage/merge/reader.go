@@ -7,6 +7,13 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
+const (
+	// pageCopyCount counts a page and its copy in a frame.
+	pageCopyCount = 2
+	// RowCopyCount is the multiple of a wide row's size that a Reader charges.
+	RowCopyCount = builderOverhead + pageCopyCount
+)
+
 // Query is one read of a set of sources.
 type Query struct {
 	// Sources are ordered newest first.
@@ -83,7 +90,7 @@ func (r *Reader) Get(query *Query, key []byte, page *row.PageBuilder) error {
 	if result == nil {
 		return err
 	}
-	return appendRow(page, result)
+	return r.appendRow(page, result)
 }
 
 // GetRow returns the row with the given key, or nil if it has no selected cell.
@@ -179,9 +186,13 @@ func newRowSizeError(key []byte) error {
 	return fmt.Errorf("row %q has over %d selected bytes; select fewer columns or versions: %w", key, row.MaxRowBytes, row.ErrInvalid)
 }
 
-func appendRow(page *row.PageBuilder, result *row.Row) error {
-	if size := len(result.Layout) + len(result.Data); size > row.MaxRowBytes {
+func (r *Reader) appendRow(page *row.PageBuilder, result *row.Row) error {
+	size := len(result.Layout) + len(result.Data)
+	if size > row.MaxRowBytes {
 		return newRowSizeError(result.Key)
+	}
+	if err := r.request.Memory.Charge(pageCopyCount * (len(result.Key) + size)); err != nil {
+		return err
 	}
 	page.AppendRow(result)
 	return nil

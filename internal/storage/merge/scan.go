@@ -98,7 +98,11 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	unselectedCount := 0
 	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+unselectedCount < limits.DeltaCount {
 		if mayCopyRuns && (merger.winStreak >= minRunStreak || merger.isTombstoneNext()) {
+			previousSize := page.GetSize()
 			isCopied, err := r.copyRun(endRowCount-page.GetRowCount(), page)
+			if err == nil { // A run ends with its block.
+				err = r.request.Memory.Charge(pageCopyCount * (page.GetSize() - previousSize))
+			}
 			if err != nil {
 				return err
 			}
@@ -117,7 +121,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 		merger.stats.SkippedCount += skippedCount
 		if unselectedCount += len(merger.deltas) - skippedCount; result != nil {
 			unselectedCount--
-			if err := appendRow(page, result); err != nil {
+			if err := r.appendRow(page, result); err != nil {
 				return err
 			}
 		}

@@ -92,6 +92,16 @@ type blockDecoder struct {
 
 var blockDecoderPool = sync.Pool{New: func() any { return new(blockDecoder) }}
 
+// getPayloadLength returns the length of a verified block after decompression, or
+// zero if that will fail.
+func getPayloadLength(stored []byte) int {
+	length := len(stored) - trailerBytes
+	if stored[length]&codecS2 != 0 {
+		length, _ = s2.DecodedLen(stored)
+	}
+	return length
+}
+
 // decodeStoredBlock returns the payload of a verified block in buffer's memory.
 func decodeStoredBlock(buffer, stored []byte) (_ []byte, err error) {
 	content, codec := stored[:len(stored)-trailerBytes], stored[len(stored)-trailerBytes]

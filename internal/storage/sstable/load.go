@@ -65,6 +65,47 @@ func (r *Reader) loadBlock(location handle, access merge.Access, mayBlock bool, 
 	return r.decodeBlock(&buffers.payload, buffers.stored, location, access, validate)
 }
 
+// loadChargedBlock is loadBlock for a block that may be too large for the cache.
+func (r *Reader) loadChargedBlock(request *merge.Request, location handle) ([]byte, error) {
+	if payload := r.getCachedBlock(location, request.Access); payload != nil {
+		return payload, nil
+	}
+	if !request.MayBlock {
+		return nil, merge.ErrWouldBlock
+	}
+	buffers := loadBufferPool.Get().(*loadBuffers)
+	storedBytes := int(location.length)
+	if storedBytes <= blockcache.MaxBlockBytes {
+		storedBytes = 0
+		defer loadBufferPool.Put(buffers)
+	}
+	err := chargeBlock(request, storedBytes)
+	if err == nil {
+		buffers.stored, err = r.readStoredBlocks(buffers.stored, location)
+	}
+	if err != nil {
+		return nil, err
+	}
+	payloadBytes := getPayloadLength(buffers.stored)
+	if payloadBytes <= blockcache.MaxBlockBytes {
+		return r.decodeBlock(&buffers.payload, buffers.stored, location, request.Access, nil)
+	}
+	if err := chargeBlock(request, max(payloadBytes-storedBytes, 0)); err != nil {
+		return nil, err
+	}
+	return r.decodePayload(new([]byte), buffers.stored, location, nil)
+}
+
+// chargeBlock also reserves what the merge will charge, so that a read that lacks
+// memory fails before its I/O.
+func chargeBlock(request *merge.Request, byteCount int) error {
+	err := request.Memory.Charge((1 + merge.RowCopyCount) * byteCount)
+	if err == nil {
+		request.Memory.Refund(merge.RowCopyCount * byteCount)
+	}
+	return err
+}
+
 // readStoredBlocks reads, with one I/O, from the first of the ascending locations
 // to the end of the last, and verifies each.
 func (r *Reader) readStoredBlocks(buffer []byte, locations ...handle) ([]byte, error) {

@@ -90,7 +90,7 @@ func (r *fragmentReader) loadFragment(location handle) error {
 // are parsed field by field. The rest of a large one is mostly values.
 func (r *Reader) loadWideBlock(request *merge.Request, location handle) ([]byte, error) {
 	const maxTouchedBytes = 1 << 10
-	payload, err := r.loadBlock(location, request.Access, request.MayBlock, nil)
+	payload, err := r.loadChargedBlock(request, location)
 	runtime.KeepAlive(touchCacheLines(payload[:min(len(payload), maxTouchedBytes)]))
 	return payload, err
 }
