@@ -251,6 +251,9 @@ func (a *admin) dropTable(ctx context.Context, request *pb.AdminRequest) error {
 		return err
 	}
 	table, err := a.getRequestStore(request).UpdateTable(ctx, resolved.TableId, func(table *pb.Table) error {
+		if err := checkUnprotected(table); err != nil {
+			return err
+		}
 		table.State = pb.Table_STATE_DROPPING
 		return nil
 	})

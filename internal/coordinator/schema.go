@@ -73,6 +73,9 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 		if index < 0 {
 			return rpc.Errorf(rpc.CodeNotFound, "table %q has no family %.200q", table.Name, name)
 		}
+		if err := checkUnprotected(table); err != nil {
+			return err
+		}
 		isNamed[name] = true
 		schema.Families = slices.Delete(schema.Families, index, index+1)
 	}
@@ -100,6 +103,15 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 		table.Attributes = setEntry(table.Attributes, name, value, len(value) > 0)
 	}
 	return checkTableSize(table)
+}
+
+// checkUnprotected runs inside the update that drops table or one of its
+// families, so it binds every API and every concurrent request.
+func checkUnprotected(table *pb.Table) error {
+	if len(table.Attributes[row.ProtectionAttribute]) > 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "table %q has deletion_protection; remove it with: regiondb table alter %[1]s --deletion-protection=false", table.Name)
+	}
+	return nil
 }
 
 func validateFamily(family *pb.Family) error {

@@ -16,6 +16,7 @@ func executeCommand(t *testing.T, arguments ...string) (string, error) {
 	var output bytes.Buffer
 	root := NewRootCommand()
 	root.SetArgs(arguments)
+	root.SetIn(strings.NewReader(""))
 	root.SetOut(&output)
 	err := root.ExecuteContext(t.Context())
 	return output.String(), err
@@ -83,7 +84,13 @@ func TestInvalidCommandLinesFailBeforeConnecting(t *testing.T) {
 		"scan t --start b --end a":              "--start is the lower bound",
 		"scan t --limit -1":                     "limit=-1 is negative",
 		"scan t --until 1970-01-01":             "--until 1970-01-01T00:00:00Z is not after",
-		"delete-range t --prefix=":              "expected either --all",
+		"delete-range t --prefix=":              "--prefix is empty",
+		"delete-range t --start k --end=":       "--end is empty",
+		"delete-range t --start= --end k":       "--start is empty",
+		"table alter t --family= --ttl 1h":      "--family is empty",
+		"table drop t --cluster=":               "--cluster is empty",
+		"import t file --key=":                  "--key is empty",
+		"delete-range t":                        "expected either --all",
 		"server --data-dir d --coordinators c1": `--coordinators entry is "c1", expected HOST:PORT`,
 		"region split t":                        "expected --key",
 		"table grant t billing all":             `right is "all"`,

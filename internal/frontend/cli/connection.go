@@ -64,7 +64,11 @@ type invocation struct {
 func newClientCommand(command *cobra.Command, defaultTimeout time.Duration, run func(*invocation, []string) error) *cobra.Command {
 	var connection connectionFlags
 	connection.addFlags(command, defaultTimeout)
+	allowEmptyValues(command, "certs")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := checkFlagsAreNotEmpty(command); err != nil {
+			return err
+		}
 		config, err := connection.getConfig()
 		if err != nil {
 			return err

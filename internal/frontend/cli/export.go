@@ -22,6 +22,7 @@ func newExportCommand() *cobra.Command {
 		Example: "  regiondb export readings readings.jsonl.gz\n  regiondb export readings meter42.csv --prefix '0000000042#'",
 	}
 	notation, bounds, cells := addNotationFlag(command), addRangeFlags(command), addSelectionFlags(command)
+	allowEmptyValues(command, "start", "end", "prefix")
 	options := bulk.ExportOptions{Progress: &bulk.Progress{}}
 	command.Flags().Var(&options.Format, "format", "format of the output (default by file name, else jsonl)")
 	command.Flags().BoolVar(&options.IsCompressed, "gzip", false, "compress the output (default if FILE ends in .gz)")

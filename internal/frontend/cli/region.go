@@ -39,6 +39,7 @@ func newRegionActionCommand(name, summary string,
 		command.Use, keyUsage = name+" TABLE [--key KEY]", keyUsage+" (default every region)"
 	}
 	notation, keyText := addNotationFlag(command), command.Flags().String("key", "", keyUsage)
+	allowEmptyValues(command, "key")
 	return newClientCommand(command, maintenanceTimeout, func(run *invocation, arguments []string) error {
 		table := run.client.Table(arguments[0])
 		key, err := notation.parseBytes("--key", *keyText)

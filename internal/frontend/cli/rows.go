@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -70,6 +69,7 @@ func newScanCommand() *cobra.Command {
 		Example: "  regiondb scan readings --prefix '0000000042#' --reverse --limit 10\n  regiondb scan system.catalog",
 	}
 	format, cells, bounds := addRowFormatFlags(command), addSelectionFlags(command), addRangeFlags(command)
+	allowEmptyValues(command, "start", "end", "prefix")
 	var options client.ScanOptions
 	command.Flags().IntVar(&options.Limit, "limit", 0, "at most `N` rows (default all)")
 	command.Flags().BoolVar(&options.Reverse, "reverse", false, "the same range in descending key order")
@@ -116,22 +116,5 @@ func newDeleteCommand() *cobra.Command {
 		}
 		_, err = run.client.Table(arguments[0]).Mutate(run.ctx, mutation)
 		return err
-	})
-}
-
-func newDeleteRangeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "delete-range TABLE", Short: "Delete the rows of a key range", Args: requireArguments(1, 1)}
-	notation, bounds := addNotationFlag(command), addRangeFlags(command)
-	shouldDeleteAll := command.Flags().Bool("all", false, "delete every row")
-	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
-		keys, err := bounds.parseRange(notation)
-		if err != nil {
-			return err
-		}
-		// An empty shell variable in --prefix must not delete the whole table.
-		if keys.IsUnbounded() != *shouldDeleteAll {
-			return errors.New("expected either --all, or a non-empty --start, --end or --prefix")
-		}
-		return run.client.Table(arguments[0]).DeleteRange(run.ctx, keys)
 	})
 }

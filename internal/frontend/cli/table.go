@@ -50,7 +50,7 @@ func addFamilyFlags(command *cobra.Command) *familyFlags {
 	families, flags := &familyFlags{}, command.Flags()
 	flags.StringSliceVar(&families.names, "family", nil, "column family `NAME`; repeatable")
 	flags.IntVar(&families.maxVersions, "max-versions", 1, "versions kept per column; 0 keeps all")
-	flags.DurationVar(&families.ttl, "ttl", 0, "age at which a version expires, such as 720h; 0 keeps it")
+	flags.Var((*longDuration)(&families.ttl), "ttl", "age at which a version expires, such as 12h, 90d, 6w or 7y; 0 keeps it")
 	flags.IntVar(&families.minVersions, "min-versions", 0, "newest versions per column that --ttl does not expire")
 	return families
 }
@@ -63,15 +63,30 @@ func (f *familyFlags) listFamilies() []client.Family {
 	return families
 }
 
+// addProtectionFlag returns a function that gives the attributes which the flag sets.
+func addProtectionFlag(command *cobra.Command) func() map[string][]byte {
+	isProtected := command.Flags().Bool("deletion-protection", false, "refuse to drop the table or its families, through any API")
+	return func() map[string][]byte {
+		switch {
+		case *isProtected:
+			return map[string][]byte{row.ProtectionAttribute: []byte("true")}
+		case command.Flags().Changed("deletion-protection"):
+			return map[string][]byte{row.ProtectionAttribute: nil}
+		default:
+			return nil
+		}
+	}
+}
+
 func newTableCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "create TABLE --family NAME", Short: "Create a table", Args: requireArguments(1, 1),
-		Example: "  regiondb table create readings --family m --ttl 8760h --splits-file splits.txt",
+		Example: "  regiondb table create readings --family m --ttl 1y --splits-file splits.txt",
 	}
-	families, notation := addFamilyFlags(command), addNotationFlag(command)
+	families, notation, getAttributes := addFamilyFlags(command), addNotationFlag(command), addProtectionFlag(command)
 	splitsPath := command.Flags().String("splits-file", "", "`FILE` with one split key per line")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
-		spec := client.TableSpec{Name: arguments[0], Families: families.listFamilies()}
+		spec := client.TableSpec{Name: arguments[0], Families: families.listFamilies(), Attributes: getAttributes()}
 		if len(spec.Families) == 0 {
 			return errors.New("expected at least one --family")
 		}
@@ -117,9 +132,10 @@ func newTableAlterCommand() *cobra.Command {
 			"Without --family, the limits apply to every family.",
 		Example: "  regiondb table alter readings --family m --max-versions 3\n  regiondb table alter readings --drop-family old",
 	}
-	families := addFamilyFlags(command)
+	families, getAttributes := addFamilyFlags(command), addProtectionFlag(command)
+	isConfirmed := command.Flags().Bool("yes", false, "apply limits that remove stored cells without asking")
 	dropped := command.Flags().StringSlice("drop-family", nil, "delete the family `NAME` with its cells; repeatable")
-	command.MarkFlagsOneRequired("family", "drop-family", "max-versions", "min-versions", "ttl")
+	command.MarkFlagsOneRequired("family", "drop-family", "max-versions", "min-versions", "ttl", "deletion-protection")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
 		table := run.client.Table(arguments[0])
 		info, err := table.Describe(run.ctx)
@@ -137,7 +153,7 @@ func newTableAlterCommand() *cobra.Command {
 		if len(families.names) == 0 && (hasMaxVersions || hasMinVersions || hasTTL) {
 			families.names = slices.Sorted(maps.Keys(existing))
 		}
-		change := client.TableChange{DropFamilies: *dropped}
+		change := client.TableChange{DropFamilies: *dropped, SetAttributes: getAttributes()}
 		for _, family := range families.listFamilies() {
 			old, found := existing[family.Name]
 			if found && !hasMaxVersions {
@@ -148,6 +164,13 @@ func newTableAlterCommand() *cobra.Command {
 			}
 			if found && !hasTTL {
 				family.TTL = old.TTL
+			}
+			if found && !*isConfirmed {
+				if consequence := describeRemovedCells(run.ctx, table, old, family); consequence != "" {
+					if err := confirmChange(command, consequence); err != nil {
+						return err
+					}
+				}
 			}
 			change.SetFamilies = append(change.SetFamilies, family)
 		}
@@ -160,6 +183,7 @@ type jsonTable struct {
 	Families            []jsonFamily            `json:"families"`
 	Grants              map[string]client.Right `json:"grants"`
 	IsRestoreIncomplete bool                    `json:"restore_incomplete,omitempty"`
+	IsProtected         bool                    `json:"deletion_protection,omitempty"`
 }
 
 type jsonFamily struct {
@@ -203,8 +227,12 @@ func newTableListCommand() *cobra.Command {
 			for _, name := range slices.Sorted(maps.Keys(table.Grants)) {
 				grants = append(grants, name+"="+string(table.Grants[name]))
 			}
-			encoded = append(encoded, jsonTable{table.Name, families, table.Grants, bulk.IsRestoreIncomplete(table)})
+			isProtected := len(table.Attributes[row.ProtectionAttribute]) > 0
+			encoded = append(encoded, jsonTable{table.Name, families, table.Grants, bulk.IsRestoreIncomplete(table), isProtected})
 			label := table.Name
+			if isProtected {
+				label += " (deletion protection)"
+			}
 			if bulk.IsRestoreIncomplete(table) {
 				label += " (incomplete restore)"
 			}

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const emptyValueAnnotation = "regiondb.allows_empty_value"
+
+var urlPattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
+
+// allowEmptyValues exempts flags from checkFlagsAreNotEmpty. An empty value of
+// such a flag must not widen what the command changes.
+func allowEmptyValues(command *cobra.Command, flagNames ...string) {
+	for _, name := range flagNames {
+		command.Flags().Lookup(name).Annotations = map[string][]string{emptyValueAnnotation: nil}
+	}
+}
+
+// checkFlagsAreNotEmpty keeps an unset shell variable from selecting a flag's
+// default, such as an unbounded range, every family or another cluster.
+func checkFlagsAreNotEmpty(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			values = list.GetSlice()
+		}
+		if _, isAllowed := flag.Annotations[emptyValueAnnotation]; !isAllowed && (len(values) == 0 || slices.Contains(values, "")) {
+			err = fmt.Errorf("--%s is empty; give it a value or omit the flag", flag.Name)
+		}
+	})
+	return err
+}
+
+// checkPathsAreLocal refuses a URL, which the file system would take for a relative path.
+func checkPathsAreLocal(paths ...string) error {
+	if index := slices.IndexFunc(paths, urlPattern.MatchString); index >= 0 {
+		return fmt.Errorf("%q is a URL, but only local paths are supported; mount the storage, or copy with its own tool", paths[index])
+	}
+	return nil
+}
+
+// confirmChange asks on a terminal whether to accept consequence, and fails elsewhere.
+func confirmChange(command *cobra.Command, consequence string) error {
+	if !isTerminal(command.InOrStdin()) {
+		return fmt.Errorf("%s; nothing was changed, pass --yes to confirm", consequence)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%s\nContinue? [y/N] ", consequence)
+	answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
+	if !slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer))) {
+		return errors.New("not confirmed; nothing was changed")
+	}
+	return nil
+}

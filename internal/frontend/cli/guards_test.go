@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireSummary runs a command line that must succeed, and returns its standard error.
+func requireSummary(t *testing.T, commandLine string) string {
+	t.Helper()
+	var summary bytes.Buffer
+	root := NewRootCommand()
+	root.SetArgs(strings.Fields(commandLine))
+	root.SetErr(&summary)
+	require.NoError(t, root.ExecuteContext(t.Context()), commandLine)
+	return summary.String()
+}
+
+func TestLongDurationUnits(t *testing.T) {
+	var parsed longDuration
+	for text, expected := range map[string]time.Duration{
+		"90d": 90 * day, "2w": 14 * day, "7y": 2555 * day, "1.5d": 36 * time.Hour, "1d30m": day + 30*time.Minute, "0": 0,
+	} {
+		require.NoError(t, parsed.Set(text), text)
+		require.EqualValues(t, expected, parsed, text)
+	}
+	for _, text := range []string{"", "90", "13mo", "-1d", "300y", "d"} {
+		require.Error(t, parsed.Set(text), text)
+	}
+}
+
+func checkDestructiveCommands(t *testing.T) {
+	requireSuccess(t, "table create guarded --family m,empty --max-versions 3 --deletion-protection")
+	for _, key := range []string{"a", "b", "c"} {
+		requireSuccess(t, "put guarded "+key+" m:x=old --timestamp 1700000000000000")
+	}
+	requireSuccess(t, "put guarded c m:x=new")
+	expectedRows := requireSuccess(t, "scan guarded")
+	requireFailure(t, "table drop guarded", "deletion_protection")
+	requireFailure(t, "table alter guarded --drop-family m", "deletion_protection")
+	requireFailure(t, "table alter guarded --drop-family m --deletion-protection=false", "deletion_protection")
+	requireFailure(t, "table alter guarded --ttl 13m", `a TTL of 13 minutes permanently expires the stored cells of family "m"`)
+	requireFailure(t, "table alter guarded --ttl 1d --min-versions 1", `first in row "c"`)
+	requireFailure(t, "table alter guarded --max-versions 1", `first in row "c"; nothing was changed, pass --yes`)
+	requireSuccess(t, "table alter guarded --ttl 200y --max-versions 2")
+	requireSuccess(t, "table alter guarded --family empty --ttl 1s")
+	require.Equal(t, "would delete 2 rows from b to the end of the table\n", requireSummary(t, "delete-range guarded --start b --dry-run"))
+	require.Equal(t, expectedRows, requireSuccess(t, "scan guarded"))
+
+	require.Equal(t, "deleted 1 row from the start of the table to b (exclusive)\n", requireSummary(t, "delete-range guarded --end b"))
+	requireSuccess(t, "table alter guarded --ttl 13m --yes")
+	require.Equal(t, "c\n", requireSuccess(t, "scan guarded --keys-only"))
+	require.Contains(t, requireSuccess(t, "table list"), "guarded (deletion protection)")
+	requireSuccess(t, "table alter guarded --deletion-protection=false")
+	requireSuccess(t, "table drop guarded")
+}
