@@ -50,6 +50,8 @@ type Options struct {
 	UseFailoverTimes bool
 	Observer         Observer
 
+	// isBusyWaiting is as in generator.Config.
+	isBusyWaiting bool
 	// isVirtualTime is set by tests that run under testing/synctest.
 	isVirtualTime bool
 }
@@ -85,6 +87,9 @@ func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, o
 	if err != nil {
 		return nil, fmt.Errorf("preload: %w", err)
 	}
+	if err := l.ageServers(ctx); err != nil {
+		return nil, fmt.Errorf("aging: %w", err)
+	}
 	runTrials := l.runTrial
 	if l.ReadP99Limit > 0 {
 		runTrials = l.searchRate
@@ -93,7 +98,7 @@ func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, o
 	if err != nil {
 		return nil, err
 	}
-	result.Preload = preload
+	result.Preload, result.LoadSeconds = preload, preload.Seconds
 	if result.FinalScan, err = l.verifyTable(ctx); err != nil {
 		return nil, err
 	}
@@ -116,7 +121,9 @@ func (l *leader) createTable(ctx context.Context) error {
 	if err := l.cluster.CreateTable(ctx, table, splitKeys); err != nil {
 		return fmt.Errorf("create table %s: %w", table, err)
 	}
-	return l.fleet.SetConfig(ctx, generator.Config{Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime})
+	return l.fleet.SetConfig(ctx, generator.Config{
+		Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime, IsBusyWaiting: l.isBusyWaiting,
+	})
 }
 
 func (l *leader) verifyTable(ctx context.Context) (report.FinalScan, error) {
@@ -125,7 +132,7 @@ func (l *leader) verifyTable(ctx context.Context) (report.FinalScan, error) {
 	}
 	l.showEvent("comparing the table with the acknowledged writes")
 	start := time.Now()
-	verification, err := l.fleet.VerifyTable(ctx)
+	verification, err := l.fleet.VerifyMeters(ctx, l.getAllMeters())
 	l.violations.Merge(verification.Violations)
 	return report.FinalScan{RowCount: verification.RowCount, WrongCount: verification.Violations.Count, Seconds: time.Since(start).Seconds()}, err
 }

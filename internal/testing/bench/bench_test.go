@@ -140,6 +140,7 @@ func requireKillMeasured(t *testing.T, result *report.Report) {
 	require.InEpsilon(t, 400/8, fault.AffectedReadRate, 0.25)
 	require.EqualValues(t, 100, fault.CatalogRequestCount)
 	require.InEpsilon(t, 2*400/8, result.SlowReadCount, 0.3)
+	require.Equal(t, result.SlowReadCount, fault.AffectedSlowReadCount)
 	require.Zero(t, result.Reads.Calm.MaxMilliseconds)
 	require.Zero(t, result.FalseFailoverCount)
 }

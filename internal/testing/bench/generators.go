@@ -34,6 +34,9 @@ const (
 	// spareThreadFactor adds such generators, up to half of the cores, because
 	// one that is nearly always busy recovers slowly from each scan.
 	spareThreadFactor = 1.5
+	// busyWaitingRate keeps a busy-waiting dispatcher, which makes the system call of
+	// every send, under a third busy.
+	busyWaitingRate = 13_000
 	// connectionFraction of a process's descriptors may be connections to servers.
 	connectionFraction = 0.9
 )
@@ -53,12 +56,13 @@ func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, 
 		f.Observer.ShowEvent(fmt.Sprintf("waiting for %d generators at %s", f.generatorCount, listener.Addr()))
 		return fleet.Accept(ctx, listener, f.generatorCount)
 	}
-	count, isSingleThreaded, err := f.planGenerators()
+	count, mode, err := f.planGenerators()
 	if err != nil {
 		return nil, err
 	}
 	var environment []string
-	if isSingleThreaded {
+	f.isBusyWaiting = mode == busyWaiting
+	if mode == singleThreaded {
 		environment = []string{"GOMAXPROCS=1"}
 	}
 	subcommand := strings.Fields(command.CommandPath())[1:]
@@ -69,13 +73,24 @@ func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, 
 	})
 }
 
-// planGenerators returns the number of generator processes, and whether each has
-// one thread. That takes the least CPU, but long scans then delay other requests,
-// so it is chosen only if several threads each would crowd the machine.
-func (f *commandFlags) planGenerators() (count int, isSingleThreaded bool, err error) {
+// generatorMode is how a generator process sends its requests.
+type generatorMode int
+
+const (
+	// busyWaiting is the most punctual, and takes a core even when idle.
+	busyWaiting generatorMode = iota
+	// multiThreaded sends from a goroutine per request in flight.
+	multiThreaded
+	// singleThreaded takes the least CPU, but long scans delay other requests.
+	singleThreaded
+)
+
+// planGenerators returns the number of generator processes, and the first mode
+// in which they do not crowd the machine.
+func (f *commandFlags) planGenerators() (count int, mode generatorMode, err error) {
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
-		return 0, false, fmt.Errorf("get descriptor limit: %w", err)
+		return 0, 0, fmt.Errorf("get descriptor limit: %w", err)
 	}
 	w, coreCount := f.Workload, float64(runtime.NumCPU())
 	countByDescriptors := float64(w.Clients) * float64(w.Cluster.Servers) / (connectionFraction * float64(descriptors.Cur))
@@ -88,13 +103,18 @@ func (f *commandFlags) planGenerators() (count int, isSingleThreaded bool, err e
 		}
 		return cmp.Or(f.generatorCount, min(int(math.Ceil(max(1, countByDescriptors, min(countByRate, coreCount)))), w.Clients))
 	}
+	busyWaitingCount := w.GetTotalRate() * f.RateScale / busyWaitingRate
+	count = chooseCount(busyWaitingCount, 0)
+	if f.hasCallbackClients && f.ReadP99Limit == 0 && busyWaitingCount <= float64(count) && float64(count) <= coreCount/coresPerGenerator {
+		return count, busyWaiting, nil
+	}
 	var threadCount float64
 	for _, operation := range w.Operations {
 		threadCount += f.RateScale * operation.GetMeanRate(w.DurationSeconds) * (1.0/requestRatePerThread + operation.Rows.GetMean()/rowRatePerThread)
 	}
 	count = chooseCount(max(threadCount, min(spareThreadFactor*threadCount, coreCount/2)), coreCount/2)
 	if f.hasCallbackClients && float64(count) >= max(threadCount, coreCount/coresPerGenerator) {
-		return count, true, nil
+		return count, singleThreaded, nil
 	}
-	return chooseCount(w.GetTotalRate()*f.RateScale/ratePerGenerator, coreCount/coresPerGenerator), false, nil
+	return chooseCount(w.GetTotalRate()*f.RateScale/ratePerGenerator, coreCount/coresPerGenerator), multiThreaded, nil
 }

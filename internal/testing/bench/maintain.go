@@ -23,7 +23,8 @@ const (
 
 // maintainRegions flushes and compacts regions at the rate of that model. A
 // freshly loaded table would otherwise do neither for many minutes. It stops
-// after one cycle, when the servers' own triggers have taken over.
+// after one cycle, when the servers' own triggers have taken over. On aged
+// servers they have from the start.
 func (l *leader) maintainRegions(ctx context.Context, w *workload.Workload, clock traffic.Clock) measure.Errors {
 	var bytesPerSecond float64
 	for _, operation := range w.Operations {
@@ -31,7 +32,7 @@ func (l *leader) maintainRegions(ctx context.Context, w *workload.Workload, cloc
 			bytesPerSecond += operation.GetMeanRate(w.DurationSeconds) * operation.Rows.GetMean() * float64(l.dataset.GetRowBytes(operation.Columns))
 		}
 	}
-	if l.IsEcho || bytesPerSecond == 0 {
+	if l.IsEcho || w.Aging != nil || bytesPerSecond == 0 {
 		return measure.Errors{}
 	}
 	cycleBytes := flushCycleBytes * float64(w.Cluster.Servers)

@@ -34,7 +34,7 @@ type Status struct {
 type Counter string
 
 // The counters that the report interprets. A store omits those it does not have,
-// and may add its own. All but the last three are cumulative.
+// and may add its own. Those before RSSBytes are cumulative.
 const (
 	CPUSeconds          Counter = "cpu_seconds"
 	FlushCount          Counter = "flush_count"
@@ -43,7 +43,9 @@ const (
 	SourcesMergedCount  Counter = "sources_merged_count"
 	CatalogRequestCount Counter = "catalog_request_count"
 	DiskReadBytes       Counter = "disk_read_bytes"
+	CacheEvictedBytes   Counter = "cache_evicted_bytes"
 	RSSBytes            Counter = "rss_bytes"
+	UnflushedLogBytes   Counter = "unflushed_log_bytes"
 	// StartTime is any value that changes when the process restarts.
 	StartTime Counter = "start_time"
 	// StoredBytes is the size of one copy of the node's regions.

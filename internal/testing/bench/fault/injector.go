@@ -36,6 +36,7 @@ type Record struct {
 func (r *Record) GetMeasureWindow(data *dataset.Dataset) measure.Window {
 	window := measure.Window{IsDisruption: r.Action.IsDisruption()}
 	window.Start, window.End = r.GetWindow()
+	window.FaultEnd = (r.AtSeconds + r.DurationSeconds).ToDuration()
 	for index, meters := range data.GetMeterRanges(r.regions) {
 		if slices.Contains(r.Nodes, r.regions[index].Server) {
 			window.Affected = append(window.Affected, meters)

@@ -19,6 +19,8 @@ const (
 	// maxInjectionDelay is the delay from which a fault is recorded at the time
 	// it happened instead of the scheduled one.
 	maxInjectionDelay = 100 * time.Millisecond
+	// throttlePhase is the time that a throttled node is stopped, and then runs.
+	throttlePhase = 40 * time.Millisecond
 )
 
 func (in *Injector) runNodeFault(ctx context.Context, record *Record, random *rand.Rand) {
@@ -118,9 +120,9 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	nodes := in.Cluster.GetNodes()
 	in.Announce(fmt.Sprintf("%s %s", record.Action, *name))
 	// A fault ends with the measurement at the latest, so that the final scan can
-	// run. A pause or cut without a duration lasts until then.
+	// run. A pause, throttle or cut without a duration lasts until then.
 	endAt := min(record.AtSeconds+record.DurationSeconds, in.Workload.DurationSeconds)
-	if record.DurationSeconds == 0 && (record.Action == workload.Pause || record.Action == workload.Isolate) {
+	if record.DurationSeconds == 0 && (record.Action == workload.Pause || record.Action == workload.Throttle || record.Action == workload.Isolate) {
 		endAt = in.Workload.DurationSeconds
 	}
 	ctx, cancel := context.WithDeadline(ctx, in.Clock.Origin.Add(endAt.ToDuration()+actionTimeout))
@@ -137,6 +139,8 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 		return nodes.KillNode(*name)
 	case workload.Pause:
 		err, undo = nodes.PauseNode(*name), func() error { return nodes.ResumeNode(*name) }
+	case workload.Throttle:
+		err, undo = in.throttleNode(ctx, *name, endAt.ToDuration()), func() error { return nil }
 	case workload.Isolate:
 		err, undo = nodes.IsolateNode(ctx, *name), func() error { return nodes.HealNode(ctx, *name) }
 	default:
@@ -154,4 +158,19 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	defer in.mutex.Unlock()
 	delete(in.faultedNodes, *name)
 	return err
+}
+
+// throttleNode alternately stops and resumes a node until end, and leaves it running.
+func (in *Injector) throttleNode(ctx context.Context, name string, end time.Duration) error {
+	nodes := in.Cluster.GetNodes()
+	for at := in.Clock.GetTime(); at < end && in.Clock.WaitUntil(ctx, at); at += 2 * throttlePhase {
+		if err := nodes.PauseNode(name); err != nil {
+			return err
+		}
+		in.Clock.WaitUntil(ctx, at+throttlePhase)
+		if err := nodes.ResumeNode(name); err != nil {
+			return err
+		}
+	}
+	return nil
 }

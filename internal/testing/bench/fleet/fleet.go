@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/generator"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
 )
@@ -84,9 +85,15 @@ func (f *Fleet) SummarizeTrial(ctx context.Context, windows []measure.Window) (m
 	return callAll(ctx, f, "SummarizeTrial", windows, (*measure.Summary).Merge)
 }
 
-// VerifyTable runs the final scan.
-func (f *Fleet) VerifyTable(ctx context.Context) (generator.Verification, error) {
-	return callAll(ctx, f, "VerifyTable", Empty{}, (*generator.Verification).Merge)
+// SendAgingWrites returns when all writes of step are acknowledged.
+func (f *Fleet) SendAgingWrites(ctx context.Context, step generator.AgingStep) error {
+	_, err := callAll[Empty](ctx, f, "SendAgingWrites", step, nil)
+	return err
+}
+
+// VerifyMeters scans and checks the rows of meters.
+func (f *Fleet) VerifyMeters(ctx context.Context, meters []dataset.MeterRange) (generator.Verification, error) {
+	return callAll(ctx, f, "VerifyMeters", meters, (*generator.Verification).Merge)
 }
 
 // FinishBenchmark lets the generators exit successfully when the fleet closes.

@@ -12,13 +12,14 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/generator"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	serviceName     = "Generator"
 	redialInterval  = 200 * time.Millisecond
 )
@@ -138,9 +139,13 @@ func (s *service) SummarizeTrial(windows []measure.Window, summary *measure.Summ
 	})
 }
 
-func (s *service) VerifyTable(_ Empty, verification *generator.Verification) error {
+func (s *service) SendAgingWrites(step generator.AgingStep, _ *Empty) error {
+	return s.runPhase(func(g *generator.Generator) error { return g.SendAgingWrites(s.ctx, step) })
+}
+
+func (s *service) VerifyMeters(meters []dataset.MeterRange, verification *generator.Verification) error {
 	return s.runPhase(func(g *generator.Generator) (err error) {
-		*verification, err = g.VerifyRows(s.ctx)
+		*verification, err = g.VerifyRows(s.ctx, meters)
 		return err
 	})
 }

@@ -1,8 +1,10 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +24,9 @@ const (
 	minSingleThreadedSleep = 150 * time.Microsecond
 	// cohortDuration is the precision of timeouts and of the oracle's horizon.
 	cohortDuration = 50 * time.Millisecond
+	// A trial ends when every request for lagTimeout was sent over maxLag late.
+	maxLag     = 250 * time.Millisecond
+	lagTimeout = 5 * time.Second
 )
 
 var errDropped = errors.New("not sent: the generator has too many requests in flight")
@@ -48,6 +53,9 @@ type dispatcher struct {
 	// isSingleThreaded selects callbacks and yields. With several threads, workers
 	// send in parallel, and an idle thread polls the network.
 	isSingleThreaded bool
+	mayLag           bool
+	// lagStart is the time since which every request was sent over maxLag late, or nil.
+	lagStart atomic.Pointer[time.Duration]
 
 	// clientSets holds the sets that are not closed yet, and cohorts those that
 	// may have requests in flight, both oldest first.
@@ -76,15 +84,36 @@ func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule
 			wakeAt = min(max(request.At, wakeAt+d.getMinSleep()), wakeAt+cohortDuration)
 			err, burstSize = d.timer.sleepUntil(d.clock.Origin.Add(wakeAt)), 0
 		}
-		if burstSize++; burstSize%maxBurstSize == 0 {
+		burstSize++
+		if burstSize%maxBurstSize == 0 {
 			d.yieldThread()
 		}
-		if err != nil || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
+		if err := cmp.Or(err, ctx.Err(), d.checkLag()); err != nil {
+			return err
 		}
 		d.dispatchRequest(ctx, request)
 	}
 	return nil
+}
+
+func (d *dispatcher) checkLag() error {
+	if start := d.lagStart.Load(); start != nil && !d.mayLag && d.clock.GetTime()-*start > lagTimeout {
+		return fmt.Errorf("the generator cannot drive this rate: for %v it has sent every request over %v late; "+
+			"lower --rate-scale, or give the generators more cores or machines", lagTimeout, maxLag)
+	}
+	return nil
+}
+
+// recordSendTime is called by the goroutine that sends the worker's request.
+func (d *dispatcher) recordSendTime(w *worker) {
+	now := d.clock.GetTime()
+	w.outcome.SentAt = now
+	switch isLate, wasLate := now-w.request.At > maxLag, d.lagStart.Load() != nil; {
+	case isLate && !wasLate:
+		d.lagStart.Store(new(now))
+	case wasLate && !isLate:
+		d.lagStart.Store(nil)
+	}
 }
 
 func (d *dispatcher) getMinSleep() time.Duration {
@@ -109,10 +138,13 @@ func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Reques
 	current.inFlightCount.Add(1)
 	d.inFlight.Add(1)
 	selected.assignTask(task{request, current, d.samplers[request.OperationIndex]})
-	selected.outcome.SentAt = d.clock.GetTime()
-	if !d.isSingleThreaded || !selected.startWithCallback(current.ctx) {
-		d.wakeGoroutine(ctx, selected)
+	if d.isSingleThreaded || d.config.IsBusyWaiting {
+		d.recordSendTime(selected)
+		if selected.startWithCallback(current.ctx) {
+			return
+		}
 	}
+	d.wakeGoroutine(ctx, selected)
 }
 
 // startCohort begins a cohort and retires the finished ones.
@@ -180,7 +212,7 @@ func (d *dispatcher) wakeGoroutine(ctx context.Context, w *worker) {
 }
 
 func (d *dispatcher) runBlockingTask(ctx context.Context, w *worker) {
-	w.outcome.SentAt = d.clock.GetTime()
+	d.recordSendTime(w)
 	requestContext, cancel := w.cohort.ctx, func() {}
 	if operation := w.sampler.Operation; operation.RowDelayMicroseconds > 0 {
 		requestContext, cancel = context.WithDeadline(ctx, d.clock.Origin.Add(w.request.At+operation.GetTimeout(w.request.RowCount)))

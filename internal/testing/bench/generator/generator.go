@@ -30,6 +30,8 @@ type Config struct {
 	IsEcho bool
 	// IsVirtualTime avoids the kernel's timers, for runs under testing/synctest.
 	IsVirtualTime bool
+	// IsBusyWaiting spends a core on sending each request on time.
+	IsBusyWaiting bool
 }
 
 // Generator runs one phase at a time; only TakeProgress may overlap another.
@@ -71,12 +73,6 @@ type bulkWorker func(ctx context.Context, client driver.Client, blocks iter.Seq[
 
 // processBlocks runs workers over the generator's meters within ranges.
 func (g *Generator) processBlocks(ctx context.Context, ranges []dataset.MeterRange, work bulkWorker) error {
-	client, err := g.store.OpenClient(g.config.Table)
-	if err != nil {
-		return fmt.Errorf("open client: %w", err)
-	}
-	defer client.Close()
-
 	// Each worker takes a region's worth of meters at a time, in an order that
 	// differs between generators, so that all servers are busy throughout.
 	sliceMeterCount := g.dataset.Meters / g.config.Workload.Cluster.Regions
@@ -98,12 +94,23 @@ func (g *Generator) processBlocks(ctx context.Context, ranges []dataset.MeterRan
 		}
 	}
 
+	return g.runBulkWorkers(ctx, func(ctx context.Context, client driver.Client) error { return work(ctx, client, blocks) })
+}
+
+// runBulkWorkers runs enough copies of work to keep the servers busy.
+func (g *Generator) runBulkWorkers(ctx context.Context, work func(context.Context, driver.Client) error) error {
+	client, err := g.store.OpenClient(g.config.Table)
+	if err != nil {
+		return fmt.Errorf("open client: %w", err)
+	}
+	defer client.Close()
+
 	// The upper bound limits the memory of batches on a large cluster.
 	const minWorkerCount, workersPerServer, workersPerThread = 4, 4, 32
 	workerCount := min(workersPerServer*g.config.Workload.Cluster.Servers/g.config.Count, workersPerThread*runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
 	for range max(minWorkerCount, workerCount) {
-		group.Go(func() error { return work(ctx, client, blocks) })
+		group.Go(func() error { return work(ctx, client) })
 	}
 	return group.Wait()
 }

@@ -37,7 +37,7 @@ func (g *Generator) LoadRows(ctx context.Context, step LoadStep) error {
 		for block := range blocks {
 			for meter := block.Start; meter < block.End; meter++ {
 				for write := range g.iterateLoadWrites(&step, meter) {
-					if err := l.addWrite(ctx, write); err != nil {
+					if err := l.addWrite(ctx, write, write.Counter > 0); err != nil {
 						return err
 					}
 				}
@@ -94,9 +94,10 @@ type loader struct {
 	updates []oracle.Write
 }
 
-func (l *loader) addWrite(ctx context.Context, write oracle.Write) error {
+// addWrite has the oracle told of the write's acknowledgment if isTracked is set.
+func (l *loader) addWrite(ctx context.Context, write oracle.Write, isTracked bool) error {
 	l.batch.addWrite(write)
-	if write.Counter > 0 {
+	if isTracked {
 		l.updates = append(l.updates, write)
 	}
 	if len(l.batch.bytes) < loadBatchBytes {

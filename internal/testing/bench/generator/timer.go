@@ -14,8 +14,11 @@ type timer interface {
 	close()
 }
 
-func newTimer(isVirtualTime bool) (timer, error) {
-	if isVirtualTime {
+func newTimer(config Config) (timer, error) {
+	if config.IsBusyWaiting {
+		return busyTimer{}, nil
+	}
+	if config.IsVirtualTime {
 		return runtimeTimer{}, nil
 	}
 	return newPreciseTimer()
@@ -31,3 +34,15 @@ func (runtimeTimer) sleepUntil(deadline time.Time) error {
 func (runtimeTimer) yieldThread() { runtime.Gosched() }
 
 func (runtimeTimer) close() {}
+
+// busyTimer never gives up its thread, because waking one takes 50 to 500 µs on a
+// virtual machine.
+type busyTimer struct{ runtimeTimer }
+
+func (busyTimer) sleepUntil(deadline time.Time) error {
+	for {
+		if time.Until(deadline) <= 0 {
+			return nil
+		}
+	}
+}

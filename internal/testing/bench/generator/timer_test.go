@@ -21,9 +21,9 @@ func TestPreciseTimerNeverWakesEarly(t *testing.T) {
 
 // BenchmarkTimerDelay reports how late each timer wakes from a 200 µs sleep.
 func BenchmarkTimerDelay(b *testing.B) {
-	for name, isRuntime := range map[string]bool{"precise": false, "runtime": true} {
+	for name, config := range map[string]Config{"precise": {}, "runtime": {IsVirtualTime: true}, "busy": {IsBusyWaiting: true}} {
 		b.Run(name, func(b *testing.B) {
-			selected, err := newTimer(isRuntime)
+			selected, err := newTimer(config)
 			require.NoError(b, err)
 			defer selected.close()
 			var delays []time.Duration

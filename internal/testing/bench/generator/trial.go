@@ -23,6 +23,8 @@ type Trial struct {
 	// StartDelay is the time from the call to the start of the warm-up. It is
 	// relative, so that machines need no synchronized clocks.
 	StartDelay time.Duration
+	// MayLag lets the trial continue although the generator cannot keep up.
+	MayLag bool
 }
 
 // Usage is what a generator's process did in the measured window.
@@ -70,7 +72,7 @@ func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 		return Usage{}, err
 	}
 
-	timer, err := newTimer(g.config.IsVirtualTime)
+	timer, err := newTimer(g.config)
 	if err != nil {
 		return Usage{}, err
 	}
@@ -81,7 +83,7 @@ func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 		defer time.AfterFunc(time.Until(at), func() { snapshots <- g.getUsage(clientSets) }).Stop()
 	}
 	d := dispatcher{
-		Generator: g, clock: traffic.Clock{Origin: origin}, timer: timer, recorder: recorder,
+		Generator: g, clock: traffic.Clock{Origin: origin}, timer: timer, recorder: recorder, mayLag: trial.MayLag,
 		samplers: traffic.NewSamplers(w, trial.Servers), clientSets: clientSets, isSingleThreaded: runtime.GOMAXPROCS(0) == 1,
 	}
 	if err := d.runSchedule(ctx, traffic.NewSchedule(w, d.samplers, trial.Number, traffic.SelectAll)); err != nil {

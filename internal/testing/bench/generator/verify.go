@@ -25,20 +25,19 @@ func (v *Verification) Merge(other *Verification) {
 	v.Violations.Merge(other.Violations)
 }
 
-// VerifyRows scans the generator's meters and compares every row with what was
-// acknowledged. The scans of all generators cover the key space exactly once.
-func (g *Generator) VerifyRows(ctx context.Context) (Verification, error) {
+// VerifyRows scans the generator's share of meters and compares every row with what
+// was acknowledged. The scans of all generators cover those keys exactly once.
+func (g *Generator) VerifyRows(ctx context.Context, meters []dataset.MeterRange) (Verification, error) {
 	var (
 		mutex sync.Mutex
 		total Verification
 	)
-	allMeters := []dataset.MeterRange{{End: g.dataset.Meters}}
-	err := g.processBlocks(ctx, allMeters, func(ctx context.Context, client driver.Client, blocks iter.Seq[dataset.MeterRange]) error {
+	err := g.processBlocks(ctx, meters, func(ctx context.Context, client driver.Client, blocks iter.Seq[dataset.MeterRange]) error {
 		var result Verification
 		checker := g.oracle.NewChecker()
 		for block := range blocks {
 			if err := g.verifyBlock(ctx, client, checker, block, &result); err != nil {
-				return fmt.Errorf("final scan of meters %d to %d: %w", block.Start, block.End-1, err)
+				return fmt.Errorf("scan of meters %d to %d: %w", block.Start, block.End-1, err)
 			}
 		}
 		mutex.Lock()
@@ -50,7 +49,7 @@ func (g *Generator) VerifyRows(ctx context.Context) (Verification, error) {
 }
 
 func (g *Generator) verifyBlock(ctx context.Context, client driver.Client, checker *oracle.Checker, block dataset.MeterRange, result *Verification) error {
-	const name = "final scan"
+	const name = "table scan"
 	var scan driver.Scan
 	if block.Start > 0 {
 		scan.Start = dataset.AppendPrefix(nil, block.Start)

@@ -12,6 +12,8 @@ import (
 // Window is the time that the report attributes to one fault.
 type Window struct {
 	Start, End time.Duration
+	// FaultEnd, if it is after End, extends the count of affected slow reads.
+	FaultEnd time.Duration
 	// IsDisruption leaves the window out of the calm latencies.
 	IsDisruption bool
 	// Affected lists the meters of the faulted nodes, in ascending order.
@@ -51,9 +53,9 @@ type SecondSummary struct {
 
 // WindowSummary covers the single-row requests scheduled in one Window.
 type WindowSummary struct {
-	MaxReadLatency, MaxWriteLatency time.Duration
-	UnaffectedReads                 Histogram
-	AffectedReadCount               int64
+	MaxReadLatency, MaxWriteLatency          time.Duration
+	UnaffectedReads                          Histogram
+	AffectedReadCount, AffectedSlowReadCount int64
 }
 
 // Summarize returns the results of the trial.
@@ -113,10 +115,14 @@ func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
 		return WindowSummary{}
 	}
 	var maxLatency time.Duration
-	var affectedCount int64
+	var affectedCount, affectedSlowCount int64
 	unaffected := newDenseHistogram()
 	for sample, latency := range l.iterateSamples(0) {
-		if at := sample.getScheduledAt(); window.Start <= at && at < window.End {
+		at := sample.getScheduledAt()
+		if latency > SlowReadThreshold && window.Start <= at && at < max(window.End, window.FaultEnd) && window.isAffected(int(sample.meter)) {
+			affectedSlowCount++
+		}
+		if window.Start <= at && at < window.End {
 			maxLatency = max(maxLatency, latency)
 			if window.isAffected(int(sample.meter)) {
 				affectedCount++
@@ -128,7 +134,10 @@ func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
 	if isWrite {
 		return WindowSummary{MaxWriteLatency: maxLatency}
 	}
-	return WindowSummary{MaxReadLatency: maxLatency, UnaffectedReads: unaffected.exportHistogram(), AffectedReadCount: affectedCount}
+	return WindowSummary{
+		MaxReadLatency: maxLatency, UnaffectedReads: unaffected.exportHistogram(),
+		AffectedReadCount: affectedCount, AffectedSlowReadCount: affectedSlowCount,
+	}
 }
 
 // Merge adds the summary of another generator in the same trial.
@@ -162,5 +171,6 @@ func (s *WindowSummary) mergeSummary(other WindowSummary) {
 	s.MaxReadLatency = max(s.MaxReadLatency, other.MaxReadLatency)
 	s.MaxWriteLatency = max(s.MaxWriteLatency, other.MaxWriteLatency)
 	s.UnaffectedReads.Merge(other.UnaffectedReads)
+	s.AffectedSlowReadCount += other.AffectedSlowReadCount
 	s.AffectedReadCount += other.AffectedReadCount
 }

@@ -28,15 +28,23 @@ type Sample struct {
 	// since that node's previous answer.
 	Increases                driver.Counters
 	MaxRSSBytes, StoredBytes float64
+	// Nodes holds the state of each node that answered.
+	Nodes map[string]NodeState
 	// Status is empty while no coordinator leads.
 	Status driver.Status
 }
 
+// NodeState is what decides the cost of a node's failure.
+type NodeState struct{ RSSBytes, UnflushedLogBytes float64 }
+
 // addCounters fills in the sample from the nodes' answers, and stores those in
 // previous.
 func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
-	s.Increases = driver.Counters{}
+	s.Increases, s.Nodes = driver.Counters{}, map[string]NodeState{}
 	for name, counters := range answers {
+		if counters[driver.RSSBytes] > 0 {
+			s.Nodes[name] = NodeState{counters[driver.RSSBytes], counters[driver.UnflushedLogBytes]}
+		}
 		if previous[name] == nil {
 			previous[name] = driver.Counters{}
 		}
@@ -44,7 +52,7 @@ func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
 		for counter, value := range counters {
 			base, isKnown := previous[name][counter]
 			switch {
-			case counter == driver.StartTime:
+			case counter == driver.StartTime || counter == driver.UnflushedLogBytes:
 			case counter == driver.RSSBytes:
 				s.MaxRSSBytes = max(s.MaxRSSBytes, value)
 			case counter == driver.StoredBytes:
@@ -166,4 +174,18 @@ func (h History) ListFailovers(clock traffic.Clock) []Failover {
 	}
 	slices.SortStableFunc(failovers, func(left, right Failover) int { return cmp.Compare(left.At, right.At) })
 	return failovers
+}
+
+// GetPriorState returns the largest values among the last answers of the named
+// nodes before the given time.
+func (h History) GetPriorState(names []string, before time.Duration) (largest NodeState) {
+	for _, name := range names {
+		for _, sample := range slices.Backward(h) {
+			if state, hasAnswered := sample.Nodes[name]; hasAnswered && sample.At < before {
+				largest = NodeState{max(largest.RSSBytes, state.RSSBytes), max(largest.UnflushedLogBytes, state.UnflushedLogBytes)}
+				break
+			}
+		}
+	}
+	return largest
 }

@@ -186,6 +186,8 @@ func convertMetrics(values map[string]float64) driver.Counters {
 		driver.SourcesMergedCount:  values["regiondb_merged_sources_total"],
 		driver.CatalogRequestCount: values["regiondb_catalog_requests_total"],
 		driver.DiskReadBytes:       values["regiondb_file_read_bytes_total"],
+		driver.CacheEvictedBytes:   values["regiondb_cache_evicted_bytes_total"],
+		driver.UnflushedLogBytes:   values["regiondb_log_bytes"],
 		driver.StoredBytes:         values["regiondb_file_bytes"],
 	}
 	for metric, value := range values {

@@ -111,6 +111,7 @@ func (r *Report) addFaults(trial *Trial) {
 	for index, record := range trial.Faults {
 		window := &trial.Summary.Windows[index]
 		start, end := record.GetWindow()
+		prior := trial.History.GetPriorState(record.Nodes, start)
 		measuredSeconds := min(end.Seconds(), r.DurationSeconds) - start.Seconds()
 		r.Faults = append(r.Faults, Fault{
 			Action:         string(record.Action),
@@ -119,6 +120,10 @@ func (r *Report) addFaults(trial *Trial) {
 			Count:          record.Count,
 			CompletedCount: record.CompletedCount,
 			Errors:         record.Errors.Examples,
+
+			ResidentMiB:           prior.RSSBytes / (1 << 20),
+			UnflushedLogMiB:       prior.UnflushedLogBytes / (1 << 20),
+			AffectedSlowReadCount: window.AffectedSlowReadCount,
 
 			ReadUnavailableMilliseconds:   toMilliseconds(window.MaxReadLatency),
 			WriteUnavailableMilliseconds:  toMilliseconds(window.MaxWriteLatency),

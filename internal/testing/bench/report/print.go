@@ -24,6 +24,10 @@ func (r *Report) Print(output io.Writer) {
 		fmt.Fprintf(output, "%s (%s) at %.1f s: longest read %.0f ms, longest write %.0f ms, unaffected read p99 %.2f ms, %d catalog requests\n",
 			fault.Action, subject, fault.AtSeconds, fault.ReadUnavailableMilliseconds, fault.WriteUnavailableMilliseconds,
 			fault.UnaffectedReadP99Milliseconds, fault.CatalogRequestCount)
+		if fault.ResidentMiB > 0 {
+			fmt.Fprintf(output, "  %d slow reads of its regions; it had %.0f MiB resident and %.0f MiB of unflushed log\n",
+				fault.AffectedSlowReadCount, fault.ResidentMiB, fault.UnflushedLogMiB)
+		}
 	}
 	if counts := r.ReroutedScanCounts; counts != (driver.Reroutes{}) {
 		fmt.Fprintf(output, "rerouted scans: %d by move, %d by split, %d by merge, %d by failure\n", counts.Move, counts.Split, counts.Merge, counts.Failure)

@@ -20,6 +20,8 @@ type Report struct {
 	IsEcho          bool    `json:"echo"`
 	RateScale       float64 `json:"rate_scale"`
 	DurationSeconds float64 `json:"duration_seconds"`
+	// LoadSeconds is the time of the preload, without the aging.
+	LoadSeconds float64 `json:"load_seconds"`
 
 	// WrongCount includes warm-ups, the trials of a search and the final scan.
 	WrongCount    int64 `json:"wrong_count"`
@@ -96,6 +98,13 @@ type Fault struct {
 	Count          int      `json:"count"`
 	CompletedCount int      `json:"completed_count"`
 	Errors         []string `json:"errors,omitempty"`
+
+	// ResidentMiB and UnflushedLogMiB describe the server just before a node fault.
+	ResidentMiB     float64 `json:"resident_mib"`
+	UnflushedLogMiB float64 `json:"unflushed_log_mib"`
+	// AffectedSlowReadCount covers the faulted nodes' regions until the end of the
+	// window or of the fault, whichever is later.
+	AffectedSlowReadCount int64 `json:"affected_slow_read_count"`
 
 	ReadUnavailableMilliseconds   float64 `json:"read_unavailable_ms"`
 	WriteUnavailableMilliseconds  float64 `json:"write_unavailable_ms"`

@@ -15,6 +15,7 @@ const (
 	Restart      Action = "restart"
 	Wipe         Action = "wipe"
 	Pause        Action = "pause"
+	Throttle     Action = "throttle"
 	Isolate      Action = "isolate"
 	Drain        Action = "drain"
 	AddServer    Action = "add_server"
@@ -26,12 +27,12 @@ const (
 
 // IsNodeFailure reports whether the action makes a node fail.
 func (a Action) IsNodeFailure() bool {
-	return a == Kill || a == Restart || a == Wipe || a == Pause || a == Isolate
+	return a == Kill || a == Restart || a == Wipe || a == Pause || a == Throttle || a == Isolate
 }
 
 // IsDisruption reports whether calm latencies leave out the action's window.
 func (a Action) IsDisruption() bool {
-	return a.IsNodeFailure() || a == ResetClients
+	return a.IsNodeFailure() && a != Throttle || a == ResetClients
 }
 
 // IsRegionAction reports whether the action moves, splits or merges regions.

@@ -58,6 +58,9 @@ func (w *Workload) validateFields() error {
 		requireBetween(&v, "backlog.overwrite_fraction", backlog.OverwriteFraction, 0, 1)
 		requireBetween(&v, "backlog.delete_fraction", backlog.DeleteFraction, 0, 1)
 	}
+	if w.Aging != nil {
+		requireBetween(&v, "aging.writes_per_server", w.Aging.WritesPerServer, 0, 1_000_000_000)
+	}
 	v.requireValid(len(w.Operations) > 0, "operations", "[]", "at least one operation")
 	for index := range w.Operations {
 		v.prefix = fmt.Sprintf("operations[%d].", index)
@@ -125,7 +128,7 @@ func validateMeters(v *validator, meters *Meters) {
 }
 
 func (w *Workload) validateFault(v *validator, f *Fault) {
-	requireOneOf(v, "action", f.Action, Kill, Restart, Wipe, Pause, Isolate, Drain, AddServer, ResetClients, MoveRegions, SplitRegions, MergeRegions)
+	requireOneOf(v, "action", f.Action, Kill, Restart, Wipe, Pause, Throttle, Isolate, Drain, AddServer, ResetClients, MoveRegions, SplitRegions, MergeRegions)
 	v.requireValid(f.AtSeconds >= 0 && f.AtSeconds < w.DurationSeconds, "at_seconds", f.AtSeconds, "at least 0 and below duration_seconds")
 	requireBetween(v, "duration_seconds", f.DurationSeconds, 0, maxSeconds)
 	switch {

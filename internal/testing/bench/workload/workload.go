@@ -24,6 +24,7 @@ type Workload struct {
 	Cluster         Cluster     `json:"cluster"`
 	Data            Data        `json:"data"`
 	Backlog         *Backlog    `json:"backlog"`
+	Aging           *Aging      `json:"aging"`
 	Clients         int         `json:"clients"`
 	WarmupSeconds   Seconds     `json:"warmup_seconds"`
 	DurationSeconds Seconds     `json:"duration_seconds"`
@@ -62,6 +63,12 @@ type Backlog struct {
 	OverwriteFraction float64 `json:"overwrite_fraction"`
 	DeleteFraction    float64 `json:"delete_fraction"`
 	HoldCompaction    bool    `json:"hold_compaction"`
+}
+
+// Aging brings the servers into the state that they have after a long time.
+type Aging struct {
+	WritesPerServer int  `json:"writes_per_server"`
+	FillCache       bool `json:"fill_cache"`
 }
 
 // Load reads the workload file at path.

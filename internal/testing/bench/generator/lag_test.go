@@ -1,0 +1,26 @@
+package generator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/traffic"
+)
+
+func TestOnlyLastingLagEndsATrial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &dispatcher{clock: traffic.Clock{Origin: time.Now()}}
+		sendFor := func(duration, lag time.Duration) error {
+			for start := time.Now(); time.Since(start) < duration; time.Sleep(100 * time.Millisecond) {
+				d.recordSendTime(&worker{task: task{request: traffic.Request{At: d.clock.GetTime() - lag}}})
+			}
+			return d.checkLag()
+		}
+		require.NoError(t, sendFor(lagTimeout-time.Second, time.Second))
+		require.NoError(t, sendFor(2*lagTimeout, maxLag/2))
+		require.ErrorContains(t, sendFor(lagTimeout+time.Second, time.Second), "cannot drive this rate")
+	})
+}
