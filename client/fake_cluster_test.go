@@ -115,7 +115,7 @@ func (c *fakeCluster) startServer(serverID uint64) {
 				}
 				extended, mark := clientrpc.BeginOutcome(reply)
 				outcome, err := c.handleRequest(serverID, method, entry)
-				reply, isApplied[index] = clientrpc.EndOutcome(append(extended, outcome...), mark, err), err == nil
+				reply, isApplied[index] = clientrpc.EndOutcome(append(extended, outcome...), mark, err), err == nil || outcome != nil
 			}
 			return reply, err
 		})

@@ -360,3 +360,27 @@ func TestServerWithCorruptCopyIsNoWitness(t *testing.T) {
 		require.Len(c, log.requireRecovery(), 1)
 	})
 }
+
+func TestUndecidedTailNeverGrows(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		owner := c.nodes[0]
+		log := c.startLog(owner)
+		log.writeRecords(5, 100)
+		// Record 6 reaches one peer, and record 7 none.
+		for _, peer := range c.nodes[1:] {
+			c.fabric.Block(owner.name, peer.name)
+			require.NoError(c, log.appendRecord(100))
+			time.Sleep(10 * time.Millisecond)
+		}
+		c.killNode(owner)
+		c.fenceNode(owner)
+		require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
+		require.NoError(c, log.recoverLog())
+		_, err := log.replayLog()
+		require.ErrorContains(c, err, "sequence=6 is undecided")
+
+		c.fabric.Heal()
+		c.startNode(owner)
+		require.Len(c, log.requireRecovery(), 6)
+	})
+}
