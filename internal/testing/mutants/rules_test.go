@@ -106,4 +106,134 @@ var mutants = []mutant{
 		"frontend/bigtable/access.go", "cluster, err = s.delegates.getClient(identity.Name)", "",
 		"frontend/bigtable", "EveryMethodChecksItsRight",
 	},
+	{
+		"an acknowledgment needs the third replica",
+		"replication/wal/batch.go", "slices.ContainsFunc(b.attempt.states[:],", "slices.ContainsFunc(b.attempt.states[:2],",
+		"replication/wal", "AcknowledgmentWaitsForEachOfThreeSyncs",
+	},
+	{
+		"the journal syncs each group",
+		"replication/logstore/journal.go", "return offset, w.handle.Sync()", "return offset, nil",
+		"replication/wal", "PowerLossOfAllMachines",
+	},
+	{
+		"a new journal file is synced into its directory",
+		"replication/logstore/files.go", "if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {", "if err != nil {",
+		"replication/wal", "PowerLossOfAllMachines",
+	},
+	{
+		"the journal is synced before it is indexed",
+		"replication/logstore/files.go", "if err := handle.Sync(); err != nil {", "if err != nil {",
+		"replication/logstore", "OpenSyncsWhatItReports",
+	},
+	{
+		"the journal is not indexed from the page cache",
+		"replication/logstore/files.go", "handle.DropCache(0, 0)", "",
+		"replication/logstore", "RestartAfterFailedSync",
+	},
+	{
+		"recovery seals the log",
+		"replication/logstore/store.go", "s.sealed[incarnation] = true", "",
+		"replication/wal", "OneSealStopsAPausedOwner",
+	},
+	{
+		"a witness is the registered process",
+		"replication/wal/tail.go", "r.inventories[member.ServerId].ProcessID == member.ProcessId", "true",
+		"replication/wal", "OldAndEmptyDisksDecideNothing",
+	},
+	{
+		"a corrupt copy is no witness",
+		"replication/wal/tail.go", "!slices.Contains(r.corruptIDs, member.ServerId)", "true",
+		"replication/wal", "CorruptCopyIsNoWitness",
+	},
+	{
+		"recovery copies the tail",
+		"replication/wal/copies.go", "if position == span.End {", "if true {",
+		"replication/wal", "UnacknowledgedTailIsCopied",
+	},
+	{
+		"a tail with fewer than three copies stays undecided",
+		"replication/wal/tail.go", "state.ClosedPosition = min(r.findReplicatedPosition(), tail.End)", "",
+		"server", "LossOfTheOnlyCopyOfATail",
+	},
+	{
+		"an undecided tail never grows",
+		"replication/wal/tail.go", "min(r.findGap(r.state.ClosedPosition), r.endLimit)", "r.findGap(r.state.ClosedPosition)",
+		"replication/wal", "UndecidedTailNeverGrows",
+	},
+	{
+		"a get refuses an undecided row",
+		"storage/region/view.go", "v.region.undecided.checkKey(key)", "error(nil)",
+		"server", "OnlyRowsOfTheUndecidedTail",
+	},
+	{
+		"a region with undecided records does not start",
+		"storage/region/region.go", "r.GetUndecidedLog(); incarnation != 0", "r.GetUndecidedLog(); false",
+		"server", "Undecided",
+	},
+	{
+		"only a live writer stores its log's state",
+		"replication/wal/registrar.go", "metastore.RequireLive(w.config.Incarnation))", ")",
+		"replication/wal", "CannotRegisterLater",
+	},
+	{
+		"a segment is registered before its use",
+		"replication/wal/open_segments.go", "standby.isRegistered &&", "",
+		"replication/wal", "Simulation",
+	},
+	{
+		"a copy is collected only at its listed generation",
+		"replication/filestore/collector.go", "if e.generation != c.generation {", "if false {",
+		"replication/filestore", ".",
+	},
+	{
+		"a held copy is not collected",
+		"replication/filestore/collector.go", "a.err != nil || a.isHeld[c.id]", "a.err != nil",
+		"replication/filestore", ".",
+	},
+	{
+		"an unreachable holder keeps its holds",
+		"replication/filestore/collector.go", "a.err != nil || a.isHeld[c.id]", "a.isHeld[c.id]",
+		"replication/filestore", ".",
+	},
+	{
+		"an unlisted holder counts until it is fenced",
+		"replication/filestore/collector.go", "err == nil && !isFenced", "false && !isFenced",
+		"replication/filestore", ".",
+	},
+	{
+		"a pinned copy is not collected",
+		"replication/filestore/collector.go", "e.pinCount == 0 &&", "",
+		"replication/filestore", ".",
+	},
+	{
+		"a hold is stored",
+		"replication/filestore/service.go", "holder != id.incarnation &&", "false &&",
+		"replication/filestore", ".",
+	},
+	{
+		"a copy is synced",
+		"replication/filestore/disk.go", "err = file.Sync()", "",
+		"replication/filestore", "FinishedFileSurvivesPowerLoss",
+	},
+	{
+		"a copy is synced into its directory",
+		"replication/filestore/disk.go", "return d.syncDirectory()", "return nil",
+		"replication/filestore", "FinishedFileSurvivesPowerLoss",
+	},
+	{
+		"an upload must match its checksum",
+		"replication/filestore/service.go", "request.IsLast && progress.checksum != request.Checksum", "false",
+		"replication/filestore", ".",
+	},
+	{
+		"an unknown outcome ends its row in a batch",
+		"../client/batch.go", "if b.unresolvedKeys[string(entry.key)] {", "if false {",
+		"server", "DelayedAttemptOverwritesNoLater",
+	},
+	{
+		"an id without issue time is not retried after its successor",
+		"../client/batch.go", "entry.abandonRepeatablePredecessors()", "",
+		"../client", "RetriesNoRepeatableWrite",
+	},
 }
