@@ -24,9 +24,9 @@ import (
 
 type coordinatorFlags struct {
 	nodeFlags
-	members                        []string
-	raftListen                     string
-	bootstrap, replace, acceptRisk bool
+	members            []string
+	raftListen         string
+	bootstrap, replace bool
 }
 
 func newCoordinatorCommand() *cobra.Command {
@@ -44,7 +44,6 @@ func newCoordinatorCommand() *cobra.Command {
 		"all 1, 3 or 5 coordinators as NAME=PEER_ADDRESS/RAFT_ADDRESS, in the same order on each (default: this one alone)")
 	flags.BoolVar(&f.bootstrap, "bootstrap", false, "create a new cluster if every coordinator is empty and has this flag")
 	flags.BoolVar(&f.replace, "replace", false, "take over the member NAME, which ran at other addresses")
-	flags.BoolVar(&f.acceptRisk, "accept-risk", false, "start without the coordinators that do not answer; may lose metadata")
 	return command
 }
 
@@ -69,7 +68,7 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 	member, err := etcd.NewMember(etcd.Config{
 		Name: f.name, Coordinators: members, Directory: filepath.Join(f.dataDirectory, "metastore"), RaftListenAddress: f.raftListen,
 		TLS: raftTLS, Network: network, Logger: process.logger,
-		Bootstrap: f.bootstrap, Replace: f.replace, AcceptRisk: f.acceptRisk,
+		Bootstrap: f.bootstrap, Replace: f.replace,
 	})
 	if err != nil {
 		return err

@@ -19,6 +19,9 @@ const leaderCheckInterval = time.Second
 // changes until ctx ends. It sets a zero request.RequestId, which makes the
 // repetitions safe. The caller checks access rights.
 func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	if request.GetGetQuorumStatus() != nil {
+		return &pb.AdminResponse{Status: c.getQuorumStatus(ctx)}, nil
+	}
 	if request.RequestId == 0 {
 		request.RequestId = rand.Uint64()
 	}
@@ -32,6 +35,10 @@ func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 				return response, err
 			}
 			code = rpc.CodeOutcomeUnknown
+		} else if request.GetDeclareGone() != nil {
+			if response, err := c.declareGoneAtGate(ctx, request); response != nil || err != nil {
+				return response, err
+			}
 		}
 		if clock.Sleep(ctx, retryDelay); ctx.Err() != nil {
 			return nil, rpc.Errorf(code, "no coordinator leader completed the request: %v", err)

@@ -35,24 +35,37 @@ func (m *Member) changeMembership(ctx context.Context, request *pb.GateRequest, 
 	if leader == nil || !leader.isLeader() {
 		return rpc.Errorf(rpc.CodeNotLeader, "%s does not lead the metastore", m.config.Name)
 	}
-	if _, err := leader.Txn(ctx, &metastore.Txn{Deletes: []string{barrierKey}}); err != nil {
+	if err := leader.commitBarrier(ctx); err != nil {
 		return err
 	}
 	return change(ctx, leader)
+}
+
+func (i *instance) commitBarrier(ctx context.Context) error {
+	_, err := i.Txn(ctx, &metastore.Txn{Deletes: []string{barrierKey}})
+	return err
+}
+
+// admitsSlot reports whether leader may admit a slot whose process last promised promisedTerm.
+func admitsSlot(leader *pb.GateReport, promisedTerm uint64) bool {
+	return leader.IsServing || leader.PromisedTerm == promisedTerm
 }
 
 // admitLearner replaces the caller's Raft member by a learner with a new id.
 func (m *Member) admitLearner(ctx context.Context, request *pb.GateRequest) (*pb.Admission, error) {
 	admission := &pb.Admission{MemberId: drawID()}
 	return admission, m.changeMembership(ctx, request, func(ctx context.Context, leader *instance) error {
+		caller := request.Coordinators[request.Slot]
+		if !admitsSlot(m.getReport(), request.SeedTerm) {
+			return rpc.Errorf(rpc.CodeUnavailable, "%s has not promised the term of a group that does not serve yet", caller.Name)
+		}
 		if err := m.assignSlot(ctx, metastore.NewStore(leader), request); err != nil {
 			return err
 		}
+		if err := m.removeMember(ctx, leader, caller.Name); err != nil {
+			return err
+		}
 		return leader.callServer(ctx, callTimeout, func(ctx context.Context) error {
-			caller := request.Coordinators[request.Slot]
-			if err := m.removeMember(ctx, leader, caller.Name); err != nil {
-				return err
-			}
 			learner := &pb.RaftMember{Id: admission.MemberId, Name: caller.Name, Url: m.config.formatRaftURL(caller.RaftAddress), IsLearner: true}
 			members, err := leader.server.AddMember(ctx, *convertMember(learner))
 			for _, member := range members {
@@ -87,18 +100,49 @@ func (m *Member) assignSlot(ctx context.Context, store *metastore.Store, request
 	return nil
 }
 
+// removeMember removes the Raft member with name, if any, without reducing the quorum of a serving group.
 func (m *Member) removeMember(ctx context.Context, leader *instance, name string) error {
-	for _, member := range leader.server.Cluster().Members() {
-		if member.Name != name {
-			continue
+	member := leader.findMember(name)
+	if member == nil {
+		return nil
+	}
+	if member.ID == leader.server.MemberID() {
+		return rpc.Errorf(rpc.CodeUnavailable, "%s leads the metastore", name)
+	}
+	if !member.IsLearner && leader.countVoters() == m.config.getMinVoterCount() {
+		if err := m.addPlaceholder(ctx, leader); err != nil {
+			return err
 		}
-		if voterCount := leader.countVoters(); !member.IsLearner && voterCount == m.config.getMajority() || member.ID == leader.server.MemberID() {
-			return rpc.Errorf(rpc.CodeUnavailable, "%s is one of only %d voters; another coordinator has to join first", name, voterCount)
-		}
+	}
+	return leader.callServer(ctx, callTimeout, func(ctx context.Context) error {
 		_, err := leader.server.RemoveMember(ctx, uint64(member.ID))
 		return err
+	})
+}
+
+// needsPlaceholder reports whether three of five slots vote, whose quorum would be two.
+func (m *Member) needsPlaceholder(leader *instance) bool {
+	return leader.countVoters() >= m.config.getMajority() && !m.hasEnoughVoters(leader)
+}
+
+// addPlaceholder adds a voter that never runs, for a slot that neither votes nor
+// is catching up. It only counts toward the size of the quorum.
+func (m *Member) addPlaceholder(ctx context.Context, leader *instance) error {
+	answers := m.pollAllSlots(ctx)
+	for slot, coordinator := range m.coordinatorDirectory.GetCoordinators() {
+		if member := leader.findMember(coordinator.Name); member != nil && (!member.IsLearner || isRunning(answers[slot].report)) {
+			continue
+		}
+		if err := m.removeMember(ctx, leader, coordinator.Name); err != nil {
+			return err
+		}
+		placeholder := &pb.RaftMember{Id: drawID(), Name: coordinator.Name, Url: m.config.formatRaftURL(coordinator.RaftAddress)}
+		return leader.callServer(ctx, callTimeout, func(ctx context.Context) error {
+			_, err := leader.server.AddMember(ctx, *convertMember(placeholder))
+			return err
+		})
 	}
-	return nil
+	return rpc.Errorf(rpc.CodeUnavailable, "the metastore has only %d voters; another coordinator has to join first", leader.countVoters())
 }
 
 // promoteLearner makes the caller a voter if it has caught up. The barrier of
@@ -111,6 +155,9 @@ func (m *Member) promoteLearner(ctx context.Context, request *pb.GateRequest) (*
 		}
 		if !member.IsLearner || !request.CaughtUp {
 			return nil
+		}
+		if err := leader.clearExclusion(ctx, int(request.Slot)); err != nil {
+			return err
 		}
 		return leader.callServer(ctx, callTimeout, func(ctx context.Context) error {
 			_, err := leader.server.PromoteMember(ctx, request.MemberId)

@@ -66,8 +66,6 @@ func startCluster(t *testing.T, slotCount int) *testCluster {
 
 func allowBootstrap(config *Config) { config.Bootstrap = true }
 
-func acceptRisk(config *Config) { config.AcceptRisk = true }
-
 // reserveAddress returns a free address that should stay free while its member
 // is stopped: the port is below the range of outgoing connections, and on Linux
 // the loopback address is the member's own.
@@ -160,6 +158,21 @@ func (c *testCluster) waitUntilAwaiting(slot int, text string) {
 	c.Helper()
 	c.waitUntil("slot awaits "+text, func() bool { return strings.Contains(fmt.Sprint(c.nodes[slot].GetAwaited()), text) })
 	require.Never(c, c.nodes[slot].IsReady, 2*leaderlessTimeout, maxPollInterval)
+}
+
+// waitForRemedy returns the declaration that slot's status proposes.
+func (c *testCluster) waitForRemedy(slot int) (remedy *pb.Remedy) {
+	c.Helper()
+	c.waitUntil("the status has a remedy", func() bool {
+		remedy = c.nodes[slot].pollAllSlots(c.Context()).buildStatus().Remedy
+		return remedy != nil
+	})
+	return remedy
+}
+
+func (c *testCluster) declareGone(slot int, declaration *pb.DeclareGone) error {
+	_, err := c.nodes[slot].handleDeclareGone(c.Context(), &pb.AdminRequest{Operation: &pb.AdminRequest_DeclareGone{DeclareGone: declaration}})
+	return err
 }
 
 func (c *testCluster) findLeader() (leader int) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -28,11 +29,10 @@ type Config struct {
 	Bootstrap bool
 	// Replace permits taking the slot from an occupant at other addresses.
 	Replace bool
-	// AcceptRisk, on any one coordinator, lets the metastore restart from the
-	// logs of a majority, however many disks are empty. Writes that only the
-	// other coordinators have are lost. It lapses once the member serves.
-	AcceptRisk bool
-	Logger     *slog.Logger
+	// ExclusionLease is how long after its stop a voter refuses to restart in a
+	// bare majority without witnesses. It must be equal on all slots. Zero means 20 s.
+	ExclusionLease time.Duration
+	Logger         *slog.Logger
 }
 
 // TLSFiles names the PEM files that authenticate Raft connections.
@@ -81,6 +81,12 @@ func listNames(coordinators []*pb.Coordinator) []string {
 
 func (c *Config) getMajority() int {
 	return len(c.Coordinators)/2 + 1
+}
+
+// getMinVoterCount returns the size of the smallest group whose quorum is a
+// majority of the slots.
+func (c *Config) getMinVoterCount() int {
+	return max(1, len(c.Coordinators)-1)
 }
 
 func (c *Config) formatRaftURL(address string) string {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"os/signal"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,7 +33,7 @@ var (
 	crashSeed       = flag.Uint64("crash-seed", 1, "seed of the faults in TestCrashesLoseNoWrite")
 )
 
-// runMemberProcess runs until it is killed or its parent closes standard input.
+// runMemberProcess runs until it gets a signal or its parent closes standard input.
 func runMemberProcess(encodedConfig string) error {
 	var config Config
 	if err := json.Unmarshal([]byte(encodedConfig), &config); err != nil {
@@ -51,7 +52,7 @@ func runMemberProcess(encodedConfig string) error {
 	member.Register(server)
 	metastore.RegisterHandlers(server, member)
 	server.Serve(listener)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		cancel()
@@ -62,11 +63,28 @@ func runMemberProcess(encodedConfig string) error {
 // processCluster runs each member in a process of its own.
 type processCluster struct {
 	*testCluster
-	processes []*exec.Cmd
+	processes      []*exec.Cmd
+	exclusionLease time.Duration
+}
+
+func startProcessCluster(t *testing.T, slotCount int, exclusionLease time.Duration) *processCluster {
+	c := &processCluster{newCluster(t, slotCount), make([]*exec.Cmd, slotCount), exclusionLease}
+	for _, coordinator := range c.coordinators {
+		coordinator.PeerAddress = reserveAddress(t)
+	}
+	for slot := range slotCount {
+		c.startProcess(slot)
+	}
+	t.Cleanup(func() { c.killProcesses(c.listSlots()...) })
+	c.waitUntilAllServe()
+	return c
 }
 
 func (c *processCluster) startProcess(slot int) {
-	config, err := json.Marshal(Config{Name: c.coordinators[slot].Name, Coordinators: c.coordinators, Directory: c.nodes[slot].directory, Bootstrap: true})
+	config, err := json.Marshal(Config{
+		Name: c.coordinators[slot].Name, Coordinators: c.coordinators, Directory: c.nodes[slot].directory,
+		Bootstrap: true, ExclusionLease: c.exclusionLease,
+	})
 	require.NoError(c, err)
 	process := exec.Command(os.Args[0])
 	process.Env, process.Stderr = append(os.Environ(), memberVariable+"="+string(config)), c.Output()
@@ -85,68 +103,73 @@ func (c *processCluster) killProcesses(slots ...int) {
 	}
 }
 
-// waitUntilAllServe waits for a linearizable read through each member.
 func (c *processCluster) waitUntilAllServe() {
-	for _, coordinator := range c.coordinators {
-		remote := metastore.NewRemote(transport.TCP{}, metastore.NewCoordinatorDirectory([]string{coordinator.PeerAddress}))
-		_, err := metastore.GetEntry(c.getContext(), remote, "test/")
-		remote.Close()
-		require.NoError(c, err, coordinator.Name)
+	c.waitUntilServing(c.listSlots()...)
+}
+
+// waitUntilServing waits for a linearizable read through each of slots.
+func (c *processCluster) waitUntilServing(slots ...int) {
+	for _, slot := range slots {
+		_, err := metastore.GetEntry(c.getContext(), c.connectToSlot(slot), "test/")
+		require.NoError(c, err, "slot %d", slot)
 	}
+}
+
+func (c *processCluster) connectToSlot(slot int) *metastore.Remote {
+	remote := metastore.NewRemote(transport.TCP{}, metastore.NewCoordinatorDirectory([]string{c.coordinators[slot].PeerAddress}))
+	c.Cleanup(remote.Close)
+	return remote
 }
 
 func TestCrashesLoseNoWrite(t *testing.T) {
 	for _, slotCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(slotCount), func(t *testing.T) {
-			c := &processCluster{newCluster(t, slotCount), make([]*exec.Cmd, slotCount)}
-			for _, coordinator := range c.coordinators {
-				coordinator.PeerAddress = reserveAddress(t)
-			}
-			for slot := range slotCount {
-				c.startProcess(slot)
-			}
-			defer c.killProcesses(c.listSlots()...)
-			c.waitUntilAllServe()
-
-			coordinatorDirectory := metastore.NewCoordinatorDirectory(nil)
-			coordinatorDirectory.SetCoordinators(c.coordinators)
-			remote := metastore.NewRemote(transport.TCP{}, coordinatorDirectory)
-			defer remote.Close()
-			ctx, stopWriters := context.WithCancel(t.Context())
-			defer stopWriters()
-			var writers sync.WaitGroup
-			var nextID atomic.Uint64
-			var revisions sync.Map // of the acknowledged writes, by key
-			for range 4 {
-				writers.Go(func() {
-					for clock.Sleep(ctx, time.Millisecond) {
-						key := metastore.FormatKey("test/", nextID.Add(1))
-						result, err := metastore.CommitTxn(ctx, remote, &metastore.Txn{
-							Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
-							Puts:       []*metastore.Entry{{Key: key}}, Reads: []string{key},
-						})
-						if err == nil {
-							revisions.Store(key, result.Entries[0].Revision)
-						}
-					}
-				})
-			}
-			c.injectFaults(rand.New(rand.NewPCG(*crashSeed, 0)))
-			stopWriters()
-			writers.Wait()
-
-			entries, _, err := metastore.ListEntries(c.getContext(), remote, "test/")
-			require.NoError(t, err)
-			require.NotEmpty(t, entries)
-			for _, entry := range entries {
-				revisions.CompareAndDelete(entry.Key, entry.Revision)
-			}
-			for key, revision := range revisions.Range {
-				t.Fatalf("key %s, acknowledged at revision %d, is lost", key, revision)
-			}
-			t.Logf("%d writes survived", len(entries))
+			c := startProcessCluster(t, slotCount, defaultExclusionLease)
+			c.requireNoLostWrite(func() { c.injectFaults(rand.New(rand.NewPCG(*crashSeed, 0))) })
 		})
 	}
+}
+
+// requireNoLostWrite writes while injectFaults runs, and then reads every acknowledged write.
+func (c *processCluster) requireNoLostWrite(injectFaults func()) {
+	t := c.T
+	coordinatorDirectory := metastore.NewCoordinatorDirectory(nil)
+	coordinatorDirectory.SetCoordinators(c.coordinators)
+	remote := metastore.NewRemote(transport.TCP{}, coordinatorDirectory)
+	defer remote.Close()
+	ctx, stopWriters := context.WithCancel(t.Context())
+	defer stopWriters()
+	var writers sync.WaitGroup
+	var nextID atomic.Uint64
+	var revisions sync.Map // of the acknowledged writes, by key
+	for range 4 {
+		writers.Go(func() {
+			for clock.Sleep(ctx, time.Millisecond) {
+				key := metastore.FormatKey("test/", nextID.Add(1))
+				result, err := metastore.CommitTxn(ctx, remote, &metastore.Txn{
+					Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
+					Puts:       []*metastore.Entry{{Key: key}}, Reads: []string{key},
+				})
+				if err == nil {
+					revisions.Store(key, result.Entries[0].Revision)
+				}
+			}
+		})
+	}
+	injectFaults()
+	stopWriters()
+	writers.Wait()
+
+	entries, _, err := metastore.ListEntries(c.getContext(), remote, "test/")
+	require.NoError(t, err)
+	require.NotEmpty(t, entries)
+	for _, entry := range entries {
+		revisions.CompareAndDelete(entry.Key, entry.Revision)
+	}
+	for key, revision := range revisions.Range {
+		t.Fatalf("key %s, acknowledged at revision %d, is lost", key, revision)
+	}
+	t.Logf("%d writes survived", len(entries))
 }
 
 // injectFaults damages one disk in each round, and kills or pauses random

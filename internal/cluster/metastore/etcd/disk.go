@@ -24,6 +24,7 @@ import (
 // The names carry the layout's version; docs/formats/metastore.md describes it.
 const (
 	memberPrefix  = "v1-member-"
+	promisePrefix = "v1-promise-"
 	servedMarker  = "v1-served"
 	temporaryName = "v1-temporary"
 )
@@ -49,14 +50,36 @@ type raftLog struct {
 
 // listMembers returns the member directories, oldest first.
 func (d disk) listMembers() ([]string, error) {
+	return d.listPaths(memberPrefix)
+}
+
+// listPaths returns the entries whose names have prefix, in the order of their names.
+func (d disk) listPaths(prefix string) (paths []string, err error) {
 	entries, err := os.ReadDir(d.directory)
-	var directories []string
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), memberPrefix) {
-			directories = append(directories, filepath.Join(d.directory, entry.Name()))
+		if strings.HasPrefix(entry.Name(), prefix) {
+			paths = append(paths, filepath.Join(d.directory, entry.Name()))
 		}
 	}
-	return directories, err
+	return paths, err
+}
+
+func (d disk) formatPath(prefix string, number uint64) string {
+	return filepath.Join(d.directory, fmt.Sprintf("%s%016x", prefix, number))
+}
+
+// findHighestNumber returns the highest number among the entries from formatPath, or 0.
+func (d disk) findHighestNumber(prefix string) (uint64, error) {
+	paths, err := d.listPaths(prefix)
+	if err != nil || len(paths) == 0 {
+		return 0, err
+	}
+	path := paths[len(paths)-1]
+	number, err := strconv.ParseUint(strings.TrimPrefix(filepath.Base(path), prefix), 16, 64)
+	if err != nil {
+		return 0, fmt.Errorf("name of %s: %w", path, err)
+	}
+	return number, nil
 }
 
 // readBestLog returns the most up-to-date readable log.
@@ -105,19 +128,11 @@ func convertPanic(err *error) {
 
 // createMember fills a temporary directory and then gives it the next number.
 func (d disk) createMember(fill func(directory string) error) (string, error) {
-	directories, err := d.listMembers()
+	number, err := d.findHighestNumber(memberPrefix)
 	if err != nil {
 		return "", err
 	}
-	var number uint64
-	if len(directories) > 0 {
-		name := filepath.Base(directories[len(directories)-1])
-		if number, err = strconv.ParseUint(strings.TrimPrefix(name, memberPrefix), 16, 64); err != nil {
-			return "", fmt.Errorf("member directory %q: %w", name, err)
-		}
-	}
-	temporary := filepath.Join(d.directory, temporaryName)
-	directory := filepath.Join(d.directory, fmt.Sprintf("%s%016x", memberPrefix, number+1))
+	temporary, directory := filepath.Join(d.directory, temporaryName), d.formatPath(memberPrefix, number+1)
 	if err := errors.Join(os.RemoveAll(temporary), os.MkdirAll(datadir.ToSnapDir(temporary), fileutil.PrivateDirMode)); err != nil {
 		return "", err
 	}
@@ -152,5 +167,25 @@ func (d disk) hasServed() bool {
 }
 
 func (d disk) markServed() error {
-	return errors.Join(os.WriteFile(filepath.Join(d.directory, servedMarker), nil, fileutil.PrivateFileMode), d.SyncDirectory(d.directory))
+	return d.createMarker(filepath.Join(d.directory, servedMarker))
+}
+
+func (d disk) createMarker(path string) error {
+	return errors.Join(os.WriteFile(path, nil, fileutil.PrivateFileMode), d.SyncDirectory(d.directory))
+}
+
+func (d disk) readPromisedTerm() (uint64, error) {
+	return d.findHighestNumber(promisePrefix)
+}
+
+// storePromisedTerm requires a term above the stored one.
+func (d disk) storePromisedTerm(term uint64) error {
+	earlierPaths, err := d.listPaths(promisePrefix)
+	if err == nil {
+		err = d.createMarker(d.formatPath(promisePrefix, term))
+	}
+	for index := 0; err == nil && index < len(earlierPaths) && earlierPaths[index] < d.formatPath(promisePrefix, term); index++ {
+		err = os.Remove(earlierPaths[index])
+	}
+	return err
 }

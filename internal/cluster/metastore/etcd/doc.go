@@ -6,14 +6,20 @@
 //
 //   - If a leader runs, it removes the member and admits it as an empty learner
 //     under a new id, and promotes it once it has caught up.
-//   - Otherwise all members stop and compare their logs. The most up-to-date one
-//     seeds a new Raft group, which the others join as above.
+//   - Otherwise the members stop and compare their logs. One that provably has
+//     every write seeds a new Raft group, which the others join as above.
 //
-// Invariants:
+// A member is intact if its process has run since it last voted. When only a bare
+// majority answers, the leader excludes a silent slot from the voters. An intact
+// member whose log ends under that exclusion is a witness: with three slots, no
+// write was acknowledged without it, so it needs no answer from the excluded slot.
+//
+// Invariants, given at most one old or empty disk at a time:
 //   - A member votes only with state that it received in its present run, or
-//     that was the most up-to-date on all disks while all members were stopped.
-//   - A group serves only with a majority of the slots as voters, and admission
-//     never reduces it below that. So each write is on at least two disks, unless
-//     there is one slot, and survives one old or empty disk.
+//     that planRestart selected while a majority was stopped.
+//   - A group serves only while its Raft quorum is a majority of the slots.
+//   - A majority stores the term of a new group before that group has a log, and
+//     only those processes join it before it serves.
+//   - An excluded slot acknowledges nothing until the record is cleared.
 //   - A member deletes its earlier logs only after it has caught up.
 package etcd

@@ -1,10 +1,10 @@
 package etcd
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -30,7 +30,6 @@ var errRetry = errors.New("the attempt is repeated")
 
 // passGate returns a running instance that votes.
 func (m *Member) passGate(ctx context.Context) (*instance, error) {
-	defer m.stopped.Store(nil)
 	for damagedDirectory := ""; ; {
 		log, err := m.disk.readBestLog()
 		if err != nil {
@@ -61,30 +60,30 @@ func (m *Member) passGate(ctx context.Context) (*instance, error) {
 
 // startVoter offers log to the other slots until it can join or seed a group.
 func (m *Member) startVoter(ctx context.Context, log raftLog) (*instance, error) {
-	m.stopped.Store(&pb.GateReport{
-		StopId: drawID(), LastTerm: log.lastTerm, LastIndex: log.lastIndex, CurrentTerm: log.currentTerm,
+	storedTerm, err := m.disk.readPromisedTerm()
+	if err != nil {
+		return nil, err
+	}
+	m.gate.setStopped(&pb.GateReport{
+		StopId: drawID(), LastTerm: log.lastTerm, LastIndex: log.lastIndex, CurrentTerm: max(log.currentTerm, storedTerm),
 		HasServed: m.disk.hasServed(), Bootstrap: m.config.Bootstrap,
 	})
 	for interval := minPollInterval; ; interval = min(interval+time.Millisecond, maxPollInterval) {
-		answers := m.takeSurvey(ctx)
-		seedSlot, awaited := answers.selectSeed()
-		if leader := answers.findLeader(); leader != nil {
-			admission, err := m.requestAdmission(ctx, leader)
+		answers := m.pollUntilLeader(ctx)
+		awaited, promisedTerm := answers.describeWait(), answers[m.slot].report.PromisedTerm
+		if leader := answers.findLeader(); leader != nil && admitsSlot(leader.report, promisedTerm) {
+			admission, err := m.requestAdmission(ctx, leader.coordinator, promisedTerm)
 			if err == nil {
-				m.stopped.Store(nil)
-				return m.joinGroup(ctx, admission, leader)
+				if err := m.gate.leaveGate(promisedTerm); err != nil {
+					return nil, err
+				}
+				return m.joinGroup(ctx, admission, leader.coordinator)
 			}
 			if rpc.GetCode(err) == rpc.CodePermissionDenied {
 				return nil, err
 			}
-			awaited = []string{answer{coordinator: leader}.describeSlot("has not admitted it: " + err.Error())}
-		} else if len(awaited) == 0 && seedSlot == m.slot {
-			// Two equal surveys prove that all slots were stopped at one instant.
-			// No other slot can conclude that once this one reports that it starts.
-			m.stopped.Store(nil)
-			if !answers.hasSameStops(m.takeSurvey(ctx), m.slot) {
-				return nil, fmt.Errorf("a coordinator restarted: %w", errRetry)
-			}
+			awaited = []string{leader.describeSlot("has not admitted it: " + err.Error())}
+		} else if answers.planRestart().seedSlot == m.slot {
 			return m.seedGroup(ctx, log, answers)
 		}
 		m.setAwaited(awaited)
@@ -102,13 +101,39 @@ func (m *Member) setAwaited(awaited []string) {
 	}
 }
 
-func (m *Member) seedGroup(ctx context.Context, log raftLog, answers survey) (*instance, error) {
-	var term uint64
+// collectPromises has every slot in answers promise term. That proves that they
+// were all stopped at one instant, and that the plan still held after the poll.
+func (m *Member) collectPromises(ctx context.Context, answers pollResult, term uint64) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, stalledGroupTimeout)
+	defer cancel()
+	request, promises := m.newRequest(), slices.Clone(answers)
+	request.SeedTerm = term
 	for _, answer := range answers {
-		term = max(term, answer.report.GetCurrentTerm(), answer.report.GetLastTerm())
+		request.StopIds = append(request.StopIds, answer.report.GetStopId())
+	}
+	for _, slot := range answers.listSlots(isAnswered) {
+		if slot == m.slot {
+			promises[slot].report, err = m.handlePromise(ctx, request)
+		} else {
+			promises[slot].report, err = promiseProcedure.Call(ctx, m.pool.GetClient(answers[slot].coordinator.PeerAddress), request)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", err, errRetry)
+		}
+	}
+	if promises.planRestart().seedSlot != m.slot {
+		return fmt.Errorf("a proof lapsed after the poll: %w", errRetry)
+	}
+	return m.gate.leaveGate(term)
+}
+
+func (m *Member) seedGroup(ctx context.Context, log raftLog, answers pollResult) (*instance, error) {
+	term, exclusion := answers.computeSeedTerm(), m.getProvenExclusion()
+	if err := m.collectPromises(ctx, answers, term); err != nil {
+		return nil, err
 	}
 	self := &pb.RaftMember{Id: drawID(), Name: m.config.Name, Url: m.config.formatRaftURL(m.config.Coordinators[m.slot].RaftAddress)}
-	directory, err := m.disk.createSeed(log, self, term+seedTermIncrement)
+	directory, err := m.disk.createSeed(log, self, term)
 	if err != nil {
 		return nil, fmt.Errorf("seed the metastore from %q: %w", log.directory, err)
 	}
@@ -119,18 +144,27 @@ func (m *Member) seedGroup(ctx context.Context, log raftLog, answers survey) (*i
 	if err = seed.startElection(ctx); err == nil {
 		err = metastore.NewStore(seed).SetCoordinator(ctx, m.config.Coordinators, m.slot)
 	}
+	if err == nil {
+		err = seed.updateExclusion(ctx, func(*pb.Exclusion) *pb.Exclusion { return exclusion })
+		if err != nil {
+			err = fmt.Errorf("%w: %w", err, errRetry)
+		}
+	}
 	if err != nil {
 		seed.stopServer()
 		return nil, err
 	}
-	m.config.Logger.Info("metastore started from this coordinator's log", "last_index", log.lastIndex, "left_out", answers.listSilent())
+	m.config.Logger.Info("metastore started from this coordinator's log", "last_index", log.lastIndex, "left_out", answers.listNames(answers.listSlots(isSilent)))
 	return seed, nil
 }
 
-func (m *Member) requestAdmission(ctx context.Context, leader *pb.Coordinator) (*pb.Admission, error) {
+func (m *Member) requestAdmission(ctx context.Context, leader *pb.Coordinator, promisedTerm uint64) (*pb.Admission, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return admitProcedure.Call(ctx, m.pool.GetClient(leader.PeerAddress), m.newRequest())
+	request := m.newRequest()
+	request.SeedTerm = promisedTerm
+	m.gate.dropProof()
+	return admitProcedure.Call(ctx, m.pool.GetClient(leader.PeerAddress), request)
 }
 
 // joinGroup runs an admitted learner until it is promoted.
@@ -168,10 +202,14 @@ func (m *Member) waitForPromotion(ctx context.Context, learner *instance, admiss
 			contactTime = time.Now()
 			continue
 		}
-		answers := m.takeSurvey(ctx)
-		leader = cmp.Or(answers.findLeader(), leader)
-		isGroupGone := len(answers.listSilent()) == 0 &&
-			answers.countReports(func(report *pb.GateReport) bool { return report.RaftClusterId == admission.RaftClusterId }) == 0
+		answers := m.pollUntilLeader(ctx)
+		if found := answers.findLeader(); found != nil {
+			leader = found.coordinator
+		}
+		isGroupGone := !slices.ContainsFunc(answers, func(a answer) bool {
+			isMember := slices.ContainsFunc(admission.Members, func(member *pb.RaftMember) bool { return member.Name == a.coordinator.Name })
+			return isMember && isSilent(a.report) || a.report.GetRaftClusterId() == admission.RaftClusterId
+		})
 		if isGroupGone || rpc.GetCode(err) == rpc.CodeNotFound || time.Since(contactTime) > stalledGroupTimeout {
 			return err
 		}

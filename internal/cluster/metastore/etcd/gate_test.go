@@ -21,7 +21,10 @@ import (
 func TestMain(m *testing.M) {
 	wal.SegmentSizeBytes = 1 << 20 // makes copies of a disk cheap
 	if config := os.Getenv(memberVariable); config != "" {
-		log.Fatal(runMemberProcess(config))
+		if err := runMemberProcess(config); err != nil {
+			log.Fatal(err)
+		}
+		return
 	}
 	m.Run()
 }
@@ -124,11 +127,18 @@ func TestOldDiskWaitsForTheMissingCoordinator(t *testing.T) {
 	c.requireAllKeys(0, 1, 2)
 }
 
-func TestAcceptRiskStartsFromAMajority(t *testing.T) {
+func TestDeclarationStartsFromAMajority(t *testing.T) {
 	c := prepareOldDisk(t)
-	c.startNode(1, acceptRisk)
+	declaration := &pb.DeclareGone{Names: []string{"coordinator-0"}}
+	c.startNodes(1)
 	c.waitUntilAwaiting(1, "coordinator-2")
+	require.ErrorContains(t, c.declareGone(1, declaration), "it needs 2 coordinators")
 	c.startNodes(2)
+	remedy := c.waitForRemedy(1)
+	require.Equal(t, declaration.Names, remedy.Declaration.Names)
+	require.Equal(t, "Nothing is lost, unless the disk of coordinator-1 or coordinator-2 was replaced by an older copy.", remedy.Consequence)
+	require.ErrorContains(t, c.declareGone(1, &pb.DeclareGone{Names: []string{"coordinator-2"}}), `awaits ["coordinator-0"]`)
+	require.NoError(t, c.declareGone(1, declaration))
 	require.Equal(t, 1, c.countKeys(2))
 
 	// The longer log of the coordinator that was left out never wins afterwards.
@@ -155,16 +165,16 @@ func TestVotersThatCanElectALeaderStayOutOfTheGate(t *testing.T) {
 	c := startCluster(t, 3)
 	voter := c.nodes[0].serving.Load()
 	electing, stopped := &pb.GateReport{RaftClusterId: uint64(voter.server.Cluster().ID())}, &pb.GateReport{StopId: 1}
-	newSurvey := func(reports ...*pb.GateReport) (answers survey) {
+	newPollResult := func(reports ...*pb.GateReport) (answers pollResult) {
 		for slot, report := range reports {
 			answers = append(answers, answer{coordinator: c.coordinators[slot], report: report})
 		}
 		return answers
 	}
-	require.False(t, newSurvey(electing, electing, stopped).requiresStop(voter, false))
-	require.True(t, newSurvey(electing, electing, stopped).requiresStop(voter, true))
-	require.True(t, newSurvey(electing, stopped, stopped).requiresStop(voter, false))
-	require.True(t, newSurvey(electing, electing, &pb.GateReport{RaftClusterId: 2, IsServing: true}).requiresStop(voter, false))
+	require.False(t, newPollResult(electing, electing, stopped).requiresStop(voter, false))
+	require.True(t, newPollResult(electing, electing, stopped).requiresStop(voter, true))
+	require.True(t, newPollResult(electing, stopped, stopped).requiresStop(voter, false))
+	require.True(t, newPollResult(electing, electing, &pb.GateReport{RaftClusterId: 2, IsServing: true}).requiresStop(voter, false))
 }
 
 func TestTwoEmptyDisksNeedTheOperator(t *testing.T) {
@@ -177,19 +187,10 @@ func TestTwoEmptyDisksNeedTheOperator(t *testing.T) {
 		c.startNode(slot, allowBootstrap)
 	}
 	c.waitUntilAwaiting(0, "coordinator-1:1 has no metastore log")
-	c.stopNodes(2)
-	c.startNode(2, acceptRisk)
+	declaration := c.waitForRemedy(0).Declaration
+	require.ErrorContains(t, c.declareGone(0, &pb.DeclareGone{Names: declaration.Names}), "Acknowledged writes can be lost")
+	require.NoError(t, c.declareGone(0, declaration))
 	c.requireAllKeys(0, 1, 2)
-}
-
-func TestLeadershipMovesToTheRequestedSlot(t *testing.T) {
-	c := startCluster(t, 3)
-	leader := c.findLeader()
-	target := (leader + 1) % 3
-	require.ErrorContains(t, c.nodes[target].TransferLeadership(c.getContext(), leader), "does not lead")
-	c.waitUntil("the target leads", func() bool {
-		return c.nodes[c.findLeader()].TransferLeadership(c.getContext(), target) == nil && c.nodes[target].IsLeader()
-	})
 }
 
 func TestTwoOfFiveRejoinAtOnce(t *testing.T) {

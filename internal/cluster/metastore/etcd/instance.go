@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 const (
@@ -73,7 +75,15 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 
 func (m *Member) buildEtcdConfig(directory string) (*embed.Config, error) {
 	advertisedAddress := m.config.Coordinators[m.slot].RaftAddress
-	listenURL, err := url.Parse(m.config.formatRaftURL(cmp.Or(m.config.RaftListenAddress, advertisedAddress)))
+	// etcd listens only on IP addresses.
+	listenAddress, err := net.ResolveTCPAddr("tcp", cmp.Or(m.config.RaftListenAddress, advertisedAddress))
+	if err != nil {
+		return nil, fmt.Errorf("raft listen address: %w", err)
+	}
+	if listenAddress.IP == nil {
+		listenAddress.IP = net.IPv4zero
+	}
+	listenURL, err := url.Parse(m.config.formatRaftURL(listenAddress.String()))
 	if err != nil {
 		return nil, fmt.Errorf("raft listen address: %w", err)
 	}
@@ -141,6 +151,16 @@ func (i *instance) findMember(name string) *membership.Member {
 		}
 	}
 	return nil
+}
+
+func (i *instance) isVoter(name string) bool {
+	member := i.findMember(name)
+	return member != nil && !member.IsLearner
+}
+
+// isSameGroup reports whether report comes from a voter of this instance's group.
+func (i *instance) isSameGroup(report *pb.GateReport) bool {
+	return report.GetRaftClusterId() == uint64(i.server.Cluster().ID())
 }
 
 func (i *instance) countVoters() (count int) {

@@ -54,7 +54,9 @@ func TestMemberBehavesLikeMemory(t *testing.T) {
 	c, memory, random := startCluster(t, 1), memkv.New(), rand.New(rand.NewPCG(1, 2))
 	ctx, member := c.getContext(), c.nodes[0].Member
 	require.NoError(t, metastore.NewStore(memory).SetCoordinator(ctx, c.coordinators, 0))
-	revision := int64(2)
+	_, err := memory.Txn(ctx, &metastore.Txn{Puts: []*metastore.Entry{metastore.NewPut(exclusionKey, &pb.Exclusion{})}})
+	require.NoError(t, err)
+	revision := int64(3)
 	for range 500 {
 		txn := drawTxn(random, revision)
 		expected, expectedErr := memory.Txn(ctx, txn)

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -10,10 +11,11 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 )
 
 // Member is one coordinator's part of the metastore. It implements
@@ -30,10 +32,10 @@ type Member struct {
 	// voter is the running instance once it votes, and serving the same instance
 	// once its group has enough voters.
 	voter, serving atomic.Pointer[instance]
-	acceptRisk     atomic.Bool
-	// stopped is the member's report while it waits in the gate.
-	stopped atomic.Pointer[pb.GateReport]
-	awaited atomic.Pointer[[]string]
+	gate           gateState
+	// exclusionLeaseExpiry is an uptime; see renewExclusionLease.
+	exclusionLeaseExpiry atomic.Int64
+	awaited              atomic.Pointer[[]string]
 	// logTime is when Run last found the member ready or logged what it awaits.
 	logTime time.Time
 	// callerAddresses holds the peer address that each slot last called from.
@@ -49,6 +51,7 @@ func NewMember(config Config) (*Member, error) {
 	if err := os.MkdirAll(config.Directory, fileutil.PrivateDirMode); err != nil {
 		return nil, fmt.Errorf("metastore directory: %w", err)
 	}
+	config.ExclusionLease = cmp.Or(config.ExclusionLease, defaultExclusionLease)
 	m := &Member{
 		config:               config,
 		slot:                 slot,
@@ -60,7 +63,6 @@ func NewMember(config Config) (*Member, error) {
 	}
 	m.logTime = time.Now()
 	m.coordinatorDirectory.SetCoordinators(config.Coordinators)
-	m.acceptRisk.Store(config.AcceptRisk)
 	return m, nil
 }
 
@@ -69,6 +71,10 @@ func (m *Member) Register(server *rpc.Server) {
 	reportProcedure.Handle(server, m.handleReport)
 	admitProcedure.Handle(server, m.admitLearner)
 	promoteProcedure.Handle(server, m.promoteLearner)
+	promiseProcedure.Handle(server, m.handlePromise)
+	excludeProcedure.Handle(server, m.handleExclude)
+	noderpc.GetQuorumStatus.Handle(server, m.handleGetQuorumStatus)
+	noderpc.DeclareGone.Handle(server, m.handleDeclareGone)
 }
 
 // Run takes the member through the gate and runs etcd, again whenever the group
@@ -83,11 +89,7 @@ func (m *Member) Run(ctx context.Context) error {
 	for {
 		voter, err := m.passGate(ctx)
 		if err == nil {
-			m.voter.Store(voter)
-			err = m.superviseVoter(ctx, voter)
-			m.serving.Store(nil)
-			m.voter.Store(nil)
-			voter.stopServer()
+			err = m.runVoter(ctx, voter)
 		}
 		if ctx.Err() != nil {
 			return nil
@@ -113,28 +115,6 @@ func (m *Member) IsReady() bool {
 func (m *Member) IsLeader() bool {
 	serving := m.serving.Load()
 	return serving != nil && serving.isLeader()
-}
-
-// TransferLeadership makes the voter in slot the leader. It fails unless this
-// member leads.
-func (m *Member) TransferLeadership(ctx context.Context, slot int) error {
-	leader, err := m.getServing()
-	if err != nil {
-		return err
-	}
-	name := m.config.Coordinators[slot].Name
-	target := leader.findMember(name)
-	if !leader.isLeader() || target == nil || target.IsLearner {
-		return rpc.Errorf(rpc.CodeUnavailable, "transfer the leadership: %s does not lead, or %s does not vote", m.config.Name, name)
-	}
-	// The call ends with the leader change, so the new leader is its only result.
-	err = leader.callServer(ctx, callTimeout, func(ctx context.Context) error {
-		return leader.server.MoveLeader(ctx, uint64(leader.server.MemberID()), uint64(target.ID))
-	})
-	if leader.server.Leader() == target.ID {
-		return nil
-	}
-	return err
 }
 
 // GetSizeBytes returns the size of the database file, or 0 before it serves.
@@ -166,7 +146,17 @@ func (m *Member) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnRes
 	if err != nil {
 		return nil, err
 	}
-	return serving.Txn(ctx, txn)
+	startUptime := clock.GetUptime()
+	result, err := serving.Txn(ctx, txn)
+	if err != nil {
+		return nil, err
+	}
+	// A removal that an earlier leader proposed can commit after any check.
+	if !m.hasEnoughVoters(serving) {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the metastore has fewer than %d voters", m.config.getMinVoterCount())
+	}
+	m.renewExclusionLease(startUptime)
+	return result, nil
 }
 
 // ListPage implements metastore.KV.

@@ -3,7 +3,7 @@ package etcd
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -11,8 +11,34 @@ import (
 )
 
 // leaderlessTimeout is how long a voter leaves Raft to elect a leader before it
-// surveys the other slots.
+// polls the other slots.
 const leaderlessTimeout = 2 * electionTimeout
+
+// runVoter runs voter until it has to stop, and stops it.
+func (m *Member) runVoter(ctx context.Context, voter *instance) error {
+	m.voter.Store(voter)
+	maintenanceCtx, stopMaintenance := context.WithCancel(ctx)
+	var maintenance sync.WaitGroup
+	maintenance.Go(func() { m.maintainGroup(maintenanceCtx, voter) })
+	err := m.superviseVoter(ctx, voter)
+	stopMaintenance()
+	maintenance.Wait()
+	if ctx.Err() != nil {
+		m.prepareStop(voter)
+	}
+	m.serving.Store(nil)
+	m.voter.Store(nil)
+	voter.stopServer()
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	stopped, err := m.disk.readStoppedVoter(voter, m.config.ExclusionLease)
+	if err != nil {
+		m.config.Logger.Warn("the metastore's directory is damaged", "directory", voter.directory, "error", err)
+	}
+	m.gate.setLastVoter(stopped)
+	return nil
+}
 
 // superviseVoter lets voter serve once its group is large enough. It returns
 // when voter has to stop: ctx ended, it was removed, a newer group serves, or
@@ -20,22 +46,25 @@ const leaderlessTimeout = 2 * electionTimeout
 func (m *Member) superviseVoter(ctx context.Context, voter *instance) error {
 	readyTime := time.Now()
 	for interval := minPollInterval; voter.ctx.Err() == nil; {
-		if m.serving.Load() == nil && voter.countVoters() >= m.config.getMajority() {
+		if m.serving.Load() == nil && m.canServe(ctx, voter) {
 			if err := m.startServing(voter); err != nil {
 				return err
 			}
 			interval = maxPollInterval
 		}
 		if m.IsReady() {
-			readyTime, m.logTime = time.Now(), time.Now()
-			m.acceptRisk.Store(false)
-			m.setAwaited(nil)
-		} else if time.Since(readyTime) > leaderlessTimeout {
-			answers := m.takeSurvey(ctx)
-			if answers.requiresStop(voter, time.Since(readyTime) > stalledGroupTimeout) {
+			if !m.hasEnoughVoters(voter) {
 				break
 			}
-			m.setAwaited(answers.listSilent())
+			readyTime, m.logTime = time.Now(), time.Now()
+			m.gate.setGoneSlots(nil)
+			m.setAwaited(nil)
+		} else if time.Since(readyTime) > leaderlessTimeout {
+			answers := m.pollUntilLeader(ctx)
+			if answers.requiresStop(voter, time.Since(readyTime) > stalledGroupTimeout) || !m.hasEnoughVoters(voter) && answers.hasLostPromises(m.slot) {
+				break
+			}
+			m.setAwaited(answers.describeWait())
 			interval = maxPollInterval
 		}
 		if !clock.WaitForTick(ctx, interval) {
@@ -44,6 +73,25 @@ func (m *Member) superviseVoter(ctx context.Context, voter *instance) error {
 	}
 	m.config.Logger.Info("metastore member returns to the start gate")
 	return nil
+}
+
+func (m *Member) hasEnoughVoters(voter *instance) bool {
+	return voter.countVoters() >= m.config.getMinVoterCount()
+}
+
+// canServe reports whether every present and future leader of voter's group
+// commits on a majority of the slots. A member applies a promotion some time
+// after its commit; a quorum that has a later entry campaigns only after that.
+func (m *Member) canServe(ctx context.Context, voter *instance) bool {
+	switch {
+	case !m.hasEnoughVoters(voter):
+		return false
+	case voter.isLeader():
+		return voter.commitBarrier(ctx) == nil
+	default:
+		isServing := func(report *pb.GateReport) bool { return voter.isSameGroup(report) && report.IsServing }
+		return m.pollSlots(ctx, isServing).countSlots(isServing) > 0
+	}
 }
 
 func (m *Member) startServing(voter *instance) error {
@@ -57,23 +105,27 @@ func (m *Member) startServing(voter *instance) error {
 
 // requiresStop reports whether voter, which does not serve, has to return to the
 // gate. It stays while its group may yet elect a leader, unless isStalled, and
-// while the gate would have to wait for a silent slot.
-func (s survey) requiresStop(voter *instance, isStalled bool) bool {
-	isStopped := func(report *pb.GateReport) bool { return report.GetStopId() != 0 }
-	if slices.ContainsFunc(s, func(a answer) bool {
-		return a.report.GetIsServing() && a.report.RaftClusterId != uint64(voter.server.Cluster().ID())
-	}) {
+// while too few slots answer for a new group.
+func (p pollResult) requiresStop(voter *instance, isStalled bool) bool {
+	if p.countSlots(func(report *pb.GateReport) bool { return report.GetIsServing() && !voter.isSameGroup(report) }) > 0 {
 		return true
 	}
 	runningVoterCount := 0
-	for _, member := range voter.server.Cluster().Members() {
-		if !member.IsLearner && slices.ContainsFunc(s, func(a answer) bool {
-			return a.coordinator.Name == member.Name && a.report != nil && !isStopped(a.report)
-		}) {
+	for _, slot := range p.listSlots(isRunning) {
+		if voter.isVoter(p[slot].coordinator.Name) {
 			runningVoterCount++
 		}
 	}
 	return (isStalled || runningVoterCount <= voter.countVoters()/2) &&
-		s.countReports((*pb.GateReport).GetHasLeader) == 0 && s.countReports(isStopped) > 0 &&
-		(len(s.listSilent()) == 0 || s.isRiskAccepted())
+		p.countSlots((*pb.GateReport).GetHasLeader) == 0 && p.countSlots(isAnswered) >= p.getMajority() &&
+		p.countSlots(voter.isSameGroup) < p.countSlots(isAnswered)
+}
+
+// hasLostPromises reports whether a majority answers, but too few of its processes
+// may join the new group of slot.
+func (p pollResult) hasLostPromises(slot int) bool {
+	mayJoin := func(report *pb.GateReport) bool {
+		return isAnswered(report) && admitsSlot(p[slot].report, report.PromisedTerm)
+	}
+	return p.countSlots(isAnswered) >= p.getMajority() && p.countSlots(mayJoin) < p.getMajority()
 }

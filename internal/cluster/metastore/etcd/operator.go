@@ -1,0 +1,111 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// handleGetQuorumStatus describes the coordinators without reading the metastore.
+func (m *Member) handleGetQuorumStatus(ctx context.Context, _ *pb.AdminRequest) (*pb.AdminResponse, error) {
+	return &pb.AdminResponse{Status: m.pollAllSlots(ctx).buildStatus()}, nil
+}
+
+func (p pollResult) buildStatus() *pb.ClusterStatus {
+	status := &pb.ClusterStatus{}
+	for _, answer := range p {
+		status.Coordinators = append(status.Coordinators,
+			&pb.CoordinatorStatus{Name: answer.coordinator.Name, PeerAddress: answer.coordinator.PeerAddress, Reachable: answer.err == nil})
+	}
+	if leader := p.findLeader(); leader != nil {
+		status.Leader = leader.coordinator.Name
+	} else if p.countSlots((*pb.GateReport).GetHasLeader) == 0 && p.isBlocked() {
+		status.Awaited, status.Remedy = p.describeWait(), p.buildRemedy()
+	}
+	return status
+}
+
+// isBlocked reports whether the slots that answer have no step left to take.
+func (p pollResult) isBlocked() bool {
+	return p.countSlots(isAnswered) < p.getMajority() || p.countSlots(isRunning) == 0 && p.planRestart().seedSlot < 0
+}
+
+// describeWait says why no group starts, naming the machines.
+func (p pollResult) describeWait() (descriptions []string) {
+	isNew := p.countSlots((*pb.GateReport).GetHasServed) == 0
+	for _, answer := range p {
+		switch report := answer.report; {
+		case isSilent(report):
+			descriptions = append(descriptions, answer.describeSlot("does not answer: "+answer.err.Error()))
+		case isRunning(report) && p.countSlots(isAnswered) >= p.getMajority():
+			descriptions = append(descriptions, answer.describeSlot("is starting, or has not stopped for the comparison of logs"))
+		case isEmpty(report) && !isNew:
+			descriptions = append(descriptions, answer.describeSlot("has no metastore log"))
+		case isEmpty(report) && !report.Bootstrap:
+			descriptions = append(descriptions, answer.describeSlot("is empty and was started without --bootstrap"))
+		}
+	}
+	return descriptions
+}
+
+// buildRemedy returns nil if no declaration lets a group start.
+func (p pollResult) buildRemedy() *pb.Remedy {
+	missingSlots := p.planRestart().missingSlots
+	if len(missingSlots) == 0 {
+		return nil
+	}
+	remedy := &pb.Remedy{Declaration: &pb.DeclareGone{Names: p.listNames(missingSlots)}}
+	withoutLog := p.listSlots(func(report *pb.GateReport) bool { return isSilent(report) || isEmpty(report) })
+	restarted := p.listSlots(func(report *pb.GateReport) bool { return report.GetLastIndex() != 0 && !report.IsIntact })
+	switch {
+	case len(p.listWitnesses()) > 0 || p.countSlots((*pb.GateReport).GetIsIntact) >= p.getMajority():
+		remedy.Consequence = "Nothing is lost: coordinators that have not restarted hold every metadata write."
+	case len(withoutLog) < p.getMajority():
+		remedy.Consequence = fmt.Sprintf("Nothing is lost, unless the disk of %s was replaced by an older copy.",
+			english.WordSeries(p.listNames(restarted), "or"))
+	default:
+		remedy.Declaration.AcceptDataLoss = true
+		remedy.Consequence = fmt.Sprintf("Acknowledged writes can be lost: %s may have held the only copies of recent metadata. "+
+			"Revisions can then repeat, so restart every server and client that ran before the outage.", english.WordSeries(p.listNames(withoutLog), "and"))
+	}
+	return remedy
+}
+
+func (p pollResult) listNames(slots []int) (names []string) {
+	for _, slot := range slots {
+		names = append(names, p[slot].coordinator.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// handleDeclareGone lets a group start without the slots that the gate awaits.
+func (m *Member) handleDeclareGone(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	answers, declaration := m.pollAllSlots(ctx), request.GetDeclareGone()
+	status := answers.buildStatus()
+	switch names := slices.Compact(slices.Sorted(slices.Values(declaration.GetNames()))); {
+	case len(status.Awaited) == 0:
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the metastore is starting without a declaration")
+	case status.Remedy == nil:
+		return nil, rpc.Errorf(rpc.CodeInvalid, "no declaration can start the metastore: it needs %d coordinators, one of them with a log, but %s",
+			m.config.getMajority(), english.WordSeries(status.Awaited, "and"))
+	case !slices.Equal(names, status.Remedy.Declaration.Names):
+		return nil, rpc.Errorf(rpc.CodeInvalid, "the metastore awaits %q, not %q", status.Remedy.Declaration.Names, names)
+	}
+	if err := noderpc.CheckDeclaration(declaration, status.Remedy); err != nil {
+		return nil, err
+	}
+	var slots []uint32
+	for _, slot := range answers.planRestart().missingSlots {
+		slots = append(slots, uint32(slot))
+	}
+	m.gate.setGoneSlots(slots)
+	m.config.Logger.Warn("an operator declared coordinators gone", "coordinators", declaration.Names, "consequence", status.Remedy.Consequence)
+	return &pb.AdminResponse{Consequence: status.Remedy.Consequence}, nil
+}

@@ -1,0 +1,105 @@
+package etcd
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// restartPlan says whether the slots that answered a poll may start a new group.
+// journal/absent-coordinator.md has the safety argument.
+type restartPlan struct {
+	// seedSlot is the slot whose log starts the group, or -1 if it cannot start.
+	seedSlot int
+	// missingSlots are silent or empty, and may have held the only copy of a write.
+	// An operator can end the wait for them.
+	missingSlots []int
+}
+
+func isSilent(report *pb.GateReport) bool   { return report == nil }
+func isAnswered(report *pb.GateReport) bool { return report != nil }
+func isStopped(report *pb.GateReport) bool  { return report.GetStopId() != 0 }
+func isRunning(report *pb.GateReport) bool  { return report != nil && !isStopped(report) }
+func isEmpty(report *pb.GateReport) bool    { return isStopped(report) && report.LastIndex == 0 }
+
+func (p pollResult) planRestart() restartPlan {
+	plan := restartPlan{seedSlot: -1}
+	candidates, silent, empty := p.listSlots(isAnswered), p.listSlots(isSilent), p.listSlots(isEmpty)
+	mayHaveServed := len(silent) > 0 || p.countSlots((*pb.GateReport).GetHasServed) > 0
+	switch {
+	case len(candidates) < p.getMajority():
+		return plan
+	case len(empty) == len(candidates):
+		if mayHaveServed || p.countSlots((*pb.GateReport).GetBootstrap) < len(p) {
+			return plan
+		}
+	case mayHaveServed && len(empty) > 1:
+		plan.missingSlots = slices.Concat(silent, empty)
+	case p.isBareMajority() && !p.isUnblockedIntactMajority():
+		plan.missingSlots = silent
+	}
+	if witnesses := p.listWitnesses(); len(plan.missingSlots) > 0 && p.hasQuorumOfVoters(witnesses) {
+		candidates, plan.missingSlots = witnesses, nil
+	}
+	if p.countSlots(isRunning) == 0 && !slices.ContainsFunc(plan.missingSlots, p.isAwaited) {
+		plan.seedSlot = slices.MaxFunc(candidates, func(a, b int) int {
+			return cmp.Or(cmp.Compare(p[a].report.LastTerm, p[b].report.LastTerm), cmp.Compare(p[a].report.LastIndex, p[b].report.LastIndex))
+		})
+	}
+	return plan
+}
+
+// isBareMajority reports whether a majority answers that may share only one
+// slot with another majority. A larger one shares two, of which one is not old.
+func (p pollResult) isBareMajority() bool {
+	return len(p) > 1 && p.countSlots(isAnswered) == p.getMajority()
+}
+
+// isUnblockedIntactMajority reports whether no disk of a majority can be old,
+// and no silent witness can still rely on that majority not to form.
+func (p pollResult) isUnblockedIntactMajority() bool {
+	return p.countSlots(func(report *pb.GateReport) bool {
+		return report.GetIsIntact() && !slices.ContainsFunc(report.BlockedSlots, p.hasAnswered)
+	}) >= p.getMajority()
+}
+
+// listWitnesses returns slots that prove the same exclusion, if every majority
+// without the excluded slot contains one of them. Their best log has every write.
+func (p pollResult) listWitnesses() []int {
+	for _, answer := range p {
+		if proof := answer.report.GetProof(); proof != nil {
+			witnesses := p.listSlots(func(report *pb.GateReport) bool { return proto.Equal(report.GetProof(), proof) })
+			if len(witnesses) >= p.getMajority()-1 {
+				return witnesses
+			}
+		}
+	}
+	return nil
+}
+
+// hasQuorumOfVoters reports whether a majority answers besides the slot that
+// witnesses exclude. Otherwise the silent slots could be witnesses too, and seed
+// a second group.
+func (p pollResult) hasQuorumOfVoters(witnesses []int) bool {
+	return len(witnesses) > 0 && (!p.isBareMajority() || !p.hasAnswered(p[witnesses[0]].report.Proof.Slot))
+}
+
+func (p pollResult) hasAnswered(slot uint32) bool {
+	return int(slot) < len(p) && isAnswered(p[slot].report)
+}
+
+// isAwaited reports whether no operator has declared slot gone.
+func (p pollResult) isAwaited(slot int) bool {
+	return p.countSlots(func(report *pb.GateReport) bool { return slices.Contains(report.GetGoneSlots(), uint32(slot)) }) == 0
+}
+
+// computeSeedTerm returns the first term of a new group.
+func (p pollResult) computeSeedTerm() (term uint64) {
+	for _, answer := range p {
+		term = max(term, answer.report.GetCurrentTerm(), answer.report.GetLastTerm())
+	}
+	return term + seedTermIncrement
+}
