@@ -46,7 +46,12 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := f.loadListenCredentials()
+	dialCredentials, err := f.loadCredentials()
+	if err != nil {
+		return err
+	}
+	config.TLS = dialCredentials.NewDialConfig()
+	credentials, err := f.selectListenCredentials(dialCredentials)
 	if err != nil {
 		return err
 	}
@@ -59,6 +64,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	}
 	defer listener.Close()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	followCertificate(dialCredentials, logger)
 	gateway, err := bigtable.Start(listener, bigtable.Config{Client: config, TLS: credentials.NewListenConfig(), Logger: logger})
 	if err != nil {
 		return err
@@ -69,15 +75,14 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	return nil
 }
 
-// loadListenCredentials returns the certificate that callers see, or nil for plaintext.
-func (f *gatewayFlags) loadListenCredentials() (*security.Credentials, error) {
+// selectListenCredentials returns the certificate that callers see, or nil for plaintext.
+func (f *gatewayFlags) selectListenCredentials(credentials *security.Credentials) (*security.Credentials, error) {
 	if f.plaintext {
 		return nil, nil
 	}
-	credentials, err := f.loadCredentials()
 	if identity := credentials.GetIdentity(); credentials != nil && identity.Role != transport.RoleNode {
 		return nil, fmt.Errorf("certificate %q has role %v, but serving TLS needs a node certificate; "+
 			"pass --plaintext to give local callers this certificate's rights", identity.Name, identity.Role)
 	}
-	return credentials, err
+	return credentials, nil
 }

@@ -17,6 +17,7 @@ import (
 type nodeFlags struct {
 	name, machineID, dataDirectory string
 	peerListen, httpListen         string
+	httpHosts                      []string
 	certificateDirectory           string
 	insecure                       bool
 	logLevel                       string
@@ -30,6 +31,7 @@ func (f *nodeFlags) addFlags(command *cobra.Command, peerPort, httpPort int) {
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "directory of this node's data (required)")
 	flags.StringVar(&f.peerListen, "peer-listen", fmt.Sprint("127.0.0.1:", peerPort), "address for other nodes")
 	flags.StringVar(&f.httpListen, "http-listen", fmt.Sprint("127.0.0.1:", httpPort), "address of /metrics, /healthz and the console")
+	flags.StringSliceVar(&f.httpHosts, "http-host", nil, "further DNS names by which browsers reach a console without TLS")
 	flags.StringVar(&f.certificateDirectory, "certs", "", "directory with a node certificate; enables TLS on every port")
 	flags.BoolVar(&f.insecure, "insecure", false, "allow plaintext beyond loopback: anyone who reaches a port has full access")
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
@@ -73,6 +75,7 @@ func (f *nodeFlags) newProcess(listenAddresses ...string) (*nodeProcess, error) 
 		return nil, err
 	}
 	process.logger.Info("starting", "version", version)
+	followCertificate(process.credentials, process.logger)
 	return process, nil
 }
 
