@@ -26,16 +26,21 @@ func callLookup[Request, Response proto.Message](ctx context.Context, c *Client,
 	return response, err
 }
 
-// applyChange has any server forward request to the coordinator leader, and
-// waits for its completion. Retries carry the same request id.
 func (c *Client) applyChange(ctx context.Context, request *pb.AdminRequest) error {
+	_, err := c.requestChange(ctx, request)
+	return err
+}
+
+// requestChange has any server forward request to the coordinator leader, and
+// waits for its completion. Retries carry the same request id.
+func (c *Client) requestChange(ctx context.Context, request *pb.AdminRequest) (response *pb.AdminResponse, err error) {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	request.RequestId = rand.Uint64() | 1
 	var write writeState
-	err := c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
-		err := callWhileResponsive(ctx, func(ctx context.Context) error {
-			_, err := clientrpc.Admin.Call(ctx, connection, request)
+	err = c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
+		err := callWhileResponsive(ctx, func(ctx context.Context) (err error) {
+			response, err = clientrpc.Admin.Call(ctx, connection, request)
 			return err
 		}, func(ctx context.Context) bool {
 			return rpc.GetFailure(probeServer(ctx, connection, adminProbeTimeout)) == rpc.FailureNone
@@ -45,5 +50,5 @@ func (c *Client) applyChange(ctx context.Context, request *pb.AdminRequest) erro
 		write.mayHaveApplied = write.mayHaveApplied || !isRefused
 		return err
 	})
-	return write.markOutcome(err)
+	return response, write.markOutcome(err)
 }

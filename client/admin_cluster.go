@@ -31,6 +31,8 @@ type Status struct {
 	ClockWarnings []string `json:"clock_warnings"`
 	// Cuts names the failed links between nodes.
 	Cuts []string `json:"cuts"`
+	// Remedy is nil unless declaring nodes gone would end a wait.
+	Remedy *Remedy `json:"remedy"`
 	// Awaited says what recovery waits for.
 	Awaited      []string            `json:"awaited"`
 	Settings     Settings            `json:"settings"`
@@ -90,7 +92,10 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, fmt.Errorf("get status: %w", err)
 	}
-	source := response.Status
+	return decodeStatus(response.Status), nil
+}
+
+func decodeStatus(source *pb.ClusterStatus) Status {
 	status := Status{
 		Leader: source.GetLeader(), RegionCount: source.GetRegionCount(), MetastoreBytes: source.GetMetastoreBytes(),
 		UnavailableRegionCount: source.GetUnavailableRegionCount(), UnderReplicatedCount: source.GetUnderReplicatedCount(),
@@ -116,7 +121,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	for _, event := range source.GetEvents() {
 		status.Events = append(status.Events, Event{time.UnixMicro(event.UnixMicroseconds), event.Kind, event.Server, event.Message})
 	}
-	return status, nil
+	return status
 }
 
 func decodeServerStatus(status *pb.ServerStatus) ServerStatus {

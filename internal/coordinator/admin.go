@@ -76,6 +76,8 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		})
 	case *pb.AdminRequest_SetServerState:
 		err = a.setServerState(ctx, request, operation.SetServerState)
+	case *pb.AdminRequest_DeclareGone:
+		response.Consequence, err = a.declareGone(ctx, request)
 	case *pb.AdminRequest_AcceptDataLoss:
 		err = a.acceptDataLoss(ctx, request, operation.AcceptDataLoss.GetServer())
 	default:
@@ -106,7 +108,7 @@ func (a *admin) getRequestStore(request *pb.AdminRequest) *metastore.Store {
 func hasMarker(request *pb.AdminRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.AdminRequest_CreateTable, *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
-		*pb.AdminRequest_SetSettings, *pb.AdminRequest_SetServerState, *pb.AdminRequest_AcceptDataLoss:
+		*pb.AdminRequest_SetSettings, *pb.AdminRequest_SetServerState, *pb.AdminRequest_DeclareGone, *pb.AdminRequest_AcceptDataLoss:
 		return true
 	default:
 		return false

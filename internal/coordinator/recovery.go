@@ -51,7 +51,8 @@ func newRecovery(t *term) *recovery {
 type recoveryProgress struct {
 	startTime time.Time
 	// awaited names the machines that the recovery waits for; it may be empty.
-	awaited string
+	awaited    string
+	awaitedIDs []uint64
 }
 
 // recoverIncarnation gives the regions of a suspected or fenced incarnation to
@@ -116,11 +117,11 @@ func (r *reassignment) publishProgress() {
 }
 
 // setAwaited records what blocks the recovery; empty means nothing.
-func (r *reassignment) setAwaited(awaited string) {
+func (r *reassignment) setAwaited(awaited string, serverIDs ...uint64) {
 	if awaited != r.progress.awaited && awaited != "" {
 		r.recordEvent("await", r.serverName, "%s", awaited)
 	}
-	r.progress.awaited = awaited
+	r.progress.awaited, r.progress.awaitedIDs = awaited, serverIDs
 	r.publishProgress()
 }
 
@@ -141,7 +142,7 @@ func (r *reassignment) repeatUntilDone(ctx context.Context, attempt func(context
 func (r *reassignment) finalizeLog(ctx context.Context) bool {
 	err := wal.Recover(ctx, r.logs, r.incarnation)
 	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
-		r.setAwaited(fmt.Sprintf("the log of %s awaits %s", r.serverName, r.describeServers(awaitError.ServerIDs)))
+		r.setAwaited(fmt.Sprintf("the log of %s awaits %s", r.serverName, r.describeServers(awaitError.ServerIDs)), awaitError.ServerIDs...)
 	} else if err != nil && ctx.Err() == nil {
 		r.config.Logger.Warn("log recovery failed and will be repeated", "server", r.serverName, "error", err)
 	}
@@ -164,7 +165,7 @@ func (r *reassignment) updatePlan() {
 	case len(planner.candidates) == 0:
 		r.setAwaited(fmt.Sprintf("the regions of %s await a live server", r.serverName))
 	case len(r.plan.awaitedIDs) > 0:
-		r.setAwaited(fmt.Sprintf("files of the regions of %s await %s", r.serverName, r.describeServers(r.plan.awaitedIDs)))
+		r.setAwaited(fmt.Sprintf("files of the regions of %s await %s", r.serverName, r.describeServers(r.plan.awaitedIDs)), r.plan.awaitedIDs...)
 	default:
 		r.setAwaited("")
 	}

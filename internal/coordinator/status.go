@@ -44,14 +44,17 @@ func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		status.Events = slices.Clone(a.events)
 		for _, progress := range a.recovery.progressByIncarnation {
 			status.Awaited = append(status.Awaited, progress.awaited)
+			awaitedIDs = append(awaitedIDs, progress.awaitedIDs...)
 		}
 		for _, health := range a.recovery.deadLogs {
 			status.Awaited = append(status.Awaited, health.awaited)
+			awaitedIDs = append(awaitedIDs, health.awaitedIDs...)
 			status.UnderReplicatedCount += uint64(health.underReplicatedCount)
 		}
 	})
 	status.Awaited = slices.DeleteFunc(status.Awaited, func(awaited string) bool { return awaited == "" })
 	slices.Sort(status.Awaited)
+	a.addRemedy(ctx, status, awaitedIDs)
 	return status
 }
 

@@ -9,12 +9,28 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	return newCommandGroup("node", "Drain and remove servers",
+	return newCommandGroup("node", "Drain and remove servers, and go on without absent nodes",
 		newNodeActionCommand("drain", "Move every region off a server, and assign it no new ones", (*client.Client).DrainServer),
 		newNodeActionCommand("undrain", "Let a drained server own regions again", (*client.Client).UndrainServer),
 		newNodeActionCommand("remove", "Move a server's regions and copies away, then remove it from the cluster", (*client.Client).RemoveServer),
-		newNodeActionCommand("accept-data-loss", "Recover without a lost server; writes that only it holds are lost", (*client.Client).AcceptDataLoss),
+		newDeclareGoneCommand(),
 	)
+}
+
+func newDeclareGoneCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "declare-gone NAME...",
+		Short: "Go on without the coordinators or servers that the status awaits",
+		Args:  requireArguments(1, -1),
+	}
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "proceed even if the nodes may hold the only copy of an acknowledged write")
+	return newClientCommand(command, tableChangeTimeout, func(run *invocation, names []string) error {
+		consequence, err := run.client.DeclareGone(run.ctx, client.Declaration{Names: names, AcceptDataLoss: *acceptsDataLoss})
+		if err == nil {
+			run.printLine("%s", escapeText(consequence))
+		}
+		return err
+	})
 }
 
 func newNodeActionCommand(name, summary string, act func(*client.Client, context.Context, string) error) *cobra.Command {

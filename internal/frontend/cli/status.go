@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,19 +17,23 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show nodes, regions and replication health", Args: requireArguments(0, 0)}
 	isJSON := addJSONFlag(command)
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, _ []string) error {
-		status, err := run.client.GetStatus(run.ctx)
+		status, err := run.client.GetStatusOrOutage(run.ctx)
 		if err != nil {
 			return err
 		}
 		if *isJSON {
-			return run.printJSON(status)
+			err = run.printJSON(status)
+		} else {
+			printStatus(run.printer, &status)
 		}
-		printStatus(run.printer, &status)
-		return nil
+		if status.Leader == "" {
+			return errors.New("no coordinator leads, so the state of servers and regions is unknown")
+		}
+		return err
 	})
 }
 
-func printStatus(output printer, status *client.Status) {
+func printSummary(output printer, status *client.Status) {
 	output.printLine("servers:           %d of %d live", status.LiveServerCount, len(status.Servers))
 	output.printLine("regions:           %d, %d unavailable", status.RegionCount, status.UnavailableRegionCount)
 	if status.ReadOnlyRegionCount > 0 {
@@ -36,6 +41,12 @@ func printStatus(output printer, status *client.Status) {
 	}
 	output.printLine("under-replicated:  %d (files and log segments)", status.UnderReplicatedCount)
 	printSettings(output, status.Settings)
+}
+
+func printStatus(output printer, status *client.Status) {
+	if status.Leader != "" {
+		printSummary(output, status)
+	}
 	for _, cut := range status.Cuts {
 		output.printLine("network cut:       %s", escapeText(cut))
 	}
@@ -44,6 +55,10 @@ func printStatus(output printer, status *client.Status) {
 	}
 	for _, awaited := range status.Awaited {
 		output.printLine("waiting:           %s", escapeText(awaited))
+	}
+	if remedy := status.Remedy; remedy != nil {
+		output.printLine("to stop waiting:   %s", escapeText(remedy.Command))
+		output.printLine("consequence:       %s", escapeText(remedy.Consequence))
 	}
 
 	var coordinators, servers, events [][]any
@@ -64,6 +79,9 @@ func printStatus(output printer, status *client.Status) {
 	}
 	output.printLine("")
 	output.printTable("COORDINATOR\tADDRESS\tSTATE", coordinators)
+	if status.Leader == "" {
+		return
+	}
 	output.printLine("")
 	output.printTable("SERVER\tADDRESS\tMACHINE\tREGIONS\tREQUESTS/S\tDISK FREE\tSTATE", servers)
 	if len(events) > 0 {
@@ -74,8 +92,10 @@ func printStatus(output printer, status *client.Status) {
 
 func describeCoordinator(coordinator client.CoordinatorStatus, leader string) string {
 	switch {
-	case coordinator.Name == leader:
+	case leader != "" && coordinator.Name == leader:
 		return "leader"
+	case coordinator.Reachable && leader == "":
+		return "waiting"
 	case coordinator.Reachable:
 		return "follower"
 	default:

@@ -27,6 +27,7 @@ func (f fakeCluster) GetCatalog() *catalog.Snapshot { return f.replica.GetSnapsh
 func (fakeCluster) CallAdmin(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error) {
 	return &pb.AdminResponse{
 		Status: &pb.ClusterStatus{
+			Leader:  "coordinator",
 			Servers: []*pb.ServerStatus{{Server: &pb.Server{Name: "left", Live: true}}, {Server: &pb.Server{Name: "right"}}},
 			Events:  []*pb.Event{{Message: markupKey}},
 		},

@@ -10,15 +10,17 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 var templateFunctions = template.FuncMap{
-	"formatKey":   formatKey,
-	"formatBytes": humanize.IBytes,
-	"formatCount": func(count uint64) string { return humanize.Comma(int64(count)) },
-	"formatRate":  formatRate,
-	"formatTime":  func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.DateTime) },
+	"formatKey":                formatKey,
+	"formatBytes":              humanize.IBytes,
+	"formatCount":              func(count uint64) string { return humanize.Comma(int64(count)) },
+	"formatDeclareGoneCommand": clientrpc.FormatDeclareGoneCommand,
+	"formatRate":               formatRate,
+	"formatTime":               func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.DateTime) },
 	"formatState": func(state pb.Server_State) string {
 		return strings.ToLower(strings.TrimPrefix(state.String(), "STATE_"))
 	},

@@ -2,11 +2,13 @@ package console
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -29,11 +31,12 @@ type overviewPage struct {
 }
 
 func (c *Console) buildOverview(request *http.Request) (any, error) {
-	response, err := c.callAdmin(request, &pb.AdminRequest{Operation: &pb.AdminRequest_GetStatus{}})
+	status, err := clientrpc.GetStatusOrOutage(request.Context(), func(ctx context.Context, query *pb.AdminRequest) (*pb.AdminResponse, error) {
+		return c.callAdmin(request.WithContext(ctx), query)
+	})
 	if err != nil {
 		return nil, err
 	}
-	status := response.Status
 	content := overviewPage{ClusterStatus: status, Plots: c.history.buildPlots()}
 	for _, server := range status.Servers {
 		content.RequestRate += server.RequestRate

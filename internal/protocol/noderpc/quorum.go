@@ -61,7 +61,7 @@ func (c *Client) declareGoneAtGate(ctx context.Context, request *pb.AdminRequest
 	if slices.ContainsFunc(errs, func(err error) bool { return rpc.GetCode(err) != rpc.CodeInvalid }) {
 		return nil, nil
 	}
-	return nil, cmp.Or(errs...)
+	return nil, cmp.Or(append(errs, rpc.Errorf(rpc.CodeUnavailable, "no coordinator answers"))...)
 }
 
 // callEach calls all addresses at once, and returns the results in their order.

@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
+)
+
+// declareGone accepts the loss of the named servers' copies, and returns what that can lose.
+func (a *admin) declareGone(ctx context.Context, request *pb.AdminRequest) (consequence string, err error) {
+	declaration := request.GetDeclareGone()
+	var servers []*pb.Server
+	for _, name := range declaration.GetNames() {
+		server, err := a.findServer(name)
+		// A coordinator and a server on one machine have the same default name.
+		isCoordinator := slices.ContainsFunc(a.config.Coordinators, func(c *pb.Coordinator) bool { return c.Name == name })
+		if err == nil {
+			servers = append(servers, server)
+		} else if !isCoordinator {
+			return "", err
+		}
+	}
+	if len(declaration.GetNames()) == 0 {
+		return "", rpc.Errorf(rpc.CodeInvalid, "the declaration names no node")
+	}
+	if len(servers) == 0 {
+		return "Nothing was changed: the metastore serves, and awaits no coordinator.", nil
+	}
+	remedy, err := a.assessDeclaration(ctx, servers)
+	if err != nil {
+		return "", err
+	}
+	if err := noderpc.CheckDeclaration(declaration, remedy); err != nil {
+		return "", err
+	}
+	for index, server := range servers {
+		// A request id permits one update. The first is subject to a stored refusal of request.
+		if _, err := a.executeAdmin(ctx, &pb.AdminRequest{
+			RequestId: request.RequestId + uint64(index),
+			Operation: &pb.AdminRequest_AcceptDataLoss{AcceptDataLoss: &pb.AcceptDataLoss{Server: server.Name}},
+		}); err != nil {
+			return "", err
+		}
+	}
+	return remedy.Consequence, nil
+}
+
+// addRemedy proposes to declare gone those of awaitedIDs that are down.
+func (a *admin) addRemedy(ctx context.Context, status *pb.ClusterStatus, awaitedIDs []uint64) {
+	var servers []*pb.Server
+	for _, serverStatus := range status.Servers {
+		if server := serverStatus.Server; !server.Live && !server.DataLossAccepted && slices.Contains(awaitedIDs, server.Id) {
+			servers = append(servers, server)
+		}
+	}
+	if len(servers) == 0 {
+		return
+	}
+	remedy, err := a.assessDeclaration(ctx, servers)
+	if err != nil && ctx.Err() == nil {
+		a.config.Logger.Warn("the status omits the remedy", "error", err)
+	}
+	status.Remedy = remedy
+}
+
+// assessDeclaration says what is lost if the copies on servers are gone.
+func (a *admin) assessDeclaration(ctx context.Context, servers []*pb.Server) (*pb.Remedy, error) {
+	isGone := func(serverID uint64) bool {
+		server := a.tracker.directory.GetServer(serverID)
+		return server == nil || server.DataLossAccepted || slices.ContainsFunc(servers, func(named *pb.Server) bool { return named.Id == serverID })
+	}
+	copies, err := a.countRemainingCopies(ctx, servers, isGone)
+	if err != nil {
+		return nil, err
+	}
+	remedy := &pb.Remedy{Declaration: &pb.DeclareGone{}}
+	for _, server := range servers {
+		remedy.Declaration.Names = append(remedy.Declaration.Names, server.Name)
+	}
+	switch liveIndex := slices.IndexFunc(servers, (*pb.Server).GetLive); {
+	case liveIndex >= 0:
+		remedy.Declaration.AcceptDataLoss = true
+		remedy.Consequence = fmt.Sprintf("Acknowledged writes can be lost: %s is live, so the declaration drops the files and log records "+
+			"that it should hold and that no server has.", servers[liveIndex].Name)
+	case copies.lostFileCount > 0 || copies.lostLogCount > 0:
+		remedy.Declaration.AcceptDataLoss = true
+		remedy.Consequence = fmt.Sprintf("Acknowledged writes can be lost: no other server has a copy of %s and of parts of %s.",
+			english.Plural(copies.lostFileCount, "file", ""), english.Plural(copies.lostLogCount, "log", ""))
+	default:
+		remedy.Consequence = fmt.Sprintf("Every acknowledged write was also stored on at least %s. "+
+			"Nothing is lost, unless all those other disks were emptied or replaced by older copies.", english.Plural(copies.minCount, "other server", ""))
+	}
+	return remedy, nil
+}
+
+// remainingCopies summarizes the copies that a declaration leaves.
+type remainingCopies struct {
+	// minCount is the fewest copies of any file or part of a log.
+	minCount                    int
+	lostFileCount, lostLogCount int
+}
+
+func (a *admin) countRemainingCopies(ctx context.Context, servers []*pb.Server, isGone func(serverID uint64) bool) (remainingCopies, error) {
+	copies := remainingCopies{minCount: placement.ReplicaCount}
+	isLost := func(holderIDs []uint64) bool {
+		count := len(slices.DeleteFunc(slices.Clone(holderIDs), isGone))
+		copies.minCount = min(copies.minCount, count)
+		return count == 0
+	}
+	var incarnations []uint64
+	a.tracker.viewCluster(func(c clusterView) {
+		lostFiles := map[fileID]bool{}
+		for _, server := range servers {
+			for _, file := range c.listFiles(server.Id) {
+				if isLost(file.ReplicaServerIds) {
+					lostFiles[getFileID(file)] = true
+				}
+			}
+		}
+		copies.lostFileCount, incarnations = len(lostFiles), slices.Sorted(maps.Keys(c.regionsByLog))
+	})
+	for _, incarnation := range incarnations {
+		holders, err := wal.ListHolders(ctx, a.logs, incarnation)
+		if err != nil {
+			return copies, err
+		}
+		// The other holders of an awaited segment have answered that they lack it.
+		var health logHealth
+		a.runLocked(func() { health = a.recovery.deadLogs[incarnation] })
+		if len(health.awaitedIDs) > 0 && !health.isUndecided {
+			holders = append(holders, health.awaitedIDs)
+		}
+		if slices.ContainsFunc(holders, isLost) {
+			copies.lostLogCount++
+		}
+	}
+	return copies, nil
+}
