@@ -15,9 +15,9 @@ import (
 // httpServer serves a node's console, metrics and health check. Until
 // openConsole, it answers every request with status 503.
 type httpServer struct {
-	server   http.Server
-	nodeName string
-	console  atomic.Pointer[console.Console]
+	server  http.Server
+	process *nodeProcess
+	console atomic.Pointer[console.Console]
 }
 
 func (p *nodeProcess) startHTTPServer() (*httpServer, error) {
@@ -28,9 +28,9 @@ func (p *nodeProcess) startHTTPServer() (*httpServer, error) {
 	if tlsConfig := p.credentials.NewHTTPConfig(); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	s := &httpServer{nodeName: p.name}
+	s := &httpServer{process: p}
 	s.server = http.Server{
-		Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+		Handler: p.requireOwnHost(s), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelDebug),
 	}
 	go s.server.Serve(listener) //nolint:errcheck // It returns only after Close.
@@ -46,14 +46,19 @@ func (s *httpServer) ServeHTTP(response http.ResponseWriter, request *http.Reque
 }
 
 func (s *httpServer) openConsole(config console.Config) {
-	config.NodeName = s.nodeName
-	s.console.Store(console.New(config))
+	config.NodeName = s.process.name
+	s.process.addCertificateChecks(&config)
+	s.replaceConsole(console.New(config))
+}
+
+func (s *httpServer) replaceConsole(next *console.Console) {
+	if previous := s.console.Swap(next); previous != nil {
+		previous.Close()
+	}
 }
 
 // Close may be called more than once.
 func (s *httpServer) Close() {
 	s.server.Close()
-	if handler := s.console.Swap(nil); handler != nil {
-		handler.Close()
-	}
+	s.replaceConsole(nil)
 }
