@@ -23,6 +23,8 @@ One entry for each key decision: the problem, every option tried with its number
 ## Replication
 
 - [The log is one byte stream; segments are only metadata](log-segments-and-recovery.md)
+- [A log tail with fewer than three copies stays undecided](undecided-tail.md)
+- [An unknown outcome ends its row in a batch](batch-order.md)
 - [One journal per store, and paced batches](log-group-commit.md)
 - [Replicating and collecting files](file-store.md)
 - [Replica sets from a ring of copysets](copysets.md)

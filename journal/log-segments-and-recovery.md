@@ -38,9 +38,11 @@ all suspects leaves fewer than three machines, the oldest suspicion is dropped, 
   segment now keeps its earlier servers until three copies are confirmed.
 - A failed batch was sent again to all three replicas, so one full disk of three would have filled the others.
 - An accepted loss dropped whole segments. It now drops only the ranges that no server has.
-
-One limit remains. If fewer than three machines can take an unacknowledged tail and their disks are lost before the
-repair, the log waits for an operator, because readers may have seen those records.
+- An unacknowledged tail became final with one or two copies; see [undecided-tail.md](undecided-tail.md).
+- A starting store synced each file and then read it. After a failed `fdatasync`, Linux keeps the pages cached and clean, so
+  that sync succeeds and the read returns records that are not on the disk. The store now evicts the file first, and so
+  reads its whole journal from the disk at each start. Direct I/O would do the same, but not on every file system. The
+  in-memory disk had kept such pages dirty, which hid the fault. It was not reproduced on a real device.
 
 ## Can the tests fail?
 

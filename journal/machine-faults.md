@@ -23,7 +23,7 @@ Each ran on idle machines, where a 60 s seed does 43,000 operations instead of t
 
 Of the 25 bad `verify` runs, 23 had a node that could not bind its port. These machines' ephemeral range starts at 16384, and the launcher had assumed 32768, so outgoing connections took the ports of stopped nodes. In the other two, the old-disk fault copied a directory before its node had stopped. a0e5f94 fixes both in the launcher. A model that had not written the change confirmed that it alters no limit, workload, seed or assertion, and likewise the independent check's stricter wait for a killed process.
 
-Simulation seed 20009 is **not fixed**; a seed replays only on one commit. Recovery could reach one server, made an unacknowledged log tail final with that one copy, and that server's disk was rolled back a second later. Two regions then waited for an operator, and no answer was wrong. This is the limit that [docs/guarantees.md](../docs/guarantees.md#assumptions) states. Closing it means refusing reads whenever fewer than three machines are live.
+Simulation seed 20009 was not fixed by that; a seed replays only on one commit. Recovery could reach one server, made an unacknowledged log tail final with that one copy, and that server's disk was rolled back a second later. Two regions then waited for an operator, and no answer was wrong. [undecided-tail.md](undecided-tail.md) has the fix.
 
 ## A flaky test
 
