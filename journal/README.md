@@ -32,6 +32,7 @@ One entry for each key decision: the problem, every option tried with its number
 ## Coordination
 
 - [The metastore's start gate](start-gate.md)
+- [Restarts with a coordinator absent](absent-coordinator.md)
 - [Metastore writes with unknown outcomes](unknown-outcomes.md)
 - [Leases and failure detection](leases.md)
 - [The order of recovery](recovery-order.md)

@@ -1,5 +1,7 @@
 # The metastore's start gate
 
+**Decision.** etcd never restarts on its own data: a member joins as an empty learner, or the best log seeds a new group. [Restarts with a coordinator absent](absent-coordinator.md) says which slots have to answer for that.
+
 ## Problem
 
 Raft assumes that a member's disk never goes back in time. A test shows what happens when one does: two of three members acknowledge 100 writes, one of them returns with its earlier disk, and it elects a leader together with the member that missed the writes. All 100 are gone (`TestOldDiskLosesWritesWithoutTheGate`). No marker in the directory helps, because a copy carries the marker with it. So every start has to be treated as suspect, and it has to be quick, since every cluster test begins with one.
@@ -15,14 +17,14 @@ Raft assumes that a member's disk never goes back in time. A test shows what hap
 ## Details that mattered
 
 - A member keeps its earlier directory until the new one serves. Otherwise the seed's disk would briefly be the only copy.
-- The seed surveys twice and reports itself as starting in between, which proves that all members were stopped at one instant.
-- The new group's term is 2^20 above any term seen. Without that, a coordinator that was left out by "accept the risk" wins the next comparison with its longer log; the test fails when the increment is removed.
+- The seed polls twice, the second time for promises, which proves that all members were stopped at one instant.
+- The new group's term is 2^20 above any term seen. Without that, a coordinator that was left out by a declaration wins the next comparison with its longer log; the test fails when the increment is removed.
 - Removing the old tail from the seed makes `TestCrashesLoseNoWrite` fail, so that test does exercise writes that were in the log only.
-- Five slots wait for all five, although four answers would often do. During rejoins a group may have three voters, and then a write is on only two disks.
+- At first five slots waited for all five: during rejoins a group could have three voters, and then a write was on only two disks.
 
 ## A wrong first version
 
-At first a learner gave up when one survey found no leader, and a voter stopped whenever it had no leader for 600 ms and any member was in the gate. With one-core coordinators on an overloaded machine, one full restart of seven had not finished after 27 s, and logged no warning. It did not recur with logging on, so the cause is inferred: each attempt loads the leader with another snapshot, which makes the next survey time out. Learners now wait while their group exists, voters stay while they could still form a quorum, and each interrupted attempt is logged.
+At first a learner gave up when one poll found no leader, and a voter stopped whenever it had no leader for 600 ms and any member was in the gate. With one-core coordinators on an overloaded machine, one full restart of seven had not finished after 27 s, and logged no warning. It did not recur with logging on, so the cause is inferred: each attempt loads the leader with another snapshot, which makes the next poll time out. Learners now wait while their group exists, voters stay while they could still form a quorum, and each interrupted attempt is logged.
 
 ## Figures
 

@@ -236,4 +236,49 @@ var mutants = []mutant{
 		"../client/batch.go", "entry.abandonRepeatablePredecessors()", "",
 		"../client", "RetriesNoRepeatableWrite",
 	},
+	{
+		"start gate: a new group's term is above that of any slot left out",
+		"cluster/metastore/etcd/restart_plan.go", "return term + seedTermIncrement", "return term + 1",
+		"cluster/metastore/etcd", "ModelLosesNoWrite",
+	},
+	{
+		"start gate: the seed keeps the log's tail",
+		"cluster/metastore/etcd/seed.go", "entries := selectWrites(source.entries, index)", "entries := selectWrites(nil, index)",
+		"cluster/metastore/etcd", "CrashesLoseNoWrite",
+	},
+	{
+		"start gate: a bare majority of restarted slots waits",
+		"cluster/metastore/etcd/restart_plan.go", "case p.isBareMajority() && !p.isUnblockedIntactMajority():", "case false:",
+		"cluster/metastore/etcd", "OldDiskWaitsForTheMissing",
+	},
+	{
+		"start gate: the excluded slot completes no majority of witnesses",
+		"cluster/metastore/etcd/restart_plan.go", "&& p.hasQuorumOfVoters(witnesses)", "&& len(witnesses) > 0",
+		"cluster/metastore/etcd", "ModelLosesNoWrite",
+	},
+	{
+		"start gate: the proof of an exclusion ends with its lease",
+		"cluster/metastore/etcd/gate_state.go", "voter.getProof(m.hasExclusionLease())", "voter.getProof(true)",
+		"cluster/metastore/etcd", "AfterTheLeaseOfASilentWitness",
+	},
+	{
+		"start gate: an unapplied change of the exclusion ends its proof",
+		"cluster/metastore/etcd/witness.go", "|| isChanged ||", "|| isChanged && applied.Slot == nil ||",
+		"cluster/metastore/etcd", "UnappliedExclusions",
+	},
+	{
+		"start gate: a promise is stored",
+		"cluster/metastore/etcd/gate.go", "max(log.currentTerm, storedTerm)", "max(log.currentTerm, storedTerm*0)",
+		"cluster/metastore/etcd", "PromiseSurvivesARestart",
+	},
+	{
+		"start gate: a promise to another seed ends a proof",
+		"cluster/metastore/etcd/gate_state.go", "if int(request.Slot) != m.slot {", "if false {",
+		"cluster/metastore/etcd", "PromiseToAnotherSeed",
+	},
+	{
+		"start gate: five slots commit on three disks",
+		"cluster/metastore/etcd/config.go", "return max(1, len(c.Coordinators)-1)", "return c.getMajority()",
+		"cluster/metastore/etcd", "ThreeOfFiveCommit",
+	},
 }

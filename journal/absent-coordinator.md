@@ -1,0 +1,57 @@
+# Restarts with a coordinator absent
+
+**Decision.** A new metastore group starts from any majority that provably holds every acknowledged write. There are three proofs: the majority is larger than a bare one, none of it has restarted, or it contains witnesses that the absent slot had no vote. Otherwise the status names the machine and one command, `node declare-gone`, with what it can lose.
+
+## Problem
+
+The [start gate](start-gate.md) waited for every slot whenever no leader ran. With one of three coordinators dead, restarting a second stopped the whole cluster until the first returned, and `status` timed out. So did a power loss after which four of five returned. The override needed a restart with a flag, and read as if data had to be lost.
+
+## The safety argument
+
+Assume that at most one disk at a time is old or empty. A member is *intact* if its process has run since it last voted: it wrote its own log, so that log is not old. Every acknowledged write is on a majority of the slots, because a group serves only with at least N-1 voters. With five slots that can take a placeholder voter, which never runs.
+
+A restart needs two things: the seed's log holds every write, and no other group can serve or outrank it.
+
+**The seed holds every write** in three cases.
+
+1. More than a bare majority answers. It shares at least two slots with each write's majority, and one of the two is not old.
+2. A bare majority answers and all of it is intact. This is Raft's own argument.
+3. A bare majority answers, without the excluded slot, and all but one of it are witnesses. The leader removes an absent voter, then commits an exclusion record, and clears the record before it promotes that slot again. A witness is intact, has applied the record, and has no change of it in the rest of its log. Every majority without the excluded slot contains a witness, so the first write that the witnesses lack cannot exist. That includes the write that would clear the record.
+
+**No second group.** All slots that answered store the new term before the seed has a log, and any two restarts share a slot that remembers it. Only processes that made this promise join the group before it serves. A witness that promises another seed, or asks for admission, drops its proof.
+
+Cases 2 and 3 conflict, so an exclusion also binds the voters. A permanent one forbids case 2 with the excluded slot. A leased one is a proof only for 19 s after the witness's last successful transaction began, and case 2 waits 20 s after each participant stopped etcd. This assumes clock rates within 5%, as the servers' leases do. A refused connection only selects between these two safe kinds; it is never evidence of a death.
+
+## Options and counter-examples
+
+| Option | Why not |
+| --- | --- |
+| Remove the dead voter, and let a survivor of {A, B} restart with any other slot | A is cut off. B restarts with C and serves. C dies, B returns on an old disk, and A still believes that every write needed it. |
+| The same, but require both A and B | Safe, but a regression: C is paused for seconds, B dies, C resumes, and two healthy coordinators wait for an operator. Hence the lease. |
+| Only the lease | A reboot takes longer than any lease that leaves case 2 under 30 s. |
+| Read the proof from etcd's membership | etcd changes its quorum when it applies an entry. B may not have applied the removal, and can then commit with C. A record committed after the removal rules that out. |
+| Acknowledge on all voters | One silent coordinator would stall every fence until its removal. |
+| Trust two restarted disks that both exclude C | A and C may have gone on by case 2, and A's disk may be from before. This is why two of three cannot recover from a power loss. |
+| Let any slot join a group with a term above its stored promise | A slot forgets a promise with its disk and completes an earlier group, whose writes then lose against the later, unused log. |
+
+These were found by reasoning, before the code. One came from a test: etcd's stop waits up to 5.6 s for the version of each paused member, which outlasted a lease that the test had shortened to 6 s. The same wait lengthens a restart next to a paused coordinator.
+
+## The model
+
+`model_test.go` searches all sequences of writes, exclusions, admissions, restarts on any disk, lease expiries, seeds and joins, by any subset of the slots. It calls the production code for the plan and the proofs. Commits and rounds of promises are atomic in it, so unapplied log tails are left to the argument above and to unit tests.
+
+| Slots | Steps | States | Lost writes |
+| --- | --- | --- | --- |
+| 3 | 9 | 2.9 million | none |
+| 5 | 7 | 15.2 million | none |
+
+That is with `-model-extra-depth 2`, which takes five minutes. With any one of six rules omitted, it finds a loss within three to six steps, and the test prints each sequence.
+
+## What still waits
+
+- Two crashes so close together that no exclusion was committed. The survivor cannot tell that from having been cut off while the others wrote.
+- A silent coordinator, and a crash of another that lasts longer than the lease.
+- The excluded slot returns while a voter that is bound permanently is absent. The status then says that nothing is lost.
+- A power loss with a server absent. Its logs could be decided from two copies under the assumption above, but the servers promise more: they survive two damaged disks.
+
+`status` exits with status 1 when there is no leader, although it answers. Its counts are then zeros that mean "unknown", and a script that waits for zero unavailable regions must not go on.
