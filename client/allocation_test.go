@@ -1,3 +1,5 @@
+//go:build !race
+
 package client
 
 import (
@@ -135,7 +137,6 @@ func BenchmarkBatch(b *testing.B) {
 
 func TestWarmOperationsAllocateNothingPerRow(t *testing.T) {
 	operations := openWarmOperations(t, startConstantServer(t))
-	// The race detector makes sync.Pool drop a quarter of the buffers.
 	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["get"]), 2.0)
 	require.LessOrEqual(t, testing.AllocsPerRun(200, operations["scan of 1000 rows"]), 10.0)
 }
