@@ -42,6 +42,7 @@ ignored.`,
 	flags.DurationVar(&options.FinalReadTimeout, "final-read-timeout", 5*time.Minute, "how long to wait for the cluster after the load, to read every row")
 	flags.StringVar(&connection.cluster, "cluster", "", "use the cluster of these servers, `HOST:PORT[,HOST:PORT...]`, instead of starting one")
 	flags.StringVar(&connection.certificateDirectory, "certs", "", "with --cluster: use TLS with the administrator's certificates in `DIRECTORY`")
+	flags.StringVar(&options.Load.GatewayAddress, "gateway", "", "with --cluster and --api bigtable: also use the gateway at `HOST:PORT`")
 	command.MarkFlagsMutuallyExclusive("cluster", "faults")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		switch {
@@ -49,6 +50,8 @@ ignored.`,
 			return fmt.Errorf("--duration is %v, expected a positive duration", options.Duration)
 		case apiName != "native" && apiName != "bigtable":
 			return fmt.Errorf("--api is %q, expected native or bigtable", apiName)
+		case flags.Changed("gateway") && (apiName != "bigtable" || !flags.Changed("cluster")):
+			return errors.New("--gateway needs --cluster and --api bigtable")
 		case flags.Changed("cluster"):
 			if options.Load.Client, err = connection.getConfig(); err != nil {
 				return err

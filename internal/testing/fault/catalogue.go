@@ -34,6 +34,8 @@ type Kind struct {
 	// isMasked reports whether every region must serve while this fault is the
 	// only one. Nil means never.
 	isMasked func(*Injector) bool
+	// isOptIn is set for a kind that runs only if it is named.
+	isOptIn bool
 	// isSupported is nil for a kind that needs only Cluster.
 	isSupported func(Cluster) bool
 }
@@ -62,7 +64,7 @@ func listAllKinds() []Kind {
 
 		{Name: "isolate", listTargets: nodes, begin: (*Injector).isolateNode, isMasked: always},
 		{Name: "isolate_from_coordinators", listTargets: servers, begin: (*Injector).isolateFromCoordinators, isMasked: always},
-		{Name: "partition", listTargets: nodes, begin: (*Injector).divideNodes},
+		{Name: "partition", listTargets: nodes, begin: (*Injector).divideNodes, isMasked: (*Injector).meetsAvailabilityRule},
 		{Name: "partial_partition", listTargets: nodes, begin: (*Injector).cutSomeLinks, isMasked: always},
 		{Name: "one_way_partition", listTargets: nodes, begin: (*Injector).cutOneDirection, isMasked: always},
 		{Name: "slow_links", listTargets: nodes, begin: (*Injector).slowLinks, isMasked: always, isSupported: implementsInterface[LinkInterceptor]},
@@ -76,14 +78,14 @@ func listAllKinds() []Kind {
 
 		{Name: "link_matrix", IsScenario: true, listTargets: nodes, begin: (*Injector).applyLinkMatrix, isMasked: (*Injector).meetsAvailabilityRule},
 		{Name: "absent_node", IsScenario: true, listTargets: nodes, begin: (*Injector).cutLinksWhileAbsent, isMasked: (*Injector).meetsAvailabilityRule},
-		{Name: "restart_without_coordinator", IsScenario: true, listTargets: coordinators, begin: (*Injector).restartWhileAbsent, isMasked: always},
-		{Name: "site_restart_without_coordinator", IsScenario: true, listTargets: coordinators, begin: (*Injector).restartAllOthers, isMasked: (*Injector).hasFiveCoordinators},
-		{Name: "last_server_loses_disk", IsScenario: true, listTargets: (*Injector).listLosableServerDisks, begin: (*Injector).emptyDiskOfLastServer},
+		{Name: "restart_without_coordinator", isOptIn: true, IsScenario: true, listTargets: coordinators, begin: (*Injector).restartWhileAbsent, isMasked: always},
+		{Name: "site_restart_without_coordinator", isOptIn: true, IsScenario: true, listTargets: coordinators, begin: (*Injector).restartAllOthers, isMasked: (*Injector).hasFiveCoordinators},
+		{Name: "last_server_loses_disk", isOptIn: true, IsScenario: true, listTargets: (*Injector).listLosableServerDisks, begin: (*Injector).emptyDiskOfLastServer},
 	}
 }
 
 // ListKinds returns the kinds with the given names. Without names, it returns
-// all that cluster supports, except the scenarios.
+// all that cluster supports.
 func ListKinds(cluster Cluster, names []string) ([]Kind, error) {
 	kinds := slices.DeleteFunc(listAllKinds(), func(kind Kind) bool { return kind.isSupported != nil && !kind.isSupported(cluster) })
 	for _, name := range names {
@@ -91,7 +93,7 @@ func ListKinds(cluster Cluster, names []string) ([]Kind, error) {
 			return nil, fmt.Errorf("fault is %q, expected one of %s", name, strings.Join(supportedNames, ", "))
 		}
 	}
-	return slices.DeleteFunc(kinds, func(kind Kind) bool { return (len(names) > 0 || kind.IsScenario) && !slices.Contains(names, kind.Name) }), nil
+	return slices.DeleteFunc(kinds, func(kind Kind) bool { return (len(names) > 0 || kind.isOptIn) && !slices.Contains(names, kind.Name) }), nil
 }
 
 // ListKindNames returns the kinds of the events that record faults.

@@ -81,24 +81,34 @@ func (m *metastoreModel) announceWrite() {
 	time.Sleep(m.random.drawDuration(maxMetastoreLatency))
 }
 
-// electLeader gives the metastore to the coordinators that reach a majority,
-// and makes one of them lead. A deposed leader may not notice until the faults end.
+// electLeader replaces a leader that reaches no majority, and gives the metastore
+// to the coordinators that reach the leader. A deposed leader may not notice until
+// the faults end.
 func (c *cluster) electLeader() {
+	candidates := slices.DeleteFunc(slices.Clone(c.coordinatorNames), func(name string) bool {
+		return 2*len(c.listReachableCoordinators(name)) < len(c.coordinatorNames)
+	})
 	var connected []string
+	if len(candidates) > 0 {
+		if !slices.Contains(candidates, c.leaderName) {
+			c.AddLeader(fault.DrawOne(c.random, candidates...))
+		}
+		connected = c.listReachableCoordinators(c.leaderName)
+	}
 	for _, name := range c.coordinatorNames {
-		hasPeer := slices.ContainsFunc(c.coordinatorNames, func(peer string) bool {
-			return peer != name && c.Coordinators[peer] != nil && !c.isBlocked(name, peer) && !c.isBlocked(peer, name)
-		})
-		if hasPeer && c.Coordinators[name] != nil {
-			connected = append(connected, name)
+		if slices.Contains(connected, name) {
 			c.metastore.disconnected.Delete(name)
 		} else {
 			c.metastore.disconnected.Store(name, true)
 		}
 	}
-	if len(connected) > 0 && !slices.Contains(connected, c.leaderName) {
-		c.AddLeader(fault.DrawOne(c.random, connected...))
-	}
+}
+
+// listReachableCoordinators includes name itself, if it runs.
+func (c *cluster) listReachableCoordinators(name string) []string {
+	return slices.DeleteFunc(slices.Clone(c.coordinatorNames), func(peer string) bool {
+		return c.Coordinators[name] == nil || c.Coordinators[peer] == nil || peer != name && (c.isBlocked(name, peer) || c.isBlocked(peer, name))
+	})
 }
 
 func (c *cluster) AddLeader(name string) {

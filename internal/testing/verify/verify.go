@@ -110,6 +110,7 @@ func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 	cluster, err := localcluster.StartCluster(startCtx, localcluster.Options{
 		Directory: options.Directory, Executable: options.Executable,
 		ServerCount: serverCount, CoordinatorCount: coordinatorCount, MemoryMiB: serverMemoryMiB, Relay: true, ClockFaults: true,
+		Gateway: options.Load.OpenStore != nil,
 	})
 	if err != nil {
 		return nil, err
@@ -151,7 +152,7 @@ func recordHistory(ctx context.Context, cluster *localcluster.Cluster, options O
 		return nil, nil, err
 	}
 	defer administrator.Close()
-	options.Load.Client.Seeds = cluster.GetSeeds()
+	options.Load.Client.Seeds, options.Load.GatewayAddress = cluster.GetSeeds(), cluster.GetGatewayAddress()
 	running, err := load.Start(ctx, options.Load)
 	if err != nil {
 		return nil, nil, err

@@ -3,124 +3,56 @@ package load
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	mathrand "math/rand/v2"
 	"regexp"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
-const (
-	// attemptTimeout is shorter than some failovers, so that writes also end with
-	// an unknown outcome.
-	attemptTimeout = 2 * time.Second
-	attemptPause   = 20 * time.Millisecond
-	// maxUnknownCount bounds the attempts with one token. A token whose start time
-	// a region has forgotten has an unknown outcome every time.
-	maxUnknownCount = 5
-)
-
-// bigtableStore uses the Bigtable API of one server after another. It trusts the
-// statuses, so that the history checks them: it repeats a write after Unavailable
-// from a server, and after an unknown outcome only with an idempotency token.
+// bigtableStore is the Store of the Bigtable API.
 type bigtableStore struct {
 	// Store is native, and serves DeleteRange: Bigtable deletes only by prefix.
 	Store
-	tableName   string
-	connections []*grpc.ClientConn
-	// serverIndex selects the connection, and advances after a failure.
-	serverIndex atomic.Uint32
+	*bigtableCaller
+	tableName string
 }
 
-// OpenBigtableStore is an Options.OpenStore for the Bigtable API.
-func OpenBigtableStore(config client.Config, tableName string) (Store, error) {
+// OpenBigtableStore is an Options.OpenStore for the Bigtable API. It calls the
+// gateway as Google's Go client does. Without gatewayAddress it calls the servers'
+// own ports, with idempotency tokens.
+func OpenBigtableStore(config client.Config, tableName, gatewayAddress string) (Store, error) {
 	native, err := client.Open(config)
 	if err != nil {
 		return nil, err
 	}
-	s := &bigtableStore{Store: nativeStore{native, native.Table(tableName)}, tableName: "projects/p/instances/i/tables/" + tableName}
-	s.serverIndex.Store(mathrand.Uint32())
-	cluster, err := native.GetStatus(context.Background())
-	if err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	security := insecure.NewCredentials()
-	if config.TLS != nil {
-		security = credentials.NewTLS(config.TLS)
-	}
-	for _, server := range cluster.Servers {
-		connection, err := grpc.NewClient("passthrough:///"+server.BigtableAddress,
-			grpc.WithTransportCredentials(security), grpc.WithContextDialer(config.Network.Dial),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: attemptPause, Multiplier: 2, MaxDelay: time.Second}, MinConnectTimeout: attemptTimeout}))
+	addresses := []string{gatewayAddress}
+	if gatewayAddress == "" {
+		cluster, err := native.GetStatus(context.Background())
 		if err != nil {
-			return nil, errors.Join(err, s.Close())
+			return nil, errors.Join(err, native.Close())
 		}
-		s.connections = append(s.connections, connection)
+		addresses = nil
+		for _, server := range cluster.Servers {
+			addresses = append(addresses, server.BigtableAddress)
+		}
 	}
-	return s, nil
+	caller, err := dialBigtable(config, addresses, gatewayAddress != "")
+	if err != nil {
+		return nil, errors.Join(err, native.Close())
+	}
+	return &bigtableStore{nativeStore{native, native.Table(tableName)}, caller, "projects/p/instances/i/tables/" + tableName}, nil
 }
 
-func (s *bigtableStore) Close() error {
-	err := s.Store.Close()
-	for _, connection := range s.connections {
-		err = errors.Join(err, connection.Close())
-	}
-	return err
-}
-
-// attemptFunc makes one call with the given options.
-type attemptFunc func(ctx context.Context, stub bigtablepb.BigtableClient, options ...grpc.CallOption) error
-
-// repeatAttempts returns an error of the kinds of package client.
-func (s *bigtableStore) repeatAttempts(ctx context.Context, isWrite, isIdempotent bool, attempt attemptFunc) error {
-	for unknownCount := 0; ; {
-		serverIndex := s.serverIndex.Load()
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		var trailer metadata.MD
-		var server peer.Peer
-		err := attempt(attemptCtx, bigtablepb.NewBigtableClient(s.connections[serverIndex%uint32(len(s.connections))]), grpc.Trailer(&trailer), grpc.Peer(&server))
-		cancel()
-		if err == nil {
-			return nil
-		}
-		// A status without a trailer is gRPC's own, and one without a peer was not sent.
-		failure, isStatus := status.FromError(err)
-		isTemporary := slices.Contains([]codes.Code{codes.Unavailable, codes.Aborted, codes.DeadlineExceeded, codes.Canceled}, failure.Code())
-		isUnknown := isWrite && (failure.Code() == codes.Unknown || (len(trailer) == 0 && server.Addr != nil))
-		if isStatus && isUnknown {
-			unknownCount++
-		} else if !isStatus || !isTemporary {
-			return err
-		}
-		s.serverIndex.CompareAndSwap(serverIndex, serverIndex+1)
-		if (unknownCount == 0 || (isIdempotent && unknownCount < maxUnknownCount)) && clock.Sleep(ctx, attemptPause) {
-			continue
-		}
-		if unknownCount > 0 {
-			return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
-		}
-		return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
-	}
-}
+func (s *bigtableStore) Close() error { return errors.Join(s.Store.Close(), s.closeConnections()) }
 
 func (s *bigtableStore) GetRows(ctx context.Context, keys []string) ([]history.Row, error) {
 	request := &bigtablepb.ReadRowsRequest{TableName: s.tableName, Rows: &bigtablepb.RowSet{}}
@@ -203,7 +135,7 @@ func streamRows(ctx context.Context, stub bigtablepb.BigtableClient, request *bi
 // MutateRows sends the unconditional writes of a batch together.
 func (s *bigtableStore) MutateRows(ctx context.Context, writes []Write) []Reply {
 	replies := make([]Reply, len(writes))
-	pending := map[*bigtablepb.MutateRowsRequest_Entry]*Reply{}
+	var pending []pendingEntry
 	for index, write := range writes {
 		switch write.Action {
 		case history.ActionIncrement, history.ActionAppend:
@@ -211,33 +143,40 @@ func (s *bigtableStore) MutateRows(ctx context.Context, writes []Write) []Reply 
 		case history.ActionCompareAndSet:
 			replies[index] = s.compareAndSet(ctx, write)
 		default:
-			pending[buildEntry(write)] = &replies[index]
+			pending = append(pending, pendingEntry{s.buildEntry(write), &replies[index]})
+			replies[index].IsOrdered = true
 		}
 	}
 	if len(pending) == 0 {
 		return replies
 	}
-	err := s.repeatAttempts(ctx, true, true, func(ctx context.Context, stub bigtablepb.BigtableClient, options ...grpc.CallOption) error {
-		return s.sendEntries(ctx, stub, pending, options)
+	err := s.repeatAttempts(ctx, true, true, func(ctx context.Context, stub bigtablepb.BigtableClient, options ...grpc.CallOption) (err error) {
+		pending, err = s.sendEntries(ctx, stub, pending, options)
+		return err
 	})
-	for _, reply := range pending {
-		reply.Err = err
+	for _, failed := range pending {
+		failed.reply.Err = err
 	}
 	return replies
 }
 
-// sendEntries removes the entries that succeed from pending. Its error is
-// Unknown if that of any entry is.
-func (s *bigtableStore) sendEntries(ctx context.Context, stub bigtablepb.BigtableClient, pending map[*bigtablepb.MutateRowsRequest_Entry]*Reply, options []grpc.CallOption) error {
-	request := &bigtablepb.MutateRowsRequest{TableName: s.tableName}
-	for entry := range pending {
-		request.Entries = append(request.Entries, entry)
-	}
-	if entry := request.Entries[0]; len(pending) == 1 {
+type pendingEntry struct {
+	entry *bigtablepb.MutateRowsRequest_Entry
+	reply *Reply
+}
+
+// sendEntries returns the entries that its error applies to. That error is Unknown
+// if that of any entry is.
+func (s *bigtableStore) sendEntries(ctx context.Context, stub bigtablepb.BigtableClient, pending []pendingEntry, options []grpc.CallOption) ([]pendingEntry, error) {
+	if entry := pending[0].entry; len(pending) == 1 {
 		_, err := stub.MutateRow(ctx, &bigtablepb.MutateRowRequest{
 			TableName: s.tableName, RowKey: entry.RowKey, Mutations: entry.Mutations, Idempotency: entry.Idempotency,
 		}, options...)
-		return err
+		return pending, err
+	}
+	request := &bigtablepb.MutateRowsRequest{TableName: s.tableName}
+	for _, next := range pending {
+		request.Entries = append(request.Entries, next.entry)
 	}
 	stream, err := stub.MutateRows(ctx, request, options...)
 	var entryErr error
@@ -246,16 +185,16 @@ func (s *bigtableStore) sendEntries(ctx context.Context, stub bigtablepb.Bigtabl
 		response, err = stream.Recv()
 		for _, outcome := range response.GetEntries() {
 			if failure := status.ErrorProto(outcome.Status); failure == nil {
-				delete(pending, request.Entries[outcome.Index])
+				pending = slices.DeleteFunc(pending, func(sent pendingEntry) bool { return sent.entry == request.Entries[outcome.Index] })
 			} else if status.Code(entryErr) != codes.Unknown {
 				entryErr = failure
 			}
 		}
 	}
 	if errors.Is(err, io.EOF) || len(pending) == 0 {
-		return entryErr
+		return pending, entryErr
 	}
-	return err
+	return pending, err
 }
 
 func (s *bigtableStore) modifyRow(ctx context.Context, write Write) (reply Reply) {
@@ -313,12 +252,8 @@ func buildValueFilter(value string) *bigtablepb.RowFilter {
 	return &bigtablepb.RowFilter{Filter: &bigtablepb.RowFilter_ValueRegexFilter{ValueRegexFilter: []byte(pattern)}}
 }
 
-// buildEntry gives an unconditional write a token, half of them a start time.
-func buildEntry(write Write) *bigtablepb.MutateRowsRequest_Entry {
-	entry := &bigtablepb.MutateRowsRequest_Entry{RowKey: []byte(write.Key), Idempotency: &bigtablepb.Idempotency{Token: []byte(rand.Text())}}
-	if mathrand.IntN(2) == 0 {
-		entry.Idempotency.StartTime = timestamppb.Now()
-	}
+func (s *bigtableStore) buildEntry(write Write) *bigtablepb.MutateRowsRequest_Entry {
+	entry := &bigtablepb.MutateRowsRequest_Entry{RowKey: []byte(write.Key), Idempotency: s.issueToken()}
 	first := &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_DeleteFromRow_{DeleteFromRow: &bigtablepb.Mutation_DeleteFromRow{}}}
 	left, right := buildSetCell(leftFamily, pairQualifier, write.Mutation), buildSetCell(rightFamily, pairQualifier, write.Mutation)
 	entry.Mutations = []*bigtablepb.Mutation{first}

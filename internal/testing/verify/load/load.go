@@ -46,7 +46,10 @@ type Options struct {
 	// omits the writes that depend on it.
 	HasClockSkew bool
 	// OpenStore replaces the native client of the workers.
-	OpenStore func(config client.Config, tableName string) (Store, error)
+	OpenStore func(config client.Config, tableName, gatewayAddress string) (Store, error)
+	// GatewayAddress goes to OpenStore, except for the clients whose connections
+	// fail: a gateway runs beside its application.
+	GatewayAddress string
 }
 
 // Load is a running workload.
@@ -112,7 +115,7 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 
 func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	forkRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
-	if l.auditor, err = l.openSession("auditor", l.options.Client); err != nil {
+	if l.auditor, err = l.openSession("auditor", l.options.Client, l.options.GatewayAddress); err != nil {
 		return err
 	}
 	tableID, err := l.createTable(ctx)
@@ -123,10 +126,11 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	for index := range l.options.WorkerCount {
 		if index%workersPerClient == 0 {
 			config := l.addClientClock(fmt.Sprint("client-", index/workersPerClient), l.options.Client)
+			gatewayAddress := l.options.GatewayAddress
 			if index/workersPerClient%2 == 1 {
-				config.Network = &lossyNetwork{Network: config.Network, random: forkRandom()}
+				config.Network, gatewayAddress = &lossyNetwork{Network: config.Network, random: forkRandom()}, ""
 			}
-			if shared, err = l.openSession("", config); err != nil {
+			if shared, err = l.openSession("", config, gatewayAddress); err != nil {
 				return err
 			}
 		}
@@ -150,8 +154,8 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	return nil
 }
 
-func (l *Load) openSession(name string, config client.Config) (session, error) {
-	store, err := l.options.OpenStore(config, l.options.Table)
+func (l *Load) openSession(name string, config client.Config, gatewayAddress string) (session, error) {
+	store, err := l.options.OpenStore(config, l.options.Table, gatewayAddress)
 	if err == nil {
 		l.stores = append(l.stores, store)
 	}

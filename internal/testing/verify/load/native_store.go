@@ -15,7 +15,7 @@ type nativeStore struct {
 	table *client.Table
 }
 
-func openNativeStore(config client.Config, tableName string) (Store, error) {
+func openNativeStore(config client.Config, tableName, _ string) (Store, error) {
 	opened, err := client.Open(config)
 	if err != nil {
 		return nil, err

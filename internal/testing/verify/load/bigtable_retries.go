@@ -1,0 +1,137 @@
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+)
+
+const (
+	// attemptTimeout is shorter than some failovers, so that writes with a token
+	// also end with an unknown outcome.
+	attemptTimeout = 2 * time.Second
+	attemptPause   = 20 * time.Millisecond
+	// maxUnknownCount bounds the attempts with one token. A token whose start time
+	// a region has forgotten has an unknown outcome every time.
+	maxUnknownCount = 5
+)
+
+// stockRetryCodes are those after which Google's Go client repeats a read or an
+// unconditional write by default.
+var stockRetryCodes = []codes.Code{codes.Unavailable, codes.Aborted, codes.DeadlineExceeded}
+
+// bigtableCaller calls one address after another. It trusts the statuses, so that
+// the history checks them: a write that a server answers with Unavailable is
+// recorded as not applied.
+type bigtableCaller struct {
+	// hasStockRetries selects the behavior of Google's Go client: no tokens, no
+	// timeout for an attempt, and a resend even if the write may have applied.
+	hasStockRetries bool
+	connections     []*grpc.ClientConn
+	// connectionIndex advances after a failure.
+	connectionIndex atomic.Uint32
+}
+
+func dialBigtable(config client.Config, addresses []string, hasStockRetries bool) (*bigtableCaller, error) {
+	c := &bigtableCaller{hasStockRetries: hasStockRetries}
+	c.connectionIndex.Store(mathrand.Uint32())
+	security := insecure.NewCredentials()
+	if config.TLS != nil {
+		security = credentials.NewTLS(config.TLS)
+	}
+	for _, address := range addresses {
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(security), grpc.WithContextDialer(config.Network.Dial),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: attemptPause, Multiplier: 2, MaxDelay: time.Second}, MinConnectTimeout: attemptTimeout}))
+		if err != nil {
+			return nil, errors.Join(err, c.closeConnections())
+		}
+		c.connections = append(c.connections, connection)
+	}
+	return c, nil
+}
+
+func (c *bigtableCaller) closeConnections() (err error) {
+	for _, connection := range c.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
+}
+
+// issueToken gives half of the tokens a start time.
+func (c *bigtableCaller) issueToken() *bigtablepb.Idempotency {
+	if c.hasStockRetries {
+		return nil
+	}
+	token := &bigtablepb.Idempotency{Token: []byte(rand.Text())}
+	if mathrand.IntN(2) == 0 {
+		token.StartTime = timestamppb.Now()
+	}
+	return token
+}
+
+// attemptFunc makes one call with the given options.
+type attemptFunc func(ctx context.Context, stub bigtablepb.BigtableClient, options ...grpc.CallOption) error
+
+// repeatAttempts returns an error of the kinds of package client.
+func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempotent bool, attempt attemptFunc) error {
+	for unknownCount := 0; ; {
+		mayHaveApplied, err := c.makeAttempt(ctx, attempt)
+		failure, isStatus := status.FromError(err)
+		mayRetry, isUnknown := slices.Contains(stockRetryCodes, failure.Code()), isWrite && mayHaveApplied
+		if err == nil || !isStatus || !isUnknown && !mayRetry && failure.Code() != codes.Canceled {
+			return err
+		}
+		if isUnknown {
+			unknownCount++
+		}
+		if c.hasStockRetries {
+			mayRetry = mayRetry && isIdempotent
+		} else {
+			mayRetry = unknownCount == 0 || isIdempotent && unknownCount < maxUnknownCount
+		}
+		if mayRetry && clock.Sleep(ctx, attemptPause) {
+			continue
+		}
+		if unknownCount > 0 {
+			return fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err)
+		}
+		return fmt.Errorf("%w: %w", client.ErrUnavailable, err)
+	}
+}
+
+func (c *bigtableCaller) makeAttempt(ctx context.Context, attempt attemptFunc) (mayHaveApplied bool, err error) {
+	if !c.hasStockRetries {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+	}
+	index := c.connectionIndex.Load()
+	var trailer metadata.MD
+	var server peer.Peer
+	err = attempt(ctx, bigtablepb.NewBigtableClient(c.connections[index%uint32(len(c.connections))]), grpc.Trailer(&trailer), grpc.Peer(&server))
+	if err != nil {
+		c.connectionIndex.CompareAndSwap(index, index+1)
+	}
+	// A status without a trailer is gRPC's own, and one without a peer was not sent.
+	return status.Code(err) == codes.Unknown || len(trailer) == 0 && server.Addr != nil, err
+}
