@@ -17,8 +17,8 @@ func (c *Client) ConfirmTime(ctx context.Context) error {
 }
 
 // RepairClocks sets back each region whose clock is ahead of cluster time. Its cells
-// with timestamps between the two get the current time, and keep their order. Writes
-// to such a region pause while its files are rewritten.
+// with future timestamps up to 10 s past that clock get the current time, and keep
+// their order. Writes to such a region pause while its files are rewritten.
 func (t *Table) RepairClocks(ctx context.Context) error {
 	return t.maintainRegions(ctx, "repair the clocks of", &pb.MaintainRegions{RepairClock: true})
 }

@@ -43,6 +43,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses requests"}
+      - alert: ClockWarning
+        expr: regiondb_cluster_clock_warnings > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A clock is off or expiry is held; see regiondb status"}
       - alert: DamagedCopies
         expr: increase(regiondb_damaged_copies_total[1h]) > 0
         labels: {severity: ticket}

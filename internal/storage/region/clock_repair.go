@@ -52,7 +52,8 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	job.isPaced, job.rewriter = false, &timestampRewriter{futureTime: roundUp(readPoint, now.granularity), now: now}
+	// A client that shared the wrong time may have been slightly ahead of the region.
+	job.isPaced, job.rewriter = false, &timestampRewriter{futureTime: readPoint + maxClockLead.Microseconds(), now: now}
 	output, err := r.writeFile(ctx, job)
 	if err != nil {
 		return err

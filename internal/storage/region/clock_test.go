@@ -77,6 +77,7 @@ func TestRepairClockKeepsVersionsAndRestoresNoExpiredCell(t *testing.T) {
 		h.applyOperations("r", setCell("q", "a"))
 		h.clock.SetMicroseconds(startTime + second)
 		h.applyOperations("r", setCell("q", "b"))
+		h.applyOperations("fast client", setVersion("q", startTime+365*day+second, "v"))
 		h.applyOperations("explicit", setVersion("q", startTime+400*day, "v"))
 		require.True(h.t, h.region.HasFutureClock())
 		require.ErrorContains(h.t, h.submitMutation(row.RequestID{}, "r", setVersion("q", startTime, "lost")).err, "clock repair")
@@ -88,6 +89,7 @@ func TestRepairClockKeepsVersionsAndRestoresNoExpiredCell(t *testing.T) {
 			require.False(h.t, h.region.HasFutureClock(), index)
 			require.Equal(h.t, "c b a", h.getValues("r"), index)
 			require.Empty(h.t, h.getValues("expired"), index)
+			require.Equal(h.t, startTime+second, h.getCells("fast client")[0].Timestamp, index)
 			require.Equal(h.t, startTime+400*day, h.getCells("explicit")[0].Timestamp, index)
 		}
 	})
