@@ -185,12 +185,28 @@ func (m *linkMatrix) observeRegions(duration time.Duration) (outage time.Duratio
 	return slices.Max(outages), len(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))
 }
 
-// requireAvailabilityRule returns the status, or nil if no coordinator can lead.
+// hasPath reports whether two-way links between running nodes connect from and to.
+func (m *linkMatrix) hasPath(from, to string) bool {
+	reached := []string{from}
+	for index := 0; index < len(reached); index++ {
+		for _, node := range slices.Concat(m.Coordinators, m.Servers) {
+			if m.IsUp(node) && m.IsLinked(reached[index], node) && m.IsLinked(node, reached[index]) && !slices.Contains(reached, node) {
+				reached = append(reached, node)
+			}
+		}
+	}
+	return slices.Contains(reached, to)
+}
+
+// requireAvailabilityRule checks the rule, and that paths suffice in place of links
+// while a coordinator leads. It returns the status, or nil if none can lead.
 func (m *linkMatrix) requireAvailabilityRule() *pb.ClusterStatus {
-	mustServe := m.MustServe(m.listCopyHolders())
+	closure, copyHolders := m.Topology, m.listCopyHolders()
+	closure.IsLinked = m.hasPath
+	mustServe, isConnected := m.MustServe(copyHolders), closure.MustServe(copyHolders)
 	m.electLeader()
 	outage, failingCount := m.observeRegions(observationDuration)
-	m.t.Logf("mustServe=%v outage=%.1f failingCount=%d leader=%s", mustServe, outage.Seconds(), failingCount, m.leaderName)
+	m.t.Logf("isConnected=%v mustServe=%v outage=%.1f failingCount=%d leader=%s", isConnected, mustServe, outage.Seconds(), failingCount, m.leaderName)
 	if m.leaderName == "" {
 		require.False(m.t, mustServe)
 		return nil
@@ -198,7 +214,7 @@ func (m *linkMatrix) requireAvailabilityRule() *pb.ClusterStatus {
 	status, err := m.Cluster.Coordinators[m.leaderName].GetStatus(m.t.Context())
 	require.NoError(m.t, err)
 	require.GreaterOrEqual(m.t, int(status.UnavailableRegionCount), failingCount, "%v", status)
-	if mustServe {
+	if isConnected {
 		require.Less(m.t, outage, availability.Deadline, "%v", status)
 		require.Zero(m.t, status.UnavailableRegionCount, "%v", status)
 	}
