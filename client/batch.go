@@ -55,18 +55,21 @@ type batch struct {
 	// A delayed attempt of such a write could overwrite any later one.
 	unresolvedKeys map[string]bool
 
+	replyBytes int
+
 	// retryRoute and retry belong to the round's entry that is due first.
 	retryRoute *route
 	retry      retryPlan
 }
 
-// sendBatch sets the reply or the error of every entry that is not done.
-func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry,
+// sendBatch sets the reply or the error of every entry that is not done. It stops
+// early once the replies exceed maxReplyBytes.
+func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry, maxReplyBytes int,
 	encode func(payload []byte, index int, target clientrpc.Target) []byte,
 ) {
 	b := batch{operation: operation{table: t, ctx: ctx}, method: method, entries: entries, encode: encode}
 	defer b.releaseContext()
-	for first := 0; first < len(entries); {
+	for first := 0; first < len(entries) && b.replyBytes <= maxReplyBytes; {
 		if entries[first].isDone {
 			first++
 			continue
@@ -204,6 +207,7 @@ func (b *batch) receiveFrame(frame *batchFrame) {
 			reply, err = clientrpc.DecodeOutcome(outcomes[index])
 		}
 		if err == nil {
+			b.replyBytes += len(reply)
 			entry.finishEntry(reply, nil)
 			entry.abandonRepeatablePredecessors()
 		} else {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -37,6 +38,12 @@ func (t *Table) sendGet(ctx context.Context, method rpc.Method, key []byte, sele
 // MultiGet returns one row per key, in the order of keys, with one request per
 // server. Each row is read as by Get; together they are not a snapshot.
 func (t *Table) MultiGet(ctx context.Context, keys [][]byte, selection *Selection) ([]Row, error) {
+	return t.MultiGetUpTo(ctx, keys, selection, math.MaxInt)
+}
+
+// MultiGetUpTo is MultiGet that sends no more requests once it has received over
+// maxBytes. It then returns the rows of only the first keys, possibly of none.
+func (t *Table) MultiGetUpTo(ctx context.Context, keys [][]byte, selection *Selection, maxBytes int) ([]Row, error) {
 	request := clientrpc.GetRequest{Selection: getSelection(selection)}
 	entries := make([]batchEntry, len(keys))
 	for index, key := range keys {
@@ -46,12 +53,15 @@ func (t *Table) MultiGet(ctx context.Context, keys [][]byte, selection *Selectio
 		}
 		entries[index].key = key
 	}
-	t.sendBatch(ctx, rpc.MethodMultiGet, entries, func(payload []byte, _ int, target clientrpc.Target) []byte {
+	t.sendBatch(ctx, rpc.MethodMultiGet, entries, maxBytes, func(payload []byte, _ int, target clientrpc.Target) []byte {
 		request.Target = target
 		return request.Append(payload)
 	})
 	rows := make([]Row, len(keys))
 	for index := range entries {
+		if !entries[index].isDone {
+			return rows[:index], nil
+		}
 		err := entries[index].err
 		if err == nil {
 			rows[index], err = new(Buffer).decodeFirstRow(entries[index].reply)

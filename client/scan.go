@@ -41,6 +41,10 @@ type ScanOptions struct {
 	Selection *Selection
 	// PageRows and PageBytes bound one reply of a server. Zero selects the default.
 	PageRows, PageBytes int
+	// OnEmptyPage, if set, is called in order with the rows for each page that has
+	// none, except the last. boundary is the start of the rest of the range, or its
+	// exclusive end if Reverse is set. It is valid only during the call.
+	OnEmptyPage func(boundary []byte) error
 }
 
 // Scan yields the rows in keys in strict key order, each at most once. It skips
@@ -104,6 +108,7 @@ type scanPage struct {
 	target  clientrpc.Target
 	// maxRowCount cuts a page that was requested before the scan neared its limit.
 	maxRowCount int
+	onEmptyPage func(boundary []byte) error
 	isLast      bool
 	err         error
 }
@@ -119,6 +124,9 @@ func (p *scanPage) yieldRows(yield func(Row, error) bool) bool {
 		if err == nil && !yield(Row{Key: reader.Row.Key, Cells: buffer.cells}, nil) {
 			return false
 		}
+	}
+	if err == nil && p.trailer.RowCount == 0 && !p.isLast && p.onEmptyPage != nil {
+		err = p.onEmptyPage(p.trailer.ResumeKey)
 	}
 	if err = cmp.Or(err, reader.Err()); err != nil {
 		yield(Row{}, err)
@@ -158,7 +166,7 @@ func (c *scanCursor) fetchPage(ctx context.Context) (page scanPage) {
 		page.err = fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
 	}
 	if page.err == nil {
-		page.maxRowCount = clientrpc.MaxPageRows
+		page.maxRowCount, page.onEmptyPage = clientrpc.MaxPageRows, c.options.OnEmptyPage
 		if c.options.Limit > 0 {
 			page.maxRowCount = c.options.Limit - c.rowCount
 		}

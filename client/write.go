@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -69,7 +70,7 @@ func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]Batch
 			entries[index].finishEntry(nil, err)
 		}
 	}
-	t.sendBatch(ctx, rpc.MethodMutateBatch, entries, func(payload []byte, index int, target clientrpc.Target) []byte {
+	t.sendBatch(ctx, rpc.MethodMutateBatch, entries, math.MaxInt, func(payload []byte, index int, target clientrpc.Target) []byte {
 		request := clientrpc.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation}
 		return request.Append(payload)
 	})

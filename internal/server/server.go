@@ -162,9 +162,6 @@ func (s *Server) GetMinProcessorCount() int {
 	return calmCount
 }
 
-// GetBudget returns the budget that all ports of the process share.
-func (s *Server) GetBudget() *admission.Budget { return s.config.Budget }
-
 // GetCatalog returns the server's catalog replica.
 func (s *Server) GetCatalog() *catalog.Snapshot {
 	return s.catalog.GetSnapshot()

@@ -12,6 +12,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/mem"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
@@ -187,7 +188,10 @@ type discardingStream struct {
 	bigtablepb.Bigtable_ReadRowsServer
 }
 
-func (discardingStream) Send(*bigtablepb.ReadRowsResponse) error { return nil }
+func (discardingStream) SendMsg(message any) error {
+	message.(mem.Buffer).Free()
+	return nil
+}
 
 // BenchmarkSendRow measures the adapter's own work for each row of a scan.
 func BenchmarkSendRow(b *testing.B) {
@@ -195,9 +199,9 @@ func BenchmarkSendRow(b *testing.B) {
 	for _, qualifier := range benchmarkQualifiers {
 		stored.Cells = append(stored.Cells, client.Cell{Family: []byte("a"), Qualifier: []byte(qualifier), Timestamp: 1767225600e6, Value: make([]byte, 8)})
 	}
-	reader := rowReader{readMemory: &readMemory{writer: chunkWriter{stream: discardingStream{}}}}
+	reader := rowReader{readMemory: readMemory{readScratch: &readScratch{}}, writer: chunkWriter{sendQueue: newSendQueue(discardingStream{})}}
 	for b.Loop() {
-		if err := reader.sendRow(stored); err != nil {
+		if err := reader.sendRow(b.Context(), stored); err != nil {
 			b.Fatal(err)
 		}
 	}

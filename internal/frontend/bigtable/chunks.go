@@ -7,17 +7,16 @@ import (
 	"unicode/utf8"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 )
 
 const (
-	// messageBytes is the size at which a message is sent.
-	messageBytes = 240 << 10
+	// messageBytes is the size at which a message is sent. It is below sendQuotaBytes,
+	// so that one message is encoded while another is written.
+	messageBytes = 56 << 10
 	// largeRowBytes is the size above which a row may exceed gRPC's default limit
 	// of 4 MiB per message.
 	largeRowBytes = 3 << 20
@@ -45,7 +44,7 @@ const (
 
 // chunkWriter packs rows into ReadRowsResponse messages.
 type chunkWriter struct {
-	stream bigtablepb.Bigtable_ReadRowsServer
+	*sendQueue
 	// chunks is the encoding of the next message.
 	chunks []byte
 	// timestampField encodes timestamp, which most cells of a row share.
@@ -53,17 +52,19 @@ type chunkWriter struct {
 	timestampField []byte
 }
 
-// writeRow adds a row of at least one cell. A row spans messages only if it is
-// large, and never for the Go client, which rejects that.
-func (w *chunkWriter) writeRow(key []byte, cells []filter.Cell) error {
+// measureChunks bounds the size of the chunks of a row.
+func measureChunks(key []byte, cells []filter.Cell) int {
 	rowBytes := len(key)
 	for index := range cells {
 		cell := &cells[index]
 		rowBytes += len(cell.Family) + len(cell.Qualifier) + len(cell.Label) + len(cell.Value) + maxChunkOverheadBytes
 	}
-	if rowBytes > maxRowBytes {
-		return status.Errorf(codes.FailedPrecondition, "row %.64q has %d bytes after filtering, the limit is %d", key, rowBytes, maxRowBytes)
-	}
+	return rowBytes
+}
+
+// writeRow adds a row of at least one cell. A row spans messages only if it is
+// large, and never for the Go client, which rejects that.
+func (w *chunkWriter) writeRow(key []byte, cells []filter.Cell, rowBytes int) error {
 	if len(w.chunks)+rowBytes > messageBytes {
 		if err := w.flushChunks(); err != nil {
 			return err
@@ -72,10 +73,18 @@ func (w *chunkWriter) writeRow(key []byte, cells []filter.Cell) error {
 	if rowBytes > largeRowBytes && !w.isGoClient() {
 		return w.writeLargeRow(key, cells)
 	}
+	w.growChunks(rowBytes)
 	for index := range cells {
 		w.appendChunk(key, cells, index, 0, len(cells[index].Value))
 	}
 	return nil
+}
+
+func (w *chunkWriter) growChunks(byteCount int) {
+	if w.chunks == nil && byteCount <= messageBytes {
+		w.chunks = messageBuffers.Get().(*[messageBytes]byte)[:0]
+	}
+	w.chunks = slices.Grow(w.chunks, byteCount)
 }
 
 func (w *chunkWriter) isGoClient() bool {
@@ -88,7 +97,8 @@ func (w *chunkWriter) writeLargeRow(key []byte, cells []filter.Cell) error {
 	for index := range cells {
 		value := cells[index].Value
 		for start, isLast := 0, false; !isLast; {
-			end := start + measureChunk(value[start:])
+			end := start + chooseChunkLength(value[start:])
+			w.growChunks(end - start)
 			w.appendChunk(key, cells, index, start, end)
 			start, isLast = end, end == len(value)
 			if len(w.chunks) < messageBytes {
@@ -102,9 +112,9 @@ func (w *chunkWriter) writeLargeRow(key []byte, cells []filter.Cell) error {
 	return nil
 }
 
-// measureChunk returns how many bytes of value go into one chunk. The Node client
+// chooseChunkLength returns how many bytes of value go into one chunk. The Node client
 // decodes each chunk by itself, so none ends inside a UTF-8 sequence.
-func measureChunk(value []byte) int {
+func chooseChunkLength(value []byte) int {
 	if len(value) <= largeRowBytes {
 		return len(value)
 	}
@@ -169,10 +179,9 @@ func (w *chunkWriter) flushChunks() error {
 	if len(w.chunks) == 0 {
 		return nil
 	}
-	var response bigtablepb.ReadRowsResponse
-	response.ProtoReflect().SetUnknown(w.chunks) // Marshalling copies these bytes as they are.
-	w.chunks = w.chunks[:0]
-	return w.stream.Send(&response)
+	message := w.chunks
+	w.chunks = nil
+	return w.sendEncoded(message)
 }
 
 // sendAlone sends a message without chunks after the pending rows. The clients
@@ -181,5 +190,5 @@ func (w *chunkWriter) sendAlone(response *bigtablepb.ReadRowsResponse) error {
 	if err := w.flushChunks(); err != nil {
 		return err
 	}
-	return w.stream.Send(response)
+	return w.stream.SendMsg(response)
 }

@@ -12,6 +12,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -87,9 +88,6 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []int32{int32(codes.InvalidArgument), 0, int32(codes.InvalidArgument)}, entryCodes)
 
-		require.EqualValues(t, maxBatchBytes, f.adapter.batchBytes.Add(maxBatchBytes))
-		_, err = f.mutateRows(t.Context(), fmt.Sprintf(`entries { row_key: "k1" %s }`, validMutation))
-		requireStatus(t, codes.Unavailable, "overloaded", err)
 		f.adapter.callCount.Add(maxCallCount)
 		requireStatus(t, codes.Unavailable, "overloaded", f.mutateRow(t.Context(), "k1", validMutation))
 	})
@@ -138,11 +136,8 @@ func (s *recordingStream) Context() context.Context {
 	return metadata.NewIncomingContext(context.Background(), metadata.Pairs("user-agent", s.userAgent))
 }
 
-func (s *recordingStream) Send(response *bigtablepb.ReadRowsResponse) error {
-	encoded, err := proto.Marshal(response)
-	if err != nil {
-		return err
-	}
+func (s *recordingStream) SendMsg(message any) error {
+	encoded := message.(mem.Buffer).ReadOnlyData()
 	s.responses = append(s.responses, &bigtablepb.ReadRowsResponse{})
 	return proto.Unmarshal(encoded, s.responses[len(s.responses)-1])
 }
@@ -150,7 +145,7 @@ func (s *recordingStream) Send(response *bigtablepb.ReadRowsResponse) error {
 func TestLargeRowSpansMessagesExceptForGo(t *testing.T) {
 	for userAgent, maySpan := range map[string]bool{"cbt-go/v1 grpc-go/1.85.0": false, "grpc-python/1.86.1": true} {
 		stream := &recordingStream{userAgent: userAgent}
-		writer := chunkWriter{stream: stream}
+		writer := chunkWriter{sendQueue: newSendQueue(stream)}
 		var expectedCells []readCell
 		for rowIndex, valueLengths := range [][]int{{0, 120, 127, 128, 16_384}, {messageBytes, 0, 2 * largeRowBytes, 1}, {largeRowBytes / 2}, {1}} {
 			key := fmt.Sprint("k", rowIndex)
@@ -160,7 +155,7 @@ func TestLargeRowSpansMessagesExceptForGo(t *testing.T) {
 				cells = append(cells, filter.Cell{Cell: client.Cell{Family: []byte("a"), Timestamp: int64(9 - index), Value: value}, Label: "x"})
 				expectedCells = append(expectedCells, readCell{key, "a", "", int64(9 - index), string(value), "x"})
 			}
-			require.NoError(t, writer.writeRow([]byte(key), cells))
+			require.NoError(t, writer.writeRow([]byte(key), cells, measureChunks([]byte(key), cells)))
 		}
 		require.NoError(t, writer.flushChunks())
 		require.True(t, slices.Equal(expectedCells, decodeCells(stream.responses)))
@@ -177,13 +172,13 @@ func TestLargeRowSpansMessagesExceptForGo(t *testing.T) {
 func TestChunksEndBetweenCellsOrCharacters(t *testing.T) {
 	for prefixLength := range utf8.UTFMax {
 		stream := &recordingStream{userAgent: "grpc-node-js/1.14"}
-		writer := chunkWriter{stream: stream}
+		writer := chunkWriter{sendQueue: newSendQueue(stream)}
 		var cells []filter.Cell
 		for _, characterCount := range []int{300_000, 300_000, 2_000_000} {
 			value := slices.Concat([]byte("xxx")[:prefixLength], bytes.Repeat([]byte("\U0001F50C"), characterCount))
 			cells = append(cells, filter.Cell{Cell: client.Cell{Family: []byte("a"), Value: value}})
 		}
-		require.NoError(t, writer.writeRow([]byte("k"), cells))
+		require.NoError(t, writer.writeRow([]byte("k"), cells, measureChunks([]byte("k"), cells)))
 		require.NoError(t, writer.flushChunks())
 		require.Len(t, decodeCells(stream.responses), len(cells))
 		for _, response := range stream.responses {

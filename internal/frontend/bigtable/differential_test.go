@@ -172,7 +172,7 @@ func filterWholeRows(t *testing.T, source *bigtablepb.RowFilter, rows []client.R
 	require.NoError(t, err)
 	plan.ClearSelection()
 	for _, stored := range rows {
-		cells, err := new(filter.Evaluator).FilterRow(&plan, stored)
+		cells, err := new(filter.Evaluator).FilterRow(t.Context(), &plan, stored)
 		require.NoError(t, err)
 		for _, cell := range cells {
 			passed = append(passed, readCell{string(stored.Key), string(cell.Family), string(cell.Qualifier), cell.Timestamp, string(cell.Value), cell.Label})

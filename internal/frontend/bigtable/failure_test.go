@@ -88,7 +88,9 @@ func TestEntriesOfOneRowKeepOrderUnderRetries(t *testing.T) {
 		var entryCodes []int32
 		var err error
 		owner := f.findOwner("k1")
+		f.blockReplies("k1")
 		writer.Go(func() { entryCodes, err = f.mutateRows(t.Context(), entries.String()) })
+		time.Sleep(20 * time.Millisecond)
 		for range 20 {
 			time.Sleep(3 * time.Millisecond)
 			f.Fabric.ResetConnections(owner, adapterHost)

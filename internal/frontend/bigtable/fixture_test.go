@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -35,8 +36,9 @@ const (
 
 // stubs are the generated clients of one server, which retry nothing.
 type stubs struct {
-	data  bigtablepb.BigtableClient
-	admin adminpb.BigtableTableAdminClient
+	data   bigtablepb.BigtableClient
+	admin  adminpb.BigtableTableAdminClient
+	health healthpb.HealthClient
 }
 
 func dialStubs(t testing.TB, address string, options ...grpc.DialOption) stubs {
@@ -44,7 +46,7 @@ func dialStubs(t testing.TB, address string, options ...grpc.DialOption) stubs {
 	connection, err := grpc.NewClient("passthrough:///"+address, options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	return stubs{bigtablepb.NewBigtableClient(connection), adminpb.NewBigtableTableAdminClient(connection)}
+	return stubs{bigtablepb.NewBigtableClient(connection), adminpb.NewBigtableTableAdminClient(connection), healthpb.NewHealthClient(connection)}
 }
 
 // fixture is an in-memory cluster whose table has the families a and b, and

@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -26,29 +27,21 @@ const (
 	// progressRowCount is the number of filtered-out rows after which the caller
 	// learns the position, so that its retry need not read them again.
 	progressRowCount = 10_000
-	// maxPooledBytes is the largest message whose buffer is kept.
-	maxPooledBytes = 1 << 20
 )
-
-// readMemory is the part of a rowReader that the next call reuses.
-type readMemory struct {
-	buffer    client.Buffer
-	evaluator filter.Evaluator
-	writer    chunkWriter
-	// lastKey is that of the last row that the owner returned.
-	lastKey []byte
-}
-
-var readMemories = sync.Pool{New: func() any { return new(readMemory) }}
 
 // rowReader answers one ReadRows call.
 type rowReader struct {
-	*readMemory
+	readMemory
+	writer     chunkWriter
 	table      *client.Table
 	plan       filter.Plan
 	isReversed bool
 	rowLimit   int64
 	counts     bigtablepb.ReadIterationStats
+	// batchSize is the most keys that the next get reads.
+	batchSize int
+	// lastKey is the key up to which the row set is complete, or empty.
+	lastKey []byte
 }
 
 // ReadRows streams the rows of a row set that pass a filter.
@@ -75,9 +68,8 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 			return err
 		}
 	}
-	r.readMemory = readMemories.Get().(*readMemory)
-	r.writer.stream = stream
-	defer r.releaseMemory()
+	r.batchSize, r.reservation, r.writer.sendQueue = multiGetSize, s.budget.Work.NewReservation(), newSendQueue(stream)
+	defer r.releaseMemory(ctx)
 	// The rows before an error are sent too, so that a retry continues after them.
 	err = cmp.Or(r.readRanges(ctx, ranges), r.writer.flushChunks())
 	if err != nil || request.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
@@ -91,12 +83,6 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	}})
 }
 
-func (r *rowReader) releaseMemory() {
-	if r.writer.stream = nil; cap(r.writer.chunks) <= maxPooledBytes {
-		readMemories.Put(r.readMemory)
-	}
-}
-
 func (r *rowReader) countRemainingRows() int64 { return r.rowLimit - r.counts.RowsReturnedCount }
 
 // readRanges reads ascending disjoint ranges, and overwrites them.
@@ -105,17 +91,13 @@ func (r *rowReader) readRanges(ctx context.Context, ranges []client.Range) error
 		slices.Reverse(ranges)
 	}
 	for len(ranges) > 0 && r.countRemainingRows() > 0 {
-		var keys [][]byte
-		for len(keys) < min(len(ranges), multiGetSize) && isRowKey(ranges[len(keys)]) {
-			keys = append(keys, ranges[len(keys)].Start)
-		}
-		var err error
-		if len(keys) > 0 {
-			err = r.getRows(ctx, keys)
-		} else {
-			err = r.scanRange(ctx, &ranges[0])
-		}
+		readCount, err := r.readFirstRanges(ctx, ranges)
+		ranges = ranges[readCount:]
 		switch {
+		case errors.Is(err, errPaused):
+			if err := r.waitForCaller(ctx); err != nil {
+				return err
+			}
 		case isUnknownFamily(err) && !r.plan.Selection.HasAllColumns():
 			// Among alternatives, as in "a|b", a missing family matches nothing.
 			if err := checkFamilies(ctx, r.table, chooseProbeKey(ranges), r.plan.NamedFamilies); err != nil {
@@ -124,11 +106,28 @@ func (r *rowReader) readRanges(ctx context.Context, ranges []client.Range) error
 			r.plan.ClearSelection()
 		case err != nil:
 			return err
-		default:
-			ranges = ranges[max(len(keys), 1):]
 		}
 	}
 	return nil
+}
+
+// readFirstRanges reads the first range, or several that are keys. It returns how
+// many it completed, also with an error.
+func (r *rowReader) readFirstRanges(ctx context.Context, ranges []client.Range) (readCount int, _ error) {
+	var keys [][]byte
+	for len(keys) < min(len(ranges), r.batchSize) && isRowKey(ranges[len(keys)]) {
+		keys = append(keys, ranges[len(keys)].Start)
+	}
+	if err := r.prepareMemory(ctx, cmp.Or(int64(len(keys)), r.countRemainingRows())); err != nil {
+		return 0, err
+	}
+	if len(keys) > 0 {
+		return r.getRows(ctx, keys)
+	}
+	if err := r.scanRange(ctx, &ranges[0]); err != nil {
+		return 0, err
+	}
+	return 1, nil
 }
 
 func isRowKey(keys client.Range) bool {
@@ -161,33 +160,45 @@ func chooseProbeKey(ranges []client.Range) []byte {
 	return ranges[0].Start[:min(len(ranges[0].Start), row.MaxKeyBytes)]
 }
 
-func (r *rowReader) getRows(ctx context.Context, keys [][]byte) (err error) {
+func (r *rowReader) getRows(ctx context.Context, keys [][]byte) (readCount int, err error) {
 	rows := make([]client.Row, 1)
 	if len(keys) == 1 {
 		rows[0], err = r.table.GetInto(ctx, keys[0], &r.plan.Selection, &r.buffer)
 	} else {
-		rows, err = r.table.MultiGet(ctx, keys, &r.plan.Selection)
+		rows, err = r.table.MultiGetUpTo(ctx, keys, &r.plan.Selection, pageBytes)
 	}
-	for index := 0; err == nil && index < len(rows) && r.countRemainingRows() > 0; index++ {
-		if rows[index].Exists() {
-			err = r.sendRow(rows[index])
+	for index := 1; index < len(rows); index++ {
+		r.fetchedBytes += estimateRowBytes(rows[index]) / copyCount
+	}
+	for ; err == nil && readCount < len(rows) && r.countRemainingRows() > 0; readCount++ {
+		if !rows[readCount].Exists() {
+			continue
+		}
+		if err = r.sendRow(ctx, rows[readCount]); err != nil {
+			break
 		}
 	}
-	return err
+	r.batchSize = min(2*r.batchSize, multiGetSize)
+	if readCount < len(keys) {
+		r.batchSize = max(readCount, 1)
+	}
+	return readCount, err
 }
 
 // scanRange reads keys up to the row limit, and removes what it has read from
 // keys. It asks the owner for as many rows as are missing, and for more each
 // time that the filter drops some.
 func (r *rowReader) scanRange(ctx context.Context, keys *client.Range) error {
-	options := client.ScanOptions{Reverse: r.isReversed, Selection: &r.plan.Selection}
+	options := client.ScanOptions{Reverse: r.isReversed, Selection: &r.plan.Selection, OnEmptyPage: func(boundary []byte) error {
+		return r.sendBoundary(ctx, boundary)
+	}}
 	for r.countRemainingRows() > 0 {
 		options.Limit = int(min(max(r.countRemainingRows(), 4*int64(options.Limit)), math.MaxInt32))
 		rowCount, err := r.scanRows(ctx, *keys, options)
-		if rowCount > 0 && r.isReversed {
-			keys.End = bytes.Clone(r.lastKey)
-		} else if rowCount > 0 {
-			keys.Start = row.AppendSuccessor(nil, r.lastKey)
+		if len(r.lastKey) > 0 && r.isReversed {
+			*keys = keys.Intersect(client.Range{End: bytes.Clone(r.lastKey)})
+		} else if len(r.lastKey) > 0 {
+			*keys = keys.Intersect(client.Range{Start: row.AppendSuccessor(nil, r.lastKey)})
 		}
 		if err != nil || rowCount < options.Limit {
 			return err
@@ -202,29 +213,68 @@ func (r *rowReader) scanRows(ctx context.Context, keys client.Range, options cli
 			return rowCount, err
 		}
 		rowCount++
-		r.lastKey = append(r.lastKey[:0], stored.Key...)
-		if err := r.sendRow(stored); err != nil || r.countRemainingRows() == 0 {
+		if err := r.sendRow(ctx, stored); err != nil || r.countRemainingRows() == 0 {
 			return rowCount, err
 		}
 	}
 	return rowCount, nil
 }
 
-func (r *rowReader) sendRow(stored client.Row) error {
+// sendRow has no effect if it returns errPaused.
+func (r *rowReader) sendRow(ctx context.Context, stored client.Row) error {
+	rowBytes := estimateRowBytes(stored)
+	if err := r.reserveRow(rowBytes); err != nil {
+		return err
+	}
+	if err := r.checkCallerReads(ctx); err != nil {
+		return err
+	}
+	cells, err := r.evaluator.FilterRow(ctx, &r.plan, stored)
+	if err != nil {
+		return err
+	}
+	chunkBytes := measureChunks(stored.Key, cells)
+	if chunkBytes > maxRowBytes {
+		return status.Errorf(codes.FailedPrecondition, "row %.64q has %d bytes after filtering, the limit is %d", stored.Key, chunkBytes, maxRowBytes)
+	}
+	// A filter can copy cells.
+	if err := r.reserveRow(rowBytes/copyCount + 2*chunkBytes); err != nil {
+		return err
+	}
+	r.lastKey = append(r.lastKey[:0], stored.Key...)
 	r.counts.RowsSeenCount++
 	r.counts.CellsSeenCount += int64(len(stored.Cells))
-	switch cells, err := r.evaluator.FilterRow(&r.plan, stored); {
-	case err != nil:
-		return err
+	switch {
 	case len(cells) > 0:
 		r.counts.RowsReturnedCount++
 		r.counts.CellsReturnedCount += int64(len(cells))
-		return r.writer.writeRow(stored.Key, cells)
+		return r.writer.writeRow(stored.Key, cells, chunkBytes)
 	case (r.counts.RowsSeenCount-r.counts.RowsReturnedCount)%progressRowCount == 0:
 		return r.writer.sendAlone(&bigtablepb.ReadRowsResponse{LastScannedRowKey: stored.Key})
 	default:
 		return nil
 	}
+}
+
+// sendBoundary tells the caller that the owners found no further row before boundary.
+func (r *rowReader) sendBoundary(ctx context.Context, boundary []byte) error {
+	scannedKey, direction := bytes.Clone(boundary), 1
+	switch last := len(boundary) - 1; {
+	case r.isReversed:
+		direction = -1
+	case boundary[last] == 0:
+		scannedKey = scannedKey[:last]
+	default:
+		scannedKey[last]--
+	}
+	if len(scannedKey) == 0 || len(r.lastKey) > 0 && bytes.Compare(scannedKey, r.lastKey) != direction {
+		return nil
+	}
+	if err := r.checkCallerReads(ctx); err != nil {
+		return err
+	}
+	r.lastKey = scannedKey
+	return r.writer.sendAlone(&bigtablepb.ReadRowsResponse{LastScannedRowKey: scannedKey})
 }
 
 // SampleRowKeys streams the end of each region, with the stored bytes before it.

@@ -1,33 +1,41 @@
 package bigtable
 
 import (
-	"context"
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
 	// maxCallCount bounds the calls in progress. Further ones are refused.
 	maxCallCount = 10_000
-	// Fixed flow control windows spare the pings that would estimate them.
-	streamWindowBytes, connectionWindowBytes = 1 << 20, 8 << 20
+	// Fixed flow control windows spare the pings that would estimate them. That of a
+	// stream bounds what a call buffers while it waits for memory.
+	streamWindowBytes, connectionWindowBytes = 64 << 10, 8 << 20
+	// defaultBudgetBytes is the default of Config.Budget.
+	defaultBudgetBytes = 256 << 20
 	// minPingInterval admits the keepalive pings of the official clients.
 	minPingInterval = 5 * time.Second
 	// drainTimeout is how long Close lets calls run, and replyTimeout how long it
@@ -49,7 +57,10 @@ type Config struct {
 	// Client configures the native client, which needs a node's rights if TLS is set.
 	Client client.Config
 	// TLS secures the port. Nil selects plaintext.
-	TLS    *tls.Config
+	TLS *tls.Config
+	// Budget bounds the memory of the calls. It must not be that of Node, for
+	// whose memory calls wait while they hold their own.
+	Budget *admission.Budget
 	Logger *slog.Logger
 }
 
@@ -62,8 +73,12 @@ type Server struct {
 	logger        *slog.Logger
 	rpcServer     *grpc.Server
 	serving       sync.WaitGroup
-	// callCount and batchBytes are of the calls in progress.
-	callCount, batchBytes atomic.Int64
+	health        *health.Server
+	budget        *admission.Budget
+	// callCount is the number of calls in progress.
+	callCount     atomic.Int64
+	registry      *prometheus.Registry
+	callDurations *prometheus.HistogramVec
 }
 
 // dataService and adminService answer each method that they do not define with
@@ -85,15 +100,18 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{node: config.Node, cluster: cluster, logger: config.Logger}
+	s := &Server{node: config.Node, cluster: cluster, logger: config.Logger, health: health.NewServer()}
+	s.budget = cmp.Or(config.Budget, admission.NewBudget(defaultBudgetBytes))
+	s.registerMetrics()
 	s.delegates.config, s.delegates.byName = config.Client, map[string]*client.Client{}
-	options := append(listTransportOptions(), grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream))
+	options := listTransportOptions()
 	if config.TLS != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(config.TLS)))
 	}
 	s.rpcServer = grpc.NewServer(options...)
-	bigtablepb.RegisterBigtableServer(s.rpcServer, &dataService{Server: s})
-	adminpb.RegisterBigtableTableAdminServer(s.rpcServer, &adminService{Server: s})
+	s.registerService(bigtablepb.Bigtable_ServiceDesc, &dataService{Server: s})
+	s.registerService(adminpb.BigtableTableAdmin_ServiceDesc, &adminService{Server: s})
+	healthpb.RegisterHealthServer(s.rpcServer, s.health)
 	s.serving.Go(func() {
 		if err := s.rpcServer.Serve(listener); err != nil {
 			s.logger.Error("Bigtable port stopped accepting connections", "error", err)
@@ -104,7 +122,8 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 
 func listTransportOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.MaxRecvMsgSize(row.MaxFrameBytes),
+		grpc.MaxRecvMsgSize(maxSmallRequestBytes), // It applies only to the health service.
+		grpc.ForceServerCodecV2(passthroughCodec{encoding.GetCodecV2("proto")}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		// A worker keeps its stack, which a new goroutine would grow on each call.
@@ -116,6 +135,7 @@ func listTransportOptions() []grpc.ServerOption {
 // drainTimeout still gets its own status: after a broken connection the caller
 // would repeat a write that may have applied.
 func (s *Server) Close() {
+	s.health.Shutdown()
 	failCalls := time.AfterFunc(drainTimeout, s.closeClients)
 	defer failCalls.Stop()
 	disconnect := time.AfterFunc(drainTimeout+replyTimeout, s.rpcServer.Stop)
@@ -130,25 +150,43 @@ func (s *Server) closeClients() {
 	s.delegates.closeClients()
 }
 
-func (s *Server) interceptUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-	err = s.runCall(func() error {
-		ctx, cancel := reserveReplyTime(ctx)
+// registerService runs each method through admitCall. Unary methods become streams,
+// which are the same on the wire, so that gRPC does not read their requests.
+func (s *Server) registerService(description grpc.ServiceDesc, service any) {
+	streams := slices.Clone(description.Streams)
+	for _, method := range description.Methods {
+		streams = append(streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: convertUnaryHandler(method.Handler)})
+	}
+	for index, method := range streams {
+		streams[index].Handler = func(service any, stream grpc.ServerStream) error {
+			startTime := time.Now()
+			result := convertError(s.admitCall(method.Handler, service, stream))
+			s.callDurations.WithLabelValues(method.StreamName, result.Code().String()).Observe(time.Since(startTime).Seconds())
+			return result.Err()
+		}
+	}
+	description.Methods, description.Streams = nil, streams
+	s.rpcServer.RegisterService(&description, service)
+}
+
+func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
+	return func(service any, stream grpc.ServerStream) error {
+		ctx, cancel := reserveReplyTime(stream.Context())
 		defer cancel()
-		response, err = handler(ctx, request)
-		return err
-	})
-	return response, err
+		response, err := handler(service, ctx, stream.RecvMsg, nil)
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(response)
+	}
 }
 
-func (s *Server) interceptStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	return s.runCall(func() error { return handler(service, stream) })
-}
-
-// runCall admits a call and converts its error to a status.
-func (s *Server) runCall(call func() error) error {
+func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.ServerStream) error {
 	defer s.callCount.Add(-1)
 	if s.callCount.Add(1) > maxCallCount {
 		return status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
 	}
-	return convertError(call()).Err()
+	admitted := &admittedStream{stream, s.budget.Requests.NewReservation()}
+	defer admitted.memory.Release()
+	return handler(service, admitted)
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
@@ -53,8 +54,8 @@ func classifyError(err error) codes.Code {
 		return codes.DataLoss
 	case rpc.GetCode(err) == rpc.CodePermissionDenied:
 		return codes.PermissionDenied
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded),
-		errors.Is(err, client.ErrClosed), errors.Is(err, context.Canceled):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded), errors.Is(err, admission.ErrExhausted),
+		errors.Is(err, client.ErrClosed), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return codes.Unavailable
 	default:
 		return codes.Internal

@@ -14,17 +14,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
-	// maxBatchBytes bounds the memory of the MutateRows calls in progress, which
-	// accumulate during a failover.
-	maxBatchBytes = 256 << 20
-	// operationOverheadBytes estimates the memory of a decoded and a native operation.
-	operationOverheadBytes = 400
 	// entriesPerMessage keeps a message of failed entries under 4 MiB.
 	entriesPerMessage = 2000
 	// A check-and-mutate whose row changes between its read and its write tries
@@ -58,13 +54,9 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 	if err != nil {
 		return err
 	}
-	operationCount, sizeBytes := measureBatch(request.Entries)
+	operationCount := countOperations(request.Entries)
 	if operationCount == 0 || operationCount > row.MaxOperationCount {
 		return newInvalidError("request has %d mutations, expected 1 to %d", operationCount, row.MaxOperationCount)
-	}
-	defer s.batchBytes.Add(-sizeBytes)
-	if s.batchBytes.Add(sizeBytes) > maxBatchBytes {
-		return status.Errorf(codes.Unavailable, "server is overloaded: MutateRows calls in progress hold over %d bytes", maxBatchBytes)
 	}
 	outcomes, success := make([]*bigtablepb.MutateRowsResponse_Entry, len(request.Entries)), &statuspb.Status{}
 	setOutcome := func(index int, err error) {
@@ -107,16 +99,12 @@ func findTableError(results []client.BatchResult) (err error) {
 	return err
 }
 
-// measureBatch counts an entry without mutations as one operation.
-func measureBatch(entries []*bigtablepb.MutateRowsRequest_Entry) (operationCount int, sizeBytes int64) {
+// countOperations counts an entry without mutations as one operation.
+func countOperations(entries []*bigtablepb.MutateRowsRequest_Entry) (operationCount int) {
 	for _, entry := range entries {
 		operationCount += max(len(entry.Mutations), 1)
-		sizeBytes += int64(len(entry.RowKey))
-		for _, operation := range entry.Mutations {
-			sizeBytes += int64(len(operation.GetSetCell().GetColumnQualifier()) + len(operation.GetSetCell().GetValue()))
-		}
 	}
-	return operationCount, sizeBytes + int64(operationCount)*operationOverheadBytes
+	return operationCount
 }
 
 // CheckAndMutateRow applies one of two lists of mutations, atomically with the
@@ -149,8 +137,10 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 		}
 	}
 	plan.ClearSelection()
+	memory := s.budget.Work.NewReservation()
+	defer memory.Release()
 	for attemptCount := 1; attemptCount <= maxCheckAttemptCount; attemptCount++ {
-		if isMatch, isDone, err := table.tryCheckAndMutate(ctx, &plan, request); isDone || err != nil {
+		if isMatch, isDone, err := table.tryCheckAndMutate(ctx, &plan, request, &memory); isDone || err != nil {
 			return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: isMatch}, err
 		}
 		time.Sleep(rand.N(time.Duration(attemptCount) * checkBackoff))
@@ -160,12 +150,22 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 
 // tryCheckAndMutate evaluates the predicate here, and writes on the condition
 // that the row has not changed since.
-func (t openedTable) tryCheckAndMutate(ctx context.Context, plan *filter.Plan, request *bigtablepb.CheckAndMutateRowRequest) (isMatch, isDone bool, err error) {
-	current, err := t.Get(ctx, request.RowKey, nil)
+func (t openedTable) tryCheckAndMutate(
+	ctx context.Context, plan *filter.Plan, request *bigtablepb.CheckAndMutateRowRequest, memory *admission.Reservation,
+) (isMatch, isDone bool, err error) {
+	var current client.Row
+	err = memory.Run(ctx, admissionTimeout, func() error {
+		stored, err := t.Get(ctx, request.RowKey, nil)
+		if err := cmp.Or(err, memory.Charge(estimateRowBytes(stored))); err != nil {
+			return err
+		}
+		current = stored
+		return nil
+	})
 	if err != nil {
 		return false, false, err
 	}
-	cells, err := new(filter.Evaluator).FilterRow(plan, current)
+	cells, err := new(filter.Evaluator).FilterRow(ctx, plan, current)
 	operations := request.FalseMutations
 	if isMatch = len(cells) > 0; isMatch {
 		operations = request.TrueMutations

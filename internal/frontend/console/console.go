@@ -42,7 +42,8 @@ type Cluster interface {
 
 // Config describes the node.
 type Config struct {
-	NodeName    string
+	NodeName string
+	// Cluster is nil on a gateway, which serves no pages.
 	Cluster     Cluster
 	CheckHealth func() error
 	Metrics     prometheus.Gatherer
@@ -72,6 +73,9 @@ func New(config Config) *Console {
 	routes.Handle("GET /debug/pprof/", requireRight(pb.Right_RIGHT_ADMIN, http.HandlerFunc(pprof.Index)))
 	routes.Handle("GET /debug/pprof/profile", requireRight(pb.Right_RIGHT_ADMIN, http.HandlerFunc(pprof.Profile)))
 	routes.Handle("GET /debug/pprof/trace", requireRight(pb.Right_RIGHT_ADMIN, http.HandlerFunc(pprof.Trace)))
+	if config.Cluster == nil {
+		return c
+	}
 	routes.Handle("GET /assets/console.css", http.FileServerFS(assets))
 	routes.Handle("GET /{$}", c.newPageHandler("overview.html", true, c.buildOverview))
 	routes.Handle("GET /table", c.newPageHandler("table.html", true, c.buildTablePage))

@@ -57,14 +57,19 @@ type chain []step
 type scope struct {
 	depth         int
 	isInCondition bool
-	// namedFamilies collects Plan.NamedFamilies.
-	namedFamilies map[string]bool
+	*totals
+}
+
+// totals describes the part of a filter that is compiled so far.
+type totals struct {
+	namedFamilies    []string
+	instructionCount int
 }
 
 // addNamedFamily records the family of columns, if they have exactly one.
 func (s scope) addNamedFamily(columns columnSet) {
-	if len(columns) == 1 && columns[0].family != "" {
-		s.namedFamilies[columns[0].family] = true
+	if len(columns) == 1 && columns[0].family != "" && !slices.Contains(s.namedFamilies, columns[0].family) {
+		s.namedFamilies = append(s.namedFamilies, columns[0].family)
 	}
 }
 
@@ -116,20 +121,20 @@ func (s scope) compileStep(source *bigtablepb.RowFilter) (step, error) {
 		return newBlockStep(), requireTrue("block_all_filter", filter.BlockAllFilter)
 
 	case *bigtablepb.RowFilter_RowKeyRegexFilter:
-		keys, err := compilePattern("row_key_regex_filter", string(filter.RowKeyRegexFilter))
-		return step{kind: kindRow, keys: getHull(keys.listRanges()), apply: keepRows(keys.isMatch)}, err
+		keys, err := s.compilePattern("row_key_regex_filter", string(filter.RowKeyRegexFilter))
+		return step{kind: kindRow, keys: getHull(keys.listRanges()), apply: keepRows(func(e *Evaluator) bool { return e.matchPattern(keys, e.key) })}, err
 	case *bigtablepb.RowFilter_RowSampleFilter:
 		if probability := filter.RowSampleFilter; probability >= 0 && probability <= 1 {
-			return step{kind: kindRow, apply: keepRows(func([]byte) bool { return rand.Float64() < probability })}, nil
+			return step{kind: kindRow, apply: keepRows(func(*Evaluator) bool { return rand.Float64() < probability })}, nil
 		}
 		return step{}, newError("row_sample_filter is %v, expected 0 to 1", filter.RowSampleFilter)
 
 	case *bigtablepb.RowFilter_FamilyNameRegexFilter:
-		compiled, err := compileFamilyPattern(filter.FamilyNameRegexFilter)
+		compiled, err := s.compileFamilyPattern(filter.FamilyNameRegexFilter)
 		s.addNamedFamily(compiled.columns)
 		return compiled, err
 	case *bigtablepb.RowFilter_ColumnQualifierRegexFilter:
-		return compileQualifierPattern(filter.ColumnQualifierRegexFilter)
+		return s.compileQualifierPattern(filter.ColumnQualifierRegexFilter)
 	case *bigtablepb.RowFilter_ColumnRangeFilter:
 		family, qualifiers := filter.ColumnRangeFilter.GetFamilyName(), convertColumnRange(filter.ColumnRangeFilter)
 		s.addNamedFamily(selectFamily(family, client.Range{}))
@@ -141,11 +146,11 @@ func (s scope) compileStep(source *bigtablepb.RowFilter) (step, error) {
 		return step{kind: kindTime, times: times, apply: keepCells(func(cell *Cell) bool { return times.Contains(cell.Timestamp) })}, nil
 
 	case *bigtablepb.RowFilter_ValueRegexFilter:
-		values, err := compilePattern("value_regex_filter", string(filter.ValueRegexFilter))
+		values, err := s.compilePattern("value_regex_filter", string(filter.ValueRegexFilter))
 		if values.isFinite() {
 			return newValueStep(values.isMatch, values.listRanges()...), err
 		}
-		return newValueStep(values.isMatch), err
+		return step{kind: kindValue, apply: keepMatches(values, func(cell *Cell) []byte { return cell.Value })}, err
 	case *bigtablepb.RowFilter_ValueRangeFilter:
 		values := convertValueRange(filter.ValueRangeFilter)
 		return newValueStep(values.Contains, values), nil
@@ -211,12 +216,12 @@ func (s scope) compileCondition(source *bigtablepb.RowFilter_Condition) (step, e
 	}}, nil
 }
 
-func compileFamilyPattern(source string) (step, error) {
+func (s scope) compileFamilyPattern(source string) (step, error) {
 	if strings.Contains(source, ":") {
 		return step{}, newError("family_name_regex_filter %.64q contains ':'", source)
 	}
-	families, err := compilePattern("family_name_regex_filter", source)
-	compiled := step{kind: kindColumn, isExact: families.isFinite(), apply: keepCells(func(cell *Cell) bool { return families.isMatch(cell.Family) })}
+	families, err := s.compilePattern("family_name_regex_filter", source)
+	compiled := step{kind: kindColumn, isExact: families.isFinite(), apply: keepMatches(families, func(cell *Cell) []byte { return cell.Family })}
 	if !compiled.isExact {
 		compiled.columns = listAllColumns()
 		return compiled, err
@@ -227,9 +232,9 @@ func compileFamilyPattern(source string) (step, error) {
 	return compiled, err
 }
 
-func compileQualifierPattern(source []byte) (step, error) {
-	qualifiers, err := compilePattern("column_qualifier_regex_filter", string(source))
-	compiled := step{kind: kindColumn, isExact: qualifiers.isFinite(), apply: keepCells(func(cell *Cell) bool { return qualifiers.isMatch(cell.Qualifier) })}
+func (s scope) compileQualifierPattern(source []byte) (step, error) {
+	qualifiers, err := s.compilePattern("column_qualifier_regex_filter", string(source))
+	compiled := step{kind: kindColumn, isExact: qualifiers.isFinite(), apply: keepMatches(qualifiers, func(cell *Cell) []byte { return cell.Qualifier })}
 	for _, bounds := range qualifiers.listRanges() {
 		compiled.columns = append(compiled.columns, columnSelector{qualifiers: bounds})
 	}

@@ -3,7 +3,7 @@ package filter
 import (
 	"bytes"
 	"cmp"
-	"fmt"
+	"context"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -21,18 +21,21 @@ type Cell struct {
 
 // Evaluator is the reusable memory for filtering rows one after another.
 type Evaluator struct {
-	key          []byte
-	cells        []Cell
-	sunkCells    []Cell
-	maxCellCount int
-	isTooLarge   bool
+	ctx                context.Context
+	key                []byte
+	cells              []Cell
+	sunkCells          []Cell
+	maxCellCount       int
+	rowCost, sliceCost int
+	// err ends the evaluation of the row.
+	err error
 }
 
 // FilterRow returns the cells of a row that was read with plan.Selection. They
 // are valid as long as stored is, and until the next call.
-func (e *Evaluator) FilterRow(plan *Plan, stored client.Row) ([]Cell, error) {
+func (e *Evaluator) FilterRow(ctx context.Context, plan *Plan, stored client.Row) ([]Cell, error) {
 	cellCount := len(stored.Cells)
-	e.key, e.maxCellCount, e.isTooLarge = stored.Key, cellCount+maxExtraCellCount, false
+	e.ctx, e.key, e.maxCellCount, e.rowCost, e.err = ctx, stored.Key, cellCount+maxExtraCellCount, 0, nil
 	e.cells, e.sunkCells = slices.Grow(e.cells[:0], cellCount)[:cellCount], e.sunkCells[:0]
 	for index := range e.cells {
 		e.cells[index].Cell, e.cells[index].Label = stored.Cells[index], ""
@@ -41,14 +44,14 @@ func (e *Evaluator) FilterRow(plan *Plan, stored client.Row) ([]Cell, error) {
 	if len(e.sunkCells) > 0 {
 		cells = sortCells(append(cells, e.sunkCells...))
 	}
-	if e.isTooLarge {
-		return nil, fmt.Errorf("filter adds over %d copies of cells to row %.64q: %w", maxExtraCellCount, stored.Key, client.ErrInvalid)
+	if e.err != nil {
+		return nil, e.err
 	}
 	return cells, nil
 }
 
 func (e *Evaluator) runChain(steps chain, cells []Cell) []Cell {
-	for index := 0; index < len(steps) && len(cells) > 0 && !e.isTooLarge; index++ {
+	for index := 0; index < len(steps) && len(cells) > 0 && e.addCost(len(cells)); index++ {
 		cells = steps[index].apply(e, cells)
 	}
 	return cells
@@ -64,7 +67,8 @@ func (e *Evaluator) runInterleave(branches []chain, cells []Cell) []Cell {
 }
 
 func (e *Evaluator) appendBounded(output, cells []Cell) []Cell {
-	if e.isTooLarge = e.isTooLarge || len(output)+len(cells) > e.maxCellCount; e.isTooLarge {
+	if len(output)+len(cells) > e.maxCellCount {
+		e.err = newError("filter adds over %d copies of cells to row %.64q", maxExtraCellCount, e.key)
 		return nil
 	}
 	return append(output, cells...)
@@ -89,9 +93,15 @@ func keepCells(isMatch func(*Cell) bool) applyFunc {
 	}
 }
 
-func keepRows(isMatch func(key []byte) bool) applyFunc {
+func keepMatches(p pattern, getInput func(*Cell) []byte) applyFunc {
 	return func(e *Evaluator, cells []Cell) []Cell {
-		if isMatch(e.key) {
+		return keepCells(func(cell *Cell) bool { return e.matchPattern(p, getInput(cell)) })(e, cells)
+	}
+}
+
+func keepRows(isMatch func(*Evaluator) bool) applyFunc {
+	return func(e *Evaluator, cells []Cell) []Cell {
+		if isMatch(e) {
 			return cells
 		}
 		return nil

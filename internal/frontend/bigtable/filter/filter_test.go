@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -75,7 +76,7 @@ func filterRow(source *bigtablepb.RowFilter) (formatted []string, err error) {
 		return nil, err
 	}
 	plan.ClearSelection()
-	cells, err := new(Evaluator).FilterRow(&plan, client.Row{Key: []byte("k"), Cells: []client.Cell{
+	cells, err := new(Evaluator).FilterRow(context.Background(), &plan, client.Row{Key: []byte("k"), Cells: []client.Cell{
 		{Family: []byte("a"), Qualifier: []byte("p"), Timestamp: 1, Value: []byte("w")},
 		{Family: []byte("a"), Qualifier: []byte("q"), Timestamp: 2, Value: []byte("x")},
 		{Family: []byte("b"), Qualifier: []byte("q"), Timestamp: 4, Value: []byte("\n\xff")},
@@ -151,7 +152,7 @@ func FuzzPattern(f *testing.F) {
 		f.Add(source, []byte("ab"))
 	}
 	f.Fuzz(func(t *testing.T, source string, input []byte) {
-		compiled, err := compilePattern("pattern", source)
+		compiled, err := scope{totals: &totals{}}.compilePattern("pattern", source)
 		if err != nil {
 			return
 		}
@@ -159,4 +160,31 @@ func FuzzPattern(f *testing.F) {
 		require.Equal(t, isMatch, compiled.isMatch(input))
 		require.True(t, !isMatch || getHull(compiled.listRanges()).Contains(input))
 	})
+}
+
+func TestRegularExpressionsHaveCostLimitsAndStopWhenCanceled(t *testing.T) {
+	filterValue := func(ctx context.Context, expression, value string) (int, error) {
+		plan, err := Compile(&bigtablepb.RowFilter{Filter: &bigtablepb.RowFilter_ValueRegexFilter{ValueRegexFilter: []byte(expression)}})
+		if err != nil {
+			return 0, err
+		}
+		cells, err := new(Evaluator).FilterRow(ctx, &plan, client.Row{Key: []byte("k"), Cells: []client.Cell{{Value: []byte(value)}}})
+		return len(cells), err
+	}
+	const costlyExpression = "(?:.*a){500}b"
+	_, err := filterValue(t.Context(), strings.Repeat(costlyExpression, 100), "")
+	require.ErrorContains(t, err, "instructions, the limit is 50000")
+	_, err = filterValue(t.Context(), costlyExpression, strings.Repeat("a", 1<<20))
+	require.ErrorContains(t, err, "instructions times bytes")
+
+	value := strings.Repeat("a\xff", 1<<16)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = filterValue(canceled, costlyExpression, value)
+	require.ErrorIs(t, err, context.Canceled)
+	for expression, expectedCount := range map[string]int{`\C*a\xff`: 1, `\C*a`: 0, `a\xff\C*`: 1, `b\C*`: 0} {
+		cellCount, err := filterValue(t.Context(), expression, value)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, cellCount, expression)
+	}
 }

@@ -19,11 +19,12 @@ const maxPrefixCount = 64
 type pattern struct {
 	// Every match begins with one of prefixes. If expression is nil, they are
 	// exactly the matches.
-	prefixes   []string
-	expression *binaryregexp.Regexp
+	prefixes         []string
+	expression       *binaryregexp.Regexp
+	instructionCount int
 }
 
-func compilePattern(fieldName, source string) (pattern, error) {
+func (s scope) compilePattern(fieldName, source string) (pattern, error) {
 	if !strings.ContainsAny(source, `\.+*?()|[]{}^$`) {
 		return pattern{prefixes: []string{source}}, nil
 	}
@@ -31,6 +32,11 @@ func compilePattern(fieldName, source string) (pattern, error) {
 	tree, err := syntax.Parse(source, syntax.Perl)
 	var compiled pattern
 	if err == nil {
+		compiled.instructionCount = countInstructions(tree)
+		s.instructionCount += compiled.instructionCount
+		if s.instructionCount > maxInstructionCount {
+			return pattern{}, newError("%s brings the filter's regular expressions to %d instructions, the limit is %d", fieldName, s.instructionCount, maxInstructionCount)
+		}
 		compiled.expression, err = binaryregexp.Compile(`^(?:` + source + `)$`)
 	}
 	if err != nil {

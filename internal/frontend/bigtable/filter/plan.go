@@ -5,12 +5,11 @@
 //   - The remainder gives the same cells for the selected part of a row as the
 //     whole filter gives for the whole row.
 //   - Every step takes and returns cells in row order.
-//   - Every error matches client.ErrInvalid.
+//   - Every error is a context's, or matches client.ErrInvalid.
 package filter
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -41,12 +40,12 @@ func Compile(source *bigtablepb.RowFilter) (Plan, error) {
 	if size := proto.Size(source); size > maxFilterBytes {
 		return Plan{}, newError("filter has %d bytes, the limit is %d", size, maxFilterBytes)
 	}
-	root := scope{namedFamilies: map[string]bool{}}
+	root := scope{totals: &totals{}}
 	steps, err := root.compileChain(source)
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{NamedFamilies: slices.Sorted(maps.Keys(root.namedFamilies)), steps: steps}
+	plan := Plan{NamedFamilies: root.namedFamilies, steps: steps}
 	columns, areColumnsExact := steps.findColumns()
 	selection, isSelectionExact := columns.convertToSelection()
 	plan.Selection = selection

@@ -1,0 +1,162 @@
+package bigtable
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
+)
+
+const largeValueBytes = 3 << 20
+
+func (f *fixture) putRows(rowCount, valueBytes int) (keys [][]byte) {
+	var mutations []*client.Mutation
+	for index := range rowCount {
+		keys = append(keys, fmt.Appendf(nil, "k1-%05d", index))
+		mutations = append(mutations, client.NewMutation(keys[index]).Set("a", "q", make([]byte, valueBytes)))
+	}
+	_, err := f.native.MutateBatch(f.t.Context(), mutations)
+	require.NoError(f.t, err)
+	return keys
+}
+
+func listKeys(cells []readCell) (keys [][]byte) {
+	for _, cell := range cells {
+		keys = append(keys, []byte(cell.key))
+	}
+	return keys
+}
+
+// exhaustLargeClass leaves pool no memory for a row of largeValueBytes.
+func exhaustLargeClass(pool *admission.Pool) *admission.Reservation {
+	reservation := pool.NewReservation()
+	reservation.Resize(defaultBudgetBytes)
+	return &reservation
+}
+
+func TestLargeWriteWaitsForMemoryAndSmallOnePasses(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := parseMessage[bigtablepb.MutateRowRequest](`table_name: %q row_key: "k1" mutations %s`, tableName, formatSetCell(""))
+		request.Mutations[0].GetSetCell().Value = make([]byte, largeValueBytes)
+		held := exhaustLargeClass(&f.adapter.budget.Requests)
+		for _, compression := range []string{"identity", gzip.Name} {
+			_, err := f.data.MutateRow(t.Context(), request, grpc.UseCompressor(compression))
+			requireStatus(t, codes.Unavailable, "memory budget", err)
+		}
+		require.NoError(t, f.mutateRow(t.Context(), "k2", "mutations "+formatSetCell("1")))
+		require.Equal(t, []string{"1"}, f.readValues(t, ""))
+
+		time.AfterFunc(admissionTimeout/2, held.Release)
+		for _, compression := range []string{"identity", gzip.Name} {
+			request.RowKey = []byte(compression)
+			_, err := f.data.MutateRow(t.Context(), request, grpc.UseCompressor(compression))
+			require.NoError(t, err)
+			require.Len(t, f.readValues(t, fmt.Sprintf("rows { row_keys: %q }", compression))[0], largeValueBytes)
+		}
+		require.Zero(t, f.adapter.sumReservedBytes())
+	})
+}
+
+func TestRequestWithTooManyElementsIsNotDecoded(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		mutations := slices.Repeat([]*bigtablepb.Mutation{{}}, maxElementCount+1)
+		_, err := f.data.MutateRow(t.Context(), &bigtablepb.MutateRowRequest{TableName: tableName, Mutations: mutations})
+		requireStatus(t, codes.InvalidArgument, "list elements", err)
+	})
+}
+
+func TestLargeRowsAreFetchedWithinBudget(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := f.putRows(12, largeValueBytes)
+		request := &bigtablepb.ReadRowsRequest{Rows: &bigtablepb.RowSet{RowKeys: keys}}
+		cells, err := f.readCells(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, keys, listKeys(cells))
+		require.Less(t, f.adapter.budget.Work.GetCounters().PeakBytes, uint64(6*largeValueBytes))
+
+		held := exhaustLargeClass(&f.adapter.budget.Work)
+		_, err = f.readCells(t.Context(), request)
+		requireStatus(t, codes.Unavailable, "memory budget", err)
+		time.AfterFunc(admissionTimeout/2, held.Release)
+		cells, err = f.readCells(t.Context(), &bigtablepb.ReadRowsRequest{RowsLimit: 2})
+		require.NoError(t, err)
+		require.Equal(t, keys[:2], listKeys(cells))
+	})
+}
+
+func TestUnreadScansReleaseTheirPagesAndResume(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const scanCount = 4
+		keys := f.putRows(2000, 1<<10)
+		caller := f.dialAdapter(adapterHost+":3", grpc.WithStaticStreamWindowSize(64<<10))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var streams []bigtablepb.Bigtable_ReadRowsClient
+		for index := range scanCount {
+			stream, err := caller.data.ReadRows(ctx, &bigtablepb.ReadRowsRequest{TableName: tableName, Reversed: index == 1})
+			require.NoError(t, err)
+			streams = append(streams, stream)
+		}
+		time.Sleep(time.Hour)
+		require.InDelta(t, 2*messageBytes, f.adapter.budget.Work.GetCounters().ReservedBytes/scanCount, messageBytes)
+		for _, stream := range streams[:2] {
+			responses, err := receiveAll(stream, nil)
+			require.NoError(t, err)
+			require.Equal(t, keys, listKeys(decodeCells(responses)))
+			slices.Reverse(keys)
+		}
+		cancel()
+		time.Sleep(time.Second)
+		require.Zero(t, f.adapter.sumReservedBytes())
+	})
+}
+
+func TestScanFilteredByOwnersReportsProgress(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		keys := f.putRows(50_000, 1)
+		for _, isReversed := range []bool{false, true} {
+			responses, err := receiveAll(f.data.ReadRows(t.Context(), parseMessage[bigtablepb.ReadRowsRequest](
+				`table_name: %q reversed: %t filter { column_qualifier_regex_filter: "alarm" }`, tableName, isReversed)))
+			require.NoError(t, err)
+			var scannedKeys [][]byte
+			for _, response := range responses {
+				scannedKeys = append(scannedKeys, response.LastScannedRowKey)
+			}
+			if isReversed {
+				slices.Reverse(scannedKeys)
+			}
+			require.IsIncreasing(t, scannedKeys)
+			require.True(t, slices.ContainsFunc(scannedKeys, func(key []byte) bool {
+				return bytes.Compare(key, keys[0]) > 0 && bytes.Compare(key, keys[len(keys)-1]) < 0
+			}), "no position inside the region: %q", scannedKeys)
+		}
+	})
+}
+
+func TestHealthServiceAndMetrics(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		health, err := f.health.Check(t.Context(), &healthpb.HealthCheckRequest{})
+		require.NoError(t, err)
+		require.Equal(t, healthpb.HealthCheckResponse_SERVING, health.Status)
+		require.Error(t, f.mutateRow(t.Context(), "k1", ""))
+		families, err := f.adapter.GetMetrics().Gather()
+		require.NoError(t, err)
+		var labels []string
+		for _, series := range families[0].Metric {
+			labels = append(labels, series.Label[1].GetValue()+" "+series.Label[0].GetValue())
+		}
+		require.ElementsMatch(t, []string{"CreateTable OK", "MutateRow InvalidArgument"}, labels)
+	})
+}

@@ -1,0 +1,194 @@
+package bigtable
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// admissionTimeout bounds a wait for memory. It outlasts a failover, during which
+	// calls accumulate.
+	admissionTimeout = 10 * time.Second
+	// callOverheadBytes estimates a call's goroutine and stream.
+	callOverheadBytes = 8 << 10
+	// copyCount is how often a payload is in memory at once: encoded, decoded and forwarded.
+	copyCount = 3
+	// elementBytes estimates one decoded message or list element, with its native form.
+	elementBytes = 200
+	// Until its elements are counted, a request is taken to have one per
+	// assumedElementSpacing bytes, and at most as many as the largest batch.
+	assumedElementSpacing, maxAssumedElementCount = 16, 2 * row.MaxOperationCount
+	// maxElementCount and maxNestingDepth bound what is decoded.
+	maxElementCount, maxNestingDepth = 1 << 19, 100
+	// maxSmallRequestBytes is the size up to which elements are not counted.
+	maxSmallRequestBytes = 16 << 10
+	// A request must arrive within receiveTimeout plus its size at minReceiveRate.
+	receiveTimeout, minReceiveRate = 10 * time.Second, 256 << 10
+)
+
+// transportStream is the part of gRPC's stream that gives a message's length before
+// the peer may send the rest. ServerStream.RecvMsg would buffer the message first.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+	RecvCompress() string
+}
+
+// admittedStream is a call with one request, whose memory it reserves.
+type admittedStream struct {
+	grpc.ServerStream
+	memory admission.Reservation
+}
+
+// RecvMsg waits for the memory of the request, and then reads and decodes it.
+func (s *admittedStream) RecvMsg(request any) error {
+	ctx, message := s.Context(), request.(proto.Message)
+	source := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	var header [5]byte
+	if err := source.ReadMessageHeader(header[:]); err != nil {
+		return newReceiveError(err)
+	}
+	isCompressed, length := header[0] != 0, int(binary.BigEndian.Uint32(header[1:]))
+	if err := checkRequestLength(length); err != nil {
+		return err
+	}
+	assumedBytes := estimateRequestBytes(length, min(length/assumedElementSpacing, maxAssumedElementCount))
+	if err := s.memory.Acquire(ctx, assumedBytes, admissionTimeout); err != nil {
+		return err
+	}
+	frames, err := readBody(source, length)
+	if err != nil {
+		return newReceiveError(err)
+	}
+	if isCompressed {
+		if frames, err = s.decompressBody(frames, source.RecvCompress()); err != nil {
+			return err
+		}
+	}
+	body := frames.MaterializeToBuffer(mem.DefaultBufferPool())
+	frames.Free()
+	defer body.Free()
+	if encoded := body.ReadOnlyData(); len(encoded) > maxSmallRequestBytes {
+		elementCount := countElements(encoded, message.ProtoReflect().Descriptor(), maxNestingDepth)
+		if elementCount > maxElementCount {
+			return newInvalidError("request has over %d messages and list elements, or is nested over %d deep", maxElementCount, maxNestingDepth)
+		}
+		if err := s.resizeMemory(estimateRequestBytes(len(encoded), elementCount)); err != nil {
+			return err
+		}
+	}
+	if err := proto.Unmarshal(body.ReadOnlyData(), message); err != nil {
+		return newInvalidError("decode request: %v", err)
+	}
+	return nil
+}
+
+// resizeMemory does not wait, because a waiter's body would be outside the budget.
+func (s *admittedStream) resizeMemory(byteCount int) error {
+	if !s.memory.TryResize(byteCount) {
+		return fmt.Errorf("decode a request into %d bytes: %w", byteCount, admission.ErrExhausted)
+	}
+	return nil
+}
+
+func estimateRequestBytes(length, elementCount int) int {
+	return callOverheadBytes + copyCount*length + elementBytes*elementCount
+}
+
+func checkRequestLength(length int) error {
+	if length > row.MaxFrameBytes {
+		return status.Errorf(codes.ResourceExhausted, "request has at least %d bytes, the limit is %d", length, row.MaxFrameBytes)
+	}
+	return nil
+}
+
+func newReceiveError(err error) error {
+	return status.Errorf(codes.Unavailable, "receive request: %v", err)
+}
+
+// readBody gives up on a large body that stalls. The end of the call ends its read.
+func readBody(source transportStream, length int) (mem.BufferSlice, error) {
+	if length <= maxSmallRequestBytes {
+		return source.Read(length)
+	}
+	var frames mem.BufferSlice
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		frames, err = source.Read(length)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return frames, err
+	case <-time.After(receiveTimeout + time.Duration(length/minReceiveRate)*time.Second):
+		return nil, fmt.Errorf("read %d bytes: %w", length, context.DeadlineExceeded)
+	}
+}
+
+// decompressBody frees frames. It reserves memory as the result grows.
+func (s *admittedStream) decompressBody(frames mem.BufferSlice, compressorName string) (body mem.BufferSlice, _ error) {
+	compressed := frames.Reader()
+	frames.Free()
+	defer compressed.Close()
+	compressor := encoding.GetCompressor(compressorName)
+	if compressor == nil {
+		return nil, newInvalidError("request is compressed, but grpc-encoding is %q", compressorName)
+	}
+	reader, err := compressor.Decompress(compressed)
+	for length := 0; err == nil; {
+		var part []byte
+		part, err = io.ReadAll(io.LimitReader(reader, admission.MaxSmallBytes))
+		if len(part) == 0 && err == nil {
+			return body, nil
+		}
+		body, length = append(body, mem.SliceBuffer(part)), length+len(part)
+		if err := checkRequestLength(length); err != nil {
+			return nil, err
+		}
+		if err := s.resizeMemory(estimateRequestBytes(length, 0)); err != nil {
+			return nil, err
+		}
+	}
+	return nil, newInvalidError("decompress request: %v", err)
+}
+
+// countElements returns the number of messages and list elements in encoded, or
+// more than maxElementCount. It stops at malformed input, which decoding reports.
+func countElements(encoded []byte, message protoreflect.MessageDescriptor, remainingDepth int) (count int) {
+	if remainingDepth == 0 {
+		return maxElementCount + 1
+	}
+	for fields := message.Fields(); count <= maxElementCount; {
+		number, wireType, fieldLength := protowire.ConsumeField(encoded)
+		if fieldLength < 0 {
+			break
+		}
+		switch field := fields.ByNumber(number); {
+		case field == nil || wireType != protowire.BytesType:
+		case field.Message() != nil:
+			_, _, tagLength := protowire.ConsumeTag(encoded)
+			nested, _ := protowire.ConsumeBytes(encoded[tagLength:])
+			count += 1 + countElements(nested, field.Message(), remainingDepth-1)
+		case field.IsList():
+			count++
+		}
+		encoded = encoded[fieldLength:]
+	}
+	return count
+}

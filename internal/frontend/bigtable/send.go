@@ -1,0 +1,72 @@
+package bigtable
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+)
+
+// sendQuotaBytes is how much gRPC queues for a stream before SendMsg blocks. It is
+// also the least that a peer accepts without reading.
+const sendQuotaBytes = 1<<16 - 1
+
+var messageBuffers = sync.Pool{New: func() any { return new([messageBytes]byte) }}
+
+// passthroughCodec sends a mem.Buffer as it is.
+type passthroughCodec struct{ encoding.CodecV2 }
+
+func (c passthroughCodec) Marshal(message any) (mem.BufferSlice, error) {
+	if encoded, isEncoded := message.(mem.Buffer); isEncoded {
+		return mem.BufferSlice{encoded}, nil
+	}
+	return c.CodecV2.Marshal(message)
+}
+
+// sendQueue tracks the messages of a stream that gRPC has not written yet, because
+// the caller does not read. It is their mem.BufferPool, so gRPC reports each one.
+type sendQueue struct {
+	mem.NopBufferPool
+	stream      grpc.ServerStream
+	totalBytes  int
+	queuedBytes atomic.Int64
+	written     chan struct{}
+}
+
+func newSendQueue(stream grpc.ServerStream) *sendQueue {
+	return &sendQueue{stream: stream, written: make(chan struct{}, 1)}
+}
+
+// sendEncoded takes ownership of message, whose capacity is at least messageBytes.
+func (q *sendQueue) sendEncoded(message []byte) error {
+	q.totalBytes += len(message)
+	q.queuedBytes.Add(int64(cap(message)))
+	return q.stream.SendMsg(mem.NewBuffer(&message, q))
+}
+
+// Put implements mem.BufferPool.
+func (q *sendQueue) Put(message *[]byte) {
+	q.queuedBytes.Add(-int64(cap(*message)))
+	if cap(*message) == messageBytes {
+		messageBuffers.Put((*[messageBytes]byte)((*message)[:messageBytes]))
+	}
+	select {
+	case q.written <- struct{}{}:
+	default:
+	}
+}
+
+// waitForQueuedBytes returns nil when at most maxBytes are queued.
+func (q *sendQueue) waitForQueuedBytes(ctx context.Context, maxBytes int64) error {
+	for q.queuedBytes.Load() > maxBytes {
+		select {
+		case <-q.written:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
