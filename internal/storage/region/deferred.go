@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// The bounds of the writes that wait behind a read-modify-write that reads a file.
+// The bounds of the writes that wait behind a read-modify-write that reads a file
+// or a large row.
 const (
-	maxDeferredCount = 8192
-	maxDeferredBytes = 8 << 20
+	maxDeferredCount      = 8192
+	maxDeferredBytes      = 8 << 20
+	deferredMemoryTimeout = time.Second
 )
 
 // deferWrite queues a copy of original behind the other deferred writes. While
@@ -41,7 +45,7 @@ func (r *Region) deferWrite(original *write) error {
 
 func (r *Region) executeDeferredWrites() {
 	scratch := r.engine.writeScratches.Get().(*writeScratch)
-	defer r.engine.writeScratches.Put(scratch)
+	defer r.engine.releaseWriteScratch(scratch)
 	for isLast := false; !isLast; {
 		r.mutex.Lock()
 		next := r.deferred[0]
@@ -60,6 +64,16 @@ func (r *Region) executeDeferredWrites() {
 	}
 }
 
+// resolveWithMutex returns ErrWouldBlock if the row is large or needs a file.
+func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now writeTime, executed *write) (*resolution, error) {
+	scratch.allowance = admission.NewAllowance(admission.MaxSmallBytes)
+	resolved, err := r.engine.resolveMutation(set, now, executed.key, executed.mutation, &scratch.allowance, false)
+	if errors.Is(err, admission.ErrExhausted) {
+		return nil, ErrWouldBlock
+	}
+	return resolved, err
+}
+
 // resolveWithoutMutex releases the mutex while it reads the row of deferred. It
 // discards the resolution if the schema or the clock changed meanwhile.
 func (r *Region) resolveWithoutMutex(deferred *write) error {
@@ -67,7 +81,13 @@ func (r *Region) resolveWithoutMutex(deferred *write) error {
 	defer set.releaseReference()
 	now, previousTimestamp := r.getWriteTime(), r.timestamp
 	r.mutex.Unlock()
-	resolved, err := r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, true)
+	var resolved *resolution
+	memory := r.engine.config.WorkPool.NewReservation()
+	err := memory.Run(r.lifetime, deferredMemoryTimeout, func() (err error) {
+		resolved, err = r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, &memory, true)
+		return err
+	})
+	memory.Release()
 	r.mutex.Lock()
 	if r.manifest.Schema.Version == set.manifest.Schema.Version && r.timestamp == previousTimestamp {
 		deferred.resolution = resolved

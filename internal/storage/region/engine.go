@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -23,9 +23,13 @@ const (
 	flushPercent    = 20
 	refusalPercent  = 30
 	memtablePercent = 40
+	// For the tables that write little, it rises from there to lightTablePercent.
+	lightTablePercent = 45
 	// Above requestPercent, request ids are forgotten sooner.
 	requestPercent = 10
-	mergedPercent  = 12
+	// resultPercent is for the resultCache.
+	resultPercent = 5
+	mergedPercent = 12
 
 	maxDefaultFlushBytes = 64 << 20
 )
@@ -37,6 +41,8 @@ type Config struct {
 	Files       storedfile.Store
 	Clock       Clock
 	Logger      *slog.Logger
+	// WorkPool may be nil. It is charged by mutations that read a file or a large row.
+	WorkPool *admission.Pool
 	// FlushBytes is the memtable size that triggers a flush, and BlockBytes the
 	// block size of new files. Zero selects the default.
 	FlushBytes int64
@@ -58,6 +64,7 @@ type Engine struct {
 	wakeups     chan struct{}
 
 	readScratches, writeScratches sync.Pool
+	results                       resultCache
 
 	memtableBytes, requestBytes atomic.Int64
 	flushPosition               atomic.Uint64
@@ -172,11 +179,4 @@ func (e *Engine) releaseBuffer(buffer *writeBuffer) {
 	if buffer != nil {
 		e.memtableBytes.Add(-buffer.chargedBytes)
 	}
-}
-
-// shouldRefuseWrite applies back-pressure, at random so that it rises smoothly.
-func (e *Engine) shouldRefuseWrite() bool {
-	usedBytes := e.memtableBytes.Load() + max(e.requestBytes.Load()-e.getBudget(requestPercent), 0)
-	excessBytes := usedBytes - e.getBudget(refusalPercent)
-	return excessBytes > 0 && rand.Int64N(e.getBudget(memtablePercent-refusalPercent)+1) < excessBytes
 }

@@ -1,7 +1,6 @@
 package region
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -33,11 +32,15 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		}
 		if isApplied {
 			r.counters.duplicateWriteCount.Add(1)
-			return pendingReply{done: executed.done, result: bytes.Clone(result)}, nil
+			result, isFound := r.engine.loadResult(id, result)
+			if !isFound { // The client reports an unknown outcome.
+				return pendingReply{}, &StaleRequestError{RegionTime: now.clusterTime}
+			}
+			return pendingReply{done: executed.done, result: result}, nil
 		}
 	}
 	set := r.sources.Load()
-	if set.active.chargedBytes >= memtable.MaxBytes || r.engine.shouldRefuseWrite() {
+	if set.active.chargedBytes >= memtable.MaxBytes || r.shouldRefuseWrite() {
 		return pendingReply{}, fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", r.id, ErrOverloaded)
 	}
 	built := &scratch.record
@@ -97,7 +100,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if needsRead(executed.mutation) {
 		resolved := executed.resolution
 		if resolved == nil {
-			if resolved, err = r.engine.resolveMutation(set, now, executed.key, executed.mutation, false); err != nil {
+			if resolved, err = r.resolveWithMutex(scratch, set, now, executed); err != nil {
 				return err
 			}
 		}
@@ -123,6 +126,7 @@ func (r *Region) appendRecord(scratch *writeScratch) error {
 		return fmt.Errorf("append to the log of region %d: %w: %w", r.id, ErrUnavailable, err)
 	}
 	active := r.sources.Load().active
+	r.writeLoad.recentBytes.Add(int64(len(scratch.payload)))
 	active.firstPosition = min(active.firstPosition, position)
 	r.applyRecord(r.sequence+1, &scratch.record, &scratch.foldCombiner)
 	return nil
@@ -139,7 +143,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 		active.table.DeleteRange(applied.keys, applied.timestamp)
 	}
 	if !applied.id.IsZero() {
-		entry := newRequestEntry(applied.id, applied.result)
+		entry := newRequestEntry(applied.id, r.engine.storeResult(applied.id, applied.result))
 		r.requests.addEntry(entry)
 		active.requests.addEntry(entry)
 	}

@@ -35,7 +35,7 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 		return source.Incarnation == route.Incarnation && source.Epoch == route.Epoch
 	})
 	r := &Region{
-		engine: e, id: route.RegionId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
+		engine: e, id: route.RegionId, tableID: route.TableId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
 		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
 		manifest: manifest, epoch: route.Epoch, closeCause: ErrClosed,
 		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, expiryLimit: manifest.ExpiryLimit, granularity: 1,

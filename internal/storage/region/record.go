@@ -97,6 +97,8 @@ type encodedResult []byte
 const (
 	resultValue byte = iota
 	resultRejection
+	// resultReference is followed by the checksum of a result in the resultCache.
+	resultReference
 )
 
 func encodeResult(result *row.Result) encodedResult {

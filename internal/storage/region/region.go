@@ -27,6 +27,7 @@ type ManifestCommitter func(ctx context.Context, manifest *pb.Manifest) error
 type Region struct {
 	engine    *Engine
 	id        uint64
+	tableID   uint64
 	keys      row.Range
 	undecided undecidedRows
 	// lifetime ends at Close.
@@ -42,6 +43,7 @@ type Region struct {
 	durableExpiryLimit atomic.Int64
 	counters           regionCounters
 	keySample          keySample
+	writeLoad          writeLoad
 
 	// These locks are acquired in this order.
 	pauseLock, compactionLock, flushLock, commitLock cancelableLock

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -43,18 +44,25 @@ func isDependent(operation *row.Operation) bool {
 
 // resolveMutation evaluates mutation as the write at now, which is after
 // every write in set.
-func (e *Engine) resolveMutation(set *sourceSet, now writeTime, key []byte, mutation *row.Mutation, mayBlock bool) (*resolution, error) {
+func (e *Engine) resolveMutation(
+	set *sourceSet, now writeTime, key []byte, mutation *row.Mutation, memory *admission.Reservation, mayBlock bool,
+) (*resolution, error) {
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
 	expiryTime := limitExpiry(now.timestamp, now.expiryLimit)
 	dependencies, selection := selectDependencies(mutation)
 	scratch.prepareQuery(set, now.timestamp, expiryTime, selection, mayBlock)
+	scratch.query.Memory = memory
 	current, err := scratch.reader.GetRow(&scratch.query, key)
 	if err != nil {
 		return nil, err
 	}
 	if current == nil {
 		current = &row.Row{}
+	}
+	const copyCount = 4 // the loaded cells, the new ones, the result and the log record
+	if err := memory.Charge(copyCount * len(current.Data)); err != nil {
+		return nil, err
 	}
 	state := resolver{schema: set.schema, now: now, expiryTime: expiryTime}
 	if rejection := state.columns.loadRow(current, dependencies); rejection != nil {

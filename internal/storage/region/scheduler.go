@@ -107,6 +107,7 @@ func (s *scheduler) scheduleJobs() {
 		}
 		regions := s.engine.listRegions()
 		s.reserveMemory(regions)
+		s.engine.classifyTables(regions)
 		s.updateImpairment(regions)
 		s.startFlushes(regions)
 		s.startCompactions(regions)
@@ -134,12 +135,14 @@ func (s *scheduler) advanceTime() {
 		r.mutex.Unlock()
 	}
 	s.engine.requestBytes.Store(requestBytes)
+	s.engine.results.expireResults(tickInterval)
 }
 
-// reserveMemory takes the memory of memtables, request ids and merged files from
-// the cache.
+// reserveMemory takes the memory of memtables, request ids, results and merged files
+// from the cache.
 func (s *scheduler) reserveMemory(regions []*Region) {
-	if usedBytes := s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + sumMergedBytes(regions); usedBytes != s.reservedBytes {
+	usedBytes := s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
+	if usedBytes != s.reservedBytes {
 		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
 		s.reservedBytes = usedBytes
 	}

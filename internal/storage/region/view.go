@@ -17,8 +17,6 @@ type View struct {
 	Trace *Trace
 	// Memory, if set, is charged for the working memory and the page of each read.
 	Memory *admission.Reservation
-	// RefusesWideRow makes Get return merge.ErrWideRow instead of reading a row of many blocks.
-	RefusesWideRow bool
 
 	region                *Region
 	sources               *sourceSet
@@ -121,7 +119,6 @@ func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch,
 	scratch := v.region.engine.readScratches.Get().(*readScratch)
 	scratch.prepareQuery(v.sources, v.readPoint, v.expiryTime, selection, mayBlock)
 	scratch.query.Memory = v.Memory
-	scratch.query.RefusesWideRow = v.RefusesWideRow
 	if v.Trace != nil {
 		scratch.query.Outcomes = make([]merge.Outcome, len(scratch.query.Sources))
 	}
@@ -155,6 +152,7 @@ func (s *readScratch) prepareQuery(set *sourceSet, readPoint, expiryTime int64, 
 func (e *Engine) releaseReadScratch(scratch *readScratch) {
 	scratch.snapshots[0].Release()
 	scratch.snapshots[1].Release()
+	scratch.reader.ReleaseLargeBuffers()
 	e.readScratches.Put(scratch)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -35,6 +36,7 @@ type writeScratch struct {
 	prebuilt              row.Delta
 	record                record
 	payload               []byte
+	allowance             admission.Reservation
 }
 
 // Mutate applies mutation to one row. It never blocks, and reads its arguments
@@ -123,9 +125,17 @@ func (r *Region) submitWrites(writes []write) {
 	r.mutex.Unlock()
 	for index := range writes {
 		if scratch := writes[index].scratch; scratch != nil {
-			r.engine.writeScratches.Put(scratch)
+			r.engine.releaseWriteScratch(scratch)
 		}
 		writes[index].sendImmediateReply()
+	}
+}
+
+// releaseWriteScratch drops a scratch that a large mutation has grown.
+func (e *Engine) releaseWriteScratch(scratch *writeScratch) {
+	const maxPooledBytes = 1 << 20
+	if max(cap(scratch.payload), scratch.prebuilder.GetCapacity()) <= maxPooledBytes {
+		e.writeScratches.Put(scratch)
 	}
 }
 

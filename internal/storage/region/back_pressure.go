@@ -1,0 +1,42 @@
+package region
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+)
+
+// writeLoad is a region's part in filling the memtables.
+type writeLoad struct {
+	// recentBytes decays with the bytes that the server writes, not with time, so a
+	// table stays heavy while its writes are refused.
+	recentBytes atomic.Int64
+	// isLight is set if the region's table has written under half as much as the heaviest.
+	isLight atomic.Bool
+}
+
+// classifyTables updates the writeLoad of regions.
+func (e *Engine) classifyTables(regions []*Region) {
+	bytesByTable, heaviestBytes := map[uint64]int64{}, int64(0)
+	for _, r := range regions {
+		bytesByTable[r.tableID] += r.writeLoad.recentBytes.Load()
+		heaviestBytes = max(heaviestBytes, bytesByTable[r.tableID])
+	}
+	for _, r := range regions {
+		r.writeLoad.isLight.Store(bytesByTable[r.tableID] < heaviestBytes/2)
+		if heaviestBytes > e.getBudget(memtablePercent) {
+			r.writeLoad.recentBytes.Add(-r.writeLoad.recentBytes.Load() / 2)
+		}
+	}
+}
+
+// shouldRefuseWrite applies back-pressure, at random so that it rises smoothly. It
+// reaches a light table only when every write of the heavy ones is refused.
+func (r *Region) shouldRefuseWrite() bool {
+	e := r.engine
+	startBytes, endBytes := e.getBudget(refusalPercent), e.getBudget(memtablePercent)
+	if r.writeLoad.isLight.Load() {
+		startBytes, endBytes = endBytes, e.getBudget(lightTablePercent)
+	}
+	usedBytes := e.memtableBytes.Load() + max(e.requestBytes.Load()-e.getBudget(requestPercent), 0)
+	return usedBytes > startBytes && rand.Int64N(endBytes-startBytes+1) < usedBytes-startBytes
+}

@@ -1,0 +1,45 @@
+package region_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
+)
+
+func TestBackPressureSparesALightTable(t *testing.T) {
+	const memoryBytes = 16 << 20
+	runWithRegion(t, region.Config{MemoryBytes: memoryBytes}, &pb.Family{MaxVersions: 1}, func(h *harness) {
+		heavy := h.region
+		h.setRegion(h.CreateRegion(row.Range{}, newSchema(1, &pb.Family{})))
+		h.region.Route.TableId++
+		h.setRegion(h.Move(h.region))
+		light := h.region
+		h.Files.SetFinishHook(func(context.Context) error { return errInjected })
+		countRefusals := func(writeCount int) (refusalCount int) {
+			for index := range writeCount {
+				if err := h.submitMutation(row.RequestID{}, formatKey(index), setCell("q", strings.Repeat("v", 4000))).err; err != nil {
+					require.ErrorIs(h.t, err, region.ErrOverloaded)
+					refusalCount++
+				}
+			}
+			return refusalCount
+		}
+
+		h.region = heavy
+		for countRefusals(20) < 10 {
+			h.advanceTime(10 * time.Millisecond)
+		}
+		h.region = light
+		require.Zero(h.t, countRefusals(20))
+
+		require.Positive(h.t, countRefusals(2000))
+		require.Less(h.t, h.Engine.GetCounters().MemtableBytes, uint64(memoryBytes/2))
+	})
+}
