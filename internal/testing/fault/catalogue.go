@@ -34,8 +34,6 @@ type Kind struct {
 	// isMasked reports whether every region must serve while this fault is the
 	// only one. Nil means never.
 	isMasked func(*Injector) bool
-	// isOptIn is set for a kind that runs only if it is named.
-	isOptIn bool
 	// isSupported is nil for a kind that needs only Cluster.
 	isSupported func(Cluster) bool
 }
@@ -78,9 +76,9 @@ func listAllKinds() []Kind {
 
 		{Name: "link_matrix", IsScenario: true, listTargets: nodes, begin: (*Injector).applyLinkMatrix, isMasked: (*Injector).meetsAvailabilityRule},
 		{Name: "absent_node", IsScenario: true, listTargets: nodes, begin: (*Injector).cutLinksWhileAbsent, isMasked: (*Injector).meetsAvailabilityRule},
-		{Name: "restart_without_coordinator", isOptIn: true, IsScenario: true, listTargets: coordinators, begin: (*Injector).restartWhileAbsent, isMasked: always},
-		{Name: "site_restart_without_coordinator", isOptIn: true, IsScenario: true, listTargets: coordinators, begin: (*Injector).restartAllOthers, isMasked: (*Injector).hasFiveCoordinators},
-		{Name: "last_server_loses_disk", isOptIn: true, IsScenario: true, listTargets: (*Injector).listLosableServerDisks, begin: (*Injector).emptyDiskOfLastServer},
+		{Name: "restart_without_coordinator", IsScenario: true, listTargets: coordinators, begin: (*Injector).restartWhileAbsent, isMasked: always},
+		{Name: "site_restart_without_coordinator", IsScenario: true, listTargets: coordinators, begin: (*Injector).restartAllOthers, isMasked: (*Injector).hasFiveCoordinators},
+		{Name: "last_server_loses_disk", IsScenario: true, listTargets: (*Injector).listLosableServerDisks, begin: (*Injector).emptyDiskOfLastServer},
 	}
 }
 
@@ -93,7 +91,7 @@ func ListKinds(cluster Cluster, names []string) ([]Kind, error) {
 			return nil, fmt.Errorf("fault is %q, expected one of %s", name, strings.Join(supportedNames, ", "))
 		}
 	}
-	return slices.DeleteFunc(kinds, func(kind Kind) bool { return (len(names) > 0 || kind.isOptIn) && !slices.Contains(names, kind.Name) }), nil
+	return slices.DeleteFunc(kinds, func(kind Kind) bool { return len(names) > 0 && !slices.Contains(names, kind.Name) }), nil
 }
 
 // ListKindNames returns the kinds of the events that record faults.

@@ -34,7 +34,7 @@ func (c *Cluster) buildArguments(current *description, node *Node) []string {
 	}
 	if node.Role == RoleCoordinator {
 		return append(arguments, "--raft-listen", node.Raft.Listen, "--members", strings.Join(members, ","),
-			"--bootstrap="+strconv.FormatBool(!current.Bootstrapped))
+			"--bootstrap="+strconv.FormatBool(!current.Bootstrapped), "--replace="+strconv.FormatBool(node.IsReplacement))
 	}
 	return append(append(arguments,
 		"--coordinators", strings.Join(peerAddresses, ","), "--peer-advertise", node.Peer.Advertise,

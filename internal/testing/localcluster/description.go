@@ -38,6 +38,8 @@ type Node struct {
 	// Peer is the node-to-node port, and Raft a coordinator's consensus port.
 	Peer Endpoint `json:"peer,omitzero"`
 	Raft Endpoint `json:"raft,omitzero"`
+	// IsReplacement is set by ReplaceNode.
+	IsReplacement bool `json:"replacement,omitempty"`
 }
 
 // getIdentifyingArgument returns an argument that only the node's process has.

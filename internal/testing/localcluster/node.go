@@ -34,6 +34,24 @@ func (c *Cluster) AddServer(ctx context.Context) (Node, error) {
 	return c.GetNode(name)
 }
 
+// ReplaceNode starts a node with the given name on new ports and an empty data
+// directory, and waits until it is healthy. It does not stop the former process.
+func (c *Cluster) ReplaceNode(ctx context.Context, name string) error {
+	err := c.updateDescription(func(current *description) error {
+		node, err := current.findNode(name)
+		if err != nil {
+			return err
+		}
+		current.Seeds = slices.DeleteFunc(current.Seeds, func(seed string) bool { return seed == node.Address })
+		node.PID, node.DataDirectory, node.IsReplacement = 0, node.DataDirectory+".new", true
+		return c.assignAddresses(current, node)
+	})
+	if err != nil {
+		return err
+	}
+	return c.StartNode(ctx, name)
+}
+
 // StartNode starts a stopped node and waits until it is healthy.
 func (c *Cluster) StartNode(ctx context.Context, name string) error {
 	if err := c.SpawnNode(ctx, name); err != nil {
@@ -65,9 +83,18 @@ func (c *Cluster) IsNodeRunning(name string) bool {
 func (c *Cluster) declareNode(current *description, role string) (string, error) {
 	node := Node{Name: fmt.Sprintf("%s-%d", role, len(current.listNodes(role))+1), Role: role}
 	node.DataDirectory = filepath.Join(c.directory, node.Name, "data")
+	if err := c.assignAddresses(current, &node); err != nil {
+		return "", err
+	}
+	current.Nodes = append(current.Nodes, node)
+	return node.Name, nil
+}
+
+// assignAddresses gives node free ports, and makes a server a seed.
+func (c *Cluster) assignAddresses(current *description, node *Node) error {
 	addresses := []*string{&node.HTTPAddress}
 	endpoints := []*Endpoint{&node.Peer}
-	if role == RoleServer {
+	if node.Role == RoleServer {
 		addresses = append(addresses, &node.Address, &node.BigtableAddress)
 	} else {
 		endpoints = append(endpoints, &node.Raft)
@@ -79,18 +106,17 @@ func (c *Cluster) declareNode(current *description, role string) (string, error)
 		}
 	}
 	if err := c.ports.allocateAddresses(addresses...); err != nil {
-		return "", err
+		return err
 	}
 	if !current.Options.Relay {
 		node.Peer.Advertise, node.Raft.Advertise = node.Peer.Listen, node.Raft.Listen
 	}
-	if role == RoleServer {
+	if node.Role == RoleServer {
 		current.Seeds = append(current.Seeds, node.Address)
 	} else {
 		node.Address = node.Peer.Listen
 	}
-	current.Nodes = append(current.Nodes, node)
-	return node.Name, nil
+	return nil
 }
 
 func (c *Cluster) spawnNodes(ctx context.Context, names ...string) error {
