@@ -70,7 +70,7 @@ func (f fixture) listRows(table *client.Table, selection *client.Selection) (row
 }
 
 func (f fixture) importRows(table *client.Table, source io.Reader) (ImportResult, error) {
-	return Import(f.Context(), table, source, ImportOptions{ReportWarning: func(message string) { f.Log(message) }})
+	return Import(f.Context(), table, []Source{newSource("input", source)}, ImportOptions{ReportWarning: func(message string) { f.Log(message) }})
 }
 
 func (f fixture) copyThroughExport(source *client.Table, name string, options ExportOptions) *client.Table {
@@ -91,7 +91,7 @@ func (f fixture) createBackup(source *client.Table) string {
 }
 
 func (f fixture) restoreTable(name, directory string) *client.Table {
-	_, err := Restore(f.Context(), f.client, name, directory, &Progress{})
+	_, err := Restore(f.Context(), f.client, name, directory, RestoreOptions{})
 	require.NoError(f, err)
 	return f.client.Table(name)
 }
@@ -108,7 +108,7 @@ func checkRoundTrips(f fixture) {
 	f.setCell(source, "versions", "v", "q", 0, "old")
 	f.setCell(source, "versions", "v", "q", math.MaxInt64, "new")
 	expectedRows := f.listRows(source, nil)
-	require.Equal(f, expectedRows, f.listRows(f.copyThroughExport(source, "json", ExportOptions{IsCompressed: true}), nil))
+	require.Equal(f, expectedRows, f.listRows(f.copyThroughExport(source, "json", ExportOptions{Compression: CompressionGzip}), nil))
 	newestRows := f.listRows(source, &client.Selection{MaxVersions: 1})
 	for _, format := range []Format{FormatCSV, FormatTSV} {
 		actualRows := f.listRows(f.copyThroughExport(source, string(format), ExportOptions{Format: format}), nil)
@@ -182,9 +182,9 @@ func checkBadLine(f fixture) {
 	_, err := f.importRows(table, strings.NewReader("key,m:x\na,1\nb\n"))
 	require.ErrorContains(f, err, "nothing was imported")
 	require.Empty(f, f.listRows(table, nil))
-	_, err = f.importRows(table, strings.NewReader("key,m:x\na,1\nb,"+strings.Repeat("x", precheckBytes)+"\nc\nd,1\n"))
-	require.Regexp(f, "^line 4: .*the 2 rows before it were imported", err)
-	require.Len(f, f.listRows(table, nil), 2)
+	_, err = f.importRows(table, strings.NewReader("key,m:x\na,1\nb,"+strings.Repeat("x", spoolRunBytes)+"\nc,1\nd\n"))
+	require.Regexp(f, "^input: line 5: .*nothing was imported", err)
+	require.Empty(f, f.listRows(table, nil))
 }
 
 func checkDamagedBackups(f fixture) {
@@ -194,7 +194,7 @@ func checkDamagedBackups(f fixture) {
 	directory := f.createBackup(source)
 	_, err := Backup(f.Context(), source, directory, &Progress{})
 	require.ErrorContains(f, err, "new or empty directory")
-	_, err = Restore(f.Context(), f.client, "intact", directory, &Progress{})
+	_, err = Restore(f.Context(), f.client, "intact", directory, RestoreOptions{})
 	require.ErrorIs(f, err, client.ErrAlreadyExists)
 
 	partPath, manifestPath := getPartPath(directory, 0), filepath.Join(directory, manifestFileName)
@@ -214,7 +214,7 @@ func checkDamagedBackups(f fixture) {
 	} {
 		original := readFile(testCase.path)
 		require.NoError(f, os.WriteFile(testCase.path, []byte(testCase.content), 0o600))
-		_, err := Restore(f.Context(), f.client, "damaged", directory, &Progress{})
+		_, err := Restore(f.Context(), f.client, "damaged", directory, RestoreOptions{})
 		require.ErrorContains(f, err, testCase.expectedMessage)
 		require.NoError(f, os.WriteFile(testCase.path, []byte(original), 0o600))
 	}
@@ -245,13 +245,13 @@ func checkInterruptions(f fixture) {
 	directory, progress := f.TempDir(), &Progress{}
 	_, err = Backup(f.cancelOnProgress(progress), source, directory, progress)
 	require.ErrorIs(f, err, context.Canceled)
-	_, err = Restore(f.Context(), f.client, "partial", directory, &Progress{})
+	_, err = Restore(f.Context(), f.client, "partial", directory, RestoreOptions{})
 	require.ErrorContains(f, err, "not a complete backup")
 
 	directory, progress = f.createBackup(source), &Progress{}
-	_, err = Restore(f.cancelOnProgress(progress), f.client, "partial", directory, progress)
+	_, err = Restore(f.cancelOnProgress(progress), f.client, "partial", directory, RestoreOptions{Progress: progress})
 	require.ErrorIs(f, err, context.Canceled)
-	_, err = Restore(f.Context(), f.client, "partial", directory, &Progress{})
+	_, err = Restore(f.Context(), f.client, "partial", directory, RestoreOptions{})
 	require.ErrorContains(f, err, "incomplete restore")
 	_, err = Backup(f.Context(), f.client.Table("partial"), f.TempDir(), &Progress{})
 	require.ErrorContains(f, err, "incomplete restore")
@@ -308,15 +308,25 @@ func checkLastLineWins(f fixture) {
 			for index := range keyCount {
 				lines = fmt.Appendf(lines, "%d,%0100d\n", index, repeat)
 			}
-			if _, err = output.Write(lines); err == nil && repeat == repeatCount/2 {
-				err = f.cluster.KillNode(regions[0].Server)
-			}
+			_, err = output.Write(lines)
 		}
 		output.CloseWithError(err)
 	}()
-	result, err := f.importRows(table, input)
+	var killer errgroup.Group
+	options := ImportOptions{OnDuplicate: OnDuplicateLast, ReportWriteStart: func(progress *Progress) {
+		killer.Go(func() error {
+			for progress.RowCount.Load() < keyCount*repeatCount/2 && f.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			return f.cluster.KillNode(regions[0].Server)
+		})
+	}}
+	result, err := Import(f.Context(), table, []Source{newSource("input", input)}, options)
 	require.NoError(f, err)
-	require.EqualValues(f, keyCount*repeatCount, result.RowCount)
+	err = killer.Wait()
+	require.NoError(f, err)
+	require.EqualValues(f, keyCount*repeatCount, result.LineCount)
+	require.EqualValues(f, keyCount, result.RowCount)
 	rows := f.listRows(table, nil)
 	require.Len(f, rows, keyCount)
 	for _, next := range rows {

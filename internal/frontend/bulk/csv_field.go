@@ -16,8 +16,6 @@ var (
 	// embeddedFormulaPattern matches what becomes a formula if a spreadsheet
 	// splits the file at another delimiter than ours.
 	embeddedFormulaPattern = regexp.MustCompile(`[,;\t\n][\s"]*[-=+@]`)
-	decimalCommaPattern    = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}([. \x{A0}\x{202F}]\d{3})+)(,\d+)?$`)
-	groupedNumberPattern   = regexp.MustCompile(`^[-+]?\d[\d. \x{A0}\x{202F}]*,\d[\d,.]*$`)
 )
 
 // escapeField returns a CSV field that a spreadsheet does not evaluate, and that
@@ -56,21 +54,4 @@ func unescapeField(text string) string {
 		return value
 	}
 	return text
-}
-
-// convertDecimalComma rewrites 1.234,5 as 1234.5, and returns other text unchanged.
-func convertDecimalComma(text string) string {
-	if !decimalCommaPattern.MatchString(text) {
-		return text
-	}
-	return strings.Map(func(r rune) rune {
-		switch {
-		case r == ',':
-			return '.'
-		case r == '.' || unicode.IsSpace(r):
-			return -1
-		default:
-			return r
-		}
-	}, text)
 }

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -19,7 +20,9 @@ type csvHeader struct {
 	delimiter rune
 	line      int
 	names     []string
-	hasKey    bool
+	// fieldCount includes the empty fields after the last name.
+	fieldCount int
+	hasKey     bool
 	// hasPreamble is set if text precedes the header.
 	hasPreamble bool
 }
@@ -61,7 +64,7 @@ func findHeaderWithDelimiter(sample []byte, delimiter rune, template keyTemplate
 		nameCount := countNames(names)
 		if isKeyOnly := slices.Equal(names, []string{keyColumnName}); err == nil && (nameCount >= 2 || isKeyOnly) {
 			line, _ := parser.FieldPos(0)
-			header := csvHeader{delimiter, line, names, false, hasPreamble}
+			header := csvHeader{delimiter, line, names, len(record), false, hasPreamble}
 			if template == nil {
 				header.hasKey = findDefaultKeyColumn(names) >= 0
 				return header
@@ -86,6 +89,28 @@ func parseNames(record []string) (names []string) {
 	}
 	for len(names) > 0 && names[len(names)-1] == "" {
 		names = names[:len(names)-1]
+	}
+	return names
+}
+
+// listUniqueNames returns a name for every field. The second kwh becomes kwh_2,
+// and an unnamed fourth field column_4.
+func (h *csvHeader) listUniqueNames() []string {
+	names := make([]string, max(h.fieldCount, len(h.names)))
+	copy(names, h.names)
+	isInHeader, useCounts := map[string]bool{}, map[string]int{}
+	for _, name := range names {
+		isInHeader[name] = true
+	}
+	for index, name := range names {
+		base := cmp.Or(name, "column_"+strconv.Itoa(index+1))
+		for isTaken := true; isTaken; isTaken = names[index] != name && isInHeader[names[index]] {
+			useCounts[base]++
+			names[index] = base
+			if useCounts[base] > 1 {
+				names[index] += "_" + strconv.Itoa(useCounts[base])
+			}
+		}
 	}
 	return names
 }

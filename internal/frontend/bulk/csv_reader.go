@@ -29,6 +29,9 @@ type csvReader struct {
 	line             int
 	fields           []field
 	hasWarnedOfComma bool
+	numbers          *decimalCommaConverter
+	// needsNameWarning is set for a renamed column until its first value.
+	needsNameWarning []bool
 }
 
 func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options *ImportOptions) (*csvReader, error) {
@@ -38,9 +41,9 @@ func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options
 	}
 	if len(options.ColumnNames) > 0 {
 		header = csvHeader{delimiter: header.delimiter, names: options.ColumnNames}
-		err = mapper.setNames(header.names)
-	} else if err = cmp.Or(header.checkIsNotData(), mapper.setNames(header.names)); err != nil {
-		err = &lineError{header.line, err}
+		err = mapper.setNames(header.listUniqueNames())
+	} else if cause := cmp.Or(header.checkIsNotData(), mapper.setNames(header.listUniqueNames())); cause != nil {
+		err = &lineError{header.line, cause}
 	}
 	if err != nil {
 		return nil, err
@@ -50,12 +53,19 @@ func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options
 	}
 	input := newRecordInput(source, sample)
 	parser := newCSVParser(bufio.NewReaderSize(input, bufferBytes), header.delimiter)
-	return &csvReader{input: input, parser: parser, header: header, mapper: mapper, options: options}, nil
+	reader := &csvReader{input: input, parser: parser, header: header, mapper: mapper, options: options, numbers: newDecimalCommaConverter(len(mapper.names))}
+	for index, name := range mapper.names {
+		reader.needsNameWarning = append(reader.needsNameWarning, index >= len(header.names) || name != header.names[index])
+	}
+	return reader, nil
 }
 
 func (r *csvReader) readRow() (client.Row, int, error) {
 	for {
 		record, err := r.readRecord()
+		if errors.Is(err, io.EOF) {
+			err = cmp.Or(r.numbers.checkWholeFile(), err)
+		}
 		if err != nil {
 			return client.Row{}, r.line, err
 		}
@@ -67,7 +77,7 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 			result, err = r.mapper.buildRow(r.fields, r.line)
 		}
 		if err != nil {
-			return client.Row{}, r.line, &lineError{r.line, err}
+			return result, r.line, &lineError{r.line, err}
 		}
 		return result, r.line, nil
 	}
@@ -101,25 +111,33 @@ func (r *csvReader) readRecord() ([]string, error) {
 }
 
 func (r *csvReader) parseFields(record []string) error {
-	nameCount := len(r.header.names)
-	if len(record) < nameCount || countNames(parseNames(record[nameCount:])) > 0 {
+	nameCount, fieldCount := len(r.header.names), min(len(record), len(r.mapper.names))
+	if len(record) < nameCount || countNames(parseNames(record[fieldCount:])) > 0 {
 		return fmt.Errorf("has %s, expected the %d of the header %s", english.Plural(len(record), "field", ""), nameCount, formatNames(r.header.names))
 	}
-	r.fields = r.fields[:0]
-	for index, text := range record[:nameCount] {
-		if text = strings.TrimSpace(text); !utf8.ValidString(text) {
+	r.fields = append(r.fields[:0], make([]field, len(r.mapper.names))...)
+	for index, text := range record[:fieldCount] {
+		text = strings.TrimSpace(text)
+		if !utf8.ValidString(text) {
 			return errNotUTF8
 		}
+		if r.needsNameWarning[index] && text != "" {
+			r.needsNameWarning[index] = false
+			r.options.ReportWarning(fmt.Sprintf("column %d has an empty or repeated name, and is imported as %.64q", index+1, r.mapper.names[index]))
+		}
 		switch {
-		case r.mapper.columns[index].Family == nil:
+		case r.mapper.columns[index].Family == nil || slices.Contains(r.options.NullTexts, text):
 		case r.options.HasDecimalComma:
-			text = convertDecimalComma(text)
+			var err error
+			if text, err = r.numbers.convertNumber(text, index, r.line); err != nil {
+				return err
+			}
 		case !r.hasWarnedOfComma && strings.Contains(text, ",") && groupedNumberPattern.MatchString(text):
 			r.hasWarnedOfComma = true
 			r.options.ReportWarning(fmt.Sprintf(
 				"line %d: numbers such as %.64q are stored as written; --decimal-comma converts a decimal comma to a point", r.line, text))
 		}
-		r.fields = append(r.fields, field{unescapeField(text), text != ""})
+		r.fields[index] = field{unescapeField(text), text != ""}
 	}
 	return nil
 }

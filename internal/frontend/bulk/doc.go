@@ -4,6 +4,7 @@
 //
 // Invariants:
 //   - Memory use depends on the largest row, not on the number of rows.
+//   - An import checks all of its input before its first write.
 //   - The lines of one key apply in input order, also across retries.
 //   - Every input line with data is written or reported.
 //   - A backup directory has a manifest only when all of its parts are synced.

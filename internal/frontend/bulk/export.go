@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/kobalt-grid/regiondb/client"
 )
@@ -18,11 +19,11 @@ import (
 // ExportOptions configure Export.
 type ExportOptions struct {
 	// Format is JSON Lines if it is empty.
-	Format       Format
-	IsCompressed bool
-	Keys         client.Range
-	Selection    client.Selection
-	Progress     *Progress
+	Format      Format
+	Compression Compression
+	Keys        client.Range
+	Selection   client.Selection
+	Progress    *Progress
 }
 
 // Export writes rows to destination in key order.
@@ -32,7 +33,14 @@ func Export(ctx context.Context, table *client.Table, destination io.Writer, opt
 		return err
 	}
 	closeOutput := func() error { return nil }
-	if options.IsCompressed {
+	switch options.Compression {
+	case CompressionZstd:
+		compressor, err := zstd.NewWriter(destination, zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
+		if err != nil {
+			return err
+		}
+		destination, closeOutput = compressor, compressor.Close
+	case CompressionGzip:
 		compressor := gzip.NewWriter(destination)
 		destination, closeOutput = compressor, compressor.Close
 	}

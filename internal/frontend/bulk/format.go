@@ -1,10 +1,16 @@
 package bulk
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+	"unicode"
 )
+
+// binaryExtensions name formats that no --format produces.
+const binaryExtensions = ".parquet .avro .orc .arrow .feather .xlsx .xls .ods .zip .tar .tgz .bz2 .xz .lz4 .7z .br .snappy .zstd .gzip"
 
 // Format is a text format. It implements pflag.Value.
 type Format string
@@ -34,9 +40,41 @@ func (f *Format) String() string { return string(*f) }
 // Type names the value in a command's help.
 func (f *Format) Type() string { return "csv|tsv|jsonl" }
 
-// ParseFileName returns the format that the extensions of path name, or "".
-func ParseFileName(path string) (format Format, isCompressed bool) {
-	path, isCompressed = strings.CutSuffix(strings.ToLower(path), ".gz")
-	_ = format.Set(strings.TrimPrefix(filepath.Ext(path), "."))
-	return format, isCompressed
+// Compression is the file extension of a compression method, or "" for none.
+type Compression string
+
+// The compression methods.
+const (
+	CompressionGzip Compression = ".gz"
+	CompressionZstd Compression = ".zst"
+)
+
+// parseFileName returns what the extensions of path name. extension is the one
+// before that of the compression, and format is "" if it names none.
+func parseFileName(path string) (format Format, compression Compression, extension string) {
+	path = strings.ToLower(path)
+	if last := Compression(filepath.Ext(path)); last == CompressionGzip || last == CompressionZstd {
+		path, compression = strings.TrimSuffix(path, string(last)), last
+	}
+	extension = filepath.Ext(path)
+	_ = format.Set(strings.TrimPrefix(extension, "."))
+	return format, compression, extension
+}
+
+// ApplyFileName completes the format and the compression from the extensions of
+// path. It refuses a name that promises other content than Export would write.
+func (o *ExportOptions) ApplyFileName(path string) error {
+	format, compression, extension := parseFileName(path)
+	isBinary := slices.Contains(strings.Fields(binaryExtensions), extension)
+	o.Format, o.Compression = cmp.Or(o.Format, format), cmp.Or(o.Compression, compression)
+	switch {
+	case isBinary:
+		return fmt.Errorf("%s: export cannot write %s files; expected .csv, .tsv or .jsonl, optionally followed by .gz or .zst", path, extension)
+	case o.Format == "" && strings.ContainsFunc(extension, unicode.IsLetter):
+		return fmt.Errorf("%s: the extension %s names no format; use .csv, .tsv or .jsonl, or pass --format", path, extension)
+	case compression != "" && compression != o.Compression:
+		return fmt.Errorf("%s: the extension %s contradicts --gzip", path, compression)
+	default:
+		return nil
+	}
 }

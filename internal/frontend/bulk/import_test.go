@@ -3,8 +3,11 @@ package bulk
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,22 +35,35 @@ func formatRow(source client.Row) string {
 	return text
 }
 
-// parseInput returns the rows and the warnings of an import into the family m.
+func newSource(name string, content io.Reader) Source {
+	return Source{name, func() (io.ReadCloser, error) { return io.NopCloser(content), nil }}
+}
+
 func parseInput(input string, options ImportOptions) (rows, warnings []string, _ error) {
-	text, err := openText(strings.NewReader(input), options.Encoding)
-	if err != nil {
-		return nil, nil, err
+	return parseSources(options, newSource("input", strings.NewReader(input)))
+}
+
+// parseSources returns the rows, in input order, and the warnings of an import into the family m.
+func parseSources(options ImportOptions, sources ...Source) (rows, warnings []string, _ error) {
+	options.ReportWarning = func(message string) { warnings = append(warnings, strings.TrimPrefix(message, "input: ")) }
+	staged := stager{options: options, info: client.TableInfo{Families: []client.Family{{Name: "m"}}}}
+	defer staged.rows.releaseFile()
+	if err := staged.stageSources(context.Background(), sources); err != nil {
+		return nil, warnings, err
 	}
-	content, err := io.ReadAll(text)
-	if err != nil {
-		return nil, nil, err
-	}
-	options.ReportWarning = func(message string) { warnings = append(warnings, message) }
-	job := importer{options, client.TableInfo{Families: []client.Family{{Name: "m"}}}, content}
-	_, err = job.copyRows(bytes.NewReader(content), func(next client.Row) error {
-		rows = append(rows, formatRow(next))
-		return nil
+	rowsByOrigin := map[origin]string{}
+	err := staged.rows.visitRunByRun(func(record []byte, from origin) error {
+		var decoded client.Row
+		_, err := decodeRecord(record, &decoded)
+		rowsByOrigin[from] = formatRow(decoded)
+		if timestamp := decoded.Cells[0].Timestamp; timestamp >= 0 {
+			rowsByOrigin[from] += fmt.Sprintf(" @%d", timestamp)
+		}
+		return err
 	})
+	for _, from := range slices.Sorted(maps.Keys(rowsByOrigin)) {
+		rows = append(rows, rowsByOrigin[from])
+	}
 	return rows, warnings, err
 }
 
@@ -123,12 +139,12 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{meterKey, header + "1,45366,5", "line 2: time \"45366\" is neither Unix seconds"},
 		{meterKey, header + "1,1969-01-01,5", "before 1970"},
 		{meterKey, header + "1,2024-01-01 00:00:00.5,5", "more precise"},
-		{meterKey, header + "1,2024-10-27 02:30,5", "occurs twice in Europe/Berlin"},
+		{meterKey, header + "1,2024-10-27 02:30,5", "line 2: local time 2024-10-27 02:30:00 occurs twice"},
 		{meterKey, header + "1,2024-03-31 02:30,5", "does not occur in Europe/Berlin"},
 		{meterKey, header + "\nTotal,,5", `line 3: meter_id "Total" is not a non-negative integer`},
 		{meterKey, header + "1.23E+09,2024-01-01,5", "plain digits"},
 		{meterKey, header + "12345678901,2024-01-01,5", "needs 11 digits"},
-		{meterKey, header + ",2024-01-01,5", `line 2: key column "meter_id" is empty`},
+		{meterKey, header + ",2024-01-01,5", `line 2: column "meter_id" is empty`},
 		{meterKey, header + "1,2024-01-01,", "line 2: row \"0000000001#1704063600\" has no value"},
 		{meterKey, header + "1,2024-01-01", "line 2: has 2 fields, expected the 3"},
 		{meterKey, header + "1,2024-01-01,17,5", "line 2: has 4 fields"},
@@ -137,11 +153,11 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{meterKey, "meter,time,kwh\n", `line 1: key column "meter_id" is not among ["meter" "time" "kwh"]`},
 		{"{a:x}", header, `format "x"`},
 		{"{a", header, "unmatched brace"},
-		{"", header + "1,2024-01-01,5\n1,2024-01-02,6", `line 3: key "1" repeats line 2`},
+		{"", header + "1,2024-01-01,5\n1,2024-01-02,6", `line 3: column "m:time" of row "1" is "2024-01-02", but has another value in line 2`},
 		{"", "1,2024-01-01,5\n", "line 1: the header"},
 		{"", "key,x,m:x\n", `column "m:x" occurs twice`},
 		{"", "key,other:x\n", "none of the table's families"},
-		{"", "key,,x\na,1,2", `line 2: column 2 has the value "1" but no name`},
+		{"", `{"key":"a","":1}`, `line 1: column 2 has the value "1" but no name`},
 		{"", "key,x\n" + strings.Repeat("k", 5000) + ",1", "line 2: row key length is 5000"},
 		{"", "one column\na\n", "found no CSV header"},
 		{"", `{"key":"a","x":1} {"key":"b","x":1}`, "line 1: text follows the object"},
@@ -167,8 +183,7 @@ func TestDateOrderDecidesAmbiguousDates(t *testing.T) {
 
 func TestEndlessRecordIsRefused(t *testing.T) {
 	for _, prefix := range []string{`{"key":"`, "key,x\na,"} {
-		job := importer{info: client.TableInfo{Families: []client.Family{{Name: "m"}}}, sample: []byte(prefix)}
-		_, err := job.copyRows(io.MultiReader(strings.NewReader(prefix), endlessReader{}), nil)
+		_, _, err := parseSources(ImportOptions{}, newSource("input", io.MultiReader(strings.NewReader(prefix), endlessReader{})))
 		require.ErrorIs(t, err, errRecordTooLong)
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -26,9 +28,12 @@ var errRecordTooLong = fmt.Errorf("record is longer than %d MiB", maxRecordBytes
 func openText(source io.Reader, encodingName string) (io.Reader, error) {
 	buffered := bufio.NewReaderSize(source, bufferBytes)
 	source = buffered
-	magic, err := buffered.Peek(2)
-	if string(magic) == "\x1f\x8b" {
+	magic, err := buffered.Peek(4)
+	switch {
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
 		source, err = gzip.NewReader(buffered)
+	case string(magic) == "\x28\xb5\x2f\xfd":
+		source, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1)) // It then starts no goroutine.
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -42,6 +47,23 @@ func openText(source io.Reader, encodingName string) (io.Reader, error) {
 		decoder = encoding.NewDecoder()
 	}
 	return transform.NewReader(source, unicode.BOMOverride(decoder)), nil
+}
+
+// checkIsText names the binary format with which sample begins.
+func checkIsText(sample []byte) error {
+	hasMagic := func(magic string) bool { return bytes.HasPrefix(sample, []byte(magic)) }
+	switch firstLine, _, _ := bytes.Cut(sample, []byte("\n")); {
+	case hasMagic("PAR1") && (!utf8.Valid(firstLine) || bytes.ContainsAny(sample, "\x00\x15")):
+		return errors.New("the input is Parquet, which is not supported; convert it to CSV or JSON Lines")
+	case hasMagic("\xd0\xcf\x11\xe0"):
+		return errSpreadsheet
+	case hasMagic(zipMagic), hasMagic("BZh9"), hasMagic("\xfd7zXZ"), hasMagic("7z\xbc\xaf"), hasMagic("Rar!\x1a"):
+		return errors.New("the input is a nested archive, or compressed with another method than gzip, zstd or zip; extract it first")
+	case bytes.IndexByte(firstLine, 0) >= 0:
+		return errors.New("the input is binary, expected CSV or JSON Lines; UTF-16 without a byte-order mark needs --encoding utf-16le")
+	default:
+		return nil
+	}
 }
 
 // recordInput bounds the bytes of one record, and translates the line ends of an

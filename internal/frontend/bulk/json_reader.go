@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
@@ -34,7 +35,7 @@ type jsonReader struct {
 func newJSONReader(input *recordInput, mapper *recordMapper) *jsonReader {
 	reader := &jsonReader{input: input, buffered: bufio.NewReaderSize(input, bufferBytes), mapper: mapper}
 	for index := range reader.parsers {
-		reader.parsers[index].hasKeyTemplate = mapper.template != nil
+		reader.parsers[index].hasKeyTemplate = mapper.template != nil || mapper.timestampTemplate != nil
 	}
 	return reader
 }
@@ -53,7 +54,7 @@ func (r *jsonReader) readRow() (client.Row, int, error) {
 	r.nextIndex++
 	result, err := r.convertLine(line)
 	if err != nil {
-		return client.Row{}, line.number, &lineError{line.number, err}
+		return result, line.number, &lineError{line.number, err}
 	}
 	return result, line.number, nil
 }
@@ -90,8 +91,12 @@ func (r *jsonReader) convertLine(line *jsonLine) (client.Row, error) {
 	}
 	if line.names == nil {
 		for index := range line.row.Cells {
-			if err := r.mapper.checkFamily(string(line.row.Cells[index].Family)); err != nil {
+			cell := &line.row.Cells[index]
+			if err := r.mapper.checkFamily(string(cell.Family)); err != nil {
 				return client.Row{}, err
+			}
+			if cell.Timestamp == row.ServerTimestamp {
+				cell.Timestamp = r.mapper.timestamp
 			}
 		}
 		return line.row, nil

@@ -42,9 +42,9 @@ func parseKeyTemplate(text string) (keyTemplate, error) {
 		part := keyPart{literal: literals[index], columns: strings.Split(match[1], "+")}
 		switch format := match[2]; format {
 		case "":
-		case "unix":
+		case unixSeconds:
 			part.width, part.timeUnit = 10, time.Second
-		case "unixms":
+		case unixMilliseconds:
 			part.width, part.timeUnit = 13, time.Millisecond
 		default:
 			if part.width, _ = strconv.Atoi(format); part.width < 1 || part.width > maxPaddedWidth {
@@ -63,7 +63,7 @@ func (t keyTemplate) findColumns(names []string) ([]int, error) {
 		for _, column := range part.columns {
 			index := findColumn(names, column)
 			if index < 0 {
-				return nil, fmt.Errorf("key column %q is not among %s", column, formatNames(names))
+				return nil, fmt.Errorf("column %q is not among %s", column, formatNames(names))
 			}
 			indexes = append(indexes, index)
 		}
@@ -93,44 +93,95 @@ func formatNames(names []string) string {
 	return fmt.Sprintf("%.40q", names[:min(len(names), 20)])
 }
 
-// appendKey appends the key of a record. indexes is the result of findColumns.
-func (t keyTemplate) appendKey(key []byte, fields []field, indexes []int, times *timeParser) ([]byte, error) {
+// partValue is the value of a keyPart in one record.
+type partValue struct {
+	text string
+	// A part that is a time sets time, and any other sets formatted.
+	time      parsedTime
+	formatted []byte
+}
+
+func (v *partValue) getInstant(isLater bool) time.Time {
+	if isLater {
+		return v.time.later
+	}
+	return v.time.earlier
+}
+
+// readValues sets one value per part. indexes is the result of findColumns. A part
+// with the same text as in the previous call is not parsed again.
+func (t keyTemplate) readValues(values []partValue, fields []field, indexes []int, times *timeParser) error {
 	for partIndex := range t {
-		part := &t[partIndex]
+		part, value := &t[partIndex], &values[partIndex]
 		var text string
 		for columnIndex, column := range part.columns {
-			value := fields[indexes[0]].text
-			if indexes = indexes[1:]; value == "" {
-				return nil, fmt.Errorf("key column %q is empty", column)
+			fieldText := fields[indexes[columnIndex]].text
+			if fieldText == "" {
+				return fmt.Errorf("column %q is empty", column)
 			}
 			if columnIndex > 0 {
-				value = text + " " + value
+				fieldText = text + " " + fieldText
 			}
-			text = value
+			text = fieldText
 		}
-		var err error
-		if key, err = part.appendValue(append(key, part.literal...), text, times); err != nil {
-			return nil, fmt.Errorf("%s %.64q %w", strings.Join(part.columns, "+"), text, err)
+		indexes = indexes[len(part.columns):]
+		if text == value.text {
+			continue
+		}
+		if err := part.parseValue(value, text, times); err != nil {
+			value.text = ""
+			return part.wrapError(text, err)
+		}
+	}
+	return nil
+}
+
+func (p *keyPart) parseValue(value *partValue, text string, times *timeParser) (err error) {
+	value.text = text
+	if p.timeUnit == 0 {
+		value.formatted, err = p.appendValue(value.formatted[:0], text)
+	} else {
+		value.time, err = p.parseTime(text, times)
+	}
+	return err
+}
+
+func (p *keyPart) wrapError(text string, err error) error {
+	return fmt.Errorf("%s %.64q %w", strings.Join(p.columns, "+"), text, err)
+}
+
+func (p *keyPart) parseTime(text string, times *timeParser) (parsedTime, error) {
+	parsed, err := times.parseTime(text)
+	switch {
+	case err != nil:
+	case parsed.earlier.Unix() < 0:
+		err = errors.New("is before 1970")
+	case parsed.earlier.Nanosecond()%int(p.timeUnit) != 0: // Truncation could merge two rows.
+		err = fmt.Errorf("is more precise than the unit of %v", p.timeUnit)
+	}
+	return parsed, err
+}
+
+// appendKey appends the key of values. isLater selects the second occurrence of a repeated time.
+func (t keyTemplate) appendKey(key []byte, values []partValue, isLater bool) (_ []byte, err error) {
+	for index := range t {
+		part := &t[index]
+		key = append(key, part.literal...)
+		if part.timeUnit == 0 {
+			key = append(key, values[index].formatted...)
+			continue
+		}
+		unitCount := values[index].getInstant(isLater).UnixMilli() / part.timeUnit.Milliseconds()
+		if key, err = part.appendValue(key, strconv.FormatInt(unitCount, 10)); err != nil {
+			return nil, part.wrapError(values[index].text, err)
 		}
 	}
 	return key, nil
 }
 
-func (p *keyPart) appendValue(key []byte, text string, times *timeParser) ([]byte, error) {
+func (p *keyPart) appendValue(key []byte, text string) ([]byte, error) {
 	if p.width == 0 {
 		return append(key, text...), nil
-	}
-	if p.timeUnit != 0 {
-		instant, err := times.parseTime(text)
-		switch {
-		case err != nil:
-			return nil, err
-		case instant.Unix() < 0:
-			return nil, errors.New("is before 1970")
-		case instant.Nanosecond()%int(p.timeUnit) != 0: // Truncation could merge two rows.
-			return nil, fmt.Errorf("is more precise than the key's unit of %v", p.timeUnit)
-		}
-		text = strconv.FormatInt(instant.UnixMilli()/p.timeUnit.Milliseconds(), 10)
 	}
 	digitCount := countLeadingDigits(text)
 	if fraction := text[digitCount:]; digitCount == 0 || (fraction != "" && strings.TrimRight(fraction, "0") != ".") {

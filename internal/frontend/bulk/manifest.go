@@ -55,6 +55,13 @@ func getPartPath(directory string, index int) string {
 	return filepath.Join(directory, fmt.Sprintf("part-%03d.rows", index))
 }
 
+func (m *Manifest) listFamilies() (families []client.Family) {
+	for _, family := range m.Families {
+		families = append(families, client.Family(family))
+	}
+	return families
+}
+
 // SumParts returns the number of rows and the size of the part files.
 func (m *Manifest) SumParts() (rowCount, byteCount int64) {
 	for _, part := range m.Parts {

@@ -1,17 +1,16 @@
 package bulk
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
-
-// maxSampledKeyCount bounds the keys that are remembered to detect a repeat.
-const maxSampledKeyCount = 100_000
 
 // field is one value of a record. An absent field writes no cell.
 type field struct {
@@ -27,22 +26,27 @@ type recordMapper struct {
 	reportWarning func(message string)
 	// template is nil until the first call of setNames, unless the user gave one.
 	template keyTemplate
-	// keyLines maps the hashes of the first keys to their lines. It is nil unless
-	// the key is the first column by default, where a repeat suggests a wrong key.
-	keyLines map[uint64]int
-	seed     maphash.Seed
+	// timestampTemplate is nil, or has the one part that replaces timestamp.
+	timestampTemplate keyTemplate
+	timestamp         int64
+	nullTexts         []string
+	hasWarnedOfNull   bool
 
-	names      []string
-	keyIndexes []int
-	// columns has a nil Family for the key's fields and for unnamed ones.
+	names                        []string
+	keyIndexes, timestampIndexes []int
+	// columns has a nil Family for the fields of the key and the timestamp, and for unnamed ones.
 	columns []client.Column
 
-	result client.Row
-	values []byte
+	// partValues has the values of template, and then that of timestampTemplate.
+	partValues []partValue
+	result     client.Row
+	values     []byte
+	// transition describes the line of the last buildRow.
+	transition transitionLine
 }
 
 func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *recordMapper, err error) {
-	mapper = &recordMapper{defaultFamily: options.Family, reportWarning: options.ReportWarning, seed: maphash.MakeSeed()}
+	mapper = &recordMapper{defaultFamily: options.Family, reportWarning: options.ReportWarning, nullTexts: options.NullTexts}
 	for _, family := range info.Families {
 		mapper.families = append(mapper.families, family.Name)
 	}
@@ -56,8 +60,36 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 			return nil, err
 		}
 	}
-	mapper.times, err = newTimeParser(options.TimeZone, options.DateOrder)
+	if options.TimestampColumn != "" {
+		mapper.timestampTemplate = keyTemplate{{columns: strings.Split(options.TimestampColumn, "+"), timeUnit: time.Microsecond}}
+	}
+	if mapper.timestamp, err = parseTimestampOption(options); err != nil {
+		return nil, err
+	}
+	mapper.times, err = newTimeParser(options.TimeZone, options.DateOrder, options.TimeFormat)
 	return mapper, err
+}
+
+func parseTimestampOption(options *ImportOptions) (int64, error) {
+	if options.Timestamp == "" {
+		return row.ServerTimestamp, nil
+	}
+	if options.TimestampColumn != "" {
+		return 0, errors.New("expected only one of --timestamp and --timestamp-column")
+	}
+	times, err := newTimeParser(options.TimeZone, options.DateOrder, "")
+	if err != nil {
+		return 0, err
+	}
+	part := keyPart{columns: []string{"--timestamp"}, timeUnit: time.Microsecond}
+	parsed, err := part.parseTime(options.Timestamp, times)
+	if err == nil && parsed.isRepeated() {
+		err = fmt.Errorf("occurs twice in %s; add its UTC offset", options.TimeZone)
+	}
+	if err != nil {
+		return 0, part.wrapError(options.Timestamp, err)
+	}
+	return parsed.earlier.UnixMicro(), nil
 }
 
 func (m *recordMapper) checkFamily(family string) error {
@@ -82,22 +114,26 @@ func (m *recordMapper) setNames(names []string) (err error) {
 	if m.template == nil {
 		index := findDefaultKeyColumn(names)
 		if index < 0 {
-			index, m.keyLines = 0, map[uint64]int{}
+			index = 0
 			m.reportWarning(fmt.Sprintf("the key is the first column, %.64q; --key chooses another", names[0]))
 		}
 		m.template = keyTemplate{{columns: []string{names[index]}}}
 	}
 	m.names = nil
 	if m.keyIndexes, err = m.template.findColumns(names); err != nil {
-		return err
+		return fmt.Errorf("key %w", err)
 	}
+	if m.timestampIndexes, err = m.timestampTemplate.findColumns(names); err != nil {
+		return fmt.Errorf("timestamp %w", err)
+	}
+	m.partValues = make([]partValue, len(m.template)+len(m.timestampTemplate))
 	m.columns = make([]client.Column, len(names))
 	isUsed := map[string]bool{}
 	for index, name := range names {
 		if name == "" {
 			continue
 		}
-		if !slices.Contains(m.keyIndexes, index) {
+		if !slices.Contains(m.keyIndexes, index) && !slices.Contains(m.timestampIndexes, index) {
 			if m.columns[index], err = m.resolveColumn(name); err != nil {
 				return err
 			}
@@ -130,37 +166,92 @@ func (m *recordMapper) resolveColumn(name string) (client.Column, error) {
 }
 
 // buildRow converts a record with one field per name. The row is valid until the
-// next call.
-func (m *recordMapper) buildRow(fields []field, line int) (_ client.Row, err error) {
-	result := &m.result
-	if result.Key, err = m.template.appendKey(result.Key[:0], fields, m.keyIndexes, m.times); err != nil {
+// next call, also with errOnlyNullValues. It has the first occurrence of a
+// repeated local time.
+func (m *recordMapper) buildRow(fields []field, line int) (client.Row, error) {
+	if err := m.template.readValues(m.partValues, fields, m.keyIndexes, m.times); err != nil {
 		return client.Row{}, err
 	}
+	if err := m.timestampTemplate.readValues(m.partValues[len(m.template):], fields, m.timestampIndexes, m.times); err != nil {
+		return client.Row{}, err
+	}
+	result, hasNull := &m.result, false
 	result.Cells, m.values = result.Cells[:0], m.values[:0]
 	for index, value := range fields {
-		if column := &m.columns[index]; value.isPresent && column.Family != nil {
-			m.values = append(m.values, value.text...)
-			result.Cells = append(result.Cells, client.Cell{
-				Family: column.Family, Qualifier: column.Qualifier, Timestamp: row.ServerTimestamp, Value: m.values[len(m.values)-len(value.text):],
-			})
-		} else if value.isPresent && m.names[index] == "" {
+		switch column := &m.columns[index]; {
+		case value.isPresent && m.names[index] == "":
 			return client.Row{}, fmt.Errorf("column %d has the value %.64q but no name", index+1, value.text)
+		case column.Family == nil:
+		case slices.Contains(m.nullTexts, value.text):
+			hasNull = true
+		case value.isPresent:
+			m.warnOfNullText(value.text, line)
+			m.values = append(m.values, value.text...)
+			result.Cells = append(result.Cells, client.Cell{Family: column.Family, Qualifier: column.Qualifier, Value: m.values[len(m.values)-len(value.text):]})
 		}
 	}
-	return *result, m.checkKeyIsUnique(result.Key, line)
+	if err := m.setKeyAndTimestamps(result, false); err != nil {
+		return client.Row{}, err
+	}
+	err := m.describeTransition()
+	if err == nil && hasNull && len(result.Cells) == 0 {
+		err = errOnlyNullValues
+	}
+	return *result, err
 }
 
-func (m *recordMapper) checkKeyIsUnique(key []byte, line int) error {
-	if m.keyLines == nil {
+func (m *recordMapper) warnOfNullText(text string, line int) {
+	switch text {
+	case "null", "Null", "NULL", "None", "NaN", "nan", "NA", "N/A", "n/a", "#N/A", `\N`, "?", "-":
+		if !m.hasWarnedOfNull {
+			m.hasWarnedOfNull = true
+			m.reportWarning(fmt.Sprintf("line %d: %q is stored as a value; --null '%[2]s' writes no cell for it", line, text))
+		}
+	}
+}
+
+func (m *recordMapper) setKeyAndTimestamps(target *client.Row, isLater bool) (err error) {
+	timestamp := m.timestamp
+	if m.timestampTemplate != nil {
+		timestamp = m.partValues[len(m.template)].getInstant(isLater).UnixMicro()
+	}
+	for index := range target.Cells {
+		target.Cells[index].Timestamp = timestamp
+	}
+	target.Key, err = m.template.appendKey(target.Key[:0], m.partValues, isLater)
+	return err
+}
+
+// describeTransition sets transition from the record's first time, by which its
+// lines are taken to be ordered.
+func (m *recordMapper) describeTransition() error {
+	var first *partValue
+	for index := range m.partValues {
+		switch value := &m.partValues[index]; {
+		case value.time.earlier.IsZero():
+		case first == nil:
+			first = value
+		case value.time.isRepeated() && (index < len(m.template) || value.text != first.text):
+			return fmt.Errorf("local time %.64q occurs twice, and the order of lines decides only a line's first time; add its UTC offset", value.text)
+		}
+	}
+	if first == nil {
 		return nil
 	}
-	hash := maphash.Bytes(m.seed, key)
-	if firstLine, found := m.keyLines[hash]; found {
-		return fmt.Errorf("key %.64q repeats line %d; name the key's columns, as in --key '{meter_id:10}#{time:unix}', "+
-			"or pass --key %q to let the last line win", key, firstLine, m.template[0].columns[0])
+	transition, phase := first.time.findTransition()
+	if transition.IsZero() {
+		return nil
 	}
-	if len(m.keyLines) < maxSampledKeyCount {
-		m.keyLines[hash] = line
+	line := &m.transition
+	line.series, line.wallClock, line.phase = binary.AppendVarint(line.series[:0], transition.Unix()), first.time.wallClock.UnixMicro(), phase
+	for index := range m.template {
+		if m.template[index].timeUnit == 0 {
+			line.series = row.AppendBytes(line.series, []byte(m.partValues[index].text))
+		}
 	}
-	return nil
+	if !line.isRepeated() {
+		return nil
+	}
+	line.laterRow.Cells = append(line.laterRow.Cells[:0], m.result.Cells...)
+	return m.setKeyAndTimestamps(&line.laterRow, true)
 }

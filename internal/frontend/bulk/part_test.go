@@ -16,7 +16,7 @@ func TestVersion1BackupIsReadable(t *testing.T) {
 	manifest, err := VerifyBackup(t.Context(), directory, &Progress{})
 	require.NoError(t, err)
 	var lines []byte
-	require.NoError(t, visitPart(directory, manifest, 0, &Progress{}, func(next client.Row) (err error) {
+	require.NoError(t, visitPart(directory, manifest.Manifest, 0, &Progress{}, func(next client.Row) (err error) {
 		lines, err = AppendJSONRow(lines, next.Key, next.Cells)
 		return err
 	}))

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -27,17 +29,35 @@ func IsRestoreIncomplete(info client.TableInfo) bool {
 	return len(info.Attributes[restoreAttribute]) > 0
 }
 
+// VerifiedBackup describes a backup whose checksums match.
+type VerifiedBackup struct {
+	*Manifest
+	// ExpiredCellCount of the CellCount cells are older than their family's TTL.
+	CellCount, ExpiredCellCount int64
+}
+
 // VerifyBackup reads the whole backup in directory, and checks every checksum.
-func VerifyBackup(ctx context.Context, directory string, progress *Progress) (*Manifest, error) {
+func VerifyBackup(ctx context.Context, directory string, progress *Progress) (VerifiedBackup, error) {
 	manifest, err := readManifest(directory)
 	if err != nil {
-		return nil, err
+		return VerifiedBackup{}, err
 	}
 	rowCount, _ := manifest.SumParts()
 	progress.TotalRowCount.Store(rowCount)
-	return manifest, forEachPart(ctx, len(manifest.Parts), func(ctx context.Context, index int) error {
-		return visitPart(directory, manifest, index, progress, func(client.Row) error { return ctx.Err() })
+	families, now := manifest.listFamilies(), time.Now()
+	var cellCount, expiredCellCount atomic.Int64
+	err = forEachPart(ctx, len(manifest.Parts), func(ctx context.Context, index int) error {
+		var partCellCount, partExpiredCount int64
+		err := visitPart(directory, manifest, index, progress, func(next client.Row) error {
+			partCellCount += int64(len(next.Cells))
+			partExpiredCount += countExpiredCells(next.Cells, families, now)
+			return ctx.Err()
+		})
+		cellCount.Add(partCellCount)
+		expiredCellCount.Add(partExpiredCount)
+		return err
 	})
+	return VerifiedBackup{manifest, cellCount.Load(), expiredCellCount.Load()}, err
 }
 
 // visitPart visits the rows of one part, and compares the part with the manifest.
@@ -63,33 +83,45 @@ func visitPart(directory string, manifest *Manifest, index int, progress *Progre
 	return nil
 }
 
+// RestoreOptions configure Restore.
+type RestoreOptions struct {
+	// ShouldRemoveTTL creates every family without its TTL, so that no cell is expired.
+	ShouldRemoveTTL bool
+	Progress        *Progress
+}
+
 // Restore verifies the backup in directory, and then creates tableName from it.
 // It does not apply the manifest's grants.
-func Restore(ctx context.Context, cluster *client.Client, tableName, directory string, progress *Progress) (*Manifest, error) {
+func Restore(ctx context.Context, cluster *client.Client, tableName, directory string, options RestoreOptions) (backup VerifiedBackup, err error) {
 	table := cluster.Table(tableName)
 	switch info, err := table.Describe(ctx); {
 	case err == nil && IsRestoreIncomplete(info):
-		return nil, fmt.Errorf("table %q is an incomplete restore; drop it or choose another name: %w", tableName, client.ErrAlreadyExists)
+		return backup, fmt.Errorf("table %q is an incomplete restore; drop it or choose another name: %w", tableName, client.ErrAlreadyExists)
 	case err == nil:
-		return nil, fmt.Errorf("table %q %w; restore creates its table, so drop it or choose another name", tableName, client.ErrAlreadyExists)
+		return backup, fmt.Errorf("table %q %w; restore creates its table, so drop it or choose another name", tableName, client.ErrAlreadyExists)
 	case !errors.Is(err, client.ErrTableNotFound):
-		return nil, err
+		return backup, err
 	}
-	manifest, err := VerifyBackup(ctx, directory, &Progress{})
-	if err != nil {
-		return nil, err
+	if backup, err = VerifyBackup(ctx, directory, &Progress{}); err != nil {
+		return backup, err
 	}
+	manifest, progress := backup.Manifest, cmp.Or(options.Progress, &Progress{})
 	rowCount, _ := manifest.SumParts()
 	progress.TotalRowCount.Store(rowCount)
 	spec := client.TableSpec{Name: tableName, SplitKeys: manifest.SplitKeys, Attributes: map[string][]byte{restoreAttribute: []byte("true")}}
 	maps.Copy(spec.Attributes, manifest.Attributes)
 	// The granularity applies last, because cells that precede it keep their timestamps.
 	delete(spec.Attributes, row.MillisecondsAttribute)
-	for _, family := range manifest.Families {
-		spec.Families = append(spec.Families, client.Family(family))
+	// So does deletion protection, because an incomplete restore must be droppable.
+	delete(spec.Attributes, row.ProtectionAttribute)
+	for _, family := range manifest.listFamilies() {
+		if options.ShouldRemoveTTL {
+			family.TTL, family.MinVersions = 0, 0
+		}
+		spec.Families = append(spec.Families, family)
 	}
 	if err := cluster.CreateTable(ctx, spec); err != nil {
-		return nil, err
+		return backup, err
 	}
 	err = forEachPart(ctx, len(manifest.Parts), func(ctx context.Context, index int) error {
 		writer := startRowWriter(ctx, table, restoreSenderCount/min(len(manifest.Parts), partConcurrency))
@@ -99,10 +131,11 @@ func Restore(ctx context.Context, cluster *client.Client, tableName, directory s
 	if err == nil {
 		err = table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{
 			restoreAttribute: nil, row.MillisecondsAttribute: manifest.Attributes[row.MillisecondsAttribute],
+			row.ProtectionAttribute: manifest.Attributes[row.ProtectionAttribute],
 		}})
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; table %q is incomplete, drop it and restore again", err, tableName)
+		return backup, fmt.Errorf("%w; table %q is incomplete, drop it and restore again", err, tableName)
 	}
-	return manifest, nil
+	return backup, nil
 }

@@ -28,7 +28,7 @@ func TestRestoreKeepsMicrosecondCellsOfAMillisecondTable(t *testing.T) {
 		directory := filepath.Join(t.TempDir(), "backup")
 		_, err = bulk.Backup(ctx, source, directory, &bulk.Progress{})
 		require.NoError(t, err)
-		_, err = bulk.Restore(ctx, cluster, "restored", directory, &bulk.Progress{})
+		_, err = bulk.Restore(ctx, cluster, "restored", directory, bulk.RestoreOptions{})
 		require.NoError(t, err)
 
 		stored, err := restored.Get(ctx, []byte("r"), nil)

@@ -1,12 +1,15 @@
 package bulk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/ncruces/go-strftime"
 )
 
 // The values of ImportOptions.DateOrder.
@@ -15,22 +18,44 @@ const (
 	monthFirst = "mdy"
 )
 
-var yearLastPattern = regexp.MustCompile(`^(\d\d?)[-./](\d\d?)[-./](\d{4})(.*)$`)
+// The names of Unix times, in a key template and as ImportOptions.TimeFormat.
+const (
+	unixSeconds      = "unix"
+	unixMilliseconds = "unixms"
+)
+
+const compactLayout = "20060102150405"
+
+var (
+	errNoLayout = errors.New("is not a valid date with a four-digit year, such as 2024-01-31 14:30:00; --time-format describes another form")
+
+	yearLastPattern = regexp.MustCompile(`^(\d\d?)[-./](\d\d?)[-./](\d{4})(.*)$`)
+	intervalPattern = regexp.MustCompile(`^(.+?)(?: to | bis | - | ?– ?)(.+)$|^(.+T.+)/(.+)$`)
+	clockPattern    = regexp.MustCompile(`^\d\d?:\d\d(:\d\d)?( [AP]M)?$`)
+	// clockPairPattern matches 14:00-15:00, which has the form of a time with an offset.
+	clockPairPattern = regexp.MustCompile(`^(.+ (\d\d?:\d\d))-(\d\d?:\d\d)$`)
+)
 
 type timeLayout struct {
 	layout  string
 	hasZone bool
 }
 
-// timeParser reads the spellings of a time that have exactly one meaning.
+// timeParser reads the times of one file. It refuses a spelling that has several
+// meanings, or that contradicts an earlier one.
 type timeParser struct {
-	location  *time.Location
-	dateOrder string
+	location          *time.Location
+	dateOrder, format string
 	// layouts has the most recently matched layout first.
 	layouts []timeLayout
+
+	// inferredOrder is the order of inferredFrom, the first date that had only one.
+	inferredOrder, inferredFrom string
+	// suffixLocation caches the zone of parseZonedTime.
+	suffixLocation *time.Location
 }
 
-func newTimeParser(zoneName, dateOrder string) (*timeParser, error) {
+func newTimeParser(zoneName, dateOrder, format string) (*timeParser, error) {
 	if dateOrder != "" && dateOrder != dayFirst && dateOrder != monthFirst {
 		return nil, fmt.Errorf("--date-order is %q, expected %s or %s", dateOrder, dayFirst, monthFirst)
 	}
@@ -38,57 +63,177 @@ func newTimeParser(zoneName, dateOrder string) (*timeParser, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--time-zone: %w", err)
 	}
-	parser := &timeParser{location: location, dateOrder: dateOrder}
-	for _, date := range []string{
-		"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "Jan 2 2006", "January 2, 2006",
-	} {
-		parser.layouts = append(parser.layouts, timeLayout{date, false})
-		for _, separator := range []string{"T", " ", ", "} {
-			for _, clock := range []string{"15:04:05", "15:04", "3:04:05 PM", "3:04 PM", "3:04:05 pm", "3:04 pm"} {
-				for _, zone := range []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"} {
-					parser.layouts = append(parser.layouts, timeLayout{date + separator + clock + zone, zone != ""})
-				}
-			}
+	parser := &timeParser{location: location, dateOrder: dateOrder, format: format}
+	switch format {
+	case "":
+		parser.layouts = listTimeLayouts()
+	case unixSeconds, unixMilliseconds:
+	default:
+		layout, err := strftime.Layout(format)
+		if err != nil || !strings.Contains(layout, "06") {
+			return nil, fmt.Errorf("--time-format is %q, expected %s, %s or a strftime pattern such as %%Y%%m%%d%%H: %w",
+				format, unixSeconds, unixMilliseconds, cmp.Or(err, errors.New("it has no year")))
+		}
+		// cutAbbreviation reads %Z, and Z07 also accepts the letter Z.
+		layout = strings.Replace(strings.TrimSuffix(layout, " MST"), "-07", "Z07", 1)
+		parser.layouts = []timeLayout{
+			{layout, strings.Contains(layout, "Z") || strings.HasSuffix(layout, "UTC")}, {layout + " UTC", true}, {layout + " GMT", true},
 		}
 	}
 	return parser, nil
 }
 
-func (p *timeParser) parseTime(text string) (time.Time, error) {
-	digitCount := countLeadingDigits(text)
-	if digitCount == len(text) {
-		return parseUnixTime(text)
-	}
-	if digitCount <= 2 {
-		var err error
-		if text, err = p.moveYearFirst(text); err != nil {
-			return time.Time{}, err
+func listTimeLayouts() (layouts []timeLayout) {
+	addLayouts := func(dateAndClock string) {
+		for _, zone := range []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"} {
+			layouts = append(layouts, timeLayout{dateAndClock + zone, zone != ""})
 		}
 	}
-	for index, candidate := range p.layouts {
-		if parsed, err := time.Parse(candidate.layout, text); err == nil {
-			p.layouts[0], p.layouts[index] = candidate, p.layouts[0]
-			if candidate.hasZone || p.location == time.UTC {
-				return parsed, nil
+	for _, date := range []string{
+		"2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "Jan 2 2006", "January 2, 2006",
+	} {
+		layouts = append(layouts, timeLayout{date, false})
+		for _, separator := range []string{"T", " ", ", "} {
+			for _, clock := range []string{"15:04:05", "15:04", "3:04:05 PM", "3:04 PM", "3:04:05 pm", "3:04 pm", "3:04PM", "3:04pm"} {
+				addLayouts(date + separator + clock)
 			}
-			return p.resolveLocalTime(parsed)
 		}
 	}
-	return time.Time{}, errors.New("is not a valid date with a four-digit year, such as 2024-01-31 14:30:00")
+	for _, compact := range []string{"20060102T150405", "20060102T1504", "20060102 150405", "20060102 1504", compactLayout, "200601021504"} {
+		addLayouts(compact)
+	}
+	return layouts
 }
 
-// parseUnixTime refuses other lengths, which may be spreadsheet serial numbers
-// or dates without separators.
-func parseUnixTime(digits string) (time.Time, error) {
-	number, _ := strconv.ParseInt(digits, 10, 64)
-	switch len(digits) {
-	case 9, 10:
-		return time.Unix(number, 0), nil
-	case 13:
-		return time.UnixMilli(number), nil
-	default:
-		return time.Time{}, errors.New("is neither Unix seconds (9 or 10 digits) nor milliseconds (13 digits); format the column as a date")
+// parseTime reads a time, or the start of an interval.
+func (p *timeParser) parseTime(text string) (parsedTime, error) {
+	if p.layouts == nil || (p.format == "" && countLeadingDigits(text) == len(text)) {
+		return p.parseDigits(text)
 	}
+	if rest, zoneName, found := strings.Cut(text, "["); found && strings.HasSuffix(zoneName, "]") {
+		return p.parseZonedTime(rest, strings.TrimSuffix(zoneName, "]"))
+	}
+	// Text that failed is tried with every layout, so the likely intervals go first.
+	if len(text) > len(time.DateTime) && (strings.Contains(text, " ") || strings.Contains(text, "/")) {
+		if start, err := p.parseIntervalStart(text); !errors.Is(err, errNoLayout) {
+			return start, err
+		}
+	}
+	parsed, err := p.parseDate(text, p.location)
+	if p.format != "" && errors.Is(err, errNoLayout) {
+		err = fmt.Errorf("is not a valid time of --time-format %q", p.format)
+	}
+	return parsed, err
+}
+
+// parseIntervalStart returns errNoLayout unless text is an interval whose end
+// says nothing more about its start, as a zone or "PM" at the end alone would.
+func (p *timeParser) parseIntervalStart(text string) (parsedTime, error) {
+	if match := clockPairPattern.FindStringSubmatch(text); match != nil {
+		return p.parseClockPair(match[1], match[2], match[3])
+	}
+	match := intervalPattern.FindStringSubmatch(text)
+	if match == nil {
+		return parsedTime{}, errNoLayout
+	}
+	startText, endText := match[1]+match[3], match[2]+match[4]
+	start, err := p.parseDate(startText, p.location)
+	if err != nil {
+		return start, err
+	}
+	startLayout := p.layouts[0]
+	if clockPattern.MatchString(endText) && strings.Contains(startText, ":") && strings.HasSuffix(startText, "M") == strings.HasSuffix(endText, "M") {
+		return start, nil
+	}
+	_, startAbbreviation := cutAbbreviation(startText)
+	endText, endAbbreviation := cutAbbreviation(endText)
+	if _, err := p.parseDate(endText, time.UTC); err != nil || p.layouts[0] != startLayout || (startAbbreviation == "" && endAbbreviation != "") {
+		return start, cmp.Or(err, errNoLayout)
+	}
+	return start, nil
+}
+
+// parseClockPair reads 2024-03-15 04:00-05:00 as an interval under a format
+// without an offset. It returns errNoLayout if the second clock is an offset.
+func (p *timeParser) parseClockPair(startText, startClock, endClock string) (parsedTime, error) {
+	start, _ := time.Parse("15:04", startClock)
+	end, _ := time.Parse("15:04", endClock)
+	switch length := (end.Sub(start) + 24*time.Hour) % (24 * time.Hour); {
+	case p.layouts[0].hasZone: // The format or the previous time has an offset.
+		return parsedTime{}, errNoLayout
+	case p.format != "":
+		return p.parseDate(startText, p.location)
+	case (length > 0 && length <= time.Hour) || end.Hour() > 12 || endClock == "24:00":
+		return parsedTime{}, errors.New("may end with a UTC offset or with the end of an interval; " +
+			"pass --time-format, such as '%Y-%m-%d %H:%M' for the start of an interval or '%Y-%m-%d %H:%M%:z' for an offset")
+	default:
+		return parsedTime{}, errNoLayout
+	}
+}
+
+// parseDigits refuses the lengths of spreadsheet serial numbers.
+func (p *timeParser) parseDigits(digits string) (parsedTime, error) {
+	number, err := strconv.ParseInt(digits, 10, 56)
+	switch length := len(digits); {
+	case err != nil || (p.format == unixSeconds && length > 11):
+		return parsedTime{}, errors.New("is not a Unix time")
+	case p.format == "" && length == 10 && isCompactDate(digits):
+		return parsedTime{}, fmt.Errorf("may be Unix seconds (%s) or a date without separators; pass --time-format %s, or a pattern such as %%Y%%m%%d%%H",
+			time.Unix(number, 0).UTC().Format(time.DateOnly), unixSeconds)
+	case p.format == unixMilliseconds || (p.format == "" && length == 13):
+		return newExactTime(time.UnixMilli(number)), nil
+	case p.format == unixSeconds || length == 9 || length == 10:
+		return newExactTime(time.Unix(number, 0)), nil
+	case length == 16 && !hasLeadingYear(digits):
+		return newExactTime(time.UnixMicro(number)), nil
+	case (length == 8 || length == 12 || length == 14) && hasLeadingYear(digits):
+		return p.parseDate(digits, p.location)
+	default:
+		return parsedTime{}, errors.New("is neither Unix seconds (9 or 10 digits), milliseconds (13) or microseconds (16), nor YYYYMMDD[hhmm[ss]]; " +
+			"format the column as a date, or pass --time-format")
+	}
+}
+
+func hasLeadingYear(digits string) bool { return digits >= "1970" && digits < "2100" }
+
+// isCompactDate reports whether ten digits are a valid YYYYMMDDhh or YYMMDDhhmm.
+// Below 1970000000, which as Unix seconds is in 2032, they count as neither.
+func isCompactDate(digits string) bool {
+	if digits < "1970" {
+		return false
+	}
+	_, longYearErr := time.Parse("2006010215", digits)
+	_, shortYearErr := time.Parse("0601021504", digits)
+	return (longYearErr == nil && hasLeadingYear(digits)) || shortYearErr == nil
+}
+
+// parseDate reads a date with an optional clock and zone.
+func (p *timeParser) parseDate(text string, location *time.Location) (_ parsedTime, err error) {
+	text, abbreviation := cutAbbreviation(text)
+	if p.format == "" && countLeadingDigits(text) <= 2 {
+		if text, err = p.moveYearFirst(text); err != nil {
+			return parsedTime{}, err
+		}
+	}
+	text, dayLength := replaceHour24(text)
+	for index, candidate := range p.layouts {
+		if parsed, err := time.ParseInLocation(candidate.layout, text, time.UTC); err == nil {
+			p.layouts[0], p.layouts[index] = candidate, p.layouts[0]
+			if candidate.hasZone || (location == time.UTC && abbreviation == "") {
+				return newExactTime(parsed.Add(dayLength)), nil
+			}
+			return resolveLocalTime(parsed.Add(dayLength), location, abbreviation)
+		}
+	}
+	return parsedTime{}, errNoLayout
+}
+
+// replaceHour24 rewrites 24:00, the end of a day, as 00:00, and returns the difference.
+func replaceHour24(text string) (string, time.Duration) {
+	if index := strings.Index(text, "24:00"); index > 0 && (text[index-1] == ' ' || text[index-1] == 'T') {
+		return text[:index] + "00" + text[index+2:], 24 * time.Hour
+	}
+	return text, 0
 }
 
 // moveYearFirst rewrites 31/01/2024 as 2024-01-31, and returns other text unchanged.
@@ -99,35 +244,27 @@ func (p *timeParser) moveYearFirst(text string) (string, error) {
 	}
 	first, _ := strconv.Atoi(match[1])
 	second, _ := strconv.Atoi(match[2])
+	order := p.dateOrder
+	if order == "" && first != second && min(first, second) <= 12 {
+		switch {
+		case first > 12:
+			order = dayFirst
+		case second > 12:
+			order = monthFirst
+		default:
+			return "", fmt.Errorf("may have the day or the month first; pass --date-order %s or %s", dayFirst, monthFirst)
+		}
+		if p.inferredOrder == "" {
+			p.inferredOrder, p.inferredFrom = order, text
+		} else if order != p.inferredOrder {
+			return "", contradictionError{fmt.Errorf("has the order %s, but the earlier %.64q has the order %s", order, p.inferredFrom, p.inferredOrder)}
+		}
+	}
 	day, month := match[1], match[2]
-	switch {
-	case p.dateOrder == "" && first <= 12 && second <= 12 && first != second:
-		return "", fmt.Errorf("may have the day or the month first; pass --date-order %s or %s", dayFirst, monthFirst)
-	case p.dateOrder == monthFirst || (p.dateOrder == "" && second > 12):
+	if order == monthFirst {
 		day, month = month, day
 	}
 	return match[3] + "-" + month + "-" + day + match[4], nil
-}
-
-// resolveLocalTime returns the only instant at which the location's clocks show
-// what wallClock shows in UTC.
-func (p *timeParser) resolveLocalTime(wallClock time.Time) (time.Time, error) {
-	var resolved time.Time
-	for _, distance := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
-		_, offset := wallClock.Add(distance).In(p.location).Zone()
-		candidate := wallClock.Add(-time.Duration(offset) * time.Second)
-		if _, actualOffset := candidate.In(p.location).Zone(); actualOffset != offset {
-			continue
-		}
-		if !resolved.IsZero() && !resolved.Equal(candidate) {
-			return resolved, fmt.Errorf("occurs twice in %s; add its UTC offset", p.location)
-		}
-		resolved = candidate
-	}
-	if resolved.IsZero() {
-		return resolved, fmt.Errorf("does not occur in %s", p.location)
-	}
-	return resolved, nil
 }
 
 func countLeadingDigits(text string) int {

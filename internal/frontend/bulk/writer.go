@@ -30,8 +30,16 @@ type run struct {
 	records []recordSpan
 }
 
-// recordSpan is the offsets of a record in run.data.
-type recordSpan struct{ start, end uint32 }
+// recordSpan is the offsets of a record in run.data, and its input line, if any.
+type recordSpan struct {
+	start, end uint32
+	origin     origin
+}
+
+func (r *run) addRecord(record []byte, from origin) {
+	r.records = append(r.records, recordSpan{uint32(len(r.data)), uint32(len(r.data) + len(record)), from})
+	r.data = append(r.data, record...)
+}
 
 func (r *run) getRecord(span recordSpan) []byte { return r.data[span.start:span.end] }
 
@@ -52,6 +60,7 @@ type rowWriter struct {
 	group    *errgroup.Group
 	runBytes int
 	pending  *run
+	record   []byte
 	// The runs circulate through these channels, which can each hold all of them.
 	filledRuns, sortedRuns, emptyRuns chan *run
 }
@@ -91,19 +100,25 @@ func startRowWriter(ctx context.Context, table *client.Table, senderCount int) *
 // writeRow copies source into a run. It fails some time after a write has failed.
 func (w *rowWriter) writeRow(source client.Row) error {
 	for cells := range splitCells(source.Cells) {
-		if len(w.pending.data) >= w.runBytes {
-			select {
-			case next := <-w.emptyRuns:
-				w.filledRuns <- w.pending
-				w.pending = next
-			case <-w.ctx.Done():
-				return context.Cause(w.ctx)
-			}
+		w.record = appendRecord(w.record[:0], source.Key, cells)
+		if err := w.writeRecord(w.record); err != nil {
+			return err
 		}
-		start := len(w.pending.data)
-		w.pending.data = appendRecord(w.pending.data, source.Key, cells)
-		w.pending.records = append(w.pending.records, recordSpan{uint32(start), uint32(len(w.pending.data))})
 	}
+	return nil
+}
+
+func (w *rowWriter) writeRecord(record []byte) error {
+	if len(w.pending.data) >= w.runBytes {
+		select {
+		case next := <-w.emptyRuns:
+			w.filledRuns <- w.pending
+			w.pending = next
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
+		}
+	}
+	w.pending.addRecord(record, 0)
 	return nil
 }
 

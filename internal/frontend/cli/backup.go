@@ -33,6 +33,9 @@ func newBackupCommand() *cobra.Command {
 		Example: "  regiondb backup readings /backups/readings-2027-01-06",
 	}
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		if err := checkPathsAreLocal(arguments[1]); err != nil {
+			return err
+		}
 		_, err := runWithBackup(command, "backing up", "backed up", func(progress *bulk.Progress) (*bulk.Manifest, error) {
 			return bulk.Backup(run.ctx, run.client.Table(arguments[0]), arguments[1], progress)
 		})
@@ -46,18 +49,30 @@ func newRestoreCommand() *cobra.Command {
 		Example: "  regiondb restore readings /backups/readings-2027-01-06",
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup and write nothing")
+	shouldRemoveTTL := command.Flags().Bool("no-ttl", false, "create the families without their TTLs, so that no cell is expired")
 	shouldGrant := command.Flags().Bool("grants", false, "also give clients the rights that they had on the original table")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
-		if *isDryRun {
-			_, err := runWithBackup(command, "verifying", "verified", func(progress *bulk.Progress) (*bulk.Manifest, error) {
-				return bulk.VerifyBackup(run.ctx, arguments[1], progress)
-			})
+		if err := checkPathsAreLocal(arguments[1]); err != nil {
 			return err
 		}
-		manifest, err := runWithBackup(command, "restoring", "restored", func(progress *bulk.Progress) (*bulk.Manifest, error) {
-			return bulk.Restore(run.ctx, run.client, arguments[0], arguments[1], progress)
+		action, outcome := "restoring", "restored"
+		if *isDryRun {
+			action, outcome = "verifying", "verified"
+		}
+		var backup bulk.VerifiedBackup
+		manifest, err := runWithBackup(command, action, outcome, func(progress *bulk.Progress) (_ *bulk.Manifest, err error) {
+			if *isDryRun {
+				backup, err = bulk.VerifyBackup(run.ctx, arguments[1], progress)
+			} else {
+				backup, err = bulk.Restore(run.ctx, run.client, arguments[0], arguments[1], bulk.RestoreOptions{ShouldRemoveTTL: *shouldRemoveTTL, Progress: progress})
+			}
+			return backup.Manifest, err
 		})
-		if err != nil {
+		if err == nil && backup.ExpiredCellCount > 0 && !*shouldRemoveTTL {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: %s of the backup's %s cells are expired under their family's TTL, so no read returns them; restore with --no-ttl to keep them\n",
+				humanize.Comma(backup.ExpiredCellCount), humanize.Comma(backup.CellCount))
+		}
+		if err != nil || *isDryRun {
 			return err
 		}
 		for _, name := range slices.Sorted(maps.Keys(manifest.Grants)) {

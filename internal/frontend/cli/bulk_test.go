@@ -25,7 +25,7 @@ func checkBulkCommands(t *testing.T) {
 
 	expectedLines := requireSuccess(t, "scan readings --json")
 	require.Equal(t, expectedLines, requireSuccess(t, "export readings"))
-	exported := filepath.Join(directory, "rows.jsonl.gz")
+	exported := filepath.Join(directory, "rows.jsonl.zst")
 	requireSuccess(t, "export readings "+exported)
 	requireFailure(t, "export absent "+exported, "table not found")
 	file, err := os.Open(exported)
@@ -44,4 +44,10 @@ func checkBulkCommands(t *testing.T) {
 	requireSuccess(t, "restore restored --grants "+backup)
 	require.Equal(t, expectedLines, requireSuccess(t, "scan restored --json"))
 	require.Regexp(t, "restored .* billing=read", requireSuccess(t, "table list"))
+
+	importCommand = "import imported " + writeTemporaryFile(t, "key,x\nr,1\n") + " " + writeTemporaryFile(t, "key,y\nr,2\n") + " --timestamp 2024-03-15"
+	require.Regexp(t, "^imported 1 row .* from 2 lines", requireSummary(t, importCommand))
+	requireSuccess(t, "put imported r m:x=corrected")
+	requireSuccess(t, importCommand)
+	require.Contains(t, requireSuccess(t, "get imported r"), "m:x=corrected")
 }

@@ -25,7 +25,7 @@ func newExportCommand() *cobra.Command {
 	allowEmptyValues(command, "start", "end", "prefix")
 	options := bulk.ExportOptions{Progress: &bulk.Progress{}}
 	command.Flags().Var(&options.Format, "format", "format of the output (default by file name, else jsonl)")
-	command.Flags().BoolVar(&options.IsCompressed, "gzip", false, "compress the output (default if FILE ends in .gz)")
+	shouldGzip := command.Flags().Bool("gzip", false, "compress the output (default if FILE ends in .gz)")
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
 		keys, rangeErr := bounds.parseRange(notation)
 		selection, selectionErr := cells.parseSelection(notation)
@@ -34,9 +34,13 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		path := append(arguments, standardStream)[1]
-		format, isCompressed := bulk.ParseFileName(path)
 		options.Keys, options.Selection = keys, *selection
-		options.Format, options.IsCompressed = cmp.Or(options.Format, format), options.IsCompressed || isCompressed
+		if *shouldGzip {
+			options.Compression = bulk.CompressionGzip
+		}
+		if err := cmp.Or(checkPathsAreLocal(path), options.ApplyFileName(path)); err != nil {
+			return err
+		}
 		exportRows := func(output io.Writer) error {
 			return bulk.Export(run.ctx, run.client.Table(arguments[0]), output, options)
 		}

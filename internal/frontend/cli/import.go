@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync/atomic"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
@@ -26,17 +27,49 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.StringVar(&options.Encoding, "encoding", "", "`NAME` of the text encoding, such as windows-1252 (default UTF-8)")
 	flags.StringVar(&options.TimeZone, "time-zone", "UTC", "`ZONE` of times without an offset, such as Europe/Berlin")
 	flags.StringVar(&options.DateOrder, "date-order", "", "`ORDER` of dates such as 01/02/2024: dmy or mdy")
+	flags.StringVar(&options.TimeFormat, "time-format", "", "`FORMAT` of times: unix, unixms or a strftime pattern such as %Y%m%d%H (default detected)")
+	flags.StringVar(&options.Timestamp, "timestamp", "", "`TIME` of the cells, so that importing again keeps later writes (default the server's time)")
+	flags.StringVar(&options.TimestampColumn, "timestamp-column", "", "`COLUMN`, or DAY+CLOCK, with the time of each line's cells")
+	flags.StringArrayVar(&options.NullTexts, "null", nil, "`TEXT` that stands for a missing value and writes no cell; repeatable")
+	flags.StringVar(&options.OnDuplicate, "on-duplicate", bulk.OnDuplicateError, "`POLICY` for lines that give one cell different values: error or last")
 	flags.BoolVar(&options.HasDecimalComma, "decimal-comma", false, "store CSV values such as 1.234,5 as 1234.5")
 	flags.BoolVar(&options.ShouldSkipBadLines, "skip-bad-lines", false, "report each bad line and continue; the exit status is still 1")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the input and write nothing")
+	allowEmptyValues(command, "null", "columns")
 	return options
+}
+
+// listSources returns sources that add the bytes read to readBytes, and their total size if known.
+func listSources(command *cobra.Command, paths []string, readBytes *atomic.Int64) (sources []bulk.Source, totalBytes int64, _ error) {
+	if err := checkPathsAreLocal(paths...); err != nil {
+		return nil, 0, err
+	}
+	for _, path := range paths {
+		if path == standardStream {
+			sources = append(sources, bulk.Source{Name: "standard input", Open: func() (io.ReadCloser, error) {
+				return &countingReader{io.NopCloser(command.InOrStdin()), readBytes}, nil
+			}})
+			continue
+		}
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, 0, err
+		}
+		totalBytes += info.Size()
+		sources = append(sources, bulk.Source{Name: path, Open: func() (io.ReadCloser, error) {
+			file, err := os.Open(path)
+			return &countingReader{file, readBytes}, err
+		}})
+	}
+	return sources, totalBytes, nil
 }
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "import TABLE FILE", Short: "Write the rows of a CSV or JSON Lines file", Args: requireArguments(2, 2),
-		Long: `Write the rows of a CSV or JSON Lines file, which may be gzipped. FILE - is standard input.
-Each column outside the key becomes a cell. If a key repeats, its last line wins.
+		Use: "import TABLE FILE...", Short: "Write the rows of CSV or JSON Lines files", Args: requireArguments(2, -1),
+		Long: `Write the rows of CSV or JSON Lines files, which may be gzip, zstd or zip. FILE - is standard input.
+Each column outside the key becomes a cell. All input is checked before the first write,
+with temporary files in $TMPDIR.
 
 The --key template is text with placeholders:
   {COLUMN}         the value as written
@@ -47,34 +80,39 @@ The --key template is text with placeholders:
 	}
 	options := addImportFlags(command)
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
-		name, input := "standard input", &countingReader{source: command.InOrStdin()}
-		var totalBytes atomic.Int64
-		if arguments[1] != standardStream {
-			file, err := os.Open(arguments[1])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			if info, err := file.Stat(); err == nil {
-				totalBytes.Store(info.Size())
-			}
-			format, _ := bulk.ParseFileName(file.Name())
-			name, input.source, options.Format = file.Name(), file, cmp.Or(options.Format, format)
+		var readBytes, totalBytes atomic.Int64
+		sources, byteCount, err := listSources(command, arguments[1:], &readBytes)
+		if err != nil {
+			return err
 		}
-		display := startProgressDisplay(command.ErrOrStderr(), "importing", &input.count, &totalBytes, progressbar.OptionShowBytes(true))
+		totalBytes.Store(byteCount)
+		display := startProgressDisplay(command.ErrOrStderr(), "checking", &readBytes, &totalBytes, progressbar.OptionShowBytes(true))
 		options.ReportWarning = func(message string) { display.printMessage("warning: " + message) }
-		result, err := bulk.Import(run.ctx, run.client.Table(arguments[0]), input, *options)
+		options.ReportWriteStart = func(progress *bulk.Progress) {
+			display.stopDisplay()
+			startTime := display.startTime
+			display = startRowDisplay(command, "importing", progress)
+			display.startTime = startTime
+		}
+		result, err := bulk.Import(run.ctx, run.client.Table(arguments[0]), sources, *options)
 		display.stopDisplay()
 		if errors.Is(err, client.ErrTableNotFound) {
 			return fmt.Errorf("%w; create it with: regiondb table create %s --family NAME", err, arguments[0])
 		} else if err != nil {
-			return fmt.Errorf("import %s: %w", name, err)
+			return fmt.Errorf("import %w", err)
 		}
 		summary := "imported "
 		if options.IsDryRun {
 			summary = "checked "
 		}
-		if summary += display.describeRate(result.RowCount); result.RowCount > 0 {
+		summary += display.describeRate(result.RowCount)
+		if result.LineCount != result.RowCount {
+			summary += " from " + english.Plural(int(result.LineCount), "line", "")
+		}
+		if result.ExpiredCellCount > 0 {
+			summary += "; " + english.Plural(int(result.ExpiredCellCount), "cell is", "cells are") + " already expired under the table's TTL"
+		}
+		if result.RowCount > 0 {
 			summary += fmt.Sprintf("; the first key is %.64q", result.FirstKey)
 		}
 		if result.SkippedCount > 0 {

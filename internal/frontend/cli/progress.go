@@ -78,12 +78,12 @@ func (d *progressDisplay) describeRate(rowCount int64) string {
 
 // countingReader adds the bytes that it reads to count.
 type countingReader struct {
-	source io.Reader
-	count  atomic.Int64
+	io.ReadCloser
+	count *atomic.Int64
 }
 
 func (r *countingReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
+	count, err := r.ReadCloser.Read(buffer)
 	r.count.Add(int64(count))
 	return count, err
 }

@@ -51,7 +51,7 @@ func TestSamplesOfEveryReleaseAreReadable(t *testing.T) {
 			require.NoError(t, f.table.Compact(t.Context()))
 			requireSampleTable(t, f.table)
 
-			_, err = bulk.Restore(t.Context(), f.client, "restored", filepath.Join(sample, "backup"), &bulk.Progress{})
+			_, err = bulk.Restore(t.Context(), f.client, "restored", filepath.Join(sample, "backup"), bulk.RestoreOptions{})
 			require.NoError(t, err)
 			requireSampleTable(t, f.client.Table("restored"))
 		})

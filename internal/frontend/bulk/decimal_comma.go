@@ -1,0 +1,79 @@
+package bulk
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+)
+
+var (
+	decimalCommaPattern  = regexp.MustCompile(`^[-+]?(\d+|[1-9]\d{0,2}([. \x{A0}\x{202F}]\d{3})+)(,\d+)?$|^[-+]?\d*,\d+([eE][-+]?\d+)?$`)
+	decimalPointPattern  = regexp.MustCompile(`^[-+]?[\d,]*\.\d+([eE][-+]?\d+)?$`)
+	groupedNumberPattern = regexp.MustCompile(`^[-+]?\d[\d. \x{A0}\x{202F}]*,\d[\d,.]*$`)
+)
+
+// numberExample is the first number of one notation. Its line is 0 until then.
+type numberExample struct {
+	text string
+	line int
+}
+
+func (e *numberExample) setIfFirst(text string, line int) {
+	if e.line == 0 {
+		*e = numberExample{text, line}
+	}
+}
+
+// decimalCommaConverter applies --decimal-comma to one file. Under that flag
+// 4.216 is 4216, so it looks for numbers which show that the flag is wrong.
+type decimalCommaConverter struct {
+	columns []struct{ converted, withPoint numberExample }
+	// hasComma is set once any number has had a decimal comma.
+	hasComma bool
+}
+
+func newDecimalCommaConverter(columnCount int) *decimalCommaConverter {
+	return &decimalCommaConverter{columns: make([]struct{ converted, withPoint numberExample }, columnCount)}
+}
+
+// convertNumber rewrites 1.234,5 as 1234.5, and returns other text unchanged.
+func (c *decimalCommaConverter) convertNumber(text string, columnIndex, line int) (string, error) {
+	column, converted := &c.columns[columnIndex], text
+	if decimalCommaPattern.MatchString(text) {
+		converted = strings.Map(convertSeparator, text)
+	} else if decimalPointPattern.MatchString(text) {
+		column.withPoint.setIfFirst(text, line)
+	}
+	if converted != text {
+		column.converted.setIfFirst(text, line)
+		c.hasComma = c.hasComma || strings.Contains(text, ",")
+	}
+	if column.converted.line != 0 && column.withPoint.line != 0 {
+		return "", contradictionError{fmt.Errorf("%.64q in line %d has a decimal point, but --decimal-comma reads %.64q in line %d of the same column as %.64s",
+			column.withPoint.text, column.withPoint.line, column.converted.text, column.converted.line, strings.Map(convertSeparator, column.converted.text))}
+	}
+	return converted, nil
+}
+
+func convertSeparator(r rune) rune {
+	switch {
+	case r == ',':
+		return '.'
+	case r == '.' || unicode.IsSpace(r):
+		return -1
+	default:
+		return r
+	}
+}
+
+// checkWholeFile accepts a column with points, such as version numbers, only
+// beside a column with decimal commas.
+func (c *decimalCommaConverter) checkWholeFile() error {
+	for _, column := range c.columns {
+		if example := column.withPoint; example.line != 0 && !c.hasComma {
+			return fmt.Errorf("line %d: %.64q has a decimal point and no number has a decimal comma, which contradicts --decimal-comma", example.line, example.text)
+		}
+	}
+	return nil
+}

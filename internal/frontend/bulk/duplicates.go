@@ -1,0 +1,89 @@
+package bulk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// The values of ImportOptions.OnDuplicate.
+const (
+	OnDuplicateError = "error"
+	OnDuplicateLast  = "last"
+)
+
+// maxReusedMapLength bounds the cost of clearing the map after each key.
+const maxReusedMapLength = 64
+
+// cellAssignment is the first line that gave a cell a value.
+type cellAssignment struct {
+	valueHash xxh3.Uint128
+	origin    origin
+}
+
+// duplicateChecker counts the keys of records in key order, and finds lines that
+// give one cell different values. A record whose key is unique is not decoded.
+type duplicateChecker struct {
+	allowsConflicts bool
+	fileNames       []string
+	keyCount        int64
+
+	key []byte
+	// firstRecord is the first record of key, and empty once assignments has its cells.
+	firstRecord []byte
+	firstOrigin origin
+	// assignments is indexed by the hash of a cell's family, qualifier and timestamp.
+	assignments map[xxh3.Uint128]cellAssignment
+	decoded     client.Row
+	cellName    []byte
+}
+
+func (c *duplicateChecker) checkRecord(record []byte, from origin) error {
+	if key := row.GetRecordKey(record); !bytes.Equal(key, c.key) {
+		c.keyCount++
+		c.key, c.firstRecord, c.firstOrigin = append(c.key[:0], key...), append(c.firstRecord[:0], record...), from
+		return nil
+	}
+	if c.allowsConflicts {
+		return nil
+	}
+	if len(c.firstRecord) > 0 {
+		if c.assignments == nil || len(c.assignments) > maxReusedMapLength {
+			c.assignments = map[xxh3.Uint128]cellAssignment{}
+		}
+		clear(c.assignments)
+		if err := c.assignCells(c.firstRecord, c.firstOrigin); err != nil {
+			return err
+		}
+		c.firstRecord = c.firstRecord[:0]
+	}
+	return c.assignCells(record, from)
+}
+
+func (c *duplicateChecker) assignCells(record []byte, from origin) error {
+	if _, err := decodeRecord(record, &c.decoded); err != nil {
+		return err
+	}
+	for index := range c.decoded.Cells {
+		cell := &c.decoded.Cells[index]
+		c.cellName = binary.AppendVarint(row.AppendBytes(row.AppendBytes(c.cellName[:0], cell.Family), cell.Qualifier), cell.Timestamp)
+		nameHash, valueHash := xxh3.Hash128(c.cellName), xxh3.Hash128(cell.Value)
+		if first, found := c.assignments[nameHash]; !found {
+			c.assignments[nameHash] = cellAssignment{valueHash, from}
+		} else if first.valueHash != valueHash {
+			firstLine := fmt.Sprintf("line %d", first.origin.getLine())
+			if first.origin.getFileIndex() != from.getFileIndex() {
+				firstLine += " of " + c.fileNames[first.origin.getFileIndex()]
+			}
+			return fmt.Errorf("%s: line %d: column %.64q of row %.64q is %.64q, but has another value in %s; "+
+				"add the column that distinguishes these lines to --key, or pass --on-duplicate %s",
+				c.fileNames[from.getFileIndex()], from.getLine(), appendColumnName(nil, cell), c.key, cell.Value, firstLine, OnDuplicateLast)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// transitionWindow is the distance from a daylight saving transition within
+// which a line shows whether its series ascends or descends.
+const transitionWindow = 6 * time.Hour
+
+// transitionLine describes a line whose local time is near a transition.
+type transitionLine struct {
+	// series is the transition and the row key without its time. It is empty
+	// for any other line.
+	series []byte
+	// wallClock is the local time in microseconds, read as if it were UTC.
+	wallClock int64
+	// phase is -1 before the repeated interval, 0 in it and 1 after it.
+	phase int
+	// laterRow is, in phase 0, the row if the line is the second occurrence of its time.
+	laterRow client.Row
+}
+
+func (l *transitionLine) isRepeated() bool { return len(l.series) > 0 && l.phase == 0 }
+
+// seriesLine is a transitionLine as the spool returns it.
+type seriesLine struct {
+	origin           origin
+	wallClock, phase int64
+	// records holds, in phase 0, the records of the first and the second occurrence.
+	records []byte
+}
+
+// repeatedHourResolver decides which occurrence of a repeated local time each
+// line of one file means. A spool groups the lines by series, so any number of
+// series may be interleaved.
+type repeatedHourResolver struct {
+	lines  spool
+	record []byte
+}
+
+func (r *repeatedHourResolver) addLine(line *transitionLine, earlierRow client.Row, from origin) error {
+	r.record = row.AppendBytes(r.record[:0], line.series)
+	r.record = binary.AppendUvarint(binary.AppendUvarint(r.record, uint64(line.wallClock)), uint64(line.phase+1))
+	if line.isRepeated() {
+		r.record = appendRecord(appendRecord(r.record, earlierRow.Key, earlierRow.Cells), line.laterRow.Key, line.laterRow.Cells)
+	}
+	return r.lines.addRecord(r.record, from)
+}
+
+// resolveLines calls acceptRow or rejectLine for each line with a repeated time.
+func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, origin) error, rejectLine func(error) error) error {
+	var series []byte
+	var lines []seriesLine
+	err := r.lines.visitSorted(func(record []byte, from origin) error {
+		decoder := row.NewDecoder(record)
+		if next := decoder.ReadBytes(); !bytes.Equal(next, series) {
+			if err := resolveSeries(lines, acceptRow, rejectLine); err != nil {
+				return err
+			}
+			series, lines = append(series[:0], next...), lines[:0]
+		}
+		wallClock, phase := int64(decoder.ReadUvarint()), int64(decoder.ReadUvarint())-1
+		records, err := decoder.GetRest("spooled line")
+		lines = append(lines, seriesLine{from, wallClock, phase, bytes.Clone(records)})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return resolveSeries(lines, acceptRow, rejectLine)
+}
+
+// resolveSeries accepts the lines only if exactly one reading puts them in time order.
+func resolveSeries(lines []seriesLine, acceptRow func(client.Row, origin) error, rejectLine func(error) error) (err error) {
+	ascendingIndex, canAscend := findRestart(lines, 1)
+	descendingIndex, canDescend := findRestart(lines, -1)
+	restartIndex := cmp.Or(ascendingIndex, descendingIndex)
+	var decoded client.Row
+	for index := 0; index < len(lines) && err == nil; index++ {
+		switch line := &lines[index]; {
+		case line.phase != 0:
+		case canAscend == canDescend || restartIndex == 0:
+			err = rejectLine(&lineError{line.origin.getLine(), fmt.Errorf(
+				"local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; add its UTC offset",
+				time.UnixMicro(line.wallClock).UTC().Format(time.DateTime))})
+		default:
+			var laterRecord []byte
+			laterRecord, err = decodeRecord(line.records, &decoded)
+			if err == nil && (index >= restartIndex) == canAscend {
+				_, err = decodeRecord(laterRecord, &decoded)
+			}
+			if err == nil {
+				err = acceptRow(decoded, line.origin)
+			}
+		}
+	}
+	return err
+}
+
+// findRestart reports whether lines can be ascending (direction 1) or descending
+// (-1) in time. If so, it returns the index at which the repeated interval begins
+// again, or 0 if no line shows that. In 00:30, 01:00, 01:30, 01:00 it is 3.
+func findRestart(lines []seriesLine, direction int64) (restartIndex int, isPossible bool) {
+	for index := 1; index < len(lines); index++ {
+		previous, line := &lines[index-1], &lines[index]
+		isRestart := previous.phase == 0 && line.phase == 0 && (line.wallClock-previous.wallClock)*direction <= 0
+		if (line.phase-previous.phase)*direction < 0 || (isRestart && restartIndex != 0) {
+			return 0, false
+		}
+		if isRestart {
+			restartIndex = index
+		}
+	}
+	return restartIndex, true
+}

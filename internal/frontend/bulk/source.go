@@ -1,0 +1,90 @@
+package bulk
+
+import (
+	"archive/zip"
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+)
+
+const zipMagic = "PK\x03\x04"
+
+var errSpreadsheet = errors.New("the input is a spreadsheet or another office document; save it as CSV")
+
+// Source is one input of an import: text, compressed text or a zip archive of them.
+type Source struct {
+	// Name appears in messages, and its extension selects the format.
+	Name string
+	Open func() (io.ReadCloser, error)
+}
+
+// visitFiles visits the source itself, or the data files of its archive.
+func (s Source) visitFiles(reportWarning func(string), visit func(name string, format Format, content io.Reader) error) error {
+	input, err := s.Open()
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	content := bufio.NewReaderSize(input, bufferBytes)
+	if magic, err := content.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	} else if string(magic) != zipMagic {
+		format, _, _ := parseFileName(s.Name)
+		return visit(s.Name, format, content)
+	}
+	// An archive's directory is at its end, and the input may be a pipe.
+	file, err := createTemporaryFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	byteCount, err := io.Copy(file, content)
+	if err != nil {
+		return err
+	}
+	members, err := listDataMembers(file, byteCount, func(message string) { reportWarning(s.Name + ": " + message) })
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.Name, err)
+	}
+	for _, member := range members {
+		name := fmt.Sprintf("%s, member %q", s.Name, member.Name)
+		content, err := member.Open()
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		format, _, _ := parseFileName(member.Name)
+		if err := errors.Join(visit(name, format, content), content.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listDataMembers(file io.ReaderAt, byteCount int64, reportWarning func(string)) (members []*zip.File, _ error) {
+	archive, err := zip.NewReader(file, byteCount)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(archive.File, func(member *zip.File) bool { return member.Name == "[Content_Types].xml" || member.Name == "mimetype" }) {
+		return nil, errSpreadsheet
+	}
+	for _, member := range archive.File {
+		switch format, _, extension := parseFileName(member.Name); {
+		case member.FileInfo().IsDir() || strings.HasPrefix(member.Name, "__MACOSX/") || path.Base(member.Name) == ".DS_Store":
+		case format == "" && extension != ".txt" && len(archive.File) > 1:
+			reportWarning(fmt.Sprintf("member %q is not imported, because its extension is none of .csv, .tsv, .txt and .jsonl", member.Name))
+		case member.Flags&1 != 0:
+			return nil, fmt.Errorf("member %q is encrypted; extract it first", member.Name)
+		default:
+			members = append(members, member)
+		}
+	}
+	if len(members) == 0 {
+		return nil, errors.New("the archive has no CSV or JSON Lines file")
+	}
+	return members, nil
+}

@@ -1,0 +1,162 @@
+package bulk
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestTimeSpellings(t *testing.T) {
+	for _, testCase := range []struct{ text, format, expected string }{
+		{"202403151430", "", "1710509400"},
+		{"20240315143000", "", "1710509400"},
+		{"20240315", "", "1710457200"},
+		{"20240315T143000Z", "", "1710513000"},
+		{"2024-10-27 02:00 CEST", "", "1729987200"},
+		{"2024-10-27 02:00 CET", "", "1729990800"},
+		{"2024-03-15T14:30:00+01:00[Europe/Berlin]", "", "1710509400"},
+		{"2024-03-15T22:30[Asia/Tokyo]", "", "1710509400"},
+		{"14.03.2024 24:00", "", "1710457200"},
+		{"2024-03-15 14:30 to 2024-03-15 15:30", "", "1710509400"},
+		{"15.03.2024 14:30 - 14:45", "", "1710509400"},
+		{"2024-03-15T14:30Z/2024-03-15T15:00Z", "", "1710513000"},
+		{"2024-03-15 09:30-05:00", "", "1710513000"},
+		{"2024-03-15 14:30-14:45", "%Y-%m-%d %H:%M", "1710509400"},
+		{"2024-03-15 04:30-05:00", "%Y-%m-%d %H:%M%:z", "1710495000"},
+		{"2024031514", "%Y%m%d%H", "1710507600"},
+		{"2024031514", "unix", "2024031514"},
+		{"15/03/24", "%d/%m/%y", "1710457200"},
+		{"2024031514", "", "may be Unix seconds (2034-02-20) or a date"},
+		{"2403151430", "", "may be Unix seconds"},
+		{"2024-03-15 00:00-00:15", "", "UTC offset or with the end of an interval"},
+		{"2024-03-15 - 14:30", "", "is not a valid date"},
+		{"2024-03-15 14:30 to 2024-03-15 15:30 UTC", "", "is not a valid date"},
+		{"2024-03-15 2:30 - 3:30 PM", "", "is not a valid date"},
+		{"2024-01-15 02:00 CEST", "", "Europe/Berlin does not use"},
+		{"2024-03-15T14:30:00+02:00[Europe/Berlin]", "", "has an offset that"},
+		{"2024023014", "%Y%m%d%H", "is not a valid time of --time-format"},
+		{"2024031514", "yyyyMMddHH", "strftime pattern"},
+	} {
+		rows, _, err := parseInput("t,x\n"+testCase.text+",1", ImportOptions{KeyTemplate: "{t:unix}", TimeZone: "Europe/Berlin", TimeFormat: testCase.format})
+		if countLeadingDigits(testCase.expected) == 0 {
+			require.ErrorContains(t, err, testCase.expected, testCase.text)
+			continue
+		}
+		require.NoError(t, err, testCase.text)
+		require.Equal(t, []string{testCase.expected + " m:x=1"}, rows, testCase.text)
+	}
+}
+
+func TestColumnsNullsAndTimestamps(t *testing.T) {
+	for _, testCase := range []struct {
+		input        string
+		options      ImportOptions
+		expectedRows []string
+	}{
+		{"key,x,x_2,x\na,1,2,3", ImportOptions{}, []string{"a m:x=1 m:x_2=2 m:x_3=3"}},
+		{"key;x;;\na;1\nb;2;estimated;", ImportOptions{}, []string{"a m:x=1", "b m:x=2 m:column_3=estimated"}},
+		{"key,x,y\na,1,\na,1,2", ImportOptions{}, []string{"a m:x=1", "a m:x=1 m:y=2"}},
+		{"key,x,y\na,Null,1\nb,?,\n?,2,3", ImportOptions{NullTexts: []string{"Null", "?"}}, []string{"a m:y=1", "? m:x=2 m:y=3"}},
+		{"key,x\na,\nb,1", ImportOptions{NullTexts: []string{""}}, []string{"b m:x=1"}},
+		{"key;x;firmware\na;4.216;2.1\nb;0,4;2.1", ImportOptions{HasDecimalComma: true}, []string{"a m:x=4216 m:firmware=2.1", "b m:x=0.4 m:firmware=2.1"}},
+		{"key,x\na,1", ImportOptions{Timestamp: "1970-01-02"}, []string{"a m:x=1 @86400000000"}},
+		{"key,t,x\na,1970-01-02,1\na,1970-01-01,2", ImportOptions{TimestampColumn: "t"}, []string{"a m:x=1 @86400000000", "a m:x=2 @0"}},
+	} {
+		rows, _, err := parseInput(testCase.input, testCase.options)
+		require.NoError(t, err, testCase.input)
+		require.Equal(t, testCase.expectedRows, rows)
+	}
+}
+
+func TestContradictionsCannotBeSkipped(t *testing.T) {
+	for input, expectedMessage := range map[string]string{
+		"13/03/2024;1\n03/14/2024;1":         `line 3: t "03/14/2024" has the order mdy, but the earlier "13/03/2024"`,
+		"2024-01-01;4.216\n2024-01-02;0.418": `"0.418" in line 3 has a decimal point, but --decimal-comma reads "4.216" in line 2`,
+		"2024-01-01;0.418\n2024-01-02;4.216": `"0.418" in line 2 has a decimal point`,
+		"2024-01-01;0.418":                   "contradicts --decimal-comma",
+		"2024-01-01;1\n2024-01-01;2":         "has another value in line 2",
+	} {
+		_, _, err := parseInput("t;x\n"+input, ImportOptions{KeyTemplate: "{t:unix}", HasDecimalComma: true, ShouldSkipBadLines: true})
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestDuplicateIsFoundAcrossRunsAndFiles(t *testing.T) {
+	first := bytes.NewBufferString("key,x\n")
+	for index := 0; first.Len() < 3*spoolRunBytes; index++ {
+		fmt.Fprintf(first, "%d,%01000d\n", index, index)
+	}
+	_, _, err := parseSources(ImportOptions{}, newSource("first.csv", first), newSource("second.csv", strings.NewReader("key,x\nnew,1\n20000,2\n")))
+	require.ErrorContains(t, err, `second.csv: line 3: column "m:x" of row "20000" is "2", but has another value in line 20002 of first.csv`)
+}
+
+// Each line's value is its true Unix time. Complete series must be accepted, and
+// series with gaps either refused or read correctly.
+func TestLineOrderDecidesRepeatedHour(t *testing.T) {
+	location, err := time.LoadLocation("America/Los_Angeles")
+	require.NoError(t, err)
+	rapid.Check(t, func(t *rapid.T) {
+		step, hasGaps := rapid.SampledFrom([]int64{900, 1800, 3600}).Draw(t, "step"), rapid.Bool().Draw(t, "hasGaps")
+		var lines, expectedRows []string
+		for seconds := int64(1762066800); seconds <= 1762077600; seconds += step {
+			for meter := range 2 {
+				if !hasGaps || rapid.IntRange(0, 5).Draw(t, "presence") > 0 {
+					lines = append(lines, fmt.Sprintf("%d,%s,%d", meter, time.Unix(seconds, 0).In(location).Format("1/2/2006,3:04 PM"), seconds))
+					expectedRows = append(expectedRows, fmt.Sprintf("%d#%d m:x=%[2]d @%[2]d000000", meter, seconds))
+				}
+			}
+		}
+		if rapid.Bool().Draw(t, "isDescending") {
+			slices.Reverse(lines)
+		}
+		rows, _, err := parseInput("meter,day,clock,x\n"+strings.Join(lines, "\n"), ImportOptions{
+			KeyTemplate: "{meter}#{day+clock:unix}", TimestampColumn: "day+clock", DateOrder: monthFirst, TimeZone: location.String(),
+		})
+		if hasGaps && err != nil {
+			require.ErrorContains(t, err, "occurs twice")
+			return
+		}
+		require.NoError(t, err)
+		require.ElementsMatch(t, expectedRows, rows)
+	})
+}
+
+func buildArchive(t *testing.T, namesAndContents ...string) string {
+	var buffer bytes.Buffer
+	archive := zip.NewWriter(&buffer)
+	for pair := range slices.Chunk(namesAndContents, 2) {
+		member, err := archive.Create(pair[0])
+		require.NoError(t, err)
+		_, err = io.WriteString(member, pair[1])
+		require.NoError(t, err)
+	}
+	require.NoError(t, archive.Close())
+	return buffer.String()
+}
+
+func TestArchivesAndBinaryInputs(t *testing.T) {
+	rows, warnings, err := parseInput(buildArchive(t,
+		"a.csv", "key,x\na,1", "__MACOSX/._a.csv", "\x00", "notes.pdf", "%PDF", "b/b.jsonl", `{"key":"b","x":2}`), ImportOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"a m:x=1", "b m:x=2"}, rows)
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0], `"notes.pdf" is not imported`)
+	for input, expectedMessage := range map[string]string{
+		"PAR1\x15\x04\x15":                         "Parquet",
+		buildArchive(t, "[Content_Types].xml", ""): "save it as CSV",
+		buildArchive(t, "a.csv", "key,x\na"):       `input, member "a.csv": line 2`,
+		buildArchive(t, "a.csv", cleanCSV)[:50]:    "not a valid zip file",
+		"k\x00e\x00y\x00":                          "--encoding utf-16le",
+	} {
+		_, _, err := parseInput(input, ImportOptions{})
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}

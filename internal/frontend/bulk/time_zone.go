@@ -1,0 +1,89 @@
+package bulk
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// parsedTime is the meaning of a time's text.
+type parsedTime struct {
+	// earlier and later differ only for a local time that occurs twice.
+	earlier, later time.Time
+	// wallClock is zero unless the text is a local time. It then shows that time in UTC.
+	wallClock time.Time
+}
+
+func newExactTime(instant time.Time) parsedTime { return parsedTime{earlier: instant, later: instant} }
+
+func (t *parsedTime) isRepeated() bool { return !t.earlier.Equal(t.later) }
+
+// findTransition returns the zone transition near a local time, or the zero
+// time, and the time's phase as in transitionLine.
+func (t *parsedTime) findTransition() (transition time.Time, phase int) {
+	if t.wallClock.IsZero() {
+		return time.Time{}, 0
+	}
+	switch start, end := t.earlier.ZoneBounds(); {
+	case t.isRepeated():
+		return end, 0
+	case t.earlier.Sub(start) < transitionWindow:
+		return start, 1
+	case end.Sub(t.earlier) < transitionWindow:
+		return end, -1
+	default:
+		return time.Time{}, 0
+	}
+}
+
+// resolveLocalTime returns the instants at which location's clocks show what
+// wallClock shows in UTC, and its zone has abbreviation, unless that is empty.
+func resolveLocalTime(wallClock time.Time, location *time.Location, abbreviation string) (parsedTime, error) {
+	resolved := parsedTime{wallClock: wallClock}
+	for _, distance := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		_, offset := wallClock.Add(distance).In(location).Zone()
+		candidate := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
+		if name, actualOffset := candidate.Zone(); actualOffset != offset || (abbreviation != "" && name != abbreviation) {
+			continue
+		}
+		if resolved.earlier.IsZero() {
+			resolved.earlier = candidate
+		}
+		resolved.later = candidate
+	}
+	switch {
+	case !resolved.earlier.IsZero():
+		return resolved, nil
+	case abbreviation != "":
+		return resolved, fmt.Errorf("has the abbreviation %s, which %s does not use at that time; pass its zone as --time-zone", abbreviation, location)
+	default:
+		return resolved, fmt.Errorf("does not occur in %s", location)
+	}
+}
+
+// cutAbbreviation removes a last word such as CEST. The layouts read UTC and GMT.
+func cutAbbreviation(text string) (rest, abbreviation string) {
+	rest = strings.TrimRightFunc(text, func(r rune) bool { return r >= 'A' && r <= 'Z' })
+	abbreviation = text[len(rest):]
+	if len(abbreviation) < 3 || abbreviation == "UTC" || abbreviation == "GMT" || !strings.HasSuffix(rest, " ") {
+		return text, ""
+	}
+	return rest[:len(rest)-1], abbreviation
+}
+
+// parseZonedTime reads the two parts of 2024-03-15T14:30:00+01:00[Europe/Berlin].
+func (p *timeParser) parseZonedTime(text, zoneName string) (parsedTime, error) {
+	if p.suffixLocation == nil || p.suffixLocation.String() != zoneName {
+		location, err := time.LoadLocation(zoneName)
+		if err != nil {
+			return parsedTime{}, fmt.Errorf("has the unknown zone %.64q", zoneName)
+		}
+		p.suffixLocation = location
+	}
+	parsed, err := p.parseDate(text, p.suffixLocation)
+	_, offset := parsed.earlier.Zone()
+	if _, zoneOffset := parsed.earlier.In(p.suffixLocation).Zone(); err == nil && offset != zoneOffset && !strings.HasSuffix(text, "Z") {
+		err = fmt.Errorf("has an offset that %s does not have at that time", zoneName)
+	}
+	return parsed, err
+}
