@@ -24,6 +24,7 @@ func (s *Server) serveClients(listener net.Listener) {
 	port.Handle(rpc.MethodMutateBatch, s.handleMutateBatch)
 	port.Handle(rpc.MethodDeleteRange, s.handleDeleteRange)
 	port.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
+	s.serveRowPins(port)
 	clientrpc.Admin.Handle(port, s.handleAdmin)
 	clientrpc.GetCounters.Handle(port, s.getCounters)
 	s.catalogService = catalog.NewService(catalog.ServiceConfig{

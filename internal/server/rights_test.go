@@ -47,6 +47,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 		operations := [][]func() error{1: {
 			func() error { _, err := table.Get(ctx, key, nil); return err },
 			func() error { _, err := table.MultiGet(ctx, [][]byte{key}, nil); return err },
+			func() error { _, err := table.PinRow(ctx, key); return err },
 			func() error { _, _, err := table.ExplainGet(ctx, key, nil); return err },
 			func() error { _, err := table.ListRegions(ctx); return err },
 			func() (err error) {

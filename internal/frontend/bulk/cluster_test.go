@@ -39,6 +39,7 @@ func TestOnLocalCluster(t *testing.T) {
 	}
 	runCheck("round trips", checkRoundTrips)
 	runCheck("wide rows", checkWideRows)
+	runCheck("wide row under writes", checkWideRowIsAtomic)
 	runCheck("bad line", checkBadLine)
 	runCheck("damaged backups", checkDamagedBackups)
 	runCheck("interruptions", checkInterruptions)

@@ -15,6 +15,9 @@ const (
 	MethodExplainGet  Method = 7
 	MethodEcho        Method = 8
 	MethodProbe       Method = 9
+	MethodPinRow      Method = 10
+	MethodGetPinned   Method = 11
+	MethodUnpinRow    Method = 12
 	MethodLoadRoutes  Method = 16
 	MethodPollRoutes  Method = 17
 	MethodListTables  Method = 18

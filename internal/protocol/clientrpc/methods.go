@@ -18,6 +18,9 @@ import (
 //	rpc.MethodMutateBatch  a batch of predecessor distance and MutateRequest; outcomes
 //	rpc.MethodDeleteRange  DeleteRangeRequest; the end of the deleted range
 //	rpc.MethodExplainGet   GetRequest; an explanation and a page
+//	rpc.MethodPinRow       GetRequest; a PinID
+//	rpc.MethodGetPinned    a PinID and a GetRequest; a page of at most one row
+//	rpc.MethodUnpinRow     a PinID and a GetRequest; empty
 //	rpc.MethodEcho         see HandleEcho
 //	rpc.MethodProbe        empty; empty, or CodeUnavailable if the catalog may be stale
 

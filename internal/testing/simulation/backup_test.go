@@ -65,7 +65,7 @@ func TestBackupUnderFaultsHoldsWholeRowsAndEveryEarlierWrite(t *testing.T) {
 		secondCluster := memcluster.Start(t, memcluster.Options{ServerCount: 3}).OpenClient()
 		for index, taken := range backups {
 			name := fmt.Sprint("restored", index)
-			_, err := bulk.Restore(ctx, secondCluster, name, taken.directory, &bulk.Progress{})
+			_, err := bulk.Restore(ctx, secondCluster, name, taken.directory, bulk.RestoreOptions{})
 			require.NoError(t, err)
 			rows, err := scanValues(ctx, secondCluster.Table(name))
 			require.NoError(t, err)

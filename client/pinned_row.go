@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+)
+
+// PinnedRow is one state of a row, which its server holds so that a row above the
+// limit of one reply can be read atomically, in parts.
+type PinnedRow struct {
+	table *Table
+	key   []byte
+	id    clientrpc.PinID
+}
+
+// PinRow pins the row with key as a Get would see it now. The pin ends with
+// [PinnedRow.Unpin], after 10 seconds without a read, after 10 minutes, or when
+// the region moves, splits, merges or fails over.
+func (t *Table) PinRow(ctx context.Context, key []byte) (*PinnedRow, error) {
+	pinned := &PinnedRow{table: t, key: key}
+	reply, err := pinned.sendRequest(ctx, rpc.MethodPinRow, nil, nil)
+	if err == nil {
+		pinned.id, _, err = clientrpc.CutPinID(reply)
+	}
+	if err != nil {
+		return nil, t.wrapError("pin row", key, err)
+	}
+	return pinned, nil
+}
+
+// Get returns the selected cells of the pinned state. After the pin has ended, it
+// fails with [ErrConflict]; discard the parts and pin the row again.
+func (p *PinnedRow) Get(ctx context.Context, selection *Selection) (result Row, err error) {
+	reply, err := p.sendRequest(ctx, rpc.MethodGetPinned, p.id[:], selection)
+	if err == nil {
+		result, err = new(Buffer).decodeFirstRow(reply)
+	}
+	return result, p.table.wrapError("get pinned row", p.key, err)
+}
+
+// Unpin ends the pin. If it fails, the pin expires by itself.
+func (p *PinnedRow) Unpin(ctx context.Context) error {
+	_, err := p.sendRequest(ctx, rpc.MethodUnpinRow, p.id[:], nil)
+	return p.table.wrapError("unpin row", p.key, err)
+}
+
+func (p *PinnedRow) sendRequest(ctx context.Context, method rpc.Method, prefix []byte, selection *Selection) ([]byte, error) {
+	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: p.key}, Selection: getSelection(selection)}
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	reply, _, err := p.table.sendRouted(ctx, method, request.Target, nil, nil, func(payload []byte, target clientrpc.Target) []byte {
+		request.Target = target
+		return request.Append(append(payload, prefix...))
+	})
+	return reply, err
+}

@@ -1,0 +1,73 @@
+package bulk
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+// checkWideRowIsAtomic backs up a row of 60 MiB while each write gives its first
+// and its last column the same value, and while its region moves.
+func checkWideRowIsAtomic(f fixture) {
+	table, key := f.createTable("changing"), []byte("r")
+	for _, qualifier := range []string{"b", "c", "d", "e"} {
+		f.setCell(table, "r", "m", qualifier, 1, strings.Repeat(qualifier, 15<<20))
+	}
+	writeCounter := func(counter int64) error {
+		value := strconv.AppendInt(nil, counter, 10)
+		_, err := table.Mutate(f.Context(), client.NewMutation(key).Set("m", "a", value).SetAt("v", "z", 1, value))
+		return err
+	}
+	require.NoError(f, writeCounter(0))
+	ctx, stopWrites := context.WithCancel(f.Context())
+	defer stopWrites()
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		for counter := int64(1); err == nil && ctx.Err() == nil; counter++ {
+			err = writeCounter(counter)
+		}
+		return err
+	})
+	group.Go(func() error { return table.MoveRegion(f.Context(), key, "") })
+	directory := f.createBackup(table)
+	stopWrites()
+	require.NoError(f, group.Wait())
+	selection := &client.Selection{Families: [][]byte{[]byte("v")}, Columns: []client.Column{{Family: []byte("m"), Qualifier: []byte("a")}}}
+	restored := f.listRows(f.restoreTable("changing-restored", directory), selection)
+	require.Len(f, restored[0].Cells, 2)
+	require.Equal(f, string(restored[0].GetValue("m", "a")), string(restored[0].GetValue("v", "z")))
+}
+
+func TestPinnedRowKeepsOneStateUntilThePinEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture{T: t, client: memcluster.Start(t, memcluster.Options{ServerCount: 4}).OpenClient()}
+		ctx, table, key := t.Context(), f.createTable("pinned"), []byte("r")
+		for name, endPin := range map[string]func(*client.PinnedRow) error{
+			"unpin":   func(pinned *client.PinnedRow) error { return pinned.Unpin(ctx) },
+			"timeout": func(*client.PinnedRow) error { time.Sleep(11 * time.Second); return nil },
+			"move":    func(*client.PinnedRow) error { return table.MoveRegion(ctx, key, "") },
+		} {
+			f.setCell(table, "r", "m", "q", 1, "pinned")
+			pinned, err := table.PinRow(ctx, key)
+			require.NoError(t, err)
+			f.setCell(table, "r", "m", "q", 1, "later")
+			require.NoError(t, table.Compact(ctx))
+			actual, err := pinned.Get(ctx, nil)
+			require.NoError(t, err)
+			require.Equal(t, "r m:q=pinned", formatRow(actual))
+			require.NoError(t, endPin(pinned))
+			synctest.Wait()
+			_, err = pinned.Get(ctx, nil)
+			require.ErrorIs(t, err, client.ErrConflict, name)
+		}
+	})
+}
