@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -39,6 +40,13 @@ func (t *Table) DeleteRange(ctx context.Context, keys Range) error {
 		})
 	}
 	return parts.Wait()
+}
+
+// RecordRangeDeletion adds a completed [Table.DeleteRange] to the cluster's events.
+// It is a separate call because, unlike a write, it needs a coordinator leader.
+func (t *Table) RecordRangeDeletion(ctx context.Context, keys Range) error {
+	deletion := &pb.RangeDeletion{StartKey: keys.Start, EndKey: keys.End}
+	return t.applyChange(ctx, "record a deletion from", &pb.AdminRequest{Operation: &pb.AdminRequest_RecordRangeDeletion{RecordRangeDeletion: deletion}})
 }
 
 // deleteInFirstRegion deletes the part of keys in the region of keys.Start.

@@ -55,6 +55,8 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		err = a.dropTable(ctx, request)
 	case *pb.AdminRequest_SetGrant:
 		err = a.setGrant(ctx, request, operation.SetGrant)
+	case *pb.AdminRequest_RecordRangeDeletion:
+		err = a.recordRangeDeletion(request.Table, operation.RecordRangeDeletion)
 	case *pb.AdminRequest_ListRegions:
 		response.Regions, err = a.listRegions(ctx, request.Table)
 	case *pb.AdminRequest_MoveRegion:

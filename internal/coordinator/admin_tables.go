@@ -241,6 +241,14 @@ func (a *admin) waitForCatalogReplicas(ctx context.Context) error {
 	return group.Wait()
 }
 
+func (a *admin) recordRangeDeletion(tableName string, deletion *pb.RangeDeletion) error {
+	table, err := a.findTable(tableName)
+	if err == nil {
+		a.recordEvent("delete", "", "deleted the rows of table %s in [%.64q, %.64q)", table.Name, deletion.GetStartKey(), deletion.GetEndKey())
+	}
+	return err
+}
+
 // dropTable marks the table, and returns when deleteTable has finished.
 func (a *admin) dropTable(ctx context.Context, request *pb.AdminRequest) error {
 	resolved, err := a.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {

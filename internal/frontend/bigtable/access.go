@@ -20,7 +20,6 @@ const tableNameSeparator = "/tables/"
 const (
 	// millisecondsAttribute is set if the table's granularity is MILLIS.
 	millisecondsAttribute = "bigtable.v1.milliseconds"
-	protectionAttribute   = "bigtable.v1.deletion_protection"
 	// gcRuleAttributePrefix precedes a family name. The value is a GcRule.
 	gcRuleAttributePrefix = "bigtable.v1.gc_rule."
 )

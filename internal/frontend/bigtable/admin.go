@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // consistencyToken is the only token: a write is visible to every reader once
@@ -39,7 +40,7 @@ func (s *adminService) CreateTable(ctx context.Context, request *adminpb.CreateT
 		return nil, err
 	}
 	attributes[millisecondsAttribute] = encodeFlag(request.Table.GetGranularity() != adminpb.Table_MICROS)
-	attributes[protectionAttribute] = encodeFlag(request.Table.GetDeletionProtection())
+	attributes[row.ProtectionAttribute] = encodeFlag(request.Table.GetDeletionProtection())
 	spec := client.TableSpec{Name: request.TableId, Families: families, Attributes: attributes}
 	for _, split := range request.InitialSplits {
 		if len(split.Key) > 0 { // The first region starts at the empty key anyway.
@@ -105,7 +106,7 @@ func (s *adminService) UpdateTable(ctx context.Context, request *adminpb.UpdateT
 	operation := &longrunningpb.Operation{
 		Name: definition.Name + "/operations/update", Done: true, Result: &longrunningpb.Operation_Response{Response: response},
 	}
-	return operation, table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{protectionAttribute: encodeFlag(definition.DeletionProtection)}})
+	return operation, table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: encodeFlag(definition.DeletionProtection)}})
 }
 
 // DeleteTable drops a table.
@@ -164,7 +165,7 @@ func (s *adminService) describeTable(ctx context.Context, resourceName string, r
 func convertTable(resourceName string, info client.TableInfo) *adminpb.Table {
 	table := &adminpb.Table{
 		Name: resourceName, ColumnFamilies: map[string]*adminpb.ColumnFamily{},
-		Granularity: adminpb.Table_MICROS, DeletionProtection: len(info.Attributes[protectionAttribute]) > 0,
+		Granularity: adminpb.Table_MICROS, DeletionProtection: len(info.Attributes[row.ProtectionAttribute]) > 0,
 	}
 	if len(info.Attributes[millisecondsAttribute]) > 0 {
 		table.Granularity = adminpb.Table_MILLIS

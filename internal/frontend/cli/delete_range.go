@@ -43,6 +43,12 @@ func newDeleteRangeCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "%s %s %s\n", outcome, rowCount, describeRange(notation, keys))
+		if *isDryRun || keys.IsEmpty() {
+			return nil
+		}
+		if err := table.RecordRangeDeletion(run.ctx, keys); err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
+		}
 		return nil
 	})
 }

@@ -52,6 +52,7 @@ func checkDestructiveCommands(t *testing.T) {
 	require.Equal(t, expectedRows, requireSuccess(t, "scan guarded"))
 
 	require.Equal(t, "deleted 1 row from the start of the table to b (exclusive)\n", requireSummary(t, "delete-range guarded --end b"))
+	require.Contains(t, requireSuccess(t, "status"), `deleted the rows of table guarded in ["", "b")`)
 	requireSuccess(t, "table alter guarded --ttl 13m --yes")
 	require.Equal(t, "c\n", requireSuccess(t, "scan guarded --keys-only"))
 	require.Contains(t, requireSuccess(t, "table list"), "guarded (deletion protection)")

@@ -12,6 +12,8 @@ func AuthorizeAdmin(identity transport.Identity, request *pb.AdminRequest, table
 	switch request.Operation.(type) {
 	case *pb.AdminRequest_ListRegions:
 		return Authorize(identity, pb.Right_RIGHT_READ, table)
+	case *pb.AdminRequest_RecordRangeDeletion:
+		return Authorize(identity, pb.Right_RIGHT_WRITE, table)
 	case *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
 		*pb.AdminRequest_MoveRegion, *pb.AdminRequest_SplitRegion, *pb.AdminRequest_MergeRegion,
 		*pb.AdminRequest_MaintainRegions:

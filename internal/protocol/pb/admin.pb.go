@@ -46,6 +46,7 @@ type AdminRequest struct {
 	//	*AdminRequest_AcceptDataLoss
 	//	*AdminRequest_SetGrant
 	//	*AdminRequest_ConfirmTime
+	//	*AdminRequest_RecordRangeDeletion
 	//	*AdminRequest_GetQuorumStatus
 	//	*AdminRequest_DeclareGone
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
@@ -230,6 +231,15 @@ func (x *AdminRequest) GetConfirmTime() *Empty {
 	return nil
 }
 
+func (x *AdminRequest) GetRecordRangeDeletion() *RangeDeletion {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_RecordRangeDeletion); ok {
+			return x.RecordRangeDeletion
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetGetQuorumStatus() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_GetQuorumStatus); ok {
@@ -308,6 +318,10 @@ type AdminRequest_ConfirmTime struct {
 	ConfirmTime *Empty `protobuf:"bytes,16,opt,name=confirm_time,json=confirmTime,proto3,oneof"`
 }
 
+type AdminRequest_RecordRangeDeletion struct {
+	RecordRangeDeletion *RangeDeletion `protobuf:"bytes,19,opt,name=record_range_deletion,json=recordRangeDeletion,proto3,oneof"`
+}
+
 type AdminRequest_GetQuorumStatus struct {
 	// These two need no leader.
 	GetQuorumStatus *Empty `protobuf:"bytes,17,opt,name=get_quorum_status,json=getQuorumStatus,proto3,oneof"`
@@ -344,6 +358,8 @@ func (*AdminRequest_AcceptDataLoss) isAdminRequest_Operation() {}
 func (*AdminRequest_SetGrant) isAdminRequest_Operation() {}
 
 func (*AdminRequest_ConfirmTime) isAdminRequest_Operation() {}
+
+func (*AdminRequest_RecordRangeDeletion) isAdminRequest_Operation() {}
 
 func (*AdminRequest_GetQuorumStatus) isAdminRequest_Operation() {}
 
@@ -473,6 +489,59 @@ func (x *AdminOutcome) GetMessage() []byte {
 	return nil
 }
 
+// RangeDeletion describes a completed deletion for the event log. An empty key is unbounded.
+type RangeDeletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeDeletion) Reset() {
+	*x = RangeDeletion{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeDeletion) ProtoMessage() {}
+
+func (x *RangeDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeDeletion.ProtoReflect.Descriptor instead.
+func (*RangeDeletion) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RangeDeletion) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *RangeDeletion) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
 type CreateTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Families      []*Family              `protobuf:"bytes,1,rep,name=families,proto3" json:"families,omitempty"`
@@ -484,7 +553,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +565,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +578,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTable) GetFamilies() []*Family {
@@ -548,7 +617,7 @@ type AlterTable struct {
 
 func (x *AlterTable) Reset() {
 	*x = AlterTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +629,7 @@ func (x *AlterTable) String() string {
 func (*AlterTable) ProtoMessage() {}
 
 func (x *AlterTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +642,7 @@ func (x *AlterTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
 func (*AlterTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AlterTable) GetSetFamilies() []*Family {
@@ -613,7 +682,7 @@ type RegionKey struct {
 
 func (x *RegionKey) Reset() {
 	*x = RegionKey{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +694,7 @@ func (x *RegionKey) String() string {
 func (*RegionKey) ProtoMessage() {}
 
 func (x *RegionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +707,7 @@ func (x *RegionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionKey.ProtoReflect.Descriptor instead.
 func (*RegionKey) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionKey) GetKey() []byte {
@@ -659,7 +728,7 @@ type MoveRegion struct {
 
 func (x *MoveRegion) Reset() {
 	*x = MoveRegion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +740,7 @@ func (x *MoveRegion) String() string {
 func (*MoveRegion) ProtoMessage() {}
 
 func (x *MoveRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +753,7 @@ func (x *MoveRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRegion.ProtoReflect.Descriptor instead.
 func (*MoveRegion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveRegion) GetKey() []byte {
@@ -713,7 +782,7 @@ type MaintainRegions struct {
 
 func (x *MaintainRegions) Reset() {
 	*x = MaintainRegions{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +794,7 @@ func (x *MaintainRegions) String() string {
 func (*MaintainRegions) ProtoMessage() {}
 
 func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +807,7 @@ func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRegions.ProtoReflect.Descriptor instead.
 func (*MaintainRegions) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MaintainRegions) GetKey() []byte {
@@ -773,7 +842,7 @@ type SetServerState struct {
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +854,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +867,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -825,7 +894,7 @@ type AcceptDataLoss struct {
 
 func (x *AcceptDataLoss) Reset() {
 	*x = AcceptDataLoss{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +906,7 @@ func (x *AcceptDataLoss) String() string {
 func (*AcceptDataLoss) ProtoMessage() {}
 
 func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +919,7 @@ func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLoss.ProtoReflect.Descriptor instead.
 func (*AcceptDataLoss) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptDataLoss) GetServer() string {
@@ -872,7 +941,7 @@ type DeclareGone struct {
 
 func (x *DeclareGone) Reset() {
 	*x = DeclareGone{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +953,7 @@ func (x *DeclareGone) String() string {
 func (*DeclareGone) ProtoMessage() {}
 
 func (x *DeclareGone) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +966,7 @@ func (x *DeclareGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareGone.ProtoReflect.Descriptor instead.
 func (*DeclareGone) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeclareGone) GetNames() []string {
@@ -926,7 +995,7 @@ type Remedy struct {
 
 func (x *Remedy) Reset() {
 	*x = Remedy{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1007,7 @@ func (x *Remedy) String() string {
 func (*Remedy) ProtoMessage() {}
 
 func (x *Remedy) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1020,7 @@ func (x *Remedy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remedy.ProtoReflect.Descriptor instead.
 func (*Remedy) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Remedy) GetDeclaration() *DeclareGone {
@@ -978,7 +1047,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1059,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1072,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetGrant) GetClient() string {
@@ -1037,7 +1106,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1118,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1131,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegionStatus) GetRoute() *Route {
@@ -1120,7 +1189,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1201,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1214,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServerStatus) GetServer() *Server {
@@ -1194,7 +1263,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1275,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1288,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CoordinatorStatus) GetName() string {
@@ -1257,7 +1326,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1338,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1351,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Event) GetUnixMicroseconds() int64 {
@@ -1343,7 +1412,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1424,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1437,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1493,7 +1562,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1574,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1587,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -1532,7 +1601,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\"\xad\b\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\"\xff\b\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -1555,7 +1624,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x10set_server_state\x18\r \x01(\v2\x1b.regiondb.v1.SetServerStateH\x00R\x0esetServerState\x12G\n" +
 	"\x10accept_data_loss\x18\x0e \x01(\v2\x1b.regiondb.v1.AcceptDataLossH\x00R\x0eacceptDataLoss\x124\n" +
 	"\tset_grant\x18\x0f \x01(\v2\x15.regiondb.v1.SetGrantH\x00R\bsetGrant\x127\n" +
-	"\fconfirm_time\x18\x10 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\vconfirmTime\x12@\n" +
+	"\fconfirm_time\x18\x10 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\vconfirmTime\x12P\n" +
+	"\x15record_range_deletion\x18\x13 \x01(\v2\x1a.regiondb.v1.RangeDeletionH\x00R\x13recordRangeDeletion\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
 	"\toperation\"\xc3\x01\n" +
@@ -1566,7 +1636,10 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\vconsequence\x18\x04 \x01(\tR\vconsequence\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xe6\x01\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
+	"\rRangeDeletion\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xe6\x01\n" +
 	"\vCreateTable\x12/\n" +
 	"\bfamilies\x18\x01 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12\x1d\n" +
 	"\n" +
@@ -1676,81 +1749,83 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),      // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),     // 1: regiondb.v1.AdminResponse
 	(*AdminOutcome)(nil),      // 2: regiondb.v1.AdminOutcome
-	(*CreateTable)(nil),       // 3: regiondb.v1.CreateTable
-	(*AlterTable)(nil),        // 4: regiondb.v1.AlterTable
-	(*RegionKey)(nil),         // 5: regiondb.v1.RegionKey
-	(*MoveRegion)(nil),        // 6: regiondb.v1.MoveRegion
-	(*MaintainRegions)(nil),   // 7: regiondb.v1.MaintainRegions
-	(*SetServerState)(nil),    // 8: regiondb.v1.SetServerState
-	(*AcceptDataLoss)(nil),    // 9: regiondb.v1.AcceptDataLoss
-	(*DeclareGone)(nil),       // 10: regiondb.v1.DeclareGone
-	(*Remedy)(nil),            // 11: regiondb.v1.Remedy
-	(*SetGrant)(nil),          // 12: regiondb.v1.SetGrant
-	(*RegionStatus)(nil),      // 13: regiondb.v1.RegionStatus
-	(*ServerStatus)(nil),      // 14: regiondb.v1.ServerStatus
-	(*CoordinatorStatus)(nil), // 15: regiondb.v1.CoordinatorStatus
-	(*Event)(nil),             // 16: regiondb.v1.Event
-	(*ClusterStatus)(nil),     // 17: regiondb.v1.ClusterStatus
-	(*ServerCounters)(nil),    // 18: regiondb.v1.ServerCounters
-	nil,                       // 19: regiondb.v1.CreateTable.AttributesEntry
-	nil,                       // 20: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                       // 21: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	nil,                       // 22: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),             // 23: regiondb.v1.Empty
-	(*Settings)(nil),          // 24: regiondb.v1.Settings
-	(*Family)(nil),            // 25: regiondb.v1.Family
-	(Server_State)(0),         // 26: regiondb.v1.Server.State
-	(Right)(0),                // 27: regiondb.v1.Right
-	(*Route)(nil),             // 28: regiondb.v1.Route
-	(*RegionReport)(nil),      // 29: regiondb.v1.RegionReport
-	(*Server)(nil),            // 30: regiondb.v1.Server
+	(*RangeDeletion)(nil),     // 3: regiondb.v1.RangeDeletion
+	(*CreateTable)(nil),       // 4: regiondb.v1.CreateTable
+	(*AlterTable)(nil),        // 5: regiondb.v1.AlterTable
+	(*RegionKey)(nil),         // 6: regiondb.v1.RegionKey
+	(*MoveRegion)(nil),        // 7: regiondb.v1.MoveRegion
+	(*MaintainRegions)(nil),   // 8: regiondb.v1.MaintainRegions
+	(*SetServerState)(nil),    // 9: regiondb.v1.SetServerState
+	(*AcceptDataLoss)(nil),    // 10: regiondb.v1.AcceptDataLoss
+	(*DeclareGone)(nil),       // 11: regiondb.v1.DeclareGone
+	(*Remedy)(nil),            // 12: regiondb.v1.Remedy
+	(*SetGrant)(nil),          // 13: regiondb.v1.SetGrant
+	(*RegionStatus)(nil),      // 14: regiondb.v1.RegionStatus
+	(*ServerStatus)(nil),      // 15: regiondb.v1.ServerStatus
+	(*CoordinatorStatus)(nil), // 16: regiondb.v1.CoordinatorStatus
+	(*Event)(nil),             // 17: regiondb.v1.Event
+	(*ClusterStatus)(nil),     // 18: regiondb.v1.ClusterStatus
+	(*ServerCounters)(nil),    // 19: regiondb.v1.ServerCounters
+	nil,                       // 20: regiondb.v1.CreateTable.AttributesEntry
+	nil,                       // 21: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                       // 22: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                       // 23: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),             // 24: regiondb.v1.Empty
+	(*Settings)(nil),          // 25: regiondb.v1.Settings
+	(*Family)(nil),            // 26: regiondb.v1.Family
+	(Server_State)(0),         // 27: regiondb.v1.Server.State
+	(Right)(0),                // 28: regiondb.v1.Right
+	(*Route)(nil),             // 29: regiondb.v1.Route
+	(*RegionReport)(nil),      // 30: regiondb.v1.RegionReport
+	(*Server)(nil),            // 31: regiondb.v1.Server
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
-	3,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
-	4,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	23, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	23, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
-	6,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
-	5,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
-	5,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
-	7,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	23, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	24, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
-	8,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
-	9,  // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
-	12, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	23, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
-	23, // 14: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	10, // 15: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	13, // 16: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	17, // 17: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	25, // 18: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	19, // 19: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	25, // 20: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	20, // 21: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	21, // 22: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	26, // 23: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	10, // 24: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
-	27, // 25: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	28, // 26: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	29, // 27: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	30, // 28: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	15, // 29: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	14, // 30: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	16, // 31: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	24, // 32: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	11, // 33: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
-	22, // 34: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
+	5,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
+	24, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	24, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	7,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
+	6,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
+	6,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
+	8,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
+	24, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	25, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	9,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
+	10, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
+	13, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
+	24, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	3,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
+	24, // 15: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	11, // 16: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	14, // 17: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	18, // 18: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	26, // 19: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	20, // 20: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	26, // 21: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	21, // 22: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	22, // 23: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	27, // 24: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	11, // 25: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
+	28, // 26: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	29, // 27: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	30, // 28: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	31, // 29: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	16, // 30: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	15, // 31: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	17, // 32: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	25, // 33: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	12, // 34: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
+	23, // 35: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -1775,17 +1850,18 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_AcceptDataLoss)(nil),
 		(*AdminRequest_SetGrant)(nil),
 		(*AdminRequest_ConfirmTime)(nil),
+		(*AdminRequest_RecordRangeDeletion)(nil),
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}
-	file_regiondb_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
