@@ -60,6 +60,7 @@ One entry for each key decision: the problem, every option tried with its number
 
 - [Checking the promises from outside](promise-checking.md)
 - [The seeded simulation](simulation.md)
+- [One fault catalogue, and the faults that the checks missed](fault-catalogue.md)
 - [An independent check of the promises](promise-check.md)
 - [Faults on separate machines](machine-faults.md)
 - [Which test covers which rule](test-coverage.md)

@@ -1,5 +1,7 @@
 # An independent check of the promises
 
+The check described here was not kept. Its scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](../docs/guarantees.md#other-tests), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
+
 ## Problem
 
 `regiondb verify` and the simulation share their authors' idea of what can go wrong. This check was written independently of the code, by a model that had read only the requirements, the docs and the client's API. It read code only after the first finding. The last retry cases below came from that reading, and each was reproduced from outside before its fix.

@@ -2,6 +2,11 @@ package mutants_test
 
 var mutants = []mutant{
 	{
+		"a read needs a valid lease",
+		"server/routing.go", "o.owner.holder.IsValid() && !o.isRetired.Load()", "!o.isRetired.Load()",
+		"server", "FormerOwnerAnswersNothing",
+	},
+	{
 		"a write's reply needs a valid lease",
 		"server/write.go", "if !o.owner.holder.IsValid() {", "if false {",
 		"server", "WriteThatCompletesAfterTheLease",
