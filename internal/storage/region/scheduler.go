@@ -70,7 +70,7 @@ type jobResult struct {
 
 // bufferState is what the scheduler needs to know about a region's memtables.
 type bufferState struct {
-	isWritable, hasFrozen, hasInheritedLogs bool
+	isWritable, hasFrozen, hasFailedFlush, hasInheritedLogs bool
 	activeBytes, frozenBytes                int64
 	firstPosition                           uint64
 }
@@ -88,6 +88,8 @@ func (r *Region) getBufferState() bufferState {
 	}
 	if frozen := set.frozen; frozen != nil {
 		state.hasFrozen, state.frozenBytes, state.firstPosition = true, frozen.chargedBytes, min(state.firstPosition, frozen.firstPosition)
+		// A buffer is frozen, and later released, under both the mutex and flushLock.
+		state.hasFailedFlush = len(r.flushLock) == 0
 	}
 	return state
 }
@@ -174,7 +176,7 @@ func (s *scheduler) startFlushes(regions []*Region) {
 		if r.schedule.jobs[flushJob].isRunning {
 			excessBytes -= cmp.Or(state.frozenBytes, state.activeBytes)
 		}
-		isDue := state.hasFrozen || state.hasInheritedLogs || state.activeBytes >= engine.config.FlushBytes ||
+		isDue := state.hasFailedFlush || state.hasInheritedLogs || state.activeBytes >= engine.config.FlushBytes ||
 			state.firstPosition < engine.flushPosition.Load()
 		if state.isWritable && r.schedule.jobs[flushJob].canStart(now) && (isDue || excessBytes >= 0 && state.activeBytes > 0) {
 			candidates = append(candidates, candidate{r, state.activeBytes + state.frozenBytes, isDue})
