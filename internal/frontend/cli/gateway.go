@@ -7,17 +7,21 @@ import (
 	"net"
 	"os"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/metrics"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable"
+	"github.com/kobalt-grid/regiondb/internal/frontend/console"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
 type gatewayFlags struct {
 	connectionFlags
-	listen              string
+	listen, httpListen  string
+	memoryMiB           int64
 	plaintext, insecure bool
 }
 
@@ -36,6 +40,8 @@ func newGatewayCommand() *cobra.Command {
 	f.addFlags(command, client.DefaultTimeout)
 	flags := command.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7200", "address of the Bigtable API")
+	flags.StringVar(&f.httpListen, "http-listen", "", "address of /metrics and /healthz (default: none)")
+	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.plaintext, "plaintext", false, "accept callers without TLS, and give them the rights of --certs")
 	flags.BoolVar(&f.insecure, "insecure", false, "allow plaintext beyond loopback: anyone who reaches the port has the gateway's rights")
 	return command
@@ -55,7 +61,11 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := security.CheckListenAddresses(credentials, f.insecure, f.listen); err != nil {
+	if err := security.CheckListenAddresses(credentials, f.insecure, f.listen, f.httpListen); err != nil {
+		return err
+	}
+	budget, err := applyMemoryBudget(f.memoryMiB)
+	if err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", f.listen)
@@ -65,11 +75,25 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	defer listener.Close()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	followCertificate(dialCredentials, logger)
-	gateway, err := bigtable.Start(listener, bigtable.Config{Client: config, TLS: credentials.NewListenConfig(), Logger: logger})
+	gateway, err := bigtable.Start(listener, bigtable.Config{
+		Client: config, TLS: credentials.NewListenConfig(), Budget: budget.newGatewayBudget(), Logger: logger,
+	})
 	if err != nil {
 		return err
 	}
 	defer gateway.Close()
+	if f.httpListen != "" {
+		process := nodeProcess{nodeFlags: &nodeFlags{httpListen: f.httpListen}, logger: logger, credentials: credentials}
+		httpServer, err := process.startHTTPServer()
+		if err != nil {
+			return err
+		}
+		defer httpServer.Close()
+		httpServer.openConsole(console.Config{
+			CheckHealth: dialCredentials.CheckExpiry,
+			Metrics:     prometheus.Gatherers{metrics.NewRegistry(func(metrics.Emit) {}), gateway.GetMetrics()},
+		})
+	}
 	logger.Info("serving the Bigtable API", "version", version, "address", listener.Addr().String())
 	<-ctx.Done()
 	return nil

@@ -13,23 +13,42 @@ const (
 	minMemoryMiB = 128
 	// baseMemoryBytes is the part of the budget for code, stacks and buffers.
 	baseMemoryBytes = 64 << 20
+
+	memoryFlagUsage = "memory budget of the process (default: half of the machine's or container's memory, at most GOMEMLIMIT)"
 )
 
-// applyMemoryBudget limits the Go heap, and returns the shares of the engine and of
-// requests. The rest is for connections, logs and the garbage collector's slack.
-func applyMemoryBudget(memoryMiB int64) (engineBytes int64, requests *admission.Budget, err error) {
+// memoryBudget is the memory of a process, in bytes. What its shares leave is for
+// connections, logs and the garbage collector's slack.
+type memoryBudget int64
+
+func (b memoryBudget) getEngineBytes() int64 { return int64(b-baseMemoryBytes) * 2 / 3 }
+
+// newNativeBudget returns the share of a server's native requests.
+func (b memoryBudget) newNativeBudget() *admission.Budget {
+	return admission.NewBudget(int64(min(b/4, baseMemoryBytes+b/8)))
+}
+
+// newAdapterBudget returns the share of a server's Bigtable port.
+func (b memoryBudget) newAdapterBudget() *admission.Budget { return admission.NewBudget(int64(b / 8)) }
+
+// newGatewayBudget returns the share of a gateway's calls.
+func (b memoryBudget) newGatewayBudget() *admission.Budget {
+	return admission.NewBudget(int64(b-baseMemoryBytes) * 3 / 4)
+}
+
+// applyMemoryBudget chooses the budget and limits the Go heap to it.
+func applyMemoryBudget(memoryMiB int64) (memoryBudget, error) {
 	availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 	if err != nil && memoryMiB == 0 {
-		return 0, nil, fmt.Errorf("find the machine's memory size; set --memory-mib: %w", err)
+		return 0, fmt.Errorf("find the machine's memory size; set --memory-mib: %w", err)
 	}
 	runtimeLimitBytes := debug.SetMemoryLimit(-1)
 	budgetBytes, err := chooseBudgetBytes(memoryMiB, int64(availableBytes), runtimeLimitBytes)
 	if err != nil {
-		return 0, nil, err
+		return 0, err
 	}
 	debug.SetMemoryLimit(budgetBytes - baseMemoryBytes/2)
-	requestBytes := min(budgetBytes/4, baseMemoryBytes+budgetBytes/8)
-	return (budgetBytes - baseMemoryBytes) * 2 / 3, admission.NewBudget(requestBytes), nil
+	return memoryBudget(budgetBytes), nil
 }
 
 // chooseBudgetBytes takes the flag --memory-mib, the memory of the cgroup or else

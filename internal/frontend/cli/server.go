@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -45,7 +46,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&f.advertise, "advertise", "", "address at which clients reach --listen (default: --listen, with the host name for a wildcard)")
 	flags.StringVar(&f.peerAdvertise, "peer-advertise", "", "address at which nodes reach --peer-listen (default: likewise)")
 	flags.StringVar(&f.rack, "rack", "", "replicas are placed in distinct racks when possible")
-	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, "memory budget of the process (default: half of the machine's or container's memory, at most GOMEMLIMIT)")
+	flags.Int64Var(&f.memoryMiB, "memory-mib", 0, memoryFlagUsage)
 	flags.BoolVar(&f.bypassPageCache, "bypass-page-cache", false, "keep files out of the page cache, so that the budget covers all caching")
 	return command
 }
@@ -60,7 +61,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 			return fmt.Errorf("--coordinators entry is %q, expected HOST:PORT: %w", address, err)
 		}
 	}
-	engineBytes, requestBudget, err := applyMemoryBudget(f.memoryMiB)
+	budget, err := applyMemoryBudget(f.memoryMiB)
 	if err != nil {
 		return err
 	}
@@ -84,7 +85,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 			BigtableAddress: process.getAdvertisedAddress(f.bigtableListen),
 		},
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
-		DataDirectory: f.dataDirectory, EngineBytes: engineBytes, Budget: requestBudget, BypassPageCache: f.bypassPageCache,
+		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newNativeBudget(), BypassPageCache: f.bypassPageCache,
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
 		FS:            vfs.OS{}, Clock: process.clock, Logger: process.logger,
@@ -93,7 +94,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		return err
 	}
 	go processors.FollowLoad(ctx, node.GetMinProcessorCount, node.ListGates()...)
-	return errors.Join(f.serveAdapters(ctx, process, node, bigtableListener, httpServer), node.Close())
+	return errors.Join(f.serveAdapters(ctx, process, node, budget, bigtableListener, httpServer), node.Close())
 }
 
 func (f *serverFlags) getClientAddress(process *nodeProcess) string {
@@ -102,10 +103,10 @@ func (f *serverFlags) getClientAddress(process *nodeProcess) string {
 
 // serveAdapters serves the ports that sit on top of the node until it stops.
 func (f *serverFlags) serveAdapters(
-	ctx context.Context, process *nodeProcess, node *server.Server, bigtableListener net.Listener, httpServer *httpServer,
+	ctx context.Context, process *nodeProcess, node *server.Server, budget memoryBudget, bigtableListener net.Listener, httpServer *httpServer,
 ) error {
 	adapter, err := bigtable.Start(bigtableListener, bigtable.Config{
-		Node: node, TLS: process.credentials.NewListenConfig(), Logger: process.logger,
+		Node: node, TLS: process.credentials.NewListenConfig(), Budget: budget.newAdapterBudget(), Logger: process.logger,
 		Client: client.Config{Seeds: []string{f.getClientAddress(process)}, TLS: process.credentials.NewDialConfig(), Clock: process.clock},
 	})
 	if err != nil {
@@ -113,7 +114,8 @@ func (f *serverFlags) serveAdapters(
 	}
 	defer adapter.Close()
 	httpServer.openConsole(console.Config{
-		Cluster: node, CheckHealth: node.CheckHealth, Metrics: node.GetMetrics(), Latencies: node.GetLatencyMetrics(),
+		Cluster: node, CheckHealth: node.CheckHealth, Latencies: node.GetLatencyMetrics(),
+		Metrics: prometheus.Gatherers{node.GetMetrics(), adapter.GetMetrics()},
 	})
 	defer httpServer.Close()
 	select {

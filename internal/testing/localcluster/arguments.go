@@ -19,6 +19,9 @@ func (c *Cluster) buildArguments(current *description, node *Node) []string {
 	if options.TLS {
 		arguments = append(arguments, "--certs", filepath.Join(c.getCertificateRoot(), "node"))
 	}
+	if node.Role != RoleCoordinator {
+		arguments = append(arguments, "--memory-mib", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)))
+	}
 	if node.Role == RoleGateway {
 		return append(arguments, "--listen", node.Address, "--cluster", strings.Join(current.Seeds, ","))
 	}
@@ -39,7 +42,6 @@ func (c *Cluster) buildArguments(current *description, node *Node) []string {
 	return append(append(arguments,
 		"--coordinators", strings.Join(peerAddresses, ","), "--peer-advertise", node.Peer.Advertise,
 		"--listen", node.Address, "--bigtable-listen", node.BigtableAddress,
-		"--memory-mib", strconv.Itoa(cmp.Or(options.MemoryMiB, defaultMemoryMiB)),
 		"--bypass-page-cache="+strconv.FormatBool(options.BypassPageCache),
 	), options.ServerFlags...)
 }
