@@ -58,6 +58,7 @@ func (s *Server) sampleComponents(emit metrics.Emit) {
 	n := s.current.Load()
 	engine, files, segments, log := s.engine.GetCounters(), s.files.GetCounters(), s.segments.GetCounters(), n.log.GetCounters()
 	catalog := s.catalogService.GetCounters()
+	requests, work := s.config.Budget.Requests.GetCounters(), s.config.Budget.Work.GetCounters()
 	var underReplicatedFileCount uint64
 	for _, owned := range n.index.Load().sorted {
 		underReplicatedFileCount += n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
@@ -66,6 +67,10 @@ func (s *Server) sampleComponents(emit metrics.Emit) {
 	emit("incarnation", n.id, "Id of the current incarnation.")
 	emit("regions", uint64(len(n.index.Load().sorted)), "Open regions.")
 	emit("client_connections", uint64(s.clientServer.GetConnectionCount()), "Open connections on the client port.")
+	emit("request_memory_bytes", requests.ReservedBytes+work.ReservedBytes, "Memory reserved by requests and unsent replies.")
+	emit("request_memory_peak_bytes", requests.PeakBytes+work.PeakBytes, "Sum of the peaks of that memory in each size class.")
+	emit("request_memory_waiters", requests.WaiterCount+work.WaiterCount, "Requests that wait for memory.")
+	emit("request_memory_refusals_total", requests.RefusalCount+work.RefusalCount, "Requests refused after a wait for memory.")
 	emit("catalog_version", uint64(s.catalog.GetSnapshot().GetVersion()), "Version of the catalog replica.")
 	emit("catalog_requests_total", catalog.LoadCount+catalog.PollCount, "Location loads and polls from clients.")
 	emit("reads_total", engine.ReadCount, "Gets and scan pages.")

@@ -26,7 +26,9 @@ func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
 		return reply, err
 	}
 	from := r.from
-	if len(r.entries) > maxInlineRows && !from.mayBlock() {
+	if from.mayBlock() {
+		reply = r.borrowLargeBuffer()
+	} else if len(r.entries) > maxInlineRows {
 		return reply, region.ErrWouldBlock
 	}
 	r.from = caller{identity: from.identity}

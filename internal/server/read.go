@@ -1,8 +1,6 @@
 package server
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"sync"
 	"time"
@@ -18,16 +16,9 @@ import (
 const (
 	// maxInlineRows is the most rows that a read returns on its connection.
 	maxInlineRows = 32
-	// maxPooledBytes is the largest buffer that a pooled object keeps.
-	maxPooledBytes = 8 << 20
 	// inlineMemoryBytes is the memory that a read may use on its connection, uncharged.
 	inlineMemoryBytes = admission.MaxSmallBytes
-	// memoryTimeout is how long a read waits for memory before the client is told to
-	// retry. It also bounds the life of a request that its caller has abandoned.
-	memoryTimeout = 2 * time.Second
 )
-
-var errCongested error = rpc.Errorf(rpc.CodeOverloaded, "the connection has had unread replies for %v", memoryTimeout)
 
 // reader holds the reusable state of one read, so that a read allocates nothing.
 type reader struct {
@@ -41,6 +32,8 @@ type reader struct {
 	// entries and buffer are scratch space for a batch and a queued reply.
 	entries [][]byte
 	buffer  []byte
+	// largeBuffer is nil, or borrowed from largeBufferPool.
+	largeBuffer *[]byte
 }
 
 var readerPool = sync.Pool{New: func() any { return new(reader) }}
@@ -70,44 +63,6 @@ func (s *Server) serveRead(call *rpc.Call, method readMethod) {
 	default:
 		call.ReplyError(err)
 	}
-}
-
-func (s *Server) serveQueuedRead(from caller, payload []byte, responder rpc.Responder, method readMethod) {
-	r := readerPool.Get().(*reader)
-	defer readerPool.Put(r)
-	r.server, r.from, r.memory = s, from, s.config.Budget.Work.NewReservation()
-	var reply []byte
-	err := r.memory.Run(from.ctx, memoryTimeout, func() (err error) {
-		if err = r.waitForCaller(responder); err == nil {
-			reply, err = method(r, r.buffer[:0], payload)
-		}
-		return err
-	})
-	if err != nil {
-		r.memory.Release()
-		if errors.Is(err, admission.ErrExhausted) {
-			err = rpc.Errorf(rpc.CodeOverloaded, "%w", err)
-		}
-		responder.ReplyError(err)
-		return
-	}
-	responder.ReplyReserved(reply, r.memory.Transfer())
-	if cap(reply) <= maxPooledBytes {
-		r.buffer = reply
-	}
-}
-
-// waitForCaller keeps a caller that reads slowly from filling the budget with replies.
-func (r *reader) waitForCaller(responder rpc.Responder) error {
-	if responder.IsCongested() {
-		r.memory.Release()
-		ctx, cancel := context.WithTimeout(r.from.ctx, memoryTimeout)
-		defer cancel()
-		if err := r.server.runBoundedWait(func() { responder.WaitWhileCongested(ctx) }); err != nil || ctx.Err() != nil {
-			return cmp.Or(err, errCongested)
-		}
-	}
-	return r.from.ctx.Err()
 }
 
 // pinView returns a view of target's region that was current while this server
@@ -178,6 +133,7 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 			return reply, err
 		}
 		defer r.server.scanGate.Release()
+		reply = r.borrowLargeBuffer()
 		if err := r.memory.CheckCanceled(); err != nil {
 			return reply, err
 		}

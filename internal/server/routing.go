@@ -5,13 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -147,7 +147,7 @@ func translateError(err error) error {
 			return rpc.Errorf(mapping.code, "%w", err)
 		}
 	}
-	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, merge.ErrWideRow) {
+	if errors.Is(err, region.ErrWouldBlock) || errors.Is(err, admission.ErrExhausted) {
 		return err
 	}
 	// What remains is an unreadable file. Another attempt may find a replica.

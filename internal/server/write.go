@@ -96,7 +96,7 @@ func (w *write) sendReply(result row.Result, err error) {
 }
 
 func (w *write) releaseReference() {
-	if w.referenceCount.Add(-1) == 0 && cap(w.reply) <= maxPooledBytes {
+	if w.referenceCount.Add(-1) == 0 && cap(w.reply) <= maxRetainedBytes {
 		w.region, w.responder = nil, rpc.Responder{}
 		writePool.Put(w)
 	}

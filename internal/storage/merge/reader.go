@@ -30,8 +30,6 @@ type Query struct {
 	Outcomes []Outcome
 	// Memory is as in Request.
 	Memory *admission.Reservation
-	// RefusesWideRow is as in Request.
-	RefusesWideRow bool
 }
 
 // Outcome is what a read did with one source.
@@ -81,7 +79,7 @@ func (r *Reader) setQuery(query *Query) {
 	}
 	r.combiner.setRules(query.Retention, selection)
 	r.combiner.selection.SortColumns()
-	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, Memory: query.Memory, RefusesWideRow: query.RefusesWideRow}
+	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, Memory: query.Memory}
 }
 
 // Get appends the row with the given key to page, if it has a selected cell.
