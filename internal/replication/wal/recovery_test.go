@@ -131,6 +131,7 @@ func TestOldAndEmptyDisksDecideNothing(t *testing.T) {
 		c.fenceNode(c.nodes[0])
 		c.restartNode(c.nodes[1], oldDisk)
 		c.restartNode(c.nodes[2], memfs.New())
+		require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation)) // or recovery waits in any case
 		c.requireAwaited(log.recoverLog(), c.nodes[0])
 
 		c.startNode(c.nodes[0])
