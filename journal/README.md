@@ -55,6 +55,9 @@ One entry for each key decision: the problem, every option tried with its number
 - [Client calls that the workloads do not stress](client-paths.md)
 - [The Bigtable adapter](bigtable-adapter.md)
 - [Import: sorted runs instead of hash shards](bulk-import.md)
+- [Import checks everything before it writes](import-checks.md)
+- [Reading a row above one reply atomically](pinned-rows.md)
+- [Guards on destructive commands](destructive-commands.md)
 
 ## Correctness checks
 
