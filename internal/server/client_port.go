@@ -10,23 +10,22 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
+// openClientPort lets an operator see and end the wait for the coordinators.
+// Every other request gets a retryable error until serveClients.
+func (s *Server) openClientPort(listener net.Listener) {
+	s.clientServer = rpc.NewFairServer(s.logger, s.config.Budget)
+	s.addCleanup(s.clientServer.Close)
+	s.clientServer.SetStarting(true)
+	clientrpc.Admin.Handle(s.clientServer, s.handleAdmin)
+	s.clientServer.Serve(listener)
+}
+
 // serveClients registers every method of the client port.
-func (s *Server) serveClients(listener net.Listener) {
-	port := rpc.NewFairServer(s.logger, s.config.Budget)
-	port.Handle(rpc.MethodGet, s.handleGet)
-	port.Handle(rpc.MethodMultiGet, s.handleMultiGet)
-	port.Handle(rpc.MethodScan, s.handleScan)
-	port.Handle(rpc.MethodExplainGet, s.handleExplainGet)
-	port.Handle(rpc.MethodMutate, s.handleMutate)
-	port.Handle(rpc.MethodMutateBatch, s.handleMutateBatch)
-	port.Handle(rpc.MethodDeleteRange, s.handleDeleteRange)
-	port.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
-	s.serveRowPins(port)
-	clientrpc.Admin.Handle(port, s.handleAdmin)
-	clientrpc.GetCounters.Handle(port, s.getCounters)
+func (s *Server) serveClients() {
 	s.catalogService = catalog.NewService(catalog.ServiceConfig{
 		Replica:     s.catalog,
 		ClusterID:   s.clusterID,
@@ -36,13 +35,23 @@ func (s *Server) serveClients(listener net.Listener) {
 			return security.Authorize(identity, pb.Right_RIGHT_READ, table) == nil
 		},
 	})
+	port := s.clientServer
+	port.Handle(rpc.MethodGet, s.handleGet)
+	port.Handle(rpc.MethodMultiGet, s.handleMultiGet)
+	port.Handle(rpc.MethodScan, s.handleScan)
+	port.Handle(rpc.MethodExplainGet, s.handleExplainGet)
+	port.Handle(rpc.MethodMutate, s.handleMutate)
+	port.Handle(rpc.MethodMutateBatch, s.handleMutateBatch)
+	port.Handle(rpc.MethodDeleteRange, s.handleDeleteRange)
+	port.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
+	s.serveRowPins(port)
+	clientrpc.GetCounters.Handle(port, s.getCounters)
 	s.catalogService.Register(port)
-	s.clientServer = port
 	s.addCleanup(func() {
 		port.Close()
 		s.queue.goroutines.Wait()
 	})
-	port.Serve(listener)
+	port.SetStarting(false)
 }
 
 // synchronizeCatalog waits until the replica has every committed change.
@@ -75,7 +84,12 @@ func (s *Server) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 func (s *Server) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go s.cancelWhenIsolated(ctx, cancel)
+	if noderpc.NeedsLeader(request) {
+		if s.current.Load() == nil {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "server %s is joining the cluster", s.config.Record.Name)
+		}
+		go s.cancelWhenIsolated(ctx, cancel)
+	}
 	response, err := s.coordinators.CallAdmin(ctx, request)
 	if err == nil {
 		_, err = s.catalog.WaitForVersion(ctx, response.CatalogVersion)

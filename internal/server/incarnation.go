@@ -53,7 +53,7 @@ func (s *Server) newIncarnation(record *pb.Server) *incarnation {
 		opening: map[uint64]error{}, prepared: map[uint64]*preparedRegion{},
 		holder: lease.StartHolder(lease.HolderConfig{
 			Incarnation: record.Incarnation, ProcessID: s.processID,
-			Roster: s.roster, Network: s.peerNetwork, Time: s.clusterTime, Logger: s.logger,
+			CoordinatorDirectory: s.coordinatorDirectory, Network: s.peerNetwork, Time: s.clusterTime, Logger: s.logger,
 		}),
 	}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())

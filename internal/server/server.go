@@ -55,6 +55,10 @@ type Config struct {
 	FlushBytes      int64
 	BypassPageCache bool
 
+	// OnJoining, unless nil, receives the server before Start waits for the
+	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.
+	OnJoining func(*Server)
+
 	ClientNetwork transport.Network
 	PeerNetwork   transport.Network
 	FS            vfs.FS
@@ -71,14 +75,14 @@ type Server struct {
 	clusterID uint64
 
 	// peerNetwork routes over config.PeerNetwork.
-	peerNetwork  *overlay.Network
-	roster       *metastore.Roster
-	metastore    *metastore.Store
-	coordinators *noderpc.Client
-	controlPool  *rpc.Pool
-	catalog      *catalog.Replica
-	directory    *membership.Directory
-	clusterTime  *clustertime.Clock
+	peerNetwork          *overlay.Network
+	coordinatorDirectory *metastore.CoordinatorDirectory
+	metastore            *metastore.Store
+	coordinators         *noderpc.Client
+	controlPool          *rpc.Pool
+	catalog              *catalog.Replica
+	directory            *membership.Directory
+	clusterTime          *clustertime.Clock
 
 	logEnvironment wal.Environment
 	logReader      *wal.Reader

@@ -42,16 +42,16 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	config.Budget = cmp.Or(config.Budget, admission.NewBudget(defaultRequestBytes))
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
 	s := &Server{
-		config:      config,
-		logger:      config.Logger,
-		processID:   rand.Uint64(),
-		roster:      metastore.NewRoster(config.Coordinators),
-		catalog:     catalog.NewReplica(),
-		directory:   membership.NewDirectory(),
-		clusterTime: clustertime.NewClock(config.Clock),
-		stopped:     make(chan struct{}),
-		scanGate:    processors.NewGate(),
-		replayGate:  processors.NewGate(),
+		config:               config,
+		logger:               config.Logger,
+		processID:            rand.Uint64(),
+		coordinatorDirectory: metastore.NewCoordinatorDirectory(config.Coordinators),
+		catalog:              catalog.NewReplica(),
+		directory:            membership.NewDirectory(),
+		clusterTime:          clustertime.NewClock(config.Clock),
+		stopped:              make(chan struct{}),
+		scanGate:             processors.NewGate(),
+		replayGate:           processors.NewGate(),
 	}
 	if err := s.startComponents(ctx); err != nil {
 		s.runCleanups()
@@ -75,7 +75,7 @@ func (s *Server) startComponents(ctx context.Context) error {
 	s.addCleanup(func() { clientListener.Close() })
 	s.peerNetwork = overlay.Start(overlay.Config{
 		Direct: s.config.PeerNetwork, Address: s.config.Record.PeerAddress,
-		ListServers: s.directory.ListPeerAddresses, ListCoordinators: s.roster.GetAddresses, Logger: s.logger,
+		ListServers: s.directory.ListPeerAddresses, ListCoordinators: s.coordinatorDirectory.GetAddresses, Logger: s.logger,
 	})
 	s.addCleanup(s.peerNetwork.Close)
 	peerListener, err := s.peerNetwork.Listen(s.config.PeerListenAddress)
@@ -90,6 +90,10 @@ func (s *Server) startComponents(ctx context.Context) error {
 	peerServer.Serve(peerListener)
 
 	s.connectToCoordinators()
+	s.openClientPort(clientListener)
+	if s.config.OnJoining != nil {
+		s.config.OnJoining(s)
+	}
 	record, err := s.joinCluster(ctx)
 	if err != nil {
 		return err
@@ -104,18 +108,18 @@ func (s *Server) startComponents(ctx context.Context) error {
 	s.metrics = newMetrics(s)
 	s.registerControlHandlers(peerServer)
 	peerServer.SetStarting(false)
-	s.serveClients(clientListener)
+	s.serveClients()
 	s.startTasks(first)
 	return nil
 }
 
 func (s *Server) connectToCoordinators() {
-	remote := metastore.NewRemote(s.peerNetwork, s.roster)
+	remote := metastore.NewRemote(s.peerNetwork, s.coordinatorDirectory)
 	s.addCleanup(remote.Close)
 	s.metastore = metastore.NewStore(remote)
 	s.controlPool = rpc.NewPool(s.peerNetwork)
 	s.addCleanup(s.controlPool.Close)
-	s.coordinators = noderpc.NewClient(s.controlPool, s.roster.GetAddresses)
+	s.coordinators = noderpc.NewClient(s.controlPool, s.coordinatorDirectory.GetAddresses)
 }
 
 // joinCluster registers the process's first incarnation.
@@ -194,7 +198,7 @@ func (s *Server) startTasks(first *incarnation) {
 		cancel()
 		s.tasks.Wait()
 	})
-	s.tasks.Go(func() { s.roster.FollowStore(ctx, s.metastore.GetKV(), s.directory) })
+	s.tasks.Go(func() { s.coordinatorDirectory.FollowStore(ctx, s.metastore.GetKV(), s.directory) })
 	s.tasks.Go(func() { s.followCatalog(ctx) })
 	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
 	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })

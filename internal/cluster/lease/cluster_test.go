@@ -109,9 +109,9 @@ func (c *testCluster) startServer(host string, grantors ...string) testServer {
 	c.processCount++
 	record, err := c.store.RegisterServer(c.Context(), &pb.Server{Name: host, PeerAddress: host + ":1", ProcessId: c.processCount})
 	require.NoError(c, err)
-	config := HolderConfig{Incarnation: record.Incarnation, ProcessID: record.ProcessId, Roster: c.coordinatorDirectory, Network: c.fabric.GetHost(host), Logger: logger}
+	config := HolderConfig{Incarnation: record.Incarnation, ProcessID: record.ProcessId, CoordinatorDirectory: c.coordinatorDirectory, Network: c.fabric.GetHost(host), Logger: logger}
 	if len(grantors) > 0 {
-		config.Roster = metastore.NewCoordinatorDirectory(grantors)
+		config.CoordinatorDirectory = metastore.NewCoordinatorDirectory(grantors)
 	}
 	var holder *Holder
 	c.startProcess(host, func(server *rpc.Server) func(context.Context) {

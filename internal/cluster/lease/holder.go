@@ -29,9 +29,9 @@ const (
 
 // HolderConfig configures a Holder.
 type HolderConfig struct {
-	Incarnation uint64
-	ProcessID   uint64
-	Roster      *metastore.CoordinatorDirectory
+	Incarnation          uint64
+	ProcessID            uint64
+	CoordinatorDirectory *metastore.CoordinatorDirectory
 	// Network carries the holder's own connections, which no other traffic shares.
 	Network transport.Network
 	// Time receives the clock readings of the grants.
@@ -108,7 +108,7 @@ func (h *Holder) SurrenderLease(ctx context.Context) {
 	defer cancel()
 	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID, Surrender: true})
 	var calls sync.WaitGroup
-	for _, address := range h.config.Roster.GetAddresses() {
+	for _, address := range h.config.CoordinatorDirectory.GetAddresses() {
 		calls.Go(func() {
 			if _, err := h.pool.GetClient(address).Call(ctx, heartbeatMethod, payload); err != nil {
 				h.config.Logger.Debug("lease surrender failed", "coordinator", address, "error", err)
@@ -140,7 +140,7 @@ func (h *Holder) sendHeartbeats() {
 	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID})
 	links := map[string]*grantorLink{}
 	for {
-		for _, address := range h.config.Roster.GetAddresses() {
+		for _, address := range h.config.CoordinatorDirectory.GetAddresses() {
 			if links[address] == nil {
 				links[address] = &grantorLink{client: h.pool.GetClient(address)}
 			}

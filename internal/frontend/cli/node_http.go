@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,8 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/kobalt-grid/regiondb/internal/frontend/console"
 )
+
+var errJoining = errors.New("joining the cluster, which needs a majority of the coordinators")
 
 // httpServer serves a node's console, metrics and health check. Until
 // openConsole, it answers every request with status 503.
@@ -41,8 +46,13 @@ func (s *httpServer) ServeHTTP(response http.ResponseWriter, request *http.Reque
 	if handler := s.console.Load(); handler != nil {
 		handler.ServeHTTP(response, request)
 	} else {
-		http.Error(response, "joining the cluster, which needs a majority of the coordinators", http.StatusServiceUnavailable)
+		http.Error(response, errJoining.Error(), http.StatusServiceUnavailable)
 	}
+}
+
+// openJoiningConsole shows what the coordinators await while a server cannot join.
+func (s *httpServer) openJoiningConsole(cluster console.Cluster) {
+	s.openConsole(console.Config{Cluster: cluster, CheckHealth: func() error { return errJoining }, Metrics: prometheus.NewRegistry()})
 }
 
 func (s *httpServer) openConsole(config console.Config) {

@@ -86,6 +86,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		},
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newNativeBudget(), BypassPageCache: f.bypassPageCache,
+		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
 		FS:            vfs.OS{}, Clock: process.clock, Logger: process.logger,
