@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -44,6 +45,33 @@ func lockDataDirectory(disk vfs.FS, directory string) (io.Closer, error) {
 		return nil, err
 	}
 	return disk.LockDirectory(directory)
+}
+
+// checkDirectIO fails if the file system of directory refuses direct reads. It ignores
+// other errors, because a server with a full or failing disk must start.
+func checkDirectIO(disk vfs.FS, directory string) error {
+	if err := probeDirectIO(disk, filepath.Join(directory, "direct-io.tmp")); errors.Is(err, syscall.EINVAL) {
+		return fmt.Errorf("--bypass-page-cache needs direct I/O (O_DIRECT), which the file system of %s does not support: %w", directory, err)
+	}
+	return nil
+}
+
+func probeDirectIO(disk vfs.FS, path string) (err error) {
+	file, err := disk.CreateFile(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close(), disk.RemoveFile(path)) }()
+	data := []byte{0}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	uncached, err := disk.OpenUncachedFile(path)
+	if err != nil {
+		return err
+	}
+	_, err = uncached.ReadAt(data, 0)
+	return errors.Join(err, uncached.Close())
 }
 
 // claimDataDirectory writes the identity into a new directory, and checks it

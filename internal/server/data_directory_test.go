@@ -2,11 +2,13 @@ package server_test
 
 import (
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
@@ -40,5 +42,22 @@ func TestUnusableDataDirectoryIsRefused(t *testing.T) {
 		require.NoError(t, lock.Close())
 		f.StartServer("server-1")
 		require.Equal(t, expectedRows, f.scanTable())
+	})
+}
+
+type bufferedOnlyFS struct{ vfs.FS }
+
+func (bufferedOnlyFS) OpenUncachedFile(string) (vfs.Reader, error) { return nil, syscall.EINVAL }
+
+func TestBypassOfPageCacheNeedsDirectIO(t *testing.T) {
+	configure := func(config *server.Config) {
+		config.BypassPageCache = true
+		if config.Record.Name == "added" {
+			config.FS = bufferedOnlyFS{config.FS}
+		}
+	}
+	runCluster(t, memcluster.Options{ConfigureServer: configure}, func(t *testing.T, f *fixture) {
+		f.SpawnServer("added")
+		require.ErrorContains(t, f.AwaitServer("added"), "--bypass-page-cache needs direct I/O")
 	})
 }

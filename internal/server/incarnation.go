@@ -66,7 +66,7 @@ func (n *incarnation) openLog() {
 	s := n.server
 	s.files.SetIncarnation(n.id)
 	n.log = wal.NewWriter(wal.Config{
-		Environment: s.logEnvironment, Incarnation: n.id, ServerID: s.serverID, Store: s.segments,
+		Environment: s.logEnvironment, Incarnation: n.id, ServerID: s.serverID, Store: s.segments, SegmentBytes: s.config.LogSegmentBytes,
 	})
 	n.repairer = filestore.NewRepairer(s.files, func() (regions []filestore.Region) {
 		for _, owned := range n.index.Load().sorted {

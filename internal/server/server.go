@@ -52,8 +52,11 @@ type Config struct {
 	// MaxLogBytes bounds the unflushed log, and so the time to recover it.
 	MaxLogBytes uint64
 	// FlushBytes is the memtable size that triggers a flush; zero is the default.
-	FlushBytes      int64
-	BypassPageCache bool
+	FlushBytes int64
+	// LogSegmentBytes is wal.Config.SegmentBytes, and JournalFileBytes is logstore.Config.FileBytes.
+	LogSegmentBytes  uint64
+	JournalFileBytes int64
+	BypassPageCache  bool
 
 	// OnJoining, unless nil, receives the server before Start waits for the
 	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.

@@ -68,6 +68,11 @@ func (s *Server) startComponents(ctx context.Context) error {
 		return err
 	}
 	s.addCleanup(func() { lock.Close() })
+	if s.config.BypassPageCache {
+		if err := checkDirectIO(s.config.FS, s.config.DataDirectory); err != nil {
+			return err
+		}
+	}
 	clientListener, err := s.config.ClientNetwork.Listen(s.config.ClientListenAddress)
 	if err != nil {
 		return err
@@ -163,7 +168,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 	s.logReader = wal.NewReader(s.logEnvironment, s.replayGate)
 	s.segments, err = logstore.Open(logstore.Config{
 		FS: s.config.FS, Directory: filepath.Join(s.config.DataDirectory, "log"),
-		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger,
+		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes,
 	})
 	if err != nil {
 		return err
