@@ -113,7 +113,7 @@ func (p *timeParser) parseTime(text string) (parsedTime, error) {
 	if rest, zoneName, found := strings.Cut(text, "["); found && strings.HasSuffix(zoneName, "]") {
 		return p.parseZonedTime(rest, strings.TrimSuffix(zoneName, "]"))
 	}
-	// Text that failed is tried with every layout, so the likely intervals go first.
+	// Intervals go first, because parseDate tries every layout before it fails.
 	if len(text) > len(time.DateTime) && (strings.Contains(text, " ") || strings.Contains(text, "/")) {
 		if start, err := p.parseIntervalStart(text); !errors.Is(err, errNoLayout) {
 			return start, err

@@ -99,6 +99,7 @@ func TestInvalidCommandLinesFailBeforeConnecting(t *testing.T) {
 		"export t out.parquet --format csv":     "cannot write .parquet",
 		"export t out.csv.xz":                   "cannot write .xz",
 		"export t out.xml":                      "names no format",
+		"cluster down --dir=":                   "--dir is empty",
 		"region split t":                        "expected --key",
 		"table grant t billing all":             `right is "all"`,
 	} {
