@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -116,5 +117,38 @@ func TestLargeReadsWaitForMemoryWhileSmallOnesPass(t *testing.T) {
 		require.ErrorContains(t, err, admission.ErrExhausted.Error())
 		holder.Release()
 		require.Len(t, f.getValue("row000"), largeValueBytes)
+	})
+}
+
+func TestBulkWritesKeepTheLogQueueShort(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		const batchCount, valueBytes = 50, 100 << 10
+		f.mutateRow(newPut("a", "v"))
+		owner := f.findOwner("a")
+		f.Fabric.SetDelay(10*time.Millisecond, 10*time.Millisecond)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for index := range batchCount {
+			connection := f.connectToServer(owner)
+			value := fmt.Append(make([]byte, valueBytes), index)
+			entry := append(clientrpc.AppendPredecessorDistance(nil, 0), encodePut(f.newTarget("a"), family, value)...)
+			writers.Go(func() { assert.NoError(t, f.callMethod(connection, rpc.MethodMutateBatch, encodeBatch(entry, 1))) })
+		}
+		getWriteCount := func() float64 {
+			families, err := f.Servers[owner].GetMetrics().Gather()
+			require.NoError(t, err)
+			for _, family := range families {
+				if family.GetName() == "regiondb_writes_total" {
+					return family.Metric[0].GetCounter().GetValue() - 1
+				}
+			}
+			return 0
+		}
+		for count := 0.0; count < batchCount; {
+			time.Sleep(10 * time.Millisecond) // half of the log's round trip
+			previousCount := count
+			count = getWriteCount()
+			require.LessOrEqual(t, (count-previousCount)*valueBytes, float64(2<<20))
+		}
 	})
 }

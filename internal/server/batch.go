@@ -2,12 +2,23 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
+)
+
+const (
+	// minBulkBytes is the size from which a batch is a bulk write.
+	minBulkBytes = 64 << 10
+	// bulkWindowBytes bounds what bulk writes have in the log unacknowledged, because
+	// every other write waits behind it.
+	bulkWindowBytes = 2 << 20
 )
 
 // mutationBatch submits every entry before it waits, so that they share syncs.
@@ -17,13 +28,16 @@ type mutationBatch struct {
 	pending sync.WaitGroup
 	writes  []batchWrite
 	group   *writeGroup
+	// bulkWindow is nil unless the batch is a bulk write.
+	bulkWindow *semaphore.Weighted
 }
 
 // writeGroup collects consecutive entries for one region.
 type writeGroup struct {
-	size      int
-	writes    [region.MaxGroupSize]*batchWrite
-	rowWrites [region.MaxGroupSize]region.RowWrite
+	size        int
+	windowBytes int64
+	writes      [region.MaxGroupSize]*batchWrite
+	rowWrites   [region.MaxGroupSize]region.RowWrite
 	// requests is a ring, so that the next entry is decoded beside those of a full group.
 	requests     [region.MaxGroupSize + 1]clientrpc.MutateRequest
 	requestIndex int
@@ -35,13 +49,22 @@ var writeGroupPool = sync.Pool{New: func() any { return new(writeGroup) }}
 type batchWrite struct {
 	region              *ownedRegion
 	isLogged, isSkipped bool
+	// windowBytes is what the last write of a group holds of the bulkWindow until it is done.
+	windowBytes int64
 	// result and err are valid once the batch has no pending write.
 	result []byte
 	err    error
 }
 
-func (s *Server) handleMutateBatch(call *rpc.Call) {
-	s.enqueueCall(call, (&mutationBatch{server: s}).serveBatch)
+func (s *Server) newBatchHandler() rpc.Handler {
+	bulkWindow := semaphore.NewWeighted(bulkWindowBytes)
+	return func(call *rpc.Call) {
+		batch := &mutationBatch{server: s}
+		if len(call.Payload) >= minBulkBytes {
+			batch.bulkWindow = bulkWindow
+		}
+		s.enqueueCall(call, batch.serveBatch)
+	}
 }
 
 func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Responder) {
@@ -91,11 +114,17 @@ func (b *mutationBatch) addEntry(index int, entry []byte) {
 	if group.size == region.MaxGroupSize || group.size > 0 && group.writes[0].region != w.region {
 		b.submitGroup()
 	}
+	if b.bulkWindow != nil {
+		group.windowBytes = min(group.windowBytes+int64(len(entry)), bulkWindowBytes)
+	}
 	group.writes[group.size] = w
 	group.rowWrites[group.size] = region.RowWrite{
 		ID: request.ID, Key: request.Target.Key, Mutation: &request.Mutation,
 		Done: func(result row.Result, err error) {
 			w.result, w.err = result.Append(nil), w.region.checkWriteOutcome(err)
+			if w.windowBytes > 0 {
+				b.bulkWindow.Release(w.windowBytes)
+			}
 			b.pending.Done()
 		},
 	}
@@ -107,13 +136,18 @@ func (b *mutationBatch) submitGroup() {
 	if group.size == 0 {
 		return
 	}
+	if group.windowBytes > 0 {
+		// Every holder is completed by the log, at the latest when that closes.
+		_ = b.bulkWindow.Acquire(context.Background(), group.windowBytes)
+		group.writes[group.size-1].windowBytes = group.windowBytes
+	}
 	b.pending.Add(group.size)
 	group.writes[0].region.MutateGroup(group.rowWrites[:group.size])
 	for index := range group.size {
 		group.writes[index].isLogged = group.rowWrites[index].IsLogged
 		group.writes[index], group.rowWrites[index] = nil, region.RowWrite{}
 	}
-	group.size = 0
+	group.size, group.windowBytes = 0, 0
 }
 
 // waitUntilLogged reports false if w may never reach the log.

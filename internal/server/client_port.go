@@ -41,7 +41,7 @@ func (s *Server) serveClients() {
 	port.Handle(rpc.MethodScan, s.handleScan)
 	port.Handle(rpc.MethodExplainGet, s.handleExplainGet)
 	port.Handle(rpc.MethodMutate, s.handleMutate)
-	port.Handle(rpc.MethodMutateBatch, s.handleMutateBatch)
+	port.Handle(rpc.MethodMutateBatch, s.newBatchHandler())
 	port.Handle(rpc.MethodDeleteRange, s.handleDeleteRange)
 	port.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
 	s.serveRowPins(port)
