@@ -2,6 +2,11 @@ package mutants_test
 
 var mutants = []mutant{
 	{
+		"a grant waits for every server",
+		"coordinator/admin_tables.go", "return a.waitForCatalogReplicas(ctx)", "return nil",
+		"testing/simulation", "GrantUnderFaults",
+	},
+	{
 		"a read needs a valid lease",
 		"server/routing.go", "o.owner.holder.IsValid() && !o.isRetired.Load()", "!o.isRetired.Load()",
 		"server", "FormerOwnerAnswersNothing",

@@ -31,6 +31,9 @@ func TestGrantUnderFaultsBindsEveryServerWhenItReturns(t *testing.T) {
 	}}
 	runSeeds(t, options, func(s *simulation) {
 		require.NoError(s.t, s.client.CreateTable(s.t.Context(), newScriptTable(client.Family{Name: "f", MaxVersions: 1})))
+		for _, coordinator := range s.coordinatorNames { // This server's catalog lags.
+			s.Fabric.SetLinkDelay(coordinator, s.serverNames[0], 0, 100*time.Millisecond)
+		}
 		config := s.GetClientConfig()
 		config.TLS = credentials["clients/billing"].NewDialConfig()
 		table := s.openClient(config).Table(scriptTableName)

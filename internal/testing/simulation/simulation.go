@@ -86,8 +86,10 @@ func Run(t *testing.T, options Options) *history.History {
 func runScript(t *testing.T, options Options, script func(*simulation)) (recorded *history.History) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, options)
+		finishLoad := sync.OnceFunc(func() { recorded = s.finishLoad() })
+		defer finishLoad() // After a fatal failure, open clients would keep simulated time running.
 		script(s)
-		recorded = s.finishLoad()
+		finishLoad()
 		if s.timeScale > 1 && !t.Failed() {
 			s.checkRepair()
 		}
