@@ -291,4 +291,19 @@ var mutants = []mutant{
 		"cluster/metastore/etcd/config.go", "return max(1, len(c.Coordinators)-1)", "return c.getMajority()",
 		"cluster/metastore/etcd", "ThreeOfFiveCommit",
 	},
+	{
+		"a protected table is not dropped",
+		"coordinator/admin_tables.go", "if err := checkUnprotected(table); err != nil { return err }", "",
+		"coordinator", "DeletionProtectionBinds",
+	},
+	{
+		"a pinned get reads the pinned view",
+		"server/row_pins.go", "view := pin.view", "view, _, _ := r.pinView(&r.get.Target); defer view.Release()",
+		"frontend/bulk", "PinnedRowKeepsOneState",
+	},
+	{
+		"conflicting import lines are refused",
+		"frontend/bulk/duplicates.go", "first.valueHash != valueHash", "false",
+		"frontend/bulk", "DuplicateIsFoundAcrossRuns",
+	},
 }
