@@ -189,7 +189,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 	s.files.Register(peerServer)
 
 	s.engine = region.NewEngine(region.Config{
-		MemoryBytes: s.config.EngineBytes, FlushBytes: s.config.FlushBytes, WorkPool: &s.config.Budget.Work,
+		MemoryBytes: s.config.EngineBytes, FlushBytes: s.config.FlushBytes, Budget: s.config.Budget,
 		Files: s.files, Clock: s.clusterTime, Logger: s.logger,
 	})
 	s.addCleanup(s.engine.Close)

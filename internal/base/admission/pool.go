@@ -59,7 +59,8 @@ type Pool struct {
 }
 
 // Counters describes a Pool. PeakBytes is the sum of its size classes' peaks.
-type Counters struct{ ReservedBytes, PeakBytes, WaiterCount, RefusalCount uint64 }
+// OverdrawnBytes is the part of ReservedBytes above the capacity of its class.
+type Counters struct{ ReservedBytes, OverdrawnBytes, PeakBytes, WaiterCount, RefusalCount uint64 }
 
 // GetCounters returns the pool's current counters.
 func (p *Pool) GetCounters() Counters {
@@ -68,6 +69,7 @@ func (p *Pool) GetCounters() Counters {
 		class := &p.classes[index]
 		class.mutex.Lock()
 		counters.ReservedBytes += uint64(class.reservedBytes)
+		counters.OverdrawnBytes += uint64(max(class.reservedBytes-class.capacityBytes, 0))
 		counters.PeakBytes += uint64(class.peakBytes)
 		counters.WaiterCount += uint64(class.waiters.Len())
 		class.mutex.Unlock()

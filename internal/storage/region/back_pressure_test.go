@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -41,5 +42,19 @@ func TestBackPressureSparesALightTable(t *testing.T) {
 
 		require.Positive(h.t, countRefusals(2000))
 		require.Less(h.t, h.Engine.GetCounters().MemtableBytes, uint64(memoryBytes/2))
+	})
+}
+
+func TestCacheGivesUpWhatAnOversizedRequestOverdraws(t *testing.T) {
+	const classBytes = 1 << 20
+	budget := admission.NewBudget(6 * classBytes)
+	runWithRegion(t, region.Config{Budget: budget}, &pb.Family{}, func(h *harness) {
+		oversized := budget.Work.NewReservation()
+		require.True(h.t, oversized.TryResize(10*classBytes))
+		h.advanceTime(time.Second)
+		require.EqualValues(h.t, 9*classBytes, h.Engine.GetCounters().Cache.ReservedBytes)
+		oversized.Release()
+		h.advanceTime(2 * time.Minute)
+		require.Zero(h.t, h.Engine.GetCounters().Cache.ReservedBytes)
 	})
 }

@@ -82,7 +82,7 @@ func (r *Region) resolveWithoutMutex(deferred *write) error {
 	now, previousTimestamp := r.getWriteTime(), r.timestamp
 	r.mutex.Unlock()
 	var resolved *resolution
-	memory := r.engine.config.WorkPool.NewReservation()
+	memory := r.engine.config.Budget.Work.NewReservation()
 	err := memory.Run(r.lifetime, deferredMemoryTimeout, func() (err error) {
 		resolved, err = r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, &memory, true)
 		return err

@@ -41,8 +41,9 @@ type Config struct {
 	Files       storedfile.Store
 	Clock       Clock
 	Logger      *slog.Logger
-	// WorkPool may be nil. It is charged by mutations that read a file or a large row.
-	WorkPool *admission.Pool
+	// Budget is charged by mutations that read a file or a large row, and the block
+	// cache gives up what requests overdraw. Nil selects one of MemoryBytes.
+	Budget *admission.Budget
 	// FlushBytes is the memtable size that triggers a flush, and BlockBytes the
 	// block size of new files. Zero selects the default.
 	FlushBytes int64
@@ -84,6 +85,7 @@ type Engine struct {
 // NewEngine starts an engine without regions.
 func NewEngine(config Config) *Engine {
 	config.FlushBytes = cmp.Or(config.FlushBytes, min(config.MemoryBytes*flushPercent/100/2, maxDefaultFlushBytes))
+	config.Budget = cmp.Or(config.Budget, admission.NewBudget(config.MemoryBytes))
 	config.MergedBytes = cmp.Or(config.MergedBytes, config.MemoryBytes*mergedPercent/100)
 	e := &Engine{config: config, cache: blockcache.New(config.MemoryBytes), pacer: newPacer(), wakeups: make(chan struct{}, 1)}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())

@@ -33,6 +33,8 @@ type scheduler struct {
 	results       chan jobResult
 	runningCounts [jobKindCount]int
 	reservedBytes int64
+	// overdrawnBytes is a recent peak of what requests held above their budget.
+	overdrawnBytes int64
 }
 
 type jobKind int
@@ -71,8 +73,8 @@ type jobResult struct {
 // bufferState is what the scheduler needs to know about a region's memtables.
 type bufferState struct {
 	isWritable, hasFrozen, hasFailedFlush, hasInheritedLogs bool
-	activeBytes, frozenBytes                int64
-	firstPosition                           uint64
+	activeBytes, frozenBytes                                int64
+	firstPosition                                           uint64
 }
 
 func (r *Region) getBufferState() bufferState {
@@ -138,12 +140,15 @@ func (s *scheduler) advanceTime() {
 	}
 	s.engine.requestBytes.Store(requestBytes)
 	s.engine.results.expireResults(tickInterval)
+	s.overdrawnBytes = s.overdrawnBytes * 7 / 8
 }
 
-// reserveMemory takes the memory of memtables, request ids, results and merged files
-// from the cache.
+// reserveMemory takes the memory of memtables, request ids, results, merged files and
+// oversized requests from the cache.
 func (s *scheduler) reserveMemory(regions []*Region) {
-	usedBytes := s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
+	budget := s.engine.config.Budget
+	s.overdrawnBytes = max(s.overdrawnBytes, int64(budget.Requests.GetCounters().OverdrawnBytes+budget.Work.GetCounters().OverdrawnBytes))
+	usedBytes := s.overdrawnBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
 	if usedBytes != s.reservedBytes {
 		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
 		s.reservedBytes = usedBytes
