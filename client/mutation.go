@@ -128,12 +128,16 @@ func FingerprintIsNew() Condition {
 
 // RowEquals holds if the row has exactly the cells of expected, which is the
 // result of a Get without a selection. It makes any read-modify-write atomic.
-func RowEquals(expected Row) Condition {
+func RowEquals(expected Row) Condition { return SelectionEquals(nil, expected) }
+
+// SelectionEquals holds if a Get with selection would return the cells of expected.
+func SelectionEquals(selection *Selection, expected Row) Condition {
 	var builder row.Builder
 	for index := range expected.Cells {
 		builder.AddCell(&expected.Cells[index])
 	}
 	var delta row.Delta
 	builder.Build(expected.Key, &delta)
-	return Condition{row.Condition{Kind: row.ConditionDigestEquals, Value: delta.GetDigest()}}
+	selected := getSelection(selection)
+	return Condition{row.Condition{Kind: row.ConditionDigestEquals, Qualifier: selected.Append(nil), Value: delta.GetDigest()}}
 }

@@ -41,6 +41,8 @@ type TimeRange = row.TimeRange
 //		TimeRange   TimeRange // only timestamps in this range
 //		MaxVersions uint32    // only the newest versions of each column
 //		KeysOnly    bool      // rows without their cells
+//		MaxCells    uint32    // only the first remaining cells of each row
+//		OmitValues  bool      // cells with empty values
 //	}
 type Selection = row.Selection
 

@@ -102,7 +102,7 @@ func (m *RangeMap[V]) iterateStartingIn(keys row.Range, reverse bool) iter.Seq[E
 func (s *Snapshot) appendSystemRow(page *row.PageBuilder, key []byte, entry Entry[assignment], selection *row.Selection) {
 	route := entry.Value
 	var builder row.Builder
-	isSelected := false
+	var selectedCount uint32
 	for _, cell := range []row.Cell{
 		{Qualifier: []byte("end_key"), Value: entry.End},
 		{Qualifier: []byte("epoch"), Value: strconv.AppendUint(nil, route.epoch, 10)},
@@ -111,13 +111,16 @@ func (s *Snapshot) appendSystemRow(page *row.PageBuilder, key []byte, entry Entr
 	} {
 		cell.Family, cell.Timestamp = []byte(systemFamily), route.version
 		if selection.HasColumn(cell.GetColumn()) && selection.TimeRange.Contains(cell.Timestamp) {
-			isSelected = true
-			if !selection.KeysOnly {
+			selectedCount++
+			if selection.OmitValues {
+				cell.Value = nil
+			}
+			if !selection.KeysOnly && (selection.MaxCells == 0 || selectedCount <= selection.MaxCells) {
 				builder.AddCell(&cell)
 			}
 		}
 	}
-	if isSelected {
+	if selectedCount > 0 {
 		var delta row.Delta
 		builder.Build(key, &delta)
 		page.AppendRow(&delta.Row)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const largeValueBytes = 3 << 20
@@ -158,5 +159,30 @@ func TestHealthServiceAndMetrics(t *testing.T) {
 			labels = append(labels, series.Label[1].GetValue()+" "+series.Label[0].GetValue())
 		}
 		require.ElementsMatch(t, []string{"CreateTable OK", "MutateRow InvalidArgument"}, labels)
+	})
+}
+
+func TestRowOverReadLimitAnswersSmallQuestions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const cellCount = row.MaxRowBytes/largeValueBytes + 2
+		for index := range cellCount {
+			_, err := f.native.Mutate(t.Context(), client.NewMutation([]byte("k1")).Set("a", fmt.Sprint(index), make([]byte, largeValueBytes)))
+			require.NoError(t, err)
+		}
+		require.Len(t, f.readValues(t, "filter { cells_per_row_limit_filter: 1 }")[0], largeValueBytes)
+		require.Equal(t, make([]string, cellCount), f.readValues(t, "filter { strip_value_transformer: true }"))
+		for predicate, expectedMatch := range map[string]bool{
+			`pass_all_filter: true`:                true,
+			`column_qualifier_regex_filter: ".*7"`: true,
+			`column_qualifier_regex_filter: ".*x"`: false,
+			`chain { filters { column_qualifier_regex_filter: "3" } filters { value_regex_filter: "x.*" } }`: false,
+		} {
+			response, err := f.data.CheckAndMutateRow(t.Context(), parseMessage[bigtablepb.CheckAndMutateRowRequest](
+				`table_name: %q row_key: "k1" predicate_filter { %s } true_mutations %s false_mutations %s`,
+				tableName, predicate, formatSetCell("true"), formatSetCell("false")))
+			require.NoError(t, err, predicate)
+			require.Equal(t, expectedMatch, response.PredicateMatched, predicate)
+			require.Equal(t, fmt.Sprint(expectedMatch), f.readValues(t, `filter { column_qualifier_regex_filter: "q" }`)[0])
+		}
 	})
 }

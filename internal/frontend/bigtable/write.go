@@ -136,7 +136,7 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 			return nil, err
 		}
 	}
-	plan.ClearSelection()
+	plan.NarrowToPredicate()
 	memory := s.budget.Work.NewReservation()
 	defer memory.Release()
 	for attemptCount := 1; attemptCount <= maxCheckAttemptCount; attemptCount++ {
@@ -149,13 +149,17 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 }
 
 // tryCheckAndMutate evaluates the predicate here, and writes on the condition
-// that the row has not changed since.
+// that the cells that it read have not changed since.
 func (t openedTable) tryCheckAndMutate(
 	ctx context.Context, plan *filter.Plan, request *bigtablepb.CheckAndMutateRowRequest, memory *admission.Reservation,
 ) (isMatch, isDone bool, err error) {
 	var current client.Row
 	err = memory.Run(ctx, admissionTimeout, func() error {
-		stored, err := t.Get(ctx, request.RowKey, nil)
+		stored, err := t.Get(ctx, request.RowKey, &plan.Selection)
+		if isUnknownFamily(err) {
+			plan.ClearSelection()
+			stored, err = t.Get(ctx, request.RowKey, nil)
+		}
 		if err := cmp.Or(err, memory.Charge(estimateRowBytes(stored))); err != nil {
 			return err
 		}
@@ -173,7 +177,7 @@ func (t openedTable) tryCheckAndMutate(
 	if err != nil || len(operations) == 0 {
 		return isMatch, true, err
 	}
-	mutation := client.NewMutation(request.RowKey).If(client.RowEquals(current))
+	mutation := client.NewMutation(request.RowKey).If(client.SelectionEquals(&plan.Selection, current))
 	if err := t.addOperations(mutation, operations); err != nil {
 		return false, false, err
 	}

@@ -61,7 +61,7 @@ const (
 	ConditionColumnExists
 	// ConditionValueEquals holds if the newest cell of Family:Qualifier is Value.
 	ConditionValueEquals
-	// ConditionDigestEquals holds if Row.GetDigest of the whole row is Value.
+	// ConditionDigestEquals holds if Row.GetDigest of the cells of GetSelection is Value.
 	ConditionDigestEquals
 	// ConditionNewFingerprint holds if no other request id that the region remembers
 	// has the fingerprint of the mutation's.
@@ -74,6 +74,18 @@ type Condition struct {
 	Family    []byte
 	Qualifier []byte
 	Value     []byte
+}
+
+// GetSelection decodes the Qualifier of a ConditionDigestEquals. An empty one selects the whole row.
+func (c *Condition) GetSelection() (*Selection, error) {
+	selection := new(Selection)
+	if len(c.Qualifier) == 0 {
+		return selection, nil
+	}
+	if _, err := selection.Decode(c.Qualifier); err != nil {
+		return nil, fmt.Errorf("condition: %w: %w", err, ErrInvalid)
+	}
+	return selection, selection.Validate()
 }
 
 // Mutation is an atomic change of one row. Operations apply in order if
@@ -123,7 +135,8 @@ func (m *Mutation) validateCondition() error {
 	case ConditionColumnExists, ConditionValueEquals:
 		return validateColumn(condition.Family, condition.Qualifier, condition.Value)
 	case ConditionDigestEquals:
-		return nil
+		_, err := condition.GetSelection()
+		return err
 	default:
 		return fmt.Errorf("unknown condition kind %d: %w", condition.Kind, ErrInvalid)
 	}

@@ -19,6 +19,10 @@ type Selection struct {
 	MaxVersions uint32
 	// KeysOnly returns rows without their cells.
 	KeysOnly bool
+	// MaxCells keeps the first of a row's remaining cells; 0 keeps all.
+	MaxCells uint32
+	// OmitValues returns cells with empty values.
+	OmitValues bool
 
 	// isSorted is set by SortColumns.
 	isSorted bool
@@ -37,6 +41,9 @@ func (s *Selection) SortColumns() {
 func (s *Selection) HasAllColumns() bool {
 	return len(s.Families) == 0 && len(s.Columns) == 0 && s.Qualifiers.IsUnbounded()
 }
+
+// ReducesCells reports whether MaxCells or OmitValues is set.
+func (s *Selection) ReducesCells() bool { return s.MaxCells > 0 || s.OmitValues }
 
 // HasColumn reports whether column is selected.
 func (s *Selection) HasColumn(column Column) bool {
@@ -108,12 +115,19 @@ func validateSelectorCount(count int) error {
 	return validateSize("count of selected families or columns", count, 0, MaxSelectorCount)
 }
 
+// The first byte of the encoding of any Selection but the zero one.
+const basicSelectionForm, extendedSelectionForm = 1, 2
+
 // Append appends the selection's encoding. The zero Selection takes one byte.
 func (s *Selection) Append(buffer []byte) []byte {
-	if s.HasAllColumns() && s.TimeRange.IsUnbounded() && s.MaxVersions == 0 && !s.KeysOnly {
+	if s.HasAllColumns() && s.TimeRange.IsUnbounded() && s.MaxVersions == 0 && !s.KeysOnly && !s.ReducesCells() {
 		return append(buffer, 0)
 	}
-	buffer = binary.AppendUvarint(append(buffer, 1), uint64(len(s.Families)))
+	form := byte(basicSelectionForm)
+	if s.ReducesCells() {
+		form = extendedSelectionForm
+	}
+	buffer = binary.AppendUvarint(append(buffer, form), uint64(len(s.Families)))
 	for _, family := range s.Families {
 		buffer = AppendBytes(buffer, family)
 	}
@@ -122,7 +136,11 @@ func (s *Selection) Append(buffer []byte) []byte {
 		buffer = AppendBytes(AppendBytes(buffer, column.Family), column.Qualifier)
 	}
 	buffer = s.TimeRange.appendEncoding(s.Qualifiers.Append(buffer))
-	return appendBool(binary.AppendUvarint(buffer, uint64(s.MaxVersions)), s.KeysOnly)
+	buffer = appendBool(binary.AppendUvarint(buffer, uint64(s.MaxVersions)), s.KeysOnly)
+	if form == extendedSelectionForm {
+		buffer = appendBool(binary.AppendUvarint(buffer, uint64(s.MaxCells)), s.OmitValues)
+	}
+	return buffer
 }
 
 // Decode reads a selection from the start of input and returns the rest. It
@@ -130,7 +148,8 @@ func (s *Selection) Append(buffer []byte) []byte {
 func (s *Selection) Decode(input []byte) ([]byte, error) {
 	decoder := NewDecoder(input)
 	*s = Selection{Families: s.Families[:0], Columns: s.Columns[:0]}
-	if decoder.ReadUvarint() == 0 {
+	form := decoder.ReadUvarint()
+	if form == 0 {
 		return decoder.GetRest("selection")
 	}
 	familyCount := decoder.ReadCount()
@@ -149,5 +168,8 @@ func (s *Selection) Decode(input []byte) ([]byte, error) {
 	}
 	s.Qualifiers, s.TimeRange = decoder.ReadRange(), decoder.readTimeRange()
 	s.MaxVersions, s.KeysOnly = uint32(decoder.ReadUvarint()), decoder.ReadUvarint() != 0
+	if form == extendedSelectionForm {
+		s.MaxCells, s.OmitValues = uint32(decoder.ReadUvarint()), decoder.ReadUvarint() != 0
+	}
 	return decoder.GetRest("selection")
 }

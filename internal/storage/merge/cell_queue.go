@@ -121,7 +121,10 @@ func (q *cellQueue) openDeltas(deltas []row.Delta, selection *row.Selection) err
 }
 
 // closeDeltas drops the queue's references to the deltas.
-func (q *cellQueue) closeDeltas() { clear(q.cursors) }
+func (q *cellQueue) closeDeltas() {
+	clear(q.cursors)
+	q.order = q.order[:0]
+}
 
 func (q *cellQueue) isEmpty() bool { return len(q.order) == 0 }
 

@@ -105,7 +105,7 @@ func (c *Combiner) combineDeltas(deltas []row.Delta, isComplete bool, maxBytes i
 			break
 		}
 	}
-	if !hasFragments && (c.applyPlan(deltas) || c.applyOverlay(deltas)) {
+	if !hasFragments && !c.selection.ReducesCells() && (c.applyPlan(deltas) || c.applyOverlay(deltas)) {
 		if isComplete {
 			c.result.Flags |= row.Complete
 		}
@@ -129,6 +129,7 @@ type rowState struct {
 	rule               familyRule
 	familyTombstoneAge int32
 	column             columnState
+	cellCount          uint32
 }
 
 type columnState struct {
@@ -147,7 +148,9 @@ func (c *Combiner) startRow(isComplete bool) {
 func (c *Combiner) applyItems(maxBytes int) error {
 	for !c.queue.isEmpty() && c.builder.GetSize() < maxBytes {
 		c.applyItem(c.queue.peekItem())
-		if err := c.queue.popItem(); err != nil {
+		if limit := c.selection.MaxCells; limit > 0 && c.state.cellCount == limit {
+			c.queue.closeDeltas()
+		} else if err := c.queue.popItem(); err != nil {
 			return err
 		}
 	}
@@ -168,7 +171,7 @@ func (c *Combiner) applyItem(current *item) {
 	case current.age > column.tombstoneAge || state.rule.maxVersions == 0:
 	case current.kind == cellItem:
 		if c.admitCell(current.Timestamp, state.rule, column) {
-			c.builder.AddCell(&current.Cell)
+			c.addCell(&current.Cell)
 		}
 	default:
 		isFamily := current.kind == familyTombstoneItem
@@ -180,6 +183,14 @@ func (c *Combiner) applyItem(current *item) {
 			state.familyTombstoneAge = current.age
 		}
 	}
+}
+
+func (c *Combiner) addCell(cell *row.Cell) {
+	c.state.cellCount++
+	if c.selection.OmitValues {
+		cell = &row.Cell{Family: cell.Family, Qualifier: cell.Qualifier, Timestamp: cell.Timestamp}
+	}
+	c.builder.AddCell(cell)
 }
 
 func (c *Combiner) finishRow(key []byte) *row.Delta {

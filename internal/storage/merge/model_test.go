@@ -108,6 +108,7 @@ func (g *generator) drawSelection(now int64) *row.Selection {
 			selection.KeysOnly = true
 		}
 	}
+	selection.MaxCells, selection.OmitValues = selectOne[uint32](g, 0, 0, 0, 0, 0, 0, 1, 150), g.IntN(10) == 0
 	return selection
 }
 

@@ -139,7 +139,7 @@ func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
 	}
 	winner := &merger.cursors[merger.winner]
 	copier, isCopier := winner.iterator.(RunCopier)
-	if !isCopier {
+	if !isCopier || r.combiner.selection.ReducesCells() {
 		return false, nil
 	}
 	delta := winner.delta

@@ -50,15 +50,23 @@ func (e *Engine) resolveMutation(
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
 	expiryTime := limitExpiry(now.timestamp, now.expiryLimit)
-	dependencies, selection := selectDependencies(mutation)
-	scratch.prepareQuery(set, now.timestamp, expiryTime, selection, mayBlock)
-	scratch.query.Memory = memory
-	current, err := scratch.reader.GetRow(&scratch.query, key)
+	readRow := func(selection *row.Selection) (*row.Row, error) {
+		scratch.prepareQuery(set, now.timestamp, expiryTime, selection, mayBlock)
+		scratch.query.Memory = memory
+		current, err := scratch.reader.GetRow(&scratch.query, key)
+		if current == nil {
+			current = &row.Row{}
+		}
+		return current, err
+	}
+	digest, err := computeConditionDigest(&mutation.Condition, readRow)
 	if err != nil {
 		return nil, err
 	}
-	if current == nil {
-		current = &row.Row{}
+	dependencies, selection := selectDependencies(mutation)
+	current, err := readRow(selection)
+	if err != nil {
+		return nil, err
 	}
 	const copyCount = 4 // the loaded cells, the new ones, the result and the log record
 	if err := memory.Charge(copyCount * len(current.Data)); err != nil {
@@ -70,7 +78,7 @@ func (e *Engine) resolveMutation(
 	}
 	operations := mutation.Operations
 	if mutation.Condition.Kind != row.ConditionNone {
-		if state.result.Matched = state.isMatch(&mutation.Condition, current); !state.result.Matched {
+		if state.result.Matched = state.isMatch(&mutation.Condition, digest); !state.result.Matched {
 			operations = mutation.ElseOperations
 		}
 	}
@@ -80,8 +88,21 @@ func (e *Engine) resolveMutation(
 	return &resolution{time: now, operations: state.operations, result: encodeResult(&state.result)}, nil
 }
 
+// computeConditionDigest returns nil unless condition is a ConditionDigestEquals.
+func computeConditionDigest(condition *row.Condition, readRow func(*row.Selection) (*row.Row, error)) ([]byte, error) {
+	if condition.Kind != row.ConditionDigestEquals {
+		return nil, nil
+	}
+	selection, err := condition.GetSelection()
+	if err != nil {
+		return nil, err
+	}
+	selected, err := readRow(selection)
+	return selected.GetDigest(), err
+}
+
 // selectDependencies returns the columns whose versions the resolver needs, and the
-// cells to read for them and for the condition.
+// cells to read for them.
 func selectDependencies(mutation *row.Mutation) (columns []row.Column, selection *row.Selection) {
 	selection = &row.Selection{MaxVersions: 1}
 	condition := &mutation.Condition
@@ -98,9 +119,7 @@ func selectDependencies(mutation *row.Mutation) (columns []row.Column, selection
 			}
 		}
 	}
-	if condition.Kind == row.ConditionDigestEquals {
-		return columns, nil
-	}
+	selection.KeysOnly = len(columns) == 0
 	if len(columns) <= row.MaxSelectorCount {
 		selection.Columns = columns
 	}
@@ -119,12 +138,12 @@ type resolver struct {
 	derivedBytes int
 }
 
-func (r *resolver) isMatch(condition *row.Condition, current *row.Row) bool {
+func (r *resolver) isMatch(condition *row.Condition, digest []byte) bool {
 	if condition.Kind == row.ConditionNewFingerprint {
 		return true // buildRowRecord checks it.
 	}
 	if condition.Kind == row.ConditionDigestEquals {
-		return bytes.Equal(current.GetDigest(), condition.Value)
+		return bytes.Equal(digest, condition.Value)
 	}
 	newest, exists := r.columns.findColumn(row.Column{Family: condition.Family, Qualifier: condition.Qualifier}).versions.Max()
 	return exists && (condition.Kind == row.ConditionColumnExists || bytes.Equal(newest.value, condition.Value))

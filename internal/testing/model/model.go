@@ -112,6 +112,12 @@ func (t *Table) Scan(keys row.Range, selection *row.Selection) []Row {
 		if len(cells) == 0 || !keys.Contains([]byte(key)) {
 			continue
 		}
+		if selection.MaxCells > 0 {
+			cells = cells[:min(len(cells), int(selection.MaxCells))]
+		}
+		for index := 0; selection.OmitValues && index < len(cells); index++ {
+			cells[index].Value = nil
+		}
 		if selection.KeysOnly {
 			cells = nil
 		}

@@ -42,12 +42,13 @@ type step struct {
 
 	// columns has every column that affects the output of kindColumn and
 	// kindOther. isExact means that the step does nothing but select them.
-	columns columnSet
-	isExact bool
-	keys    client.Range     // kindRow passes no other key
-	values  []client.Range   // kindValue passes exactly these, unless nil
-	times   client.TimeRange // of kindTime
-	limit   int              // of kindVersionLimit and kindRowLimit
+	columns      columnSet
+	isExact      bool
+	keys         client.Range     // kindRow passes no other key
+	values       []client.Range   // kindValue passes exactly these, unless nil
+	times        client.TimeRange // of kindTime
+	stripsValues bool             // of kindTransform
+	limit        int              // of kindVersionLimit and kindRowLimit
 }
 
 // chain is steps that run in order. The empty chain passes every cell.
@@ -170,7 +171,7 @@ func (s scope) compileStep(source *bigtablepb.RowFilter) (step, error) {
 		return step{kind: kindVersionLimit, limit: limit, apply: limitVersions(limit)}, requireAtLeast("cells_per_column_limit_filter", limit, 1)
 
 	case *bigtablepb.RowFilter_StripValueTransformer:
-		return step{kind: kindTransform, apply: transformCells(func(cell *Cell) { cell.Value = nil })},
+		return step{kind: kindTransform, stripsValues: true, apply: transformCells(func(cell *Cell) { cell.Value = nil })},
 			requireTrue("strip_value_transformer", filter.StripValueTransformer)
 	case *bigtablepb.RowFilter_ApplyLabelTransformer:
 		if label := filter.ApplyLabelTransformer; labelPattern.MatchString(label) {

@@ -54,7 +54,7 @@ func TestPlanSendsSelectionToOwner(t *testing.T) {
 		{filter: formatChain(times, newest), expected: client.Selection{TimeRange: client.TimeRange{Start: 1, End: 3}, MaxVersions: 1}},
 		{filter: formatChain(newest, times), expected: client.Selection{MaxVersions: 1}, expectedRemainderCount: 1},
 		{filter: formatChain(valueX, newest), expectedRemainderCount: 2},
-		{filter: formatChain("cells_per_row_limit_filter: 2", familyA), expected: client.Selection{MaxVersions: 2}, expectedRemainderCount: 2},
+		{filter: formatChain("cells_per_row_limit_filter: 2", familyA), expected: client.Selection{MaxVersions: 2, MaxCells: 2}, expectedRemainderCount: 2},
 		{filter: formatChain(formatInterleave(formatChain(familyA, qualifierQ), `family_name_regex_filter: "b"`), newest), expectedRemainderCount: 2,
 			expected: client.Selection{Families: [][]byte{b}, Columns: []client.Column{{Family: a, Qualifier: q}}, MaxVersions: 1}},
 		{filter: `row_key_regex_filter: "meter7#.*"`, expectedKeys: client.NewPrefixRange([]byte("meter7#")), expectedRemainderCount: 1},

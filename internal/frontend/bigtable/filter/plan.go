@@ -153,7 +153,29 @@ func (p *Plan) pushSteps(areColumnsExact bool) {
 	if len(rest) > 0 && rest[0].kind == kindRowLimit && !dropsVersions {
 		p.pushVersionLimit(rest[0].limit)
 	}
+	if len(rest) > 0 && rest[0].kind == kindRowLimit && p.remainder.keepsFirstCells() {
+		p.Selection.MaxCells = uint32(rest[0].limit)
+	}
 	p.remainder = append(p.remainder, rest...)
+	stripIndex := slices.IndexFunc(p.remainder, func(s step) bool { return s.stripsValues })
+	p.Selection.OmitValues = stripIndex >= 0 && !p.remainder[:stripIndex].mayNeedValues()
+}
+
+// keepsFirstCells reports whether the chain's output is always a prefix of its input.
+func (c chain) keepsFirstCells() bool {
+	return !slices.ContainsFunc(c, func(s step) bool { return s.kind != kindRow && s.kind != kindTransform && s.kind != kindRowLimit })
+}
+
+func (c chain) mayNeedValues() bool {
+	return slices.ContainsFunc(c, func(s step) bool { return s.kind == kindValue || s.kind == kindOther })
+}
+
+// NarrowToPredicate makes the plan read only what decides whether any cell passes.
+func (p *Plan) NarrowToPredicate() {
+	p.Selection.OmitValues = p.Selection.OmitValues || !p.remainder.mayNeedValues()
+	if p.remainder.keepsFirstCells() {
+		p.Selection.MaxCells = 1
+	}
 }
 
 func (p *Plan) pushTimeRange(times client.TimeRange) {
