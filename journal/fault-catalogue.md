@@ -34,10 +34,13 @@ The new checks were compiled with the product code of f1e074f, which behaves as 
 | --- | --- | --- |
 | `clock_step` | Simulation, 40 seeds | 21 with wrong answers |
 | | `verify`, one seed, 20 s | 26 violations |
+| A client's clock against other callers' request ids | Simulation, 40 seeds, edited to make every run long and to step only clients | 4 unavailable |
 | Batches that repeat a row | Simulation, 160 seeds without a clock fault | 7 with wrong answers |
 | `link_matrix`; `absent_node` | Simulation, 40 seeds each | 4 and 2 unavailable |
 | `last_server_loses_disk` | Simulation, 40 seeds | 1 unavailable |
 | `restart_without_coordinator`; `site_restart_without_coordinator` | `verify`, one seed each | Unavailable in the first episode |
-| Resends without a token | `verify --cluster` for 80 s, with a server's port as the gateway, and 25 kills of that server | 2 violations |
+| Resends without a token | `verify --cluster` for 80 s, with a server's port as the gateway, and 25 kills of that server | 2 violations; none through the new gateway |
 
 The simulation has no etcd, so only `verify` can find a fault of the start gate.
+
+The scripted tests were tried against edits of the product. The test of grants first passed although a grant did not wait for the servers: the catalog always arrived before the next call. One server now lags, and 3 seeds of 3 fail. With every schema change treated as an added family, 3 seeds of 3 fail the test of schema changes.

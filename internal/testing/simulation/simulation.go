@@ -108,11 +108,15 @@ func startSimulation(t *testing.T, options Options) *simulation {
 	}
 	t.Cleanup(s.tasks.Wait)
 	flushBytes, maxLogBytes := fault.DrawOne[int64](random, 0, 2<<10, 16<<10), fault.DrawOne[uint64](random, 0, 8<<10, 64<<10)
+	hasSmallLogs := random.DrawChance(4)
 	s.cluster = startCluster(t, random, newMetastoreModel(random.ForkRandom(), &s.tasks), memcluster.Options{
 		ServerCount: cmp.Or(options.serverCount, fault.DrawOne(random, 3, 4, 4, 4, 5, 5, 6)), CoordinatorCount: fault.DrawOne(random, 3, 3, 3, 5),
 		SplitBytes: fault.DrawOne[uint64](random, 0, 0, 8<<10), Seed: seed, Logger: logger,
 		ConfigureServer: func(config *server.Config) {
 			config.EngineBytes, config.FlushBytes, config.MaxLogBytes = engineBytes, flushBytes, maxLogBytes
+			if hasSmallLogs { // The load then fills segments, and recycles and compacts journal files.
+				config.LogSegmentBytes, config.JournalFileBytes = 4<<10, 8<<10
+			}
 			if options.configureServer != nil {
 				options.configureServer(config)
 			}
