@@ -28,6 +28,11 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} servers cannot write"}
+      - alert: NetworkCut
+        expr: regiondb_cluster_cuts > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Some nodes cannot reach each other directly"}
       - alert: DiskFillingUp
         expr: predict_linear(regiondb_disk_free_bytes[6h], 86400) < 0
         for: 30m
