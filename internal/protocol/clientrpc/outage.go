@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"al.essio.dev/pkg/shellescape"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -18,22 +20,29 @@ const outageCheckInterval = time.Second
 // GetStatusOrOutage returns the leader's status. If the coordinators cannot elect
 // a leader, it returns a status without one, which says what they await.
 func GetStatusOrOutage(ctx context.Context, callAdmin func(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error)) (*pb.ClusterStatus, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	outages := make(chan *pb.ClusterStatus, 1)
-	go func() {
-		defer close(outages)
-		for clock.Sleep(ctx, outageCheckInterval) {
-			response, err := callAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_GetQuorumStatus{GetQuorumStatus: &pb.Empty{}}})
-			if err == nil && len(response.Status.GetAwaited()) > 0 {
-				outages <- response.Status
-				cancel()
-				return
-			}
+	findOutage := func(ctx context.Context) *pb.ClusterStatus {
+		response, _ := callAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_GetQuorumStatus{GetQuorumStatus: &pb.Empty{}}})
+		if len(response.GetStatus().GetAwaited()) == 0 {
+			return nil
 		}
-	}()
-	response, err := callAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_GetStatus{GetStatus: &pb.Empty{}}})
-	cancel()
-	if outage := <-outages; err != nil && outage != nil {
+		return response.Status
+	}
+	raceCtx, endRace := context.WithCancel(ctx)
+	var outage *pb.ClusterStatus
+	var checks sync.WaitGroup
+	checks.Go(func() {
+		defer endRace()
+		for outage == nil && clock.Sleep(raceCtx, outageCheckInterval) {
+			outage = findOutage(raceCtx)
+		}
+	})
+	response, err := callAdmin(raceCtx, &pb.AdminRequest{Operation: &pb.AdminRequest_GetStatus{GetStatus: &pb.Empty{}}})
+	endRace()
+	checks.Wait()
+	if outage == nil && rpc.GetCode(err) == rpc.CodeUnavailable {
+		outage = findOutage(ctx)
+	}
+	if err != nil && outage != nil {
 		return outage, nil
 	}
 	return response.GetStatus(), err

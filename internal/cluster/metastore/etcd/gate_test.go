@@ -94,8 +94,12 @@ func prepareOldDisk(t *testing.T) *testCluster {
 	c := startCluster(t, 3)
 	c.writeKeys(0, 1)
 	c.requireAllKeys(0, 1, 2)
-	oldDirectory := c.copyDisk(1)
+	oldDirectory, oldTerm := c.copyDisk(1), c.nodes[0].serving.Load().server.Term()
 	c.stopNodes(2)
+	c.waitUntil("the term is above any that the other disks know", func() bool {
+		leader := c.nodes[c.findLeader()].serving.Load().server
+		return leader.TryTransferLeadershipOnShutdown() == nil && leader.Term() > oldTerm+4
+	})
 	c.writeKeys(0, 100)
 	c.stopNodes(0, 1)
 	c.nodes[1].directory = oldDirectory
