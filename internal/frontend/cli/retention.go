@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,13 +60,15 @@ func (d *longDuration) Type() string { return "duration" }
 
 // describeRemovedCells says how replacing the limits of current with those of
 // next removes stored cells. It returns "" only if it found that none is removed.
-func describeRemovedCells(ctx context.Context, table *client.Table, current, next client.Family) string {
+func describeRemovedCells(ctx context.Context, cluster *client.Client, table *client.Table, current, next client.Family) string {
 	keepsFewer := next.MaxVersions > 0 && (current.MaxVersions == 0 || next.MaxVersions < current.MaxVersions)
 	expiresMore := next.TTL > 0 && (current.TTL == 0 || next.TTL < current.TTL || next.MinVersions < current.MinVersions)
 	if !keepsFewer && !expiresMore {
 		return ""
 	}
-	cutoff := time.Now().Add(-next.TTL)
+	// Cells expire by cluster time, which only an admin certificate can read.
+	status, _ := cluster.GetStatus(ctx)
+	cutoff := cmp.Or(status.Time, time.Now()).Add(-next.TTL)
 	selection := &client.Selection{Families: [][]byte{[]byte(next.Name)}}
 	if !keepsFewer && next.MinVersions == 0 { // Version indexes do not matter, so the servers can filter.
 		selection.TimeRange.End = max(cutoff.UnixMicro(), 1)

@@ -166,7 +166,7 @@ func newTableAlterCommand() *cobra.Command {
 				family.TTL = old.TTL
 			}
 			if found && !*isConfirmed {
-				if consequence := describeRemovedCells(run.ctx, table, old, family); consequence != "" {
+				if consequence := describeRemovedCells(run.ctx, run.client, table, old, family); consequence != "" {
 					if err := confirmChange(command, consequence); err != nil {
 						return err
 					}
