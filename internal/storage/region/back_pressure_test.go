@@ -45,7 +45,7 @@ func TestBackPressureSparesALightTable(t *testing.T) {
 	})
 }
 
-func TestCacheGivesUpWhatAnOversizedRequestOverdraws(t *testing.T) {
+func TestCacheGivesUpMemoryForOversizedRequestsAndRows(t *testing.T) {
 	const classBytes = 1 << 20
 	budget := admission.NewBudget(6 * classBytes)
 	runWithRegion(t, region.Config{Budget: budget}, &pb.Family{}, func(h *harness) {
@@ -54,7 +54,11 @@ func TestCacheGivesUpWhatAnOversizedRequestOverdraws(t *testing.T) {
 		h.advanceTime(time.Second)
 		require.EqualValues(h.t, 9*classBytes, h.Engine.GetCounters().Cache.ReservedBytes)
 		oversized.Release()
-		h.advanceTime(2 * time.Minute)
+		h.putRows(0, 1, strings.Repeat("v", 4*classBytes))
+		h.advanceTime(time.Second)
+		require.Greater(h.t, h.Engine.GetCounters().Cache.ReservedBytes, uint64(30*classBytes))
+		h.flushRegion()
+		h.advanceTime(3 * time.Minute)
 		require.Zero(h.t, h.Engine.GetCounters().Cache.ReservedBytes)
 	})
 }

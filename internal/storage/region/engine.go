@@ -68,10 +68,12 @@ type Engine struct {
 	results                       resultCache
 
 	memtableBytes, requestBytes atomic.Int64
-	flushPosition               atomic.Uint64
-	isCompactionPaused          atomic.Bool
-	impairment                  atomic.Pointer[string]
-	counters                    engineCounters
+	// largestRecordBytes is about the largest record logged since the scheduler read it.
+	largestRecordBytes atomic.Int64
+	flushPosition      atomic.Uint64
+	isCompactionPaused atomic.Bool
+	impairment         atomic.Pointer[string]
+	counters           engineCounters
 
 	mutex sync.Mutex
 	// regions is replaced, never modified.
@@ -181,4 +183,13 @@ func (e *Engine) releaseBuffer(buffer *writeBuffer) {
 	if buffer != nil {
 		e.memtableBytes.Add(-buffer.chargedBytes)
 	}
+}
+
+// estimateTransientBytes returns the memory that very large rows take outside every share.
+func (e *Engine) estimateTransientBytes() int64 {
+	// A flush holds 4 copies of a cell, and a compaction 8. Smaller rows fit the slack.
+	const jobCopyCount, slackRowBytes = 12, 1 << 20
+	budget := e.config.Budget
+	overdrawnBytes := budget.Requests.GetCounters().OverdrawnBytes + budget.Work.GetCounters().OverdrawnBytes
+	return int64(overdrawnBytes) + jobCopyCount*max(e.largestRecordBytes.Swap(0)-slackRowBytes, 0)
 }

@@ -126,7 +126,11 @@ func (r *Region) appendRecord(scratch *writeScratch) error {
 		return fmt.Errorf("append to the log of region %d: %w: %w", r.id, ErrUnavailable, err)
 	}
 	active := r.sources.Load().active
-	r.writeLoad.recentBytes.Add(int64(len(scratch.payload)))
+	recordBytes := int64(len(scratch.payload))
+	r.writeLoad.recentBytes.Add(recordBytes)
+	if recordBytes > r.engine.largestRecordBytes.Load() {
+		r.engine.largestRecordBytes.Store(recordBytes)
+	}
 	active.firstPosition = min(active.firstPosition, position)
 	r.applyRecord(r.sequence+1, &scratch.record, &scratch.foldCombiner)
 	return nil

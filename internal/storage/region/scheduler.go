@@ -33,8 +33,8 @@ type scheduler struct {
 	results       chan jobResult
 	runningCounts [jobKindCount]int
 	reservedBytes int64
-	// overdrawnBytes is a recent peak of what requests held above their budget.
-	overdrawnBytes int64
+	// transientBytes is a recent peak of estimateTransientBytes.
+	transientBytes int64
 }
 
 type jobKind int
@@ -140,15 +140,14 @@ func (s *scheduler) advanceTime() {
 	}
 	s.engine.requestBytes.Store(requestBytes)
 	s.engine.results.expireResults(tickInterval)
-	s.overdrawnBytes = s.overdrawnBytes * 7 / 8
+	s.transientBytes = s.transientBytes * 15 / 16
 }
 
 // reserveMemory takes the memory of memtables, request ids, results, merged files and
-// oversized requests from the cache.
+// large rows from the cache.
 func (s *scheduler) reserveMemory(regions []*Region) {
-	budget := s.engine.config.Budget
-	s.overdrawnBytes = max(s.overdrawnBytes, int64(budget.Requests.GetCounters().OverdrawnBytes+budget.Work.GetCounters().OverdrawnBytes))
-	usedBytes := s.overdrawnBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
+	s.transientBytes = max(s.transientBytes, s.engine.estimateTransientBytes())
+	usedBytes := s.transientBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
 	if usedBytes != s.reservedBytes {
 		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
 		s.reservedBytes = usedBytes

@@ -32,6 +32,11 @@ var mutants = []mutant{
 		"server", "ClosedUnflushed",
 	},
 	{
+		"a duplicate whose result was evicted gets no other result",
+		"storage/region/result_cache.go", "return result, isFound", "return result, isFound || true",
+		"storage/region", "ResultsOfAppendsAreBounded",
+	},
+	{
 		"a compaction records its time",
 		"storage/region/compact.go", "manifest.TimestampMark = max(manifest.TimestampMark, readPoint)", "",
 		"storage/region", "RegionClockStaysAfterACompaction",
