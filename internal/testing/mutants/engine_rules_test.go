@@ -1,0 +1,61 @@
+package mutants_test
+
+func init() { mutants = append(mutants, engineMutants...) }
+
+var engineMutants = []mutant{
+	{
+		"scan: the cursor advances only to the reply's key",
+		"../client/scan.go", "c.keys.Start = resumeKey", "c.keys.Start = append(resumeKey, 0)",
+		"../client", "ScanOfEveryPair|ScanAdvancesByTheReply",
+	},
+	{
+		"engine: a duplicate is not applied",
+		"storage/region/execute.go", "if isApplied {", "if isApplied && false {",
+		"storage/region", "LateRetryDoesNotRestore",
+	},
+	{
+		"engine: a duplicate waits for its original",
+		"storage/region/pending.go", "reply.recordTimestamp == 0 && r.pending.isEmpty()", "reply.recordTimestamp == 0",
+		"storage/region", "DuplicateWaits",
+	},
+	{
+		"engine: a compaction carries request ids",
+		"storage/region/compact.go", "input.readRequests(horizon.floor,", "input.readRequests(1<<62,",
+		"storage/region", "LateRetryDoesNotRestore|EngineMatchesModel",
+	},
+	{
+		"engine: a partial compaction keeps row tombstones",
+		"storage/merge/compact.go", "if len(c.older) > 0 && !isCovered {", "if false {",
+		"storage/region", "PartialCompactionKeepsTombstones",
+	},
+	{
+		"engine: a partial compaction keeps range tombstones",
+		"storage/merge/compact.go", "if len(older) > 0 {", "if false {",
+		"storage/merge", "MergeMatchesModel",
+	},
+	{
+		"engine: files before a schema change keep its old limits",
+		"storage/region/sources.go", "Schema: change.PreviousSchema", "Schema: s.schema",
+		"storage/region", "RaisedLimitsRestoreNothing",
+	},
+	{
+		"engine: a flush waits for the log",
+		"storage/region/flush.go", "r.waitUntilDurable(ctx)", "ctx.Err()",
+		"storage/region", "FlushWaitsForPendingWrites",
+	},
+	{
+		"engine: a frozen memtable holds the log",
+		"storage/region/scheduler.go", "min(state.firstPosition, frozen.firstPosition)", "state.firstPosition",
+		"storage/region", "LogIsKeptUntilFlushCommits",
+	},
+	{
+		"engine: a split narrows the bounds of its files",
+		"storage/region/manifest.go", "reference.StartKey, reference.EndKey = bounds.Start, bounds.End", "",
+		"storage/region", "EngineMatchesModel",
+	},
+	{
+		"engine: a read ignores writes after its read point",
+		"storage/memtable/snapshot.go", "current.timestamp > s.readPoint", "false",
+		"storage/region", "WriteIsInvisibleUntilDurable",
+	},
+}
