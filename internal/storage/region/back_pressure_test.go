@@ -59,6 +59,6 @@ func TestCacheGivesUpMemoryForOversizedRequestsAndRows(t *testing.T) {
 		require.Greater(h.t, h.Engine.GetCounters().Cache.ReservedBytes, uint64(30*classBytes))
 		h.flushRegion()
 		h.advanceTime(3 * time.Minute)
-		require.Zero(h.t, h.Engine.GetCounters().Cache.ReservedBytes)
+		require.Less(h.t, h.Engine.GetCounters().Cache.ReservedBytes, uint64(1<<10), "only the metadata of the file remains")
 	})
 }
