@@ -9,7 +9,9 @@ import (
 const suspendResolution = time.Millisecond
 
 var (
-	uptimeOrigin = time.Now()
+	// uptimeOrigin is a whole second, so that an uptime in virtual time rounds the
+	// same way in every run.
+	uptimeOrigin = tickOrigin
 	suspends     = newSuspendCounter(measureSuspendedTime)
 )
 
