@@ -5,15 +5,24 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"cloud.google.com/go/bigtable"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
 )
 
@@ -108,4 +117,33 @@ func TestGatewayHidesServerRestarts(t *testing.T) {
 	counter, err := f.table.Get(ctx, []byte("counter"), nil)
 	require.NoError(t, err)
 	require.EqualValues(t, incrementCount.Load(), binary.BigEndian.Uint64(counter.GetValue(family, "count")))
+}
+
+func TestGatewayWithTLSKeepsCallersRights(t *testing.T) {
+	f := newFixture(t, localcluster.Options{ServerCount: 3, CoordinatorCount: 1, Gateway: true, TLS: true})
+	ctx, root := t.Context(), filepath.Dir(f.GetCertificateDirectory())
+	_, err := security.CreateCertificates(root, nil, []string{"meter"})
+	require.NoError(t, err)
+	meter, err := security.Load(filepath.Join(root, "clients", "meter"))
+	require.NoError(t, err)
+	connection, err := grpc.NewClient("passthrough:///"+f.GetGatewayAddress(), grpc.WithTransportCredentials(credentials.NewTLS(meter.NewDialConfig())))
+	require.NoError(t, err)
+	defer connection.Close()
+	request := &bigtablepb.MutateRowRequest{
+		TableName: "projects/p/instances/i/tables/" + tableName, RowKey: []byte("key"),
+		Mutations: []*bigtablepb.Mutation{{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: &bigtablepb.Mutation_SetCell{FamilyName: family}}}},
+	}
+	for _, step := range []struct {
+		right        client.Right
+		expectedCode codes.Code
+	}{{client.RightNone, codes.PermissionDenied}, {client.RightWrite, codes.OK}, {client.RightRead, codes.PermissionDenied}} {
+		require.NoError(t, f.table.Grant(ctx, "meter", step.right))
+		_, err = bigtablepb.NewBigtableClient(connection).MutateRow(ctx, request)
+		require.Equal(t, step.expectedCode, status.Code(err), "right %s: %v", step.right, err)
+	}
+
+	impostor := rpc.NewClient(rpc.DelegatedNetwork{Network: meter.NewClientNetwork(transport.TCP{}), ClientName: "other"}, f.GetSeeds()[0])
+	defer impostor.Close()
+	_, err = impostor.Call(ctx, rpc.MethodProbe, nil)
+	require.NotEqual(t, rpc.FailureNone, rpc.GetFailure(err), "a client certificate must not delegate")
 }
