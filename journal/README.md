@@ -55,6 +55,8 @@ One entry for each key decision: the problem, every option tried with its number
 - [The client's share of a scan](client-scans.md)
 - [Client calls that the workloads do not stress](client-paths.md)
 - [The Bigtable adapter](bigtable-adapter.md)
+- [The gateway and resends](gateway.md)
+- [Memory of Bigtable calls](bigtable-memory.md)
 - [Import: sorted runs instead of hash shards](bulk-import.md)
 - [Import checks everything before it writes](import-checks.md)
 - [Reading a row above one reply atomically](pinned-rows.md)

@@ -1,6 +1,6 @@
 # The Bigtable adapter
 
-The API is a layer over the native client, in every server. The decisions were how to keep P1 to P5 behind clients whose
+The API is a layer over the native client, in [the gateway](gateway.md) and in every server. The decisions were how to keep P1 to P5 behind clients whose
 retries we do not control, and how much of a filter the owner can evaluate.
 
 ## Unknown outcomes
@@ -34,7 +34,7 @@ cells can be selected and deleted.
 
 A filter compiles to a native selection and a remainder. The first plan was to check family names against the server's
 catalog and leave unknown ones out. That gives an empty answer for a family that another server has just created. The
-adapter instead sends the names, and reads whole rows if the owner refuses one.
+adapter instead sends the names, and reads whole rows if the owner refuses one that is only an alternative, as in `a|b`.
 
 The emulator cannot check sinks, bitmasks, or per-row limits across families, which it counts in map order. So a second
 randomized test compares each plan with the unplanned filter on whole rows.
