@@ -59,16 +59,6 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	return pendingReply{done: executed.done, result: built.result, recordTimestamp: built.timestamp}, nil
 }
 
-func (r *Region) checkWritable() error {
-	if r.closeCause != nil {
-		return r.closeCause
-	}
-	if r.isPaused {
-		return ErrUnavailable
-	}
-	return nil
-}
-
 func buildRangeRecord(built *record, keys row.Range) {
 	built.result = encodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
 	if !keys.IsEmpty() {

@@ -46,14 +46,14 @@ func (r *Region) newWriteBuffer() *writeBuffer {
 func (r *Region) freezeActiveBuffer() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.closeCause == nil && (r.sequence > r.manifest.FlushedSequence || len(r.manifest.Logs) > 1) {
+	if r.state.checkOwned() == nil && (r.sequence > r.manifest.FlushedSequence || len(r.manifest.Logs) > 1) {
 		r.replaceSources(r.manifest, r.newWriteBuffer(), r.sources.Load().active)
 	}
 }
 
 func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	r.mutex.Lock()
-	horizon, err := r.requests.requestHorizon, r.closeCause
+	horizon, err := r.requests.requestHorizon, r.state.checkOwned()
 	r.mutex.Unlock()
 	set, _ := r.acquireSources()
 	if set == nil {

@@ -38,10 +38,7 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
 	horizon, expiryLimit := r.requests.requestHorizon, r.durableExpiryLimit.Load()
-	manifest, err := r.manifest, errors.Join(r.closeCause, ctx.Err())
-	if err == nil && r.isQuiesced {
-		err = ErrUnavailable
-	}
+	manifest, err := r.manifest, errors.Join(r.state.checkCommittable(), ctx.Err())
 	r.mutex.Unlock()
 	if err != nil {
 		return err

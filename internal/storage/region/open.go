@@ -37,7 +37,7 @@ func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifes
 	r := &Region{
 		engine: e, id: route.RegionId, tableID: route.TableId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
 		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
-		manifest: manifest, epoch: route.Epoch, closeCause: ErrClosed,
+		manifest: manifest, epoch: route.Epoch,
 		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, expiryLimit: manifest.ExpiryLimit, granularity: 1,
 		requests: requestTable{requestHorizon: getRequestHorizon(manifest)},
 	}

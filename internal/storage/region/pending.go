@@ -102,7 +102,7 @@ func (r *Region) completeRecord(err error) {
 func (r *Region) waitUntilDurable(ctx context.Context) error {
 	outcome := make(chan error, 1)
 	r.mutex.Lock()
-	err := r.closeCause
+	err := r.state.checkOwned()
 	isQueued := err == nil && r.queueReply(pendingReply{done: func(_ row.Result, err error) { outcome <- err }})
 	r.mutex.Unlock()
 	if !isQueued {

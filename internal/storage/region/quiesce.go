@@ -27,7 +27,10 @@ func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isQuiesced = true
+	if !r.changeState(statePaused, stateQuiesced) {
+		r.pauseLock.releaseLock()
+		return nil, ErrClosed
+	}
 	manifest := proto.CloneOf(r.manifest)
 	manifest.Logs = nil
 	return manifest, nil
@@ -36,8 +39,7 @@ func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
 // Resume undoes Quiesce. It does nothing if the region is not quiesced.
 func (r *Region) Resume() {
 	r.mutex.Lock()
-	wasQuiesced := r.isQuiesced
-	r.isQuiesced = false
+	wasQuiesced := r.changeState(stateQuiesced, statePaused)
 	r.mutex.Unlock()
 	if wasQuiesced {
 		r.resumeWrites()
@@ -47,10 +49,10 @@ func (r *Region) Resume() {
 // acquirePauseLock must be followed by resumeWrites unless it fails.
 func (r *Region) acquirePauseLock(ctx context.Context) error {
 	r.mutex.Lock()
-	isQuiesced := r.isQuiesced
+	err := r.state.checkCommittable()
 	r.mutex.Unlock()
-	if isQuiesced {
-		return ErrUnavailable
+	if err != nil {
+		return err
 	}
 	return r.acquireLock(ctx, r.pauseLock)
 }
@@ -74,7 +76,7 @@ func (r *Region) pauseWrites(ctx context.Context) error {
 	}
 	defer r.flushLock.releaseLock()
 	r.mutex.Lock()
-	r.isPaused = true
+	r.changeState(stateWritable, statePaused)
 	if r.cancelCompaction != nil {
 		r.cancelCompaction()
 	}
@@ -84,7 +86,7 @@ func (r *Region) pauseWrites(ctx context.Context) error {
 
 func (r *Region) resumeWrites() {
 	r.mutex.Lock()
-	r.isPaused = false
+	r.changeState(statePaused, stateWritable)
 	r.mutex.Unlock()
 	r.pauseLock.releaseLock()
 }

@@ -51,16 +51,13 @@ type Region struct {
 	// schedule belongs to the engine's scheduler.
 	schedule regionSchedule
 
-	mutex    sync.Mutex
-	manifest *pb.Manifest
-	epoch    uint64
-	log      Log
-	commit   ManifestCommitter
-	// closeCause is set before Start, after Close and once ownership is lost.
-	closeCause error
-	// isPaused refuses writes and compactions; isQuiesced also refuses commits.
-	isPaused, isQuiesced bool
-	cancelCompaction     context.CancelFunc
+	mutex            sync.Mutex
+	manifest         *pb.Manifest
+	epoch            uint64
+	log              Log
+	commit           ManifestCommitter
+	state            state
+	cancelCompaction context.CancelFunc
 	// sequence, timestamp and expiryLimit are those of the last record, durable or not.
 	sequence               uint64
 	timestamp, expiryLimit int64
@@ -80,7 +77,7 @@ func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit Mani
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	set := r.sources.Load()
-	if set == nil || r.log != nil {
+	if r.state != stateOpened {
 		return fmt.Errorf("start region %d: it is closed or already started", r.id)
 	}
 	if incarnation := r.GetUndecidedLog(); incarnation != 0 {
@@ -93,7 +90,7 @@ func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit Mani
 		return fmt.Errorf("start region %d: the manifest has changed since the region was opened", r.id)
 	}
 	r.replaceSources(manifest, set.active, nil)
-	r.epoch, r.log, r.commit, r.closeCause = epoch, log, commit, nil
+	r.epoch, r.log, r.commit, r.state = epoch, log, commit, stateWritable
 	return nil
 }
 
@@ -117,7 +114,7 @@ func (r *Region) Close() {
 
 // failAndUnlock ends writes and commits for good. The caller holds the mutex.
 func (r *Region) failAndUnlock(cause error) {
-	r.closeCause = ErrClosed
+	r.state = stateEnded
 	abandoned := r.pending
 	r.pending = pendingQueue{}
 	r.mutex.Unlock()
