@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 // makeServers returns live servers with ids 1 to count, one per machine.
@@ -77,7 +78,7 @@ func TestCreationIsEvenAndInterleaved(t *testing.T) {
 	}
 }
 
-func TestRecoverySpreadsOverTwelveHoldersByLoad(t *testing.T) {
+func TestRecoverySpreadsOverTwelveSuccessors(t *testing.T) {
 	servers := makeServers(60)
 	regions := makeRegions(servers, 8000)
 	servers[0].Live = false
@@ -86,13 +87,19 @@ func TestRecoverySpreadsOverTwelveHoldersByLoad(t *testing.T) {
 	require.Len(t, plan.replacements, len(owned))
 	require.Len(t, plan.addedLoads, 12)
 	for _, added := range plan.addedLoads {
-		require.InDelta(t, 11, added.regionCount, 1)
+		require.Less(t, added.regionCount, len(owned)/6)
 	}
 	for _, region := range plan.replacements {
 		require.Contains(t, region.Manifest.Files[0].File.ReplicaServerIds, region.Route.ServerId)
 		require.Equal(t, uint64(2), region.Route.Epoch)
+		successorID := placement.SelectSuccessor(region.Route.RegionId, 1, region.Manifest.ReplicaServerIds, func(uint64) bool { return true })
+		require.Equal(t, successorID, region.Route.ServerId)
 	}
 
+	// Without a successor, the load decides among the holders.
+	for _, region := range owned {
+		region.Manifest.ReplicaServerIds = nil
+	}
 	busyID := plan.replacements[0].Route.ServerId
 	regions[busyID-1].requestRate = 50_000
 	require.Equal(t, plan.addedLoads, makePlanner(servers, regions).planRecovery(owned, plan).addedLoads, "prepared owners are kept")

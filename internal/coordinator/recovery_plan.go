@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 // recoveryPlan is the outcome of planning the recovery of one incarnation.
@@ -23,7 +24,7 @@ type recoveryPlan struct {
 // planRecovery chooses new owners for the regions of a dead incarnation, busiest
 // first. A region keeps its owner of the previous plan, which may have replayed
 // it already. Otherwise a preferred server that has restarted takes its own
-// regions back.
+// regions back, and any other region goes to the server that has its standby.
 func (p *planner) planRecovery(regions []ratedRegion, previous recoveryPlan) recoveryPlan {
 	previousOwners := map[uint64]*pb.Route{}
 	for _, region := range previous.replacements {
@@ -68,6 +69,10 @@ func (p *planner) selectSuccessor(route *pb.Route, manifest *pb.Manifest, planne
 	}
 	if owner := p.candidates[route.ServerId]; owner != nil && owner.isPreferred {
 		return owner
+	}
+	isPreferred := func(serverID uint64) bool { return !p.isUnreachable(serverID) && p.candidates[serverID].isPreferred }
+	if serverID := placement.SelectSuccessor(route.RegionId, route.ServerId, manifest.ReplicaServerIds, isPreferred); slices.Contains(listHolders(manifest), serverID) {
+		return p.candidates[serverID]
 	}
 	owner := p.selectOwner(manifest, 0)
 	if owner != nil {
