@@ -34,7 +34,7 @@ Cases 2 and 3 conflict, so an exclusion also binds the voters. A permanent one f
 | Trust two restarted disks that both exclude C | A and C may have gone on by case 2, and A's disk may be from before. This is why two of three cannot recover from a power loss. |
 | Let any slot join a group with a term above its stored promise | A slot forgets a promise with its disk and completes an earlier group, whose writes then lose against the later, unused log. |
 
-These were found by reasoning, before the code. One came from a test: etcd's stop waits up to 5.6 s for the version of each paused member, which outlasted a lease that the test had shortened to 6 s. The same wait lengthens a restart next to a paused coordinator.
+These were found by reasoning, before the code. Two more came from tests. A stopping voter first polled only once, and missed a failure that began at the same moment; it now watches for 300 ms. And etcd's stop waits up to 5.6 s for the version of each paused member, which outlasted a lease that the test had shortened to 6 s. The same wait lengthens a restart next to a paused coordinator.
 
 ## The model
 
@@ -46,6 +46,21 @@ These were found by reasoning, before the code. One came from a test: etcd's sto
 | 5 | 7 | 15.2 million | none |
 
 That is with `-model-extra-depth 2`, which takes five minutes. With any one of six rules omitted, it finds a loss within three to six steps, and the test prints each sequence.
+
+## Figures
+
+Single runs on a shared 32-core machine: four servers, an almost empty cluster on loopback. The time is from the last start, or the heal, until a change of settings, a put and a get have succeeded.
+
+| Case | 0.2.0 | Now |
+| --- | --- | --- |
+| Kill the leader of three, and at once restart another by SIGTERM | no service after 35 s | 1.7 s |
+| Kill the leader, and a second later kill and restart another | | 1.2 s; 2.7 s if it stays down for 23 s |
+| Pause the leader, and 4 s later kill and restart another | | 6.2 s |
+| Kill all nodes, and start all but one of five coordinators | no service after 35 s | 1.9 s |
+| Cut the leader off for 6 s, kill another, and heal | | 23 s |
+| `status` without a leader | timed out | 1.1 s |
+
+The 23 s are the price of the exclusion: without one, Raft would elect a leader at once.
 
 ## What still waits
 

@@ -108,6 +108,16 @@ func TestCleanRestartRightAfterAnotherSlotFails(t *testing.T) {
 	}
 }
 
+func TestCleanStopNoticesAFailureThatBeginsWithIt(t *testing.T) {
+	c := startProcessCluster(t, 3, defaultExclusionLease)
+	c.signalProcess(1, syscall.SIGTERM)
+	time.Sleep(stopObservationPeriod / 10)
+	c.signalProcess(2, syscall.SIGKILL)
+	require.NoError(t, c.processes[1].Wait())
+	c.startProcess(1)
+	c.waitUntilServing(0, 1)
+}
+
 func TestFourOfFiveRestartAfterAPowerLoss(t *testing.T) {
 	c := startCluster(t, 5)
 	oldDirectory := c.copyDisk(1)

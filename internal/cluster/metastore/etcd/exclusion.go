@@ -20,6 +20,8 @@ const (
 	groupCheckInterval = 100 * time.Millisecond
 	// silenceTimeout is how long a slot that does not refuse connections keeps its vote.
 	silenceTimeout = 2 * time.Second
+	// stopObservationPeriod is how long a stopping voter watches for a failure that began with its stop.
+	stopObservationPeriod = 300 * time.Millisecond
 	// stopPreparationTimeout covers an election and three polls of a silent slot.
 	stopPreparationTimeout = 5 * time.Second
 )
@@ -63,14 +65,21 @@ func (p pollResult) areSilentSlotsRefusing() bool {
 func (m *Member) prepareStop(voter *instance) {
 	ctx, cancel := context.WithTimeout(voter.ctx, stopPreparationTimeout)
 	defer cancel()
-	for ; ctx.Err() == nil; clock.Sleep(ctx, maxPollInterval) {
+	for start := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, maxPollInterval) {
+		isLastPoll := time.Since(start) >= stopObservationPeriod
 		answers := m.pollAllSlots(ctx)
-		if !answers.isBareMajority() || answers.countSlots(voter.isSameGroup) < m.config.getMajority() {
-			return
-		}
-		if leader := answers.findLeader(); leader != nil {
+		switch leader := answers.findLeader(); {
+		case answers.countSlots(voter.isSameGroup) < m.config.getMajority():
+			if !voter.hasLeader() || answers.areSilentSlotsRefusing() {
+				return
+			}
+		case !answers.isBareMajority():
+			if isLastPoll {
+				return
+			}
+		case leader != nil:
 			_, err := excludeProcedure.Call(ctx, m.pool.GetClient(leader.coordinator.PeerAddress), m.newRequest())
-			if err == nil || rpc.GetCode(err) == rpc.CodeConflict {
+			if err == nil || rpc.GetCode(err) == rpc.CodeConflict && isLastPoll {
 				return
 			}
 		}
@@ -84,7 +93,7 @@ func (m *Member) handleExclude(ctx context.Context, request *pb.GateRequest) (*p
 	if answers := m.pollAllSlots(ctx); answers.isBareMajority() {
 		return &pb.Empty{}, m.excludeSilentSlot(ctx, answers, true)
 	}
-	return &pb.Empty{}, nil
+	return nil, rpc.Errorf(rpc.CodeConflict, "%s does not reach exactly a majority of the slots", m.config.Name)
 }
 
 // excludeSilentSlot takes the vote from one silent slot, and records that.
