@@ -49,6 +49,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [How many processors a node uses](processor-share.md)
 - [The CPU time of an idle node](idle-cost.md)
 - [Overload](overload.md)
+- [Admission by memory](admission.md)
 - [The catalog's range map](catalog-range-map.md)
 - [When a client's catalog poll returns](client-catalog-polling.md)
 - [How the client hands out rows](client-row-decoding.md)

@@ -44,7 +44,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Compaction is behind on {{ $labels.instance }}"}
       - alert: Overloaded
-        expr: rate(regiondb_queue_refusals_total[5m]) + rate(regiondb_refused_writes_total[5m]) > 10
+        expr: rate(regiondb_queue_refusals_total[5m]) + rate(regiondb_request_memory_refusals_total[5m]) + rate(regiondb_refused_writes_total[5m]) > 10
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses requests"}

@@ -1,0 +1,65 @@
+# Admission by memory
+
+## Decision
+
+Package `admission` charges frames, working memory and unsent replies to one budget, divided by size class. The engine charges a read as it goes; a read that cannot grow releases everything, waits in order and starts again. A small cached get touches no shared state: it runs against a fixed allowance. [docs/memory.md](../docs/memory.md) has the rules and the current figures.
+
+## Problem
+
+Release 0.2.0 bounded queued request payloads only. Tests of that release with a 512 MiB budget reported 7.5 GB for 500 gets of 16 MB, and 1.9 GB for 30 connections stalled inside a frame. When a connection's replies passed 128 MiB the server closed it, and the client sent every request again, also to each next owner. One caller's appends got a server fenced, and bulk writers raised another table's put p99 to seconds.
+
+## Options
+
+Compared by reasoning.
+
+| Option | Why not |
+| --- | --- |
+| One semaphore | A small get would wait behind every large one. |
+| A share per table | Needs the request decoded before its frame is admitted, and does not separate small and large rows of one table. |
+| Reserve the worst case | Any get may return 56 MiB. |
+| Wait for memory in the middle of a read | Readers that hold memory wait for each other. |
+| Stop reading a connection until there is memory | The sender's kernel ends it after 3 s. So a frame waits 1 s, and is then skipped and refused. |
+| Wait without a limit | Clients of 0.2.0 replace a connection after 5 s without their reply. A refusal after 2 s prevents that, and ends requests that their caller has abandoned, without a cancel message. |
+| One pool for payloads and working memory | Queued payloads could fill it, and none of them could run. |
+| Slow appends down until their results expire | 1,500 appends of 1 KB produce 1.1 GB of results, which would take minutes. |
+
+Results over 8 KiB stay in the request table, and so in its files, only while all tables together are small. After that the table holds a checksum, and a bounded cache the newest results. A duplicate whose result is gone gets "outcome unknown"; it never applies again.
+
+## Steps and their effects
+
+Three server processes with 512 MiB each unless stated, on a shared machine with 32 cores and a load average of 25 to 150. With no load on the cluster, the other table's put p99 was 16 to 21 ms. One run each unless stated.
+
+| Change | Load | Before | After |
+| --- | --- | --- | --- |
+| Back-pressure on the heavy tables first | 16 bulk writers of 10 KB rows | other put p99 743 ms | 61 ms |
+| At most 2 MiB of batches in the log | the same at 2 GiB, three alternating runs | other put p50 40–54 ms, p99 117–205 ms; 103–152 MB/s | 12–16 ms, 49–111 ms; 85–120 MB/s |
+| No large buffer in a pooled reader | 500 scans of 20 MB, empty cache | 494 MiB | 251 MiB |
+| The cache shrinks by what requests overdraw | 32 puts of 16 MB, full cache | 637 MiB | 648 and 678 MiB |
+| It also shrinks by 12 times the largest record | the same | 648 and 678 MiB | 525–555 MiB, four runs |
+
+The log window was slower in each of its three pairs, by 15 to 30%. It stays because it cuts the delay of every other write to a third, and that delay otherwise grows with the budget.
+
+I expected the requests to explain the memory of large puts, and the fourth row shows no gain. A heap profile showed 62 MB in the flush and 126 MB in the compaction of those rows, neither of which is a request. The overdraft stays for oversized reads, where it was not measured by itself.
+
+## Other loads
+
+With a full cache; no server was fenced in any.
+
+| Load | Time | Peak MiB | Other get p99, ms | Other put p99, ms |
+| --- | --- | --- | --- | --- |
+| 200 gets of 4 MB | 1.4 s | 501 | 4 | 6 |
+| 50 keys-only gets of a row with a million columns | under 0.1 s | 497 | 1 | 21 |
+| 50 whole gets of that row | 14.9 s | 503 | 13 | 45 |
+| Writing 10 million versions of a column, then compacting them | 22 s and 4.3 s | 502 | 5 | 70 |
+| Deleting 10,000 timestamps of 100,000 versions | 0.11 s | 502 | 3 | 22 |
+| 32 gets of 48 MB | 6.3 s | 524 | 157 | 204 |
+| 16 puts of 32 MB, two runs | 11–12 s | 585 and 631 | 84–109 | 283–482 |
+
+On a server with an empty cache, 30 connections stalled inside a 64 MiB frame added 65 MiB and were closed within 7 s. Of 19,000 idle plaintext connections it accepted 16,384, which added 117 MiB.
+
+## Limits
+
+- Requests in the largest class run one at a time on a small server, even when cores are idle.
+- Flushes and compactions are estimated, not charged. With 128 MiB, puts of 16 MB reached 377 MiB, because the cache has too little to give up.
+- A connection's own memory, and about 256 KiB of its unread inline replies, are bounded only by the connection limit and the stall timeout.
+- A record of many megabytes delays the records behind it. Avoiding that needs a log that interleaves fragments.
