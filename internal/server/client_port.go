@@ -51,6 +51,7 @@ func (s *Server) serveClients() {
 		port.Close()
 		s.queue.goroutines.Wait()
 	})
+	s.serveIngestion(port)
 	port.SetStarting(false)
 }
 

@@ -60,6 +60,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 			func() error { _, err := table.Mutate(ctx, newPut("a", "1")); return err },
 			func() error { _, err := table.MutateBatch(ctx, []*client.Mutation{newPut("a", "1")}); return err },
 			func() error { return table.DeleteRange(ctx, client.Range{}) },
+			func() error { return table.Ingest(ctx, newRun(newPut("a", "1"))) },
 		}, 3: {
 			func() error { return table.Flush(ctx) },
 			func() error { return table.Grant(ctx, "reports", client.RightRead) },

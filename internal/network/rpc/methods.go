@@ -18,6 +18,7 @@ const (
 	MethodPinRow      Method = 10
 	MethodGetPinned   Method = 11
 	MethodUnpinRow    Method = 12
+	MethodIngest      Method = 13
 	MethodLoadRoutes  Method = 16
 	MethodPollRoutes  Method = 17
 	MethodListTables  Method = 18

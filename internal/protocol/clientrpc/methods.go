@@ -17,6 +17,7 @@ import (
 //	rpc.MethodMutate       MutateRequest; a row.Result
 //	rpc.MethodMutateBatch  a batch of predecessor distance and MutateRequest; outcomes
 //	rpc.MethodDeleteRange  DeleteRangeRequest; the end of the deleted range
+//	rpc.MethodIngest       IngestRequest; IngestReply
 //	rpc.MethodExplainGet   GetRequest; an explanation and a page
 //	rpc.MethodPinRow       GetRequest; a PinID
 //	rpc.MethodGetPinned    a PinID and a GetRequest; a page of at most one row

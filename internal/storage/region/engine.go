@@ -68,6 +68,7 @@ type Engine struct {
 	results                       resultCache
 
 	memtableBytes, requestBytes atomic.Int64
+	ingestionBytes              atomic.Int64
 	// largestRecordBytes is about the largest record logged since the scheduler read it.
 	largestRecordBytes atomic.Int64
 	flushPosition      atomic.Uint64

@@ -52,31 +52,32 @@ func (o *outputFile) releaseFile() {
 	}
 }
 
-// writeFile merges the job's inputs into a file and loads its index and filter.
-func (r *Region) writeFile(ctx context.Context, job *fileJob) (output *outputFile, err error) {
-	destination := &lazyFile{ctx: ctx, files: r.engine.config.Files, replicaServerIDs: job.set.manifest.ReplicaServerIds}
-	defer func() {
-		if output == nil && destination.writer != nil {
-			destination.writer.Release()
-		}
-	}()
-	sink := &rowSink{
-		Writer: sstable.NewWriter(destination, r.engine.config.BlockBytes), pacer: r.engine.pacer, isPaced: job.isPaced, sliceStartTime: time.Now(),
-		rewriter: job.rewriter,
-	}
-	retention := merge.Retention{Schema: job.set.schema, Now: r.getExpiryTime(job.set, job.timestamp)}
-	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), retention, sink); err != nil {
+// writeFile merges the job's inputs into a file.
+func (r *Region) writeFile(ctx context.Context, job *fileJob) (*outputFile, error) {
+	sink := r.newRowSink(ctx, job.set.manifest, job.isPaced)
+	defer sink.abortFile()
+	sink.rewriter = job.rewriter
+	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), r.getRetention(job), sink); err != nil {
 		return nil, err
 	}
 	if !sink.hasRows && len(sink.rangeTombstones) == 0 && len(job.requests.data) == 0 {
 		return nil, nil
 	}
+	return r.finishFile(ctx, job, sink)
+}
+
+func (r *Region) getRetention(job *fileJob) merge.Retention {
+	return merge.Retention{Schema: job.set.schema, Now: r.getExpiryTime(job.set, job.timestamp)}
+}
+
+// finishFile syncs the file of sink and loads its index and filter.
+func (r *Region) finishFile(ctx context.Context, job *fileJob, sink *rowSink) (*outputFile, error) {
 	sink.SetSideBlock(job.requests.data)
 	properties, err := sink.Finish()
 	if err != nil {
 		return nil, err
 	}
-	stored, err := destination.writer.Finish(ctx)
+	stored, err := sink.destination.writer.Finish(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -84,13 +85,15 @@ func (r *Region) writeFile(ctx context.Context, job *fileJob) (output *outputFil
 		File: stored, StartKey: r.keys.Start, EndKey: r.keys.End, NewestRequestTime: job.requests.newestTime,
 		ReferencedBytes: stored.SizeBytes,
 		HiddenBytes:     estimateHiddenBytes(job.set.files[:job.olderCount], properties.TombstoneCount, sink.rangeTombstones),
-		ExpiryTimestamp: estimateExpiry(retention, properties),
+		ExpiryTimestamp: estimateExpiry(r.getRetention(job), properties),
 	})
 	if err := written.reader.Warm(ctx); err != nil {
 		written.releaseReference()
 		return nil, err
 	}
-	return &outputFile{file: written, writer: destination.writer}, nil
+	output := &outputFile{file: written, writer: sink.destination.writer}
+	sink.destination.writer = nil
+	return output, nil
 }
 
 // lazyFile creates its file at the first write.
@@ -115,6 +118,7 @@ func (f *lazyFile) Write(data []byte) (int, error) {
 // rowSink is a merge.Output that observes and paces what goes into a file.
 type rowSink struct {
 	*sstable.Writer
+	destination     *lazyFile
 	pacer           *pacer
 	rewriter        *timestampRewriter
 	isPaced         bool
@@ -122,6 +126,21 @@ type rowSink struct {
 	slicedBytes     int
 	hasRows         bool
 	rangeTombstones []row.Range
+}
+
+func (r *Region) newRowSink(ctx context.Context, manifest *pb.Manifest, isPaced bool) *rowSink {
+	destination := &lazyFile{ctx: ctx, files: r.engine.config.Files, replicaServerIDs: manifest.ReplicaServerIds}
+	return &rowSink{
+		Writer: sstable.NewWriter(destination, r.engine.config.BlockBytes), destination: destination,
+		pacer: r.engine.pacer, isPaced: isPaced, sliceStartTime: time.Now(),
+	}
+}
+
+// abortFile lets the file be collected, unless finishFile has passed it to an outputFile.
+func (s *rowSink) abortFile() {
+	if s.destination.writer != nil {
+		s.destination.writer.Release()
+	}
 }
 
 func (s *rowSink) Add(delta *row.Delta) error {

@@ -57,10 +57,12 @@ func (r *Region) acquirePauseLock(ctx context.Context) error {
 	return r.acquireLock(ctx, r.pauseLock)
 }
 
-// pauseWrites leaves the memtables empty and no compaction able to commit. It
-// flushes while it still accepts writes until little is left, so that the pause
-// lasts one small flush.
-func (r *Region) pauseWrites(ctx context.Context) error {
+// pauseWrites leaves the memtables empty and no compaction able to commit.
+func (r *Region) pauseWrites(ctx context.Context) error { return r.pauseAndFlush(ctx, true) }
+
+// pauseAndFlush flushes while it still accepts writes until little is left, so that
+// the pause lasts one small flush.
+func (r *Region) pauseAndFlush(ctx context.Context, cancelsCompaction bool) error {
 	const smallFlushBytes, maxEarlyFlushCount = 256 << 10, 3
 	for range maxEarlyFlushCount {
 		if state := r.getBufferState(); !state.hasFrozen && state.activeBytes <= smallFlushBytes {
@@ -77,7 +79,7 @@ func (r *Region) pauseWrites(ctx context.Context) error {
 	defer r.flushLock.releaseLock()
 	r.mutex.Lock()
 	r.changeState(stateWritable, statePaused)
-	if r.cancelCompaction != nil {
+	if cancelsCompaction && r.cancelCompaction != nil {
 		r.cancelCompaction()
 	}
 	r.mutex.Unlock()

@@ -69,6 +69,11 @@ func (l *leader) getAllMeters() []dataset.MeterRange {
 // overlap even if the history is empty. Only the first slice, which may exceed
 // memory many times, is compacted while it loads.
 func (l *leader) loadHistory(ctx context.Context) error {
+	regions, err := l.cluster.ListRegions(ctx)
+	if err != nil {
+		return err
+	}
+	step := generator.LoadStep{Meters: l.dataset.GetMeterRanges(regions), StatusModulus: historyFileCount, IsHistory: true}
 	remainingCount := max(0, l.dataset.ReadingsPerMeter-1)
 	for number := range historyFileCount {
 		readingCount := remainingCount
@@ -79,7 +84,7 @@ func (l *leader) loadHistory(ctx context.Context) error {
 		if err := l.cluster.SetPaused(ctx, number > 0, true); err != nil {
 			return err
 		}
-		step := generator.LoadStep{Number: number, Meters: l.getAllMeters(), ReadingCount: readingCount, StatusModulus: historyFileCount}
+		step.Number, step.FirstReading, step.ReadingCount = number, step.FirstReading+step.ReadingCount, readingCount
 		if err := l.fleet.LoadStep(ctx, step); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ package driver
 
 import (
 	"context"
+	"iter"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -80,6 +81,13 @@ type CallbackClient interface {
 	StartGetFirst(ctx context.Context, scan Scan, visit RowVisitor, onDone func(error))
 	StartWrite(ctx context.Context, mutation Mutation, onDone func(error))
 	StartEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(error))
+}
+
+// Ingester is an optional part of a Store, which loads the history of the table.
+type Ingester interface {
+	// Ingest stores mutations as files, through a client of the store. They have ascending
+	// keys, can be iterated repeatedly, and are each valid until the next.
+	Ingest(ctx context.Context, client Client, mutations iter.Seq[Mutation]) error
 }
 
 // Store creates the clients of one generator process.

@@ -27,11 +27,18 @@ type LoadStep struct {
 	StatusModulus int
 	// IsBacklog rewrites the status rows, and overwrites and deletes readings.
 	IsBacklog bool
+	// IsHistory permits ingestion. Meters then lists the regions, and each meter has
+	// FirstReading readings so far.
+	IsHistory    bool
+	FirstReading int
 }
 
 // LoadRows writes the generator's share of a step.
 func (g *Generator) LoadRows(ctx context.Context, step LoadStep) error {
 	g.oracle.SetHorizon(g.oracle.GetTime())
+	if ingester, canIngest := g.store.(driver.Ingester); canIngest && step.IsHistory {
+		return g.ingestRows(ctx, ingester, step)
+	}
 	return g.processBlocks(ctx, step.Meters, func(ctx context.Context, client driver.Client, blocks iter.Seq[dataset.MeterRange]) error {
 		l := loader{Generator: g, client: client, batch: batch{dataset: g.dataset}}
 		for block := range blocks {
@@ -50,20 +57,25 @@ func (g *Generator) LoadRows(ctx context.Context, step LoadStep) error {
 // iterateLoadWrites records and yields a meter's single-row writes in a step.
 func (g *Generator) iterateLoadWrites(step *LoadStep, meter int) iter.Seq[oracle.Write] {
 	return func(yield func(oracle.Write) bool) {
-		allColumns := g.getAllColumns()
 		firstReading := g.oracle.Preload(meter, step.ReadingCount)
 		if step.IsBacklog && !g.yieldBacklogWrites(step, meter, firstReading, yield) {
 			return
 		}
-		for reading := firstReading; reading < firstReading+step.ReadingCount; reading++ {
-			if !yield(oracle.Write{First: dataset.Row{Meter: meter, Reading: reading}, RowCount: 1, Columns: allColumns}) {
-				return
-			}
-		}
-		if step.StatusModulus > 0 && meter%step.StatusModulus == step.Number {
-			yield(oracle.Write{First: dataset.Row{Meter: meter, Reading: dataset.Status}, RowCount: 1, Columns: allColumns})
+		g.yieldFirstVersions(step, meter, firstReading, yield)
+	}
+}
+
+// yieldFirstVersions yields the rows that a step creates for a meter, in key order.
+func (g *Generator) yieldFirstVersions(step *LoadStep, meter, firstReading int, yield func(oracle.Write) bool) bool {
+	yieldRow := func(reading int) bool {
+		return yield(oracle.Write{First: dataset.Row{Meter: meter, Reading: reading}, RowCount: 1, Columns: g.getAllColumns()})
+	}
+	for reading := firstReading; reading < firstReading+step.ReadingCount; reading++ {
+		if !yieldRow(reading) {
+			return false
 		}
 	}
+	return step.StatusModulus == 0 || meter%step.StatusModulus != step.Number || yieldRow(dataset.Status)
 }
 
 func (g *Generator) yieldBacklogWrites(step *LoadStep, meter, readingCount int, yield func(oracle.Write) bool) bool {

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// maxUploadBytes bounds the encoded rows of one file, and so what a failure repeats.
+const maxUploadBytes = 1 << 30
+
+// SortedRun is the input of [Table.Ingest].
+type SortedRun struct {
+	// Rows yields mutations in ascending key order. It is called again when an upload
+	// must be repeated, and may omit the keys below startKey. It may reuse a mutation
+	// once that is yielded. A nil Rows yields nothing.
+	//
+	// A mutation sets cells and deletes columns, families or its row. A row that exceeds
+	// one mutation continues in further ones, which only set cells, in the order of a
+	// read: by family, by qualifier, and then newest first.
+	Rows func(startKey []byte) iter.Seq2[*Mutation, error]
+	// DeletedRanges are deleted atomically with, and just before, the rows in them.
+	DeletedRanges []Range
+	// OnCommit, if set, is called when the part of the run below endKey is durable.
+	// An empty endKey is the end of the table. mutationCount is that of the new part.
+	OnCommit func(endKey []byte, mutationCount int)
+}
+
+// Ingest writes run as files, which bypass the servers' logs and memtables. Each file
+// costs a manifest commit and a short pause of its region's writes, so it suits runs of
+// many megabytes. Ingest disjoint runs concurrently to use several servers.
+//
+// The run applies in key order, one file at a time. A file holds whole rows of one
+// region, applies atomically and at most once, and is ordered against other writes as
+// one write. A cell without a timestamp gets the time at which its file was begun. An
+// error after the first file matches [ErrOutcomeUnknown].
+func (t *Table) Ingest(ctx context.Context, run SortedRun) error {
+	i := ingestion{table: t, ctx: ctx, run: run, limitBytes: maxUploadBytes}
+	err := i.sendRun()
+	for errors.Is(err, errUploadAborted) {
+		if err = i.prepareRepeat(err); err != nil {
+			break
+		}
+		err = i.sendRun()
+	}
+	progress := writeState{mayHaveApplied: i.position != nil}
+	return t.wrapError("ingest rows from", i.position, progress.markOutcome(err))
+}
+
+// ingestion divides a run into uploads.
+type ingestion struct {
+	table *Table
+	ctx   context.Context
+	run   SortedRun
+	// The run is committed below position, or wholly if isComplete is set.
+	position   []byte
+	isComplete bool
+	// open is nil between uploads.
+	open       *upload
+	limitBytes int
+	// stallTime is that of the first abort since the last commit.
+	stallTime time.Time
+}
+
+// sendRun uploads the run from i.position.
+func (i *ingestion) sendRun() error {
+	defer func() {
+		if i.open != nil {
+			// Smaller files commit even if regions change faster than a large one is sent.
+			i.limitBytes = max(i.open.sizeBytes/2, stepBytes)
+			i.open.abortUpload()
+			i.open = nil
+		}
+	}()
+	if i.run.Rows != nil {
+		if err := i.sendRows(); err != nil {
+			return err
+		}
+	}
+	return i.advanceTo(nil)
+}
+
+func (i *ingestion) sendRows() error {
+	var lastKey []byte
+	startKey := i.position
+	for mutation, err := range i.run.Rows(startKey) {
+		if err != nil {
+			return err
+		}
+		order := bytes.Compare(mutation.key, lastKey)
+		if order < 0 {
+			return fmt.Errorf("row %.64q follows row %.64q, expected ascending keys: %w", mutation.key, lastKey, ErrInvalid)
+		}
+		if err := errors.Join(row.ValidateKey(mutation.key), mutation.mutation.Validate()); err != nil {
+			return fmt.Errorf("row %.64q: %w", mutation.key, err)
+		}
+		lastKey = append(lastKey[:0], mutation.key...)
+		if bytes.Compare(lastKey, startKey) < 0 {
+			continue
+		}
+		if order > 0 {
+			if err := i.advanceTo(lastKey); err != nil {
+				return err
+			}
+		}
+		if err := i.open.addMutation(mutation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// advanceTo commits and begins uploads until the open one can take the row with
+// nextKey. If that is nil, it commits the rest of the run.
+func (i *ingestion) advanceTo(nextKey []byte) (err error) {
+	for err == nil {
+		switch {
+		case i.open == nil:
+			startKey, found := i.findNextKey(nextKey)
+			if !found {
+				return nil
+			}
+			i.open, err = i.table.beginUpload(i.ctx, startKey)
+		case nextKey == nil || !i.open.keys.EndsAfter(nextKey):
+			err = i.commitUpload()
+		case i.open.isFull || i.open.sizeBytes >= i.limitBytes:
+			i.open.keys.End = bytes.Clone(nextKey)
+			err = i.commitUpload()
+		default:
+			return nil
+		}
+	}
+	return err
+}
+
+// findNextKey returns the first key from i.position that the run deletes or, as rowKey, writes.
+func (i *ingestion) findNextKey(rowKey []byte) (key []byte, found bool) {
+	key, found = rowKey, rowKey != nil
+	for _, keys := range i.clipDeletedRanges(Range{Start: i.position}) {
+		if !found || bytes.Compare(keys.Start, key) < 0 {
+			key, found = keys.Start, true
+		}
+	}
+	return key, found && !i.isComplete
+}
+
+func (i *ingestion) clipDeletedRanges(bounds Range) (clipped []Range) {
+	for _, keys := range i.run.DeletedRanges {
+		if keys := keys.Intersect(bounds); !keys.IsEmpty() {
+			clipped = append(clipped, keys)
+		}
+	}
+	return clipped
+}
+
+func (i *ingestion) commitUpload() error {
+	committed := i.open
+	if err := committed.sendCommit(i.clipDeletedRanges(committed.keys)); err != nil {
+		return err
+	}
+	i.open, i.position, i.isComplete = nil, committed.keys.End, len(committed.keys.End) == 0
+	i.limitBytes, i.stallTime = min(2*i.limitBytes, maxUploadBytes), time.Time{}
+	if i.run.OnCommit != nil {
+		i.run.OnCommit(i.position, committed.mutationCount)
+	}
+	return nil
+}
+
+// prepareRepeat waits before the next upload, or fails once uploads have been aborted
+// until the deadline or for the client's timeout.
+func (i *ingestion) prepareRepeat(abortErr error) error {
+	if i.stallTime.IsZero() {
+		i.stallTime = time.Now()
+	}
+	deadline, found := i.ctx.Deadline()
+	if !found {
+		deadline = i.stallTime.Add(i.table.client.timeout)
+	}
+	ctx, cancel := context.WithDeadline(i.ctx, deadline)
+	defer cancel()
+	if !clock.Sleep(ctx, computeBackoff(time.Since(i.stallTime), redialInterval)) {
+		return newContextError(ctx, abortErr)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+)
+
+// stepBytes is the size of the rows at which a step is sent. It keeps the request in
+// the servers' smallest size class, and delays other requests on its connection little.
+const stepBytes = 224 << 10
+
+// errUploadAborted means that an upload has applied nothing and can be repeated.
+var errUploadAborted = errors.New("the server ended the upload")
+
+// upload sends the rows of one file. One step is in flight while the next is filled.
+type upload struct {
+	table *Table
+	ctx   context.Context
+	id    uint64
+	// keys.Start routes every step.
+	keys                     Range
+	sizeBytes, mutationCount int
+	isFull                   bool
+	rows                     []byte
+
+	// The other fields belong to the step in flight.
+	inFlight  errgroup.Group
+	sentRows  []byte
+	stepCount uint64
+	reply     clientrpc.IngestReply
+}
+
+// beginUpload waits for its turn at a server that other uploads fill, as long as ctx lasts.
+func (t *Table) beginUpload(ctx context.Context, startKey []byte) (*upload, error) {
+	for {
+		begun := &upload{table: t, ctx: ctx, keys: Range{Start: bytes.Clone(startKey)}}
+		err := begun.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestBegin}, nil)
+		if err == nil {
+			begun.id, begun.keys.End = begun.reply.UploadID, begun.reply.EndKey
+			return begun, nil
+		}
+		if !errors.Is(err, ErrOverloaded) || ctx.Err() != nil {
+			return nil, err
+		}
+	}
+}
+
+func (u *upload) addMutation(mutation *Mutation) error {
+	previousBytes := len(u.rows)
+	u.rows = clientrpc.AppendIngestedRow(u.rows, mutation.key, &mutation.mutation)
+	u.sizeBytes, u.mutationCount = u.sizeBytes+len(u.rows)-previousBytes, u.mutationCount+1
+	if len(u.rows) < stepBytes {
+		return nil
+	}
+	if err := u.inFlight.Wait(); err != nil {
+		return err
+	}
+	u.isFull = u.reply.State == clientrpc.UploadFull
+	u.rows, u.sentRows = u.sentRows[:0], u.rows
+	u.inFlight.Go(func() error {
+		return u.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestRows, Rows: u.sentRows}, nil)
+	})
+	return nil
+}
+
+func (u *upload) sendCommit(deletedRanges []Range) error {
+	if err := u.inFlight.Wait(); err != nil {
+		return err
+	}
+	return u.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestCommit, Rows: u.rows, DeletedRanges: deletedRanges}, &writeState{})
+}
+
+// abortUpload frees the server's memory before the upload's idle timeout would.
+func (u *upload) abortUpload() {
+	_ = u.inFlight.Wait() // The caller has an error already.
+	if u.reply.State == clientrpc.UploadAborted {
+		return
+	}
+	var cancel context.CancelFunc
+	u.ctx, cancel = context.WithTimeout(context.WithoutCancel(u.ctx), silenceTimeout)
+	defer cancel()
+	_ = u.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestAbort}, nil)
+}
+
+// sendStep sets u.reply. write is nil except for a commit: no other step has an effect.
+func (u *upload) sendStep(request clientrpc.IngestRequest, write *writeState) error {
+	request.UploadID, request.Index = u.id, u.stepCount
+	u.stepCount++
+	payload, _, err := u.table.sendRouted(u.ctx, rpc.MethodIngest, clientrpc.Target{Key: u.keys.Start}, write, nil,
+		func(payload []byte, target clientrpc.Target) []byte {
+			if request.Target = target; write != nil {
+				request.ID = write.getID(&u.table.client.requestIDs)
+			}
+			return request.Append(payload)
+		})
+	if err != nil {
+		return err
+	}
+	if err := u.reply.Decode(payload); err != nil {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	if u.reply.State == clientrpc.UploadAborted {
+		return fmt.Errorf("%w: %s", errUploadAborted, u.reply.Reason)
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package region
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+const (
+	// An open ingestion holds buffers, and a hash and an index share for each row.
+	ingestionBufferBytes = 4 << 20
+	ingestionRowBytes    = 12
+	// When a server's ingestions hold these shares of Config.MemoryBytes, no other
+	// begins, then they are asked to commit, and then they are aborted.
+	ingestionBeginPercent, ingestionCommitPercent, ingestionAbortPercent = 15, 20, 25
+)
+
+// ErrIngestionAborted means that an ingestion has applied nothing and never will. A
+// new one with the same rows may succeed.
+var ErrIngestionAborted = errors.New("ingestion was aborted")
+
+// Ingestion writes sorted rows to one file, without the log or a memtable. Commit
+// makes that file the region's next write. It is not safe for concurrent use.
+type Ingestion struct {
+	region *Region
+	ctx    context.Context
+	cancel context.CancelFunc
+	// schema and beginTime are the rules under which the rows are validated and encoded.
+	schema    *pb.Schema
+	beginTime writeTime
+	sink      *rowSink
+	combiner  merge.Combiner
+	lastKey   []byte
+	// chargedBytes is the ingestion's part of Engine.ingestionBytes.
+	chargedBytes, rowCount int64
+}
+
+// BeginIngestion starts a file whose cells without a timestamp get the current one.
+// The caller must Release the result.
+func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
+	r.mutex.Lock()
+	manifest, now, err := r.manifest, r.getWriteTime(), r.state.checkOwned()
+	r.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if now.clusterTime == 0 {
+		return nil, fmt.Errorf("ingest into region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
+	}
+	begun := &Ingestion{region: r, schema: manifest.Schema, beginTime: now}
+	begun.ctx, begun.cancel = syncutil.MergeContexts(ctx, r.lifetime)
+	begun.sink = r.newRowSink(begun.ctx, manifest, true)
+	if otherBytes := begun.chargeMemory(ingestionBufferBytes); otherBytes > r.engine.getBudget(ingestionBeginPercent) {
+		begun.Release()
+		return nil, fmt.Errorf("ingest into region %d: other ingestions hold %d bytes: %w", r.id, otherBytes, ErrOverloaded)
+	}
+	return begun, nil
+}
+
+// chargeMemory returns what the server's ingestions hold, less the buffers of one.
+func (i *Ingestion) chargeMemory(byteCount int64) int64 {
+	i.chargedBytes += byteCount
+	i.region.engine.cache.Reserve(byteCount)
+	return i.region.engine.ingestionBytes.Add(byteCount) - ingestionBufferBytes
+}
+
+// ShouldCommit reports whether more rows risk an abort for lack of memory.
+func (i *Ingestion) ShouldCommit() bool {
+	engine := i.region.engine
+	return engine.ingestionBytes.Load()-ingestionBufferBytes > engine.getBudget(ingestionCommitPercent)
+}
+
+// Done is closed when the ingestion can no longer commit.
+func (i *Ingestion) Done() <-chan struct{} { return i.ctx.Done() }
+
+// Release frees the ingestion's memory, and its file unless that is committed.
+func (i *Ingestion) Release() {
+	i.sink.abortFile()
+	i.chargeMemory(-i.chargedBytes)
+	i.cancel()
+}
+
+// Commit syncs the file on three machines and applies it atomically, as the write
+// with id that first deletes the region's rows in deletedRanges. Other writes pause for
+// one small flush and one manifest commit.
+func (i *Ingestion) Commit(id row.RequestID, deletedRanges []row.Range) error {
+	r := i.region
+	if id.GetIssueTime() <= 0 {
+		return fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
+	}
+	entry := newRequestEntry(id, nil)
+	// The bounds of the file's reference clip its range tombstones to the region.
+	i.sink.SetRangeTombstones(merge.UniteRanges(deletedRanges))
+	output, err := i.finishFile(entry)
+	if err != nil {
+		return err
+	}
+	defer output.releaseFile()
+	if err := r.acquirePauseLock(i.ctx); err != nil {
+		return err
+	}
+	defer r.resumeWrites()
+	// Reads take every memtable for newer than every file. A compaction may go on, as it
+	// replaces only older files.
+	if err := r.pauseAndFlush(i.ctx, false); err != nil {
+		return err
+	}
+	if err := r.FindIngestion(id); !errors.Is(err, ErrIngestionAborted) {
+		return err
+	}
+	now, err := i.getCommitTime()
+	if err != nil {
+		return err
+	}
+	err = r.commitChange(i.ctx, change{output: output, setsClock: true, update: func(manifest *pb.Manifest) {
+		manifest.Files = append(manifest.Files, output.file.reference)
+		manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit
+	}})
+	if err != nil {
+		return fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrOutcomeUnknown)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.requests.addEntry(entry)
+	return nil
+}
+
+func (i *Ingestion) finishFile(entry requestEntry) (*outputFile, error) {
+	set, readPoint := i.region.acquireSources()
+	if set == nil {
+		return nil, ErrClosed
+	}
+	defer set.releaseReference()
+	job := fileJob{set: set, olderCount: len(set.files), timestamp: readPoint}
+	job.requests.addEntry(entry)
+	return i.region.finishFile(i.ctx, &job, i.sink)
+}
+
+// getCommitTime fails if the rules under which the file was written no longer hold.
+func (i *Ingestion) getCommitTime() (writeTime, error) {
+	r := i.region
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := r.getWriteTime()
+	if r.manifest.Schema.Version != i.schema.Version || now.granularity != i.beginTime.granularity || now.timestamp < i.beginTime.timestamp {
+		return now, fmt.Errorf("the schema, granularity or clock of region %d was changed: %w", r.id, ErrIngestionAborted)
+	}
+	return now, nil
+}
+
+// FindIngestion returns nil if a Commit with id has applied, and ErrIngestionAborted
+// if none has. No Commit with id may be in progress on another goroutine.
+func (r *Region) FindIngestion(id row.RequestID) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.state.checkOwned(); err != nil {
+		return err
+	}
+	clusterTime := r.getWriteTime().clusterTime
+	r.requests.followTime(clusterTime)
+	if _, isApplied, err := r.requests.findResult(id, clusterTime); isApplied || err != nil {
+		return err
+	}
+	return ErrIngestionAborted
+}
