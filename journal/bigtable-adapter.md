@@ -27,7 +27,8 @@ Treating every token that way would be simpler, but a late duplicate would then 
 ## Timestamps
 
 Truncating server timestamps in `MILLIS` tables would match Bigtable, but a native write at 1.5 ms would hide a later
-one truncated to 1 ms, which breaks P1. They stay in microseconds, and time ranges accept any precision so that those
+one truncated to 1 ms, which breaks P1. So v0.2.0 kept microseconds, which hid later writes with client timestamps instead.
+The region now enforces the granularity for every API. Time ranges accept any precision, so that older
 cells can be selected and deleted.
 
 ## Filters

@@ -110,7 +110,7 @@ func TestUnreadScansReleaseTheirPagesAndResume(t *testing.T) {
 			require.NoError(t, err)
 			streams = append(streams, stream)
 		}
-		time.Sleep(time.Hour)
+		time.Sleep(2 * admissionTimeout)
 		require.InDelta(t, 2*messageBytes, f.adapter.budget.Work.GetCounters().ReservedBytes/scanCount, messageBytes)
 		for _, stream := range streams[:2] {
 			responses, err := receiveAll(stream, nil)
