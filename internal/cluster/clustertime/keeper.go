@@ -20,8 +20,8 @@ const MaxStep = 15 * time.Minute
 const (
 	checkpointKey      = "cluster/time"
 	checkpointInterval = time.Minute
-	surveyInterval     = 500 * time.Millisecond
-	// startInterval replaces surveyInterval until the keeper has a time.
+	pollInterval       = 500 * time.Millisecond
+	// startInterval replaces pollInterval until the keeper has a time.
 	startInterval = 50 * time.Millisecond
 	callTimeout   = time.Second
 	// Wall clocks that differ by more than agreementTolerance disagree. A start
@@ -47,16 +47,16 @@ type KeeperConfig struct {
 type Keeper struct {
 	config KeeperConfig
 	// current is nil until the keeper has a time. Only Run stores it.
-	current    atomic.Pointer[estimate]
-	lastSurvey atomic.Pointer[survey]
+	current  atomic.Pointer[estimate]
+	lastPoll atomic.Pointer[pollResult]
 	// checkpointTime is that of the last checkpoint that Run read.
 	checkpointTime int64
 }
 
-// survey holds the replies of the coordinators that answered, this one included.
-type survey []surveyReply
+// pollResult holds the replies of the coordinators that answered, this one included.
+type pollResult []pollReply
 
-type surveyReply struct {
+type pollReply struct {
 	slot          int
 	reading       *pb.ClockReading
 	wall, cluster offsetBounds
@@ -84,7 +84,7 @@ func (k *Keeper) ReadClock() *pb.ClockReading {
 func (k *Keeper) GetWallClockErrors() map[int]int64 {
 	clockErrors := map[int]int64{}
 	if current := k.current.Load(); current != nil {
-		for _, reply := range *k.lastSurvey.Load() {
+		for _, reply := range *k.lastPoll.Load() {
 			clockErrors[reply.slot] = reply.wall.clampOffset(current.offset) - current.offset
 		}
 	}
@@ -94,8 +94,8 @@ func (k *Keeper) GetWallClockErrors() map[int]int64 {
 // Run maintains cluster time until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	k.learnTime(ctx)
-	for clock.WaitForTick(ctx, surveyInterval) {
-		if walls, hasMajority := k.combineWallClocks(k.surveyClocks(ctx)); hasMajority {
+	for clock.WaitForTick(ctx, pollInterval) {
+		if walls, hasMajority := k.combineWallClocks(k.pollClocks(ctx)); hasMajority {
 			if err := k.followWallClocks(ctx, walls); err != nil {
 				k.config.Logger.Debug("checkpoint of cluster time failed", "error", err)
 			}
@@ -106,7 +106,7 @@ func (k *Keeper) Run(ctx context.Context) {
 // ConfirmTime declares the time of a majority of the wall clocks correct. It
 // returns when every reachable coordinator has that time and lets cells expire.
 func (k *Keeper) ConfirmTime(ctx context.Context) error {
-	walls, hasMajority := k.combineWallClocks(k.surveyClocks(ctx))
+	walls, hasMajority := k.combineWallClocks(k.pollClocks(ctx))
 	if !hasMajority {
 		return rpc.Errorf(rpc.CodeUnavailable, "no majority of the coordinators answers")
 	}
@@ -116,34 +116,34 @@ func (k *Keeper) ConfirmTime(ctx context.Context) error {
 	if err := k.writeCheckpoint(ctx, addUptime(walls.lower)); err != nil {
 		return err
 	}
-	isUnconfirmed := func(reply surveyReply) bool {
+	isUnconfirmed := func(reply pollReply) bool {
 		return reply.reading.IsExpiryHeld || !isWithin(reply.cluster.lower, walls.lower, MaxStep)
 	}
-	for ctx.Err() == nil && slices.ContainsFunc(k.surveyClocks(ctx), isUnconfirmed) {
-		clock.Sleep(ctx, surveyInterval)
+	for ctx.Err() == nil && slices.ContainsFunc(k.pollClocks(ctx), isUnconfirmed) {
+		clock.Sleep(ctx, pollInterval)
 	}
 	return ctx.Err()
 }
 
-func (k *Keeper) surveyClocks(ctx context.Context) survey {
+func (k *Keeper) pollClocks(ctx context.Context) pollResult {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	addresses := k.config.CoordinatorDirectory.GetAddresses()
-	replies := make(survey, len(addresses))
+	replies := make(pollResult, len(addresses))
 	var calls sync.WaitGroup
 	for slot, address := range addresses {
 		calls.Go(func() {
 			sendUptime := clock.GetUptime()
 			if reading, err := k.fetchReading(ctx, slot, address); err == nil {
-				replies[slot] = surveyReply{
+				replies[slot] = pollReply{
 					slot, reading, measureOffset(reading.WallMicroseconds, sendUptime), measureOffset(reading.ClusterMicroseconds, sendUptime),
 				}
 			}
 		})
 	}
 	calls.Wait()
-	replies = slices.DeleteFunc(replies, func(reply surveyReply) bool { return reply.reading == nil })
-	k.lastSurvey.Store(&replies)
+	replies = slices.DeleteFunc(replies, func(reply pollReply) bool { return reply.reading == nil })
+	k.lastPoll.Store(&replies)
 	return replies
 }
 
@@ -156,7 +156,7 @@ func (k *Keeper) fetchReading(ctx context.Context, slot int, address string) (*p
 
 // combineWallClocks returns the median if all coordinators replied, and otherwise
 // the range of what the median can be.
-func (k *Keeper) combineWallClocks(replies survey) (walls offsetBounds, hasMajority bool) {
+func (k *Keeper) combineWallClocks(replies pollResult) (walls offsetBounds, hasMajority bool) {
 	majority := getMajority(len(k.config.CoordinatorDirectory.GetCoordinators()))
 	if len(replies) < majority {
 		return offsetBounds{}, false

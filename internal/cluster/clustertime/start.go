@@ -10,7 +10,7 @@ import (
 // learnTime returns when the keeper has a time or ctx has ended.
 func (k *Keeper) learnTime(ctx context.Context) {
 	for majorityStart := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, startInterval) {
-		replies := k.surveyClocks(ctx)
+		replies := k.pollClocks(ctx)
 		learned := adoptRunningTime(replies)
 		if learned == nil {
 			walls, hasMajority := k.combineWallClocks(replies)
@@ -39,7 +39,7 @@ func (k *Keeper) tryReadCheckpoint(ctx context.Context) bool {
 }
 
 // adoptRunningTime returns the time of the coordinators that have one, or nil.
-func adoptRunningTime(replies survey) *estimate {
+func adoptRunningTime(replies pollResult) *estimate {
 	var measurements []offsetBounds
 	isExpiryHeld := false
 	for _, reply := range replies {
