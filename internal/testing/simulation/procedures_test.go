@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 )
@@ -25,6 +27,15 @@ func (s *simulation) replaceDisks(replaceDisk func(name string) error, servers .
 	}
 	require.NoError(s.t, s.SpawnNode(s.t.Context(), servers...))
 	s.checkServers()
+}
+
+// removeServer repeats a removal that a round's drain of the server has overridden.
+func (s *simulation) removeServer(ctx context.Context, name string) error {
+	for {
+		if err := s.client.RemoveServer(ctx, name); !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+	}
 }
 
 // A server that takes a copy with it would leave none after the loss of two disks.
@@ -44,7 +55,7 @@ func TestServerRemovedUnderFaultsLeavesThreeCopies(t *testing.T) {
 				time.Sleep(5 * time.Second) // Afterwards no open log segment names it.
 			}
 			removed := make(chan error, 1)
-			go func() { removed <- s.client.RemoveServer(ctx, name) }()
+			go func() { removed <- s.removeServer(ctx, name) }()
 			s.injectFurtherFault()
 			s.endFaults()
 			s.runRound()
