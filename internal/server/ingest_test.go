@@ -214,3 +214,34 @@ func TestIngestionCarriesVersionsOfWideRow(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedUploadStepAddsNoRows(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		commit := f.beginUpload(encodeReplacements("c"))
+		step := clientrpc.IngestRequest{Step: clientrpc.IngestRows, UploadID: commit.UploadID, Index: 1, Rows: encodeReplacements("a", "b")}
+		f.requireUploadState(step, clientrpc.UploadOpen)
+		f.requireUploadState(step, clientrpc.UploadOpen)
+		require.Empty(t, f.scanTable())
+		commit.Index = 2
+		f.requireUploadState(commit, clientrpc.UploadCommitted)
+		require.Equal(t, []string{"a=ingested", "b=ingested", "c=ingested"}, f.scanTable())
+	})
+}
+
+func TestRepeatedUploadOmitsCommittedRows(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("m")))
+		var startKeys []string
+		require.NoError(t, f.table.Ingest(t.Context(), client.SortedRun{Rows: func(startKey []byte) iter.Seq2[*client.Mutation, error] {
+			startKeys = append(startKeys, string(startKey))
+			return func(yield func(*client.Mutation, error) bool) {
+				if yield(newPut("a", "1"), nil) && yield(newPut("z", "1"), nil) && len(startKeys) == 1 {
+					f.mutateRow(client.NewMutation([]byte("a")).DeleteRow())
+					f.KillServer(f.findOwner("z"))
+				}
+			}
+		}}))
+		require.Equal(t, []string{"", "m"}, startKeys)
+		require.Equal(t, []string{"z=1"}, f.scanTable())
+	})
+}

@@ -151,6 +151,11 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 		actionRandom := forkRandom()
 		l.tasks.Go(func() { l.runRegionActions(ctx, actionRandom) })
 	}
+	// The second client's connections fail.
+	for index, store := range l.stores[1:min(len(l.stores), 3)] {
+		ingester := newWorker(l, session{l.recorder, store, fmt.Sprint("ingester", index)}, forkRandom())
+		l.tasks.Go(func() { ingester.runIngestions(ctx) })
+	}
 	return nil
 }
 

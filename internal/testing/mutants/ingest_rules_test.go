@@ -1,0 +1,46 @@
+package mutants_test
+
+func init() { mutants = append(mutants, ingestionMutants...) }
+
+var ingestionMutants = []mutant{
+	{
+		"ingestion: the memtable is flushed before the file is committed",
+		"storage/region/ingest.go", "r.pauseAndFlush(i.ctx, false)", "i.ctx.Err()",
+		"server", "LateCommitOfIngestion",
+	},
+	{
+		"ingestion: the region remembers its request id",
+		"storage/region/ingest.go", "r.requests.addEntry(entry)", "",
+		"server", "LateCommitOfIngestion",
+	},
+	{
+		"ingestion: the file holds its request id",
+		"storage/region/ingest.go", "job.requests.addEntry(entry)", "",
+		"server", "LateCommitOfIngestion",
+	},
+	{
+		"ingestion: a schema change aborts it",
+		"storage/region/ingest.go", "r.manifest.Schema.Version != i.schema.Version ||", "",
+		"server", "EndedUploadNeverCommits",
+	},
+	{
+		"ingestion: rows are inside the region",
+		"storage/region/ingest_rows.go", "i.region.checkKey(key)", "row.ValidateKey(key)",
+		"server", "ServerValidatesIngestedRows",
+	},
+	{
+		"ingestion: a repeated step adds no rows",
+		"server/ingest.go", "u.current.Rows = nil", "",
+		"server", "RepeatedUploadStep",
+	},
+	{
+		"ingestion: the commit advances the region's clock",
+		"storage/region/ingest.go", "manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit", "_ = now",
+		"storage/region", "IngestionAdvances",
+	},
+	{
+		"ingestion: a repeated run omits its committed rows",
+		"../client/ingest.go", "bytes.Compare(lastKey, startKey) < 0", "false",
+		"server", "RepeatedUploadOmitsCommittedRows",
+	},
+}
