@@ -127,7 +127,7 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 	}
 	// Start refuses a prepared region whose manifest has changed since.
 	if prepared := n.takePreparedRegion(stored.Route.RegionId); prepared == nil || start(prepared) != nil {
-		opened, err := n.replayRegion(n.ctx, stored.Route, stored.Manifest)
+		opened, err := n.server.loadRegion(n.ctx, stored.Route, stored.Manifest)
 		if err != nil {
 			return err
 		}
@@ -139,6 +139,7 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 		}
 	}
 	owned.SetGranularity(row.GetGranularity(n.server.catalog.GetSnapshot().GetTable(stored.Route.TableId).GetAttributes()))
+	n.feeder.reconcileFeed(owned)
 	n.publishRegion(owned)
 	n.applyTable(owned, n.server.catalog.GetSnapshot())
 	return nil
@@ -160,11 +161,6 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 			}
 		}
 	})
-}
-
-// replayRegion replays every log of manifest except the one of route's owner.
-func (n *incarnation) replayRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest) (*region.Region, error) {
-	return n.server.engine.Open(ctx, route, manifest, n.server.logReader)
 }
 
 // applyTable closes a region whose table was dropped, and brings the schema of

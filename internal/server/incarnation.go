@@ -30,6 +30,7 @@ type incarnation struct {
 	holder   *lease.Holder
 	log      *wal.Writer
 	repairer *filestore.Repairer
+	feeder   *standbyFeeder
 
 	// ctx ends with the incarnation; its cause says why.
 	ctx   context.Context
@@ -58,6 +59,7 @@ func (s *Server) newIncarnation(record *pb.Server) *incarnation {
 	}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())
 	n.index.Store(&regionIndex{})
+	n.feeder = newStandbyFeeder(n)
 	s.logger.Info("started incarnation", "incarnation", n.id)
 	return n
 }
@@ -102,6 +104,8 @@ func (s *Server) runIncarnations(ctx context.Context, current *incarnation) erro
 func (n *incarnation) serveUntilFenced(stop context.Context) {
 	n.tasks.Go(n.followAssignments)
 	n.tasks.Go(n.runLogTrimming)
+	n.tasks.Go(n.feeder.runUpdates)
+	n.tasks.Go(n.feeder.runFlushes)
 	n.tasks.Go(func() { n.repairer.Run(n.ctx) })
 	select {
 	case <-n.holder.WatchFenced():

@@ -21,6 +21,7 @@ const maintenanceConcurrency = 8
 func (s *Server) registerControlHandlers(port *rpc.Server) {
 	noderpc.GetServerReport.Handle(port, s.getReport)
 	noderpc.PrepareRegions.Handle(port, s.prepareRegions)
+	noderpc.UpdateStandbys.Handle(port, s.updateStandbys)
 	noderpc.MoveRegion.Handle(port, s.moveRegion)
 	noderpc.SplitRegion.Handle(port, s.splitRegion)
 	noderpc.MergeRegions.Handle(port, s.mergeRegions)

@@ -42,7 +42,7 @@ func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metast
 	ownerless := proto.CloneOf(stored.Route)
 	ownerless.Incarnation = 0
 	slots <- struct{}{}
-	opened, err := n.replayRegion(n.ctx, ownerless, stored.Manifest)
+	opened, err := n.server.loadRegion(n.ctx, ownerless, stored.Manifest)
 	<-slots
 	prepared.result <- opened
 	if err == nil {
@@ -71,20 +71,13 @@ func (n *incarnation) takePreparedRegion(regionID uint64) *region.Region {
 	return <-prepared.result
 }
 
-// warmRegions loads the indexes and filters of regions that are about to move
-// here into the block cache.
+// warmRegions gives a warm standby to each region that is about to move here.
 func (n *incarnation) warmRegions(ctx context.Context, stored []metastore.Region) error {
 	for _, candidate := range stored {
 		if candidate.Route == nil {
 			continue
 		}
-		opened, err := n.replayRegion(ctx, candidate.Route, candidate.Manifest)
-		if err != nil {
-			return err
-		}
-		err = opened.Warm(ctx)
-		opened.Close()
-		if err != nil {
+		if err := n.server.standbys.WarmRegion(ctx, candidate.Route, candidate.Manifest); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,8 @@ type ownedRegion struct {
 	isInTransition atomic.Bool
 	// isChangingSchema excludes a second schema change.
 	isChangingSchema atomic.Bool
+	// feed belongs to the owner's standbyFeeder.
+	feed standbyFeed
 }
 
 // regionIndex is an immutable set of regions that do not overlap.

@@ -93,6 +93,11 @@ type Server struct {
 	files          *filestore.Store
 	engine         *region.Engine
 
+	standbys *region.Standbys
+	// feedPool keeps large updates of standbys from delaying other calls.
+	feedPool       *rpc.Pool
+	promotionCount atomic.Uint64
+
 	clientServer   *rpc.Server
 	catalogService *catalog.Service
 	queue          requestQueue

@@ -193,6 +193,9 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 		Files: s.files, Clock: s.clusterTime, Logger: s.logger,
 	})
 	s.addCleanup(s.engine.Close)
+	s.standbys, s.feedPool = s.engine.NewStandbys(), rpc.NewPool(s.peerNetwork)
+	s.addCleanup(s.standbys.Close)
+	s.addCleanup(s.feedPool.Close)
 	s.addCleanup(peerServer.Close) // Its handlers must end before the stores close.
 	return nil
 }
@@ -206,6 +209,7 @@ func (s *Server) startTasks(first *incarnation) {
 	s.tasks.Go(func() { s.coordinatorDirectory.FollowStore(ctx, s.metastore.GetKV(), s.directory) })
 	s.tasks.Go(func() { s.followCatalog(ctx) })
 	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
+	s.tasks.Go(func() { s.standbys.RunMaintenance(ctx) })
 	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })
 
 	incarnationContext, stopIncarnations := context.WithCancel(ctx)

@@ -45,6 +45,11 @@ const (
 	MethodMaintainRegions Method = 53
 )
 
+// Calls from a region's owner to its successor, in package noderpc.
+const (
+	MethodUpdateStandbys Method = 62
+)
+
 // Package metastore.
 const (
 	MethodTxn      Method = 64

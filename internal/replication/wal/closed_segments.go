@@ -36,6 +36,13 @@ func (c *closedSegments) addRecords(sizeBytes uint64, holders []*pb.SegmentRepli
 	c.segments[last].span.End = c.endPosition
 }
 
+// GetDurablePosition returns the position below which every record has three copies.
+func (w *Writer) GetDurablePosition() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.closed.endPosition
+}
+
 func isSameProcess(a, b *pb.SegmentReplica) bool {
 	return a.ServerId == b.ServerId && a.ProcessId == b.ProcessId
 }

@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -26,11 +29,63 @@ const (
 type Reader struct {
 	environment Environment
 	gate        *processors.Gate
+	// stateReads lets the regions of one takeover share a read of the log's state.
+	stateReads *singleflight.Group
+	// suffixes holds, by incarnation, what SkipPrefix has left of a log.
+	suffixes map[uint64]storedState
 }
 
 // NewReader returns a reader whose replays hold a slot of gate while they apply records.
 func NewReader(environment Environment, gate *processors.Gate) *Reader {
-	return &Reader{environment, gate}
+	return &Reader{environment: environment, gate: gate, stateReads: &singleflight.Group{}}
+}
+
+// SkipPrefix returns a reader whose replays of the log of incarnation start at position.
+// It fails unless the recovered log holds every record below position, outside an
+// undecided tail. Acknowledged records are missing only after an accepted loss.
+func (r *Reader) SkipPrefix(ctx context.Context, incarnation, position uint64) (*Reader, error) {
+	state, err := r.getRecoveredState(ctx, incarnation)
+	if err != nil {
+		return nil, err
+	}
+	if endPosition := state.getContiguousEnd(); position > endPosition {
+		return nil, fmt.Errorf("skip to position %d of log %d: its decided records end at %d", position, incarnation, endPosition)
+	}
+	state.ClosedSegments = slices.DeleteFunc(state.ClosedSegments, func(segment *pb.ClosedSegment) bool { return segment.EndPosition <= position })
+	for _, segment := range state.ClosedSegments {
+		segment.StartPosition = max(segment.StartPosition, position)
+	}
+	resumed := *r
+	resumed.suffixes = map[uint64]storedState{incarnation: state}
+	return &resumed, nil
+}
+
+// getRecoveredState returns a state that the caller may modify.
+func (r *Reader) getRecoveredState(ctx context.Context, incarnation uint64) (state storedState, err error) {
+	state, isSuffix := r.suffixes[incarnation]
+	if !isSuffix {
+		result, readErr, isShared := r.stateReads.Do(formatStateKey(incarnation), func() (any, error) { return r.environment.getState(ctx, incarnation) })
+		// A shared read may have begun before this call, so only a final state is current.
+		if state, err = result.(storedState), readErr; isShared && !state.GetIsFinal() {
+			state, err = r.environment.getState(ctx, incarnation)
+		}
+	}
+	if err == nil && !state.isRecovered() {
+		err = fmt.Errorf("replay log %d: it is not recovered yet, or is deleted", incarnation)
+	}
+	state.LogState = proto.CloneOf(state.LogState)
+	return state, err
+}
+
+// getContiguousEnd returns the position of the first gap in the closed segments, or their end.
+func (s storedState) getContiguousEnd() uint64 {
+	position := s.StartPosition
+	for _, segment := range s.ClosedSegments {
+		if segment.StartPosition <= position {
+			position = max(position, segment.EndPosition)
+		}
+	}
+	return position
 }
 
 // segmentRecords is a region's records of one segment.
@@ -47,12 +102,9 @@ type segmentRecords struct {
 func (r *Reader) Replay(
 	ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply, withhold func(sequence uint64, payload []byte) error,
 ) error {
-	state, err := r.environment.getState(ctx, source.Incarnation)
+	state, err := r.getRecoveredState(ctx, source.Incarnation)
 	if err != nil {
 		return err
-	}
-	if !state.isRecovered() {
-		return fmt.Errorf("replay log %d: it is not recovered yet, or is deleted", source.Incarnation)
 	}
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
@@ -95,20 +147,18 @@ func (r *Reader) HasLostRecords(ctx context.Context, source *pb.LogSource) (bool
 	if err != nil {
 		return false, err
 	}
-	position := state.StartPosition
-	for _, segment := range state.ClosedSegments {
-		if segment.StartPosition > position {
-			return true, nil
-		}
-		position = max(position, segment.EndPosition)
-	}
-	return false, nil
+	endPosition := state.getContiguousEnd()
+	return slices.ContainsFunc(state.ClosedSegments, func(segment *pb.ClosedSegment) bool { return segment.StartPosition > endPosition }), nil
 }
 
 func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *pb.ClosedSegment, filter *pb.RecordFilter) (fetched segmentRecords) {
 	// All regions ask the same server, which loads the segment once; the choice varies by segment.
 	first := int(segment.StartPosition % 101 % uint64(len(segment.ServerIds)))
 	serverIDs := slices.Concat(segment.ServerIds[first:], segment.ServerIds[:first])
+	// The directory may still list the failed owner as live.
+	if r.environment.Directory.GetServer(serverIDs[0]).GetIncarnation() == incarnation {
+		serverIDs = append(serverIDs[1:], serverIDs[0])
+	}
 	for position := segment.StartPosition; position < segment.EndPosition; {
 		request := &pb.ReadLogRequest{Incarnation: incarnation, StartPosition: position, EndPosition: segment.EndPosition, Filter: filter}
 		response, sourceID, err := r.environment.readChunk(ctx, serverIDs, request)

@@ -162,6 +162,38 @@ func TestAcceptedLossEndsTheWait(t *testing.T) {
 	})
 }
 
+func TestSkipPrefixNeedsEveryRecordOfThePrefix(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		var positions []uint64
+		for sequence := range uint64(20) {
+			position, err := log.Append(7, 1, sequence+1, make([]byte, 1<<20), func(error) {})
+			require.NoError(c, err)
+			positions = append(positions, position)
+		}
+		require.NoError(c, log.closeWriter(c.Context()))
+		reader := NewReader(c.coordinator, processors.NewGate())
+		resumed, err := reader.SkipPrefix(c.Context(), log.incarnation, positions[18])
+		require.NoError(c, err)
+		var sequences []uint64
+		require.NoError(c, resumed.Replay(c.Context(), &pb.LogSource{Incarnation: log.incarnation, Epoch: 1}, 7, 0, func(sequence uint64, _ []byte) error {
+			sequences = append(sequences, sequence)
+			return nil
+		}, rejectUndecidedRecord))
+		require.Equal(c, []uint64{19, 20}, sequences)
+
+		_, err = reader.SkipPrefix(c.Context(), log.incarnation, log.GetDurablePosition()+1)
+		require.ErrorContains(c, err, "its decided records end at")
+		state, err := c.coordinator.getState(c.Context(), log.incarnation)
+		require.NoError(c, err)
+		state.ClosedSegments = state.ClosedSegments[1:]
+		_, _, err = c.coordinator.swapState(c.Context(), log.incarnation, state)
+		require.NoError(c, err)
+		_, err = reader.SkipPrefix(c.Context(), log.incarnation, positions[18])
+		require.ErrorContains(c, err, "its decided records end at 0")
+	})
+}
+
 func TestHasLostRecordsFindsDroppedSegment(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
 		log := c.startLog(c.nodes[0])

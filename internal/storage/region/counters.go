@@ -20,7 +20,9 @@ type Counters struct {
 	CompactionDebtBytes, MemtableBytes, RequestBytes, FileCount, FileBytes uint64
 	// MergedBytes is the memory of the backlogs that are merged in memory.
 	MergedBytes uint64
-	Cache       blockcache.Counters
+	// StandbyBytes is the memory of the standbys' memtables and request ids, and of the feeds.
+	StandbyBytes uint64
+	Cache        blockcache.Counters
 }
 
 type engineCounters struct {
@@ -58,6 +60,7 @@ func (e *Engine) GetCounters() Counters {
 		totals.FileBytes += sumReferencedBytes(manifest.Files)
 	}
 	totals.MergedBytes = uint64(sumMergedBytes(regions))
+	totals.StandbyBytes = uint64(e.standbyBytes.Load() + e.feedBytes.Load())
 	own := &e.counters
 	totals.FlushCount, totals.FlushFailureCount, totals.FlushedBytes = own.flushCount.Load(), own.flushFailureCount.Load(), own.flushedBytes.Load()
 	totals.CompactionCount, totals.CompactionFailureCount = own.compactionCount.Load(), own.compactionFailureCount.Load()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
@@ -16,7 +17,7 @@ import (
 )
 
 // The shares of Config.MemoryBytes, in percent. The block cache takes whatever
-// memtables, request ids and merged files do not use.
+// memtables, request ids, standbys and merged files do not use.
 const (
 	// Above flushPercent the largest memtables are flushed. From refusalPercent
 	// to memtablePercent the share of refused writes rises from none to all.
@@ -63,11 +64,13 @@ type Engine struct {
 	endLifetime context.CancelFunc
 	workers     sync.WaitGroup
 	wakeups     chan struct{}
+	feedSignals chan struct{}
 
 	readScratches, writeScratches sync.Pool
 	results                       resultCache
 
 	memtableBytes, requestBytes atomic.Int64
+	standbyBytes, feedBytes     atomic.Int64
 	ingestionBytes              atomic.Int64
 	// largestRecordBytes is about the largest record logged since the scheduler read it.
 	largestRecordBytes atomic.Int64
@@ -91,6 +94,7 @@ func NewEngine(config Config) *Engine {
 	config.Budget = cmp.Or(config.Budget, admission.NewBudget(config.MemoryBytes))
 	config.MergedBytes = cmp.Or(config.MergedBytes, config.MemoryBytes*mergedPercent/100)
 	e := &Engine{config: config, cache: blockcache.New(config.MemoryBytes), pacer: newPacer(), wakeups: make(chan struct{}, 1)}
+	e.feedSignals = make(chan struct{}, 1)
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	e.readScratches.New = func() any { return &readScratch{} }
 	e.writeScratches.New = func() any { return &writeScratch{} }
@@ -166,6 +170,14 @@ func (e *Engine) removeRegion(r *Region) {
 
 func (e *Engine) getBudget(percent int64) int64 { return e.config.MemoryBytes * percent / 100 }
 
+// selectRequestWindow returns how long to remember request ids that take requestBytes.
+func (e *Engine) selectRequestWindow(requestBytes int64) time.Duration {
+	if requestBytes > e.getBudget(requestPercent) {
+		return minRequestWindow
+	}
+	return requestWindow
+}
+
 // chargeBuffer accounts for the growth of buffer, and wakes the scheduler when
 // the buffer or the total crosses its flush threshold.
 func (e *Engine) chargeBuffer(buffer *writeBuffer) {
@@ -174,15 +186,19 @@ func (e *Engine) chargeBuffer(buffer *writeBuffer) {
 		return
 	}
 	buffer.chargedBytes += growth
+	totalBytes := buffer.account.Add(growth)
+	if buffer.account != &e.memtableBytes {
+		return
+	}
 	hasCrossed := func(size, threshold int64) bool { return size >= threshold && size-growth < threshold }
-	if hasCrossed(e.memtableBytes.Add(growth), e.getBudget(flushPercent)) || hasCrossed(buffer.chargedBytes, e.config.FlushBytes) {
+	if hasCrossed(totalBytes, e.getBudget(flushPercent)) || hasCrossed(buffer.chargedBytes, e.config.FlushBytes) {
 		syncutil.SendSignal(e.wakeups)
 	}
 }
 
 func (e *Engine) releaseBuffer(buffer *writeBuffer) {
 	if buffer != nil {
-		e.memtableBytes.Add(-buffer.chargedBytes)
+		buffer.account.Add(-buffer.chargedBytes)
 	}
 }
 

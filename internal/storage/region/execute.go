@@ -122,6 +122,9 @@ func (r *Region) appendRecord(scratch *writeScratch) error {
 		r.engine.largestRecordBytes.Store(recordBytes)
 	}
 	active.firstPosition = min(active.firstPosition, position)
+	if r.feed != nil {
+		r.feed.addRecord(position, r.sequence+1, scratch.payload)
+	}
 	r.applyRecord(r.sequence+1, &scratch.record, &scratch.foldCombiner)
 	return nil
 }

@@ -39,7 +39,7 @@ func (r *Region) flushBuffers(ctx context.Context, isPaced bool) error {
 }
 
 func (r *Region) newWriteBuffer() *writeBuffer {
-	return &writeBuffer{firstPosition: noPosition, lastSequence: r.sequence, lastTimestamp: r.timestamp}
+	return &writeBuffer{account: r.bufferAccount, firstPosition: noPosition, lastSequence: r.sequence, lastTimestamp: r.timestamp}
 }
 
 // freezeActiveBuffer does nothing if a flush would not change the manifest.
@@ -84,8 +84,10 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 		manifest.Files = append(manifest.Files, output.listReferences()...)
 		manifest.FlushedSequence = frozen.lastSequence
 		manifest.TimestampMark = max(manifest.TimestampMark, frozen.lastTimestamp)
-		// The first buffer holds every record of the inherited logs.
-		manifest.Logs = manifest.Logs[len(manifest.Logs)-1:]
+		// A promoted standby may have the inherited records in two buffers.
+		if frozen.lastSequence >= r.inheritedSequence {
+			manifest.Logs = manifest.Logs[len(manifest.Logs)-1:]
+		}
 	}})
 	if err == nil && output != nil {
 		r.engine.counters.flushCount.Add(1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,48 +28,70 @@ type LogReader interface {
 // process, so the result may be discarded with Close. The region serves reads
 // at once, and writes after Start.
 func (e *Engine) Open(ctx context.Context, route *pb.Route, manifest *pb.Manifest, logs LogReader) (*Region, error) {
-	if manifest.Schema == nil {
-		return nil, fmt.Errorf("open region %d: the manifest has no schema", route.RegionId)
-	}
-	manifest = proto.CloneOf(manifest)
-	manifest.Logs = slices.DeleteFunc(manifest.Logs, func(source *pb.LogSource) bool {
-		return source.Incarnation == route.Incarnation && source.Epoch == route.Epoch
-	})
-	r := &Region{
-		engine: e, id: route.RegionId, tableID: route.TableId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
-		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
-		manifest: manifest, epoch: route.Epoch,
-		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, expiryLimit: manifest.ExpiryLimit, granularity: 1,
-		requests: requestTable{requestHorizon: getRequestHorizon(manifest)},
-	}
-	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
-	r.onDurable = r.completeRecord
-	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil, nil))
-	err := r.loadState(ctx, logs)
-	if err == nil {
-		err = e.addRegion(r)
-	}
+	r, err := e.openFiles(route, removeOwnLog(manifest, route), &e.memtableBytes)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.finishOpening(ctx, logs); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("open region %d: %w", r.id, err)
 	}
 	return r, nil
 }
 
-// loadState runs before the region is shared, so it needs no mutex.
-func (r *Region) loadState(ctx context.Context, logs LogReader) error {
-	for _, listed := range r.sources.Load().files {
-		if err := listed.readRequests(r.requests.floor, r.requests.skipForgotten(r.requests.addEntry)); err != nil {
+// removeOwnLog returns a copy of manifest with only the logs that route's owner inherits.
+func removeOwnLog(manifest *pb.Manifest, route *pb.Route) *pb.Manifest {
+	manifest = proto.CloneOf(manifest)
+	manifest.Logs = slices.DeleteFunc(manifest.Logs, func(source *pb.LogSource) bool {
+		return source.Incarnation == route.Incarnation && source.Epoch == route.Epoch
+	})
+	return manifest
+}
+
+// openFiles returns a region that holds the flushed records, and whose buffers are
+// charged to bufferAccount.
+func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount *atomic.Int64) (*Region, error) {
+	if manifest.GetSchema() == nil {
+		return nil, fmt.Errorf("open region %d: the manifest has no schema", route.RegionId)
+	}
+	r := &Region{
+		engine: e, id: route.RegionId, tableID: route.TableId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
+		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
+		manifest: manifest, epoch: route.Epoch, bufferAccount: bufferAccount,
+		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, expiryLimit: manifest.ExpiryLimit, granularity: 1,
+		requests: requestTable{requestHorizon: getRequestHorizon(manifest)},
+	}
+	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
+	r.onDurable = r.completeRecord
+	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil, nil))
+	if err := r.loadRequests(r.sources.Load().files); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("open region %d: %w", r.id, err)
+	}
+	return r, nil
+}
+
+// loadRequests and finishOpening run before the region is shared, so they need no mutex.
+func (r *Region) loadRequests(files []*file) error {
+	horizon := getRequestHorizon(r.manifest)
+	for _, listed := range files {
+		if err := listed.readRequests(horizon.floor, horizon.skipForgotten(r.requests.addEntry)); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// finishOpening replays the inherited logs, and adds the region to the engine.
+func (r *Region) finishOpening(ctx context.Context, logs LogReader) error {
 	for _, source := range r.manifest.Logs {
 		if err := r.replayLog(ctx, logs, source); err != nil {
 			return fmt.Errorf("replay log of incarnation=%d, epoch=%d: %w", source.Incarnation, source.Epoch, err)
 		}
 	}
 	r.publishReadPoint(r.timestamp, r.expiryLimit)
-	return nil
+	r.inheritedSequence = r.sequence
+	return r.engine.addRegion(r)
 }
 
 func (r *Region) replayLog(ctx context.Context, logs LogReader, source *pb.LogSource) error {

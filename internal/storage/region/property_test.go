@@ -25,7 +25,7 @@ var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestEngineMatchesMo
 
 // TestEngineMatchesModel applies random writes to a table of regions and to the
 // model, with flushes, compactions, moves, splits, merges, schema changes and
-// crashes in between, and compares every reply.
+// crashes in between, with and without standbys, and compares every reply.
 func TestEngineMatchesModel(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -78,6 +78,7 @@ func runComparison(t *testing.T, seed uint64) {
 	}{
 		{110, c.writeRow}, {4, c.deleteRange}, {6, c.retryRequest}, {10, c.compareReads}, {12, c.flushRegion}, {1, c.compactRegion},
 		{1, c.moveRegion}, {2, c.splitRegion}, {2, c.mergeRegions}, {1, c.changeSchema}, {2, c.crashServer},
+		{30, c.updateStandbys}, {2, c.warmTarget},
 		{6, c.compactNewerFiles}, {8, c.mergeFilesInMemory}, {2, func() { c.fixture.Engine.SetCompactionPaused(c.drawChance(60)) }},
 	} {
 		steps = append(steps, slices.Repeat([]func(){step.run}, step.weight)...)
@@ -267,6 +268,20 @@ func (c *comparison) mergeFilesInMemory() {
 	require.NoError(c.t, c.getRegion(c.drawKey()).MergeFilesInMemory(c.t.Context(), 1<<(10+c.IntN(10))))
 }
 
+func (c *comparison) updateStandbys() {
+	for _, current := range c.regions {
+		if c.drawChance(50) {
+			if err := c.fixture.UpdateStandby(current); !errors.Is(err, region.ErrNoStandby) {
+				require.NoError(c.t, err)
+			}
+		}
+	}
+}
+
+func (c *comparison) warmTarget() {
+	require.NoError(c.t, c.fixture.WarmTarget(c.getRegion(c.drawKey())))
+}
+
 func (c *comparison) moveRegion() {
 	index := c.IntN(len(c.regions))
 	var err error
@@ -308,7 +323,7 @@ func (c *comparison) changeSchema() {
 // retries then apply exactly the others.
 func (c *comparison) crashServer() {
 	if c.drawChance(50) {
-		time.Sleep(time.Second) // Lets the scheduler flush inherited logs and compact.
+		time.Sleep(time.Duration(c.IntN(8)) * time.Second) // Lets the scheduler flush inherited logs and compact.
 	}
 	synctest.Wait()
 	c.fixture.CollectGarbage()
@@ -326,12 +341,19 @@ func (c *comparison) crashServer() {
 			c.applyToModel(pending)
 		}
 	}
+	isFollowed := make([]bool, len(c.regions))
+	for index, current := range c.regions {
+		isFollowed[index] = c.drawChance(30) && c.fixture.UpdateStandby(current) == nil && current.Feed.GetState() == region.FeedFollowed
+	}
 	c.fixture.Crash(survivorCount)
 	c.fixture.Engine.SetCompactionPaused(c.drawChance(50))
 	for index := range c.regions {
 		var err error
 		c.regions[index], err = c.fixture.Recover(c.regions[index])
 		require.NoError(c.t, err)
+		if isFollowed[index] {
+			require.NoError(c.t, c.regions[index].PromotionError)
+		}
 	}
 	for _, retried := range lost {
 		c.advanceClock(stepTime)

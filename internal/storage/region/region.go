@@ -3,13 +3,19 @@ package region
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
+
+// minInheritedFlushDelay, and a random part of twice as much, keep the regions of a failed
+// server from flushing together.
+const minInheritedFlushDelay = 3 * time.Second
 
 // Log is the owner's replicated log.
 type Log interface {
@@ -69,6 +75,14 @@ type Region struct {
 	// deferred holds the writes behind a read-modify-write that reads a file.
 	deferred      []*write
 	deferredBytes int
+	// bufferAccount is the engine's count of memtable bytes, or of standby bytes.
+	bufferAccount *atomic.Int64
+	// inheritedSequence is that of the last record before Start. The scheduler flushes
+	// the inherited logs from inheritedFlushTime on.
+	inheritedSequence  uint64
+	inheritedFlushTime time.Time
+	// feed is nil unless a standby follows the region, or is about to.
+	feed *Feed
 }
 
 // Start begins writes, flushes and compactions. manifest is the one given to
@@ -89,7 +103,8 @@ func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit Mani
 	if !hasSameContent(r.manifest, manifest) {
 		return fmt.Errorf("start region %d: the manifest has changed since the region was opened", r.id)
 	}
-	r.replaceSources(manifest, set.active, nil)
+	r.replaceSources(manifest, set.active, set.frozen)
+	r.inheritedFlushTime = time.Now().Add(minInheritedFlushDelay + rand.N(2*minInheritedFlushDelay))
 	r.epoch, r.log, r.commit, r.state = epoch, log, commit, stateWritable
 	return nil
 }
@@ -115,6 +130,7 @@ func (r *Region) Close() {
 // failAndUnlock ends writes and commits for good. The caller holds the mutex.
 func (r *Region) failAndUnlock(cause error) {
 	r.state = stateEnded
+	r.stopFeed()
 	abandoned := r.pending
 	r.pending = pendingQueue{}
 	r.mutex.Unlock()

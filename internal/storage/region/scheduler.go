@@ -85,7 +85,7 @@ func (r *Region) getBufferState() bufferState {
 		return bufferState{firstPosition: noPosition}
 	}
 	state := bufferState{
-		isWritable: r.checkWritable() == nil, hasInheritedLogs: len(r.manifest.Logs) > 1,
+		isWritable: r.checkWritable() == nil, hasInheritedLogs: len(r.manifest.Logs) > 1 && time.Now().After(r.inheritedFlushTime),
 		activeBytes: set.active.chargedBytes, firstPosition: set.active.firstPosition,
 	}
 	if frozen := set.frozen; frozen != nil {
@@ -124,10 +124,7 @@ func (s *scheduler) scheduleJobs() {
 // time, so a paused process forgets no request id.
 func (s *scheduler) advanceTime() {
 	s.engine.pacer.advanceTick()
-	window := requestWindow
-	if s.engine.requestBytes.Load() > s.engine.getBudget(requestPercent) {
-		window = minRequestWindow
-	}
+	window := s.engine.selectRequestWindow(s.engine.requestBytes.Load())
 	clusterTime, _ := s.engine.config.Clock.ReadTime()
 	var requestBytes int64
 	for _, r := range s.engine.listRegions() {
@@ -143,11 +140,12 @@ func (s *scheduler) advanceTime() {
 	s.transientBytes = s.transientBytes * 15 / 16
 }
 
-// reserveMemory takes the memory of memtables, request ids, results, merged files and
-// large rows from the cache.
+// reserveMemory takes the memory of memtables, request ids, results, merged files,
+// standbys and large rows from the cache.
 func (s *scheduler) reserveMemory(regions []*Region) {
 	s.transientBytes = max(s.transientBytes, s.engine.estimateTransientBytes())
 	usedBytes := s.transientBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
+	usedBytes += s.engine.standbyBytes.Load() + s.engine.feedBytes.Load()
 	if usedBytes != s.reservedBytes {
 		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
 		s.reservedBytes = usedBytes

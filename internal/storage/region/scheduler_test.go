@@ -58,6 +58,8 @@ func TestInheritedLogsAreFlushedAndIdleRegionsPinNothing(t *testing.T) {
 			h.putRows(0, rowCount, "v")
 			h.restartRegion()
 			h.advanceTime(time.Second)
+		require.Len(t, h.region.GetManifest().Logs, 2, "a takeover starts no flush")
+		h.advanceTime(10 * time.Second)
 			require.Len(h.t, h.region.GetManifest().Logs, 1)
 			require.Equal(h.t, min(rowCount, 1), h.getFileCount())
 			require.EqualValues(h.t, 99, h.Engine.GetOldestUnflushedPosition(99))

@@ -48,7 +48,9 @@ type writeBuffer struct {
 	firstPosition uint64
 	lastSequence  uint64
 	lastTimestamp int64
-	chargedBytes  int64
+	// chargedBytes is the buffer's part of account.
+	chargedBytes int64
+	account      *atomic.Int64
 }
 
 const noPosition = ^uint64(0)

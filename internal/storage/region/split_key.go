@@ -17,6 +17,8 @@ type keySample struct {
 	mutex     sync.Mutex
 	keys      [][]byte
 	nextIndex int
+	// newCount counts the keys before nextIndex that takeNewKeys has not returned.
+	newCount int
 }
 
 // offerKey keeps the key of every keySampleInterval-th request. It never waits.
@@ -29,7 +31,18 @@ func (s *keySample) offerKey(requestNumber uint64, key []byte) {
 	}
 	s.keys[s.nextIndex] = append(s.keys[s.nextIndex][:0], key...)
 	s.nextIndex = (s.nextIndex + 1) % keySampleCount
+	s.newCount = min(s.newCount+1, keySampleCount)
 	s.mutex.Unlock()
+}
+
+// takeNewKeys returns copies of the keys that were kept since its last call.
+func (s *keySample) takeNewKeys() (keys [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; s.newCount > 0; s.newCount-- {
+		keys = append(keys, bytes.Clone(s.keys[(s.nextIndex+keySampleCount-s.newCount)%keySampleCount]))
+	}
+	return keys
 }
 
 type weightedKey struct {

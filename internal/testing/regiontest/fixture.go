@@ -35,6 +35,8 @@ type Fixture struct {
 	config region.Config
 	logs   Logs
 	lastID uint64
+	// successor is nil until it is needed.
+	current, successor *server
 
 	mutex        sync.Mutex
 	manifests    map[uint64]*pb.Manifest
@@ -45,6 +47,9 @@ type Fixture struct {
 type Region struct {
 	*region.Region
 	Route *pb.Route
+	Feed *region.Feed
+	// PromotionError is nil if the region was opened from a standby.
+	PromotionError error
 }
 
 // Clock is a region.Clock that takes its time from a wall clock.
@@ -72,8 +77,13 @@ func NewFixture(config region.Config) *Fixture {
 	return f
 }
 
-// Close stops the engine.
-func (f *Fixture) Close() { f.Engine.Close() }
+// Close stops the engines.
+func (f *Fixture) Close() {
+	f.current.stop()
+	if f.successor != nil {
+		f.successor.stop()
+	}
+}
 
 // SetCommitHook makes every commit call hook first and fail with its error.
 func (f *Fixture) SetCommitHook(hook func(context.Context) error) {
@@ -91,7 +101,7 @@ func (f *Fixture) CreateRegion(keys row.Range, schema *pb.Schema) (*Region, erro
 // first survivorCount survive. Recover opens a region again.
 func (f *Fixture) Crash(survivorCount int) {
 	f.Log.Crash(survivorCount)
-	f.Engine.Close()
+	f.current.stop()
 	f.startIncarnation()
 }
 
@@ -155,7 +165,8 @@ func (f *Fixture) CollectGarbage() {
 }
 
 func (f *Fixture) startIncarnation() {
-	f.Engine, f.Log = region.NewEngine(f.config), &Log{}
+	f.Engine, _ = f.GetSuccessor()
+	f.current, f.successor, f.Log = f.successor, nil, &Log{}
 	f.logs[uint64(len(f.logs)+1)] = f.Log
 }
 
@@ -179,11 +190,14 @@ func (f *Fixture) assignRegion(route *pb.Route, manifest *pb.Manifest) (*Region,
 	f.mutex.Lock()
 	f.manifests[route.RegionId] = manifest
 	f.mutex.Unlock()
-	opened, err := f.Engine.Open(context.Background(), route, manifest, f.logs)
-	if err != nil {
-		return nil, err
+	opened, promotionErr := f.current.standbys.Promote(context.Background(), route, manifest, f.logs.resumeLog)
+	if promotionErr != nil {
+		var err error
+		if opened, err = f.Engine.Open(context.Background(), route, manifest, f.logs); err != nil {
+			return nil, err
+		}
 	}
-	return &Region{opened, route}, opened.Start(route.Epoch, manifest, f.Log, f.commitManifest)
+	return &Region{Region: opened, Route: route, PromotionError: promotionErr}, opened.Start(route.Epoch, manifest, f.Log, f.commitManifest)
 }
 
 func (f *Fixture) commitManifest(ctx context.Context, manifest *pb.Manifest) error {

@@ -1,0 +1,185 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
+)
+
+const (
+	// feedInterval bounds the age of the records that a takeover reads from the log.
+	feedInterval = 250 * time.Millisecond
+	// feedKeepalive is the interval of updates while the log and the manifests stand still.
+	feedKeepalive = region.StandbyLifetime / 4
+	feedTimeout   = 2 * time.Second
+	// feedFlushDelay keeps the flush for a new feed away from the requests that have
+	// waited for a takeover.
+	feedFlushDelay = 400 * time.Millisecond
+	// feedRestartDelay bounds the flushes that a failing feed causes.
+	feedRestartDelay = 5 * time.Second
+)
+
+// standbyFeeder keeps a standby of each region of an incarnation on the region's
+// successor, with one call per successor and interval.
+type standbyFeeder struct {
+	owner        *incarnation
+	flushSignals chan struct{}
+
+	// mutex guards links and the standbyFeed of each region.
+	mutex sync.Mutex
+	links map[uint64]successorLink
+}
+
+// successorLink is the state of the calls to one server.
+type successorLink struct {
+	isCalling bool
+	// These describe the last call, if it succeeded.
+	callTime    time.Time
+	logPosition uint64
+}
+
+// standbyFeed is a region's feed. Its zero value means that the region has no successor.
+type standbyFeed struct {
+	*region.Feed
+	successorID uint64
+	startTime   time.Time
+}
+
+func newStandbyFeeder(owner *incarnation) *standbyFeeder {
+	return &standbyFeeder{owner: owner, flushSignals: make(chan struct{}, 1), links: map[uint64]successorLink{}}
+}
+
+// reconcileFeed starts a new feed if the successor has changed or the feed has stopped.
+// A feed that starts before the region's first write needs no flush.
+func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
+	s := f.owner.server
+	successorID := placement.SelectSuccessor(owned.route.RegionId, s.serverID, owned.GetManifest().ReplicaServerIds, func(serverID uint64) bool {
+		server := s.directory.GetServer(serverID)
+		return server.GetLive() && server.State == pb.Server_STATE_ACTIVE
+	})
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch feed := owned.feed; {
+	case successorID == 0:
+		if feed.Feed != nil {
+			feed.Stop()
+		}
+		owned.feed = standbyFeed{}
+	case owned.isInTransition.Load():
+		// A new feed would replace the standby that the target of a move has warmed.
+	case successorID != feed.successorID || feed.GetState() == region.FeedStopped && time.Since(feed.startTime) > feedRestartDelay:
+		owned.feed = standbyFeed{owned.StartFeed(owned.route), successorID, time.Now()}
+	}
+	return owned.feed
+}
+
+func (f *standbyFeeder) runUpdates() {
+	n := f.owner
+	for clock.WaitForSignal(n.ctx, n.server.engine.WatchFeeds(), feedInterval) {
+		feedsBySuccessor := map[uint64][]*region.Feed{}
+		for _, owned := range n.index.Load().sorted {
+			if feed := f.reconcileFeed(owned); feed.Feed != nil {
+				feedsBySuccessor[feed.successorID] = append(feedsBySuccessor[feed.successorID], feed.Feed)
+				if feed.GetState() == region.FeedNeedsFlush {
+					syncutil.SendSignal(f.flushSignals)
+				}
+			}
+		}
+		for _, successorID := range slices.Sorted(maps.Keys(feedsBySuccessor)) {
+			f.startUpdate(successorID, feedsBySuccessor[successorID])
+		}
+	}
+}
+
+// startUpdate does nothing while the previous call to the successor is in progress.
+func (f *standbyFeeder) startUpdate(successorID uint64, feeds []*region.Feed) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous := f.links[successorID]
+	if previous.isCalling {
+		return
+	}
+	f.links[successorID] = successorLink{isCalling: true}
+	f.owner.tasks.Go(func() {
+		next := f.sendUpdates(successorID, feeds, previous)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.links[successorID] = next
+	})
+}
+
+// sendUpdates returns the next state of the link.
+func (f *standbyFeeder) sendUpdates(successorID uint64, feeds []*region.Feed, previous successorLink) successorLink {
+	s := f.owner.server
+	next := successorLink{callTime: time.Now(), logPosition: f.owner.log.GetDurablePosition()}
+	isDue := next.logPosition != previous.logPosition || time.Since(previous.callTime) >= feedKeepalive
+	request := &pb.UpdateStandbysRequest{}
+	var updatedFeeds []*region.Feed
+	for _, feed := range feeds {
+		if update := feed.BuildUpdate(next.logPosition); update != nil {
+			request.Updates, updatedFeeds = append(request.Updates, update), append(updatedFeeds, feed)
+			isDue = isDue || update.Manifest != nil || len(update.HotKeys) > 0
+		}
+	}
+	successor := s.directory.GetServer(successorID)
+	if !isDue || len(updatedFeeds) == 0 || successor == nil {
+		return previous
+	}
+	ctx, cancel := context.WithTimeout(f.owner.ctx, feedTimeout)
+	defer cancel()
+	response, err := noderpc.UpdateStandbys.Call(ctx, s.feedPool.GetClient(successor.PeerAddress), request)
+	if err != nil {
+		return successorLink{}
+	}
+	for index, update := range request.Updates {
+		if slices.Contains(response.RejectedRegionIds, update.RegionId) {
+			updatedFeeds[index].Stop()
+		} else {
+			updatedFeeds[index].AcknowledgeUpdate(update)
+		}
+	}
+	return next
+}
+
+// runFlushes flushes the regions whose feed needs it, one at a time.
+func (f *standbyFeeder) runFlushes() {
+	for n := f.owner; ; {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-f.flushSignals:
+		}
+		for _, feed := range f.listFeeds() {
+			if feed.GetState() == region.FeedNeedsFlush && time.Since(feed.startTime) >= feedFlushDelay && n.log.GetHealth().IsWritable {
+				if feed.FlushRegion(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (f *standbyFeeder) listFeeds() (feeds []standbyFeed) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, owned := range f.owner.index.Load().sorted {
+		if owned.feed.Feed != nil {
+			feeds = append(feeds, owned.feed)
+		}
+	}
+	return feeds
+}
+
+// countFollowedRegions returns the number of open regions that have a standby.
+func (f *standbyFeeder) countFollowedRegions() int {
+	return len(slices.DeleteFunc(f.listFeeds(), func(feed standbyFeed) bool { return feed.GetState() != region.FeedFollowed }))
+}

@@ -1,0 +1,249 @@
+package region
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// StandbyLifetime is how long a standby outlives its last update.
+	StandbyLifetime = 8 * time.Second
+	// standbyPercent bounds the standbys and the engine's own memtables together, so
+	// standbys use only memory that those may take and do not need now.
+	standbyPercent = lightTablePercent
+)
+
+// ErrNoStandby means that the region has no standby here, or one of another feed.
+var ErrNoStandby = errors.New("region has no standby")
+
+// Standbys holds an engine's standbys, at most one per region. A standby answers no
+// request and counts as no copy: only Promote returns its region. Without one, Open
+// computes the same state more slowly. The methods are safe for concurrent use.
+type Standbys struct {
+	engine *Engine
+	// requestBytes is the part of the engine's standbyBytes that request ids take.
+	requestBytes atomic.Int64
+
+	mutex   sync.Mutex
+	entries map[uint64]*standbyEntry
+}
+
+// standbyEntry belongs to the holder of lock. Its region and feedID never change.
+type standbyEntry struct {
+	standby
+	lock      cancelableLock
+	isRemoved bool
+	idleTime  time.Duration
+	hotKeys   [][]byte
+	// warmManifest is the last one whose indexes and filters were loaded.
+	warmManifest *pb.Manifest
+	requestBytes int64
+}
+
+// NewStandbys returns an empty set, which needs RunMaintenance.
+func (e *Engine) NewStandbys() *Standbys {
+	return &Standbys{engine: e, entries: map[uint64]*standbyEntry{}}
+}
+
+// ApplyUpdate applies an update of a Feed. After an error the feed has no standby.
+func (s *Standbys) ApplyUpdate(ctx context.Context, update *pb.StandbyUpdate) error {
+	entry := s.lockEntry(ctx, update.RegionId)
+	if entry != nil && entry.feedID != update.FeedId {
+		if update.Route != nil {
+			s.discardEntry(entry)
+		}
+		entry.lock.releaseLock()
+		entry = nil
+	}
+	var err error
+	if entry == nil && update.Route != nil {
+		entry, err = s.addEntry(update.Route, update.Manifest, update.FeedId)
+	}
+	if entry == nil {
+		return errors.Join(ErrNoStandby, err)
+	}
+	defer entry.lock.releaseLock()
+	scratch := s.engine.writeScratches.Get().(*writeScratch)
+	defer s.engine.releaseWriteScratch(scratch)
+	if err := errors.Join(entry.applyUpdate(update, &scratch.foldCombiner), s.checkMemory(entry)); err != nil {
+		s.discardEntry(entry)
+		return fmt.Errorf("update the standby of region %d: %w", update.RegionId, err)
+	}
+	entry.idleTime = 0
+	if len(entry.hotKeys) < keySampleCount {
+		entry.hotKeys = append(entry.hotKeys, update.HotKeys...)
+	}
+	return nil
+}
+
+// checkMemory fails if the standbys exceed their budget and entry is one of the larger
+// ones. Its owner then flushes the region to start a new feed.
+func (s *Standbys) checkMemory(entry *standbyEntry) error {
+	usedBytes, limitBytes := s.engine.standbyBytes.Load(), s.engine.getBudget(standbyPercent)-s.engine.memtableBytes.Load()
+	if usedBytes <= limitBytes {
+		return nil
+	}
+	if buffers := entry.region.getBufferState(); (buffers.activeBytes+buffers.frozenBytes+entry.requestBytes)*int64(s.GetCount()) < usedBytes {
+		return nil
+	}
+	return fmt.Errorf("standbys use %d bytes, limit %d: %w", usedBytes, limitBytes, ErrOverloaded)
+}
+
+// WarmRegion loads the request ids, indexes and filters of a region that is about to move
+// here, into a standby without a feed unless the region has one.
+func (s *Standbys) WarmRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest) (err error) {
+	entry := s.lockEntry(ctx, route.RegionId)
+	if entry != nil && entry.route.Epoch != route.Epoch {
+		s.discardEntry(entry)
+		entry.lock.releaseLock()
+		entry = nil
+	}
+	if entry == nil {
+		if entry, err = s.addEntry(route, manifest, 0); entry == nil {
+			return err
+		}
+	}
+	entry.idleTime = 0
+	entry.lock.releaseLock()
+	return entry.region.Warm(ctx)
+}
+
+// Promote is Engine.Open from the region's standby, which it consumes even if it fails.
+func (s *Standbys) Promote(ctx context.Context, route *pb.Route, manifest *pb.Manifest, resumeLog ResumeLog) (*Region, error) {
+	entry := s.lockEntry(ctx, route.RegionId)
+	if entry == nil {
+		return nil, ErrNoStandby
+	}
+	s.removeEntry(entry)
+	entry.lock.releaseLock()
+	if err := entry.catchUp(ctx, route, manifest, resumeLog); err != nil {
+		entry.region.Close()
+		return nil, fmt.Errorf("promote the standby of region %d: %w", route.RegionId, err)
+	}
+	return entry.region, nil
+}
+
+// GetCount returns the number of standbys.
+func (s *Standbys) GetCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.entries)
+}
+
+// RunMaintenance warms and expires the standbys until ctx ends.
+func (s *Standbys) RunMaintenance(ctx context.Context) {
+	for clock.WaitForTick(ctx, tickInterval) {
+		var warmings []func()
+		s.visitEntries(ctx, func(entry *standbyEntry) {
+			if entry.idleTime += tickInterval; entry.idleTime > StandbyLifetime {
+				s.discardEntry(entry)
+				return
+			}
+			s.expireRequests(entry)
+			r, keys := entry.region, entry.hotKeys
+			if entry.warmManifest != r.manifest {
+				warmings = append(warmings, func() { _ = r.Warm(ctx) }) // Reads load what is missing.
+			}
+			if len(keys) > 0 {
+				warmings = append(warmings, func() { r.warmKeys(keys) })
+			}
+			entry.warmManifest, entry.hotKeys = r.manifest, nil
+		})
+		// No lock is held, so a promotion does not wait for these reads.
+		for _, warm := range warmings {
+			if ctx.Err() == nil {
+				warm()
+			}
+		}
+	}
+}
+
+// Close discards the standbys. No other call may be in progress.
+func (s *Standbys) Close() { s.visitEntries(context.Background(), s.discardEntry) }
+
+func (s *Standbys) expireRequests(entry *standbyEntry) {
+	// The owner's ids have the same budget, so that a takeover does not shorten the window.
+	window := s.engine.selectRequestWindow(s.requestBytes.Load())
+	clusterTime, _ := s.engine.config.Clock.ReadTime()
+	s.chargeRequests(entry, entry.region.requests.expireEntries(tickInterval, window, clusterTime))
+}
+
+func (s *Standbys) chargeRequests(entry *standbyEntry, sizeBytes int64) {
+	s.requestBytes.Add(sizeBytes - entry.requestBytes)
+	s.engine.standbyBytes.Add(sizeBytes - entry.requestBytes)
+	entry.requestBytes = sizeBytes
+}
+
+// visitEntries calls visit with the lock of each entry in turn.
+func (s *Standbys) visitEntries(ctx context.Context, visit func(*standbyEntry)) {
+	s.mutex.Lock()
+	regionIDs := slices.Sorted(maps.Keys(s.entries))
+	s.mutex.Unlock()
+	for _, regionID := range regionIDs {
+		if entry := s.lockEntry(ctx, regionID); entry != nil {
+			visit(entry)
+			entry.lock.releaseLock()
+		}
+	}
+}
+
+// lockEntry returns nil if the region has no standby or ctx ends.
+func (s *Standbys) lockEntry(ctx context.Context, regionID uint64) *standbyEntry {
+	s.mutex.Lock()
+	entry := s.entries[regionID]
+	s.mutex.Unlock()
+	if entry == nil {
+		return nil
+	}
+	select {
+	case entry.lock <- struct{}{}:
+	case <-ctx.Done():
+		return nil
+	}
+	if entry.isRemoved {
+		entry.lock.releaseLock()
+		return nil
+	}
+	return entry
+}
+
+// addEntry returns a new, locked entry, or nil if a concurrent call has added one.
+func (s *Standbys) addEntry(route *pb.Route, manifest *pb.Manifest, feedID uint64) (*standbyEntry, error) {
+	opened, err := s.engine.openFiles(route, manifest, &s.engine.standbyBytes)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.entries[route.RegionId] != nil {
+		opened.Close()
+		return nil, nil
+	}
+	entry := &standbyEntry{standby: standby{region: opened, route: route, feedID: feedID}, lock: make(cancelableLock, 1)}
+	entry.lock <- struct{}{}
+	s.entries[route.RegionId] = entry
+	return entry, nil
+}
+
+// removeEntry and discardEntry require the entry's lock.
+func (s *Standbys) removeEntry(entry *standbyEntry) {
+	entry.isRemoved = true
+	s.chargeRequests(entry, 0)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.entries, entry.region.id)
+}
+
+func (s *Standbys) discardEntry(entry *standbyEntry) {
+	s.removeEntry(entry)
+	entry.region.Close()
+}
