@@ -22,6 +22,7 @@ The two lists of faults had also drifted: `restart` meant a clean stop in one an
 - **Timestamps in the row model** were rejected. A put does not return its server timestamp, so the model could not tell which of two concurrent writes wins. Instead a few rows have one writer each, whose puts are 0.5 s apart, so each must win whichever clock stamps it. Other client timestamps follow a delete of the row in the same mutation, where any timestamp must be visible. The model is unchanged.
 - Client timestamps follow **one server timestamp plus the monotonic clock**, so `verify --cluster` needs no correct clock on its own machine.
 - **A batch's order is state in the search.** Narrowing the entries' time intervals cannot express it, because all have one call and one return. An entry of unknown outcome that is ordered after a later one counts as not applied.
+- Such batches leave many **writes of unknown outcome on one row**, and one run then got no verdict within a minute. The checker now bounds such a write by the first reply that holds its value, drops an unobserved put or append, and orders one without an effect only at the end. None of these changes a verdict.
 - **Google's client is not linked.** `verify` is part of the product's binary, and that client probes a metadata address and exports metrics by default. The load applies its retry rule to the generated stub, and to puts with server timestamps too, which that client would not resend.
 - The availability check starts **2 s after the fault**. Before, it could pass on the leases that the fault had not yet ended.
 - The availability rule assumes that **any three servers** may hold the only copies, because `verify` cannot read the manifests. So some matrices under which the cluster must serve are not asserted.

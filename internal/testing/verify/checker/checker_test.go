@@ -139,10 +139,10 @@ func TestLongWaitBreaksAvailability(t *testing.T) {
 }
 
 func TestTimeoutIsViolation(t *testing.T) {
-	// To refute the read, the checker must try all 2^64 subsets of the puts.
+	// To refute the read, the checker must try all 2^64 subsets of the increments.
 	var tested operations
-	for index := range 64 {
-		tested = append(tested, setOutcome(newPut("a", fmt.Sprint(index)), history.OutcomeUnknown))
+	for range 64 {
+		tested = append(tested, setOutcome(newIncrement("a", 0), history.OutcomeUnknown))
 	}
 	recorded := buildHistory(append(tested, newGet("a", history.Row{})))
 	recorded.Operations = append(recorded.Operations[:1], recorded.Operations[3:]...)
@@ -173,4 +173,16 @@ func TestEntriesOfOneRowInABatchMustApplyInOrder(t *testing.T) {
 			require.Equal(t, testCase.isValid, len(CheckHistory(recorded, Options{}).Violations) == 0)
 		})
 	}
+}
+
+func TestManyUnknownWritesOfOneRowGetAVerdict(t *testing.T) {
+	var unknownWrites operations
+	for index := range 90 {
+		action := []history.Action{history.ActionPut, history.ActionAppend, history.ActionCompareAndSet}[index%3]
+		mutation := history.Mutation{Action: action, Value: fmt.Sprintf("v%d;", index), Expected: "other"}
+		unknownWrites = append(unknownWrites, setOutcome(newMutation("a", mutation, history.Result{}), history.OutcomeUnknown))
+	}
+	tested := append(unknownWrites, newGet("a", history.Row{Left: "v0;", Right: "v0;", List: "v4;v1;"}))
+	require.Empty(t, CheckHistory(buildHistory(tested), Options{}).Violations)
+	require.Equal(t, []string{PromiseDurability}, listPromises(CheckHistory(buildHistory(append(tested, newGet("a", history.Row{}))), Options{})))
 }

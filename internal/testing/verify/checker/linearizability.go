@@ -23,26 +23,35 @@ const (
 type rowState struct {
 	row       history.Row
 	sequences openSequences
+	hasEnded  bool
 }
 
 var rowModel = porcupine.Model{
 	Init: func() any { return rowState{} },
-	Step: func(state, input, _ any) (bool, any) {
-		current, next := state.(rowState), input.(*step)
-		if next.isRead() {
-			return next.row == current.row, state
-		}
-		isUnknown := next.operation.Outcome == history.OutcomeUnknown
-		sequences, isOvertaken := current.sequences.orderStep(next)
-		if isOvertaken { // This order stands for a write that never applied.
-			return isUnknown, rowState{current.row, sequences}
-		}
-		changed, result := current.row.ApplyMutation(next.mutation)
-		return isUnknown || result == next.operation.Result, rowState{changed, sequences}
+	Step: func(state, input, _ any) (bool, any) { return state.(rowState).applyStep(input.(*step)) },
+	Equal: func(stateA, stateB any) bool {
+		a, b := stateA.(rowState), stateB.(rowState)
+		return a.row == b.row && a.hasEnded == b.hasEnded && maps.Equal(a.sequences, b.sequences)
 	},
-	Equal: func(a, b any) bool {
-		return a.(rowState).row == b.(rowState).row && maps.Equal(a.(rowState).sequences, b.(rowState).sequences)
-	},
+}
+
+func (s rowState) applyStep(next *step) (isValid bool, changed rowState) {
+	if s.hasEnded || next == endOfHistory {
+		return true, rowState{hasEnded: true}
+	}
+	if next.isRead() {
+		return next.row == s.row, s
+	}
+	isUnknown := next.operation.Outcome == history.OutcomeUnknown
+	sequences, isOvertaken := s.sequences.orderStep(next)
+	if isOvertaken { // This order stands for a write that never applied.
+		return isUnknown, rowState{row: s.row, sequences: sequences}
+	}
+	row, result := s.row.ApplyMutation(next.mutation)
+	if next.isOpen && row == s.row { // It has the same effect after endOfHistory.
+		return false, s
+	}
+	return isUnknown || result == next.operation.Result, rowState{row: row, sequences: sequences}
 }
 
 // checkRows returns one violation for each row that is not linearizable.

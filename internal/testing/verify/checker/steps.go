@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ type step struct {
 	row       history.Row
 	// sequence is set for an entry of a batch.
 	sequence *sequence
+	// isOpen is set for a write with openReturn.
+	isOpen bool
 }
 
 func (s *step) isRead() bool { return s.mutation.Action == "" }
@@ -46,8 +47,9 @@ func divideByRow(recorded *history.History) rowSteps {
 			rows.addStep(operation.Key, &step{operation: operation, row: operation.Row}, operation.Return)
 		}
 	}
-	for _, steps := range rows {
+	for key, steps := range rows {
 		linkSequences(steps)
+		rows[key] = reduceOpenWrites(steps)
 	}
 	return rows
 }
@@ -61,7 +63,7 @@ func (r rowSteps) addStep(key string, added *step, end time.Duration) {
 func (r rowSteps) addWrite(key string, operation *history.Operation, mutation history.Mutation) {
 	end := operation.Return
 	if operation.Outcome == history.OutcomeUnknown {
-		end = math.MaxInt64
+		end = openReturn
 	}
 	r.addStep(key, &step{operation: operation, mutation: mutation}, end)
 }
