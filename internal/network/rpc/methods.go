@@ -43,6 +43,7 @@ const (
 	MethodSplitRegion     Method = 51
 	MethodMergeRegions    Method = 52
 	MethodMaintainRegions Method = 53
+	MethodProbeServer     Method = 57
 )
 
 // Calls from a region's owner to its successor, in package noderpc.

@@ -42,6 +42,8 @@ var (
 // with rpc.CodeConflict for one that is in another transition. The coordinator
 // retries every failure except rpc.CodeInvalid.
 var (
+	// ProbeServer lets the leader compare the server's speed with that of its peers.
+	ProbeServer = rpc.Procedure[*pb.ProbeServerRequest, *pb.ProbeServerResponse]{Method: rpc.MethodProbeServer}
 	// GetServerReport describes the server's health and open regions.
 	GetServerReport = rpc.Procedure[*pb.ServerReportRequest, *pb.ServerReport]{Method: rpc.MethodGetServerReport}
 	// PrepareRegions is a hint to replay or warm regions before their assignment.

@@ -61,8 +61,10 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 // PollCatalogRequest waits until the catalog version exceeds since_version.
 type PollCatalogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SinceVersion  int64                  `protobuf:"varint,1,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SinceVersion int64                  `protobuf:"varint,1,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	// The caller, which receives a change of its own regions without delay.
+	ServerId      uint64 `protobuf:"varint,2,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (*PollCatalogRequest) Descriptor() ([]byte, []int) {
 func (x *PollCatalogRequest) GetSinceVersion() int64 {
 	if x != nil {
 		return x.SinceVersion
+	}
+	return 0
+}
+
+func (x *PollCatalogRequest) GetServerId() uint64 {
+	if x != nil {
+		return x.ServerId
 	}
 	return 0
 }
@@ -776,6 +785,121 @@ func (x *ServerReport) GetIsReadOnly() bool {
 	return false
 }
 
+// ProbeServerRequest measures how fast a server responds.
+type ProbeServerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server syncs its journal before it replies.
+	IncludesSync  bool `protobuf:"varint,1,opt,name=includes_sync,json=includesSync,proto3" json:"includes_sync,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeServerRequest) Reset() {
+	*x = ProbeServerRequest{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeServerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeServerRequest) ProtoMessage() {}
+
+func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeServerRequest.ProtoReflect.Descriptor instead.
+func (*ProbeServerRequest) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ProbeServerRequest) GetIncludesSync() bool {
+	if x != nil {
+		return x.IncludesSync
+	}
+	return false
+}
+
+// ProbeServerResponse has cumulative counts of the process's work.
+type ProbeServerResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SyncMicroseconds uint64                 `protobuf:"varint,1,opt,name=sync_microseconds,json=syncMicroseconds,proto3" json:"sync_microseconds,omitempty"`
+	CpuMicroseconds  uint64                 `protobuf:"varint,2,opt,name=cpu_microseconds,json=cpuMicroseconds,proto3" json:"cpu_microseconds,omitempty"`
+	RequestCount     uint64                 `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	DiskBytes        uint64                 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProbeServerResponse) Reset() {
+	*x = ProbeServerResponse{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeServerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeServerResponse) ProtoMessage() {}
+
+func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeServerResponse.ProtoReflect.Descriptor instead.
+func (*ProbeServerResponse) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProbeServerResponse) GetSyncMicroseconds() uint64 {
+	if x != nil {
+		return x.SyncMicroseconds
+	}
+	return 0
+}
+
+func (x *ProbeServerResponse) GetCpuMicroseconds() uint64 {
+	if x != nil {
+		return x.CpuMicroseconds
+	}
+	return 0
+}
+
+func (x *ProbeServerResponse) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *ProbeServerResponse) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 // ListFileReferencesRequest asks which files the manifests place on a server,
 // at one revision not older than the request.
 type ListFileReferencesRequest struct {
@@ -787,7 +911,7 @@ type ListFileReferencesRequest struct {
 
 func (x *ListFileReferencesRequest) Reset() {
 	*x = ListFileReferencesRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +923,7 @@ func (x *ListFileReferencesRequest) String() string {
 func (*ListFileReferencesRequest) ProtoMessage() {}
 
 func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +936,7 @@ func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListFileReferencesRequest) GetServerId() uint64 {
@@ -831,7 +955,7 @@ type ListFileReferencesResponse struct {
 
 func (x *ListFileReferencesResponse) Reset() {
 	*x = ListFileReferencesResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +967,7 @@ func (x *ListFileReferencesResponse) String() string {
 func (*ListFileReferencesResponse) ProtoMessage() {}
 
 func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +980,7 @@ func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListFileReferencesResponse) GetFiles() []*StoredFile {
@@ -871,9 +995,10 @@ var File_regiondb_v1_control_proto protoreflect.FileDescriptor
 const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"\x19regiondb/v1/control.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\a\n" +
-	"\x05Empty\"9\n" +
+	"\x05Empty\"V\n" +
 	"\x12PollCatalogRequest\x12#\n" +
-	"\rsince_version\x18\x01 \x01(\x03R\fsinceVersion\"A\n" +
+	"\rsince_version\x18\x01 \x01(\x03R\fsinceVersion\x12\x1b\n" +
+	"\tserver_id\x18\x02 \x01(\x04R\bserverId\"A\n" +
 	"\fRegionTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"`\n" +
@@ -935,7 +1060,15 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"isReadOnly\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
+	"\x12ProbeServerRequest\x12#\n" +
+	"\rincludes_sync\x18\x01 \x01(\bR\fincludesSync\"\xb1\x01\n" +
+	"\x13ProbeServerResponse\x12+\n" +
+	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\x12)\n" +
+	"\x10cpu_microseconds\x18\x02 \x01(\x04R\x0fcpuMicroseconds\x12#\n" +
+	"\rrequest_count\x18\x03 \x01(\x04R\frequestCount\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\"8\n" +
 	"\x19ListFileReferencesRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\"K\n" +
 	"\x1aListFileReferencesResponse\x12-\n" +
@@ -953,7 +1086,7 @@ func file_regiondb_v1_control_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_control_proto_rawDescData
 }
 
-var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_regiondb_v1_control_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: regiondb.v1.Empty
 	(*PollCatalogRequest)(nil),         // 1: regiondb.v1.PollCatalogRequest
@@ -966,14 +1099,16 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	(*RegionReport)(nil),               // 8: regiondb.v1.RegionReport
 	(*ServerReportRequest)(nil),        // 9: regiondb.v1.ServerReportRequest
 	(*ServerReport)(nil),               // 10: regiondb.v1.ServerReport
-	(*ListFileReferencesRequest)(nil),  // 11: regiondb.v1.ListFileReferencesRequest
-	(*ListFileReferencesResponse)(nil), // 12: regiondb.v1.ListFileReferencesResponse
-	nil,                                // 13: regiondb.v1.ServerReport.OpenErrorsEntry
-	(*Route)(nil),                      // 14: regiondb.v1.Route
-	(*StoredFile)(nil),                 // 15: regiondb.v1.StoredFile
+	(*ProbeServerRequest)(nil),         // 11: regiondb.v1.ProbeServerRequest
+	(*ProbeServerResponse)(nil),        // 12: regiondb.v1.ProbeServerResponse
+	(*ListFileReferencesRequest)(nil),  // 13: regiondb.v1.ListFileReferencesRequest
+	(*ListFileReferencesResponse)(nil), // 14: regiondb.v1.ListFileReferencesResponse
+	nil,                                // 15: regiondb.v1.ServerReport.OpenErrorsEntry
+	(*Route)(nil),                      // 16: regiondb.v1.Route
+	(*StoredFile)(nil),                 // 17: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
-	14, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
+	16, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
 	2,  // 1: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 2: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 3: regiondb.v1.MergeRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
@@ -981,8 +1116,8 @@ var file_regiondb_v1_control_proto_depIdxs = []int32{
 	2,  // 5: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
 	2,  // 6: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
 	8,  // 7: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	13, // 8: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	15, // 9: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	15, // 8: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	17, // 9: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1002,7 +1137,7 @@ func file_regiondb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_control_proto_rawDesc), len(file_regiondb_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

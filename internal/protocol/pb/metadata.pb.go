@@ -534,8 +534,11 @@ type Server struct {
 	Live bool `protobuf:"varint,12,opt,name=live,proto3" json:"live,omitempty"`
 	// An operator declared the server's copies lost. Registration clears it.
 	DataLossAccepted bool `protobuf:"varint,13,opt,name=data_loss_accepted,json=dataLossAccepted,proto3" json:"data_loss_accepted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why the leader found the server slower than its peers, or empty. A slow
+	// server receives regions and copies only if no other can. Registration keeps it.
+	Slowness      string `protobuf:"bytes,14,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Server) Reset() {
@@ -657,6 +660,13 @@ func (x *Server) GetDataLossAccepted() bool {
 		return x.DataLossAccepted
 	}
 	return false
+}
+
+func (x *Server) GetSlowness() string {
+	if x != nil {
+		return x.Slowness
+	}
+	return ""
 }
 
 // Incarnation is one lease holder's lifetime. It owns one log. The state only
@@ -1174,7 +1184,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02J\x04\b\a\x10\b\"\xee\x03\n" +
+	"\x0eSTATE_DROPPING\x10\x02J\x04\b\a\x10\b\"\x8a\x04\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1191,7 +1201,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\v \x01(\x04R\tprocessId\x12\x12\n" +
 	"\x04live\x18\f \x01(\bR\x04live\x12,\n" +
-	"\x12data_loss_accepted\x18\r \x01(\bR\x10dataLossAccepted\"A\n" +
+	"\x12data_loss_accepted\x18\r \x01(\bR\x10dataLossAccepted\x12\x1a\n" +
+	"\bslowness\x18\x0e \x01(\tR\bslowness\"A\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x12\n" +

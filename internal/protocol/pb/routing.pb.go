@@ -110,9 +110,13 @@ type PollRoutesRequest struct {
 	// Catalog version that the client has, by table id.
 	SinceVersions map[uint64]int64 `protobuf:"bytes,1,rep,name=since_versions,json=sinceVersions,proto3" json:"since_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in LoadRoutesRequest.
-	ClusterId     uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Waits for up to a minute instead of four seconds.
+	IsStanding bool `protobuf:"varint,3,opt,name=is_standing,json=isStanding,proto3" json:"is_standing,omitempty"`
+	// Catalog version of the client's complete list of servers, or 0.
+	ServersVersion int64 `protobuf:"varint,4,opt,name=servers_version,json=serversVersion,proto3" json:"servers_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PollRoutesRequest) Reset() {
@@ -159,6 +163,20 @@ func (x *PollRoutesRequest) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *PollRoutesRequest) GetIsStanding() bool {
+	if x != nil {
+		return x.IsStanding
+	}
+	return false
+}
+
+func (x *PollRoutesRequest) GetServersVersion() int64 {
+	if x != nil {
+		return x.ServersVersion
+	}
+	return 0
+}
+
 // RouteUpdate answers a load or a poll, and is the detail of a redirect.
 type RouteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -170,9 +188,12 @@ type RouteUpdate struct {
 	// owner; a load or a poll lists every server.
 	Servers []*Server `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The sender's cluster. A redirect omits it.
-	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// When set, servers lists only those that changed after the poll's
+	// servers_version, and none has left the cluster since.
+	HasServerDelta bool `protobuf:"varint,5,opt,name=has_server_delta,json=hasServerDelta,proto3" json:"has_server_delta,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RouteUpdate) Reset() {
@@ -231,6 +252,13 @@ func (x *RouteUpdate) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *RouteUpdate) GetHasServerDelta() bool {
+	if x != nil {
+		return x.HasServerDelta
+	}
+	return false
 }
 
 type ListTablesResponse struct {
@@ -397,20 +425,24 @@ const file_regiondb_v1_routing_proto_rawDesc = "" +
 	"\vmin_version\x18\x04 \x01(\x03R\n" +
 	"minVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"\xce\x01\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\"\x98\x02\n" +
 	"\x11PollRoutesRequest\x12X\n" +
 	"\x0esince_versions\x18\x01 \x03(\v21.regiondb.v1.PollRoutesRequest.SinceVersionsEntryR\rsinceVersions\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x1a@\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x1f\n" +
+	"\vis_standing\x18\x03 \x01(\bR\n" +
+	"isStanding\x12'\n" +
+	"\x0fservers_version\x18\x04 \x01(\x03R\x0eserversVersion\x1a@\n" +
 	"\x12SinceVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x98\x02\n" +
 	"\vRouteUpdate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12<\n" +
 	"\x06routes\x18\x02 \x03(\v2$.regiondb.v1.RouteUpdate.RoutesEntryR\x06routes\x12-\n" +
 	"\aservers\x18\x03 \x03(\v2\x13.regiondb.v1.ServerR\aservers\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x1a9\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12(\n" +
+	"\x10has_server_delta\x18\x05 \x01(\bR\x0ehasServerDelta\x1a9\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"@\n" +
