@@ -27,6 +27,9 @@ type SortedRun struct {
 	Rows func(startKey []byte) iter.Seq2[*Mutation, error]
 	// DeletedRanges are deleted atomically with, and just before, the rows in them.
 	DeletedRanges []Range
+	// OnBegin, if set, is called before each file is sent, with its first key and the
+	// timestamp of its cells that have none.
+	OnBegin func(startKey []byte, timestamp int64)
 	// OnCommit, if set, is called when the part of the run below endKey is durable.
 	// An empty endKey is the end of the table. mutationCount is that of the new part.
 	OnCommit func(endKey []byte, mutationCount int)
@@ -127,6 +130,9 @@ func (i *ingestion) advanceTo(nextKey []byte) (err error) {
 				return nil
 			}
 			i.open, err = i.table.beginUpload(i.ctx, startKey)
+			if err == nil && i.run.OnBegin != nil {
+				i.run.OnBegin(i.open.keys.Start, i.open.reply.Timestamp)
+			}
 		case nextKey == nil || !i.open.keys.EndsAfter(nextKey):
 			err = i.commitUpload()
 		case i.open.isFull || i.open.sizeBytes >= i.limitBytes:

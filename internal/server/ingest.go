@@ -85,7 +85,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 	key := uploadKey{owned, rand.Uint64()}
 	started := &upload{ingestion: ingestion, steps: make(chan *uploadStep), ended: make(chan struct{})}
 	s.uploads.Store(key, started)
-	begin.sendReply(clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: key.id, EndKey: owned.route.EndKey})
+	begin.sendReply(clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: key.id, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey})
 	if err = ingestion.AddRows(started); err == nil {
 		err = ingestion.Commit(started.current.ID, started.current.DeletedRanges)
 	}

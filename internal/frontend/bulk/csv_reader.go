@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -20,16 +21,19 @@ var errNotUTF8 = errors.New("text is not UTF-8; save the file as UTF-8, or pass 
 
 // csvReader reads one row per record below the header.
 type csvReader struct {
+	// chunks is nil in the reader of one chunk.
+	chunks  *chunkedInput
 	input   *recordInput
 	parser  *csv.Reader
 	header  csvHeader
 	mapper  *recordMapper
 	options *ImportOptions
 
-	line             int
-	fields           []field
-	hasWarnedOfComma bool
-	numbers          *decimalCommaConverter
+	// skippedLineCount is the number of earlier lines that parser has not read.
+	line, skippedLineCount int
+	fields                 []field
+	hasWarnedOfComma       bool
+	numbers                *decimalCommaConverter
 	// needsNameWarning is set for a renamed column until its first value.
 	needsNameWarning []bool
 }
@@ -51,13 +55,32 @@ func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options
 	if header.hasPreamble {
 		options.ReportWarning(fmt.Sprintf("the header is line %d; the text above it is not imported", header.line))
 	}
-	input := newRecordInput(source, sample)
+	chunks := &chunkedInput{source: source}
+	input := newRecordInput(chunks, sample)
 	parser := newCSVParser(bufio.NewReaderSize(input, bufferBytes), header.delimiter)
-	reader := &csvReader{input: input, parser: parser, header: header, mapper: mapper, options: options, numbers: newDecimalCommaConverter(len(mapper.names))}
+	reader := &csvReader{
+		chunks: chunks, input: input, parser: parser, header: header, mapper: mapper, options: options, numbers: newDecimalCommaConverter(len(mapper.names)),
+	}
 	for index, name := range mapper.names {
 		reader.needsNameWarning = append(reader.needsNameWarning, index >= len(header.names) || name != header.names[index])
 	}
 	return reader, nil
+}
+
+// cloneForChunk returns a reader of chunk that starts with a copy of r's state.
+func (r *csvReader) cloneForChunk(chunk *csvChunk, reportWarning func(string)) *csvReader {
+	options, numbers := *r.options, *r.numbers
+	options.ReportWarning, numbers.columns = reportWarning, slices.Clone(numbers.columns)
+	input := &recordInput{source: bytes.NewReader(chunk.text)}
+	return &csvReader{
+		input: input, parser: newCSVParser(input, r.header.delimiter), header: r.header, mapper: r.mapper.cloneMapper(reportWarning), options: &options,
+		skippedLineCount: chunk.precedingLineCount, hasWarnedOfComma: r.hasWarnedOfComma, numbers: &numbers, needsNameWarning: slices.Clone(r.needsNameWarning),
+	}
+}
+
+// getChangeCount increases whenever a line changes how later ones are read.
+func (r *csvReader) getChangeCount() int {
+	return r.numbers.getChangeCount() + r.mapper.times.changeCount
 }
 
 func (r *csvReader) readRow() (client.Row, int, error) {
@@ -89,9 +112,13 @@ func (r *csvReader) readRecord() ([]string, error) {
 		r.input.recordBytes = 0
 		record, err := r.parser.Read()
 		parseErr, isParseError := errors.AsType[*csv.ParseError](err)
+		if isParseError {
+			parseErr.StartLine, parseErr.Line = r.skippedLineCount+parseErr.StartLine, r.skippedLineCount+parseErr.Line
+		}
 		switch {
 		case err == nil:
 			r.line, _ = r.parser.FieldPos(0)
+			r.line += r.skippedLineCount
 		case err == io.EOF:
 			return nil, err
 		case !isParseError:

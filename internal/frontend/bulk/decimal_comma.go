@@ -37,6 +37,17 @@ func newDecimalCommaConverter(columnCount int) *decimalCommaConverter {
 	return &decimalCommaConverter{columns: make([]struct{ converted, withPoint numberExample }, columnCount)}
 }
 
+// getChangeCount counts what the converter has learned.
+func (c *decimalCommaConverter) getChangeCount() (count int) {
+	for _, column := range c.columns {
+		count += min(column.converted.line, 1) + min(column.withPoint.line, 1)
+	}
+	if c.hasComma {
+		count++
+	}
+	return count
+}
+
 // convertNumber rewrites 1.234,5 as 1234.5, and returns other text unchanged.
 func (c *decimalCommaConverter) convertNumber(text string, columnIndex, line int) (string, error) {
 	column, converted := &c.columns[columnIndex], text

@@ -41,6 +41,9 @@ type ImportOptions struct {
 	HasDecimalComma bool
 	// ShouldSkipBadLines turns the error of a line into a warning.
 	ShouldSkipBadLines bool
+	// IsBulk ingests the rows as files, and records its progress in CheckpointDirectory.
+	IsBulk              bool
+	CheckpointDirectory string
 	// IsDryRun checks the input and writes nothing.
 	IsDryRun      bool
 	ReportWarning func(message string)
@@ -57,6 +60,16 @@ type ImportResult struct {
 	ExpiredCellCount int64
 	// FirstKey lets the user confirm the key template.
 	FirstKey []byte
+	// ResumedRowCount is the number of rows that an interrupted bulk import had committed.
+	ResumedRowCount int64
+}
+
+// addResult adds what the parse of later lines has counted.
+func (r *ImportResult) addResult(later ImportResult) {
+	r.LineCount, r.ExpiredCellCount = r.LineCount+later.LineCount, r.ExpiredCellCount+later.ExpiredCellCount
+	if r.FirstKey == nil {
+		r.FirstKey = later.FirstKey
+	}
 }
 
 // Import checks all CSV and JSON Lines sources, and then writes their rows.
@@ -74,17 +87,25 @@ func Import(ctx context.Context, table *client.Table, sources []Source, options 
 		return staged.result, nil
 	}
 	progress := &Progress{}
-	progress.TotalRowCount.Store(staged.result.LineCount)
+	writeRows, totalCount := staged.writeBatches, staged.result.LineCount
+	if options.IsBulk {
+		writeRows, totalCount = staged.ingestRows, staged.result.RowCount
+	}
+	progress.TotalRowCount.Store(totalCount)
 	if options.ReportWriteStart != nil {
 		options.ReportWriteStart(progress)
 	}
-	writer := startRowWriter(ctx, table, importSenderCount)
-	err = staged.rows.visitRunByRun(func(record []byte, _ origin) error {
-		progress.RowCount.Add(1)
-		return writer.writeRecord(record)
-	})
-	if err := cmp.Or(writer.finishWrites(), err); err != nil {
+	if err := writeRows(ctx, table, progress); err != nil {
 		return ImportResult{}, fmt.Errorf("%w; the import is incomplete, run it again", err)
 	}
 	return staged.result, nil
+}
+
+func (s *stager) writeBatches(ctx context.Context, table *client.Table, progress *Progress) error {
+	writer := startRowWriter(ctx, table, importSenderCount)
+	err := s.rows.visitRunByRun(func(record []byte, _ origin) error {
+		progress.RowCount.Add(1)
+		return writer.writeRecord(record)
+	})
+	return cmp.Or(writer.finishWrites(), err)
 }

@@ -38,6 +38,13 @@ func openText(source io.Reader, encodingName string) (io.Reader, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	text := bufio.NewReaderSize(source, bufferBytes)
+	// Every byte-order mark starts with 0xef or above.
+	if first, err := text.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if encodingName == "" && err == nil && first[0] < 0xef {
+		return text, nil
+	}
 	decoder := transform.Transformer(transform.Nop)
 	if encodingName != "" {
 		encoding, err := htmlindex.Get(encodingName)
@@ -46,7 +53,7 @@ func openText(source io.Reader, encodingName string) (io.Reader, error) {
 		}
 		decoder = encoding.NewDecoder()
 	}
-	return transform.NewReader(source, unicode.BOMOverride(decoder)), nil
+	return transform.NewReader(text, unicode.BOMOverride(decoder)), nil
 }
 
 // checkIsText names the binary format with which sample begins.

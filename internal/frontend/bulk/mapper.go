@@ -70,6 +70,15 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 	return mapper, err
 }
 
+// cloneMapper returns a mapper with the same names, for another goroutine.
+func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
+	cloned, times := *m, *m.times
+	times.layouts = slices.Clone(times.layouts)
+	cloned.times, cloned.reportWarning, cloned.partValues = &times, reportWarning, make([]partValue, len(m.partValues))
+	cloned.result, cloned.values, cloned.transition = client.Row{}, nil, transitionLine{}
+	return &cloned
+}
+
 func parseTimestampOption(options *ImportOptions) (int64, error) {
 	if options.Timestamp == "" {
 		return row.ServerTimestamp, nil

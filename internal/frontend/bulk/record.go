@@ -1,9 +1,11 @@
 package bulk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -54,5 +56,32 @@ func splitCells(cells []client.Cell) iter.Seq[[]client.Cell] {
 			byteCount += cellBytes
 		}
 		yield(cells[start:])
+	}
+}
+
+// sortCells puts cells in the order of a row, which a server encodes fastest, and keeps
+// the last of equal ones. row.ServerTimestamp counts as the newest.
+func sortCells(cells []client.Cell) []client.Cell {
+	compareCells := func(a, b client.Cell) int {
+		return cmp.Or(a.GetColumn().Compare(b.GetColumn()), cmp.Compare(uint64(b.Timestamp), uint64(a.Timestamp)))
+	}
+	for index := 1; index < len(cells); index++ {
+		if compareCells(cells[index-1], cells[index]) >= 0 {
+			slices.Reverse(cells)
+			slices.SortStableFunc(cells, compareCells)
+			return slices.CompactFunc(cells, func(a, b client.Cell) bool { return compareCells(a, b) == 0 })
+		}
+	}
+	return cells
+}
+
+// setCells adds cells to mutation. defaultTimestamp replaces row.ServerTimestamp.
+func setCells(mutation *client.Mutation, cells []client.Cell, defaultTimestamp int64) {
+	for index := range cells {
+		cell, timestamp := &cells[index], cells[index].Timestamp
+		if timestamp == row.ServerTimestamp {
+			timestamp = defaultTimestamp
+		}
+		mutation.SetAt(string(cell.Family), string(cell.Qualifier), timestamp, cell.Value)
 	}
 }

@@ -59,7 +59,7 @@ func (r *repeatedHourResolver) addLine(line *transitionLine, earlierRow client.R
 func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, origin) error, rejectLine func(error) error) error {
 	var series []byte
 	var lines []seriesLine
-	err := r.lines.visitSorted(func(record []byte, from origin) error {
+	err := r.lines.visitRange(client.Range{}, func(record []byte, from origin) error {
 		decoder := row.NewDecoder(record)
 		if next := decoder.ReadBytes(); !bytes.Equal(next, series) {
 			if err := resolveSeries(lines, acceptRow, rejectLine); err != nil {

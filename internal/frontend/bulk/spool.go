@@ -3,27 +3,26 @@ package bulk
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"container/heap"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
 	spoolRunBytes = 16 << 20
-	// mergeBufferBytes is divided among the runs of a merge.
-	mergeBufferBytes = 32 << 20
+	// maxSpillCount bounds the runs that are sorted and written at once.
+	maxSpillCount = 6
 	// entryHeaderBytes holds a record's length, the length of its key field and its origin.
 	entryHeaderBytes = 4 + 4 + 8
+	// indexIntervalBytes is the distance of the records at which a merge can start.
+	indexIntervalBytes = 32 << 10
 )
 
 // origin identifies a line: its file's index in the high bits, its number in the low ones.
@@ -38,18 +37,33 @@ func (o origin) getLine() int              { return int(o & (1<<originLineBits -
 // recordVisitor must not retain record.
 type recordVisitor func(record []byte, from origin) error
 
-// spool is an external sort of records that begin with a key field. It keeps two
-// runs in memory and the others in a temporary file. The zero spool is empty. It
-// takes no record after its first visit.
+// spool is an external sort of records that begin with a key field. It keeps a few
+// runs in memory and the others in a temporary file. The zero spool is empty. It takes
+// no record after its first visit. Visits may be concurrent.
 type spool struct {
-	pending, spilling run
-	spiller           errgroup.Group
-	record            []byte
+	pending run
+	record  []byte
+	// spills are unfinished, oldest first.
+	spills []*spill
 
-	// These belong to spiller while it runs.
 	file      *os.File
-	fileBytes int64
-	sections  []*io.SectionReader
+	sizeBytes int64
+	sections  []*section
+
+	finish    sync.Once
+	finishErr error
+}
+
+type spill struct {
+	run    run
+	writer errgroup.Group
+}
+
+// section is an encoded, sorted run.
+type section struct {
+	content *io.SectionReader
+	// index has the offsets of the first record, the last, and one per indexIntervalBytes.
+	index []uint32
 }
 
 // createTemporaryFile returns a file without a name, which even a crash frees.
@@ -72,39 +86,70 @@ func (s *spool) addRow(source client.Row, from origin) error {
 }
 
 func (s *spool) addRecord(record []byte, from origin) error {
-	if len(s.pending.data) >= spoolRunBytes {
-		if err := s.spiller.Wait(); err != nil {
-			return err
-		}
-		s.pending, s.spilling = run{s.spilling.data[:0], s.spilling.records[:0]}, s.pending
-		s.spiller.Go(func() error {
-			if err := s.spillRun(); err != nil {
-				return fmt.Errorf("%w; TMPDIR selects the directory of temporary files", err)
-			}
-			return nil
-		})
-	}
+	err := s.spillFullRun()
 	s.pending.addRecord(record, from)
-	return nil
-}
-
-func (s *spool) spillRun() (err error) {
-	if s.file == nil {
-		if s.file, err = createTemporaryFile(); err != nil {
-			return err
-		}
-	}
-	byteCount, err := writeSortedRun(s.file, &s.spilling)
-	s.sections = append(s.sections, io.NewSectionReader(s.file, s.fileBytes, byteCount))
-	s.fileBytes += byteCount
 	return err
 }
 
-func writeSortedRun(destination io.Writer, source *run) (byteCount int64, _ error) {
+// takeRecords empties other, which has not spilled, into s.
+func (s *spool) takeRecords(other *spool) error {
+	err := s.spillFullRun()
+	s.pending.addRun(&other.pending)
+	other.pending.resetRun()
+	return err
+}
+
+func (s *spool) spillFullRun() (err error) {
+	if len(s.pending.data) < spoolRunBytes {
+		return nil
+	}
+	if s.file == nil {
+		if s.file, err = createTemporaryFile(); err != nil {
+			return wrapSpillError(err)
+		}
+	}
+	started, output := &spill{run: s.pending}, io.NewOffsetWriter(s.file, s.sizeBytes)
+	added := s.addSection(s.file, s.sizeBytes)
+	started.writer.Go(func() (err error) {
+		added.index, err = writeSortedRun(output, &started.run)
+		return wrapSpillError(err)
+	})
+	s.spills = append(s.spills, started)
+	if len(s.spills) <= min(maxSpillCount, getWorkerCount()) {
+		s.pending = run{make([]byte, 0, spoolRunBytes*9/8), make([]recordSpan, 0, cap(s.pending.records))}
+		return nil
+	}
+	oldest := s.spills[0]
+	err = oldest.writer.Wait()
+	s.pending, s.spills = oldest.run, slices.Delete(s.spills, 0, 1)
+	s.pending.resetRun()
+	return err
+}
+
+func wrapSpillError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; TMPDIR selects the directory of temporary files", err)
+}
+
+// addSection declares where the pending run is encoded.
+func (s *spool) addSection(storage io.ReaderAt, offset int64) *section {
+	byteCount := int64(len(s.pending.data) + entryHeaderBytes*len(s.pending.records))
+	added := &section{content: io.NewSectionReader(storage, offset, byteCount)}
+	s.sections, s.sizeBytes = append(s.sections, added), s.sizeBytes+byteCount
+	return added
+}
+
+func writeSortedRun(destination io.Writer, source *run) (index []uint32, _ error) {
 	source.sortRecords()
 	output := bufio.NewWriterSize(destination, bufferBytes)
 	var header []byte
-	for _, span := range source.records {
+	var offset uint32
+	for position, span := range source.records {
+		if position == 0 || position == len(source.records)-1 || offset >= index[len(index)-1]+indexIntervalBytes {
+			index = append(index, offset)
+		}
 		record, keyLength := source.getRecord(span), len(source.getKey(span))
 		keyFieldLength := len(binary.AppendUvarint(header[:0], uint64(keyLength))) + keyLength
 		header = binary.LittleEndian.AppendUint32(header[:0], uint32(len(record)))
@@ -112,120 +157,37 @@ func writeSortedRun(destination io.Writer, source *run) (byteCount int64, _ erro
 		header = binary.LittleEndian.AppendUint64(header, uint64(span.origin))
 		_, _ = output.Write(header) // Flush reports the first error.
 		_, _ = output.Write(record)
-		byteCount += int64(len(header) + len(record))
+		offset += uint32(len(header) + len(record))
 	}
-	return byteCount, output.Flush()
+	return index, output.Flush()
 }
 
-// finishRuns turns the pending run into a section in memory.
+// finishRuns precedes every use of sections.
 func (s *spool) finishRuns() error {
-	if err := s.spiller.Wait(); err != nil || len(s.pending.records) == 0 {
-		return err
-	}
-	encoded := bytes.NewBuffer(make([]byte, 0, len(s.pending.data)+entryHeaderBytes*len(s.pending.records)))
-	byteCount, err := writeSortedRun(encoded, &s.pending)
-	s.sections = append(s.sections, io.NewSectionReader(bytes.NewReader(encoded.Bytes()), 0, byteCount))
-	s.pending, s.spilling = run{}, run{}
-	return err
+	s.finish.Do(func() { s.finishErr = s.encodeLastRun() })
+	return s.finishErr
 }
 
-// visitRunByRun visits each sorted run in turn, which spreads writes over the
-// key space. The records of one key keep the order in which they were added.
-func (s *spool) visitRunByRun(visit recordVisitor) error {
-	err := s.finishRuns()
-	for index := 0; index < len(s.sections) && err == nil; index++ {
-		err = mergeRuns(s.sections[index:index+1], visit)
+// encodeLastRun turns the pending run into a section in memory, and waits for the others.
+func (s *spool) encodeLastRun() error {
+	if len(s.pending.records) > 0 {
+		encoded := bytes.NewBuffer(make([]byte, 0, len(s.pending.data)+entryHeaderBytes*len(s.pending.records)))
+		index, _ := writeSortedRun(encoded, &s.pending) // A buffer takes every write.
+		s.addSection(bytes.NewReader(encoded.Bytes()), 0).index = index
 	}
-	return err
-}
-
-// visitSorted visits all records by key, and then in the order in which they were added.
-func (s *spool) visitSorted(visit recordVisitor) error {
-	if err := s.finishRuns(); err != nil {
-		return err
+	for s.pending = (run{}); len(s.spills) > 0; s.spills = slices.Delete(s.spills, 0, 1) {
+		if err := s.spills[0].writer.Wait(); err != nil {
+			return err
+		}
 	}
-	return mergeRuns(s.sections, visit)
+	return nil
 }
 
 func (s *spool) releaseFile() {
-	_ = s.spiller.Wait()
+	for _, unfinished := range s.spills {
+		_ = unfinished.writer.Wait()
+	}
 	if s.file != nil {
 		_ = s.file.Close()
 	}
-}
-
-func mergeRuns(sections []*io.SectionReader, visit recordVisitor) error {
-	var cursors cursorHeap
-	for index, section := range sections {
-		input := bufio.NewReaderSize(io.NewSectionReader(section, 0, section.Size()), min(bufferBytes, mergeBufferBytes/len(sections)))
-		cursor := &runCursor{input: input, runIndex: index}
-		if err := cursor.readKey(); err != nil {
-			return err
-		}
-		heap.Push(&cursors, cursor)
-	}
-	var record []byte
-	for len(cursors) > 0 {
-		var err error
-		if record, err = cursors[0].readRecord(record); err != nil {
-			return err
-		}
-		if err := visit(record, origin(binary.LittleEndian.Uint64(cursors[0].header[8:]))); err != nil {
-			return err
-		}
-		switch err := cursors[0].readKey(); {
-		case err == nil:
-			heap.Fix(&cursors, 0)
-		case errors.Is(err, io.EOF):
-			heap.Pop(&cursors)
-		default:
-			return err
-		}
-	}
-	return nil
-}
-
-// runCursor holds only the key of its next record, so that the memory of a merge
-// does not depend on the size of values.
-type runCursor struct {
-	input         *bufio.Reader
-	runIndex      int
-	header        [entryHeaderBytes]byte
-	keyField, key []byte
-}
-
-func (c *runCursor) readKey() error {
-	if _, err := io.ReadFull(c.input, c.header[:]); err != nil {
-		return err
-	}
-	length := int(binary.LittleEndian.Uint32(c.header[4:]))
-	c.keyField = slices.Grow(c.keyField[:0], length)[:length]
-	if _, err := io.ReadFull(c.input, c.keyField); err != nil {
-		return err
-	}
-	c.key = row.GetRecordKey(c.keyField)
-	return nil
-}
-
-// readRecord returns the record of the current key in buffer's memory.
-func (c *runCursor) readRecord(buffer []byte) ([]byte, error) {
-	length := int(binary.LittleEndian.Uint32(c.header[:]))
-	buffer = slices.Grow(buffer[:0], length)[:length]
-	_, err := io.ReadFull(c.input, buffer[copy(buffer, c.keyField):])
-	return buffer, err
-}
-
-// cursorHeap implements heap.Interface.
-type cursorHeap []*runCursor
-
-func (h cursorHeap) Len() int      { return len(h) }
-func (h cursorHeap) Swap(a, b int) { h[a], h[b] = h[b], h[a] }
-func (h cursorHeap) Less(a, b int) bool {
-	return cmp.Or(bytes.Compare(h[a].key, h[b].key), h[a].runIndex-h[b].runIndex) < 0
-}
-func (h *cursorHeap) Push(cursor any) { *h = append(*h, cursor.(*runCursor)) }
-func (h *cursorHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

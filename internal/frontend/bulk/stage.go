@@ -1,43 +1,26 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
 
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// sampleBytes is the prefix of the input that determines its format and header.
-const sampleBytes = 1 << 20
+const (
+	maxWorkerCount = 16
+	// The staged rows are checked and ingested in parts of these sizes.
+	minPartBytes, maxPartBytes = 8 << 20, 1 << 30
+)
 
-// errOnlyNullValues marks a line that is valid and writes nothing.
-var errOnlyNullValues = errors.New("every value is a --null text")
-
-// lineError is a defect of one line, after which reading can continue.
-type lineError struct {
-	line  int
-	cause error
-}
-
-func (e *lineError) Error() string { return fmt.Sprintf("line %d: %v", e.line, e.cause) }
-func (e *lineError) Unwrap() error { return e.cause }
-
-// contradictionError shows that other lines may have been misread, so skipping
-// its line does not help.
-type contradictionError struct{ error }
-
-// rowReader parses one input format.
-type rowReader interface {
-	// readRow returns the next row, valid until the next call, and its line. The
-	// error is a *lineError, io.EOF, or a failure that ends the input.
-	readRow() (_ client.Row, line int, _ error)
-}
+func getWorkerCount() int { return min(runtime.GOMAXPROCS(0), maxWorkerCount) }
 
 // stager parses and checks the inputs of an import into a spool. It writes
 // nothing to the table.
@@ -49,6 +32,9 @@ type stager struct {
 	fileNames []string
 	rows      spool
 	result    ImportResult
+	// parts are adjacent key ranges of about equal size. digest identifies the rows.
+	parts  []client.Range
+	digest uint64
 }
 
 func (s *stager) stageSources(ctx context.Context, sources []Source) error {
@@ -71,110 +57,46 @@ func (s *stager) stageSources(ctx context.Context, sources []Source) error {
 			return err
 		}
 	}
-	checker := duplicateChecker{allowsConflicts: s.options.OnDuplicate == OnDuplicateLast, fileNames: s.fileNames}
-	err := s.rows.visitSorted(func(record []byte, from origin) error { return cmp.Or(ctx.Err(), checker.checkRecord(record, from)) })
-	s.result.RowCount = checker.keyCount
+	if err := s.rows.finishRuns(); err != nil {
+		return err
+	}
+	return s.checkParts(ctx)
+}
+
+// checkParts divides the rows into parts, and returns the conflict with the lowest key.
+func (s *stager) checkParts(ctx context.Context) (err error) {
+	roundCount := s.rows.sizeBytes/(maxWorkerCount*maxPartBytes) + 1
+	if s.parts, err = s.rows.divideKeys(int(min(s.rows.sizeBytes/minPartBytes, roundCount*maxWorkerCount))); err != nil {
+		return err
+	}
+	outcomes := make([]partOutcome, len(s.parts))
+	var group errgroup.Group
+	group.SetLimit(getWorkerCount())
+	for index, keys := range s.parts {
+		group.Go(func() error {
+			outcomes[index] = s.checkPart(ctx, keys)
+			return nil
+		})
+	}
+	err = group.Wait()
+	for _, outcome := range outcomes {
+		s.result.RowCount, s.digest, err = s.result.RowCount+outcome.keyCount, s.digest+outcome.digest, cmp.Or(err, outcome.err)
+	}
 	return err
 }
 
-func openReader(content io.Reader, mapper *recordMapper, options *ImportOptions) (rowReader, error) {
-	text, err := openText(content, options.Encoding)
-	if err != nil {
-		return nil, err
-	}
-	sample, err := io.ReadAll(io.LimitReader(text, sampleBytes))
-	if err := cmp.Or(err, checkIsText(sample)); err != nil {
-		return nil, err
-	}
-	source, trimmed := io.MultiReader(bytes.NewReader(sample), text), bytes.TrimSpace(sample)
-	if len(trimmed) == 0 {
-		options.ReportWarning("the input is empty")
-	}
-	if len(trimmed) == 0 || options.Format == FormatJSONLines || (options.Format == "" && trimmed[0] == '{') {
-		return newJSONReader(newRecordInput(source, sample), mapper), nil
-	}
-	return newCSVReader(source, sample, mapper, options)
+type partOutcome struct {
+	keyCount int64
+	digest   uint64
+	err      error
 }
 
-func (s *stager) stageFile(ctx context.Context, content io.Reader, options *ImportOptions) error {
-	mapper, err := newRecordMapper(s.info, options)
-	if err != nil {
-		return err
-	}
-	reader, err := openReader(content, mapper, options)
-	if err != nil {
-		return err
-	}
-	rejectLine := func(err error) error {
-		_, isLineError := errors.AsType[*lineError](err)
-		if _, isContradiction := errors.AsType[contradictionError](err); isContradiction || !isLineError || !options.ShouldSkipBadLines {
-			return err
-		}
-		s.result.SkippedCount++
-		options.ReportWarning("skipped " + err.Error())
-		return nil
-	}
-	var resolver repeatedHourResolver
-	defer resolver.lines.releaseFile()
-	hasMilliseconds := len(s.info.Attributes[row.MillisecondsAttribute]) > 0
-	for ctx.Err() == nil {
-		mapper.transition.series = mapper.transition.series[:0]
-		next, line, err := reader.readRow()
-		if err == nil {
-			if cause := validateRow(next, hasMilliseconds); cause != nil {
-				err = &lineError{line, cause}
-			}
-		}
-		switch from := newOrigin(len(s.fileNames)-1, line); {
-		case err == nil || errors.Is(err, errOnlyNullValues): // A line without values still orders its series.
-			err = s.routeRow(next, from, &mapper.transition, &resolver)
-		case errors.Is(err, io.EOF):
-			return resolver.resolveLines(s.acceptRow, rejectLine)
-		default:
-			err = rejectLine(err)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// routeRow accepts a row now, or leaves it to resolver if its time occurs twice.
-func (s *stager) routeRow(next client.Row, from origin, transition *transitionLine, resolver *repeatedHourResolver) error {
-	if len(transition.series) > 0 {
-		if err := resolver.addLine(transition, next, from); err != nil || transition.isRepeated() {
-			return err
-		}
-	}
-	return s.acceptRow(next, from)
-}
-
-func (s *stager) acceptRow(next client.Row, from origin) error {
-	s.result.LineCount++
-	if len(next.Cells) == 0 {
-		return nil
-	}
-	if s.result.FirstKey == nil {
-		s.result.FirstKey = bytes.Clone(next.Key)
-	}
-	s.result.ExpiredCellCount += countExpiredCells(next.Cells, s.info.Families, s.startTime)
-	return s.rows.addRow(next, from)
-}
-
-// validateRow applies the server's limits while the row's line is known.
-func validateRow(candidate client.Row, hasMilliseconds bool) error {
-	if len(candidate.Cells) == 0 {
-		return fmt.Errorf("row %.64q has no value besides its key; --null '' accepts such a line", candidate.Key)
-	}
-	for index := range candidate.Cells {
-		switch cell := &candidate.Cells[index]; {
-		case len(cell.Qualifier) > row.MaxQualifierBytes || len(cell.Value) > row.MaxValueBytes:
-			return fmt.Errorf("column %.64q has a qualifier of %d bytes and a value of %d, expected at most %d and %d",
-				cell.Qualifier, len(cell.Qualifier), len(cell.Value), row.MaxQualifierBytes, row.MaxValueBytes)
-		case hasMilliseconds && cell.Timestamp != row.ServerTimestamp && cell.Timestamp%1000 != 0:
-			return fmt.Errorf("timestamp %d is more precise than the table's granularity of milliseconds", cell.Timestamp)
-		}
-	}
-	return row.ValidateKey(candidate.Key)
+func (s *stager) checkPart(ctx context.Context, keys client.Range) partOutcome {
+	checker := duplicateChecker{allowsConflicts: s.options.OnDuplicate == OnDuplicateLast, fileNames: s.fileNames}
+	var digest uint64
+	err := s.rows.visitRange(keys, func(record []byte, from origin) error {
+		digest += xxh3.HashSeed(record, uint64(from)) // A sum does not depend on the parts.
+		return cmp.Or(ctx.Err(), checker.checkRecord(record, from))
+	})
+	return partOutcome{checker.keyCount, digest, err}
 }

@@ -51,6 +51,8 @@ type timeParser struct {
 
 	// inferredOrder is the order of inferredFrom, the first date that had only one.
 	inferredOrder, inferredFrom string
+	// changeCount counts the changes of layouts and inferredOrder.
+	changeCount int
 	// suffixLocation caches the zone of parseZonedTime.
 	suffixLocation *time.Location
 }
@@ -219,6 +221,7 @@ func (p *timeParser) parseDate(text string, location *time.Location) (_ parsedTi
 	for index, candidate := range p.layouts {
 		if parsed, err := time.ParseInLocation(candidate.layout, text, time.UTC); err == nil {
 			p.layouts[0], p.layouts[index] = candidate, p.layouts[0]
+			p.changeCount += min(index, 1)
 			if candidate.hasZone || (location == time.UTC && abbreviation == "") {
 				return newExactTime(parsed.Add(dayLength)), nil
 			}
@@ -256,6 +259,7 @@ func (p *timeParser) moveYearFirst(text string) (string, error) {
 		}
 		if p.inferredOrder == "" {
 			p.inferredOrder, p.inferredFrom = order, text
+			p.changeCount++
 		} else if order != p.inferredOrder {
 			return "", contradictionError{fmt.Errorf("has the order %s, but the earlier %.64q has the order %s", order, p.inferredFrom, p.inferredOrder)}
 		}

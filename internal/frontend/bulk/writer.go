@@ -41,6 +41,16 @@ func (r *run) addRecord(record []byte, from origin) {
 	r.data = append(r.data, record...)
 }
 
+func (r *run) addRun(other *run) {
+	offset := uint32(len(r.data))
+	for _, span := range other.records {
+		r.records = append(r.records, recordSpan{offset + span.start, offset + span.end, span.origin})
+	}
+	r.data = append(r.data, other.data...)
+}
+
+func (r *run) resetRun() { r.data, r.records = r.data[:0], r.records[:0] }
+
 func (r *run) getRecord(span recordSpan) []byte { return r.data[span.start:span.end] }
 
 func (r *run) getKey(span recordSpan) []byte { return row.GetRecordKey(r.getRecord(span)) }
@@ -89,7 +99,7 @@ func startRowWriter(ctx context.Context, table *client.Table, senderCount int) *
 			if err := sendRun(w.ctx, table, next, senders); err != nil {
 				return err
 			}
-			next.data, next.records = next.data[:0], next.records[:0]
+			next.resetRun()
 			w.emptyRuns <- next
 		}
 		return nil
@@ -178,10 +188,7 @@ func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpa
 		}
 		cellCount += len(s.decoded.Cells)
 		s.hasLargeMutation = s.hasLargeMutation || cellCount > maxReusedCellCount
-		for index := range s.decoded.Cells {
-			cell := &s.decoded.Cells[index]
-			mutation.SetAt(string(cell.Family), string(cell.Qualifier), cell.Timestamp, cell.Value)
-		}
+		setCells(mutation, sortCells(s.decoded.Cells), row.ServerTimestamp)
 	}
 	return records, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize/english"
@@ -34,6 +35,8 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.StringVar(&options.OnDuplicate, "on-duplicate", bulk.OnDuplicateError, "`POLICY` for lines that give one cell different values: error or last")
 	flags.BoolVar(&options.HasDecimalComma, "decimal-comma", false, "store CSV values such as 1.234,5 as 1234.5")
 	flags.BoolVar(&options.ShouldSkipBadLines, "skip-bad-lines", false, "report each bad line and continue; the exit status is still 1")
+	flags.BoolVar(&options.IsBulk, "bulk", false, "ingest the sorted rows as files, splitting regions as needed; an interrupted run resumes")
+	flags.StringVar(&options.CheckpointDirectory, "checkpoint-dir", "", "`DIRECTORY` that records the progress of --bulk (default regiondb in the user's cache directory)")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the input and write nothing")
 	allowEmptyValues(command, "null", "columns")
 	return options
@@ -69,7 +72,7 @@ func newImportCommand() *cobra.Command {
 		Use: "import TABLE FILE...", Short: "Write the rows of CSV or JSON Lines files", Args: requireArguments(2, -1),
 		Long: `Write the rows of CSV or JSON Lines files, which may be gzip, zstd or zip. FILE - is standard input.
 Each column outside the key becomes a cell. All input is checked before the first write,
-with temporary files in $TMPDIR.
+with temporary files in $TMPDIR. For millions of rows, pass --bulk.
 
 The --key template is text with placeholders:
   {COLUMN}         the value as written
@@ -86,6 +89,10 @@ The --key template is text with placeholders:
 			return err
 		}
 		totalBytes.Store(byteCount)
+		if options.CheckpointDirectory == "" {
+			cacheDirectory, _ := os.UserCacheDir() // Without one, it is the working directory.
+			options.CheckpointDirectory = filepath.Join(cacheDirectory, "regiondb")
+		}
 		display := startProgressDisplay(command.ErrOrStderr(), "checking", &readBytes, &totalBytes, progressbar.OptionShowBytes(true))
 		options.ReportWarning = func(message string) { display.printMessage("warning: " + message) }
 		options.ReportWriteStart = func(progress *bulk.Progress) {
@@ -108,6 +115,9 @@ The --key template is text with placeholders:
 		summary += display.describeRate(result.RowCount)
 		if result.LineCount != result.RowCount {
 			summary += " from " + english.Plural(int(result.LineCount), "line", "")
+		}
+		if result.ResumedRowCount > 0 {
+			summary += fmt.Sprintf("; an interrupted run had written %d of them", result.ResumedRowCount)
 		}
 		if result.ExpiredCellCount > 0 {
 			summary += "; " + english.Plural(int(result.ExpiredCellCount), "cell is", "cells are") + " already expired under the table's TTL"

@@ -105,8 +105,9 @@ const (
 // IngestReply answers an IngestRequest.
 type IngestReply struct {
 	State UploadState
-	// UploadID is set in the reply to IngestBegin.
-	UploadID uint64
+	// UploadID, and the Timestamp of cells that have none, are set in the reply to IngestBegin.
+	UploadID  uint64
+	Timestamp int64
 	// EndKey, in the reply to IngestBegin, is the end of the region, and so of the upload's rows.
 	EndKey []byte
 	// Reason explains UploadAborted.
@@ -115,13 +116,13 @@ type IngestReply struct {
 
 // Append appends the reply's encoding.
 func (r *IngestReply) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(buffer, byte(r.State)), r.UploadID)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, byte(r.State)), r.UploadID), uint64(r.Timestamp))
 	return row.AppendBytes(row.AppendBytes(buffer, r.EndKey), []byte(r.Reason))
 }
 
 // Decode sets the reply from payload.
 func (r *IngestReply) Decode(payload []byte) error {
 	decoder := row.NewDecoder(payload)
-	*r = IngestReply{UploadState(decoder.ReadUvarint()), decoder.ReadUvarint(), decoder.ReadBytes(), string(decoder.ReadBytes())}
+	*r = IngestReply{UploadState(decoder.ReadUvarint()), decoder.ReadUvarint(), decoder.ReadInt64(), decoder.ReadBytes(), string(decoder.ReadBytes())}
 	return decoder.Finish("ingest reply")
 }

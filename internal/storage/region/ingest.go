@@ -69,6 +69,9 @@ func (i *Ingestion) chargeMemory(byteCount int64) int64 {
 	return i.region.engine.ingestionBytes.Add(byteCount) - ingestionBufferBytes
 }
 
+// GetTimestamp returns the timestamp of the cells that have none of their own.
+func (i *Ingestion) GetTimestamp() int64 { return i.beginTime.cellTimestamp }
+
 // ShouldCommit reports whether more rows risk an abort for lack of memory.
 func (i *Ingestion) ShouldCommit() bool {
 	engine := i.region.engine

@@ -1,0 +1,133 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+var errStopped = errors.New("the consumer has stopped the iteration")
+
+// ingestRows writes the staged rows as files, one sorted run per key range.
+func (s *stager) ingestRows(ctx context.Context, table *client.Table, progress *Progress) error {
+	saved, err := s.openCheckpoint(ctx, table)
+	if err != nil {
+		return err
+	}
+	for _, part := range saved.Parts {
+		s.result.ResumedRowCount += part.MutationCount
+	}
+	progress.RowCount.Store(s.result.ResumedRowCount)
+	if err := s.splitRegions(ctx, table); err != nil && ctx.Err() == nil {
+		s.options.ReportWarning("the import continues with the table's current regions: " + err.Error())
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxWorkerCount)
+	// Adjacent parts share a server, so the order is random.
+	for _, index := range rand.Perm(len(saved.Parts)) {
+		group.Go(func() error { return s.ingestPart(ctx, table, saved, index, progress) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return saved.removeFile()
+}
+
+func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *checkpoint, index int, progress *Progress) error {
+	part := saved.Parts[index]
+	if part.IsComplete {
+		return nil
+	}
+	// An interrupted import may have committed its last file without recording that. With
+	// that file's timestamp, the repetition adds no version and hides no later write.
+	timestamp := part.Timestamp
+	err := table.Ingest(ctx, client.SortedRun{
+		Rows: func(startKey []byte) iter.Seq2[*client.Mutation, error] {
+			return s.rows.iterateMutations(part.Remaining.Intersect(client.Range{Start: startKey}), timestamp)
+		},
+		OnBegin: func(startKey []byte, fileTimestamp int64) {
+			if timestamp == row.ServerTimestamp {
+				part.Timestamp = fileTimestamp
+			}
+			if part.FirstKey == nil {
+				part.FirstKey = startKey
+			}
+			saved.savePart(index, part)
+		},
+		OnCommit: func(endKey []byte, mutationCount int) {
+			part.Remaining.Start, part.MutationCount = endKey, part.MutationCount+int64(mutationCount)
+			progress.RowCount.Add(int64(mutationCount))
+		},
+	})
+	if err == nil {
+		part.IsComplete = true
+		saved.savePart(index, part)
+	}
+	return err
+}
+
+// iterateMutations yields the rows of keys as client.SortedRun requires. timestamp
+// replaces row.ServerTimestamp.
+func (s *spool) iterateMutations(keys client.Range, timestamp int64) iter.Seq2[*client.Mutation, error] {
+	return func(yield func(*client.Mutation, error) bool) {
+		assembler := rowAssembler{timestamp: timestamp, mutation: client.NewMutation(nil), yield: yield}
+		err := s.visitRange(keys, assembler.addRecord)
+		if err == nil {
+			err = assembler.yieldRow()
+		}
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(nil, err)
+		}
+	}
+}
+
+// rowAssembler joins the records of each key.
+type rowAssembler struct {
+	timestamp int64
+	mutation  *client.Mutation
+	yield     func(*client.Mutation, error) bool
+
+	firstRecord      []byte
+	current, decoded client.Row
+	// sortedCount is the number of cells of current after it was last sorted.
+	sortedCount int
+}
+
+func (a *rowAssembler) addRecord(record []byte, _ origin) error {
+	if !bytes.Equal(row.GetRecordKey(record), a.current.Key) {
+		if err := a.yieldRow(); err != nil {
+			return err
+		}
+		a.firstRecord, a.sortedCount = append(a.firstRecord[:0], record...), 0
+		_, err := decodeRecord(a.firstRecord, &a.current)
+		return err
+	}
+	_, err := decodeRecord(bytes.Clone(record), &a.decoded)
+	a.current.Cells = append(a.current.Cells, a.decoded.Cells...)
+	// Memory follows the row's size, however often its cells are repeated.
+	if len(a.current.Cells) > 2*a.sortedCount {
+		a.current.Cells = sortCells(a.current.Cells)
+		a.sortedCount = len(a.current.Cells)
+	}
+	return err
+}
+
+func (a *rowAssembler) yieldRow() error {
+	if len(a.current.Cells) == 0 {
+		return nil
+	}
+	for cells := range splitCells(sortCells(a.current.Cells)) {
+		setCells(a.mutation.Reset(a.current.Key), cells, a.timestamp)
+		if !a.yield(a.mutation, nil) {
+			return errStopped
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+func runBulkImports(t *testing.T, test func(f fixture, table *client.Table, options ImportOptions)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture{T: t, client: memcluster.Start(t, memcluster.Options{ServerCount: 4}).OpenClient()}
+		test(f, f.createTable("bulk"), ImportOptions{IsBulk: true, CheckpointDirectory: t.TempDir(), ReportWarning: func(message string) { t.Error(message) }})
+	})
+}
+
+func importText(ctx context.Context, table *client.Table, options ImportOptions, texts ...string) (ImportResult, error) {
+	var sources []Source
+	for _, text := range texts {
+		sources = append(sources, newSource("input", strings.NewReader(text)))
+	}
+	return Import(ctx, table, sources, options)
+}
+
+func TestBulkImportJoinsTheLinesOfEachKey(t *testing.T) {
+	runBulkImports(t, func(f fixture, table *client.Table, options ImportOptions) {
+		const versionCount = row.MaxOperationCount + 10
+		var versions strings.Builder
+		for _, index := range rand.Perm(versionCount) {
+			fmt.Fprintf(&versions, "wide,%d,%d\n", 1_700_000_000+index, index)
+		}
+		options.TimestampColumn, options.OnDuplicate = "time", OnDuplicateLast
+		result, err := importText(f.Context(), table, options,
+			"key,time,m:b,m:a\nr,1700000000,first,kept\n", "key,time,v:x\n"+versions.String(), `{"key":"r","time":1700000000,"m:b":"last"}`)
+		require.NoError(f, err)
+		require.EqualValues(f, 2, result.RowCount)
+		rows := f.listRows(table, nil)
+		require.Equal(f, "r m:a=kept m:b=last", formatRow(rows[0]))
+		require.Len(f, rows[1].Cells, versionCount)
+		for position, cell := range rows[1].Cells {
+			require.Equal(f, fmt.Sprint(versionCount-1-position), string(cell.Value))
+		}
+	})
+}
+
+func TestInterruptedBulkImportResumes(t *testing.T) {
+	const rowCount, valueBytes = 5000, 10_000
+	var lines strings.Builder
+	for _, index := range rand.Perm(rowCount) {
+		fmt.Fprintf(&lines, "%05d,%0*d\n", index, valueBytes, index)
+	}
+	input := "key,v:x\n" + lines.String()
+	interruptImport := func(f fixture, table *client.Table, options ImportOptions) {
+		options.ReportWarning = func(string) {}
+		ctx, cancel := context.WithCancel(f.Context())
+		defer cancel()
+		options.ReportWriteStart = func(progress *Progress) { context.AfterFunc(f.cancelOnProgress(progress), cancel) }
+		_, err := importText(ctx, table, options, input)
+		require.ErrorIs(f, err, context.Canceled)
+		time.Sleep(time.Second) // Commits that were in flight apply, and no checkpoint has them.
+	}
+	requireWholeInput := func(f fixture, table *client.Table, options ImportOptions) {
+		rows := f.listRows(table, nil)
+		require.Len(f, rows, rowCount)
+		for index, stored := range rows {
+			require.Equal(f, fmt.Sprintf("%05d v:x=%0*d", index, valueBytes, index), formatRow(stored), "expected one version")
+		}
+		remaining, err := os.ReadDir(options.CheckpointDirectory)
+		require.NoError(f, err)
+		require.Empty(f, remaining)
+	}
+	runBulkImports(t, func(f fixture, table *client.Table, options ImportOptions) {
+		interruptImport(f, table, options)
+		result, err := importText(f.Context(), table, options, input)
+		require.NoError(f, err)
+		require.Positive(f, result.ResumedRowCount)
+		require.Less(f, result.ResumedRowCount, int64(rowCount))
+		requireWholeInput(f, table, options)
+		regions, err := table.ListRegions(f.Context())
+		require.NoError(f, err)
+		require.Len(f, regions, 2)
+		require.NotEqual(f, regions[0].Server, regions[1].Server)
+	})
+	runBulkImports(t, func(f fixture, table *client.Table, options ImportOptions) {
+		interruptImport(f, table, options)
+		require.NoError(f, table.DeleteRange(f.Context(), client.Range{}))
+		var warning string
+		options.ReportWarning = func(message string) { warning += message }
+		_, err := importText(f.Context(), table, options, input)
+		require.NoError(f, err)
+		require.Contains(f, warning, "starts over")
+		requireWholeInput(f, table, options)
+	})
+}

@@ -1,0 +1,160 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// sampleBytes is the prefix of the input that determines its format and header.
+const sampleBytes = 1 << 20
+
+// errOnlyNullValues marks a line that is valid and writes nothing.
+var errOnlyNullValues = errors.New("every value is a --null text")
+
+// lineError is a defect of one line, after which reading can continue.
+type lineError struct {
+	line  int
+	cause error
+}
+
+func (e *lineError) Error() string { return fmt.Sprintf("line %d: %v", e.line, e.cause) }
+func (e *lineError) Unwrap() error { return e.cause }
+
+// contradictionError shows that other lines may have been misread, so skipping
+// its line does not help.
+type contradictionError struct{ error }
+
+// rowReader parses one input format.
+type rowReader interface {
+	// readRow returns the next row, valid until the next call, and its line. The
+	// error is a *lineError, io.EOF, or a failure that ends the input.
+	readRow() (_ client.Row, line int, _ error)
+}
+
+// fileStager adds the lines of one file, or of one chunk of it, to a stager.
+type fileStager struct {
+	*stager
+	ctx             context.Context
+	fileIndex       int
+	hasMilliseconds bool
+	reader          rowReader
+	mapper          *recordMapper
+	resolver        repeatedHourResolver
+}
+
+func openReader(content io.Reader, mapper *recordMapper, options *ImportOptions) (rowReader, error) {
+	text, err := openText(content, options.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	sample, err := io.ReadAll(io.LimitReader(text, sampleBytes))
+	if err := cmp.Or(err, checkIsText(sample)); err != nil {
+		return nil, err
+	}
+	source, trimmed := io.MultiReader(bytes.NewReader(sample), text), bytes.TrimSpace(sample)
+	if len(trimmed) == 0 {
+		options.ReportWarning("the input is empty")
+	}
+	if len(trimmed) == 0 || options.Format == FormatJSONLines || (options.Format == "" && trimmed[0] == '{') {
+		return newJSONReader(newRecordInput(source, sample), mapper), nil
+	}
+	return newCSVReader(source, sample, mapper, options)
+}
+
+func (s *stager) stageFile(ctx context.Context, content io.Reader, options *ImportOptions) error {
+	mapper, err := newRecordMapper(s.info, options)
+	if err != nil {
+		return err
+	}
+	reader, err := openReader(content, mapper, options)
+	if err != nil {
+		return err
+	}
+	rejectLine := func(err error) error {
+		_, isLineError := errors.AsType[*lineError](err)
+		if _, isContradiction := errors.AsType[contradictionError](err); isContradiction || !isLineError || !options.ShouldSkipBadLines {
+			return err
+		}
+		s.result.SkippedCount++
+		options.ReportWarning("skipped " + err.Error())
+		return nil
+	}
+	file := fileStager{
+		stager: s, ctx: ctx, fileIndex: len(s.fileNames) - 1, reader: reader, mapper: mapper,
+		hasMilliseconds: len(s.info.Attributes[row.MillisecondsAttribute]) > 0,
+	}
+	defer file.resolver.lines.releaseFile()
+	csvInput, isCSV := reader.(*csvReader)
+	for ctx.Err() == nil {
+		err := file.stageLine()
+		if errors.Is(err, io.EOF) {
+			return file.resolver.resolveLines(s.acceptRow, rejectLine)
+		} else if err != nil {
+			err = rejectLine(err)
+		}
+		if err == nil && isCSV {
+			err = file.stageChunks(csvInput)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// stageLine accepts the next row now, or leaves it to resolver if its time occurs twice.
+func (f *fileStager) stageLine() error {
+	transition := &f.mapper.transition
+	transition.series = transition.series[:0]
+	next, line, err := f.reader.readRow()
+	if err == nil {
+		if cause := validateRow(next, f.hasMilliseconds); cause != nil {
+			return &lineError{line, cause}
+		}
+	} else if !errors.Is(err, errOnlyNullValues) { // A line without values still orders its series.
+		return err
+	}
+	from := newOrigin(f.fileIndex, line)
+	if len(transition.series) > 0 {
+		if err := f.resolver.addLine(transition, next, from); err != nil || transition.isRepeated() {
+			return err
+		}
+	}
+	return f.acceptRow(next, from)
+}
+
+func (s *stager) acceptRow(next client.Row, from origin) error {
+	s.result.LineCount++
+	if len(next.Cells) == 0 {
+		return nil
+	}
+	if s.result.FirstKey == nil {
+		s.result.FirstKey = bytes.Clone(next.Key)
+	}
+	s.result.ExpiredCellCount += countExpiredCells(next.Cells, s.info.Families, s.startTime)
+	return s.rows.addRow(next, from)
+}
+
+// validateRow applies the server's limits while the row's line is known.
+func validateRow(candidate client.Row, hasMilliseconds bool) error {
+	if len(candidate.Cells) == 0 {
+		return fmt.Errorf("row %.64q has no value besides its key; --null '' accepts such a line", candidate.Key)
+	}
+	for index := range candidate.Cells {
+		switch cell := &candidate.Cells[index]; {
+		case len(cell.Qualifier) > row.MaxQualifierBytes || len(cell.Value) > row.MaxValueBytes:
+			return fmt.Errorf("column %.64q has a qualifier of %d bytes and a value of %d, expected at most %d and %d",
+				cell.Qualifier, len(cell.Qualifier), len(cell.Value), row.MaxQualifierBytes, row.MaxValueBytes)
+		case hasMilliseconds && cell.Timestamp != row.ServerTimestamp && cell.Timestamp%1000 != 0:
+			return fmt.Errorf("timestamp %d is more precise than the table's granularity of milliseconds", cell.Timestamp)
+		}
+	}
+	return row.ValidateKey(candidate.Key)
+}
