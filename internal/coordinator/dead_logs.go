@@ -61,7 +61,7 @@ func (r *recovery) maintainDeadLog(ctx context.Context, incarnation uint64) erro
 func (r *recovery) decideTail(ctx context.Context, incarnation uint64) logHealth {
 	err := wal.FinalizeLog(ctx, r.logs, incarnation)
 	if err == nil {
-		return logHealth{}
+		return logHealth{underReplicatedCount: 1} // The owner's copy counts as lost until a repair.
 	}
 	health := logHealth{isUndecided: true, underReplicatedCount: 1}
 	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,6 +100,14 @@ func (c *copySet) listHolders(serverIDs []uint64, span logstore.Range) []uint64 
 	return slices.DeleteFunc(slices.Clone(serverIDs), func(serverID uint64) bool {
 		return !c.inventories[serverID].Intact.ContainsRange(span)
 	})
+}
+
+func (c *copySet) countLiveMachines(serverIDs []uint64) int {
+	servers := make([]*pb.Server, len(serverIDs))
+	for index, serverID := range serverIDs {
+		servers[index] = cmp.Or(c.Directory.GetServer(serverID), &pb.Server{})
+	}
+	return placement.CountMachines(servers, func(*pb.Server) bool { return true })
 }
 
 // listSources returns the servers that have synced the record at position.
@@ -207,6 +216,12 @@ func (c *copySet) sendCopy(ctx context.Context, serverID uint64, inventory *logs
 	if inventory.ProcessID == 0 {
 		inventory.ProcessID = c.Directory.GetServer(serverID).GetProcessId()
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		c.waitForDeparture(ctx, serverID)
+	}()
 	if err := logstore.CallAppend(ctx, client, logstore.AppendRequest{
 		Mode: logstore.AppendCopy, ProcessID: inventory.ProcessID, Incarnation: c.incarnation, Position: position, Records: records,
 	}); err != nil {
@@ -216,6 +231,21 @@ func (c *copySet) sendCopy(ctx context.Context, serverID uint64, inventory *logs
 	inventory.Intact = logstore.MergeRanges(append(slices.Clone(inventory.Intact), added))
 	inventory.Synced = logstore.MergeRanges(append(slices.Clone(inventory.Synced), added))
 	return nil
+}
+
+// waitForDeparture returns when serverID is not live, or ctx ends. A silent machine is
+// fenced sooner than a call to it times out.
+func (e Environment) waitForDeparture(ctx context.Context, serverID uint64) {
+	for ctx.Err() == nil {
+		changed := e.Directory.WatchServers()
+		if !e.Directory.GetServer(serverID).GetLive() {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (c *copySet) newAwaitError(serverIDs []uint64) error {

@@ -16,9 +16,14 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
-// sealGracePeriod is how long recovery waits for further live servers once it
-// could decide. Each answer may save a copy of the tail.
-const sealGracePeriod = 20 * time.Millisecond
+const (
+	// sealGracePeriod is how long recovery waits for further live servers once it
+	// could decide, while their answers may save a copy.
+	sealGracePeriod = 20 * time.Millisecond
+	// smallTailBytes is the size up to which a tail is copied whole. That costs one
+	// round trip and sync, as does the copy of its last records.
+	smallTailBytes = 16 << 10
+)
 
 // tailRecovery is one attempt to decide the records above the closed position.
 type tailRecovery struct {
@@ -47,14 +52,14 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 		if err := r.waitUntilDecided(); err != nil {
 			return nil, err
 		}
-		tail := logstore.Range{Start: r.state.ClosedPosition, End: r.findEnd()}
+		replicated, tail := r.divideTail()
 		if tail.GetSize() == 0 {
-			return r.buildState(tail, nil), nil
+			return r.buildState(replicated, tail, nil), nil
 		}
 		holders, err := r.replicateRange(ctx, tail, r.listByProgress(tail.Start))
 		switch unreadable, isUnreadable := errors.AsType[*AwaitError](err); {
 		case !isUnreadable:
-			return r.buildState(tail, holders), cmp.Or(err, r.checkCopyCount(holders))
+			return r.buildState(replicated, tail, holders), cmp.Or(err, r.checkCopyCount(holders))
 		case unreadable.isCorrupt && unreadable.position >= r.findReplicatedPosition():
 			r.forgetCorruptCopies(unreadable)
 		default:
@@ -68,6 +73,47 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 }
 
 func (r *tailRecovery) findEnd() uint64 { return min(r.findGap(r.state.ClosedPosition), r.endLimit) }
+
+// divideTail returns the leading records that need no copy, and the rest. The former
+// have had three copies and have lost at most one, like the segments that the writer closed.
+func (r *tailRecovery) divideTail() (replicated []*pb.ClosedSegment, rest logstore.Range) {
+	rest = logstore.Range{Start: r.state.ClosedPosition, End: r.findEnd()}
+	if rest.GetSize() <= smallTailBytes {
+		return nil, rest
+	}
+	for end := min(r.findReplicatedPosition(), rest.End); rest.Start < end; {
+		holders := r.listHolders(r.listAnswered(), logstore.Range{Start: rest.Start, End: rest.Start + 1})
+		if r.countLiveMachines(holders) < placement.ReplicaCount-1 {
+			break
+		}
+		segment := &pb.ClosedSegment{StartPosition: rest.Start, EndPosition: end, ServerIds: r.addSilentReplicas(holders)}
+		for _, serverID := range holders {
+			segment.EndPosition = min(segment.EndPosition, r.inventories[serverID].Intact.FindGap(rest.Start))
+		}
+		replicated, rest.Start = append(replicated, segment), segment.EndPosition
+	}
+	return replicated, rest
+}
+
+// addSilentReplicas returns holders and the servers that may have a further copy: those
+// without an answer, in each open segment whose other members are holders.
+func (r *tailRecovery) addSilentReplicas(holders []uint64) []uint64 {
+	lacksCopy := func(member *pb.SegmentReplica) bool {
+		return r.hasAnswered(member.ServerId) && !slices.Contains(holders, member.ServerId)
+	}
+	possible := slices.DeleteFunc(slices.Clone(r.state.OpenSegments), func(segment *pb.OpenSegment) bool {
+		return slices.ContainsFunc(segment.Replicas, lacksCopy)
+	})
+	return listServerIDs([]*pb.ClosedSegment{{ServerIds: holders}}, possible)
+}
+
+// hasSufficientAnswers reports whether further answers would save no copy of replicated
+// records, and no copy has to go to a server that may be silent.
+func (r *tailRecovery) hasSufficientAnswers() bool {
+	_, rest := r.divideTail()
+	isMinimal := rest.GetSize() <= smallTailBytes || rest.Start >= r.findReplicatedPosition()
+	return rest.GetSize() == 0 || isMinimal && r.countLiveMachines(r.listAnswered()) >= placement.ReplicaCount
+}
 
 // forgetCorruptCopies treats the servers that lost a record like servers that restarted
 // without it: they have answered, but are no witnesses.
@@ -97,11 +143,11 @@ func (r *tailRecovery) findReplicatedPosition() uint64 {
 	return position
 }
 
-// buildState closes the part of tail that readers may see, and leaves the rest undecided.
-// holders have all of tail. An accepted loss of all other replicas stands for their copies.
-func (r *tailRecovery) buildState(tail logstore.Range, holders []uint64) *pb.LogState {
+// buildState closes replicated and the part of tail that readers may see, and leaves the rest
+// undecided. holders have all of tail. An accepted loss of all other replicas stands for their copies.
+func (r *tailRecovery) buildState(replicated []*pb.ClosedSegment, tail logstore.Range, holders []uint64) *pb.LogState {
 	state := proto.CloneOf(r.state)
-	state.ClosedPosition = tail.End
+	state.ClosedSegments, state.ClosedPosition = append(state.ClosedSegments, replicated...), tail.End
 	mayReturn := func(serverID uint64) bool { return !r.lost[serverID] }
 	if len(holders) < placement.ReplicaCount && slices.ContainsFunc(listOtherReplicas(state.OpenSegments, holders), mayReturn) {
 		state.ClosedPosition = min(r.findReplicatedPosition(), tail.End)
@@ -138,7 +184,7 @@ func (r *tailRecovery) waitUntilDecided() error {
 		case len(awaited) > 0 && len(r.unanswered) == 0:
 			return r.newAwaitError(awaited)
 		case len(awaited) > 0:
-		case !slices.ContainsFunc(r.unanswered, isLive):
+		case !slices.ContainsFunc(r.unanswered, isLive), r.hasSufficientAnswers():
 			return nil
 		case gracePeriodEnd == nil:
 			gracePeriodEnd = time.After(sealGracePeriod)

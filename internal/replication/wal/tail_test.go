@@ -1,0 +1,91 @@
+package wal
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// appendUnacknowledgedRecord adds a record that only the first two active replicas receive.
+func (l *testLog) appendUnacknowledgedRecord() {
+	active := l.listActiveNodes()
+	l.cluster.fabric.Block(active[0].name, active[2].name)
+	require.NoError(l.cluster, l.appendRecord(100))
+	time.Sleep(10 * time.Millisecond)
+}
+
+func TestRecoveryOfALongTailCopiesOnlyItsUnacknowledgedEnd(t *testing.T) {
+	runCluster(t, 8, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(100, 10_000)
+		active := log.listActiveNodes()
+		log.appendUnacknowledgedRecord()
+		c.fabric.Isolate(active[0].name)
+		c.fenceNode(active[0])
+		start := time.Now()
+		require.NoError(c, log.recoverLog())
+		require.Less(c, time.Since(start), 10*time.Millisecond)
+
+		segments, copies := log.inspectCopies()
+		require.Len(c, segments, 2)
+		require.Subset(c, c.findNodes(segments[0].ServerIds), active)
+		require.Len(c, copies.listHolders(segments[0].ServerIds, getSpan(segments[0])), 2)
+		require.Equal(c, log.positions[100], segments[1].StartPosition)
+		require.Len(c, copies.listHolders(segments[1].ServerIds, getSpan(segments[1])), 3)
+
+		// Every record survives the loss of the two disks that recovery relied on.
+		c.killNode(active[1])
+		c.killNode(active[2])
+		c.fabric.Heal()
+		require.Len(c, log.requireRecovery(), 101)
+	})
+}
+
+func TestLongTailWithOneLiveCopyIsCopiedWhole(t *testing.T) {
+	runCluster(t, 8, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(100, 10_000)
+		for _, node := range log.listActiveNodes()[:2] {
+			c.killNode(node)
+			c.fenceNode(node)
+		}
+		require.Len(c, log.requireRecovery(), 100)
+		require.Equal(c, 3, log.countCopies())
+	})
+}
+
+func TestSilentStandbyReplicaDoesNotDelayRecovery(t *testing.T) {
+	runCluster(t, 8, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(100, 10_000)
+		active := log.listActiveNodes()
+		log.appendUnacknowledgedRecord()
+		others := slices.DeleteFunc(c.findNodes(listTailServers(log.getStoredState())), func(node *testNode) bool { return slices.Contains(active, node) })
+		c.fabric.Isolate(others[0].name)
+		c.killNode(active[0])
+		c.fenceNode(active[0])
+		start := time.Now()
+		require.NoError(c, log.recoverLog())
+		require.Less(c, time.Since(start), sealGracePeriod/2)
+		require.Len(c, log.requireRecovery(), 101)
+	})
+}
+
+func TestCopyToASilentServerEndsWithItsFence(t *testing.T) {
+	runCluster(t, 4, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(10, 100)
+		active := log.listActiveNodes()
+		c.killNode(active[0])
+		c.fenceNode(active[0])
+		require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
+		c.fabric.Isolate(active[1].name)
+		time.AfterFunc(100*time.Millisecond, func() { c.fenceNode(active[1]) })
+		start := time.Now()
+		require.NoError(c, log.recoverLog())
+		require.Less(c, time.Since(start), 110*time.Millisecond)
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
