@@ -76,9 +76,7 @@ func (r *router) callAnyServer(ctx context.Context, attemptTimeout time.Duration
 			failure := rpc.GetFailure(lastErr)
 			isMisconfigured = isMisconfigured &&
 				(failure == rpc.FailureRefused || failure == rpc.FailureHandshake || failure == rpc.FailureUnreachable)
-			r.mutex.Lock()
-			r.failureTimes[connection] = time.Now()
-			r.mutex.Unlock()
+			r.recordFailure(connection)
 		}
 		if isMisconfigured {
 			return kindError{fmt.Errorf("no seed accepted a connection: %w", lastErr), ErrUnavailable}

@@ -177,7 +177,7 @@ func (c *fakeCluster) recoverServer(serverID uint64) {
 	time.Sleep(time.Second)
 	c.publishServer(serverID, false)
 	time.Sleep(500 * time.Millisecond)
-	routes := c.replica.GetSnapshot().ListRoutesOf(serverID)
+	routes := c.replica.GetSnapshot().ListRoutesOf(serverID, 0)
 	for batch := range slices.Chunk(routes, len(routes)/2+1) {
 		for _, route := range batch {
 			route.ServerId, route.Cause = serverID%testServerCount+1, pb.RouteCause_ROUTE_CAUSE_FAILURE

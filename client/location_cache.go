@@ -17,6 +17,8 @@ type locationCache struct {
 	clusterID uint64
 	tables    map[string]cachedTable
 	servers   map[uint64]cachedServer
+	// serversVersion is a catalog version all of whose changes are in servers.
+	serversVersion int64
 	// replaced is closed when the client has a newer state.
 	replaced chan struct{}
 }
@@ -65,7 +67,7 @@ func (c *locationCache) isRerouted(tableName string, previous *route) bool {
 // then starts from the seeds, as that of a new client does.
 func (c *locationCache) forgetCluster(clusterID uint64) {
 	if c.clusterID == clusterID {
-		c.clusterID, c.tables, c.servers = 0, map[string]cachedTable{}, map[uint64]cachedServer{}
+		c.clusterID, c.tables, c.servers, c.serversVersion = 0, map[string]cachedTable{}, map[uint64]cachedServer{}, 0
 	}
 }
 
@@ -109,8 +111,8 @@ func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompl
 	return nil
 }
 
-// updateServers applies the servers of update. If that list is complete, the
-// servers that it lacks have left the cluster.
+// updateServers applies the servers of update. If that list is complete and no
+// delta, the servers that it lacks have left the cluster.
 func (c *locationCache) updateServers(update *pb.RouteUpdate, isComplete bool, pool *rpc.Pool) {
 	servers := maps.Clone(c.servers)
 	for _, server := range update.Servers {
@@ -119,6 +121,9 @@ func (c *locationCache) updateServers(update *pb.RouteUpdate, isComplete bool, p
 		}
 	}
 	if isComplete {
+		c.serversVersion = update.Version
+	}
+	if isComplete && !update.HasServerDelta {
 		maps.DeleteFunc(servers, func(_ uint64, server cachedServer) bool { return server.version < update.Version })
 	}
 	c.servers = servers

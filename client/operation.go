@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// silenceTimeout is how long a server may be silent or unavailable before the
-	// client polls for a new owner. It is shorter than any failover.
+	// silenceTimeout is how long a server may be silent or unavailable before a
+	// request waits for a new owner.
 	silenceTimeout = 200 * time.Millisecond
 	// redialInterval paces the attempts on an unreachable server that keeps its
 	// regions, as when only this client is cut off from it.
@@ -135,7 +135,7 @@ func (o *operation) awaitReply(current *call, destination *route) error {
 		return &rpc.TransportError{Address: "the owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved}
 	}
 	defer current.timer.Stop()
-	current.timer.Reset(min(silenceTimeout, o.table.client.timeout))
+	current.timer.Reset(min(o.table.client.router.poller.noteRequest(connection), o.table.client.timeout))
 	select {
 	case <-current.done:
 		return current.err
@@ -153,12 +153,15 @@ func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, des
 	defer current.timer.Stop()
 	current.timer.Reset(firstReplyTimeout << o.replyTimeoutCount)
 	readCount := connection.GetReadCount()
-	for router := o.table.client.router; ; {
+	router := o.table.client.router
+	router.poller.waiterCount.Add(1)
+	defer router.poller.waiterCount.Add(-1)
+	for {
 		cache := router.cache.Load()
 		if cache.isRerouted(o.table.name, destination) {
 			return current.abandonRequest(connection, errRerouted)
 		}
-		router.startPoll(connection)
+		router.poller.noteStall(connection)
 		select {
 		case <-current.done:
 			return current.err
@@ -236,9 +239,13 @@ func (o *operation) waitForRetry(destination *route, plan retryPlan) {
 		return
 	}
 	router, timeout := o.table.client.router, time.After(plan.delay)
+	if plan.shouldPoll {
+		router.poller.waiterCount.Add(1)
+		defer router.poller.waiterCount.Add(-1)
+	}
 	for cache := router.cache.Load(); !cache.isRerouted(o.table.name, destination); cache = router.cache.Load() {
 		if plan.shouldPoll {
-			router.startPoll(destination.server.connection)
+			router.poller.noteStall(destination.server.connection)
 		}
 		select {
 		case <-cache.replaced:

@@ -22,7 +22,7 @@ type router struct {
 	cancel       context.CancelFunc
 	cache        atomic.Pointer[locationCache]
 	loadSlot     chan struct{} // admits one load at a time
-	pollGroup    sync.WaitGroup
+	poller       *poller
 	requestCount atomic.Uint64
 	// hasReachedCluster is set by the first successful call.
 	hasReachedCluster atomic.Bool
@@ -30,7 +30,6 @@ type router struct {
 	mutex sync.Mutex // serializes cache updates and guards the fields below
 	// failureTimes holds the last failure or silence of each connection.
 	failureTimes map[*rpc.Client]time.Time
-	isPolling    bool
 }
 
 func newRouter(network Network, seeds []string) *router {
@@ -42,15 +41,20 @@ func newRouter(network Network, seeds []string) *router {
 	r.cache.Store(&locationCache{
 		tables: map[string]cachedTable{}, servers: map[uint64]cachedServer{}, replaced: make(chan struct{}),
 	})
+	r.poller = newPoller(r)
 	return r
 }
 
 func (r *router) closeConnections() {
-	r.mutex.Lock()
 	r.cancel()
-	r.mutex.Unlock()
 	r.pool.Close()
-	r.pollGroup.Wait()
+	r.poller.waitUntilStopped()
+}
+
+func (r *router) recordFailure(connection *rpc.Client) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failureTimes[connection] = time.Now()
 }
 
 // updateCache publishes the result of update and wakes the waiting requests.
@@ -59,9 +63,10 @@ func (r *router) updateCache(update func(next *locationCache) error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.cache.Load()
-	next := &locationCache{previous.clusterID, previous.tables, previous.servers, make(chan struct{})}
-	err := update(next)
-	r.cache.Store(next)
+	next := *previous
+	next.replaced = make(chan struct{})
+	err := update(&next)
+	r.cache.Store(&next)
 	close(previous.replaced)
 	return err
 }
@@ -89,6 +94,9 @@ func (r *router) loadRoute(ctx context.Context, tableName string, target clientr
 		})
 		if err != nil {
 			return route{}, err
+		}
+		if r.cache.Load().tables[tableName].id != cache.tables[tableName].id {
+			r.poller.endPoll() // It lacks the new table.
 		}
 	}
 }

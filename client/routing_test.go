@@ -175,7 +175,7 @@ func TestOverloadEvictsNothingAndEndsWithTypedError(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, ErrOutcomeUnknown)
 		require.ErrorContains(t, err, "queue is full")
-		require.EqualValues(t, 1, table.client.GetCounters().CatalogRequestCount)
+		require.EqualValues(t, 2, table.client.GetCounters().CatalogRequestCount, "one load and the standing poll")
 		require.Less(t, cluster.getRequestCount(rpc.MethodMutate), 300)
 	})
 }

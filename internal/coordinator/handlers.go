@@ -2,23 +2,15 @@ package coordinator
 
 import (
 	"context"
-	"sync"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
-	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// maxCachedDeltaCount bounds the encoded deltas that are kept for one catalog
-// version. Nearly all servers ask for the same one.
-const maxCachedDeltaCount = 16
-
 func (c *Coordinator) registerHandlers(server *rpc.Server) {
-	feed := &catalogFeed{replica: c.tracker.catalog, counters: &c.counters}
+	feed := &catalogFeed{tracker: c.tracker, counters: &c.counters}
 	server.HandleAsync(noderpc.PollCatalog.Method, feed.handlePoll)
 	noderpc.GetCatalogVersion.Handle(server, c.handleGetCatalogVersion)
 	noderpc.ListFileReferences.Handle(server, c.handleListFileReferences)
@@ -75,44 +67,4 @@ func (c *Coordinator) handleListFileReferences(ctx context.Context, request *pb.
 	}
 	files := queryCluster(c.tracker, func(c clusterView) []*pb.StoredFile { return c.listFiles(request.ServerId) })
 	return &pb.ListFileReferencesResponse{Files: files}, nil
-}
-
-// catalogFeed answers the servers' long polls, and encodes each delta once.
-type catalogFeed struct {
-	replica  *catalog.Replica
-	counters *counters
-
-	mutex sync.Mutex
-	// encoders holds the deltas that end at version, by their start version.
-	version  int64
-	encoders map[int64]func() ([]byte, error)
-}
-
-func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, error) {
-	f.counters.catalogPolls.Add(1)
-	request := &pb.PollCatalogRequest{}
-	if err := proto.Unmarshal(payload, request); err != nil {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "decode catalog poll: %w", err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, noderpc.PollDuration)
-	defer cancel()
-	if _, err := f.replica.WaitForVersion(ctx, request.SinceVersion+1); err != nil {
-		return proto.Marshal(&pb.CatalogDelta{SinceVersion: request.SinceVersion, Version: request.SinceVersion})
-	}
-	return f.getEncoder(request.SinceVersion)()
-}
-
-func (f *catalogFeed) getEncoder(sinceVersion int64) func() ([]byte, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	snapshot := f.replica.GetSnapshot()
-	if snapshot.GetVersion() != f.version || len(f.encoders) > maxCachedDeltaCount {
-		f.version, f.encoders = snapshot.GetVersion(), map[int64]func() ([]byte, error){}
-	}
-	if f.encoders[sinceVersion] == nil {
-		f.encoders[sinceVersion] = sync.OnceValues(func() ([]byte, error) {
-			return proto.Marshal(snapshot.GetDeltaSince(sinceVersion))
-		})
-	}
-	return f.encoders[sinceVersion]
 }

@@ -72,7 +72,7 @@ func TestDeltaIsEncodedOnceForAllPollers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		regions := makeRegions(makeServers(3), 9)
 		tracker, state := loadTracker(makeServers(3), regions)
-		feed := &catalogFeed{replica: tracker.catalog, counters: &counters{}}
+		feed := &catalogFeed{tracker: tracker, counters: &counters{}}
 		request, err := proto.Marshal(&pb.PollCatalogRequest{SinceVersion: 1})
 		require.NoError(t, err)
 		replies := make([][]byte, 1000)

@@ -32,16 +32,17 @@ func (n *incarnation) followAssignments() {
 		if err != nil {
 			return
 		}
+		n.openAssignedRegions(snapshot, version)
 		version = snapshot.GetVersion()
-		n.openAssignedRegions(snapshot)
 		for _, owned := range n.index.Load().sorted {
 			n.applyTable(owned, snapshot)
 		}
 	}
 }
 
-func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot) {
-	routes := snapshot.ListRoutesOf(n.id)
+// openAssignedRegions starts to open the regions whose routes are newer than sinceVersion.
+func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot, sinceVersion int64) {
+	routes := snapshot.ListRoutesOf(n.id, sinceVersion)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var regionIDs []uint64
@@ -57,7 +58,7 @@ func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot) {
 		n.startTask(func() {
 			n.openRegions(batch)
 			// A route may have changed while its region counted as opening.
-			n.openAssignedRegions(n.server.catalog.GetSnapshot())
+			n.openAssignedRegions(n.server.catalog.GetSnapshot(), snapshot.GetVersion())
 		})
 	}
 }
@@ -110,7 +111,7 @@ func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastor
 var errNotAssigned = errors.New("the catalog replica is behind: the region has another owner")
 
 func (n *incarnation) isListedInCatalog(regionID uint64) bool {
-	return slices.ContainsFunc(n.server.catalog.GetSnapshot().ListRoutesOf(n.id),
+	return slices.ContainsFunc(n.server.catalog.GetSnapshot().ListRoutesOf(n.id, 0),
 		func(route *pb.Route) bool { return route.RegionId == regionID })
 }
 

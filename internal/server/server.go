@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
@@ -30,8 +32,9 @@ import (
 )
 
 const (
-	// catalogPollSpacing lets a burst of changes share one delta in a large cluster.
-	catalogPollSpacing = 300 * time.Microsecond
+	// urgentDeltaBurst is how many urgent deltas a server fetches without pause. A restart
+	// of a large cluster has too many failures to send each to every server.
+	urgentDeltaBurst = 8
 	// retryInterval is the pause before a failed background step is repeated.
 	retryInterval = 100 * time.Millisecond
 )
@@ -121,8 +124,9 @@ type Server struct {
 
 // followCatalog keeps the catalog replica and the directory current.
 func (s *Server) followCatalog(ctx context.Context) {
-	for {
-		delta, err := s.coordinators.PollCatalog(ctx, s.catalog.GetSnapshot().GetVersion())
+	limiter := rate.NewLimiter(rate.Every(retryInterval), urgentDeltaBurst)
+	for limiter.Wait(ctx) == nil {
+		delta, err := s.coordinators.PollCatalog(ctx, &pb.PollCatalogRequest{SinceVersion: s.catalog.GetSnapshot().GetVersion(), ServerId: s.serverID})
 		if err != nil {
 			return // ctx ended
 		}
@@ -137,7 +141,7 @@ func (s *Server) followCatalog(ctx context.Context) {
 		}
 		s.engine.SetCompactionPaused(snapshot.GetSettings().CompactionPaused)
 		s.changed.NotifyAll()
-		clock.Sleep(ctx, s.directory.ScaleInterval(0, catalogPollSpacing))
+		limiter.SetLimit(2 * rate.Every(s.directory.ScaleInterval(noderpc.DeltaSpacing, noderpc.DeltaSpacing)))
 	}
 }
 

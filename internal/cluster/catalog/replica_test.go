@@ -53,7 +53,7 @@ func TestDeltasBringFollowerToSameState(t *testing.T) {
 	snapshot := follower.GetSnapshot()
 	require.True(t, proto.Equal(merged, snapshot.FindRoute(testTableID, []byte("z"))))
 	require.Len(t, slices.Collect(snapshot.IterateRoutes(testTableID)), 2)
-	require.Len(t, snapshot.ListRoutesOf(10), 2)
+	require.Len(t, snapshot.ListRoutesOf(10, 0), 2)
 	require.Len(t, snapshot.ListServers(), 1)
 	require.True(t, snapshot.GetSettings().BalancerPaused)
 }
@@ -68,7 +68,7 @@ func TestRestartedReplicaSendsOnlyChangedRoutes(t *testing.T) {
 	delta := restarted.GetSnapshot().GetDeltaSince(10)
 	require.Len(t, delta.Routes, 1)
 	require.NoError(t, follower.Apply(delta))
-	require.Len(t, follower.GetSnapshot().ListRoutesOf(20), 3)
+	require.Len(t, follower.GetSnapshot().ListRoutesOf(20, 0), 3)
 	require.Nil(t, follower.GetSnapshot().GetServer(1))
 	require.Equal(t, []uint64{1}, follower.GetSnapshot().GetDeltaSince(10).RemovedServerIds)
 }

@@ -17,11 +17,11 @@ const (
 	// PollDuration bounds a poll. It exceeds the recovery of a silent server, so
 	// that one poll normally spans it.
 	PollDuration = 4 * time.Second
+	// StandingPollDuration bounds a standing poll, which a client sends before any failure.
+	StandingPollDuration = time.Minute
 	// failoverBatchTimeout bounds how long a poll withholds the first reassigned
 	// regions of a failure while others still lack an owner.
 	failoverBatchTimeout = 200 * time.Millisecond
-	// maxPackedSubsetCount bounds the encoded loads and deltas kept for one snapshot.
-	maxPackedSubsetCount = 16
 )
 
 var errNotFollowing = rpc.Errorf(rpc.CodeUnavailable, "the server has no contact with the coordinators")
@@ -48,6 +48,7 @@ type ServiceCounters struct{ LoadCount, PollCount uint64 }
 type Service struct {
 	config               ServiceConfig
 	loadCount, pollCount atomic.Uint64
+	orphans              orphanTracker
 
 	mutex  sync.Mutex
 	shared *sharedAnswers
@@ -131,7 +132,11 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 			oldestVersion = version
 		}
 	}
-	snapshot := s.waitForFailover(ctx, oldestVersion)
+	timeout := PollDuration
+	if request.IsStanding {
+		timeout = StandingPollDuration
+	}
+	snapshot := s.waitForFailover(ctx, oldestVersion, timeout)
 	routes := map[uint64][]byte{}
 	for tableID, version := range request.SinceVersions {
 		// A revoked right on one table must not stop the others from rerouting.
@@ -140,20 +145,22 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 			routes[tableID] = s.getSharedAnswers(snapshot).packRoutes(delta)
 		}
 	}
-	return s.newUpdate(snapshot, routes), nil
+	update := s.newUpdate(snapshot, routes)
+	update.Servers, update.HasServerDelta = s.getSharedAnswers(snapshot).listServersSince(request.ServersVersion)
+	return update, nil
 }
 
 // waitForFailover returns the current snapshot once a server has departed
 // after sinceVersion and every region has a live owner again, or a timeout ends.
 // The fence alone, and unrelated moves, end no poll: a client would have to
 // poll again.
-func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64) *Snapshot {
-	ctx, cancel := context.WithTimeout(ctx, PollDuration)
+func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeout time.Duration) *Snapshot {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var batchTimeout <-chan time.Time
 	for {
 		snapshot := s.config.Replica.GetSnapshot()
-		if max(snapshot.departureVersion, snapshot.failoverVersion) > sinceVersion && s.getSharedAnswers(snapshot).isFullyAssigned() {
+		if snapshot.HasFailureSince(sinceVersion) && s.orphans.isFullyAssigned(snapshot) {
 			return snapshot
 		}
 		if snapshot.failoverVersion > sinceVersion && batchTimeout == nil {
@@ -210,57 +217,4 @@ func (s *Service) getSharedAnswers(snapshot *Snapshot) *sharedAnswers {
 		s.shared = newSharedAnswers(snapshot)
 	}
 	return s.shared
-}
-
-// sharedAnswers computes once what the many requests for one snapshot need.
-type sharedAnswers struct {
-	snapshot    *Snapshot
-	listServers func() []*pb.Server
-	// isFullyAssigned reports whether every route names a live incarnation.
-	isFullyAssigned func() bool
-
-	mutex  sync.Mutex
-	packed map[routeSubset][]byte
-}
-
-// routeSubset is the routes newer than sinceVersion in some chunks of a table.
-type routeSubset struct {
-	tableID              uint64
-	firstChunk, endChunk int
-	sinceVersion         int64
-}
-
-func newSharedAnswers(snapshot *Snapshot) *sharedAnswers {
-	return &sharedAnswers{
-		snapshot: snapshot,
-		packed:   map[routeSubset][]byte{},
-		listServers: sync.OnceValue(func() []*pb.Server {
-			servers := snapshot.ListServers()
-			for index, server := range servers {
-				servers[index] = reduceServer(server)
-			}
-			return servers
-		}),
-		isFullyAssigned: sync.OnceValue(func() bool {
-			for _, entry := range snapshot.iterateAllSince(0) {
-				if owner := snapshot.servers[entry.Value.serverID]; !owner.GetLive() || owner.Incarnation != entry.Value.incarnation {
-					return false
-				}
-			}
-			return true
-		}),
-	}
-}
-
-func (a *sharedAnswers) packRoutes(subset routeSubset) []byte {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	packed, found := a.packed[subset]
-	if !found {
-		packed = packLocations(a.snapshot.routes[subset.tableID].iterateChunks(subset.firstChunk, subset.endChunk, subset.sinceVersion))
-		if len(a.packed) < maxPackedSubsetCount {
-			a.packed[subset] = packed
-		}
-	}
-	return packed
 }

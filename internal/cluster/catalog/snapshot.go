@@ -108,10 +108,17 @@ func (s *Snapshot) IterateRoutes(tableID uint64) iter.Seq[*pb.Route] {
 	}
 }
 
-// ListRoutesOf returns the routes that name incarnation, by table id and key.
-func (s *Snapshot) ListRoutesOf(incarnation uint64) []*pb.Route {
+// HasFailureSince reports whether an incarnation ended, or a recovery reassigned a
+// region, after version.
+func (s *Snapshot) HasFailureSince(version int64) bool {
+	return max(s.departureVersion, s.failoverVersion) > version
+}
+
+// ListRoutesOf returns the routes newer than sinceVersion that name incarnation, by
+// table id and key.
+func (s *Snapshot) ListRoutesOf(incarnation uint64, sinceVersion int64) []*pb.Route {
 	var routes []*pb.Route
-	for tableID, entry := range s.iterateAllSince(0) {
+	for tableID, entry := range s.iterateAllSince(sinceVersion) {
 		if entry.Value.incarnation == incarnation {
 			routes = append(routes, convertToRoute(tableID, entry))
 		}

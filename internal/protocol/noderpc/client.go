@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +14,13 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
+// DeltaSpacing times the number of servers is how long a coordinator holds a poll unless
+// a change is urgent, so that a burst of changes shares one delta in a large cluster.
+const DeltaSpacing = 300 * time.Microsecond
+
 const (
+	// hedgeDelay is how long a poll stays unanswered before a second coordinator is polled.
+	hedgeDelay = 400 * time.Millisecond
 	// callTimeout bounds a call that a working coordinator answers at once.
 	callTimeout = time.Second
 	// maxPollTimeout bounds the transfer of a large catalog delta.
@@ -47,15 +54,40 @@ func NewClient(pool *rpc.Pool, getAddresses func() []string) *Client {
 	}
 }
 
-// PollCatalog returns a delta with a version above sinceVersion. It fails only
-// when ctx ends. Successive calls rotate through the coordinators, because one
-// that is cut off from the others answers but learns no changes.
-func (c *Client) PollCatalog(ctx context.Context, sinceVersion int64) (*pb.CatalogDelta, error) {
+// PollCatalog returns a delta with a version above request.SinceVersion. It fails only
+// when ctx ends. A silent coordinator delays it by at most hedgeDelay, except in the
+// first load, which is too large to fetch twice.
+func (c *Client) PollCatalog(ctx context.Context, request *pb.PollCatalogRequest) (*pb.CatalogDelta, error) {
+	if request.SinceVersion == 0 {
+		return c.pollUntilChanged(ctx, request)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var hedge sync.WaitGroup
+	var hedgeDelta *pb.CatalogDelta
+	hedge.Go(func() {
+		defer cancel()
+		clock.Sleep(ctx, hedgeDelay)
+		hedgeDelta, _ = c.pollUntilChanged(ctx, request)
+	})
+	delta, err := c.pollUntilChanged(ctx, request)
+	cancel()
+	hedge.Wait()
+	if hedgeDelta != nil {
+		return hedgeDelta, nil
+	}
+	return delta, err
+}
+
+// pollUntilChanged rotates through the coordinators, because one that is cut off from the
+// others answers but learns no changes. The one that supplies a delta is called next.
+func (c *Client) pollUntilChanged(ctx context.Context, request *pb.PollCatalogRequest) (*pb.CatalogDelta, error) {
 	timeout, delay := PollDuration+callTimeout, retryDelay
 	for ctx.Err() == nil {
-		delta, err := callNext(ctx, c, timeout, PollCatalog, &pb.PollCatalogRequest{SinceVersion: sinceVersion})
+		address := c.selectAddress()
+		delta, err := callAddress(ctx, c, address, timeout, PollCatalog, request)
 		switch {
-		case delta.GetVersion() > sinceVersion:
+		case delta.GetVersion() > request.SinceVersion:
+			c.preferAddress(address)
 			return delta, nil
 		case err == nil:
 			timeout, delay = PollDuration+callTimeout, retryDelay
@@ -92,7 +124,7 @@ type procedure[Request, Response any] interface {
 func callAny[Request, Response any](ctx context.Context, c *Client, timeout time.Duration, called procedure[Request, Response], request Request) (response Response, err error) {
 	var failures []error
 	for range c.getAddresses() {
-		if response, err = callNext(ctx, c, timeout, called, request); err == nil {
+		if response, err = callAddress(ctx, c, c.selectAddress(), timeout, called, request); err == nil {
 			return response, nil
 		}
 		failures = append(failures, err)
@@ -100,9 +132,8 @@ func callAny[Request, Response any](ctx context.Context, c *Client, timeout time
 	return response, rpc.Errorf(rpc.CodeUnavailable, "no coordinator answered: %v", errors.Join(failures...))
 }
 
-// callNext calls the next coordinator of the rotation.
-func callNext[Request, Response any](ctx context.Context, c *Client, timeout time.Duration, called procedure[Request, Response], request Request) (Response, error) {
-	address := c.selectAddress()
+// callAddress calls one coordinator and records whether it failed.
+func callAddress[Request, Response any](ctx context.Context, c *Client, address string, timeout time.Duration, called procedure[Request, Response], request Request) (Response, error) {
 	callContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := called.Call(callContext, c.pool.GetClient(address), request)
@@ -119,6 +150,13 @@ func callNext[Request, Response any](ctx context.Context, c *Client, timeout tim
 	return response, fmt.Errorf("coordinator %s: %w", address, err)
 }
 
+func (c *Client) preferAddress(address string) {
+	index := slices.Index(c.getAddresses(), address)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nextIndex = max(index, 0)
+}
+
 // selectAddress returns the next address without a recent failure, or else the
 // one whose failure is oldest.
 func (c *Client) selectAddress() string {
@@ -127,8 +165,8 @@ func (c *Client) selectAddress() string {
 	defer c.mutex.Unlock()
 	oldest := addresses[0]
 	for range addresses {
-		c.nextIndex = (c.nextIndex + 1) % len(addresses)
-		address := addresses[c.nextIndex]
+		address := addresses[c.nextIndex%len(addresses)]
+		c.nextIndex++
 		if time.Since(c.failureTimes[address]) > exclusionDuration {
 			return address
 		}

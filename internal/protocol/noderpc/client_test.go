@@ -48,10 +48,28 @@ func TestPollCatalogPassesSilentAndStaleCoordinators(t *testing.T) {
 		})
 		fabric.Isolate("a")
 		for version := range int64(5) {
-			delta, err := client.PollCatalog(t.Context(), version)
+			delta, err := client.PollCatalog(t.Context(), &pb.PollCatalogRequest{SinceVersion: version})
 			require.NoError(t, err)
 			require.Equal(t, version+1, delta.Version)
 		}
+	})
+}
+
+func TestSilentCoordinatorDelaysOnlyOnePollByTheHedgeDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fabric, client := startCoordinators(t, func(_ string, server *rpc.Server) {
+			PollCatalog.Handle(server, func(_ context.Context, request *pb.PollCatalogRequest) (*pb.CatalogDelta, error) {
+				return &pb.CatalogDelta{Version: request.SinceVersion + 1}, nil
+			})
+		})
+		fabric.Isolate("a")
+		client.preferAddress("a:1")
+		start := time.Now()
+		for version := range int64(10) {
+			_, err := client.PollCatalog(t.Context(), &pb.PollCatalogRequest{SinceVersion: version + 1})
+			require.NoError(t, err)
+		}
+		require.InDelta(t, hedgeDelay, time.Since(start), float64(50*time.Millisecond))
 	})
 }
 

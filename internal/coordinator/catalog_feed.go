@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// maxCachedDeltaCount bounds the encoded deltas that are kept for one catalog
+// version. Nearly all servers ask for the same one.
+const maxCachedDeltaCount = 16
+
+// catalogFeed answers the servers' long polls, and encodes each delta once.
+type catalogFeed struct {
+	tracker  *tracker
+	counters *counters
+
+	mutex sync.Mutex
+	// encoders holds the deltas that end at version, by their start version.
+	version  int64
+	encoders map[int64]func() ([]byte, error)
+}
+
+func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, error) {
+	f.counters.catalogPolls.Add(1)
+	request := &pb.PollCatalogRequest{}
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "decode catalog poll: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, noderpc.PollDuration)
+	defer cancel()
+	batching, cancelBatching := context.WithTimeout(ctx, f.tracker.directory.ScaleInterval(0, noderpc.DeltaSpacing))
+	defer cancelBatching()
+	f.waitForUrgentChange(batching, request)
+	if _, err := f.tracker.catalog.WaitForVersion(ctx, request.SinceVersion+1); err != nil {
+		return proto.Marshal(&pb.CatalogDelta{SinceVersion: request.SinceVersion, Version: request.SinceVersion})
+	}
+	return f.getEncoder(request.SinceVersion)()
+}
+
+// waitForUrgentChange returns when ctx ends, or the catalog has a change that client
+// requests may be waiting for: a failure, or a change of the caller's regions.
+func (f *catalogFeed) waitForUrgentChange(ctx context.Context, request *pb.PollCatalogRequest) {
+	isUrgent := func(c clusterView) bool {
+		caller := c.lifetimes[c.Servers[request.ServerId].GetIncarnation()]
+		return c.catalog.HasFailureSince(request.SinceVersion) || caller != nil && caller.routeRevision > request.SinceVersion
+	}
+	for version := request.SinceVersion; ctx.Err() == nil; {
+		snapshot, err := f.tracker.catalog.WaitForVersion(ctx, version+1)
+		if err != nil || queryCluster(f.tracker, isUrgent) {
+			return
+		}
+		version = snapshot.GetVersion()
+	}
+}
+
+func (f *catalogFeed) getEncoder(sinceVersion int64) func() ([]byte, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	snapshot := f.tracker.catalog.GetSnapshot()
+	if snapshot.GetVersion() != f.version || len(f.encoders) > maxCachedDeltaCount {
+		f.version, f.encoders = snapshot.GetVersion(), map[int64]func() ([]byte, error){}
+	}
+	if f.encoders[sinceVersion] == nil {
+		f.encoders[sinceVersion] = sync.OnceValues(func() ([]byte, error) {
+			return proto.Marshal(snapshot.GetDeltaSince(sinceVersion))
+		})
+	}
+	return f.encoders[sinceVersion]
+}
