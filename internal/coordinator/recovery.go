@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -40,11 +41,14 @@ type recovery struct {
 	planMutex             sync.Mutex
 	progressByIncarnation map[uint64]recoveryProgress
 	// deadLogs is keyed by incarnation.
-	deadLogs map[uint64]logHealth
+	deadLogs        map[uint64]logHealth
+	takeoverLimiter *rate.Limiter
 }
 
 func newRecovery(t *term) *recovery {
-	return &recovery{term: t, progressByIncarnation: map[uint64]recoveryProgress{}, deadLogs: map[uint64]logHealth{}}
+	return &recovery{
+		term: t, progressByIncarnation: map[uint64]recoveryProgress{}, deadLogs: map[uint64]logHealth{}, takeoverLimiter: newTakeoverLimiter(),
+	}
 }
 
 // recoveryProgress is what the status shows of a reassignment.
@@ -61,6 +65,9 @@ type recoveryProgress struct {
 //	fence ─┬─ wait for lease expiry ───────────────────┬─ assign
 //	       └─ recover log ─ plan ─ new owners replay ──┘
 func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64) error {
+	if !r.admitTakeover(ctx, incarnation) {
+		return ctx.Err()
+	}
 	progress := recoveryProgress{startTime: time.Now()}
 	defer r.runLocked(func() {
 		delete(r.progressByIncarnation, incarnation)
