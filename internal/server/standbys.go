@@ -2,7 +2,7 @@ package server
 
 import (
 	"context"
-	"errors"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -23,15 +23,19 @@ func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysR
 // loadRegion returns a region with the records of every log of manifest except the one
 // of route's owner. It promotes the region's standby, or else replays the whole logs.
 func (s *Server) loadRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest) (*region.Region, error) {
-	promoted, err := s.standbys.Promote(ctx, route, manifest, func(ctx context.Context, incarnation, position uint64) (region.LogReader, error) {
+	startTime := time.Now()
+	loaded, err := s.standbys.Promote(ctx, route, manifest, func(ctx context.Context, incarnation, position uint64) (region.LogReader, error) {
 		return s.logReader.SkipPrefix(ctx, incarnation, position)
 	})
+	outcome := "promoted"
 	if err == nil {
 		s.promotionCount.Add(1)
-		return promoted, nil
+	} else {
+		outcome = err.Error()
+		loaded, err = s.engine.Open(ctx, route, manifest, s.logReader)
 	}
-	if !errors.Is(err, region.ErrNoStandby) && ctx.Err() == nil {
-		s.logger.Info("open a region without its standby", "error", err)
+	if err == nil && len(loaded.GetManifest().Logs) > 0 {
+		s.logger.Info("recovered region", "region", route.RegionId, "duration", time.Since(startTime), "standby", outcome)
 	}
-	return s.engine.Open(ctx, route, manifest, s.logReader)
+	return loaded, err
 }

@@ -221,6 +221,18 @@ func TestRotatedSegmentStaysRegisteredWhileItHasPendingRecords(t *testing.T) {
 	})
 }
 
+func TestDurablePositionExcludesUnacknowledgedRecords(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(5, 100)
+		expectedPosition := log.GetNextPosition()
+		c.fabric.Block(c.nodes[0].name, c.nodes[1].name)
+		require.NoError(c, log.appendRecord(100))
+		time.Sleep(10 * time.Millisecond)
+		require.Equal(c, expectedPosition, log.GetDurablePosition())
+	})
+}
+
 func TestWriterRepairsLostCopies(t *testing.T) {
 	faults := map[string]func(c *testCluster, peer *testNode){
 		"destroyed machine":             func(c *testCluster, peer *testNode) { c.killNode(peer); c.fenceNode(peer) },

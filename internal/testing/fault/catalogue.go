@@ -78,6 +78,8 @@ func listAllKinds() []Kind {
 		{Name: "absent_node", IsScenario: true, listTargets: nodes, begin: (*Injector).cutLinksWhileAbsent, isMasked: (*Injector).meetsAvailabilityRule},
 		{Name: "restart_without_coordinator", IsScenario: true, listTargets: coordinators, begin: (*Injector).restartWhileAbsent, isMasked: always},
 		{Name: "site_restart_without_coordinator", IsScenario: true, listTargets: coordinators, begin: (*Injector).restartAllOthers, isMasked: (*Injector).hasFiveCoordinators},
+		{Name: "stale_standby", IsScenario: true, listTargets: servers, begin: (*Injector).crashOwnerOfStaleStandbys, isMasked: always},
+		{Name: "lost_standby", IsScenario: true, listTargets: servers, begin: (*Injector).crashOwnerOfLostStandbys},
 		{Name: "last_server_loses_disk", IsScenario: true, listTargets: (*Injector).listLosableServerDisks, begin: (*Injector).emptyDiskOfLastServer},
 	}
 }

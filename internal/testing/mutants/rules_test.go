@@ -311,4 +311,64 @@ var mutants = []mutant{
 		"frontend/bulk/duplicates.go", "first.valueHash != valueHash", "false",
 		"frontend/bulk", "DuplicateIsFoundAcrossRuns",
 	},
+	{
+		"a standby gets only durable records",
+		"storage/region/feed.go", "f.measureRecords(durablePosition)", "f.measureRecords(noPosition)",
+		"storage/region", "StandbyGetsOnlyDurable",
+	},
+	{
+		"a feed reports the durable position",
+		"replication/wal/closed_segments.go", "return w.closed.endPosition", "return w.nextPosition",
+		"replication/wal", "DurablePosition",
+	},
+	{
+		"a promotion replays the end of the log",
+		"storage/region/standby.go", "s.route.Incarnation, s.logPosition)", "s.route.Incarnation, s.logPosition+1)",
+		"storage/region", "PromotionReplays",
+	},
+	{
+		"a promotion adopts the stored manifest",
+		"storage/region/standby.go", "err := s.adoptManifest(manifest)", "var err error",
+		"storage/region", "StaleStandbyAdopts",
+	},
+	{
+		"a promotion needs the standby's records in the recovered log",
+		"replication/wal/reader.go", "position > endPosition {", "position > endPosition && false {",
+		"replication/wal", "SkipPrefix",
+	},
+	{
+		"a promotion needs the epoch of the standby",
+		"storage/region/standby.go", "previousEpoch != s.route.Epoch", "false",
+		"storage/region", "StandbyOfAnEarlierEpoch",
+	},
+	{
+		"a standby reads the request ids of new files",
+		"storage/region/standby.go", "return slices.Contains(previous.files, listed)", "return true",
+		"storage/region", "StaleStandbyAdopts",
+	},
+	{
+		"a standby adopts the request floor",
+		"storage/region/standby.go", "r.requests.floor = max(r.requests.floor, manifest.RequestFloor)", "",
+		"storage/region", "StaleStandbyRefuses",
+	},
+	{
+		"a standby adopts the forgotten request ids",
+		"storage/region/standby.go", "r.requests.forgotten, manifest.ForgottenRequests)", "r.requests.forgotten, nil)",
+		"storage/region", "StaleStandbyRefuses",
+	},
+	{
+		"a standby ignores a delayed update",
+		"storage/region/standby.go", "update.Number <= s.updateNumber", "false",
+		"storage/region", "DelayedUpdate",
+	},
+	{
+		"a standby refuses a gap",
+		"storage/region/standby.go", "if sequence != r.sequence+1 {", "if false {",
+		"storage/region", "StandbyRefusesAGap",
+	},
+	{
+		"an inherited log stays until all its records are flushed",
+		"storage/region/flush.go", "frozen.lastSequence >= r.inheritedSequence", "true",
+		"storage/region", "BothPromotedBuffers",
+	},
 }
