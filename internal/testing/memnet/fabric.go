@@ -23,6 +23,7 @@ type Fabric struct {
 	hosts        map[string]*Host
 	links        map[direction]*link
 	isolated     map[string]bool
+	datagramLoss map[string]float64 // by sender
 	defaultDelay delayRange
 	conns        []*conn // ordered, so that a seeded run repeats
 	healed       signal
@@ -42,10 +43,11 @@ type link struct {
 // New returns a fabric without delays or faults.
 func New(seed uint64) *Fabric {
 	return &Fabric{
-		seed:     seed,
-		hosts:    map[string]*Host{},
-		links:    map[direction]*link{},
-		isolated: map[string]bool{},
+		seed:         seed,
+		hosts:        map[string]*Host{},
+		links:        map[direction]*link{},
+		isolated:     map[string]bool{},
+		datagramLoss: map[string]float64{},
 	}
 }
 
@@ -54,7 +56,7 @@ func (f *Fabric) GetHost(name string) *Host {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.hosts[name] == nil {
-		f.hosts[name] = &Host{fabric: f, name: name, listeners: map[string]*listener{}, lastPort: firstEphemeralPort}
+		f.hosts[name] = &Host{fabric: f, name: name, listeners: map[string]*listener{}, sockets: map[address]*DatagramSocket{}, lastPort: firstEphemeralPort}
 	}
 	return f.hosts[name]
 }

@@ -16,6 +16,7 @@ type Host struct {
 	fabric    *Fabric
 	name      string
 	listeners map[string]*listener // by port
+	sockets   map[address]*DatagramSocket
 	lastPort  int
 	crashed   bool
 }

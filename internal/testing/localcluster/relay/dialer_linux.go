@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/procfs"
@@ -32,9 +34,9 @@ type dialerIndex struct {
 	nodeNames map[string]string
 }
 
-// identifyDialer returns "" if no node holds the other end of connection.
-func (d *dialerIndex) identifyDialer(connection net.Conn, listNodes func() ([]Node, error)) string {
-	inode, err := findSocketInode(connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr))
+// identifyDialer returns "" if no node holds the socket from source to destination.
+func (d *dialerIndex) identifyDialer(source, destination net.Addr, listNodes func() ([]Node, error)) string {
+	inode, err := findSocketInode(source, destination)
 	if err != nil || inode == 0 {
 		return ""
 	}
@@ -50,11 +52,13 @@ func (d *dialerIndex) identifyDialer(connection net.Conn, listNodes func() ([]No
 
 func listDescriptors(nodes []Node) map[string]string {
 	nodeNames := map[string]string{}
-	for _, node := range nodes {
-		if proc, err := procfs.NewProc(node.PID); err == nil {
+	procs, _ := procfs.AllProcs() // Without processes, the dialer is unknown.
+	for _, proc := range procs {
+		groupID, _ := unix.Getpgid(proc.PID)
+		if index := slices.IndexFunc(nodes, func(node Node) bool { return node.PID == groupID }); index >= 0 && groupID > 0 {
 			targets, _ := proc.FileDescriptorTargets() // The process may have exited.
 			for _, target := range targets {
-				nodeNames[target] = node.Name
+				nodeNames[target] = nodes[index].Name
 			}
 		}
 	}
@@ -63,13 +67,18 @@ func listDescriptors(nodes []Node) map[string]string {
 
 // findSocketInode looks up one IPv4 socket. netlink.SocketGet would walk every
 // socket of the machine, which takes tens of milliseconds.
-func findSocketInode(local, remote *net.TCPAddr) (uint32, error) {
+func findSocketInode(source, destination net.Addr) (uint32, error) {
+	local, remote := netip.MustParseAddrPort(source.String()), netip.MustParseAddrPort(destination.String())
 	body := make([]byte, diagRequestBytes)
 	body[0], body[1] = unix.AF_INET, unix.IPPROTO_TCP
-	binary.BigEndian.PutUint16(body[sourcePortOffset:], uint16(local.Port))
-	binary.BigEndian.PutUint16(body[destinationPortOffset:], uint16(remote.Port))
-	copy(body[sourceIPOffset:], local.IP.To4())
-	copy(body[destinationIPOffset:], remote.IP.To4())
+	if source.Network() == "udp" {
+		// The kernel looks up a UDP socket as the receiver of a datagram.
+		body[1], local, remote = unix.IPPROTO_UDP, remote, local
+	}
+	binary.BigEndian.PutUint16(body[sourcePortOffset:], local.Port())
+	binary.BigEndian.PutUint16(body[destinationPortOffset:], remote.Port())
+	copy(body[sourceIPOffset:], local.Addr().AsSlice())
+	copy(body[destinationIPOffset:], remote.Addr().AsSlice())
 	binary.NativeEndian.PutUint64(body[cookieOffset:], noCookie)
 	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
 	request.AddRawData(body)

@@ -8,4 +8,4 @@ const canIdentifyDialers = false
 
 type dialerIndex struct{}
 
-func (*dialerIndex) identifyDialer(net.Conn, func() ([]Node, error)) string { return "" }
+func (*dialerIndex) identifyDialer(net.Addr, net.Addr, func() ([]Node, error)) string { return "" }

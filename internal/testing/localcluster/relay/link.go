@@ -10,8 +10,7 @@ const copyBufferBytes = 64 << 10
 // relayLink forwards one connection to target, the port of the node nodeName.
 func (r *relay) relayLink(inbound *net.TCPConn, nodeName, target string) {
 	defer inbound.Close()
-	// The dialer's name is looked up only when a cut is in force.
-	getDialerName := sync.OnceValue(func() string { return r.dialers.identifyDialer(inbound, r.listNodes) })
+	getDialerName := r.newDialerLookup(inbound.RemoteAddr(), inbound.LocalAddr())
 	getForwardCut := func() Cut { return Cut{From: getDialerName(), To: nodeName} }
 	getBackwardCut := func() Cut { return Cut{From: nodeName, To: getDialerName()} }
 
@@ -29,6 +28,11 @@ func (r *relay) relayLink(inbound *net.TCPConn, nodeName, target string) {
 	group.Wait()
 }
 
+// newDialerLookup defers the search for the dialer's name until a cut is in force.
+func (r *relay) newDialerLookup(source, destination net.Addr) func() string {
+	return sync.OnceValue(func() string { return r.dialers.identifyDialer(source, destination, r.listNodes) })
+}
+
 // copyStream copies until source ends, then closes destination.
 func (r *relay) copyStream(destination, source net.Conn, getCut func() Cut) {
 	defer destination.Close()
@@ -43,7 +47,7 @@ func (r *relay) copyStream(destination, source net.Conn, getCut func() Cut) {
 }
 
 func (r *relay) waitUntilOpen(getCut func() Cut) {
-	for current := r.current.Load(); len(current.cuts) > 0 && current.cuts[getCut()]; current = r.current.Load() {
+	for current := r.current.Load(); current.containsCut(getCut); current = r.current.Load() {
 		select {
 		case <-current.replaced:
 		case <-r.ctx.Done():

@@ -2,7 +2,8 @@
 // cuts them on request, without privileges and outside the nodes' processes.
 //
 // A cut is silent: bytes, and the end of a connection, are withheld until the
-// cut is healed, as TCP withholds them across a network partition.
+// cut is healed, as TCP withholds them across a network partition. Datagrams
+// are dropped.
 package relay
 
 import (
@@ -19,7 +20,7 @@ import (
 	"time"
 )
 
-// Node is a process whose ports the relay fronts.
+// Node is a process group whose ports the relay fronts.
 type Node struct {
 	Name string
 	PID  int
@@ -42,6 +43,8 @@ type cutSet struct {
 	cuts     map[Cut]bool
 	replaced chan struct{}
 }
+
+func (s *cutSet) containsCut(getCut func() Cut) bool { return len(s.cuts) > 0 && s.cuts[getCut()] }
 
 type relay struct {
 	ctx       context.Context
@@ -132,8 +135,14 @@ func (r *relay) listenForNodes() error {
 			if err != nil {
 				return err
 			}
-			r.listening[address] = true
 			context.AfterFunc(r.ctx, func() { listener.Close() })
+			datagrams, err := net.ListenPacket("udp", address)
+			if err != nil {
+				return errors.Join(err, listener.Close())
+			}
+			context.AfterFunc(r.ctx, func() { datagrams.Close() })
+			r.listening[address] = true
+			go r.relayDatagrams(datagrams, node.Name, target)
 			go r.acceptLinks(listener, node.Name, target)
 		}
 	}
