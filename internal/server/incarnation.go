@@ -53,7 +53,7 @@ func (s *Server) newIncarnation(record *pb.Server) *incarnation {
 		server: s, record: record, id: record.Incarnation,
 		opening: map[uint64]error{}, prepared: map[uint64]*preparedRegion{},
 		holder: lease.StartHolder(lease.HolderConfig{
-			Incarnation: record.Incarnation, ProcessID: s.processID,
+			Incarnation: record.Incarnation, ProcessID: s.processID, Shared: s.config.Supervision.Shared, Datagrams: s.config.Datagrams,
 			CoordinatorDirectory: s.coordinatorDirectory, Network: s.peerNetwork, Time: s.clusterTime, Logger: s.logger,
 		}),
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
+	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
@@ -64,6 +65,10 @@ type Config struct {
 	// OnJoining, unless nil, receives the server before Start waits for the
 	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.
 	OnJoining func(*Server)
+
+	Supervision lease.Supervision
+	// Datagrams is lease.HolderConfig.Datagrams.
+	Datagrams transport.DatagramDialer
 
 	ClientNetwork transport.Network
 	PeerNetwork   transport.Network

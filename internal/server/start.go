@@ -207,6 +207,7 @@ func (s *Server) startTasks(first *incarnation) {
 		s.tasks.Wait()
 	})
 	s.tasks.Go(func() { s.coordinatorDirectory.FollowStore(ctx, s.metastore.GetKV(), s.directory) })
+	s.tasks.Go(func() { s.config.Supervision.MaintainSupervisor(ctx, s.coordinatorDirectory, s.logger) })
 	s.tasks.Go(func() { s.followCatalog(ctx) })
 	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
 	s.tasks.Go(func() { s.standbys.RunMaintenance(ctx) })

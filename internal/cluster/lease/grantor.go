@@ -56,7 +56,7 @@ type Grantor struct {
 	// inheritedExpiry bounds the grants of the slot's earlier processes.
 	inheritedExpiry time.Time
 	heartbeatTime   time.Time
-	suspects        []uint64
+	report          *pb.SuspicionReport // immutable
 	suspectsChanged syncutil.Broadcast
 }
 
@@ -67,6 +67,8 @@ type grantee struct {
 	expiry        time.Time
 	isFenced      bool
 	isSurrendered bool
+	// isStalled is set from a supervisor's report until the next heartbeat.
+	isStalled bool
 	// silence grows only while the grantor runs, so its own pause adds nothing.
 	silence     time.Duration
 	process     processState
@@ -85,6 +87,7 @@ func NewGrantor(config GrantorConfig) *Grantor {
 		refreshRequests: make(chan struct{}, 1),
 		grantees:        map[uint64]*grantee{},
 		pendingRefresh:  newRefresh(),
+		report:          &pb.SuspicionReport{Slot: slot, Version: rand.Uint64()},
 	}
 }
 
@@ -140,8 +143,11 @@ func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) ([]byte, error) {
 	case heartbeat.Surrender:
 		holder.isSurrendered, holder.isFenced = true, true
 		g.updateSuspects()
+	case heartbeat.IsStalled:
+		holder.isStalled = true
+		return g.fenceReply, nil // A supervisor gets no grant.
 	}
-	g.heartbeatTime, holder.silence = now, 0
+	g.heartbeatTime, holder.silence, holder.isStalled = now, 0, false
 	switch {
 	case holder.isFenced:
 		return g.fenceReply, nil

@@ -1,7 +1,9 @@
 package lease
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -34,6 +36,10 @@ type HolderConfig struct {
 	CoordinatorDirectory *metastore.CoordinatorDirectory
 	// Network carries the holder's own connections, which no other traffic shares.
 	Network transport.Network
+	// Datagrams is nil for a holder that uses only connections, and so the longest timeouts.
+	Datagrams transport.DatagramDialer
+	// Shared is nil for a process without a supervisor.
+	Shared *SharedState
 	// Time receives the clock readings of the grants.
 	Time   *clustertime.Clock
 	Logger *slog.Logger
@@ -58,6 +64,8 @@ type Holder struct {
 
 // StartHolder starts to send heartbeats.
 func StartHolder(config HolderConfig) *Holder {
+	config.Shared = cmp.Or(config.Shared, &SharedState{})
+	config.Shared.setHolder(config.Incarnation, config.ProcessID)
 	h := &Holder{
 		config:       config,
 		pool:         rpc.NewPool(config.Network),
@@ -73,7 +81,7 @@ func StartHolder(config HolderConfig) *Holder {
 
 // IsValid reports whether the incarnation may serve at this instant.
 func (h *Holder) IsValid() bool {
-	return int64(clock.GetUptime()-h.origin) < h.expiry.Load()
+	return int64(clock.GetUptime()-h.origin) < h.expiry.Load() && !h.config.Shared.isRevoked(h.config.Incarnation)
 }
 
 // WaitUntilValid waits for a valid lease. It returns metastore.ErrFenced once
@@ -106,16 +114,21 @@ func (h *Holder) SurrenderLease(ctx context.Context) {
 	h.endLease()
 	ctx, cancel := context.WithTimeout(ctx, 2*baseHeartbeatInterval)
 	defer cancel()
-	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID, Surrender: true})
+	surrender := &pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID, Surrender: true}
+	if err := callGrantors(ctx, h.pool, h.config.CoordinatorDirectory.GetAddresses(), surrender); err != nil {
+		h.config.Logger.Debug("lease surrender failed", "error", err)
+	}
+}
+
+// callGrantors sends heartbeat to all addresses at once, and discards the replies.
+func callGrantors(ctx context.Context, pool *rpc.Pool, addresses []string, heartbeat *pb.Heartbeat) error {
+	payload, errs := encodeMessage(heartbeat), make([]error, len(addresses))
 	var calls sync.WaitGroup
-	for _, address := range h.config.CoordinatorDirectory.GetAddresses() {
-		calls.Go(func() {
-			if _, err := h.pool.GetClient(address).Call(ctx, heartbeatMethod, payload); err != nil {
-				h.config.Logger.Debug("lease surrender failed", "coordinator", address, "error", err)
-			}
-		})
+	for index, address := range addresses {
+		calls.Go(func() { _, errs[index] = pool.GetClient(address).Call(ctx, heartbeatMethod, payload) })
 	}
 	calls.Wait()
+	return errors.Join(errs...)
 }
 
 // Close ends the lease without telling the grantors.
@@ -139,19 +152,23 @@ func (h *Holder) sendHeartbeats() {
 	defer close(h.stopped)
 	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID})
 	links := map[string]*grantorLink{}
-	for {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for !h.config.Shared.isRevoked(h.config.Incarnation) {
+		h.config.Shared.holderTickCount.Add(1)
 		for _, address := range h.config.CoordinatorDirectory.GetAddresses() {
 			if links[address] == nil {
-				links[address] = &grantorLink{client: h.pool.GetClient(address)}
+				links[address] = &grantorLink{client: h.pool.GetClient(address), sendTime: -time.Hour}
 			}
 			h.sendHeartbeat(links[address], payload)
 		}
 		select {
-		case <-time.After(time.Duration(h.interval.Load())):
+		case <-ticker.C:
 		case <-h.fenced:
 			return
 		}
 	}
+	h.endLease()
 }
 
 // grantorLink slows down while a heartbeat is outstanding, so that an overloaded
@@ -169,6 +186,8 @@ type grantorLink struct {
 func (h *Holder) sendHeartbeat(link *grantorLink, payload []byte) {
 	now := clock.GetUptime() - h.origin
 	switch {
+	case now-link.sendTime < time.Duration(h.interval.Load())-tickInterval/2:
+		return
 	case !link.isOutstanding.Swap(true):
 		link.waitStart = now
 	case now-link.waitStart >= baseSilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings):

@@ -14,8 +14,8 @@ import (
 const heartbeatMethod = rpc.MethodHeartbeat
 
 var (
-	// pollSuspectsProcedure waits until the suspects differ from the request.
-	pollSuspectsProcedure  = rpc.Procedure[*pb.IncarnationList, *pb.SuspicionReport]{Method: rpc.MethodPollSuspects}
+	// pollSuspectsProcedure waits until the report's version differs from that of the request.
+	pollSuspectsProcedure  = rpc.Procedure[*pb.SuspicionReport, *pb.SuspicionReport]{Method: rpc.MethodPollSuspects}
 	confirmExpiryProcedure = rpc.Procedure[*pb.IncarnationList, *pb.GrantorSlot]{Method: rpc.MethodConfirmExpiry}
 	probeProcedure         = rpc.Procedure[*pb.Empty, *pb.ProcessIdentity]{Method: rpc.MethodProbeProcess}
 )
@@ -23,6 +23,8 @@ var (
 const (
 	// driftMarginPercent bounds the difference between two machines' clock rates.
 	driftMarginPercent = 5
+	// tickInterval is the period at which holders, supervisors and grantors check their timeouts.
+	tickInterval = 50 * time.Millisecond
 	// pollDuration is the longest that a grantor holds a poll for suspects.
 	pollDuration = 250 * time.Millisecond
 	retryDelay   = 25 * time.Millisecond

@@ -66,7 +66,7 @@ func (m *Monitor) pollGrantor(ctx context.Context, slot int) {
 		client := m.getClient(slot)
 		pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
 		var err error
-		report, err = pollSuspectsProcedure.Call(pollCtx, client, &pb.IncarnationList{Incarnations: report.GetIncarnations()})
+		report, err = pollSuspectsProcedure.Call(pollCtx, client, &pb.SuspicionReport{Version: report.GetVersion()})
 		cancel()
 		if err == nil {
 			err = m.checkSlot(report.Slot, slot)
@@ -97,10 +97,15 @@ func (m *Monitor) checkSlot(slot *pb.GrantorSlot, expectedIndex int) error {
 func (m *Monitor) setReport(slot int, report *pb.SuspicionReport) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if report.GetVersion() == m.reports[slot].GetVersion() {
+		return
+	}
 	m.reports[slot] = report
 	var suspects []uint64
 	voteCounts := map[uint64]int{}
 	for _, report := range m.reports {
+		// A surrender is a fact, so it needs no majority.
+		suspects = append(suspects, report.GetSurrendered()...)
 		for _, incarnation := range report.GetIncarnations() {
 			if voteCounts[incarnation]++; voteCounts[incarnation] == getMajority(report.Slot) {
 				suspects = append(suspects, incarnation)
@@ -108,18 +113,33 @@ func (m *Monitor) setReport(slot int, report *pb.SuspicionReport) {
 		}
 	}
 	slices.Sort(suspects)
-	if !slices.Equal(suspects, m.suspects) {
-		m.suspects = suspects
-		m.suspectsChanged.NotifyAll()
-	}
+	m.suspects = slices.Compact(suspects)
+	m.suspectsChanged.NotifyAll()
 }
 
-// GetSuspects returns the incarnations that a majority of grantors suspects,
-// fenced ones included, and a channel that is closed when they change.
+// GetSuspects returns the incarnations that have surrendered or that a majority of
+// grantors suspects, fenced ones included, and a channel that is closed when a
+// grantor's report changes.
 func (m *Monitor) GetSuspects() (incarnations []uint64, changed <-chan struct{}) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.Clone(m.suspects), m.suspectsChanged.WatchNext()
+}
+
+// IsStopped reports whether a grantor has more evidence against incarnation than
+// silence: its surrender, or the end of its process.
+func (m *Monitor) IsStopped(incarnation uint64) bool {
+	return m.isListed(incarnation, (*pb.SuspicionReport).GetSurrendered) || m.isListed(incarnation, (*pb.SuspicionReport).GetDead)
+}
+
+func (m *Monitor) isListed(incarnation uint64, getList func(*pb.SuspicionReport) []uint64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.ContainsFunc(m.reports, func(report *pb.SuspicionReport) bool { return slices.Contains(getList(report), incarnation) })
+}
+
+func (m *Monitor) mayHoldLease(incarnation uint64) bool {
+	return !m.isListed(incarnation, (*pb.SuspicionReport).GetSurrendered)
 }
 
 // IsReachable reports whether the grantor of slot answered its last poll.
@@ -130,8 +150,8 @@ func (m *Monitor) IsReachable(slot int) bool {
 }
 
 // ConfirmExpiry waits until a majority of grantors has confirmed that their
-// grants to incarnations expired, or ctx ends. Each incarnation must be fenced
-// in the metastore.
+// grants to incarnations expired, all have surrendered, or ctx ends. Each
+// incarnation must be fenced in the metastore.
 func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -153,7 +173,12 @@ func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) erro
 		})
 	}
 	for count := 0; ; {
+		changed := m.suspectsChanged.WatchNext()
+		if !slices.ContainsFunc(incarnations, m.mayHoldLease) {
+			return nil
+		}
 		select {
+		case <-changed:
 		case slot := <-confirmations:
 			if count++; count == getMajority(slot) {
 				return nil

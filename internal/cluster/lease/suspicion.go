@@ -5,15 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 const (
-	silenceTickInterval = 50 * time.Millisecond
-	minProbeDelay       = 2 * time.Millisecond
-	maxProbeDelay       = 100 * time.Millisecond
+	minProbeDelay = 2 * time.Millisecond
+	maxProbeDelay = 100 * time.Millisecond
 )
 
 // processState is what probes of a holder's peer port have shown.
@@ -29,14 +30,14 @@ const (
 // measureSilence adds one tick of silence to every holder until ctx ends. A
 // paused or starved grantor misses ticks, and so suspects later, not sooner.
 func (g *Grantor) measureSilence(ctx context.Context) {
-	for clock.WaitForTick(ctx, silenceTickInterval) {
+	for clock.WaitForTick(ctx, tickInterval) {
 		g.mutex.Lock()
 		// A grantor that reaches neither the holders nor the metastore is cut
 		// off itself. Its evidence would fence healthy servers after the cut.
 		isIsolated := time.Since(g.heartbeatTime) > 2*g.timing.heartbeatInterval &&
 			time.Since(g.refreshTime) > 2*refreshInterval
 		for _, holder := range g.grantees {
-			holder.silence += silenceTickInterval
+			holder.silence += tickInterval
 			if isIsolated {
 				holder.silence = 0
 				if holder.process == processDead {
@@ -51,15 +52,23 @@ func (g *Grantor) measureSilence(ctx context.Context) {
 
 // updateSuspects requires the mutex.
 func (g *Grantor) updateSuspects() {
-	var suspects []uint64
+	report := &pb.SuspicionReport{Slot: g.slot, Version: g.report.Version}
 	for incarnation, holder := range g.grantees {
 		if holder.isSurrendered || holder.process == processDead || holder.silence > g.timing.silenceTimeout {
-			suspects = append(suspects, incarnation)
+			report.Incarnations = append(report.Incarnations, incarnation)
 		}
 	}
-	slices.Sort(suspects)
-	if !slices.Equal(suspects, g.suspects) {
-		g.suspects = suspects
+	slices.Sort(report.Incarnations)
+	for _, incarnation := range report.Incarnations {
+		if holder := g.grantees[incarnation]; holder.isSurrendered {
+			report.Surrendered = append(report.Surrendered, incarnation)
+		} else if holder.process == processDead {
+			report.Dead = append(report.Dead, incarnation)
+		}
+	}
+	if !proto.Equal(report, g.report) {
+		report.Version++
+		g.report = report
 		g.suspectsChanged.NotifyAll()
 	}
 }
@@ -105,17 +114,17 @@ func (g *Grantor) recordProbe(holder *grantee, state processState) {
 	}
 }
 
-func (g *Grantor) pollSuspects(ctx context.Context, known *pb.IncarnationList) (*pb.SuspicionReport, error) {
-	suspects, changed := g.getSuspects()
-	if slices.Equal(suspects, known.Incarnations) {
+func (g *Grantor) pollSuspects(ctx context.Context, known *pb.SuspicionReport) (*pb.SuspicionReport, error) {
+	report, changed := g.getReport()
+	if report.Version == known.Version {
 		clock.WaitForSignal(ctx, changed, pollDuration)
-		suspects, _ = g.getSuspects()
+		report, _ = g.getReport()
 	}
-	return &pb.SuspicionReport{Slot: g.slot, Incarnations: suspects}, nil
+	return report, nil
 }
 
-func (g *Grantor) getSuspects() ([]uint64, <-chan struct{}) {
+func (g *Grantor) getReport() (*pb.SuspicionReport, <-chan struct{}) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.suspects, g.suspectsChanged.WatchNext()
+	return g.report, g.suspectsChanged.WatchNext()
 }

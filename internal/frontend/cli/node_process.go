@@ -56,13 +56,9 @@ func (f *nodeFlags) newProcess(listenAddresses ...string) (*nodeProcess, error) 
 		return nil, err
 	}
 	f.name, f.machineID = cmp.Or(f.name, hostName), cmp.Or(f.machineID, hostName)
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
-		return nil, fmt.Errorf("--log-level: %w", err)
-	}
-	process := &nodeProcess{
-		nodeFlags: f, hostName: hostName, clock: clock.System{},
-		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", f.name),
+	process := &nodeProcess{nodeFlags: f, hostName: hostName, clock: clock.System{}}
+	if process.logger, err = f.newLogger(); err != nil {
+		return nil, err
 	}
 	if f.clockOffsetFile != "" {
 		process.clock = clock.NewFileOffset(f.clockOffsetFile)
@@ -77,6 +73,14 @@ func (f *nodeFlags) newProcess(listenAddresses ...string) (*nodeProcess, error) 
 	process.logger.Info("starting", "version", version)
 	followCertificate(process.credentials, process.logger)
 	return process, nil
+}
+
+func (f *nodeFlags) newLogger() (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
+		return nil, fmt.Errorf("--log-level: %w", err)
+	}
+	return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", f.name), nil
 }
 
 // getAdvertisedAddress replaces a wildcard host with the host name.

@@ -18,7 +18,7 @@ import (
 // version is the newest release in CHANGELOG.md.
 const version = "0.2.0"
 
-// supersededExitStatus tells a supervisor not to restart the server, which would
+// supersededExitStatus tells a service manager not to restart the server, which would
 // undo its removal or fence its successor.
 const supersededExitStatus = 3
 
@@ -54,6 +54,7 @@ func NewRootCommand() *cobra.Command {
 	addHelpGroup(root, "Administration:", newStatusCommand(), newSettingsCommand(), newTableCommand(), newRegionCommand(), newNodeCommand(), newClockCommand())
 	addHelpGroup(root, "Deployment:", newClusterCommand(), newServerCommand(), newCoordinatorCommand(), newGatewayCommand(), newCertificatesCommand())
 	addHelpGroup(root, "Load and fault tests:", newDemoCommand(), newBenchCommand(), newVerifyCommand())
+	root.AddCommand(newSuperviseCommand())
 	return root
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -52,6 +53,9 @@ func newServerCommand() *cobra.Command {
 }
 
 func (f *serverFlags) runServer(ctx context.Context) error {
+	if os.Getpid() == 1 {
+		return runAsInit()
+	}
 	process, err := f.newProcess(f.listen, f.bigtableListen)
 	if err != nil {
 		return err
@@ -89,7 +93,8 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
-		FS:            vfs.OS{}, Clock: process.clock, Logger: process.logger,
+		Datagrams:     transport.UDP{},
+		FS:            vfs.OS{}, Clock: process.clock, Logger: process.logger, Supervision: process.prepareSupervision(),
 	})
 	if err != nil {
 		return err

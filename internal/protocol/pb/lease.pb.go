@@ -29,9 +29,15 @@ type Heartbeat struct {
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	ProcessId   uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The holder has stopped serving for ever.
-	Surrender     bool `protobuf:"varint,3,opt,name=surrender,proto3" json:"surrender,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Surrender bool `protobuf:"varint,3,opt,name=surrender,proto3" json:"surrender,omitempty"`
+	// From the supervisor: the serving process exists, but its heartbeat is late.
+	IsStalled bool `protobuf:"varint,4,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// The holder's monotonic time, which increases with each datagram.
+	SendNanoseconds int64 `protobuf:"varint,5,opt,name=send_nanoseconds,json=sendNanoseconds,proto3" json:"send_nanoseconds,omitempty"`
+	// The time by which the latest grant in a datagram is overdue.
+	DelayNanoseconds int64 `protobuf:"varint,6,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -83,6 +89,27 @@ func (x *Heartbeat) GetSurrender() bool {
 		return x.Surrender
 	}
 	return false
+}
+
+func (x *Heartbeat) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSendNanoseconds() int64 {
+	if x != nil {
+		return x.SendNanoseconds
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDelayNanoseconds() int64 {
+	if x != nil {
+		return x.DelayNanoseconds
+	}
+	return 0
 }
 
 // GrantorSlot identifies a grantor's vote in a majority.
@@ -144,11 +171,17 @@ type Grant struct {
 	Slot  *GrantorSlot           `protobuf:"bytes,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// Counted from when the heartbeat was sent. Zero if the incarnation is fenced.
 	LeaseNanoseconds int64 `protobuf:"varint,2,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
-	// Period at which the grantor expects heartbeats.
+	// Period at which the grantor expects heartbeats on a connection, without datagrams.
 	HeartbeatIntervalNanoseconds int64         `protobuf:"varint,3,opt,name=heartbeat_interval_nanoseconds,json=heartbeatIntervalNanoseconds,proto3" json:"heartbeat_interval_nanoseconds,omitempty"`
 	Clock                        *ClockReading `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// Period at which the grantor expects datagrams. Zero if it expects none.
+	DatagramIntervalNanoseconds int64 `protobuf:"varint,5,opt,name=datagram_interval_nanoseconds,json=datagramIntervalNanoseconds,proto3" json:"datagram_interval_nanoseconds,omitempty"`
+	// Authenticates this incarnation's datagrams. Sent only on a connection.
+	DatagramKey []byte `protobuf:"bytes,6,opt,name=datagram_key,json=datagramKey,proto3" json:"datagram_key,omitempty"`
+	// Copied from the heartbeat.
+	SendNanoseconds int64 `protobuf:"varint,7,opt,name=send_nanoseconds,json=sendNanoseconds,proto3" json:"send_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -207,6 +240,27 @@ func (x *Grant) GetClock() *ClockReading {
 		return x.Clock
 	}
 	return nil
+}
+
+func (x *Grant) GetDatagramIntervalNanoseconds() int64 {
+	if x != nil {
+		return x.DatagramIntervalNanoseconds
+	}
+	return 0
+}
+
+func (x *Grant) GetDatagramKey() []byte {
+	if x != nil {
+		return x.DatagramKey
+	}
+	return nil
+}
+
+func (x *Grant) GetSendNanoseconds() int64 {
+	if x != nil {
+		return x.SendNanoseconds
+	}
+	return 0
 }
 
 // ClockReading holds one coordinator's clocks, in Unix microseconds.
@@ -363,9 +417,15 @@ func (x *IncarnationList) GetIncarnations() []uint64 {
 
 // SuspicionReport lists the incarnations that one grantor suspects.
 type SuspicionReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slot          *GrantorSlot           `protobuf:"bytes,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	Incarnations  []uint64               `protobuf:"varint,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Slot         *GrantorSlot           `protobuf:"bytes,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Incarnations []uint64               `protobuf:"varint,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The suspects that have surrendered their lease.
+	Surrendered []uint64 `protobuf:"varint,3,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
+	// The suspects whose peer port refuses connections or has another process.
+	Dead []uint64 `protobuf:"varint,4,rep,packed,name=dead,proto3" json:"dead,omitempty"`
+	// Changes with the lists. A poll waits while its version is the current one.
+	Version       uint64 `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +472,27 @@ func (x *SuspicionReport) GetIncarnations() []uint64 {
 		return x.Incarnations
 	}
 	return nil
+}
+
+func (x *SuspicionReport) GetSurrendered() []uint64 {
+	if x != nil {
+		return x.Surrendered
+	}
+	return nil
+}
+
+func (x *SuspicionReport) GetDead() []uint64 {
+	if x != nil {
+		return x.Dead
+	}
+	return nil
+}
+
+func (x *SuspicionReport) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // ProcessIdentity is the random id that a process drew at its start.
@@ -542,20 +623,27 @@ var File_regiondb_v1_lease_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/lease.proto\x12\vregiondb.v1\"j\n" +
+	"\x17regiondb/v1/lease.proto\x12\vregiondb.v1\"\xe1\x01\n" +
 	"\tHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x1c\n" +
-	"\tsurrender\x18\x03 \x01(\bR\tsurrender\"9\n" +
+	"\tsurrender\x18\x03 \x01(\bR\tsurrender\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x04 \x01(\bR\tisStalled\x12)\n" +
+	"\x10send_nanoseconds\x18\x05 \x01(\x03R\x0fsendNanoseconds\x12+\n" +
+	"\x11delay_nanoseconds\x18\x06 \x01(\x03R\x10delayNanoseconds\"9\n" +
 	"\vGrantorSlot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xd9\x01\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xeb\x02\n" +
 	"\x05Grant\x12,\n" +
 	"\x04slot\x18\x01 \x01(\v2\x18.regiondb.v1.GrantorSlotR\x04slot\x12+\n" +
 	"\x11lease_nanoseconds\x18\x02 \x01(\x03R\x10leaseNanoseconds\x12D\n" +
 	"\x1eheartbeat_interval_nanoseconds\x18\x03 \x01(\x03R\x1cheartbeatIntervalNanoseconds\x12/\n" +
-	"\x05clock\x18\x04 \x01(\v2\x19.regiondb.v1.ClockReadingR\x05clock\"\x94\x01\n" +
+	"\x05clock\x18\x04 \x01(\v2\x19.regiondb.v1.ClockReadingR\x05clock\x12B\n" +
+	"\x1ddatagram_interval_nanoseconds\x18\x05 \x01(\x03R\x1bdatagramIntervalNanoseconds\x12!\n" +
+	"\fdatagram_key\x18\x06 \x01(\fR\vdatagramKey\x12)\n" +
+	"\x10send_nanoseconds\x18\a \x01(\x03R\x0fsendNanoseconds\"\x94\x01\n" +
 	"\fClockReading\x121\n" +
 	"\x14cluster_microseconds\x18\x01 \x01(\x03R\x13clusterMicroseconds\x12$\n" +
 	"\x0eis_expiry_held\x18\x02 \x01(\bR\fisExpiryHeld\x12+\n" +
@@ -563,10 +651,13 @@ const file_regiondb_v1_lease_proto_rawDesc = "" +
 	"\x0eTimeCheckpoint\x12+\n" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\"5\n" +
 	"\x0fIncarnationList\x12\"\n" +
-	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"c\n" +
+	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"\xb3\x01\n" +
 	"\x0fSuspicionReport\x12,\n" +
 	"\x04slot\x18\x01 \x01(\v2\x18.regiondb.v1.GrantorSlotR\x04slot\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\"0\n" +
+	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\x12 \n" +
+	"\vsurrendered\x18\x03 \x03(\x04R\vsurrendered\x12\x12\n" +
+	"\x04dead\x18\x04 \x03(\x04R\x04dead\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x06R\aversion\"0\n" +
 	"\x0fProcessIdentity\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\"\xbf\x01\n" +

@@ -42,6 +42,30 @@ func (c *Cluster) ResumeNode(name string) error {
 	})
 }
 
+// PauseServingProcess freezes a server, but not its supervisor, until ResumeNode.
+func (c *Cluster) PauseServingProcess(name string) error {
+	return c.applyToProcess(name, func(pid int) error { return syscall.Kill(pid, syscall.SIGSTOP) })
+}
+
+// KillSupervisor kills every process of a server but the serving one.
+func (c *Cluster) KillSupervisor(name string) error { return c.signalSupervisor(name, syscall.SIGKILL) }
+
+// PauseSupervisor freezes every process of a server but the serving one, until ResumeNode.
+func (c *Cluster) PauseSupervisor(name string) error {
+	return c.signalSupervisor(name, syscall.SIGSTOP)
+}
+
+func (c *Cluster) signalSupervisor(name string, signal syscall.Signal) error {
+	return c.applyToProcess(name, func(pid int) error {
+		return applyToGroup(pid, func(memberPID int) error {
+			if memberPID != pid {
+				_ = syscall.Kill(memberPID, signal) // The member may have exited.
+			}
+			return nil
+		})
+	})
+}
+
 // signalProcessGroup signals the group that pid belongs to.
 func signalProcessGroup(pid int, signal syscall.Signal) (groupID int, err error) {
 	groupID, err = syscall.Getpgid(pid)
@@ -58,10 +82,16 @@ func pauseProcessGroup(pid int) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), pauseTimeout)
 	defer cancel()
+	return applyToGroup(groupID, func(memberPID int) error {
+		return waitUntil(ctx, func() error { return checkStopped(memberPID) })
+	})
+}
+
+func applyToGroup(groupID int, apply func(memberPID int) error) error {
 	pids, err := process.Pids()
 	for _, memberPID := range pids {
 		if memberGroupID, _ := syscall.Getpgid(int(memberPID)); memberGroupID == groupID {
-			err = errors.Join(err, waitUntil(ctx, func() error { return checkStopped(int(memberPID)) }))
+			err = errors.Join(err, apply(int(memberPID)))
 		}
 	}
 	return err

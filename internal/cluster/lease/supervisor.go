@@ -1,0 +1,128 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// A supervisor reports a holder that has missed stalledTickCount ticks, and
+	// revokes the lease of a stopped process after stoppedTickCount.
+	stalledTickCount = 2
+	stoppedTickCount = 4
+	// A supervisor is replaced after maxStalledCheckCount checks without a tick.
+	supervisorCheckInterval = 250 * time.Millisecond
+	maxStalledCheckCount    = 12
+)
+
+// SupervisorConfig configures Supervise.
+type SupervisorConfig struct {
+	Shared *SharedState
+	// Died is closed when the serving process begins to exit. Some of its threads
+	// may still run.
+	Died <-chan struct{}
+	// IsStopped reports whether a signal or a debugger has stopped the serving process.
+	IsStopped    func() bool
+	Coordinators []string
+	Network      transport.Network
+	Logger       *slog.Logger
+}
+
+type supervisor struct {
+	SupervisorConfig
+	pool *rpc.Pool
+}
+
+// Supervise watches a serving process from another process, until it dies or ctx
+// ends. It ends the lease of a dead or stopped process. For one that is only late,
+// it asks the grantors for their longest timeout.
+func Supervise(ctx context.Context, config SupervisorConfig) {
+	s := supervisor{config, rpc.NewPool(config.Network)}
+	defer s.pool.Close()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	stall := stallCounter{tickCount: &s.Shared.holderTickCount}
+	for clock.WaitForSignal(ctx, s.Died, tickInterval) {
+		select {
+		case <-s.Died:
+			s.surrenderLease(ctx, "the serving process has died")
+			return
+		default:
+		}
+		s.Shared.supervisorTickCount.Add(1)
+		switch tickCount := stall.countStalledChecks(); {
+		case tickCount < stalledTickCount || s.Shared.isRevoked(s.Shared.incarnation.Load()):
+		case tickCount >= stoppedTickCount && s.IsStopped():
+			calls.Go(func() { s.surrenderLease(ctx, "the serving process is stopped") })
+		case tickCount < int(baseSilenceTimeout/tickInterval):
+			calls.Go(func() {
+				s.notifyGrantors(ctx, &pb.Heartbeat{Incarnation: s.Shared.incarnation.Load(), IsStalled: true})
+			})
+		}
+	}
+}
+
+func (s supervisor) surrenderLease(ctx context.Context, cause string) {
+	incarnation := s.Shared.revokeLease()
+	s.notifyGrantors(ctx, &pb.Heartbeat{Incarnation: incarnation, Surrender: true})
+	s.Logger.Warn("revoked the lease", "incarnation", incarnation, "cause", cause)
+}
+
+func (s supervisor) notifyGrantors(ctx context.Context, heartbeat *pb.Heartbeat) {
+	ctx, cancel := context.WithTimeout(ctx, baseLease)
+	defer cancel()
+	heartbeat.ProcessId = s.Shared.processID.Load()
+	if err := callGrantors(ctx, s.pool, s.Coordinators, heartbeat); err != nil {
+		s.Logger.Debug("notify the lease grantors", "error", err)
+	}
+}
+
+// Supervision is a serving process's means to have a supervisor. The zero value
+// means none.
+type Supervision struct {
+	Shared *SharedState
+	// RunProcess runs Supervise in a process that outlives the caller's, and waits
+	// for its exit. It kills that process when ctx ends.
+	RunProcess func(ctx context.Context, coordinators []string) error
+}
+
+// MaintainSupervisor keeps one supervisor running until ctx ends.
+func (s Supervision) MaintainSupervisor(ctx context.Context, directory *metastore.CoordinatorDirectory, logger *slog.Logger) {
+	for s.RunProcess != nil {
+		coordinators := directory.GetAddresses()
+		group, processCtx := errgroup.WithContext(ctx)
+		group.Go(func() error { return errors.Join(errors.New("it has exited"), s.RunProcess(processCtx, coordinators)) })
+		group.Go(func() error { return s.watchSupervisor(processCtx, directory, coordinators) })
+		cause := group.Wait()
+		if !clock.Sleep(ctx, supervisorCheckInterval) {
+			return
+		}
+		logger.Info("replacing the supervisor", "cause", cause)
+	}
+}
+
+// watchSupervisor returns why the supervisor that was given coordinators must be replaced.
+func (s Supervision) watchSupervisor(ctx context.Context, directory *metastore.CoordinatorDirectory, coordinators []string) error {
+	stall := stallCounter{tickCount: &s.Shared.supervisorTickCount}
+	for clock.WaitForTick(ctx, supervisorCheckInterval) {
+		if checkCount := stall.countStalledChecks(); checkCount >= maxStalledCheckCount {
+			return errors.New("it makes no progress")
+		}
+		if !slices.Equal(directory.GetAddresses(), coordinators) {
+			return errors.New("the coordinators have changed")
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,94 @@
+package lease
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// startSupervisor supervises server from host "supervisor". Closing died reports a death.
+func (c *testCluster) startSupervisor(server testServer, isStopped bool) (died chan struct{}) {
+	died = make(chan struct{})
+	config := SupervisorConfig{
+		Shared: server.config.Shared, Died: died, IsStopped: func() bool { return isStopped },
+		Coordinators: c.coordinatorDirectory.GetAddresses(), Network: c.fabric.GetHost("supervisor"), Logger: logger,
+	}
+	c.startProcess("supervisor", func(*rpc.Server) func(context.Context) {
+		return func(ctx context.Context) { Supervise(ctx, config) }
+	})
+	return died
+}
+
+// The holder stands for the threads that still run when the death is reported.
+func TestNoCheckPassesAfterASupervisorsSurrender(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		server := c.startValidServer("s")
+		// The grantors that renew the lease learn of neither the surrender nor the fence.
+		c.fabric.Partition([]string{"c1", "c2"}, []string{"supervisor", "leader", "metastore"})
+		c.fabric.Block("c0", "s")
+		close(c.startSupervisor(server, false))
+		require.Less(c, c.waitUntilSuspected(server)+c.expireServer(server), 5*time.Millisecond)
+		require.True(c, c.monitor.IsStopped(server.incarnation))
+		c.requireThroughout(time.Second, "no lease", server.isInvalid)
+		require.ErrorIs(c, server.WaitUntilValid(c.Context()), metastore.ErrFenced)
+	})
+}
+
+func TestRevocationOutlastsTheNextIncarnationAndSparesIt(t *testing.T) {
+	var shared SharedState
+	shared.setHolder(5, 1)
+	require.EqualValues(t, 5, shared.revokeLease())
+	shared.setHolder(8, 1)
+	require.True(t, shared.isRevoked(5))
+	require.False(t, shared.isRevoked(8))
+}
+
+func TestSurrenderEndsAConfirmationInProgress(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		server := c.startValidServer("s")
+		died := c.startSupervisor(server, false)
+		time.AfterFunc(10*time.Millisecond, func() { close(died) })
+		require.Less(c, c.expireServer(server), 15*time.Millisecond)
+	})
+}
+
+func TestSupervisorEndsTheLeaseOfAStoppedProcess(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		server := c.startValidServer("s")
+		c.startSupervisor(server, true)
+		c.requireThroughout(time.Second, "the holder makes progress", c.hasNoSuspects)
+		server.Close()
+		require.Less(c, c.waitUntilSuspected(server)+c.expireServer(server), 260*time.Millisecond)
+	})
+}
+
+func TestSupervisorIsReplacedIfItExitsStallsOrHasOldAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shared SharedState
+		var startCount atomic.Int32
+		supervision := Supervision{&shared, func(ctx context.Context, _ []string) error {
+			for number := startCount.Add(1); number > 1 && clock.Sleep(ctx, tickInterval); {
+				if number > 2 {
+					shared.supervisorTickCount.Add(1)
+				}
+			}
+			return nil
+		}}
+		directory := metastore.NewCoordinatorDirectory([]string{"old:1"})
+		go supervision.MaintainSupervisor(t.Context(), directory, logger)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 3, startCount.Load())
+		directory.SetCoordinators([]*pb.Coordinator{{PeerAddress: "new:1"}})
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 4, startCount.Load())
+	})
+}

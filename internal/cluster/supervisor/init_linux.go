@@ -1,0 +1,41 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// signalExitBase plus a signal's number is a shell's exit code for a killed command.
+const signalExitBase = 128
+
+// RunAsInit repeats this process's command in a child, forwards signals to it, and
+// returns its exit code when all its descendants have exited. A container's first
+// process must not serve, because its death kills the supervisor too.
+func RunAsInit() (exitCode int, err error) {
+	signals := make(chan os.Signal, 4)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
+	command := newOwnCommand(context.Background(), os.Args[1:])
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	go func() {
+		for received := range signals {
+			_ = command.Process.Signal(received) // The child may have exited.
+		}
+	}()
+	for {
+		var status syscall.WaitStatus
+		switch pid, err := syscall.Wait4(-1, &status, 0, nil); {
+		case errors.Is(err, syscall.ECHILD):
+			return exitCode, nil
+		case pid != command.Process.Pid:
+		case status.Signaled():
+			exitCode = signalExitBase + int(status.Signal())
+		default:
+			exitCode = status.ExitStatus()
+		}
+	}
+}
