@@ -9,18 +9,16 @@ import (
 	"unsafe"
 )
 
-const (
-	// directAlignment is a multiple of every common logical block size.
-	directAlignment = 4 << 10
-	// directBufferBytes is the length of the largest single read.
-	directBufferBytes = 132 << 10
-)
+// directBufferBytes is the length of the largest single read.
+const directBufferBytes = 132 << 10
 
-var directBufferPool = sync.Pool{New: func() any {
-	memory := make([]byte, directBufferBytes+directAlignment)
-	padding := -uintptr(unsafe.Pointer(&memory[0])) % directAlignment
-	return (*[directBufferBytes]byte)(memory[padding:])
-}}
+var directBufferPool = sync.Pool{New: func() any { return (*[directBufferBytes]byte)(allocateAligned(directBufferBytes)) }}
+
+// allocateAligned returns memory that O_DIRECT accepts.
+func allocateAligned(sizeBytes int) []byte {
+	memory := make([]byte, sizeBytes+BlockBytes)
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%BlockBytes:][:sizeBytes]
+}
 
 // directFile is opened with O_DIRECT. It reads through an aligned buffer, so that
 // callers need no alignment.
@@ -40,9 +38,12 @@ func (f directFile) ReadAt(buffer []byte, offset int64) (byteCount int, err erro
 	defer directBufferPool.Put(aligned)
 	for byteCount < len(buffer) {
 		position := offset + int64(byteCount)
-		skippedBytes := int(position % directAlignment)
-		length := min((skippedBytes+len(buffer)-byteCount+directAlignment-1)&^(directAlignment-1), directBufferBytes)
-		readBytes, errno := readDescriptor(f.Fd(), aligned[:length], position-int64(skippedBytes))
+		skippedBytes := int(position % BlockBytes)
+		length := min((skippedBytes+len(buffer)-byteCount+BlockBytes-1)&^(BlockBytes-1), directBufferBytes)
+		readBytes, errno := transferAsynchronously(aioRead, f.Fd(), aligned[:length], position-int64(skippedBytes), 0)
+		if errno == syscall.EAGAIN {
+			readBytes, errno = readDescriptor(f.Fd(), aligned[:length], position-int64(skippedBytes))
+		}
 		switch {
 		case errno == syscall.EINTR:
 		case errno != 0:

@@ -2,9 +2,13 @@
 
 package vfs
 
+import "errors"
+
 // DropCache does nothing: only Linux has posix_fadvise. Sync is os.File's,
 // which issues F_FULLFSYNC on macOS.
 func (osFile) DropCache(_, _ int64) {}
 
 // OpenUncachedFile implements FS. Only Linux has O_DIRECT, so reads are cached.
 func (o OS) OpenUncachedFile(path string) (Reader, error) { return o.OpenFile(path) }
+
+func newDirectAppender(File) (Appender, error) { return nil, errors.ErrUnsupported }

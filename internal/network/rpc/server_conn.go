@@ -45,7 +45,7 @@ type serverConn struct {
 	call      Call
 	memory    admission.Reservation // of the current frame
 	replies   *buffer               // inline replies of the current batch
-	isWatched bool                  // a handler has received ctx
+	isWatched bool                  // an unanswered call may have received ctx
 }
 
 func (s *Server) serveConnection(conn net.Conn) {
@@ -136,6 +136,7 @@ func (c *serverConn) finishBatch() (needsEnd bool) {
 	c.replies = nil
 	c.isInBatch.Store(false)
 	c.writer.flushQueue()
+	c.isWatched = c.isWatched && c.detachedCount.Load() > 0
 	return c.isWatched
 }
 

@@ -21,7 +21,6 @@ const (
 	// zeroedStepBytes is how far a file grows at once for small groups. The
 	// following syncs then overwrite zeros and write no metadata.
 	zeroedStepBytes = 256 << 10
-	pageBytes       = 4 << 10
 	// stuckDiskTimeout is the duration of a sync after which copies are refused.
 	stuckDiskTimeout = 2 * time.Second
 )
@@ -87,7 +86,9 @@ func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
 		}
 		queue.data = appendEntry(queue.data, added)
 	}
-	s.queueChanged.Signal()
+	if s.isJournalIdle {
+		s.queueChanged.Send()
+	}
 	return nil
 }
 
@@ -125,13 +126,14 @@ type journalWriter struct {
 	group appendGroup
 
 	file      *journalFile // nil before the first write and after an error
-	handle    vfs.File
+	appender  vfs.Appender
 	offset    int64 // end of the last entry
 	sizeBytes int64
 }
 
 func (s *Store) runJournal() {
 	defer close(s.stopped)
+	defer s.queueChanged.Close()
 	writer := journalWriter{store: s}
 	defer writer.closeFile()
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
@@ -157,7 +159,11 @@ func (w *journalWriter) takeGroup() bool {
 		if s.isClosed {
 			return false
 		}
+		s.isJournalIdle = true
+		s.mutex.Unlock()
 		s.queueChanged.Wait()
+		s.mutex.Lock()
+		s.isJournalIdle = false
 	}
 	w.group, s.queue, s.syncStart = s.queue, w.group, time.Now()
 	if s.retiresActiveFile || w.offset >= s.config.FileBytes {
@@ -174,10 +180,11 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 	}
 	if w.file == nil {
 		w.closeFile()
-		if w.file, w.handle, err = w.store.startFile(); err != nil {
+		file, handle, err := w.store.startFile()
+		if err != nil {
 			return 0, err
 		}
-		w.offset, w.sizeBytes = 0, w.file.sizeBytes
+		w.file, w.appender, w.offset, w.sizeBytes = file, vfs.NewAppender(handle), 0, file.sizeBytes
 	}
 	for _, pending := range w.group.appends {
 		if pending.span.GetSize() > 0 {
@@ -186,18 +193,16 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 	}
 	offset = w.offset
 	w.offset += int64(len(data))
-	// Writing whole pages spares the kernel a read of a recycled file's page.
-	alignment := int64(pageBytes)
+	paddedEnd := w.offset
 	if w.offset > w.sizeBytes && len(data) < largeGroupBytes {
-		alignment = min(zeroedStepBytes, w.store.config.FileBytes)
+		paddedEnd = roundUp(paddedEnd, min(zeroedStepBytes, w.store.config.FileBytes))
 	}
-	w.group.data = append(data, make([]byte, (alignment-w.offset%alignment)%alignment)...)
-	w.sizeBytes = max(w.sizeBytes, offset+int64(len(w.group.data)))
-	if _, err := w.handle.WriteAt(w.group.data, offset); err != nil {
-		return 0, err
-	}
-	return offset, w.handle.Sync()
+	paddedEnd = roundUp(paddedEnd, vfs.BlockBytes)
+	w.sizeBytes = max(w.sizeBytes, paddedEnd)
+	return offset, w.appender.AppendDurably(data, paddedEnd)
 }
+
+func roundUp(offset, alignment int64) int64 { return (offset + alignment - 1) / alignment * alignment }
 
 // finishGroup indexes the group unless err is set, and runs its callbacks.
 func (w *journalWriter) finishGroup(offset int64, err error) {
@@ -232,8 +237,8 @@ func (w *journalWriter) finishGroup(offset int64, err error) {
 }
 
 func (w *journalWriter) closeFile() {
-	if w.handle != nil {
-		_ = w.handle.Close() // every successful write is already synced
+	if w.appender != nil {
+		_ = w.appender.Close() // every successful write is already synced
 	}
-	w.file, w.handle = nil, nil
+	w.file, w.appender = nil, nil
 }

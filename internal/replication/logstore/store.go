@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 )
 
 // Config holds the parameters of Open.
@@ -20,7 +21,8 @@ type Config struct {
 	ProcessID uint64
 	Logger    *slog.Logger
 	// FileBytes is the size after which the journal starts another file. Zero selects 16 MiB.
-	FileBytes int64
+	FileBytes  int64
+	WakeupMode wakeup.Mode
 }
 
 // Counters describe a store's work since Open, and its current contents.
@@ -33,10 +35,11 @@ type Counters struct {
 
 // Store is one process's replica store. It is safe for concurrent use.
 type Store struct {
-	config  Config
-	chunks  *chunkCache
-	grown   chan struct{}
-	stopped chan struct{}
+	config       Config
+	chunks       *chunkCache
+	grown        chan struct{}
+	stopped      chan struct{}
+	queueChanged wakeup.Signal
 
 	mutex      sync.Mutex
 	logs       map[uint64]logIndex // by incarnation
@@ -49,7 +52,7 @@ type Store struct {
 	// retiresActiveFile is set when the active file was found damaged.
 	retiresActiveFile bool
 	queue             appendGroup
-	queueChanged      sync.Cond // wakes the journal goroutine
+	isJournalIdle     bool      // the journal goroutine waits for queueChanged
 	syncStart         time.Time // of the group being synced, or zero
 	counters          Counters
 	isClosed          bool
@@ -67,10 +70,10 @@ func Open(config Config) (*Store, error) {
 		sealed:                map[uint64]bool{},
 		acknowledgedPositions: map[uint64]uint64{},
 	}
-	s.queueChanged.L = &s.mutex
 	if err := s.scanJournal(); err != nil {
 		return nil, fmt.Errorf("open replica store %s: %w", config.Directory, err)
 	}
+	s.queueChanged = config.WakeupMode.NewSignal()
 	go s.runJournal()
 	return s, nil
 }
@@ -80,7 +83,7 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
-	s.queueChanged.Signal()
+	s.queueChanged.Send()
 	<-s.stopped
 	return nil
 }

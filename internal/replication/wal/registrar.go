@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -84,7 +83,7 @@ func (w *Writer) planSegments() (segments []*openSegment) {
 	if slices.ContainsFunc(servers, func(server *pb.Server) bool { return server.Live && server.Incarnation == w.config.Incarnation }) {
 		w.open.planStandbys(servers, time.Now(), func(serverIDs []uint64) *openSegment { return w.newSegment(servers, serverIDs) })
 	}
-	syncutil.SendSignal(w.wakeSender)
+	w.wakeSender()
 
 	segments = slices.Clone(w.open.standbys)
 	addSegment := func(segment *openSegment) {
@@ -149,7 +148,7 @@ func (w *Writer) markRegistered(ctx context.Context, segments []*openSegment, re
 			w.goroutines.Go(func() { w.probeSegment(ctx, segment) })
 		}
 	}
-	syncutil.SendSignal(w.wakeSender)
+	w.wakeSender()
 }
 
 // probeSegment connects to the replicas of a new segment, so that a switch pays

@@ -30,32 +30,22 @@ type send struct {
 
 // runSender sends the batches, and leaves a segment that fails or lags.
 func (w *Writer) runSender(ctx context.Context) {
-	paceTimer, pollTimer := time.NewTimer(0), time.NewTimer(0)
-	isPollArmed := true
+	defer w.senderTimer.Close()
+	context.AfterFunc(ctx, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.wakeSender()
+	})
 	var sends []send
 	for {
-		select {
-		case <-w.wakeSender:
-		case <-paceTimer.C:
-		case <-pollTimer.C:
-			isPollArmed = false
-		case <-ctx.Done():
+		w.senderTimer.Wait()
+		w.mutex.Lock()
+		if ctx.Err() != nil {
+			w.mutex.Unlock()
 			return
 		}
-
-		w.mutex.Lock()
-		now := time.Now()
-		if !isPollArmed {
-			w.checkProgress(now)
-		}
-		w.selectSegment()
-		var delay time.Duration
-		sends, delay = w.collectSends(sends[:0], now)
-		if len(sends) > 0 {
-			w.announcer.lastSendAt = now
-		}
+		sends = w.planSends(sends[:0], time.Now())
 		announced, acknowledgedPosition := w.takeAnnouncement(), w.closed.endPosition
-		needsPoll := len(w.queue) > 0 && w.open.active != nil || w.needsAnnouncement()
 		w.mutex.Unlock()
 
 		w.sendAnnouncement(announced)
@@ -63,15 +53,36 @@ func (w *Writer) runSender(ctx context.Context) {
 			w.sendBatch(due, acknowledgedPosition)
 		}
 		clear(sends)
-		if delay > 0 {
-			paceTimer.Reset(delay)
-		}
-		if needsPoll && !isPollArmed {
-			pollTimer.Reset(pollInterval)
-			isPollArmed = true
-		}
 	}
 }
+
+// planSends appends the sends that are due, and schedules the sender's next run.
+func (w *Writer) planSends(sends []send, now time.Time) []send {
+	w.senderDueAt = time.Time{}
+	w.checkProgress(now)
+	w.selectSegment()
+	sends, delay := w.collectSends(sends, now)
+	if len(sends) > 0 {
+		w.announcer.lastSendAt = now
+	}
+	switch {
+	case delay > 0:
+		w.scheduleSender(now, delay)
+	case len(w.queue) > 0 && w.open.active != nil || w.needsAnnouncement():
+		w.scheduleSender(now, pollInterval)
+	}
+	return sends
+}
+
+// scheduleSender has the sender run within delay. The caller holds the mutex.
+func (w *Writer) scheduleSender(now time.Time, delay time.Duration) {
+	if dueAt := now.Add(max(delay, 0)); w.senderDueAt.IsZero() || dueAt.Before(w.senderDueAt) {
+		w.senderDueAt = dueAt
+		w.senderTimer.Reset(delay)
+	}
+}
+
+func (w *Writer) wakeSender() { w.scheduleSender(time.Now(), 0) }
 
 // checkProgress suspects the replicas that delay the oldest batch.
 func (w *Writer) checkProgress(now time.Time) {
@@ -92,7 +103,7 @@ func (w *Writer) checkProgress(now time.Time) {
 func (w *Writer) suspectReplica(segment *openSegment, index int, cause error) {
 	if w.open.addSuspect(segment.replicas[index], time.Now()) {
 		w.config.Logger.Debug("log replica is suspected", "server", segment.replicas[index].ServerId, "error", cause)
-		syncutil.SendSignal(w.wakeSender)
+		w.wakeSender()
 		syncutil.SendSignal(w.wakeRegistrar)
 	}
 }
@@ -230,7 +241,7 @@ func (w *Writer) closeBatch(durable *batch) {
 	w.closed.addRecords(durable.getSize(), durable.attempt.segment.replicas, w.config.SegmentBytes)
 	w.isStalled = false
 	if w.isWindowFull {
-		syncutil.SendSignal(w.wakeSender)
+		w.wakeSender()
 	}
 	if w.closed.endPosition-w.stored.ClosedPosition >= w.config.SegmentBytes {
 		syncutil.SendSignal(w.wakeRegistrar)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
@@ -42,6 +43,7 @@ type Config struct {
 	// its closed position. That spreads a replay over all its peers, and bounds the
 	// tail that recovery copies. Zero selects 8 MiB.
 	SegmentBytes uint64
+	WakeupMode   wakeup.Mode
 }
 
 // Counters describe a writer's work.
@@ -73,7 +75,7 @@ type Writer struct {
 	config        Config
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
-	wakeSender    chan struct{}
+	senderTimer   wakeup.Timer
 	wakeRegistrar chan struct{}
 	drained       chan struct{} // signalled while closing, when the queue empties
 	batchPool     sync.Pool
@@ -89,6 +91,8 @@ type Writer struct {
 	lag          lagDetector
 	stored       storedState // the last state known to be committed
 	counters     Counters
+	// senderDueAt is when senderTimer expires, or zero if it is stopped.
+	senderDueAt time.Time
 
 	isWindowFull bool // the sender waits for an acknowledgment
 	isStalled    bool // the oldest record is older than refusalTimeout
@@ -106,7 +110,7 @@ func NewWriter(config Config) *Writer {
 	w := &Writer{
 		config:        config,
 		cancel:        cancel,
-		wakeSender:    make(chan struct{}, 1),
+		senderTimer:   config.WakeupMode.NewTimer(),
 		wakeRegistrar: make(chan struct{}, 1),
 		drained:       make(chan struct{}, 1),
 		batchPool:     sync.Pool{New: func() any { return &batch{frame: make([]byte, logstore.AppendHeaderBytes, 4<<10)} }},
@@ -139,7 +143,7 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 		added := w.batchPool.Get().(*batch)
 		added.position, added.createdAt = w.nextPosition, time.Now()
 		w.queue = append(w.queue, added)
-		syncutil.SendSignal(w.wakeSender)
+		w.scheduleSender(added.createdAt, w.pacer.getDelay(added.createdAt))
 	}
 	last := w.queue[len(w.queue)-1]
 	record := logstore.Record{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: payload}
@@ -147,6 +151,9 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 	last.frame = logstore.AppendRecord(last.frame, w.config.Incarnation, position, record)
 	last.callbacks = append(last.callbacks, onDurable)
 	w.nextPosition += uint64(record.GetSize())
+	if !last.isAccepting() {
+		w.wakeSender()
+	}
 	return position, nil
 }
 

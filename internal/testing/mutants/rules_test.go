@@ -128,7 +128,7 @@ var mutants = []mutant{
 	},
 	{
 		"the journal syncs each group",
-		"replication/logstore/journal.go", "return offset, w.handle.Sync()", "return offset, nil",
+		"base/vfs/appender.go", "return a.Sync()", "return nil",
 		"replication/wal", "PowerLossOfAllMachines",
 	},
 	{

@@ -1,0 +1,38 @@
+package vfs
+
+import "io"
+
+// BlockBytes is the page size, and a multiple of every common logical block size.
+const BlockBytes = 4 << 10
+
+// Appender writes a file durably from its start, over any previous contents.
+type Appender interface {
+	// AppendDurably returns once data is durable. It may use data's spare capacity.
+	// Zeros follow data, up to at most paddedEnd, which is a multiple of BlockBytes.
+	// After an error, only Close may follow.
+	AppendDurably(data []byte, paddedEnd int64) error
+	io.Closer
+}
+
+// NewAppender takes ownership of file. It bypasses the page cache where the platform
+// and the file system allow it.
+func NewAppender(file File) Appender {
+	if direct, err := newDirectAppender(file); err == nil {
+		return direct
+	}
+	return &cachedAppender{File: file}
+}
+
+type cachedAppender struct {
+	File
+	offset int64
+}
+
+func (a *cachedAppender) AppendDurably(data []byte, paddedEnd int64) error {
+	offset := a.offset
+	a.offset += int64(len(data))
+	if _, err := a.WriteAt(append(data, make([]byte, paddedEnd-a.offset)...), offset); err != nil {
+		return err
+	}
+	return a.Sync()
+}

@@ -1,0 +1,92 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxDirectWriteBytes is the length of the largest single write.
+const maxDirectWriteBytes = 4 << 20
+
+// directAppender writes whole blocks with O_DIRECT and RWF_DSYNC. Like the page cache,
+// it rewrites the last partial block with the same leading bytes.
+type directAppender struct {
+	file   osFile
+	thread *writeThread
+	// buffer starts with the tailBytes that the file holds from blockOffset on.
+	buffer      []byte
+	blockOffset int64
+	tailBytes   int
+}
+
+func newDirectAppender(file File) (Appender, error) {
+	opened, isOSFile := file.(osFile)
+	if !isOSFile {
+		return nil, errors.ErrUnsupported
+	}
+	thread, err := startWriteThread()
+	if err != nil {
+		return nil, err
+	}
+	a := &directAppender{file: opened, thread: thread}
+	// Only a write shows that the kernel accepts the flags and the alignment.
+	if err = opened.setFlags(unix.O_DIRECT); err == nil {
+		err = a.AppendDurably(nil, BlockBytes)
+	}
+	if err != nil {
+		thread.stopThread()
+		return nil, errors.Join(err, opened.setFlags(0))
+	}
+	return a, nil
+}
+
+func (f osFile) setFlags(flags int) error {
+	_, err := unix.FcntlInt(f.Fd(), unix.F_SETFL, flags)
+	return err
+}
+
+func (a *directAppender) AppendDurably(data []byte, paddedEnd int64) error {
+	if neededBytes := int(min(paddedEnd-a.blockOffset, maxDirectWriteBytes)); neededBytes > len(a.buffer) {
+		grown := allocateAligned(min(2*neededBytes, maxDirectWriteBytes))
+		copy(grown, a.buffer[:a.tailBytes])
+		a.buffer = grown
+	}
+	for {
+		blocks := a.buffer[:min(paddedEnd-a.blockOffset, int64(len(a.buffer)))]
+		copiedBytes := copy(blocks[a.tailBytes:], data)
+		usedBytes := a.tailBytes + copiedBytes
+		clear(blocks[usedBytes:])
+		if err := a.writeBlocks(blocks, a.blockOffset); err != nil {
+			return err
+		}
+		completeBytes := usedBytes - usedBytes%BlockBytes
+		a.blockOffset += int64(completeBytes)
+		a.tailBytes = copy(blocks, blocks[completeBytes:usedBytes])
+		data = data[copiedBytes:]
+		if len(data) == 0 {
+			return nil
+		}
+	}
+}
+
+func (a *directAppender) writeBlocks(blocks []byte, offset int64) error {
+	const flags = unix.RWF_DSYNC
+	for len(blocks) > 0 {
+		byteCount, errno := transferAsynchronously(aioWrite, a.file.Fd(), blocks, offset, flags)
+		if errno == unix.EAGAIN { // ext4 refuses a write that grows the file or changes its modification time
+			byteCount, errno = a.thread.writeAt(a.file.Fd(), blocks, offset, flags)
+		}
+		if errno != 0 && errno != unix.EINTR {
+			return &fs.PathError{Op: "write", Path: a.file.Name(), Err: errno}
+		}
+		blocks, offset = blocks[byteCount:], offset+int64(byteCount)
+	}
+	return nil
+}
+
+func (a *directAppender) Close() error {
+	a.thread.stopThread()
+	return a.file.Close()
+}
