@@ -127,9 +127,10 @@ func TestFullQueueRefusesRequestsAndKeepsTheLease(t *testing.T) {
 			connection := f.connectToServer(owner)
 			go func() { codes <- rpc.GetCode(f.callMethod(connection, rpc.MethodMutate, payload)) }()
 		}
+		require.Equal(t, rpc.CodeOverloaded, <-codes, "a refusal precedes the replies to held requests")
 		require.Equal(t, "v", f.getValue("row000"))
-		counts := map[rpc.Code]int{}
-		for range requestCount {
+		counts := map[rpc.Code]int{rpc.CodeOverloaded: 1}
+		for range requestCount - 1 {
 			counts[<-codes]++
 		}
 		require.Contains(t, []int{1, 2}, counts[rpc.CodeUnavailable], "one request fits, and the next may follow it")
