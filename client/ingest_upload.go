@@ -31,10 +31,10 @@ type upload struct {
 	rows                     []byte
 
 	// The other fields belong to the step in flight.
-	inFlight  errgroup.Group
-	sentRows  []byte
-	stepCount uint64
-	reply     clientrpc.IngestReply
+	inFlight          errgroup.Group
+	sentRows, payload []byte
+	stepCount         uint64
+	reply             clientrpc.IngestReply
 }
 
 // beginUpload waits for its turn at a server that other uploads fill, as long as ctx lasts.
@@ -98,7 +98,11 @@ func (u *upload) sendStep(request clientrpc.IngestRequest, write *writeState) er
 			if request.Target = target; write != nil {
 				request.ID = write.getID(&u.table.client.requestIDs)
 			}
-			return request.Append(payload)
+			if len(request.Rows) <= maxIdleBufferBytes {
+				return request.Append(payload)
+			}
+			u.payload = request.Append(u.payload[:0]) // A call keeps no buffer of this size.
+			return u.payload
 		})
 	if err != nil {
 		return err

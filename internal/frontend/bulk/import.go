@@ -44,6 +44,9 @@ type ImportOptions struct {
 	// IsBulk ingests the rows as files, and records its progress in CheckpointDirectory.
 	IsBulk              bool
 	CheckpointDirectory string
+	// ServerNames take the regions that a bulk import creates, in turn. Without any, the
+	// coordinator chooses among the servers that hold the files of the split region.
+	ServerNames []string
 	// IsDryRun checks the input and writes nothing.
 	IsDryRun      bool
 	ReportWarning func(message string)

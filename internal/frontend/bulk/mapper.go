@@ -73,7 +73,7 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 // cloneMapper returns a mapper with the same names, for another goroutine.
 func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
 	cloned, times := *m, *m.times
-	times.layouts = slices.Clone(times.layouts)
+	times.sharesLayouts, m.times.sharesLayouts = true, true
 	cloned.times, cloned.reportWarning, cloned.partValues = &times, reportWarning, make([]partValue, len(m.partValues))
 	cloned.result, cloned.values, cloned.transition = client.Row{}, nil, transitionLine{}
 	return &cloned

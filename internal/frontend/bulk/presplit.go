@@ -25,6 +25,10 @@ func (s *stager) splitRegions(ctx context.Context, table *client.Table) error {
 		return err
 	}
 	partsPerRegion := max(int(regionBytes/(s.rows.sizeBytes/int64(len(s.parts)))), 1)
+	serverNames, moveCount := s.options.ServerNames, 0
+	if len(serverNames) == 0 {
+		serverNames = []string{""}
+	}
 	for _, region := range regions {
 		for _, key := range selectSplitKeys(s.parts, client.Range{Start: region.StartKey, End: region.EndKey}, partsPerRegion) {
 			if err := table.SplitRegion(ctx, key); err != nil {
@@ -33,9 +37,10 @@ func (s *stager) splitRegions(ctx context.Context, table *client.Table) error {
 			if region.FileBytes+region.MemtableBytes > minRegionBytes {
 				continue
 			}
-			if err := table.MoveRegion(ctx, key, ""); err != nil {
+			if err := table.MoveRegion(ctx, key, serverNames[moveCount%len(serverNames)]); err != nil {
 				return err
 			}
+			moveCount++
 		}
 	}
 	return nil

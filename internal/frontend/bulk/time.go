@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -48,6 +49,8 @@ type timeParser struct {
 	dateOrder, format string
 	// layouts has the most recently matched layout first.
 	layouts []timeLayout
+	// sharesLayouts is set while a copy of the parser may read layouts.
+	sharesLayouts bool
 
 	// inferredOrder is the order of inferredFrom, the first date that had only one.
 	inferredOrder, inferredFrom string
@@ -220,8 +223,7 @@ func (p *timeParser) parseDate(text string, location *time.Location) (_ parsedTi
 	text, dayLength := replaceHour24(text)
 	for index, candidate := range p.layouts {
 		if parsed, err := time.ParseInLocation(candidate.layout, text, time.UTC); err == nil {
-			p.layouts[0], p.layouts[index] = candidate, p.layouts[0]
-			p.changeCount += min(index, 1)
+			p.promoteLayout(index)
 			if candidate.hasZone || (location == time.UTC && abbreviation == "") {
 				return newExactTime(parsed.Add(dayLength)), nil
 			}
@@ -229,6 +231,17 @@ func (p *timeParser) parseDate(text string, location *time.Location) (_ parsedTi
 		}
 	}
 	return parsedTime{}, errNoLayout
+}
+
+func (p *timeParser) promoteLayout(index int) {
+	if index == 0 {
+		return
+	}
+	if p.sharesLayouts {
+		p.layouts, p.sharesLayouts = slices.Clone(p.layouts), false
+	}
+	p.layouts[0], p.layouts[index] = p.layouts[index], p.layouts[0]
+	p.changeCount++
 }
 
 // replaceHour24 rewrites 24:00, the end of a day, as 00:00, and returns the difference.

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
@@ -22,45 +21,6 @@ const (
 	// runCount has one run for each stage: filling, sorting and sending.
 	runCount = 3
 )
-
-// run is a buffer of records, which are sorted before they are sent. Memtables
-// insert sorted rows faster; see journal/bulk-import.md.
-type run struct {
-	data    []byte
-	records []recordSpan
-}
-
-// recordSpan is the offsets of a record in run.data, and its input line, if any.
-type recordSpan struct {
-	start, end uint32
-	origin     origin
-}
-
-func (r *run) addRecord(record []byte, from origin) {
-	r.records = append(r.records, recordSpan{uint32(len(r.data)), uint32(len(r.data) + len(record)), from})
-	r.data = append(r.data, record...)
-}
-
-func (r *run) addRun(other *run) {
-	offset := uint32(len(r.data))
-	for _, span := range other.records {
-		r.records = append(r.records, recordSpan{offset + span.start, offset + span.end, span.origin})
-	}
-	r.data = append(r.data, other.data...)
-}
-
-func (r *run) resetRun() { r.data, r.records = r.data[:0], r.records[:0] }
-
-func (r *run) getRecord(span recordSpan) []byte { return r.data[span.start:span.end] }
-
-func (r *run) getKey(span recordSpan) []byte { return row.GetRecordKey(r.getRecord(span)) }
-
-// sortRecords keeps the records of one key in input order.
-func (r *run) sortRecords() {
-	slices.SortFunc(r.records, func(a, b recordSpan) int {
-		return cmp.Or(bytes.Compare(r.getKey(a), r.getKey(b)), cmp.Compare(a.start, b.start))
-	})
-}
 
 // rowWriter writes rows in sorted runs. The writes of a key stay in order,
 // because a run begins after the previous one is acknowledged, and within a run

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize/english"
@@ -67,6 +69,19 @@ func listSources(command *cobra.Command, paths []string, readBytes *atomic.Int64
 	return sources, totalBytes, nil
 }
 
+// listActiveServers returns the servers with the fewest regions first, or none if the
+// caller may not read the cluster's status.
+func listActiveServers(run *invocation) (names []string) {
+	status, _ := run.client.GetStatus(run.ctx)
+	slices.SortFunc(status.Servers, func(a, b client.ServerStatus) int { return cmp.Compare(a.RegionCount, b.RegionCount) })
+	for _, server := range status.Servers {
+		if server.Live && server.State == "active" {
+			names = append(names, server.Name)
+		}
+	}
+	return names
+}
+
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "import TABLE FILE...", Short: "Write the rows of CSV or JSON Lines files", Args: requireArguments(2, -1),
@@ -89,9 +104,10 @@ The --key template is text with placeholders:
 			return err
 		}
 		totalBytes.Store(byteCount)
-		if options.CheckpointDirectory == "" {
+		if options.IsBulk {
 			cacheDirectory, _ := os.UserCacheDir() // Without one, it is the working directory.
-			options.CheckpointDirectory = filepath.Join(cacheDirectory, "regiondb")
+			options.CheckpointDirectory = cmp.Or(options.CheckpointDirectory, filepath.Join(cacheDirectory, "regiondb"))
+			options.ServerNames = listActiveServers(run)
 		}
 		display := startProgressDisplay(command.ErrOrStderr(), "checking", &readBytes, &totalBytes, progressbar.OptionShowBytes(true))
 		options.ReportWarning = func(message string) { display.printMessage("warning: " + message) }
