@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log"
+	"math"
 	"math/rand/v2"
 )
 
@@ -145,11 +146,12 @@ func newSliceDataset(name string, fileCount int) dataset {
 	}}
 }
 
-// newBacklogDataset has 200 readings per meter in three files, then fileCount
-// files that each append a reading, rewrite the status rows, and overwrite 2% and
-// delete 1.5% of the history. The memtable has a newer reading and status update.
-func newBacklogDataset(name string, fileCount int) dataset {
-	const historyCount = 200
+// newBacklogDataset has historyCount readings per meter in three files, then fileCount
+// files that each append a reading, rewrite the status rows, and change changedFraction
+// of the history: four overwrites for three deletes. The memtable has a newer reading
+// and status update.
+func newBacklogDataset(name string, historyCount, fileCount int, changedFraction float64) dataset {
+	changeCount := int(math.Round(changedFraction * float64(meterCount*historyCount)))
 	load := func(target store) {
 		keys := newKeyGenerator(0)
 		for file := range 3 + fileCount {
@@ -161,7 +163,7 @@ func newBacklogDataset(name string, fileCount int) dataset {
 			for meter := range meterCount {
 				target.putRow(keys.formatStatusKey(meter), keys.drawValues(meter, file), 0, readingColumns)
 			}
-			for index := 0; file >= 3 && index < meterCount*historyCount*35/1000; index++ {
+			for index := 0; file >= 3 && index < changeCount; index++ {
 				meter, reading := keys.IntN(meterCount), keys.IntN(historyCount)
 				if index%7 < 4 {
 					target.putRow(keys.formatReadingKey(meter, reading), keys.drawValues(meter, reading), 0, readingColumns)
@@ -217,10 +219,12 @@ func listDatasets() []dataset {
 		newSliceDataset("31 files, deletes", 31),
 		newSliceDataset("64 files, deletes", 64),
 		newSliceDataset("128 files, deletes", 128),
-		newBacklogDataset("backlog control", 0),
-		newBacklogDataset("backlog of 32", 32),
-		newBacklogDataset("backlog of 64", 64),
-		newBacklogDataset("backlog of 128", 128),
+		newBacklogDataset("backlog control", 200, 0, 0),
+		newBacklogDataset("backlog of 32", 200, 32, 0.035),
+		newBacklogDataset("backlog of 64", 200, 64, 0.035),
+		newBacklogDataset("backlog of 128", 200, 128, 0.035),
+		newBacklogDataset("sparse backlog control", 2666, 0, 0),
+		newBacklogDataset("sparse backlog of 32", 2666, 32, 0.0035),
 		newCellDataset("wide rows, 200,000 columns", 4, 200_000, 1, 10),
 		newCellDataset("many versions, 1,000", 100, 8, 1000, 8),
 	}

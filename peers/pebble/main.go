@@ -37,12 +37,12 @@ type store interface {
 }
 
 type options struct {
-	operations *regexp.Regexp
-	duration   time.Duration
-	roundCount int
-	hasPebble  bool
-	isMerged   bool
-	profile    string
+	operations          *regexp.Regexp
+	duration            time.Duration
+	roundCount          int
+	hasPebble           bool
+	mergedMiB, cacheMiB float64
+	profile             string
 }
 
 func main() {
@@ -52,7 +52,8 @@ func main() {
 	flag.DurationVar(&settings.duration, "duration", 200*time.Millisecond, "length of one timed round")
 	flag.IntVar(&settings.roundCount, "rounds", 5, "timed rounds per engine, alternating")
 	flag.BoolVar(&settings.hasPebble, "pebble", true, "also run Pebble, and compare every kind of answer with it")
-	flag.BoolVar(&settings.isMerged, "merged", false, "let the region merge a backlog in memory, as a server does")
+	flag.Float64Var(&settings.mergedMiB, "merged-mib", 0, "memory in which the region merges the newest files of a backlog")
+	flag.Float64Var(&settings.cacheMiB, "cache-mib", 0, "if not zero, flush the region and reopen it in an engine with this much memory")
 	flag.StringVar(&settings.profile, "cpuprofile", "", "profile of the last selected operation")
 	flag.Parse()
 	selectedDatasets, datasetErr := regexp.Compile(*datasetPattern)
@@ -75,7 +76,7 @@ func checkError(err error) {
 }
 
 func runDataset(data dataset, settings options) {
-	ownStore := newRegionStore(settings.isMerged)
+	ownStore := newRegionStore(int64(settings.mergedMiB * (1 << 20)))
 	stores := []store{ownStore}
 	if settings.hasPebble {
 		stores = append(stores, newPebbleStore())
@@ -86,7 +87,10 @@ func runDataset(data dataset, settings options) {
 		data.load(target)
 		storedBytes[index] = []float64{float64(target.getStoredBytes()) / 1024}
 	}
-	if settings.isMerged {
+	if settings.cacheMiB > 0 {
+		ownStore.reopenRegion(int64(settings.cacheMiB * (1 << 20)))
+	}
+	if settings.mergedMiB > 0 {
 		ownStore.waitUntilMerged()
 	}
 	printResult(data.name, "stored KiB", storedBytes)

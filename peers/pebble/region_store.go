@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"math"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -19,30 +22,40 @@ type regionStore struct {
 	fixture *regiontest.Fixture
 	region  *region.Region
 	// undurable has the callbacks of the log records that flush has yet to confirm.
-	undurable []func(error)
-	mutation  row.Mutation
-	columns   []row.Column
-	selection row.Selection
-	page      row.PageBuilder
+	undurable   []func(error)
+	mutation    row.Mutation
+	columns     []row.Column
+	selection   row.Selection
+	page        row.PageBuilder
+	mergedBytes int64
 }
 
-func newRegionStore(mergesBacklog bool) *regionStore {
-	config := region.Config{MemoryBytes: 2 * cacheBytes, FlushBytes: cacheBytes / 2}
-	if !mergesBacklog {
-		config.MergedBytes = -1
-	}
-	s := &regionStore{fixture: regiontest.NewFixture(config)}
-	s.fixture.Engine.SetCompactionPaused(true)
+func newRegionStore(mergedBytes int64) *regionStore {
+	s := &regionStore{mergedBytes: cmp.Or(mergedBytes, -1)}
+	s.fixture = regiontest.NewFixture(region.Config{MemoryBytes: 2 * cacheBytes, FlushBytes: cacheBytes / 2, MergedBytes: s.mergedBytes})
 	families := []*pb.Family{{Name: string(cellFamily)}, {Name: string(readingFamily), MaxVersions: 1}}
-	manifest := &pb.Manifest{Schema: &pb.Schema{Version: 1, Families: families}, Logs: []*pb.LogSource{{}}}
-	var err error
-	s.region, err = s.fixture.Engine.Open(context.Background(), &pb.Route{}, manifest, nil)
-	checkError(err)
-	checkError(s.region.Start(0, manifest, s, func(context.Context, *pb.Manifest) error { return nil }))
+	s.openRegion(&pb.Manifest{Schema: &pb.Schema{Version: 1, Families: families}, Logs: []*pb.LogSource{{}}})
 	for column := range byte(readingColumns) {
 		s.columns = append(s.columns, row.Column{Family: readingFamily, Qualifier: []byte{'c', '0' + column}})
 	}
 	return s
+}
+
+func (s *regionStore) openRegion(manifest *pb.Manifest) {
+	s.fixture.Engine.SetCompactionPaused(true)
+	var err error
+	s.region, err = s.fixture.Engine.Open(context.Background(), &pb.Route{}, manifest, nil)
+	checkError(err)
+	checkError(s.region.Start(0, manifest, s, func(context.Context, *pb.Manifest) error { return nil }))
+}
+
+// reopenRegion flushes the region and moves it to an engine with memoryBytes.
+func (s *regionStore) reopenRegion(memoryBytes int64) {
+	s.flushMemtable()
+	manifest := s.region.GetManifest()
+	s.fixture.Engine.Close()
+	s.fixture.Engine = region.NewEngine(region.Config{MemoryBytes: memoryBytes, Files: s.fixture.Files, Clock: &regiontest.Clock{Clock: clock.System{}}, Logger: slog.Default(), MergedBytes: s.mergedBytes})
+	s.openRegion(manifest)
 }
 
 // Append implements region.Log by discarding the record.
