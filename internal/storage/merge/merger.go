@@ -1,59 +1,52 @@
 package merge
 
 import (
-	"bytes"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// merger yields the deltas of each key of request.Keys, in order. It opens a
-// source only when the bound in its outline reaches the front of the queue, and it
-// moves a source past a newer source's range tombstone with one seek.
+// merger is the k-way merge. For each key of request.Keys, in order, it yields the
+// deltas that make up the row, newest first. Take three sources:
 //
-// A boundary is the start or end of a range; an empty one is never reached.
+//	key                a        b        c        d        e
+//	source 0, newest            x=2      delete            x=5
+//	source 1           delete                     [range tombstone)
+//	source 2, oldest   x=1      x=1 y=1  x=1      x=1      x=1
+//
+// Each source has a cursor, and the first cursor by key and then by age is the
+// winner. A forward merge visits the entries in this order:
+//
+//	entry  action                                  deltas of the row
+//	a/1    collect; it is Complete
+//	a/2    skip without decoding                   a: delete
+//	b/0    collect
+//	b/2    collect                                 b: x=2, then x=1 y=1
+//	c/0    collect; it is Complete
+//	c/2    skip without decoding                   c: delete
+//	d/2    hidden: seek past the range tombstone   d: none
+//	e/0    collect; the tombstone is older         e: x=5
+//
+// The Combiner then makes the rows b (x=2 y=1) and e (x=5) of them. testdata/merge
+// runs this example.
+//
+// A source is opened only when the bound in its Outline comes first, so a short
+// scan reads few of many files. An error from any source ends the merge.
 type merger struct {
 	cursorQueue
-	sources []Source
-	request *Request
-	stats   Stats
+	hiddenInterval
+	tombstoneSets []tombstoneSet
+	sources       []Source
+	request       *Request
+	stats         Stats
 
-	// key and deltas describe the current row. deltas is newest first, and is
-	// empty if a range tombstone hides the row.
+	// key and deltas describe the current row. deltas is empty if a range
+	// tombstone hides the row.
 	key    []byte
 	deltas []row.Delta
 	// entryCount is the number of sources that deltas come from.
 	entryCount int
-	// tombstoneCursor had the last row tombstone, and the tombstoneStreak before it.
-	tombstoneCursor, tombstoneStreak int
-
-	tombstoneSets []tombstoneSet
-	// Until the merge reaches nextBoundary, the cursors from firstHidden on are hidden by
-	// a range tombstone that extends to the boundary hiddenUntil.
-	nextBoundary []byte
-	firstHidden  int
-	hiddenUntil  []byte
-}
-
-// tombstoneSet is the range tombstones of one source and the first cursor older than it.
-type tombstoneSet struct {
-	tombstones  []row.Range
-	firstCursor int
-}
-
-// orderBoundaries returns the boundaries of keys in the order that the merge meets them.
-func (m *merger) orderBoundaries(keys row.Range) (near, far []byte) {
-	if m.reverse {
-		return keys.End, keys.Start
-	}
-	return keys.Start, keys.End
-}
-
-// hasReached reports whether key lies beyond boundary in the merge's direction.
-func (m *merger) hasReached(key, boundary []byte) bool {
-	return len(boundary) > 0 && bytes.Compare(key, boundary) >= 0 != m.reverse
 }
 
 // errTailReached ends a merge that needs a row of the sources that tail outlines.
@@ -62,7 +55,10 @@ var errTailReached = errors.New("merge reached the omitted sources")
 // openSources positions the merger before the first row. Call closeSources even if it fails.
 // tail is nil, or outlines older sources that are omitted from sources.
 func (m *merger) openSources(sources []Source, tail Outliner, request *Request) error {
-	m.sources, m.request, m.reverse, m.stats = sources, request, request.Reverse, Stats{}
+	m.sources, m.request, m.step, m.stats = sources, request, 1, Stats{}
+	if request.Reverse {
+		m.step = -1
+	}
 	m.cursors, m.tombstoneSets = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0]
 	for index, source := range sources {
 		if err := m.addCursor(index, source); err != nil {
@@ -77,12 +73,13 @@ func (m *merger) openSources(sources []Source, tail Outliner, request *Request) 
 	if len(m.cursors) == 0 {
 		m.cursors = append(m.cursors, cursor{})
 	}
-	m.tombstoneCursor, m.tombstoneStreak = 0, 0
-	m.buildOrder()
-	m.updateNextBoundary(m.getNextKey())
+	m.buildTree()
+	m.updateNextBoundary(m.winner.key)
 	return nil
 }
 
+// addCursor adds the range tombstones of source and, if it may have rows in the
+// request's keys, its cursor.
 func (m *merger) addCursor(sourceIndex int, source Outliner) error {
 	next := &m.cursors[:len(m.cursors)+1][len(m.cursors)]
 	outline := &next.outline
@@ -100,75 +97,53 @@ func (m *merger) addCursor(sourceIndex int, source Outliner) error {
 	if len(outline.RangeTombstones) > 0 {
 		m.tombstoneSets = append(m.tombstoneSets, tombstoneSet{tombstones: outline.RangeTombstones, firstCursor: len(m.cursors)})
 	}
-	if hasRows && (!hasBound || len(near) > 0 && !m.hasReached(outline.Bound, near)) {
-		return m.seekCursor(next, near)
+	if !hasRows || hasBound && (len(near) == 0 || m.hasReached(outline.Bound, near)) {
+		return nil
 	}
-	return nil
+	delta, err := m.seekCursor(next, near)
+	next.setDelta(delta)
+	return err
 }
 
 func (m *merger) closeSources() {
 	for index := range m.cursors {
-		current := &m.cursors[index]
-		if current.iterator != nil {
+		if current := &m.cursors[index]; current.iterator != nil {
 			current.iterator.Close()
-			current.iterator, current.delta, current.key = nil, nil, nil
+			*current = cursor{sourceIndex: current.sourceIndex, outline: current.outline}
 		}
 	}
 	m.cursors = m.cursors[:0]
 }
 
-func (m *merger) seekCursor(current *cursor, boundary []byte) error {
-	if current.iterator == nil {
-		if current.sourceIndex == len(m.sources) {
-			return errTailReached
-		}
-		current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
-		m.stats.SourceCount++
+// advanceRow moves to the next row, collects its deltas, and reports whether there is one.
+func (m *merger) advanceRow() (bool, error) {
+	hasRow, err := m.startRow()
+	if !hasRow {
+		return false, err
 	}
-	return current.setDelta(current.iterator.Seek(boundary))
+	return true, m.collectDeltas()
 }
 
-func (c *cursor) setDelta(delta *row.Delta, err error) error {
-	if c.delta, c.key = delta, nil; delta != nil {
-		c.key = delta.Key
-	}
-	return err
-}
-
-// updateNextBoundary finds the range tombstones at key and the nearest boundary ahead.
-func (m *merger) updateNextBoundary(key []byte) {
-	_, m.nextBoundary = m.orderBoundaries(m.request.Keys)
-	m.firstHidden = math.MaxInt
-	for _, candidate := range m.tombstoneSets {
-		index, isCovered := SearchRanges(candidate.tombstones, key)
-		if m.reverse && !isCovered {
-			index--
+// startRow makes the newest entry of the next row the winner, and reports whether
+// there is one. The caller must move past all entries of that row.
+func (m *merger) startRow() (bool, error) {
+	for !m.isAtEnd() {
+		// A bound is not a row: a page that ended at one might barely advance.
+		if m.winner.iterator != nil {
+			m.key, m.deltas, m.entryCount, m.hasSameKey = m.winner.key, m.deltas[:0], 0, true
+			return true, nil
 		}
-		if index < 0 || index == len(candidate.tombstones) {
-			continue
-		}
-		boundary, far := m.orderBoundaries(candidate.tombstones[index])
-		if isCovered {
-			boundary = far
-		}
-		if len(boundary) > 0 && !m.hasReached(boundary, m.nextBoundary) {
-			m.nextBoundary = boundary
-		}
-		if isCovered {
-			// Older sources are hidden here, so their tombstones do not matter.
-			m.firstHidden, m.hiddenUntil = candidate.firstCursor, far
-			return
+		if err := m.seekWinner(); err != nil {
+			return false, err
 		}
 	}
+	return false, nil
 }
-
-// getNextKey returns a key that no remaining row precedes, or nil at the end.
-func (m *merger) getNextKey() []byte { return m.cursors[m.winner].key }
 
 // isAtEnd reports whether no row remains. If it returns false, nextBoundary is
 // ahead of the winner.
 func (m *merger) isAtEnd() bool {
-	key := m.getNextKey()
+	key := m.winner.key
 	if key == nil {
 		return true
 	}
@@ -182,74 +157,103 @@ func (m *merger) isAtEnd() bool {
 	return false
 }
 
-// advanceRow moves to the next row and reports whether there is one.
-func (m *merger) advanceRow() (bool, error) {
-	for !m.isAtEnd() {
-		// A bound is not a row: a page that ended at one might barely advance.
-		if m.cursors[m.winner].iterator != nil {
-			return true, m.collectDeltas()
-		}
-		if err := m.seekWinner(); err != nil {
-			return false, err
-		}
-		m.restoreOrder(1)
-	}
-	return false, nil
-}
-
-// seekWinner moves the winner past the range tombstone that hides it, or else
-// opens it.
-func (m *merger) seekWinner() error {
-	winner := &m.cursors[m.winner]
-	boundary, _ := m.orderBoundaries(m.request.Keys)
-	if m.winner >= m.firstHidden {
-		if boundary = m.hiddenUntil; len(boundary) == 0 {
-			return winner.setDelta(nil, nil)
-		}
-	}
-	return m.seekCursor(winner, boundary)
-}
-
-// collectDeltas moves every cursor past the winner's key.
-func (m *merger) collectDeltas() error {
-	m.key, m.deltas, m.entryCount = m.getNextKey(), m.deltas[:0], 0
-	isComplete := false
-	for {
-		var err error
-		switch winner := &m.cursors[m.winner]; {
-		case winner.iterator == nil:
+// collectDeltas appends the remaining deltas of the current row, down to the first
+// Complete one, and skips the older ones.
+func (m *merger) collectDeltas() (err error) {
+	for err == nil && m.hasSameKey {
+		switch {
+		case m.isWinnerHidden() || endsWithComplete(m.deltas):
+			err = m.skipEntries()
+		case m.winner.iterator == nil:
 			err = m.seekWinner()
-		case m.winner >= m.firstHidden:
-			m.stats.SkippedCount++
-			err = m.seekWinner()
-		case isComplete:
-			m.stats.SkippedCount++
-			err = winner.setDelta(winner.iterator.Next())
 		default:
-			if winner.delta.Flags&row.Indirect == 0 {
-				m.deltas = append(m.deltas, *winner.delta)
-			} else if m.deltas, err = winner.iterator.Expand(m.deltas); err != nil {
-				return err
-			}
-			if m.entryCount++; isRowTombstone(winner.delta) {
-				if m.tombstoneStreak++; m.tombstoneCursor != m.winner {
-					m.tombstoneCursor, m.tombstoneStreak = m.winner, 0
-				}
-			}
-			isComplete = endsWithComplete(m.deltas)
-			err = winner.setDelta(winner.iterator.Next())
+			err = m.collectWinner()
 		}
-		if err != nil {
-			return err
+	}
+	return err
+}
+
+func (m *merger) collectWinner() error {
+	delta, err := m.winner.decodeDelta()
+	switch {
+	case err != nil:
+	case delta.Flags&row.Indirect != 0:
+		m.deltas, err = m.winner.iterator.Expand(m.deltas)
+	default:
+		m.deltas = append(m.deltas, *delta)
+	}
+	if err != nil {
+		return err
+	}
+	m.entryCount++
+	return m.advanceWinner(1)
+}
+
+// skipEntries moves past the remaining entries of the current row.
+func (m *merger) skipEntries() (err error) {
+	for err == nil && m.hasSameKey {
+		switch {
+		case m.winner.iterator == nil:
+			err = m.seekWinner()
+		case m.isWinnerHidden():
+			m.stats.SkippedCount++
+			err = m.seekWinner()
+		default:
+			m.stats.SkippedCount++
+			err = m.advanceWinner(1)
 		}
-		if m.restoreOrder(1); string(m.getNextKey()) != string(m.key) {
-			return nil
-		}
+	}
+	return err
+}
+
+// advanceWinner moves the winner by entryCount entries: one, or at most the rest of its batch.
+func (m *merger) advanceWinner(entryCount int) error {
+	winner := m.winner
+	winner.index += entryCount * m.step
+	switch {
+	case entryCount < winner.remainingCount:
+		previousKey := winner.key
+		winner.key, winner.remainingCount = winner.batch.GetKey(winner.index), winner.remainingCount-entryCount
+		m.restoreOrder(previousKey)
+		return nil
+	case winner.isInBatch():
+		return m.moveWinner(winner.batchIterator.SeekIndex(winner.index))
+	default:
+		return m.moveWinner(winner.iterator.Next())
 	}
 }
 
-func isRowTombstone(delta *row.Delta) bool {
-	return delta.Flags == row.Complete && len(delta.Data) == 0
+// seekWinner moves the winner past the range tombstone that hides it, or else opens it.
+func (m *merger) seekWinner() error {
+	switch near, _ := m.orderBoundaries(m.request.Keys); {
+	case !m.isWinnerHidden():
+		return m.moveWinner(m.seekCursor(m.winner, near))
+	case len(m.hiddenUntil) > 0:
+		return m.moveWinner(m.seekCursor(m.winner, m.hiddenUntil))
+	default:
+		return m.moveWinner(nil, nil)
+	}
+}
+
+// moveWinner takes the results of a call that has moved the winner's iterator.
+func (m *merger) moveWinner(delta *row.Delta, err error) error {
+	if err == nil {
+		m.setWinnerDelta(delta)
+	}
+	return err
+}
+
+// seekCursor opens the iterator of current, if necessary, and seeks it to boundary.
+func (m *merger) seekCursor(current *cursor, boundary []byte) (*row.Delta, error) {
+	if current.iterator == nil {
+		if current.sourceIndex == len(m.sources) {
+			return nil, errTailReached
+		}
+		current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
+		current.batchIterator, _ = current.iterator.(BatchIterator)
+		m.stats.SourceCount++
+	}
+	return current.iterator.Seek(boundary)
 }
 
 func endsWithComplete(deltas []row.Delta) bool {

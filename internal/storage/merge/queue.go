@@ -6,184 +6,218 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// cursor is the position of a merge in one source.
-type cursor struct {
-	// key is delta.Key once the iterator is open, the outline's bound before
-	// that, and nil when the source is exhausted.
-	key         []byte
-	delta       *row.Delta
-	iterator    Iterator
-	sourceIndex int
-	outline     Outline
-}
+// sortKey is a cursor and its key as a 128-bit integer that ascends in the merge's
+// order. From the highest bit down it has:
+//
+//	the key's bytes after the queue's prefix, truncated or padded with zeros
+//	lengthBits for one more than their count, or two more if truncated
+//	the cursor's index
+//
+// The first two fields are inverted in reverse, and all ones for an exhausted cursor.
+type sortKey struct{ high, low uint64 }
 
-// abbreviatedBytes is the number of key bytes in a sortKey.
-const abbreviatedBytes = 15
+const lengthBits = 5
 
-// sortKey is a cursor with its key as a 128-bit integer that ascends in the
-// merge's direction: the bytes after the queue's prefix, padded with zeros, and
-// then one more than their count. Only longer keys need a byte comparison.
-type sortKey struct {
-	high, low uint64
-	cursor    int
-}
-
-// cursorQueue orders cursors by key, and equal keys by age, in a sorted array.
-// Sources take turns in small groups, so the winner mostly returns to one of the
-// first positions. That costs one or two comparisons where a tree needs one per
-// level, and the runner-up is always at hand.
+// cursorQueue orders cursors by key, and equal keys by age, in a tournament tree.
+// Each node holds the first of its two children. With cursors 0 to 2 at the keys c, b and b:
+//
+//	node 1               b/1              the winner
+//	nodes 2-3      b/1         b/2
+//	nodes 4-7   c/0   b/1   b/2   none    one leaf per cursor
+//
+// Only the winner moves. Its new key then meets one sibling per level, in integer
+// arithmetic: branches on the keys of interleaved sources would be mispredicted.
 type cursorQueue struct {
 	// cursors are ordered newest first.
 	cursors []cursor
-	reverse bool
-	// prefix is common to the keys of all cursors. It only shrinks.
+	// step is 1, or -1 in reverse.
+	step int
+	tree []sortKey
+	// A sortKey has keyBytes of its key. leafCount is a power of two, and the
+	// unit of the length field.
+	keyBytes  int
+	leafCount uint64
+	// prefix is common to the keys of all cursors, up to the ends of their batches.
+	// It only shrinks.
 	prefix []byte
-	order  []sortKey
-	// winner is order[0].cursor.
-	winner int
+	// hasTruncatedKey is set once equal sortKeys may stand for different keys.
+	hasTruncatedKey bool
+
+	// winner is the first cursor.
+	winner *cursor
 	// winStreak counts the consecutive moves after which the winner stayed first.
 	winStreak int
+	// hasSameKey is set if the last move left the first key unchanged.
+	hasSameKey bool
 }
 
-// buildSortKey returns the sortKey of a cursor whose key is nil or has the prefix.
-func (q *cursorQueue) buildSortKey(index int) sortKey {
-	key := q.cursors[index].key
+func (q *cursorQueue) isReverse() bool { return q.step < 0 }
+
+func (q *cursorQueue) getWinnerIndex() int { return q.getCursorIndex(q.tree[1]) }
+
+func (q *cursorQueue) getCursorIndex(key sortKey) int { return int(key.low & (q.leafCount - 1)) }
+
+// isTied reports whether a and b differ only in their cursors.
+func (q *cursorQueue) isTied(a, b sortKey) bool {
+	return (a.high^b.high)|(a.low^b.low)&-q.leafCount == 0
+}
+
+// getRunnerUpKey returns the first key of the cursors other than the winner, or nil.
+func (q *cursorQueue) getRunnerUpKey() []byte {
+	runnerUp := sortKey{math.MaxUint64, math.MaxUint64}
+	for node := len(q.tree)/2 + q.getWinnerIndex(); node > 1; node /= 2 {
+		runnerUp = q.selectFirst(runnerUp, q.tree[node^1])
+	}
+	return q.getKey(runnerUp)
+}
+
+// getKey returns the key that abbreviated stands for, or nil for an exhausted cursor.
+func (q *cursorQueue) getKey(abbreviated sortKey) []byte {
+	if q.isTied(abbreviated, sortKey{math.MaxUint64, math.MaxUint64}) {
+		return nil
+	}
+	return q.cursors[q.getCursorIndex(abbreviated)].key
+}
+
+// buildTree chooses the prefix and orders the cursors. There must be at least one.
+func (q *cursorQueue) buildTree() {
+	indexBits := bits.Len(uint(len(q.cursors) - 1))
+	q.keyBytes, q.leafCount = (128-lengthBits-indexBits)/8, 1<<indexBits
+	q.prefix, q.hasTruncatedKey = nil, false
+	for index := range q.cursors {
+		// A longer prefix than keys of this length need would shrink more often.
+		if key := q.cursors[index].key; key != nil {
+			q.prefix = key[:max(len(key)-q.keyBytes, 0)]
+			break
+		}
+	}
+	for index := range q.cursors {
+		q.shrinkPrefix(q.cursors[index].key)
+		q.shrinkPrefix(q.cursors[index].getLastKey(q.step))
+	}
+	q.fillTree()
+}
+
+// shrinkPrefix makes prefix a prefix of key, unless that is nil.
+func (q *cursorQueue) shrinkPrefix(key []byte) {
+	if key != nil && !bytes.HasPrefix(key, q.prefix) {
+		q.prefix = q.prefix[:row.GetCommonPrefixLength(q.prefix, key)]
+	}
+}
+
+// fillTree computes every node.
+func (q *cursorQueue) fillTree() {
+	leafCount := int(q.leafCount)
+	q.tree = slices.Grow(q.tree[:0], 2*leafCount)[:2*leafCount]
+	for index := range leafCount {
+		var key []byte
+		if index < len(q.cursors) {
+			key = q.cursors[index].key
+		}
+		q.tree[leafCount+index] = q.buildSortKey(key, index)
+	}
+	for node := leafCount - 1; node > 0; node-- {
+		q.tree[node] = q.selectFirst(q.tree[2*node], q.tree[2*node+1])
+	}
+	q.winner, q.winStreak = &q.cursors[q.getWinnerIndex()], 0
+}
+
+// setWinnerDelta moves the winner to the delta that its iterator has returned.
+func (q *cursorQueue) setWinnerDelta(delta *row.Delta) {
+	previousKey, prefixLength := q.winner.key, len(q.prefix)
+	q.winner.setDelta(delta)
+	q.shrinkPrefix(q.winner.getLastKey(q.step))
+	if len(q.prefix) == prefixLength {
+		q.restoreOrder(previousKey)
+		return
+	}
+	q.fillTree()
+	q.hasSameKey = bytes.Equal(q.winner.key, previousKey)
+}
+
+// restoreOrder computes the nodes above a winner that has left previousKey.
+func (q *cursorQueue) restoreOrder(previousKey []byte) {
+	tree := q.tree
+	previous := tree[1]
+	previousIndex := q.getCursorIndex(previous)
+	first, leaf := q.buildSortKey(q.winner.key, previousIndex), len(tree)/2+previousIndex
+	if q.hasTruncatedKey {
+		for node := leaf; node > 1; node /= 2 {
+			tree[node], first = first, q.selectFirst(first, tree[node^1])
+		}
+		q.hasSameKey = bytes.Equal(q.getKey(first), previousKey)
+	} else {
+		first = replayPath(tree, uint(leaf), first)
+		q.hasSameKey = q.isTied(first, previous)
+	}
+	winnerIndex, winStreak := q.getCursorIndex(first), q.winStreak+1
+	if winnerIndex != previousIndex {
+		winStreak = 0
+	}
+	tree[1], q.winner, q.winStreak = first, &q.cursors[winnerIndex], winStreak
+}
+
+// replayPath stores first in node, updates the ancestors below the root, and returns
+// the root's value. Inlined, it would get branches in place of conditional moves.
+//
+//go:noinline
+func replayPath(tree []sortKey, node uint, first sortKey) sortKey {
+	for ; node > 1; node /= 2 {
+		tree[node] = first
+		first = selectLower(first, tree[node^1])
+	}
+	return first
+}
+
+// selectFirst is selectLower for keys that may be truncated.
+func (q *cursorQueue) selectFirst(a, b sortKey) sortKey {
+	if q.hasTruncatedKey && q.isTied(a, b) {
+		switch bytes.Compare(q.getKey(a), q.getKey(b)) {
+		case q.step:
+			return b
+		case -q.step:
+			return a
+		}
+	}
+	return selectLower(a, b)
+}
+
+func selectLower(a, b sortKey) sortKey {
+	_, borrow := bits.Sub64(b.low, a.low, 0)
+	_, borrow = bits.Sub64(b.high, a.high, borrow)
+	high, low := a.high, a.low
+	if borrow != 0 {
+		high, low = b.high, b.low
+	}
+	return sortKey{high, low}
+}
+
+// buildSortKey returns the sortKey of the cursor at index. key is nil or has the prefix.
+func (q *cursorQueue) buildSortKey(key []byte, index int) sortKey {
 	if key == nil {
-		return sortKey{high: math.MaxUint64, low: math.MaxUint64, cursor: index}
+		return sortKey{math.MaxUint64, -q.leafCount | uint64(index)}
 	}
 	var high, low uint64
 	switch suffix := key[len(q.prefix):]; {
-	case len(suffix) > abbreviatedBytes:
-		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[8:])&^0xff
-		low |= abbreviatedBytes + 2
+	case len(suffix) > q.keyBytes:
+		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[q.keyBytes-8:])<<(8*uint(16-q.keyBytes))
+		low |= uint64(q.keyBytes+2) * q.leafCount
+		q.hasTruncatedKey = true
 	case len(suffix) >= 8:
-		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[len(suffix)-8:])<<(8*(16-len(suffix)))
-		low |= uint64(len(suffix) + 1)
+		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[len(suffix)-8:])<<(8*uint(16-len(suffix)))
+		low |= uint64(len(suffix)+1) * q.leafCount
 	default:
 		for position, value := range suffix {
 			high |= uint64(value) << (56 - 8*position)
 		}
-		low = uint64(len(suffix) + 1)
+		low = uint64(len(suffix)+1) * q.leafCount
 	}
-	if q.reverse {
-		high, low = ^high, ^low
+	if q.isReverse() {
+		high, low = ^high, low^-q.leafCount
 	}
-	return sortKey{high: high, low: low, cursor: index}
-}
-
-// isBefore reports whether left comes first.
-func (q *cursorQueue) isBefore(left, right sortKey) bool {
-	if left.high != right.high {
-		return left.high < right.high
-	}
-	if left.low != right.low {
-		return left.low < right.low
-	}
-	return q.breakTie(left.cursor, right.cursor)
-}
-
-func (q *cursorQueue) breakTie(leftIndex, rightIndex int) bool {
-	left, right := q.cursors[leftIndex].key, q.cursors[rightIndex].key
-	if len(left)-len(q.prefix) > abbreviatedBytes {
-		if order := bytes.Compare(left, right); order != 0 {
-			return order < 0 != q.reverse
-		}
-	}
-	return leftIndex < rightIndex
-}
-
-// buildOrder chooses the prefix and sorts the cursors. There must be at least one.
-func (q *cursorQueue) buildOrder() {
-	q.prefix = nil
-	for index := range q.cursors {
-		// A longer prefix than keys of this length need would shrink more often.
-		if key := q.cursors[index].key; key != nil {
-			q.prefix = key[:max(len(key)-abbreviatedBytes, 0)]
-			break
-		}
-	}
-	q.sortCursors()
-}
-
-// sortCursors shortens the prefix to fit every key, and sorts from scratch.
-func (q *cursorQueue) sortCursors() {
-	for index := range q.cursors {
-		if key := q.cursors[index].key; key != nil && !bytes.HasPrefix(key, q.prefix) {
-			q.prefix = q.prefix[:row.GetCommonPrefixLength(q.prefix, key)]
-		}
-	}
-	q.order = slices.Grow(q.order[:0], len(q.cursors))[:len(q.cursors)]
-	// Newer sources tend to have greater keys, and so are inserted cheaply.
-	for position := len(q.order) - 1; position >= 0; position-- {
-		index := position
-		if !q.reverse {
-			index = len(q.order) - 1 - position
-		}
-		q.insertCursor(position, q.buildSortKey(index))
-	}
-	q.winner, q.winStreak = q.order[0].cursor, 0
-}
-
-// insertCursor replaces order[position] by moved and sorts it among those that follow.
-func (q *cursorQueue) insertCursor(position int, moved sortKey) {
-	const linearProbeCount = 2
-	order := q.order
-	for range linearProbeCount {
-		if position+1 == len(order) || q.isBefore(moved, order[position+1]) {
-			order[position] = moved
-			return
-		}
-		order[position] = order[position+1]
-		position++
-	}
-	rest := order[position+1:]
-	var precedingCount int
-	if len(q.cursors[moved.cursor].key)-len(q.prefix) > abbreviatedBytes {
-		precedingCount = sort.Search(len(rest), func(index int) bool { return q.isBefore(moved, rest[index]) })
-	} else {
-		precedingCount = countPreceding(rest, moved)
-	}
-	copy(order[position:], rest[:precedingCount])
-	order[position+precedingCount] = moved
-}
-
-// countPreceding is a binary search for a sortKey that holds its whole key. It
-// has no branch on the keys, which interleaved sources would mispredict.
-func countPreceding(sorted []sortKey, moved sortKey) (count int) {
-	for length := len(sorted); length > 0; length /= 2 {
-		middle := &sorted[count+length/2]
-		_, borrow := bits.Sub64(uint64(middle.cursor), uint64(moved.cursor), 0)
-		_, borrow = bits.Sub64(middle.low, moved.low, borrow)
-		_, borrow = bits.Sub64(middle.high, moved.high, borrow)
-		count += (length - length/2) & -int(borrow)
-	}
-	return count
-}
-
-// restoreOrder restores the order after the first movedCount cursors have advanced.
-func (q *cursorQueue) restoreOrder(movedCount int) {
-	for position := movedCount - 1; position >= 0; position-- {
-		index := q.order[position].cursor
-		if key := q.cursors[index].key; key != nil && !bytes.HasPrefix(key, q.prefix) {
-			q.sortCursors()
-			return
-		}
-		q.insertCursor(position, q.buildSortKey(index))
-	}
-	if q.winStreak++; q.order[0].cursor != q.winner {
-		q.winner, q.winStreak = q.order[0].cursor, 0
-	}
-}
-
-// getKey returns the key of the cursor at position, or nil if there is none.
-func (q *cursorQueue) getKey(position int) []byte {
-	if position >= len(q.order) {
-		return nil
-	}
-	return q.cursors[q.order[position].cursor].key
+	return sortKey{high, low | uint64(index)}
 }

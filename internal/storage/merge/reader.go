@@ -65,11 +65,12 @@ type Reader struct {
 	request  Request
 	combiner Combiner
 	merger   merger
+	copier   rowCopier
 	deltas   []row.Delta
 
-	run       Run
-	runBound  []byte
-	resumeKey []byte
+	// unselectedCount is the work of a scan that yielded no row, besides the skipped entries.
+	unselectedCount int
+	resumeKey       []byte
 }
 
 func (r *Reader) setQuery(query *Query) {

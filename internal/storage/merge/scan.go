@@ -25,16 +25,14 @@ const (
 	maxPageBytes = 4 << 20
 	// maxShortScanRowCount is the highest limit of a scan that is cached as a get.
 	maxShortScanRowCount = 32
-	// minRunStreak is the number of repeated wins after which a run is likely to
-	// be long enough to repay the search for its end.
-	minRunStreak = 2
 )
 
 // Scan appends the rows of keys to page until a limit is reached. Unless isEnd is
 // set, the page covers [keys.Start, resumeKey), or [resumeKey, keys.End) in
 // reverse, which is never empty. resumeKey is valid until the reader's next call.
 func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits, page *row.PageBuilder) (resumeKey []byte, isEnd bool, err error) {
-	if r.Stats = (Stats{}); keys.IsEmpty() {
+	r.Stats = Stats{}
+	if keys.IsEmpty() {
 		return nil, true, nil
 	}
 	limits.RowCount = cmp.Or(limits.RowCount, math.MaxInt32)
@@ -55,7 +53,8 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	if errors.Is(err, errTailReached) {
 		err = r.mergePage(query.Sources, nil, limits, page)
 	}
-	if r.Stats = merger.stats; err != nil {
+	r.Stats = merger.stats
+	if err != nil {
 		return nil, false, err
 	}
 	if query.Outcomes != nil {
@@ -90,126 +89,67 @@ func (r *Reader) mergePage(sources []Source, tail Outliner, limits Limits, page 
 	return err
 }
 
+// fillPage appends the merger's rows to page until a limit is reached.
 func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
-	merger := &r.merger
+	merger, copier, selection := &r.merger, &r.copier, &r.combiner.selection
+	copier.merger, copier.combiner, copier.page, copier.layout = merger, &r.combiner, page, nil
+	mayCopy := selection.TimeRange.End == 0 && !selection.ReducesCells()
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes
-	mayCopyRuns := r.combiner.selection.TimeRange.End == 0
-	// unselectedCount is the work that yielded no row, besides the skipped entries.
-	unselectedCount := 0
-	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+unselectedCount < limits.DeltaCount {
-		if mayCopyRuns && (merger.winStreak >= minRunStreak || merger.isTombstoneNext()) {
-			previousSize := page.GetSize()
-			isCopied, err := r.copyRun(endRowCount-page.GetRowCount(), page)
-			if err == nil { // A run ends with its block.
-				err = r.request.Memory.Charge(pageCopyCount * (page.GetSize() - previousSize))
-			}
-			if err != nil {
-				return err
-			}
-			if isCopied {
-				continue
-			}
-		}
-		if hasRow, err := merger.advanceRow(); !hasRow || err != nil {
+	r.unselectedCount = 0
+	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+r.unselectedCount < limits.DeltaCount {
+		hasRow, err := merger.startRow()
+		switch winner := merger.winner; {
+		case !hasRow:
 			return err
+		case !winner.isInBatch() || merger.isWinnerHidden():
+			err = r.combineRow(page)
+		case winner.batch.Flags[winner.index] == rowTombstoneFlags:
+			err = merger.skipEntries()
+		case mayCopy:
+			err = r.copyRows(endRowCount-page.GetRowCount(), page)
+		default:
+			err = r.combineRow(page)
 		}
-		result, err := r.resolveRow(merger.deltas)
 		if err != nil {
 			return err
-		}
-		skippedCount := r.countSkipped(merger.deltas, merger.entryCount, result)
-		merger.stats.SkippedCount += skippedCount
-		if unselectedCount += len(merger.deltas) - skippedCount; result != nil {
-			unselectedCount--
-			if err := r.appendRow(page, result); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
 }
 
-// copyRun lets the winner copy its rows into page as they are stored, up to the
-// runner-up's key or nextBoundary. If the winner has no streak, the runner-up is a
-// row tombstone and the run goes on through it. It reports false if the next row needs a merge.
-func (r *Reader) copyRun(maxRowCount int, page *row.PageBuilder) (bool, error) {
+// copyRows appends the current row by the fast path, if that applies to it. It may
+// append following rows too, up to maxRowCount in all.
+func (r *Reader) copyRows(maxRowCount int, page *row.PageBuilder) error {
+	previousSize := page.GetSize()
+	isCopied, err := r.copier.copyRows(maxRowCount)
+	switch {
+	case err != nil:
+		return err
+	case isCopied:
+		// The copy is at most one batch, so it may precede its charge.
+		return r.request.Memory.Charge(pageCopyCount * (page.GetSize() - previousSize))
+	default:
+		return r.combineRow(page)
+	}
+}
+
+// combineRow appends the combination of the current row's deltas, if it has a selected cell.
+func (r *Reader) combineRow(page *row.PageBuilder) error {
 	merger := &r.merger
-	if merger.isAtEnd() || merger.winner >= merger.firstHidden {
-		return false, nil
+	if err := merger.collectDeltas(); err != nil {
+		return err
 	}
-	winner := &merger.cursors[merger.winner]
-	copier, isCopier := winner.iterator.(RunCopier)
-	if !isCopier || r.combiner.selection.ReducesCells() {
-		return false, nil
-	}
-	delta := winner.delta
-	if len(delta.Data) == 0 || len(delta.Tombstones) > 0 || delta.Flags&(row.MultiVersion|row.Indirect) != 0 ||
-		len(delta.Layout) > maxPlannedLayoutBytes {
-		return false, nil
-	}
-	plan, run := r.combiner.getPlan(delta.Layout), &r.run
-	cursorCount := 1
-	if merger.winStreak < minRunStreak {
-		cursorCount = 2
-	}
-	run.Keys, run.MinTimestamp = r.getRunKeys(cursorCount), r.combiner.getMinTimestamp(plan)
-	if run.IsKept = nil; !plan.keepsAllColumns() {
-		if run.IsKept = plan.isKept; len(plan.isKept) == 0 || delta.Flags&row.MultiTimestamp != 0 {
-			return false, nil
-		}
-	}
-	if delta.MinTimestamp < run.MinTimestamp || !run.Keys.Contains(delta.Key) {
-		return false, nil
-	}
-	run.MaxRowCount, run.Page, run.LastKey = maxRowCount, page, nil
-	if run.KeysOnly = r.combiner.selection.KeysOnly; run.KeysOnly {
-		page.SetLayout(nil)
-	} else {
-		page.SetLayout(plan.keptLayout)
-	}
-	var err error
-	if cursorCount == 1 {
-		err = winner.setDelta(copier.CopyRun(run))
-	} else {
-		newer := &merger.cursors[merger.order[1].cursor]
-		delta, newerDelta, copyErr := copier.CopyUndeleted(run, newer.iterator)
-		if run.LastKey == nil {
-			return false, copyErr
-		}
-		err = errors.Join(winner.setDelta(delta, copyErr), newer.setDelta(newerDelta, nil))
-	}
+	r.copier.layout = nil
+	result, err := r.resolveRow(merger.deltas)
 	if err != nil {
-		return false, err
+		return err
 	}
-	merger.key = run.LastKey
-	merger.stats.SkippedCount += run.SkippedCount
-	merger.restoreOrder(cursorCount)
-	return true, nil
-}
-
-// isTombstoneNext reports whether the runner-up is a row tombstone in a source that
-// is newer than the winner, and that had the last tombstone too.
-func (m *merger) isTombstoneNext() bool {
-	if m.tombstoneStreak < minRunStreak || len(m.order) < 2 || m.order[1].cursor != m.tombstoneCursor || m.tombstoneCursor > m.winner {
-		return false
+	skippedCount := r.countSkipped(merger.deltas, merger.entryCount, result)
+	merger.stats.SkippedCount += skippedCount
+	r.unselectedCount += len(merger.deltas) - skippedCount
+	if result == nil {
+		return nil
 	}
-	delta := m.cursors[m.tombstoneCursor].delta
-	return delta != nil && isRowTombstone(delta)
-}
-
-// getRunKeys returns the keys before nextBoundary and before every cursor but the
-// first cursorCount.
-func (r *Reader) getRunKeys(cursorCount int) row.Range {
-	merger := &r.merger
-	boundary := merger.nextBoundary
-	if key := merger.getKey(cursorCount); key != nil && !merger.hasReached(key, boundary) {
-		if boundary = key; merger.reverse {
-			r.runBound = row.AppendSuccessor(r.runBound[:0], key)
-			boundary = r.runBound
-		}
-	}
-	if merger.reverse {
-		return row.Range{Start: boundary}
-	}
-	return row.Range{End: boundary}
+	r.unselectedCount--
+	return r.appendRow(page, result)
 }

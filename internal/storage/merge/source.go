@@ -97,33 +97,12 @@ type Iterator interface {
 	Close()
 }
 
-// RunCopier is an Iterator that can copy consecutive rows without decoding them.
-type RunCopier interface {
-	// CopyRun appends the current row, for which the page's layout is set, and any
-	// number of following rows that have the same layout and meet the conditions
-	// in run. It may pass over row tombstones. It returns as Next does.
-	CopyRun(run *Run) (*row.Delta, error)
-	// CopyUndeleted is CopyRun for a run that a newer iterator shares, as far as
-	// that one has only row tombstones. It moves both, and returns their positions.
-	// It may do nothing, and then leaves run.LastKey nil.
-	CopyUndeleted(run *Run, newer Iterator) (delta, newerDelta *row.Delta, err error)
-}
-
-// Run is a stretch of keys that only one source has.
-type Run struct {
-	// A copied row is in Keys, has one cell per column and no tombstones, and
-	// has no timestamp below MinTimestamp.
-	Keys         row.Range
-	MinTimestamp int64
-	MaxRowCount  int
-	// IsKept is nil, or selects columns as for row.Row.AppendProjectedData. The
-	// rows must then have one timestamp each.
-	IsKept []bool
-	// KeysOnly copies each row without its cells.
-	KeysOnly bool
-	Page     *row.PageBuilder
-	// CopyRun sets LastKey to the last key that it passed, and SkippedCount to
-	// the number of row tombstones among them.
-	LastKey      []byte
-	SkippedCount int
+// BatchIterator is an Iterator that lets the merge read its entries in place.
+type BatchIterator interface {
+	// GetBatch sets batch to one that has the current entry, at index. From that one
+	// on, in the iterator's direction, entryCount of its entries belong to the source.
+	GetBatch(batch *Batch) (index, entryCount int)
+	// SeekIndex moves to the index of one of those entries, or to the index that follows
+	// the last of them. It returns as Next does.
+	SeekIndex(index int) (*row.Delta, error)
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
 const (
@@ -20,35 +21,24 @@ const (
 	blockEntryBytes  = 5
 )
 
-// Flags of an entry besides its row.Flags.
-const (
-	entryHasNoCells    = 0x40
-	entryHasTombstones = 0x80
-)
-
 // block is a view of a data block. The entries' attributes are in arrays at the
 // front, and their records follow back to back in the encoding of a page, so
 // that a run of rows is copied with one memmove.
 type block struct {
-	payload      []byte
-	count        int
-	minTimestamp int64
+	merge.Batch
+	count, layoutCount int
 	// hashes has one byte of each key's hash: a get reads only the matching rows.
-	hashes        []byte
-	flags         []byte
-	layoutIndexes []byte
-	// offsets locates each layout, then each entry, then the end.
-	offsets     []byte
-	layoutCount int
+	hashes []byte
 }
 
 // resetPayload points the block at a payload that validateBlock has accepted.
 func (b *block) resetPayload(payload []byte) {
 	count := int(binary.LittleEndian.Uint16(payload))
-	b.payload, b.count, b.layoutCount = payload, count, int(payload[2])
-	b.minTimestamp = int64(binary.LittleEndian.Uint64(payload[3:]))
+	b.Payload, b.count, b.layoutCount = payload, count, int(payload[2])
+	b.MinTimestamp = int64(binary.LittleEndian.Uint64(payload[3:]))
 	arrays := payload[blockHeaderBytes:]
-	b.hashes, b.flags, b.layoutIndexes, b.offsets = arrays[:count], arrays[count:2*count], arrays[2*count:3*count], arrays[3*count:]
+	b.hashes, b.Flags, b.LayoutIndexes, b.LayoutOffsets = arrays[:count], arrays[count:2*count], arrays[2*count:3*count], arrays[3*count:]
+	b.EntryOffsets = b.LayoutOffsets[2*b.layoutCount:]
 }
 
 var errMalformedBlock = fmt.Errorf("data block is malformed: %w", ErrCorrupt)
@@ -70,31 +60,17 @@ func validateBlock(payload []byte) error {
 	}
 	var record row.Row
 	for position := range count {
-		if int(b.layoutIndexes[position]) >= layoutCount ||
-			record.DecodeRecord(b.getEntries(position, position+1)) == 0 || len(record.Key) == 0 {
+		if int(b.LayoutIndexes[position]) >= layoutCount ||
+			record.DecodeRecord(b.GetEntries(position, position+1)) == 0 || len(record.Key) == 0 {
 			return errMalformedBlock
 		}
 	}
 	return nil
 }
 
-func (b *block) getOffset(index int) int { return int(binary.LittleEndian.Uint16(b.offsets[2*index:])) }
-
-// getEntries returns the bytes of the entries at positions [start, end).
-func (b *block) getEntries(start, end int) []byte {
-	return b.payload[b.getOffset(b.layoutCount+start):b.getOffset(b.layoutCount+end)]
-}
-
-func (b *block) getKey(position int) []byte {
-	return row.GetRecordKey(b.payload[b.getOffset(b.layoutCount+position):])
-}
-
-func (b *block) decodeDelta(position int, delta *row.Delta) {
-	entry := b.getEntries(position, position+1)
-	delta.Tombstones = entry[delta.DecodeRecord(entry):]
-	delta.Flags = row.Flags(b.flags[position] &^ (entryHasNoCells | entryHasTombstones))
-	layoutIndex := int(b.layoutIndexes[position])
-	delta.Layout = b.payload[b.getOffset(layoutIndex):b.getOffset(layoutIndex+1)]
+// getOffset locates each layout, then each entry, then the end.
+func (b *block) getOffset(index int) int {
+	return int(binary.LittleEndian.Uint16(b.LayoutOffsets[2*index:]))
 }
 
 // findKey returns the position of key, or -1.
@@ -104,7 +80,7 @@ func (b *block) findKey(key []byte, hash uint64) int {
 		if distance < 0 {
 			return -1
 		}
-		if position += distance; bytes.Equal(b.getKey(position), key) {
+		if position += distance; bytes.Equal(b.GetKey(position), key) {
 			return position
 		}
 	}
@@ -114,7 +90,7 @@ func (b *block) findKey(key []byte, hash uint64) int {
 func (b *block) findLowerBound(key []byte) int {
 	low, high := 0, b.count
 	for low < high {
-		if middle := int(uint(low+high) / 2); bytes.Compare(b.getKey(middle), key) < 0 {
+		if middle := int(uint(low+high) / 2); bytes.Compare(b.GetKey(middle), key) < 0 {
 			low = middle + 1
 		} else {
 			high = middle
@@ -141,12 +117,12 @@ func (b *blockBuilder) addDelta(delta *row.Delta, hash uint64) {
 	}
 	flags := byte(delta.Flags)
 	if len(delta.Data) == 0 {
-		flags |= entryHasNoCells
+		flags |= merge.EntryHasNoCells
 	} else {
 		b.minTimestamp = min(b.minTimestamp, delta.MinTimestamp)
 	}
 	if len(delta.Tombstones) > 0 {
-		flags |= entryHasTombstones
+		flags |= merge.EntryHasTombstones
 	}
 	b.hashes, b.flags = append(b.hashes, byte(hash)), append(b.flags, flags)
 	b.layoutIndexes = append(b.layoutIndexes, b.internLayout(delta.Layout))

@@ -93,7 +93,7 @@ func FuzzStoredBlock(f *testing.F) {
 			var rows block
 			rows.resetPayload(payload)
 			for position := range rows.count {
-				require.NotEmpty(t, rows.getKey(position))
+				require.NotEmpty(t, rows.GetKey(position))
 			}
 		}
 	})

@@ -30,8 +30,8 @@ func FuzzBlockDecoders(f *testing.F) {
 			rows.resetPayload(payload)
 			for position := range rows.count {
 				var delta row.Delta
-				rows.decodeDelta(position, &delta)
-				require.Equal(t, delta.Key, rows.getKey(position))
+				rows.DecodeDelta(position, &delta)
+				require.Equal(t, delta.Key, rows.GetKey(position))
 				require.GreaterOrEqual(t, rows.findKey(delta.Key, uint64(rows.hashes[position])), 0)
 			}
 			require.LessOrEqual(t, rows.findLowerBound(key), rows.count)

@@ -126,7 +126,7 @@ func (r *Reader) FindMiddleKey() ([]byte, error) {
 	}
 	var rows block
 	rows.resetPayload(payload)
-	return r.findInnerKey(rows.getKey(rows.count / 2))
+	return r.findInnerKey(rows.GetKey(rows.count / 2))
 }
 
 // findInnerKey returns the last row within the bounds that is not above limit, or

@@ -112,13 +112,35 @@ func (i *iterator) Next() (*row.Delta, error) {
 	return i.decodeCurrent()
 }
 
+// GetBatch implements merge.BatchIterator. A batch is a block.
+func (i *iterator) GetBatch(batch *merge.Batch) (index, entryCount int) {
+	*batch = i.block.Batch
+	start, end, bounds := 0, i.block.count, &i.reader.bounds
+	if i.file.isClipped && !(bounds.Contains(batch.GetKey(0)) && bounds.Contains(batch.GetKey(end-1))) {
+		start = i.block.findLowerBound(bounds.Start)
+		if len(bounds.End) > 0 {
+			end = i.block.findLowerBound(bounds.End)
+		}
+	}
+	if i.step < 0 {
+		return i.position, i.position + 1 - start
+	}
+	return i.position, end - i.position
+}
+
+// SeekIndex implements merge.BatchIterator.
+func (i *iterator) SeekIndex(index int) (*row.Delta, error) {
+	i.position = index
+	return i.decodeCurrent()
+}
+
 // decodeCurrent returns the entry at position, which may be just off the block.
 func (i *iterator) decodeCurrent() (*row.Delta, error) {
 	if uint(i.position) >= uint(i.block.count) {
 		i.blockPosition += i.step
 		return i.enterBlock()
 	}
-	i.block.decodeDelta(i.position, &i.delta)
+	i.block.DecodeDelta(i.position, &i.delta)
 	if i.file.isClipped && !i.reader.bounds.Contains(i.delta.Key) {
 		return nil, nil
 	}
@@ -142,7 +164,7 @@ func (i *iterator) enterBlock() (*row.Delta, error) {
 	}
 	if i.request.Access == merge.AccessScan {
 		i.prefetchLookups()
-		i.touchedSum += touchCacheLines(i.block.payload)
+		i.touchedSum += touchCacheLines(i.block.Payload)
 	}
 	i.position = i.getFirstPosition(i.block.count)
 	return i.decodeCurrent()

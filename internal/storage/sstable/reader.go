@@ -126,7 +126,8 @@ func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, delt
 	}
 	deltas = append(deltas, row.Delta{})
 	last := len(deltas) - 1
-	if rows.decodeDelta(position, &deltas[last]); deltas[last].Flags&row.Indirect != 0 {
+	rows.DecodeDelta(position, &deltas[last])
+	if deltas[last].Flags&row.Indirect != 0 {
 		if request.RefusesWideRow {
 			return deltas[:last], merge.ErrWideRow
 		}

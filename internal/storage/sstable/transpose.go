@@ -72,7 +72,7 @@ func iterateOffsets(mask []byte) iter.Seq[int] {
 func (t *transposer) appendTransposed(buffer, payload []byte) []byte {
 	var rows block
 	rows.resetPayload(payload)
-	buffer = row.AppendBytes(buffer, payload[:len(payload)-len(rows.offsets)])
+	buffer = row.AppendBytes(buffer, payload[:len(payload)-len(rows.LayoutOffsets)])
 	buffer = binary.AppendUvarint(buffer, uint64(rows.layoutCount+rows.count))
 	t.elements = t.elements[:0]
 	for index := range rows.layoutCount + rows.count {

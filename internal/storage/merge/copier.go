@@ -1,0 +1,176 @@
+package merge
+
+import (
+	"bytes"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// minRunStreak is the number of repeated wins after which a run is likely to
+	// be long enough to repay the search for its end.
+	minRunStreak = 2
+	// An entry with one of uncopyableFlags is never a row as a reader sees it.
+	uncopyableFlags = byte(row.MultiVersion|row.Indirect) | EntryHasNoCells | EntryHasTombstones
+)
+
+// rowCopier is the fast path of a scan. Most rows equal their newest entry, and it
+// copies those from their Batch to the page. It decides as Combiner.applyPlan does,
+// but from the entries' flags, layouts and timestamps alone.
+type rowCopier struct {
+	merger   *merger
+	combiner *Combiner
+	page     *row.PageBuilder
+
+	// layout is nil, or the layout to which the fields below apply. They are valid
+	// until the next use of combiner.
+	layout        []byte
+	plan          *layoutPlan
+	minTimestamp  int64
+	excludedFlags byte
+	// pageLayout is the layout of the copies, and hasPageLayout is set once page has it.
+	pageLayout    []byte
+	hasPageLayout bool
+
+	projectedData []byte
+}
+
+func (c *rowCopier) setLayout(layout []byte) {
+	c.layout, c.plan, c.hasPageLayout = layout, c.combiner.getPlan(layout), false
+	c.minTimestamp, c.excludedFlags = c.combiner.getMinTimestamp(c.plan), uncopyableFlags
+	if !c.plan.keepsAllColumns() {
+		c.excludedFlags |= byte(row.MultiTimestamp)
+	}
+	c.pageLayout = c.plan.keptLayout
+	if c.combiner.selection.KeysOnly {
+		c.pageLayout = nil
+	}
+}
+
+// copyRows appends the row that the merger has started, whose newest entry is in a
+// batch, or a run of up to maxRowCount rows that begins with it. It reports false if
+// the row needs the Combiner; the caller then continues with collectDeltas.
+func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
+	m, batch, index := c.merger, &c.merger.winner.batch, c.merger.winner.index
+	flags, layout := batch.Flags[index], batch.getLayout(index)
+	if flags&uncopyableFlags != 0 || len(layout) > maxPlannedLayoutBytes {
+		return false, nil
+	}
+	if c.layout == nil || string(layout) != string(c.layout) {
+		c.setLayout(layout)
+	}
+	minTimestamp := getMinTimestampAfterKey(m.key)
+	if flags&c.excludedFlags != 0 || len(c.plan.isKept) == 0 || minTimestamp < c.minTimestamp {
+		return false, nil
+	}
+	if m.winStreak >= minRunStreak && batch.MinTimestamp >= c.minTimestamp {
+		if rowCount := c.measureRun(maxRowCount); rowCount > 0 {
+			return true, c.copyRun(rowCount)
+		}
+	}
+	record, isComplete := batch.GetEntries(index, index+1), flags&byte(row.Complete) != 0
+	err = m.advanceWinner(1)
+	for err == nil && m.hasSameKey {
+		switch older := m.winner; {
+		case isComplete:
+			err = m.skipEntries()
+		case older.isInBatch() && !m.isWinnerHidden() && c.isOverwritten(older, minTimestamp):
+			isComplete = older.batch.Flags[older.index]&byte(row.Complete) != 0
+			m.stats.SkippedCount++
+			err = m.advanceWinner(1)
+		default:
+			newest := row.Delta{Row: row.Row{Layout: c.layout}, Flags: row.Flags(flags)}
+			newest.DecodeRecord(record)
+			m.deltas, m.entryCount = append(m.deltas, newest), 1
+			return false, nil
+		}
+	}
+	c.appendRecord(record)
+	return true, err
+}
+
+// isOverwritten is the function of that name for the entry of older, and a newest
+// delta that has c.layout and minTimestamp.
+func (c *rowCopier) isOverwritten(older *cursor, minTimestamp int64) bool {
+	switch older.batch.Flags[older.index] &^ byte(row.Complete) {
+	case EntryHasNoCells:
+		return true
+	case 0:
+		return c.plan.isSingleVersion && getMinTimestampAfterKey(older.key) <= minTimestamp &&
+			string(older.batch.getLayout(older.index)) == string(c.layout)
+	default:
+		return false
+	}
+}
+
+// measureRun returns the length, up to maxRowCount, of the run at the winner: rows of
+// its batch that are in no other source, and that the current plan can copy.
+func (c *rowCopier) measureRun(maxRowCount int) int {
+	m, winner := c.merger, c.merger.winner
+	batch, runnerUpKey := &winner.batch, m.getRunnerUpKey()
+	// The search is exponential, since most runs are short.
+	low, high := 0, min(winner.remainingCount, maxRowCount)
+	if runnerUpKey == nil && len(m.nextBoundary) == 0 {
+		low = high
+	}
+	for low < high {
+		distance := min(2*low+1, (low+high)/2)
+		key := batch.GetKey(winner.index + distance*m.step)
+		if (runnerUpKey == nil || bytes.Compare(runnerUpKey, key) == m.step) && !m.hasReached(key, m.nextBoundary) {
+			low = distance + 1
+		} else {
+			high = distance
+		}
+	}
+	for rowCount := range low {
+		index := winner.index + rowCount*m.step
+		if batch.Flags[index]&c.excludedFlags != 0 || batch.LayoutIndexes[index] != batch.LayoutIndexes[winner.index] {
+			return rowCount
+		}
+	}
+	return low
+}
+
+// copyRun appends the winner's next rowCount entries to the page, and moves past them.
+func (c *rowCopier) copyRun(rowCount int) error {
+	m, winner := c.merger, c.merger.winner
+	end := winner.index + rowCount*m.step
+	if !m.isReverse() && c.keepsWholeRecords() {
+		c.setPageLayout()
+		c.page.AppendRecords(winner.batch.GetEntries(winner.index, end), rowCount)
+	} else {
+		for index := winner.index; index != end; index += m.step {
+			c.appendRecord(winner.batch.GetEntries(index, index+1))
+		}
+	}
+	m.key = winner.batch.GetKey(end - m.step)
+	return m.advanceWinner(rowCount)
+}
+
+func (c *rowCopier) keepsWholeRecords() bool {
+	return c.plan.keepsAllColumns() && !c.combiner.selection.KeysOnly
+}
+
+// appendRecord appends the selected part of a record that has c.layout.
+func (c *rowCopier) appendRecord(record []byte) {
+	c.setPageLayout()
+	switch {
+	case c.keepsWholeRecords():
+		c.page.AppendRecords(record, 1)
+	case c.combiner.selection.KeysOnly:
+		c.page.AppendRecord(&row.Row{Key: row.GetRecordKey(record)})
+	default:
+		var projected row.Row
+		projected.DecodeRecord(record)
+		c.projectedData = projected.AppendProjectedData(c.projectedData[:0], c.plan.isKept)
+		projected.Data = c.projectedData
+		c.page.AppendRecord(&projected)
+	}
+}
+
+func (c *rowCopier) setPageLayout() {
+	if !c.hasPageLayout {
+		c.page.SetLayout(c.pageLayout)
+		c.hasPageLayout = true
+	}
+}
