@@ -172,7 +172,7 @@ func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot)
 	}
 	table := snapshot.GetTable(owned.route.TableId)
 	if table == nil {
-		n.removeRegion(owned)
+		n.removeRegions(owned)
 		return
 	}
 	owned.SetGranularity(row.GetGranularity(table.Attributes))
@@ -220,7 +220,7 @@ func (o *ownedRegion) resolveLoss(cause error) {
 	if errors.Is(cause, metastore.ErrConflict) {
 		stored, err := n.server.metastore.GetRegions(n.ctx, []uint64{o.route.RegionId})
 		if err == nil && stored[0].Route.GetEpoch() != o.route.Epoch {
-			n.removeRegion(o)
+			n.removeRegions(o)
 			return
 		}
 	}

@@ -36,6 +36,9 @@ type incarnation struct {
 	ctx   context.Context
 	abort context.CancelCauseFunc
 	tasks sync.WaitGroup
+	// isEnding is set by a clean stop, before it calls closeLog.
+	isEnding atomic.Bool
+	closeLog func() error
 
 	// index holds the open regions. Readers take no lock; writers hold mutex.
 	index atomic.Pointer[regionIndex]
@@ -59,7 +62,7 @@ func (s *Server) newIncarnation(record *pb.Server) *incarnation {
 	}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())
 	n.index.Store(&regionIndex{})
-	n.feeder = newStandbyFeeder(n)
+	n.feeder, n.closeLog = newStandbyFeeder(n), sync.OnceValue(n.finalizeLog)
 	s.logger.Info("started incarnation", "incarnation", n.id)
 	return n
 }
@@ -111,6 +114,7 @@ func (n *incarnation) serveUntilFenced(stop context.Context) {
 	case <-n.holder.WatchFenced():
 		n.abort(metastore.ErrFenced)
 	case <-stop.Done():
+		n.handOverRegions()
 		n.abort(errors.New("the server is stopping"))
 	case <-n.ctx.Done():
 	}
@@ -119,15 +123,8 @@ func (n *incarnation) serveUntilFenced(stop context.Context) {
 	n.closeRegions()
 	n.tasks.Wait()
 
+	_ = n.closeLog() // It logs its error.
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	if errors.Is(cause, metastore.ErrFenced) {
-		cancel() // The coordinators decide the end of a fenced log.
-	}
-	if err := n.log.Close(ctx); err != nil && !errors.Is(cause, metastore.ErrFenced) {
-		n.server.logger.Warn("close log", "incarnation", n.id, "error", err)
-	}
-	ctx, cancel = context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	n.holder.SurrenderLease(ctx)
 	n.holder.Close()

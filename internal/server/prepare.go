@@ -30,6 +30,10 @@ func (n *incarnation) prepareRegions(stored []metastore.Region) {
 		if candidate.Route == nil || candidate.Route.Incarnation == n.id || n.prepared[candidate.Route.RegionId] != nil {
 			continue
 		}
+		// The assignment may have overtaken this request, and consumed the standby.
+		if _, isOpening := n.opening[candidate.Route.RegionId]; isOpening || n.index.Load().byID[candidate.Route.RegionId] != nil {
+			continue
+		}
 		prepared := &preparedRegion{result: make(chan *region.Region, 1)}
 		n.startTask(func() { n.holdPreparedRegion(prepared, candidate, slots) })
 		if n.ctx.Err() == nil {

@@ -129,16 +129,18 @@ func getRange(route *pb.Route) row.Range {
 	return row.Range{Start: route.StartKey, End: route.EndKey}
 }
 
-// removeRegion closes a region that the metastore no longer assigns to this
-// incarnation at that epoch.
-func (n *incarnation) removeRegion(owned *ownedRegion) {
+// removeRegions closes regions that the metastore no longer assigns to this
+// incarnation at their epoch.
+func (n *incarnation) removeRegions(removed ...*ownedRegion) {
 	defer n.server.changed.NotifyAll()
-	owned.isRetired.Store(true)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.index.Store(newRegionIndex(slices.DeleteFunc(slices.Clone(n.index.Load().sorted),
-		func(other *ownedRegion) bool { return other == owned })))
-	owned.Close()
+		func(owned *ownedRegion) bool { return slices.Contains(removed, owned) })))
+	for _, owned := range removed {
+		owned.isRetired.Store(true)
+		owned.Close()
+	}
 }
 
 // closeRegions discards every region of an incarnation that has ended.

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/base/metrics"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -93,6 +95,41 @@ func TestLostStandbyIsRebuilt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCleanStopHandsOverBeforeItIsFenced(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.putRows(1, "old")
+		owner, successor := f.findOwner("row000"), f.waitForSuccessor()
+		var writers errgroup.Group
+		writers.Go(func() error {
+			for index := range 1000 {
+				startTime := time.Now()
+				if _, err := f.table.Mutate(t.Context(), newPut(fmt.Sprint("key", index), "new")); err != nil {
+					return err
+				}
+				assert.Less(t, time.Since(startTime), 20*time.Millisecond)
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		})
+		require.NoError(t, f.StopServer(owner))
+		require.NoError(t, writers.Wait())
+		require.Equal(t, successor, f.findOwner("row000"))
+		require.Equal(t, pb.RouteCause_ROUTE_CAUSE_MOVE, f.Servers[successor].GetCatalog().FindTargetRoute(f.newTarget("row000")).Cause)
+		require.Len(t, f.scanTable(), 1001)
+	})
+}
+
+func TestHandedOverRegionSurvivesTheLossOfItsSuccessor(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		expectedRows := f.putRows(10, "unflushed")
+		owner, successor := f.findOwner("row000"), f.waitForSuccessor()
+		require.NoError(t, f.StopServer(owner))
+		f.KillServer(successor)
+		f.StartServer(owner)
+		require.Equal(t, expectedRows, f.scanTable())
+	})
 }
 
 func TestEveryMoveOpensFromAStandby(t *testing.T) {

@@ -4,12 +4,16 @@ import (
 	"context"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // updateStandbys receives the calls of another server's standbyFeeder.
 func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysRequest) (*pb.UpdateStandbysResponse, error) {
+	if n := s.current.Load(); n.isEnding.Load() {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "incarnation %d is ending", n.id)
+	}
 	response := &pb.UpdateStandbysResponse{}
 	for _, update := range request.Updates {
 		if err := s.standbys.ApplyUpdate(ctx, update); err != nil {

@@ -174,9 +174,7 @@ func (n *incarnation) replaceRegions(
 		successor.Manifest.RegionId = successor.Route.RegionId
 	}
 	for _, owned := range regions {
-		owned.isRetired.Store(true)
-		replacement.Old = append(replacement.Old,
-			metastore.Region{Route: owned.route, ManifestRevision: owned.manifestRevision.Load()})
+		replacement.Old = append(replacement.Old, owned.retireRegion())
 	}
 	// Only the end of the incarnation may leave the outcome unknown.
 	_, err = n.server.metastore.ReplaceRegions(n.ctx, replacement)
@@ -186,12 +184,19 @@ func (n *incarnation) replaceRegions(
 	}
 	for _, owned := range regions {
 		if err == nil {
-			n.removeRegion(owned)
+			n.removeRegions(owned)
 		} else {
 			owned.resolveLoss(err)
 		}
 	}
 	return err
+}
+
+// retireRegion stops serving a region that commits nothing more, and returns what
+// metastore.Replacement.Old needs of it.
+func (o *ownedRegion) retireRegion() metastore.Region {
+	o.isRetired.Store(true)
+	return metastore.Region{Route: o.route, ManifestRevision: o.manifestRevision.Load()}
 }
 
 func quiesceRegions(ctx context.Context, regions []*ownedRegion) ([]*pb.Manifest, error) {

@@ -27,7 +27,7 @@ func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 	}
 	code := rpc.CodeUnavailable
 	for {
-		address, err := c.findLeader(ctx)
+		address, err := c.FindLeader(ctx)
 		if err == nil {
 			var response *pb.AdminResponse
 			response, err = c.callLeader(ctx, address, request)
@@ -46,8 +46,8 @@ func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 	}
 }
 
-// findLeader asks all coordinators at once, so that a silent one costs no time.
-func (c *Client) findLeader(ctx context.Context) (string, error) {
+// FindLeader asks all coordinators at once, so that a silent one costs no time.
+func (c *Client) FindLeader(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -84,7 +84,7 @@ func (c *Client) callLeader(ctx context.Context, address string, request *pb.Adm
 	defer cancel()
 	go func() {
 		for clock.Sleep(ctx, leaderCheckInterval); ctx.Err() == nil; clock.Sleep(ctx, leaderCheckInterval) {
-			if leaderAddress, err := c.findLeader(ctx); err == nil && leaderAddress != address {
+			if leaderAddress, err := c.FindLeader(ctx); err == nil && leaderAddress != address {
 				cancel()
 			}
 		}

@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// handoverDelay lets servers that are stopped together refuse each other's regions, so
+	// that a restarted cluster keeps its assignment. The server works as usual meanwhile.
+	handoverDelay = 100 * time.Millisecond
+	// handoverTimeout bounds each step of a handover other than closing the log.
+	handoverTimeout = 500 * time.Millisecond
+	// handoverBatchSize bounds the regions of one transaction.
+	handoverBatchSize = 64
+)
+
+// handover is the regions that go to one successor.
+type handover struct {
+	successor *pb.Server
+	regions   []*ownedRegion
+}
+
+// handOverRegions gives the regions to their successors without a flush: it makes the
+// log final while reads go on, and then commits routes whose manifests inherit that log.
+// The incarnation must end next, and the coordinators recover any region that remains.
+func (n *incarnation) handOverRegions() {
+	n.isEnding.Store(true)
+	clock.Sleep(n.ctx, handoverDelay)
+	handovers := n.planHandovers()
+	if len(handovers) == 0 || n.closeLog() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
+	defer cancel()
+	var commits sync.WaitGroup
+	for _, planned := range handovers {
+		for batch := range slices.Chunk(planned.regions, handoverBatchSize) {
+			commits.Go(func() {
+				if err := n.commitHandover(ctx, handover{planned.successor, batch}); err != nil {
+					n.server.logger.Warn("hand regions over", "successor", planned.successor.Name, "error", err)
+				}
+			})
+		}
+	}
+	commits.Wait()
+}
+
+// planHandovers omits the successors that do not answer, or that are stopping too.
+// Without a leader the whole cluster may be stopping, so it plans nothing.
+func (n *incarnation) planHandovers() []handover {
+	regionsBySuccessor := map[uint64][]*ownedRegion{}
+	for _, owned := range n.index.Load().sorted {
+		successorID := n.feeder.reconcileFeed(owned).successorID
+		regionsBySuccessor[successorID] = append(regionsBySuccessor[successorID], owned)
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
+	defer cancel()
+	if _, err := n.server.coordinators.FindLeader(ctx); err != nil {
+		return nil
+	}
+	handovers := make([]handover, len(regionsBySuccessor))
+	var calls sync.WaitGroup
+	for index, successorID := range slices.Sorted(maps.Keys(regionsBySuccessor)) {
+		if successor := n.server.directory.GetServer(successorID); successor != nil {
+			calls.Go(func() {
+				peer := n.server.feedPool.GetClient(successor.PeerAddress)
+				if _, err := noderpc.UpdateStandbys.Call(ctx, peer, &pb.UpdateStandbysRequest{}); err == nil {
+					handovers[index] = handover{successor, regionsBySuccessor[successorID]}
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return slices.DeleteFunc(handovers, func(planned handover) bool { return planned.successor == nil })
+}
+
+// commitHandover returns when the catalog replica can redirect the waiting requests.
+// Whatever the outcome, a region that it retires never serves here again.
+func (n *incarnation) commitHandover(ctx context.Context, planned handover) error {
+	replacement := metastore.Replacement{Caller: n.id}
+	var retired []*ownedRegion
+	for _, owned := range planned.regions {
+		// A failing move, split or merge would resume the region.
+		if !owned.isInTransition.CompareAndSwap(false, true) || owned.EndCommits(ctx) != nil {
+			continue
+		}
+		route := deriveRoute(owned.route, owned.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
+		route.ServerId, route.Incarnation = planned.successor.Id, planned.successor.Incarnation
+		replacement.Old = append(replacement.Old, owned.retireRegion())
+		replacement.New = append(replacement.New, metastore.Region{Route: route, Manifest: proto.CloneOf(owned.GetManifest())})
+		retired = append(retired, owned)
+	}
+	if len(retired) == 0 {
+		return nil
+	}
+	stored, err := n.server.metastore.ReplaceRegions(ctx, replacement)
+	if err != nil {
+		return err
+	}
+	// The final log is never truncated, so these regions may close unflushed.
+	n.removeRegions(retired...)
+	_, err = n.server.catalog.WaitForVersion(ctx, stored[0].Route.Version)
+	return err
+}
+
+// finalizeLog runs once, as closeLog.
+func (n *incarnation) finalizeLog() error {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	isFenced := errors.Is(context.Cause(n.ctx), metastore.ErrFenced)
+	if isFenced {
+		cancel() // The coordinators decide the end of a fenced log.
+	}
+	err := n.log.Close(ctx)
+	if err != nil && !isFenced {
+		n.server.logger.Warn("close log", "incarnation", n.id, "error", err)
+	}
+	return err
+}
