@@ -14,13 +14,16 @@ import (
 
 const (
 	// fileNameFormat carries the format version and the marker.
-	fileNameFormat   = "journal-v1-%016x"
+	fileNameFormat = "journal-v%d-%016x"
+	// formatVersion differs from version 1 only in that a record may be a fragment.
+	formatVersion    = 2
 	defaultFileBytes = 16 << 20
 	maxSpareFiles    = 2
 )
 
 // journalFile is one file of the journal. Files have no order.
 type journalFile struct {
+	version   int
 	marker    uint64
 	sizeBytes int64 // guarded by Store.mutex
 }
@@ -33,7 +36,7 @@ func sumFileBytes(files []*journalFile) (sizeBytes int64) {
 }
 
 func (s *Store) getPath(file *journalFile) string {
-	return filepath.Join(s.config.Directory, fmt.Sprintf(fileNameFormat, file.marker))
+	return filepath.Join(s.config.Directory, fmt.Sprintf(fileNameFormat, file.version, file.marker))
 }
 
 // scanJournal indexes every verified record. An I/O error is returned, because
@@ -49,8 +52,8 @@ func (s *Store) scanJournal() error {
 	var data []byte
 	for _, name := range names {
 		file := &journalFile{}
-		if _, err := fmt.Sscanf(name, fileNameFormat, &file.marker); err != nil {
-			return fmt.Errorf("file %q is not a journal file of format version 1", name)
+		if _, err := fmt.Sscanf(name, fileNameFormat, &file.version, &file.marker); err != nil || file.version < 1 || file.version > formatVersion {
+			return fmt.Errorf("file %q is not a journal file of format version 1 to %d", name, formatVersion)
 		}
 		if data, err = s.syncAndReadFile(file, data); err != nil {
 			return err
@@ -99,7 +102,7 @@ func readFileRange(handle vfs.File, offset, endOffset int64, buffer []byte) ([]b
 // startFile makes a new file active. It recycles a spare file if there is one,
 // because overwriting allocated blocks syncs no metadata.
 func (s *Store) startFile() (*journalFile, vfs.File, error) {
-	file := &journalFile{marker: rand.Uint64()}
+	file := &journalFile{version: formatVersion, marker: rand.Uint64()}
 	var spare *journalFile
 	s.mutex.Lock()
 	if len(s.spareFiles) > 0 {

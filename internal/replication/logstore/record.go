@@ -8,12 +8,16 @@ import (
 // RecordHeaderBytes is the size of a record without its payload.
 const RecordHeaderBytes = 32
 
-// Record is one write of one region.
+// fragmentFlag is set in the length field of a fragment.
+const fragmentFlag = 1 << 31
+
+// Record is one write of one region, or a fragment of one.
 type Record struct {
-	RegionID uint64
-	Epoch    uint64
-	Sequence uint64
-	Payload  []byte
+	RegionID   uint64
+	Epoch      uint64
+	Sequence   uint64
+	Payload    []byte
+	IsFragment bool
 }
 
 // GetSize returns the number of log positions that the record occupies.
@@ -22,9 +26,12 @@ func (r Record) GetSize() int { return RecordHeaderBytes + len(r.Payload) }
 // AppendRecord appends the encoding of the record at position of an
 // incarnation's log.
 func AppendRecord(buffer []byte, incarnation, position uint64, record Record) []byte {
-	offset := len(buffer)
+	offset, lengthField := len(buffer), uint32(len(record.Payload))
+	if record.IsFragment {
+		lengthField |= fragmentFlag
+	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(record.Payload)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, lengthField)
 	buffer = binary.LittleEndian.AppendUint64(buffer, record.RegionID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, record.Epoch)
 	buffer = binary.LittleEndian.AppendUint64(buffer, record.Sequence)
@@ -39,15 +46,17 @@ func DecodeRecord(data []byte) (Record, bool) {
 	if len(data) < RecordHeaderBytes {
 		return Record{}, false
 	}
-	payloadBytes := int(binary.LittleEndian.Uint32(data[4:]))
+	lengthField := binary.LittleEndian.Uint32(data[4:])
+	payloadBytes := int(lengthField &^ fragmentFlag)
 	if payloadBytes > len(data)-RecordHeaderBytes {
 		return Record{}, false
 	}
 	return Record{
-		RegionID: binary.LittleEndian.Uint64(data[8:]),
-		Epoch:    binary.LittleEndian.Uint64(data[16:]),
-		Sequence: binary.LittleEndian.Uint64(data[24:]),
-		Payload:  data[RecordHeaderBytes:][:payloadBytes],
+		RegionID:   binary.LittleEndian.Uint64(data[8:]),
+		Epoch:      binary.LittleEndian.Uint64(data[16:]),
+		Sequence:   binary.LittleEndian.Uint64(data[24:]),
+		Payload:    data[RecordHeaderBytes:][:payloadBytes],
+		IsFragment: lengthField&fragmentFlag != 0,
 	}, true
 }
 

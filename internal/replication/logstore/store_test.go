@@ -142,7 +142,7 @@ func TestOpenRefusesUnreadableAndUnknownFiles(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO)
 
 	disk.SetFault(nil)
-	_, err = disk.CreateFile(testDirectory + "/journal-v2-0000000000000001")
+	_, err = disk.CreateFile(testDirectory + "/journal-v3-0000000000000001")
 	require.NoError(t, err)
 	_, err = Open(newTestConfig(disk))
 	require.ErrorContains(t, err, "format version 1")

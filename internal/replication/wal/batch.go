@@ -14,10 +14,11 @@ const fullBatchBytes = 512 << 10
 
 // batch is consecutive records that travel in one frame.
 type batch struct {
-	position  uint64
-	frame     []byte // append header, then the records
-	callbacks []func(error)
-	createdAt time.Time
+	position      uint64
+	frame         []byte // append header, then the records
+	callbacks     []func(error)
+	createdAt     time.Time
+	fragmentCount int
 	// isFrozen is set by the first attempt; only the sender writes to frame after it.
 	isFrozen bool
 	// attempt is the only one that counts. It is nil when the batch needs one.

@@ -36,11 +36,12 @@ func (c *closedSegments) addRecords(sizeBytes uint64, holders []*pb.SegmentRepli
 	c.segments[last].span.End = c.endPosition
 }
 
-// GetDurablePosition returns the position below which every record has three copies.
+// GetDurablePosition returns a position below which the log has three copies, as has
+// every record for which Append returned a lower position.
 func (w *Writer) GetDurablePosition() uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.closed.endPosition
+	return w.deferred.limitPosition(w.closed.endPosition)
 }
 
 func isSameProcess(a, b *pb.SegmentReplica) bool {

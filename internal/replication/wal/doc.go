@@ -11,6 +11,8 @@
 //     synced it, and after every earlier record.
 //   - A record keeps its position. A switch sends every unacknowledged record
 //     again, so the acknowledged records have no gap.
+//   - A region's records are in the log in the order of Append. A large one is split
+//     into fragments, and is acknowledged and replayed only with the last of them.
 //   - The writer uses a segment only if it is in the stored state and in every
 //     state whose commit is still possible. Only a live incarnation commits.
 //   - A state omits a used segment only if it closes every record that was

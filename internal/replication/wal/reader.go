@@ -112,6 +112,7 @@ func (r *Reader) Replay(
 	defer cancel()
 
 	filter := &pb.RecordFilter{RegionId: regionID, Epoch: source.Epoch, AfterSequence: afterSequence}
+	var fragments assembler
 	var prefetched []chan segmentRecords
 	for remaining := state.ClosedSegments; len(remaining)+len(prefetched) > 0; prefetched = prefetched[1:] {
 		for ; len(remaining) > 0 && len(prefetched) < prefetchSegmentCount; remaining = remaining[1:] {
@@ -121,7 +122,7 @@ func (r *Reader) Replay(
 		}
 		fetched := <-prefetched[0]
 		r.gate.Acquire()
-		err := fetched.applyRecords(apply)
+		err := fetched.applyRecords(&fragments, apply)
 		r.gate.Release()
 		if err != nil {
 			return err
@@ -131,7 +132,7 @@ func (r *Reader) Replay(
 		return nil
 	}
 	state.UndecidedTail.ServerIds = listTailServers(state.LogState)
-	return r.fetchSegment(ctx, source.Incarnation, state.UndecidedTail, filter).applyRecords(withhold)
+	return r.fetchSegment(ctx, source.Incarnation, state.UndecidedTail, filter).applyRecords(&fragments, withhold)
 }
 
 // IsFinal reports whether the log of incarnation has no undecided tail.
@@ -172,15 +173,17 @@ func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *
 	return fetched
 }
 
-func (s segmentRecords) applyRecords(apply func(sequence uint64, payload []byte) error) error {
+func (s segmentRecords) applyRecords(fragments *assembler, apply func(sequence uint64, payload []byte) error) error {
 	for _, records := range s.chunks {
 		for len(records) > 0 {
 			record, ok := logstore.DecodeRecord(records)
-			if !ok {
+			if !ok || record.IsFragment && len(record.Payload) < fragmentHeaderBytes {
 				return fmt.Errorf("replay: reply ends with a partial record of %d bytes", len(records))
 			}
-			if err := apply(record.Sequence, record.Payload); err != nil {
-				return err
+			if payload, isComplete := fragments.addRecord(record); isComplete {
+				if err := apply(record.Sequence, payload); err != nil {
+					return err
+				}
 			}
 			records = records[record.GetSize():]
 		}

@@ -240,6 +240,7 @@ func (w *Writer) deliverResults() {
 func (w *Writer) closeBatch(durable *batch) {
 	w.closed.addRecords(durable.getSize(), durable.attempt.segment.replicas, w.config.SegmentBytes)
 	w.isStalled = false
+	w.advanceDeferredRecords(durable.fragmentCount)
 	if w.isWindowFull {
 		w.wakeSender()
 	}

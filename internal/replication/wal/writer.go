@@ -20,7 +20,7 @@ const (
 	defaultSegmentBytes = 8 << 20
 	// MaxPayloadBytes limits one record.
 	MaxPayloadBytes = 48 << 20
-	// maxQueuedBytes limits the records that are not yet acknowledged.
+	// maxQueuedBytes limits the unacknowledged records, and separately the deferred ones.
 	maxQueuedBytes = 64 << 20
 	// refusalTimeout and impairmentTimeout are the ages of the oldest
 	// unacknowledged record at which Append refuses, and at which the server
@@ -84,6 +84,7 @@ type Writer struct {
 	// queue holds the records in [closed.endPosition, nextPosition).
 	queue        []*batch
 	nextPosition uint64
+	deferred     deferredRecords
 	closed       closedSegments
 	open         openSegments
 	pacer        pacer
@@ -115,6 +116,7 @@ func NewWriter(config Config) *Writer {
 		drained:       make(chan struct{}, 1),
 		batchPool:     sync.Pool{New: func() any { return &batch{frame: make([]byte, logstore.AppendHeaderBytes, 4<<10)} }},
 		open:          openSegments{ownerID: config.ServerID, seed: config.Incarnation, suspects: map[uint64]suspicion{}},
+		deferred:      deferredRecords{waitingCounts: map[uint64]int{}},
 		announcer:     newAnnouncer(),
 		stored:        storedState{LogState: &pb.LogState{}},
 	}
@@ -124,18 +126,42 @@ func NewWriter(config Config) *Writer {
 	return w
 }
 
-// Append copies a record to the log and returns its position without blocking.
-// An error is an *rpc.Error, and means that nothing was appended.
+// Append copies a record to the log without blocking, and returns a lower bound of
+// its position. An error is an *rpc.Error, and means that nothing was appended. The
+// calls for one region must not overlap.
 //
-// Otherwise onDurable runs once, in append order and never inside Append. It
-// must not block. Its error means that the writer is fenced or closed, and that
+// Otherwise onDurable runs once, in the region's append order and never inside Append.
+// It must not block. Its error means that the writer is fenced or closed, and that
 // the record may or may not be recovered.
 func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDurable func(error)) (position uint64, err error) {
+	if len(payload) > MaxPayloadBytes {
+		return 0, rpc.Errorf(rpc.CodeInvalid, "append to log %d: payload has %d bytes, limit is %d", w.config.Incarnation, len(payload), MaxPayloadBytes)
+	}
+	record := logstore.Record{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: payload}
+	var parts []logstore.Record
+	if len(payload) > maxWholeBytes {
+		parts = splitRecord(record)
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if err := w.checkAppend(len(payload)); err != nil {
+	if parts == nil && w.deferred.waitingCounts[regionID] > 0 {
+		parts = []logstore.Record{{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: slices.Clone(payload)}}
+	}
+	isDeferred := parts != nil
+	if err := w.checkAppend(isDeferred); err != nil {
 		return 0, err
 	}
+	position = w.nextPosition
+	if isDeferred {
+		w.deferRecord(parts, onDurable)
+	} else {
+		w.queueRecord(record, onDurable)
+	}
+	return position, nil
+}
+
+// queueRecord gives record the next position, and adds it to the last batch.
+func (w *Writer) queueRecord(record logstore.Record, onDurable func(error)) {
 	if len(w.queue) > 0 {
 		w.pacer.noteConcurrency()
 	}
@@ -146,22 +172,20 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 		w.scheduleSender(added.createdAt, w.pacer.getDelay(added.createdAt))
 	}
 	last := w.queue[len(w.queue)-1]
-	record := logstore.Record{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: payload}
-	position = w.nextPosition
-	last.frame = logstore.AppendRecord(last.frame, w.config.Incarnation, position, record)
+	last.frame = logstore.AppendRecord(last.frame, w.config.Incarnation, w.nextPosition, record)
 	last.callbacks = append(last.callbacks, onDurable)
 	w.nextPosition += uint64(record.GetSize())
+	if record.IsFragment {
+		last.fragmentCount++
+	}
 	if !last.isAccepting() {
 		w.wakeSender()
 	}
-	return position, nil
 }
 
-func (w *Writer) checkAppend(payloadBytes int) error {
+func (w *Writer) checkAppend(isDeferred bool) error {
 	incarnation := w.config.Incarnation
 	switch queuedBytes := w.nextPosition - w.closed.endPosition; {
-	case payloadBytes > MaxPayloadBytes:
-		return rpc.Errorf(rpc.CodeInvalid, "append to log %d: payload has %d bytes, limit is %d", incarnation, payloadBytes, MaxPayloadBytes)
 	case w.err != nil || w.isClosing:
 		return rpc.Errorf(rpc.CodeUnavailable, "append to log %d: the log is fenced or closed", incarnation)
 	case w.open.active == nil:
@@ -170,6 +194,8 @@ func (w *Writer) checkAppend(payloadBytes int) error {
 		return rpc.Errorf(rpc.CodeUnavailable, "append to log %d: a record has been unacknowledged for over %v", incarnation, refusalTimeout)
 	case queuedBytes >= maxQueuedBytes:
 		return rpc.Errorf(rpc.CodeOverloaded, "append to log %d: %d bytes are unacknowledged", incarnation, queuedBytes)
+	case isDeferred && w.deferred.waitingBytes >= maxQueuedBytes:
+		return rpc.Errorf(rpc.CodeOverloaded, "append to log %d: %d bytes of large records are waiting", incarnation, w.deferred.waitingBytes)
 	}
 	return nil
 }
@@ -212,7 +238,7 @@ func (w *Writer) GetCounters() Counters {
 func (w *Writer) GetHealth() Health {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	health := Health{IsWritable: w.checkAppend(0) == nil}
+	health := Health{IsWritable: w.checkAppend(false) == nil}
 	for _, segment := range w.stored.OpenSegments {
 		if !w.areProcessesLive(segment.Replicas) {
 			health.UnderReplicatedCount++
@@ -284,6 +310,7 @@ func (w *Writer) failWriter(reason string) {
 	w.mutex.Lock()
 	if w.err == nil {
 		w.err = rpc.Errorf(rpc.CodeOutcomeUnknown, "log %d is %s", w.config.Incarnation, reason)
+		w.abandonDeferredRecords()
 	}
 	w.mutex.Unlock()
 	w.deliverResults()

@@ -165,15 +165,17 @@ func TestLargeRecordsAndQueueLimit(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
 		log := c.startLog(c.nodes[0])
 		require.Equal(c, rpc.CodeInvalid, rpc.GetCode(log.appendRecord(MaxPayloadBytes+1)))
+		log.writeRecords(1, MaxPayloadBytes)
 		c.fabric.Isolate(c.nodes[1].name)
-		require.NoError(c, log.appendRecord(32<<20))
 		require.NoError(c, log.appendRecord(0))
-		require.NoError(c, log.appendRecord(32<<20))
+		for range maxQueuedBytes / maxWholeBytes {
+			require.NoError(c, log.appendRecord(maxWholeBytes))
+		}
 		require.Equal(c, rpc.CodeOverloaded, rpc.GetCode(log.appendRecord(1)))
 		c.fabric.Heal()
 		log.waitUntilAcknowledged()
 		c.fenceNode(c.nodes[0])
-		require.Len(c, log.requireRecovery(), 3)
+		require.Len(c, log.requireRecovery(), 2+maxQueuedBytes/maxWholeBytes)
 	})
 }
 
