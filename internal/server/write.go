@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -16,55 +15,45 @@ import (
 
 var errLeaseLapsedDuringWrite = rpc.Errorf(rpc.CodeOutcomeUnknown, "the server's lease lapsed during the write")
 
-// write is one row mutation from its admission to its reply. It is pooled, so
-// that a write allocates nothing.
-type write struct {
-	request   clientrpc.MutateRequest
-	region    *ownedRegion
-	responder rpc.Responder
-	start     time.Time
-	reply     []byte
-	// onDone is sendReply, bound once.
-	onDone func(row.Result, error)
-	// referenceCount counts the submitter and the pending callback.
-	referenceCount atomic.Int32
-}
+// The pools let a write allocate nothing.
+var (
+	mutateRequestPool = sync.Pool{New: func() any { return new(clientrpc.MutateRequest) }}
+	pendingWritePool  sync.Pool
+)
 
-var writePool = sync.Pool{New: func() any { return new(write) }}
-
-// handleMutate hands a mutation to its region. The log's callback sends the
-// reply once the record is durable on three machines.
+// handleMutate hands a mutation to its region on the connection's goroutine. One that
+// must wait for the region or the lease starts again from the queue.
 func (s *Server) handleMutate(call *rpc.Call) {
-	w := writePool.Get().(*write)
-	from := caller{identity: call.GetIdentity()}
-	owned, err := s.admitMutation(&from, &w.request, call.Payload)
-	if err == nil {
-		w.submitToRegion(owned, call.Detach())
-		return
-	}
-	writePool.Put(w)
-	if errors.Is(err, region.ErrWouldBlock) {
+	err := s.submitMutation(caller{identity: call.GetIdentity()}, call.Payload, call.Detach)
+	switch {
+	case err == nil:
+	case errors.Is(err, region.ErrWouldBlock):
 		s.enqueueCall(call, s.serveQueuedMutate)
-		return
+	default:
+		call.ReplyError(err)
 	}
-	call.ReplyError(err)
 }
 
 func (s *Server) serveQueuedMutate(from caller, payload []byte, responder rpc.Responder) {
-	w := new(write)
-	owned, err := s.admitMutation(&from, &w.request, payload)
-	if err != nil {
+	if err := s.submitMutation(from, payload, func() rpc.Responder { return responder }); err != nil {
 		responder.ReplyError(err)
-		return
 	}
-	w.submitToRegion(owned, responder)
 }
 
-func (s *Server) admitMutation(from *caller, request *clientrpc.MutateRequest, payload []byte) (*ownedRegion, error) {
+// submitMutation checks the rights, the ownership and the lease. Unless it fails, the
+// region calls sendReply, for an applied mutation once it is durable on three machines.
+func (s *Server) submitMutation(from caller, payload []byte, detachCall func() rpc.Responder) error {
+	request := mutateRequestPool.Get().(*clientrpc.MutateRequest)
+	defer mutateRequestPool.Put(request)
 	if err := request.Decode(payload); err != nil {
-		return nil, err
+		return err
 	}
-	return s.admitWrite(from, &request.Target)
+	owned, err := s.admitWrite(&from, &request.Target)
+	if err != nil {
+		return err
+	}
+	owned.Mutate(request.ID, request.Target.Key, &request.Mutation, newPendingWrite(owned, detachCall()).onDone)
+	return nil
 }
 
 func (s *Server) admitWrite(from *caller, target *clientrpc.Target) (*ownedRegion, error) {
@@ -74,17 +63,27 @@ func (s *Server) admitWrite(from *caller, target *clientrpc.Target) (*ownedRegio
 	return s.admitRequest(from, target, pb.Right_RIGHT_WRITE, (*ownedRegion).isServing)
 }
 
-func (w *write) submitToRegion(owned *ownedRegion, responder rpc.Responder) {
-	if w.onDone == nil {
+// pendingWrite is one row mutation from its admission to its reply.
+type pendingWrite struct {
+	region    *ownedRegion
+	responder rpc.Responder
+	start     time.Time
+	reply     []byte
+	// onDone is sendReply, bound once.
+	onDone func(row.Result, error)
+}
+
+func newPendingWrite(owned *ownedRegion, responder rpc.Responder) *pendingWrite {
+	w, isPooled := pendingWritePool.Get().(*pendingWrite)
+	if !isPooled {
+		w = &pendingWrite{}
 		w.onDone = w.sendReply
 	}
 	w.region, w.responder, w.start = owned, responder, time.Now()
-	w.referenceCount.Store(2)
-	owned.Mutate(w.request.ID, w.request.Target.Key, &w.request.Mutation, w.onDone)
-	w.releaseReference()
+	return w
 }
 
-func (w *write) sendReply(result row.Result, err error) {
+func (w *pendingWrite) sendReply(result row.Result, err error) {
 	w.reply = result.Append(w.reply[:0])
 	if err := cmp.Or(w.region.checkWriteOutcome(err), checkResultFits(0, w.reply)); err != nil {
 		w.responder.ReplyError(err)
@@ -92,13 +91,9 @@ func (w *write) sendReply(result row.Result, err error) {
 		w.responder.Reply(w.reply)
 		w.region.owner.server.metrics.writeLatency.Observe(time.Since(w.start).Seconds())
 	}
-	w.releaseReference()
-}
-
-func (w *write) releaseReference() {
-	if w.referenceCount.Add(-1) == 0 && cap(w.reply) <= maxRetainedBytes {
+	if cap(w.reply) <= maxRetainedBytes {
 		w.region, w.responder = nil, rpc.Responder{}
-		writePool.Put(w)
+		pendingWritePool.Put(w)
 	}
 }
 
