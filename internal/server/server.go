@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
@@ -73,6 +74,7 @@ type Config struct {
 	ClientNetwork transport.Network
 	PeerNetwork   transport.Network
 	FS            vfs.FS
+	WakeupMode    wakeup.Mode
 	Clock         clock.Clock
 	Logger        *slog.Logger
 }

@@ -61,3 +61,9 @@ type File interface {
 	// of a range. A length of zero extends to the end of the file.
 	DropCache(offset, length int64)
 }
+
+// ResidentReader is a file that can tell whether a read needs the disk.
+type ResidentReader interface {
+	// ReadResident fills buffer from the page cache without blocking, or reports false.
+	ReadResident(buffer []byte, offset int64) bool
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable"
 	"github.com/kobalt-grid/regiondb/internal/frontend/console"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
@@ -94,7 +95,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
 		Datagrams:     transport.UDP{},
-		FS:            vfs.OS{}, Clock: process.clock, Logger: process.logger, Supervision: process.prepareSupervision(),
+		FS:            vfs.OS{}, WakeupMode: wakeup.Poller, Clock: process.clock, Logger: process.logger, Supervision: process.prepareSupervision(),
 	})
 	if err != nil {
 		return err

@@ -2,8 +2,11 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
+	"os"
+	"syscall"
 )
 
 // DatagramDialer opens sockets whose messages may be lost, repeated, reordered or forged.
@@ -24,5 +27,39 @@ type UDP struct{}
 
 // DialDatagrams implements DatagramDialer.
 func (UDP) DialDatagrams(ctx context.Context, address string) (io.ReadWriteCloser, error) {
-	return new(net.Dialer).DialContext(ctx, "udp", address)
+	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := conn.(*net.UDPConn).SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return udpConn{conn, raw}, nil
+}
+
+// udpConn uses readSocket and writeSocket, which leave the runtime's monitor thread asleep.
+type udpConn struct {
+	net.Conn
+	raw syscall.RawConn
+}
+
+func (c udpConn) Read(buffer []byte) (byteCount int, err error) {
+	var errno syscall.Errno
+	err = c.raw.Read(func(descriptor uintptr) bool {
+		byteCount, errno = readSocket(descriptor, buffer)
+		return errno != syscall.EAGAIN
+	})
+	if err == nil && errno != 0 {
+		err = os.NewSyscallError("read", errno)
+	}
+	return max(byteCount, 0), err
+}
+
+func (c udpConn) Write(data []byte) (byteCount int, err error) {
+	err = c.raw.Control(func(descriptor uintptr) { byteCount = writeSocket(descriptor, data) })
+	if err == nil && byteCount < len(data) {
+		return c.Conn.Write(data)
+	}
+	return byteCount, err
 }

@@ -115,6 +115,22 @@ func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
 	return nil
 }
 
+// readResident is readCopy for an open copy whose bytes are in the page cache.
+func (d *disk) readResident(id fileID, buffer []byte, offset int64) bool {
+	h, _ := d.handles.acquireOpenHandle(id)
+	if h == nil {
+		return false
+	}
+	defer d.handles.releaseHandle(h)
+	file, ok := h.Reader.(vfs.ResidentReader)
+	if !ok || !file.ReadResident(buffer, offset) {
+		return false
+	}
+	d.readCount.Add(1)
+	d.readBytes.Add(uint64(len(buffer)))
+	return true
+}
+
 // writeFile writes and syncs data. Offset zero creates the file. No descriptor
 // stays open, so an abandoned upload holds none.
 func (d *disk) writeFile(name string, data []byte, offset int64) error {

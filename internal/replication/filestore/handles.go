@@ -26,17 +26,23 @@ type handle struct {
 	referenceCount int // the users, plus one while cached
 }
 
-func (c *handleCache) acquireHandle(id fileID) (*handle, error) {
+// acquireOpenHandle returns nil unless the copy of id is open.
+func (c *handleCache) acquireOpenHandle(id fileID) (_ *handle, invalidateCount uint64) {
 	c.mutex.Lock()
-	if h := c.handles[id]; h != nil {
+	defer c.mutex.Unlock()
+	h := c.handles[id]
+	if h != nil {
 		h.referenceCount++
 		c.recency.MoveToFront(h.element)
-		c.mutex.Unlock()
-		return h, nil
 	}
-	invalidateCount := c.invalidateCount
-	c.mutex.Unlock()
+	return h, c.invalidateCount
+}
 
+func (c *handleCache) acquireHandle(id fileID) (*handle, error) {
+	opened, invalidateCount := c.acquireOpenHandle(id)
+	if opened != nil {
+		return opened, nil
+	}
 	file, err := c.open(id)
 	if err != nil {
 		return nil, err

@@ -83,6 +83,11 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	return rpc.Errorf(rpc.CodeUnavailable, "read file %v at offset %d: no replica is readable: %w", id, offset, failures)
 }
 
+// ReadResident implements vfs.ResidentReader for the local copy.
+func (r *reader) ReadResident(buffer []byte, offset int64) bool {
+	return r.store.disk.readResident(r.entry.id, buffer, offset)
+}
+
 // Close implements storedfile.Reader.
 func (r *reader) Close() {
 	r.store.runLocked(func() {

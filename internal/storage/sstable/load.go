@@ -7,10 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
+
+// maxResidentReadBytes bounds a block, stored and decoded, that a non-blocking read loads.
+const maxResidentReadBytes = 32 << 10
 
 // loadBuffers is the scratch memory of one block read.
 type loadBuffers struct{ stored, payload []byte }
@@ -54,13 +58,30 @@ func (r *Reader) loadBlock(location handle, access merge.Access, mayBlock bool, 
 		return payload, nil
 	}
 	if !mayBlock {
-		return nil, merge.ErrWouldBlock
+		return r.loadResidentBlock(location, access, validate)
 	}
 	buffers := loadBufferPool.Get().(*loadBuffers)
 	defer loadBufferPool.Put(buffers)
 	var err error
 	if buffers.stored, err = r.readStoredBlocks(buffers.stored, location); err != nil {
 		return nil, err
+	}
+	return r.decodeBlock(&buffers.payload, buffers.stored, location, access, validate)
+}
+
+// loadResidentBlock loads a small block from the page cache, which is cheaper than
+// repeating the request on another goroutine. Only a blocking read repairs damage.
+func (r *Reader) loadResidentBlock(location handle, access merge.Access, validate func([]byte) error) ([]byte, error) {
+	file, ok := r.file.(vfs.ResidentReader)
+	if !ok || location.length < trailerBytes || location.length > maxResidentReadBytes {
+		return nil, merge.ErrWouldBlock
+	}
+	buffers := loadBufferPool.Get().(*loadBuffers)
+	defer loadBufferPool.Put(buffers)
+	buffers.stored = slices.Grow(buffers.stored[:0], int(location.length))[:location.length]
+	isResident := file.ReadResident(buffers.stored, int64(location.offset))
+	if !isResident || verifyStoredBlock(buffers.stored, location.offset) != nil || getPayloadLength(buffers.stored) > maxResidentReadBytes {
+		return nil, merge.ErrWouldBlock
 	}
 	return r.decodeBlock(&buffers.payload, buffers.stored, location, access, validate)
 }
