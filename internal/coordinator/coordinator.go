@@ -50,8 +50,10 @@ type Config struct {
 	// PeerServer receives the handlers. The caller closes it.
 	PeerServer *rpc.Server
 	Network    transport.Network
-	Clock      clock.Clock
-	Logger     *slog.Logger
+	// Datagrams is lease.GrantorConfig.Datagrams.
+	Datagrams transport.DatagramListener
+	Clock     clock.Clock
+	Logger    *slog.Logger
 	// SplitBytes is the size above which a region is split. Zero means 1 GiB.
 	SplitBytes uint64
 }
@@ -121,6 +123,7 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		SlotCount:   len(config.Coordinators),
 		Coordinator: &pb.Coordinator{Name: config.Name, PeerAddress: config.Coordinators[slot].PeerAddress, MachineId: config.MachineID},
 		Metastore:   c.remote,
+		Datagrams:   config.Datagrams,
 		Network:     network,
 		Logger:      config.Logger,
 	})

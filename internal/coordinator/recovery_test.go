@@ -27,13 +27,14 @@ func TestKilledServersRegionsMoveTogetherAfterItsLease(t *testing.T) {
 		f.writeFilesAndLog()
 		time.Sleep(3 * time.Second)
 		before := f.listRegions()
-		killTime := time.Now()
+		killTime, remainingLease := time.Now(), f.Servers["server-2"].GetRemainingLease()
+		require.Positive(t, remainingLease)
 		f.KillServer("server-2")
 		f.requireRows()
 		outage := time.Since(killTime)
 		t.Log("simulated outage:", outage)
-		require.Greater(t, outage, 700*time.Millisecond, "the last grant lasts a lease less one heartbeat interval")
-		require.Less(t, outage, time.Second)
+		require.Greater(t, outage, remainingLease)
+		require.Less(t, outage, 500*time.Millisecond)
 
 		versions, owners := map[int64]bool{}, map[string]bool{}
 		for index, region := range f.listRegions() {

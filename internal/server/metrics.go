@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -54,6 +55,9 @@ func (s *Server) GetLatencyMetrics() prometheus.Gatherer {
 	return s.metrics.latencyRegistry
 }
 
+// GetRemainingLease returns the time until the lease lapses, unless it is renewed.
+func (s *Server) GetRemainingLease() time.Duration { return s.current.Load().holder.GetRemainingTime() }
+
 func (s *Server) sampleComponents(emit metrics.Emit) {
 	n := s.current.Load()
 	engine, files, segments, log := s.engine.GetCounters(), s.files.GetCounters(), s.segments.GetCounters(), n.log.GetCounters()
@@ -65,6 +69,7 @@ func (s *Server) sampleComponents(emit metrics.Emit) {
 	}
 
 	emit("incarnation", n.id, "Id of the current incarnation.")
+	emit("lease_remaining_milliseconds", uint64(s.GetRemainingLease().Milliseconds()), "Time until the lease lapses. It rises on a noisy network or a starved machine.")
 	emit("regions", uint64(len(n.index.Load().sorted)), "Open regions.")
 	emit("client_connections", uint64(s.clientServer.GetConnectionCount()), "Open connections on the client port.")
 	emit("request_memory_bytes", requests.ReservedBytes+work.ReservedBytes, "Memory reserved by requests and unsent replies.")

@@ -93,6 +93,7 @@ func (c *testCluster) startGrantor(slot int, host string) {
 	grantor := NewGrantor(GrantorConfig{
 		Slot: slot, SlotCount: 3, Coordinator: &pb.Coordinator{PeerAddress: host + ":1", MachineId: host},
 		ReadClock: func() *pb.ClockReading { return nil }, Metastore: remote, Network: network, Logger: logger,
+		Datagrams: network.ListenDatagrams(host + ":1"),
 	})
 	c.startProcess(host, func(server *rpc.Server) func(context.Context) {
 		grantor.Register(server)
@@ -110,6 +111,7 @@ func (c *testCluster) startServer(host string, grantors ...string) testServer {
 	record, err := c.store.RegisterServer(c.Context(), &pb.Server{Name: host, PeerAddress: host + ":1", ProcessId: c.processCount})
 	require.NoError(c, err)
 	config := HolderConfig{Incarnation: record.Incarnation, ProcessID: record.ProcessId, CoordinatorDirectory: c.coordinatorDirectory, Network: c.fabric.GetHost(host), Logger: logger}
+	config.Datagrams = c.fabric.GetHost(host)
 	if len(grantors) > 0 {
 		config.CoordinatorDirectory = metastore.NewCoordinatorDirectory(grantors)
 	}

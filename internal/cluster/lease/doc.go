@@ -15,5 +15,8 @@
 //   - A grantor confirms an expiry only after it stopped granting to the
 //     incarnation, found it fenced in a read that also found its own claim, and
 //     saw every grant of its slot expire, those of earlier processes included.
-//   - Suspicion never shortens a lease. Only the holder can, by surrendering.
+//   - Suspicion never shortens a lease. Only a surrender does, and it is sent
+//     after the holder or its supervisor has made every later check fail.
+//   - A grantor sizes each grant from the delays that it observes, but never above
+//     the lease for which a successor in its slot waits.
 package lease

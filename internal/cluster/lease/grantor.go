@@ -29,6 +29,8 @@ type GrantorConfig struct {
 	// the local metastore member rejoins.
 	Metastore metastore.KV
 	Network   transport.Network
+	// Datagrams, unless nil, receives at the port number of PeerAddress. Run closes it.
+	Datagrams transport.DatagramListener
 	// ReadClock supplies the clock reading of each grant. It must not block.
 	ReadClock func() *pb.ClockReading
 	Logger    *slog.Logger
@@ -39,7 +41,6 @@ type Grantor struct {
 	config          GrantorConfig
 	processID       uint64
 	slot            *pb.GrantorSlot
-	fenceReply      []byte
 	refreshRequests chan struct{}
 	workers         sync.WaitGroup
 
@@ -55,6 +56,8 @@ type Grantor struct {
 	refreshUptime time.Duration
 	// inheritedExpiry bounds the grants of the slot's earlier processes.
 	inheritedExpiry time.Time
+	// peak holds the delays that affect all holders: this process's and its network's.
+	peak            delayPeak
 	heartbeatTime   time.Time
 	report          *pb.SuspicionReport // immutable
 	suspectsChanged syncutil.Broadcast
@@ -73,6 +76,11 @@ type grantee struct {
 	silence     time.Duration
 	process     processState
 	stopProbing context.CancelFunc
+
+	datagramKey         []byte
+	datagramCount       int
+	lastSendNanoseconds int64
+	peak                delayPeak
 }
 
 // NewGrantor returns a grantor that grants once Run has read the metastore.
@@ -83,7 +91,6 @@ func NewGrantor(config GrantorConfig) *Grantor {
 		processID:       rand.Uint64(),
 		slot:            slot,
 		timing:          computeTiming(0),
-		fenceReply:      encodeMessage(&pb.Grant{Slot: slot}),
 		refreshRequests: make(chan struct{}, 1),
 		grantees:        map[uint64]*grantee{},
 		pendingRefresh:  newRefresh(),
@@ -101,6 +108,9 @@ func (g *Grantor) Register(server *rpc.Server) {
 // Run follows the metastore and watches the holders until ctx ends.
 func (g *Grantor) Run(ctx context.Context) {
 	g.workers.Go(func() { g.measureSilence(ctx) })
+	if g.config.Datagrams != nil {
+		g.workers.Go(func() { g.serveDatagrams(ctx) })
+	}
 	if err := g.followMetastore(ctx); ctx.Err() == nil {
 		g.config.Logger.Error("lease grantor stopped", "slot", g.config.Slot, "error", err)
 	}
@@ -122,17 +132,17 @@ func (g *Grantor) handleHeartbeat(call *rpc.Call) {
 		g.mutex.Unlock()
 		return
 	}
-	reply, err := g.answerHeartbeat(heartbeat)
+	grant, err := g.answerHeartbeat(heartbeat)
 	g.mutex.Unlock()
 	if err != nil {
 		call.ReplyError(err)
 	} else {
-		call.Reply(reply)
+		call.Reply(encodeMessage(grant))
 	}
 }
 
 // answerHeartbeat requires the mutex.
-func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) ([]byte, error) {
+func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) (*pb.Grant, error) {
 	now, holder := time.Now(), g.grantees[heartbeat.Incarnation]
 	switch {
 	case holder == nil:
@@ -145,21 +155,25 @@ func (g *Grantor) answerHeartbeat(heartbeat *pb.Heartbeat) ([]byte, error) {
 		g.updateSuspects()
 	case heartbeat.IsStalled:
 		holder.isStalled = true
-		return g.fenceReply, nil // A supervisor gets no grant.
+		return &pb.Grant{Slot: g.slot}, nil // A supervisor gets no grant.
 	}
 	g.heartbeatTime, holder.silence, holder.isStalled = now, 0, false
+	if holder.datagramCount > 0 { // An earlier delay is that of this slot's previous process.
+		holder.peak.recordDelay(time.Duration(heartbeat.DelayNanoseconds))
+	}
 	switch {
 	case holder.isFenced:
-		return g.fenceReply, nil
+		return &pb.Grant{Slot: g.slot}, nil
 	case g.refreshTime.IsZero() || clock.GetUptime()-g.refreshUptime >= membershipTimeout:
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "grantor has not read the metastore for %v", membershipTimeout)
 	}
-	// An earlier grant may be longer, if the cluster has shrunk.
-	holder.expiry = now.Add(max(g.timing.lease, holder.expiry.Sub(now)))
-	return encodeMessage(&pb.Grant{
-		Slot: g.slot, LeaseNanoseconds: int64(g.timing.lease), HeartbeatIntervalNanoseconds: int64(g.timing.heartbeatInterval),
-		Clock: g.config.ReadClock(),
-	}), nil
+	duration := min(g.timing.lease, g.getSilenceTimeout(holder))
+	// An earlier grant may be longer.
+	holder.expiry = now.Add(max(duration, holder.expiry.Sub(now)))
+	return &pb.Grant{
+		Slot: g.slot, LeaseNanoseconds: int64(duration), HeartbeatIntervalNanoseconds: int64(g.timing.heartbeatInterval),
+		Clock: g.config.ReadClock(), DatagramIntervalNanoseconds: int64(g.timing.datagramInterval), DatagramKey: holder.datagramKey,
+	}, nil
 }
 
 // confirmExpiry replies when no grant of this slot to the incarnations is or

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
@@ -21,12 +19,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-)
-
-const (
-	maxReconnectDoublings = 2
-	// unansweredIntervalFactor lengthens the heartbeat interval while a reply is missing.
-	unansweredIntervalFactor = 3
 )
 
 // HolderConfig configures a Holder.
@@ -52,10 +44,10 @@ type Holder struct {
 	pool   *rpc.Pool
 	origin time.Duration // the uptime from which the durations below count
 
-	expiry   atomic.Int64 // written under mutex
-	interval atomic.Int64 // between heartbeats, from the latest grant
-	fenced   chan struct{}
-	stopped  chan struct{}
+	expiry     atomic.Int64 // written under mutex
+	interval   atomic.Int64 // between heartbeats, from the latest grant
+	fenced     chan struct{}
+	goroutines sync.WaitGroup
 
 	mutex        sync.Mutex
 	slotExpiries map[uint32]time.Duration // nil once fenced
@@ -71,17 +63,23 @@ func StartHolder(config HolderConfig) *Holder {
 		pool:         rpc.NewPool(config.Network),
 		origin:       clock.GetUptime(),
 		fenced:       make(chan struct{}),
-		stopped:      make(chan struct{}),
 		slotExpiries: map[uint32]time.Duration{},
 	}
 	h.interval.Store(int64(baseHeartbeatInterval))
-	go h.sendHeartbeats()
+	h.goroutines.Go(h.sendHeartbeats)
 	return h
+}
+
+func (h *Holder) getElapsedTime() time.Duration { return clock.GetUptime() - h.origin }
+
+// GetRemainingTime returns the time until the lease lapses, unless it is renewed.
+func (h *Holder) GetRemainingTime() time.Duration {
+	return max(time.Duration(h.expiry.Load())-h.getElapsedTime(), 0)
 }
 
 // IsValid reports whether the incarnation may serve at this instant.
 func (h *Holder) IsValid() bool {
-	return int64(clock.GetUptime()-h.origin) < h.expiry.Load() && !h.config.Shared.isRevoked(h.config.Incarnation)
+	return int64(h.getElapsedTime()) < h.expiry.Load() && !h.config.Shared.isRevoked(h.config.Incarnation)
 }
 
 // WaitUntilValid waits for a valid lease. It returns metastore.ErrFenced once
@@ -134,7 +132,7 @@ func callGrantors(ctx context.Context, pool *rpc.Pool, addresses []string, heart
 // Close ends the lease without telling the grantors.
 func (h *Holder) Close() {
 	h.endLease()
-	<-h.stopped
+	h.goroutines.Wait()
 	h.pool.Close()
 }
 
@@ -149,8 +147,8 @@ func (h *Holder) endLease() {
 }
 
 func (h *Holder) sendHeartbeats() {
-	defer close(h.stopped)
-	payload := encodeMessage(&pb.Heartbeat{Incarnation: h.config.Incarnation, ProcessId: h.config.ProcessID})
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	links := map[string]*grantorLink{}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -158,9 +156,9 @@ func (h *Holder) sendHeartbeats() {
 		h.config.Shared.holderTickCount.Add(1)
 		for _, address := range h.config.CoordinatorDirectory.GetAddresses() {
 			if links[address] == nil {
-				links[address] = &grantorLink{client: h.pool.GetClient(address), sendTime: -time.Hour}
+				links[address] = h.newLink(address)
 			}
-			h.sendHeartbeat(links[address], payload)
+			links[address].sendDueHeartbeats(ctx)
 		}
 		select {
 		case <-ticker.C:
@@ -171,49 +169,7 @@ func (h *Holder) sendHeartbeats() {
 	h.endLease()
 }
 
-// grantorLink slows down while a heartbeat is outstanding, so that an overloaded
-// grantor receives fewer of them. It does not stop, because an overloaded holder
-// may only be late to read the reply.
-type grantorLink struct {
-	client        *rpc.Client
-	isOutstanding atomic.Bool
-	// sendTime is that of the latest heartbeat, and waitStart that of the first since a reply.
-	sendTime, waitStart time.Duration
-	// reconnectCount counts the reconnections since the last reply.
-	reconnectCount atomic.Int32
-}
-
-func (h *Holder) sendHeartbeat(link *grantorLink, payload []byte) {
-	now := clock.GetUptime() - h.origin
-	switch {
-	case now-link.sendTime < time.Duration(h.interval.Load())-tickInterval/2:
-		return
-	case !link.isOutstanding.Swap(true):
-		link.waitStart = now
-	case now-link.waitStart >= baseSilenceTimeout<<min(link.reconnectCount.Load(), maxReconnectDoublings):
-		// A new connection recovers sooner than the retransmissions of a silent
-		// one. The timeout doubles, because each handshake costs the grantor.
-		link.reconnectCount.Add(1)
-		link.client.Disconnect()
-		return
-	case now-link.sendTime < unansweredIntervalFactor*time.Duration(h.interval.Load()):
-		return
-	}
-	link.sendTime = now
-	link.client.Send(heartbeatMethod, payload, func(reply []byte, err error) {
-		if rpc.GetFailure(err) == rpc.FailureNone {
-			link.reconnectCount.Store(0)
-		}
-		link.isOutstanding.Store(false)
-		h.handleReply(now, reply, err)
-	})
-}
-
-func (h *Holder) handleReply(sendTime time.Duration, reply []byte, err error) {
-	var grant pb.Grant
-	if err != nil || proto.Unmarshal(reply, &grant) != nil {
-		return
-	}
+func (h *Holder) applyGrant(sendTime time.Duration, grant *pb.Grant) {
 	if grant.LeaseNanoseconds == 0 {
 		h.endLease()
 		return

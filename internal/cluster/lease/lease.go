@@ -28,35 +28,7 @@ const (
 	// pollDuration is the longest that a grantor holds a poll for suspects.
 	pollDuration = 250 * time.Millisecond
 	retryDelay   = 25 * time.Millisecond
-	// Heartbeats slow down from 240 servers on, and reach 600 ms, with a lease
-	// of 1.8 s, at 960 (journal/thousand-servers.md).
-	heartbeatRateLimit = 1600
-	maxSlowdown        = 4
 )
-
-// The protocol's durations in a small cluster. baseLease and membershipTimeout must be
-// equal on all coordinators.
-const (
-	baseLease             = 900 * time.Millisecond
-	baseHeartbeatInterval = 150 * time.Millisecond
-	// baseSilenceTimeout is how long a grantor waits for a heartbeat before it
-	// suspects the holder.
-	baseSilenceTimeout = 1500 * time.Millisecond
-	// membershipTimeout is how long a grantor grants without reading the metastore.
-	membershipTimeout = 10 * time.Second
-)
-
-// grantTiming holds the durations that depend on the number of holders.
-type grantTiming struct{ lease, heartbeatInterval, silenceTimeout time.Duration }
-
-// computeTiming lengthens the base durations for holderCount servers, so that a grantor
-// receives at most heartbeatRateLimit heartbeats a second, up to maxSlowdown.
-func computeTiming(holderCount int) grantTiming {
-	interval := time.Duration(holderCount) * time.Second / heartbeatRateLimit
-	interval = min(max(interval, baseHeartbeatInterval), maxSlowdown*baseHeartbeatInterval)
-	extension := 2 * (interval - baseHeartbeatInterval)
-	return grantTiming{lease: baseLease + extension, heartbeatInterval: interval, silenceTimeout: baseSilenceTimeout + extension}
-}
 
 func getMajority(slot *pb.GrantorSlot) int {
 	return int(slot.GetCount())/2 + 1

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -192,7 +193,7 @@ func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime 
 		current.live[server.Incarnation] = true
 		if g.grantees[server.Incarnation] == nil {
 			probeCtx, cancel := context.WithCancel(ctx)
-			holder := &grantee{processID: server.ProcessId, stopProbing: cancel}
+			holder := &grantee{processID: server.ProcessId, datagramKey: []byte(rand.Text()), stopProbing: cancel}
 			g.grantees[server.Incarnation] = holder
 			g.workers.Go(func() { g.probeProcess(probeCtx, holder, server.PeerAddress) })
 		}
@@ -206,9 +207,9 @@ func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime 
 			}
 		}
 	}
-	replies, errs := make([][]byte, len(current.deferred)), make([]error, len(current.deferred))
+	replies, errs := make([]*pb.Grant, len(current.deferred)), make([]error, len(current.deferred))
 	for index, deferred := range current.deferred {
-		replies[index] = g.fenceReply
+		replies[index] = &pb.Grant{Slot: g.slot}
 		if current.live[deferred.heartbeat.Incarnation] {
 			replies[index], errs[index] = g.answerHeartbeat(deferred.heartbeat)
 		}
@@ -220,7 +221,7 @@ func (g *Grantor) applyRefresh(ctx context.Context, current *refresh, startTime 
 		if errs[index] != nil {
 			deferred.responder.ReplyError(errs[index])
 		} else {
-			deferred.responder.Reply(replies[index])
+			deferred.responder.Reply(encodeMessage(replies[index]))
 		}
 	}
 }

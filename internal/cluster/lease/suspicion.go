@@ -30,23 +30,45 @@ const (
 // measureSilence adds one tick of silence to every holder until ctx ends. A
 // paused or starved grantor misses ticks, and so suspects later, not sooner.
 func (g *Grantor) measureSilence(ctx context.Context) {
-	for clock.WaitForTick(ctx, tickInterval) {
+	for tickTime := time.Now(); clock.WaitForTick(ctx, tickInterval); {
 		g.mutex.Lock()
-		// A grantor that reaches neither the holders nor the metastore is cut
-		// off itself. Its evidence would fence healthy servers after the cut.
-		isIsolated := time.Since(g.heartbeatTime) > 2*g.timing.heartbeatInterval &&
-			time.Since(g.refreshTime) > 2*refreshInterval
-		for _, holder := range g.grantees {
-			holder.silence += tickInterval
-			if isIsolated {
-				holder.silence = 0
-				if holder.process == processDead {
-					holder.process = processUnseen
-				}
-			}
-		}
+		g.peak.recordDelay(time.Since(tickTime) - tickInterval)
+		tickTime = time.Now()
+		g.addTick()
 		g.updateSuspects()
 		g.mutex.Unlock()
+	}
+}
+
+// addTick requires the mutex.
+func (g *Grantor) addTick() {
+	// A grantor that reaches neither the holders nor the metastore is cut
+	// off itself. Its evidence would fence healthy servers after the cut.
+	isIsolated := time.Since(g.heartbeatTime) > 2*g.timing.heartbeatInterval &&
+		time.Since(g.refreshTime) > 2*refreshInterval
+	// Holders that fall silent together all pass overdueSilence before one is suspected.
+	overdueSilence := g.timing.minSilenceTimeout - g.timing.datagramInterval - 2*tickInterval
+	liveCount, overdueCount := 0, 0
+	for _, holder := range g.grantees {
+		holder.peak.addTick()
+		holder.silence += tickInterval
+		if isIsolated {
+			holder.silence = 0
+			if holder.process == processDead {
+				holder.process = processUnseen
+			}
+		}
+		if !holder.isFenced {
+			liveCount++
+			if holder.silence > overdueSilence {
+				overdueCount++
+			}
+		}
+	}
+	g.peak.addTick()
+	// The silence of most holders is more likely a fault of the network.
+	if (isIsolated && liveCount > 0) || 2*overdueCount > liveCount {
+		g.peak.recordDelay(baseSilenceTimeout)
 	}
 }
 
@@ -54,7 +76,7 @@ func (g *Grantor) measureSilence(ctx context.Context) {
 func (g *Grantor) updateSuspects() {
 	report := &pb.SuspicionReport{Slot: g.slot, Version: g.report.Version}
 	for incarnation, holder := range g.grantees {
-		if holder.isSurrendered || holder.process == processDead || holder.silence > g.timing.silenceTimeout {
+		if holder.isSurrendered || holder.process == processDead || holder.silence > g.getSilenceTimeout(holder) {
 			report.Incarnations = append(report.Incarnations, incarnation)
 		}
 	}

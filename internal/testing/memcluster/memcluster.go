@@ -52,6 +52,8 @@ type Options struct {
 	// CoordinatorCount is three if it is zero.
 	CoordinatorCount int
 	Seed             uint64
+	// HasSupervisors gives each server a supervisor, so that a kill ends its lease at once.
+	HasSupervisors bool
 	// SplitBytes is coordinator.Config.SplitBytes.
 	SplitBytes uint64
 	// Interceptor, if set, handles the coordinators' metastore transactions.

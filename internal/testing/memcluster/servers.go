@@ -20,6 +20,7 @@ const joinTimeout = time.Minute
 // process is one run of a server.
 type process struct {
 	cancelStart context.CancelFunc
+	supervisor  *supervisorModel
 	// server and err are the result of server.Start, valid once started is closed.
 	started chan struct{}
 	server  *server.Server
@@ -41,7 +42,7 @@ func (c *Cluster) SpawnServer(name string) {
 	config := server.Config{
 		Record:              &pb.Server{Name: name, MachineId: name, ClientAddress: name + ClientPort, PeerAddress: name + peerPort},
 		ClientListenAddress: name + ClientPort, PeerListenAddress: name + peerPort, DataDirectory: DataDirectory,
-		ClientNetwork: host, PeerNetwork: host, FS: c.Disks[name], Clock: c.GetClock(name),
+		ClientNetwork: host, PeerNetwork: host, Datagrams: host, FS: c.Disks[name], Clock: c.GetClock(name),
 		Logger: c.options.Logger.With("node", name),
 	}
 	for _, slot := range c.slots {
@@ -51,7 +52,10 @@ func (c *Cluster) SpawnServer(name string) {
 		c.options.ConfigureServer(&config)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	spawned := &process{cancelStart: cancel, started: make(chan struct{})}
+	spawned := &process{cancelStart: cancel, started: make(chan struct{}), supervisor: c.newSupervisorModel(name)}
+	if c.options.HasSupervisors {
+		config.Supervision = spawned.supervisor.getSupervision()
+	}
 	c.processes[name] = spawned
 	go func() {
 		defer close(spawned.started)
@@ -79,11 +83,12 @@ func (c *Cluster) StopServer(name string) error {
 }
 
 // KillServer ends a server's process; its disk keeps even unsynced data. For a
-// power loss, isolate the host first and call Crash on the disk afterwards.
+// power loss, isolate the host and kill the supervisor first, and call Crash on the disk afterwards.
 func (c *Cluster) KillServer(name string) {
 	c.Fabric.CrashHost(name)
 	c.Disks[name] = c.Disks[name].Kill()
 	killed := c.removeProcess(name)
+	killed.supervisor.endServerLifetime()
 	c.killed.Go(func() { _ = killed.stopServer() }) // Without network and disk, it has no effect.
 }
 

@@ -48,7 +48,7 @@ var mutants = []mutant{
 	},
 	{
 		"a grantor records each grant",
-		"cluster/lease/grantor.go", "holder.expiry = now.Add(max(g.timing.lease, holder.expiry.Sub(now)))", "",
+		"cluster/lease/grantor.go", "holder.expiry = now.Add(max(duration, holder.expiry.Sub(now)))", "",
 		"cluster/lease", "ExpiresAfterItsLease",
 	},
 	{

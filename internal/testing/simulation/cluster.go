@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
@@ -39,6 +41,8 @@ type cluster struct {
 var _ interface {
 	fault.Cluster
 	fault.PowerCutter
+	fault.DatagramDropper
+	fault.SupervisorController
 	fault.DiskInterceptor
 	fault.LinkInterceptor
 	fault.MetastoreInterceptor
@@ -46,6 +50,7 @@ var _ interface {
 
 func startCluster(t *testing.T, random fault.Random, metastore *metastoreModel, options memcluster.Options) *cluster {
 	options.Interceptor, options.AwaitMetastore = metastore.interceptTxn, metastore.awaitQuorum
+	options.HasSupervisors = true
 	c := &cluster{
 		Cluster: memcluster.Start(t, options), t: t, random: random, metastore: metastore,
 		cuts: map[fault.Cut]bool{}, paused: map[string]bool{},
@@ -120,6 +125,20 @@ func (c *cluster) PauseNode(name string) error {
 	return nil
 }
 
+// PauseServingProcess has the lease revoked. In half of the cases the process has
+// resumed by then.
+func (c *cluster) PauseServingProcess(name string) error {
+	c.ReportDeath(name)
+	if c.random.DrawChance(2) {
+		return nil
+	}
+	return c.PauseNode(name)
+}
+
+func (c *cluster) SetDatagramLoss(name string, fraction float64) {
+	c.Fabric.SetDatagramLoss(name, fraction)
+}
+
 func (c *cluster) ResumeNode(name string) error {
 	c.setPaused(name, false)
 	return nil
@@ -136,6 +155,9 @@ func (c *cluster) setPaused(name string, isPaused bool) {
 func (c *cluster) CutPower(name string, isSilent bool) {
 	if isSilent {
 		c.cutLinks(c.listLinks(name))
+	}
+	if c.isServer(name) {
+		require.NoError(c.t, c.KillSupervisor(name))
 	}
 	c.killProcess(name)
 	if c.isServer(name) {
