@@ -50,8 +50,10 @@ type Manifest struct {
 	ExpiryLimit int64 `protobuf:"varint,11,opt,name=expiry_limit,json=expiryLimit,proto3" json:"expiry_limit,omitempty"`
 	// Issue times in the future whose ids were dropped; sorted and disjoint.
 	ForgottenRequests []*IssueTimeRange `protobuf:"bytes,12,rep,name=forgotten_requests,json=forgottenRequests,proto3" json:"forgotten_requests,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A flush or compaction has seen a row since the region was created or split off.
+	HasHeldRows   bool `protobuf:"varint,13,opt,name=has_held_rows,json=hasHeldRows,proto3" json:"has_held_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -166,6 +168,13 @@ func (x *Manifest) GetForgottenRequests() []*IssueTimeRange {
 		return x.ForgottenRequests
 	}
 	return nil
+}
+
+func (x *Manifest) GetHasHeldRows() bool {
+	if x != nil {
+		return x.HasHeldRows
+	}
+	return false
 }
 
 // IssueTimeRange is the issue times [start, end) of request ids.
@@ -292,8 +301,12 @@ type FileReference struct {
 	ReferencedBytes uint64 `protobuf:"varint,6,opt,name=referenced_bytes,json=referencedBytes,proto3" json:"referenced_bytes,omitempty"`
 	// Bytes of older files that this file's tombstones hide.
 	HiddenBytes uint64 `protobuf:"varint,7,opt,name=hidden_bytes,json=hiddenBytes,proto3" json:"hidden_bytes,omitempty"`
-	// TTL clock at which a third of the file has expired; zero for never.
+	// TTL clock at which expired cells justify a rewrite; zero for never.
 	ExpiryTimestamp int64 `protobuf:"varint,8,opt,name=expiry_timestamp,json=expiryTimestamp,proto3" json:"expiry_timestamp,omitempty"`
+	// Size of the request ids in the side block.
+	RequestBytes uint64 `protobuf:"varint,9,opt,name=request_bytes,json=requestBytes,proto3" json:"request_bytes,omitempty"`
+	// The file has neither a row nor a tombstone.
+	HasOnlyRequests bool `protobuf:"varint,10,opt,name=has_only_requests,json=hasOnlyRequests,proto3" json:"has_only_requests,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -384,11 +397,25 @@ func (x *FileReference) GetExpiryTimestamp() int64 {
 	return 0
 }
 
+func (x *FileReference) GetRequestBytes() uint64 {
+	if x != nil {
+		return x.RequestBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetHasOnlyRequests() bool {
+	if x != nil {
+		return x.HasOnlyRequests
+	}
+	return false
+}
+
 var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xa9\x04\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xcd\x04\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -402,13 +429,14 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\rschema_change\x18\n" +
 	" \x01(\v2\x19.regiondb.v1.SchemaChangeR\fschemaChange\x12!\n" +
 	"\fexpiry_limit\x18\v \x01(\x03R\vexpiryLimit\x12J\n" +
-	"\x12forgotten_requests\x18\f \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x11forgottenRequests\"8\n" +
+	"\x12forgotten_requests\x18\f \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x11forgottenRequests\x12\"\n" +
+	"\rhas_held_rows\x18\r \x01(\bR\vhasHeldRows\"8\n" +
 	"\x0eIssueTimeRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\"j\n" +
 	"\fSchemaChange\x12<\n" +
 	"\x0fprevious_schema\x18\x01 \x01(\v2\x13.regiondb.v1.SchemaR\x0epreviousSchema\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xd1\x02\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\xa2\x03\n" +
 	"\rFileReference\x12+\n" +
 	"\x04file\x18\x01 \x01(\v2\x17.regiondb.v1.StoredFileR\x04file\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -417,7 +445,10 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x13newest_request_time\x18\x05 \x01(\x03R\x11newestRequestTime\x12)\n" +
 	"\x10referenced_bytes\x18\x06 \x01(\x04R\x0freferencedBytes\x12!\n" +
 	"\fhidden_bytes\x18\a \x01(\x04R\vhiddenBytes\x12)\n" +
-	"\x10expiry_timestamp\x18\b \x01(\x03R\x0fexpiryTimestampB6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
+	"\x10expiry_timestamp\x18\b \x01(\x03R\x0fexpiryTimestamp\x12#\n" +
+	"\rrequest_bytes\x18\t \x01(\x04R\frequestBytes\x12*\n" +
+	"\x11has_only_requests\x18\n" +
+	" \x01(\bR\x0fhasOnlyRequestsB6Z4github.com/kobalt-grid/regiondb/internal/protocol/pbb\x06proto3"
 
 var (
 	file_regiondb_v1_manifest_proto_rawDescOnce sync.Once
