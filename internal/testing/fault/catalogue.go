@@ -48,6 +48,7 @@ func listAllKinds() []Kind {
 		{Name: "restart", listTargets: nodes, begin: (*Injector).stopNode, isMasked: always},
 		{Name: "immediate_restart", listTargets: nodes, begin: (*Injector).crashAndStartNode, isMasked: always},
 		{Name: "pause", listTargets: nodes, begin: (*Injector).pauseNode, isMasked: always},
+		{Name: "throttle", listTargets: nodes, begin: (*Injector).throttleNode, isMasked: always},
 		{Name: "power_loss", listTargets: nodes, begin: (*Injector).cutPowerOfOne, isMasked: always, isSupported: implementsInterface[PowerCutter]},
 		{Name: "power_loss_of_three", listTargets: servers, begin: (*Injector).cutPowerOfThree, isSupported: implementsInterface[PowerCutter]},
 		{Name: "power_loss_of_all", listTargets: nodes, begin: (*Injector).cutPowerOfAll, isSupported: implementsInterface[PowerCutter]},

@@ -27,6 +27,9 @@ type Cluster interface {
 	// PauseNode freezes all processes of a node until ResumeNode.
 	PauseNode(name string) error
 	ResumeNode(name string) error
+	// ThrottleNode stops a node for 40 of every 80 ms, and returns when ctx has ended and
+	// the node runs. It alone may be called concurrently with the other methods.
+	ThrottleNode(ctx context.Context, name string)
 
 	// AddCuts affects only the links between nodes: clients reach every node.
 	AddCuts(ctx context.Context, cuts []Cut) error

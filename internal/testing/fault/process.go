@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 )
 
 // StartStoppedNodes starts them in a random order. Other faults stay in force.
@@ -67,6 +68,18 @@ func (i *Injector) crashAndStartNode(ctx context.Context, node string) error {
 func (i *Injector) pauseNode(_ context.Context, node string) error {
 	i.deferUnlessStopped(node, func() error { return i.cluster.ResumeNode(node) })
 	return i.cluster.PauseNode(node)
+}
+
+func (i *Injector) throttleNode(ctx context.Context, node string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var throttle sync.WaitGroup
+	throttle.Go(func() { i.cluster.ThrottleNode(ctx, node) })
+	i.endFunctions = append(i.endFunctions, func() error {
+		cancel()
+		throttle.Wait()
+		return nil
+	})
+	return nil
 }
 
 // deferUnlessStopped registers the end of a fault that also ends with the process.

@@ -61,4 +61,8 @@ func (c *cluster) DelayLink(from, to string, maxDelay time.Duration) {
 	c.slowLinks = append(c.slowLinks, fault.Cut{From: from, To: to})
 }
 
+func (c *cluster) ThrottleNode(ctx context.Context, name string) {
+	c.ThrottleLinks(ctx, name, c.ListHosts())
+}
+
 func (c *cluster) ResetConnections(hostA, hostB string) { c.Fabric.ResetConnections(hostA, hostB) }
