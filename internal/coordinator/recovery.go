@@ -64,6 +64,8 @@ type recoveryProgress struct {
 //
 //	fence ─┬─ wait for lease expiry ───────────────────┬─ assign
 //	       └─ recover log ─ plan ─ new owners replay ──┘
+//
+// The log of a stopped process is sealed and copied during the fence.
 func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64) error {
 	if !r.admitTakeover(ctx, incarnation) {
 		return ctx.Err()
@@ -73,22 +75,32 @@ func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64) e
 		delete(r.progressByIncarnation, incarnation)
 		delete(r.recoveryLoads, incarnation)
 	})
-	if err := r.fenceIncarnation(ctx, incarnation, "a majority of coordinators suspects it"); err != nil {
-		return err
-	}
+	_, _, notLiveErr := r.getLiveServer(incarnation)
+	mayOverlap := notLiveErr == nil && r.monitor.IsStopped(incarnation)
 	group, ctx := errgroup.WithContext(ctx)
-	expired := make(chan struct{})
+	fenced, expired := make(chan struct{}), make(chan struct{})
 	group.Go(func() error {
+		if err := r.fenceIncarnation(ctx, incarnation, "a majority of coordinators suspects it"); err != nil {
+			return err
+		}
+		close(fenced)
 		if err := r.expireIncarnation(ctx, incarnation); err != nil {
 			return err
 		}
 		close(expired)
 		return nil
 	})
+	isLogFinal := mayOverlap && wal.RecoverDuringFence(ctx, r.logs, incarnation, fenced)
+	select {
+	case <-fenced:
+	case <-ctx.Done():
+		return group.Wait()
+	}
 	// The mirror includes the fence, so these regions and manifests are final.
 	if regions := r.tracker.listOwnedRegions(incarnation); len(regions) > 0 {
 		reassignment := &reassignment{
 			recovery: r, incarnation: incarnation, serverName: r.getServerName(regions[0].Route.ServerId), progress: progress,
+			isLogFinal: isLogFinal,
 		}
 		group.Go(func() error { return reassignment.reassignRegions(ctx, expired) })
 	}
@@ -101,6 +113,7 @@ type reassignment struct {
 	incarnation uint64
 	serverName  string
 	progress    recoveryProgress
+	isLogFinal  bool
 	plan        recoveryPlan
 }
 
@@ -147,6 +160,9 @@ func (r *reassignment) repeatUntilDone(ctx context.Context, attempt func(context
 }
 
 func (r *reassignment) finalizeLog(ctx context.Context) bool {
+	if r.isLogFinal {
+		return true
+	}
 	err := wal.Recover(ctx, r.logs, r.incarnation)
 	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
 		r.setAwaited(fmt.Sprintf("the log of %s awaits %s", r.serverName, r.describeServers(awaitError.ServerIDs)), awaitError.ServerIDs...)

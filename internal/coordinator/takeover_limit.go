@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// takeoverBurst suspects, and one more per takeoverInterval, are fenced at once.
+	// takeoverBurst silent incarnations, and one more per takeoverInterval, are fenced at once.
 	takeoverBurst    = 3
 	takeoverInterval = 5 * time.Second
-	// confirmationDelay is how long any further suspicion must last before its fence.
+	// confirmationDelay is how long any further silence must last before its fence.
 	confirmationDelay = time.Second
 )
 
@@ -24,7 +24,7 @@ func newTakeoverLimiter() *rate.Limiter {
 // suspicions at once are more often a stall of the network than as many failures.
 func (r *recovery) admitTakeover(ctx context.Context, incarnation uint64) bool {
 	_, unfenced, err := r.getLiveServer(incarnation)
-	if err != nil || r.takeoverLimiter.Allow() {
+	if err != nil || r.monitor.IsStopped(incarnation) || r.takeoverLimiter.Allow() {
 		return true
 	}
 	confirmed := time.After(confirmationDelay)

@@ -15,9 +15,14 @@ func RequireLive(incarnation uint64) *Condition {
 	return RequirePresent(FormatKey(livePrefix, incarnation))
 }
 
+// RequireFenced requires that a registered incarnation is no longer live.
+func RequireFenced(incarnation uint64) *Condition {
+	return RequireRevision(FormatKey(livePrefix, incarnation), 0)
+}
+
 // RegisterServer gives the server named server.Name a new live incarnation,
 // fences its previous one, and returns the stored record. A known name keeps
-// its id and state.
+// its id, state and slowness.
 //
 // A process passes Incarnation zero at first, and afterwards the record of its
 // last registration. A later call returns ErrSuperseded if the server was
@@ -62,7 +67,7 @@ func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb
 		registered.Id = registered.Incarnation
 		binding.bindName(txn, registered.Id)
 	} else {
-		registered.Id, registered.State = previous.Id, previous.State
+		registered.Id, registered.State, registered.Slowness = previous.Id, previous.State, previous.Slowness
 		txn.Conditions = []*Condition{RequireRevision(binding.recordEntry.Key, binding.recordEntry.Revision)}
 		if previous.Live {
 			addFence(txn, previous)

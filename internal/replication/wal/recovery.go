@@ -19,6 +19,33 @@ func Recover(ctx context.Context, environment Environment, incarnation uint64) e
 	return err
 }
 
+// RecoverDuringFence is one attempt of Recover for a writer that has stopped. It seals and
+// copies while the fence commits, and stores the result once fenced is closed. Unless it
+// reports that the log is final, call Recover.
+func RecoverDuringFence(ctx context.Context, environment Environment, incarnation uint64, fenced <-chan struct{}) (isFinal bool) {
+	state, err := environment.getState(ctx, incarnation)
+	if err != nil {
+		return false
+	}
+	if lost, err := environment.findLostServers(ctx, state.listServers()); err != nil || len(lost) > 0 {
+		return false
+	}
+	if state.isRecovered() {
+		return state.IsFinal
+	}
+	recovered, err := (&tailRecovery{copySet: newCopySet(environment, incarnation), state: state.LogState}).recoverTail(ctx)
+	if err != nil {
+		return false
+	}
+	select {
+	case <-fenced:
+	case <-ctx.Done():
+	}
+	// The swap fails if the writer has registered a segment since the read.
+	state, _, err = environment.swapState(ctx, incarnation, storedState{recovered, state.revision}, metastore.RequireFenced(incarnation))
+	return err == nil && state.IsFinal
+}
+
 // FinalizeLog makes the log of a fenced incarnation final: it seals the open
 // segments, copies their records to three machines, and stores the end. It is
 // idempotent and safe to run concurrently. After an error, call it again; an

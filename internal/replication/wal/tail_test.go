@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,6 +41,22 @@ func TestRecoveryOfALongTailCopiesOnlyItsUnacknowledgedEnd(t *testing.T) {
 		c.killNode(active[2])
 		c.fabric.Heal()
 		require.Len(c, log.requireRecovery(), 101)
+	})
+}
+
+func TestLongTailWithTwoCopiesOfItsEndGetsAThird(t *testing.T) {
+	runCluster(t, 8, 1, func(c *testCluster) {
+		log := c.startLog(c.nodes[0])
+		log.writeRecords(100, 10_000)
+		c.nodes[0].delaySyncs(func() time.Duration { return time.Second })
+		require.NoError(c, log.appendRecord(100))
+		time.Sleep(10 * time.Millisecond)
+		c.cutPower(c.nodes[0])
+		c.fenceNode(c.nodes[0])
+		require.Len(c, log.requireRecovery(), 101)
+		segments, copies := log.inspectCopies()
+		last := segments[len(segments)-1]
+		require.Len(c, copies.listHolders(last.ServerIds, getSpan(last)), 3)
 	})
 }
 
@@ -86,6 +103,35 @@ func TestCopyToASilentServerEndsWithItsFence(t *testing.T) {
 		start := time.Now()
 		require.NoError(c, log.recoverLog())
 		require.Less(c, time.Since(start), 110*time.Millisecond)
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
+func TestRecoveryDuringFenceStoresNothingForALiveIncarnation(t *testing.T) {
+	runCluster(t, 5, 1, func(c *testCluster) {
+		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
+		log.writeRecords(10, 100)
+		close(fenced)
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced))
+		require.False(c, log.getStoredState().IsFinal)
+
+		c.fenceNode(c.nodes[0])
+		require.True(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced))
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
+func TestRecoveryDuringFenceYieldsToALateCommitOfTheWriter(t *testing.T) {
+	runCluster(t, 5, 1, func(c *testCluster) {
+		log, fenced := c.startLog(c.nodes[0]), make(chan struct{})
+		log.writeRecords(10, 100)
+		c.killNode(c.nodes[0])
+		time.AfterFunc(100*time.Millisecond, func() {
+			defer close(fenced)
+			assert.NoError(c, log.commitState(c.Context(), log.getStoredState()))
+			c.fenceNode(c.nodes[0])
+		})
+		require.False(c, RecoverDuringFence(c.Context(), c.coordinator, log.incarnation, fenced))
 		require.Len(c, log.requireRecovery(), 10)
 	})
 }

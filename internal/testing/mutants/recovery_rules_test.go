@@ -1,0 +1,21 @@
+package mutants_test
+
+func init() { mutants = append(mutants, recoveryMutants...) }
+
+var recoveryMutants = []mutant{
+	{
+		"only records that have had three copies are closed without a copy",
+		"replication/wal/tail.go", "end := min(r.findReplicatedPosition(), rest.End);", "end := rest.End;",
+		"replication/wal", "LongTailWithTwoCopiesOfItsEnd",
+	},
+	{
+		"a tail with one live copy is copied",
+		"replication/wal/tail.go", "r.countLiveMachines(holders) < placement.ReplicaCount-1", "len(holders) == 0",
+		"replication/wal", "LongTailWithOneLiveCopy",
+	},
+	{
+		"a log that was sealed before its fence becomes final only after it",
+		"replication/wal/recovery.go", "metastore.RequireFenced(incarnation))", ")",
+		"replication/wal", "StoresNothingForALiveIncarnation",
+	},
+}
