@@ -71,7 +71,8 @@ func (n *incarnation) openLog() {
 	s := n.server
 	s.files.SetIncarnation(n.id)
 	n.log = wal.NewWriter(wal.Config{
-		Environment: s.logEnvironment, Incarnation: n.id, ServerID: s.serverID, Store: s.segments, SegmentBytes: s.config.LogSegmentBytes,
+		Environment: s.logEnvironment, Incarnation: n.id, ServerID: s.serverID, Store: s.segments,
+		SegmentBytes: s.config.LogSegmentBytes, WakeupMode: s.config.WakeupMode,
 	})
 	n.repairer = filestore.NewRepairer(s.files, func() (regions []filestore.Region) {
 		for _, owned := range n.index.Load().sorted {
