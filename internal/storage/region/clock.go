@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -88,7 +89,7 @@ func (r *Region) HasFutureClock() bool {
 
 // checkTimestamps refuses a caller's timestamp that is too fine for the table, or
 // that only a TTL clock in the future would expire.
-func checkTimestamps(set *sourceSet, mutation *row.Mutation, now writeTime) error {
+func checkTimestamps(schema *pb.Schema, mutation *row.Mutation, now writeTime) error {
 	expiryTime := limitExpiry(now.timestamp, now.expiryLimit)
 	expiresEarly := isInFuture(expiryTime, now.clusterTime)
 	if now.granularity == 1 && !expiresEarly {
@@ -107,7 +108,7 @@ func checkTimestamps(set *sourceSet, mutation *row.Mutation, now writeTime) erro
 			if !expiresEarly {
 				continue
 			}
-			if ttl := findFamily(set.schema, operation.Family).TtlMicroseconds; ttl > 0 &&
+			if ttl := findFamily(schema, operation.Family).TtlMicroseconds; ttl > 0 &&
 				operation.Timestamp < expiryTime-ttl && operation.Timestamp >= now.clusterTime-ttl {
 				return fmt.Errorf("a cell with timestamp=%d would expire at once, because the region's clock is in the future; run `regiondb clock repair`: %w",
 					operation.Timestamp, ErrInvalid)

@@ -8,8 +8,12 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
-// chargedRowCount is the number of rows for which memory is charged at once.
-const chargedRowCount = 1 << 12
+const (
+	// chargedRowCount is the number of rows for which memory is charged at once.
+	chargedRowCount = 1 << 12
+	// Decoding and validating a row takes decodingCostFactor times as long as writing it.
+	decodingCostFactor = 4
+)
 
 // MutationReader yields the mutations of an ingestion in key order. Mutations with
 // equal keys are the parts of one wide row: each after the first only sets cells,
@@ -65,6 +69,7 @@ func (i *Ingestion) addRow(source MutationReader) error {
 			Row: row.Row{Key: i.lastKey}, Flags: delta.Flags & row.Complete, Tombstones: bytes.Clone(delta.Tombstones), Fragments: parts,
 		}
 	}
+	i.sink.paceBytes(decodingCostFactor * delta.GetSize())
 	return i.sink.Add(delta)
 }
 
@@ -83,7 +88,7 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 	if err := checkMutatedFamilies(i.schema, mutation); err != nil {
 		return nil, err
 	}
-	if err := checkTimestamps(&sourceSet{schema: i.schema}, mutation, i.beginTime); err != nil {
+	if err := checkTimestamps(i.schema, mutation, i.beginTime); err != nil {
 		return nil, err
 	}
 	retention := merge.Retention{Schema: i.schema, Now: limitExpiry(i.beginTime.timestamp, i.beginTime.expiryLimit)}

@@ -80,7 +80,8 @@ func BenchmarkBulkImport(b *testing.B) {
 	defer connection.Close()
 	importFile := func(name, tableName, path string) {
 		start := time.Now()
-		output, err := exec.Command(executable, "import", tableName, path, "--bulk", "--key", "{meter_id:10}#{time:unix}",
+		// The importer's priority stands for a machine of its own.
+		output, err := exec.Command("nice", "-n", "19", executable, "import", tableName, path, "--bulk", "--key", "{meter_id:10}#{time:unix}",
 			"--checkpoint-dir", filepath.Dir(path), "--cluster", strings.Join(cluster.GetSeeds(), ",")).CombinedOutput()
 		b.ReportMetric(importedMeterCount*importedReadingCount/time.Since(start).Seconds(), name+"-rows/s")
 		assert.NoError(b, err, "%s", output)
@@ -99,5 +100,10 @@ func BenchmarkBulkImport(b *testing.B) {
 		defer endImport()
 		importFile("live", "sorted", path)
 	}()
+	// The first checkpoint marks the end of the check, during which the servers do nothing.
+	for entries := []os.DirEntry(nil); len(entries) < 2 && clock.Sleep(importCtx, 10*time.Millisecond); {
+		entries, err = os.ReadDir(filepath.Dir(path))
+		require.NoError(b, err)
+	}
 	b.ReportMetric(measureGets(importCtx, b, table), "live-p99-µs")
 }
