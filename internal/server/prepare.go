@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
@@ -23,6 +24,7 @@ type preparedRegion struct {
 // prepareRegions replays a fenced server's regions during its lease wait.
 func (n *incarnation) prepareRegions(stored []metastore.Region) {
 	n.server.takeoverTime.Store(new(time.Now()))
+	processors.RequestUpdate()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	slots := make(chan struct{}, openConcurrency)

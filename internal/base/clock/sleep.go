@@ -32,6 +32,11 @@ var tickOrigin = func() time.Time {
 // whether ctx is still active. Periodic work that uses it shares wake-ups, which
 // are most of an idle process's CPU time.
 func WaitForTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, GetTimeUntilTick(interval))
+}
+
+// GetTimeUntilTick returns how long WaitForTick would sleep.
+func GetTimeUntilTick(interval time.Duration) time.Duration {
 	phase := (time.Since(tickOrigin)%interval + interval) % interval // virtual time precedes tickOrigin
-	return Sleep(ctx, interval-phase)
+	return interval - phase
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 )
 
 const (
@@ -35,6 +36,11 @@ const (
 	minUtilization = 0.6
 )
 
+var updateRequests = make(chan struct{}, 1)
+
+// RequestUpdate makes FollowLoad apply a higher minimum now, and not at its next sample.
+func RequestUpdate() { syncutil.SendSignal(updateRequests) }
+
 // FollowLoad adjusts GOMAXPROCS until ctx ends, between getMinCount and the
 // runtime's default. It returns at once if the environment sets GOMAXPROCS. A
 // backlog at one of gates doubles the count.
@@ -44,13 +50,13 @@ func FollowLoad(ctx context.Context, getMinCount func() int, gates ...*Gate) {
 	}
 	policy := newPolicy(getMinCount(), runtime.GOMAXPROCS(0))
 	var delays delayMeter
-	for sampledAt, cpuTime := time.Now(), getCPUTime(); ; {
+	for sampledAt, cpuTime := time.Now(), GetCPUTime(); ; {
 		runtime.GOMAXPROCS(policy.count) // stops the world only for a change
-		if !clock.WaitForTick(ctx, policy.interval) {
+		if !clock.WaitForSignal(ctx, updateRequests, clock.GetTimeUntilTick(policy.interval)) {
 			return
 		}
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
-		sampledAt, cpuTime = time.Now(), getCPUTime()
+		sampledAt, cpuTime = time.Now(), GetCPUTime()
 		policy.setMinCount(getMinCount())
 		policy.addSample(sample{
 			duration:   max(sampledAt.Sub(previousSampledAt), sampleInterval),
@@ -61,7 +67,8 @@ func FollowLoad(ctx context.Context, getMinCount func() int, gates ...*Gate) {
 	}
 }
 
-func getCPUTime() time.Duration {
+// GetCPUTime returns the user and system time of the process.
+func GetCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on invalid arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
