@@ -15,14 +15,14 @@ import (
 // maxConcurrentDrainCount bounds the concurrent moves from one server.
 const maxConcurrentDrainCount = 8
 
-// drainServer moves regions away from a server while it is not active.
+// drainServer moves regions away from a server while it is slow or not active.
 func (b *balancer) drainServer(ctx context.Context, serverID uint64) error {
 	return retryOperation(ctx, func() error {
 		server := b.tracker.directory.GetServer(serverID)
-		if !server.GetLive() || server.State == pb.Server_STATE_ACTIVE {
+		if !server.GetLive() || server.State == pb.Server_STATE_ACTIVE && server.Slowness == "" {
 			return nil
 		}
-		return b.drainRegions(ctx, server, "its owner is draining", transitionTimeout)
+		return b.drainRegions(ctx, server, "its owner is draining or slow", transitionTimeout)
 	})
 }
 

@@ -18,12 +18,14 @@ type leader struct {
 	*term
 	recovery *recovery
 	balancer *balancer
+	speeds   *speedMonitor
 	admin    *admin
 }
 
 func newLeader(ctx context.Context, c *Coordinator) *leader {
 	t := newTerm(ctx, c)
 	l := &leader{term: t, recovery: newRecovery(t), balancer: newBalancer(t)}
+	l.speeds = newSpeedMonitor(t, l.balancer)
 	l.admin = newAdmin(t, l.recovery, l.balancer)
 	return l
 }
@@ -53,6 +55,7 @@ func (l *leader) startDueTasks(c clusterView, suspects []uint64) {
 		switch isLive := incarnation.State == pb.Incarnation_STATE_LIVE; {
 		case isLive && !slices.Contains(suspects, id):
 			l.startTask("monitor incarnation", id, l.balancer.monitorIncarnation)
+			l.startTask("monitor speed", id, l.speeds.monitorSpeed)
 		case incarnation.State != pb.Incarnation_STATE_EXPIRED || len(c.regionsByOwner[id]) > 0:
 			l.startTask("recover incarnation", id, l.recovery.recoverIncarnation)
 		default:

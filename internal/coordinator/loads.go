@@ -45,7 +45,8 @@ func (t *term) newPlanner() *planner {
 			addLoad(transition.targetID, load{regionCount: 1})
 		}
 		for _, candidate := range candidates {
-			candidate.isPreferred = candidate.State == pb.Server_STATE_ACTIVE && time.Since(t.impairmentTimes[candidate.Id]) > impairmentExclusion
+			candidate.isPreferred = candidate.State == pb.Server_STATE_ACTIVE && candidate.Slowness == "" &&
+				time.Since(t.impairmentTimes[candidate.Id]) > impairmentExclusion
 		}
 	})
 	for _, candidate := range candidates {

@@ -72,6 +72,7 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 			status.UnderReplicatedCount += sample.report.UnderReplicatedSegmentCount
 			reportedFileCount += sample.underReplicatedFileCount
 		}
+		serverStatus.Impairment = cmp.Or(serverStatus.Impairment, server.Slowness)
 		status.Servers = append(status.Servers, serverStatus)
 	}
 	// Owners notice a lost copy with a delay; the manifests show it at once.

@@ -20,6 +20,7 @@ const maintenanceConcurrency = 8
 // registerControlHandlers registers the coordinators' calls on the peer port.
 func (s *Server) registerControlHandlers(port *rpc.Server) {
 	noderpc.GetServerReport.Handle(port, s.getReport)
+	noderpc.ProbeServer.Handle(port, s.answerProbe)
 	noderpc.PrepareRegions.Handle(port, s.prepareRegions)
 	noderpc.UpdateStandbys.Handle(port, s.updateStandbys)
 	noderpc.MoveRegion.Handle(port, s.moveRegion)

@@ -63,6 +63,8 @@ type Config struct {
 	JournalFileBytes int64
 	BypassPageCache  bool
 
+	// GetCPUTime, unless nil, returns the CPU time of the process.
+	GetCPUTime func() time.Duration
 	// OnJoining, unless nil, receives the server before Start waits for the
 	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.
 	OnJoining func(*Server)

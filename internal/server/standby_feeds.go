@@ -63,8 +63,8 @@ func newStandbyFeeder(owner *incarnation) *standbyFeeder {
 func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
 	s := f.owner.server
 	successorID := placement.SelectSuccessor(owned.route.RegionId, s.serverID, owned.GetManifest().ReplicaServerIds, func(serverID uint64) bool {
-		server := s.directory.GetServer(serverID)
-		return server.GetLive() && server.State == pb.Server_STATE_ACTIVE
+		server := s.catalog.GetSnapshot().GetServer(serverID) // The leader does not know the directory's relayed peers.
+		return server.GetLive() && server.State == pb.Server_STATE_ACTIVE && server.Slowness == ""
 	})
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -6,8 +6,11 @@ package membership
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -16,6 +19,11 @@ import (
 // the records. It is safe for concurrent use.
 type Directory struct {
 	current atomic.Pointer[snapshot]
+
+	mutex sync.Mutex
+	// stored holds the records of SetServers, sorted by id.
+	stored           []*pb.Server
+	relayedAddresses []string
 }
 
 type snapshot struct {
@@ -32,10 +40,34 @@ func NewDirectory(servers ...*pb.Server) *Directory {
 
 // SetServers replaces all records and signals the watchers.
 func (d *Directory) SetServers(servers []*pb.Server) {
-	sorted := slices.SortedFunc(slices.Values(servers), func(a, b *pb.Server) int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.stored = slices.SortedFunc(slices.Values(servers), func(a, b *pb.Server) int {
 		return cmp.Compare(a.Id, b.Id)
 	})
-	if previous := d.current.Swap(&snapshot{sorted, make(chan struct{})}); previous != nil {
+	d.publishSnapshot()
+}
+
+// SetRelayedAddresses marks the servers with these peer addresses as slow in this
+// directory alone, so that the node avoids them as replicas.
+func (d *Directory) SetRelayedAddresses(addresses []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !slices.Equal(addresses, d.relayedAddresses) {
+		d.relayedAddresses = addresses
+		d.publishSnapshot()
+	}
+}
+
+func (d *Directory) publishSnapshot() {
+	servers := slices.Clone(d.stored)
+	for index, server := range servers {
+		if slices.Contains(d.relayedAddresses, server.PeerAddress) {
+			servers[index] = proto.CloneOf(server)
+			servers[index].Slowness = "it is reached through a relay"
+		}
+	}
+	if previous := d.current.Swap(&snapshot{servers, make(chan struct{})}); previous != nil {
 		close(previous.replaced)
 	}
 }

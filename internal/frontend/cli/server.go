@@ -91,6 +91,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		},
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newNativeBudget(), BypassPageCache: f.bypassPageCache,
+		GetCPUTime:    processors.GetCPUTime,
 		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),

@@ -789,9 +789,11 @@ func (x *ServerReport) GetIsReadOnly() bool {
 type ProbeServerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The server syncs its journal before it replies.
-	IncludesSync  bool `protobuf:"varint,1,opt,name=includes_sync,json=includesSync,proto3" json:"includes_sync,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncludesSync bool `protobuf:"varint,1,opt,name=includes_sync,json=includesSync,proto3" json:"includes_sync,omitempty"`
+	// The reply has the counts of work.
+	IncludesCounts bool `protobuf:"varint,2,opt,name=includes_counts,json=includesCounts,proto3" json:"includes_counts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeServerRequest) Reset() {
@@ -831,6 +833,13 @@ func (x *ProbeServerRequest) GetIncludesSync() bool {
 	return false
 }
 
+func (x *ProbeServerRequest) GetIncludesCounts() bool {
+	if x != nil {
+		return x.IncludesCounts
+	}
+	return false
+}
+
 // ProbeServerResponse has cumulative counts of the process's work.
 type ProbeServerResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -838,8 +847,10 @@ type ProbeServerResponse struct {
 	CpuMicroseconds  uint64                 `protobuf:"varint,2,opt,name=cpu_microseconds,json=cpuMicroseconds,proto3" json:"cpu_microseconds,omitempty"`
 	RequestCount     uint64                 `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	DiskBytes        uint64                 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The processors that it may use now.
+	ProcessorCount uint32 `protobuf:"varint,5,opt,name=processor_count,json=processorCount,proto3" json:"processor_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProbeServerResponse) Reset() {
@@ -896,6 +907,13 @@ func (x *ProbeServerResponse) GetRequestCount() uint64 {
 func (x *ProbeServerResponse) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *ProbeServerResponse) GetProcessorCount() uint32 {
+	if x != nil {
+		return x.ProcessorCount
 	}
 	return 0
 }
@@ -1060,15 +1078,17 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"isReadOnly\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"9\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
 	"\x12ProbeServerRequest\x12#\n" +
-	"\rincludes_sync\x18\x01 \x01(\bR\fincludesSync\"\xb1\x01\n" +
+	"\rincludes_sync\x18\x01 \x01(\bR\fincludesSync\x12'\n" +
+	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\"\xda\x01\n" +
 	"\x13ProbeServerResponse\x12+\n" +
 	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\x12)\n" +
 	"\x10cpu_microseconds\x18\x02 \x01(\x04R\x0fcpuMicroseconds\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x04R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\"8\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12'\n" +
+	"\x0fprocessor_count\x18\x05 \x01(\rR\x0eprocessorCount\"8\n" +
 	"\x19ListFileReferencesRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\"K\n" +
 	"\x1aListFileReferencesResponse\x12-\n" +

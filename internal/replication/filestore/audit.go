@@ -40,12 +40,16 @@ func (r *Repairer) auditRegions(ctx context.Context, regions []Region) *audit {
 			}
 		}
 	}
+	servers, isUnusable := r.store.config.Membership.ListServers(), r.store.isAvoided
+	if placement.CountMachines(servers, func(server *pb.Server) bool { return !isUnusable(server.Id) }) < placement.ReplicaCount {
+		isUnusable = r.store.isSuspected // A third copy needs a slow server.
+	}
 	var calls sync.WaitGroup
-	for _, server := range r.store.config.Membership.ListServers() {
+	for _, server := range servers {
 		a := &serverAudit{processID: server.ProcessId, hasAnswered: server.Live}
 		result.servers[server.Id] = a
 		recordAvailability := func(isImpaired bool) {
-			if a.hasAnswered && !isImpaired && !r.store.isSuspected(server.Id) {
+			if a.hasAnswered && !isImpaired && !isUnusable(server.Id) {
 				return
 			}
 			a.unavailableSince = time.Now()

@@ -124,3 +124,8 @@ func (s *Store) isSuspected(serverID uint64) bool {
 	failureTime, found := s.failureTimes[s.getProcessKey(serverID)]
 	return found && time.Since(failureTime) < suspicionDuration
 }
+
+// isAvoided reports whether the server is suspected, or is a slow peer.
+func (s *Store) isAvoided(serverID uint64) bool {
+	return s.isSuspected(serverID) || serverID != s.config.ServerID && s.config.Membership.GetServer(serverID).GetSlowness() != ""
+}

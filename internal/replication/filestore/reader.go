@@ -101,7 +101,7 @@ func (s *Store) sortSources(serverIDs []uint64) []uint64 {
 	var local, healthy, suspected []uint64
 	for _, serverID := range serverIDs {
 		switch {
-		case s.isSuspected(serverID):
+		case s.isAvoided(serverID):
 			suspected = append(suspected, serverID)
 		case serverID == s.config.ServerID:
 			local = append(local, serverID)

@@ -64,7 +64,7 @@ func (s *Store) CreateFile(ctx context.Context, replicaServerIDs []uint64) (stor
 }
 
 // selectReplicas returns a replica set that starts with keptIDs and has no
-// failed server. It avoids suspected servers if enough others exist. The
+// failed server. It avoids suspected and slow servers if enough others exist. The
 // result depends on the preferred set alone, so a region's files share one substitute.
 func (w *writer) selectReplicas(keptIDs []uint64) []uint64 {
 	candidateIDs := slices.Concat(keptIDs, w.preferredIDs)
@@ -82,7 +82,7 @@ func (w *writer) selectReplicas(keptIDs []uint64) []uint64 {
 	ring := placement.NewRing(w.store.config.Membership.ListServers())
 	hasFailed := func(serverID uint64) bool { return slices.Contains(w.failedIDs, serverID) }
 	isAvoided := func(serverID uint64) bool {
-		return hasFailed(serverID) || (w.store.isSuspected(serverID) && !slices.Contains(keptIDs, serverID))
+		return hasFailed(serverID) || (w.store.isAvoided(serverID) && !slices.Contains(keptIDs, serverID))
 	}
 	unsuspectedIDs := ring.SelectReplicas(firstID, candidateIDs, isAvoided, seed)
 	if len(unsuspectedIDs) == placement.ReplicaCount {

@@ -14,7 +14,7 @@ import (
 const (
 	// suspicionTimeout is how long a failed or lagging process is avoided.
 	suspicionTimeout = 30 * time.Second
-	// removalSuspicionAge ranks a server that is being removed among the suspects.
+	// removalSuspicionAge ranks a server that is slow or being removed among the suspects.
 	// One that lagged longer ago is used first, or the removal would never end on
 	// machines whose disks all lag now and then.
 	removalSuspicionAge = 2 * time.Second
@@ -36,7 +36,7 @@ func (s *openSegment) hasServer(serverID uint64) bool {
 
 type suspicion struct {
 	processID uint64
-	since     time.Time // zero for a server that is being removed
+	since     time.Time // zero for a server that is slow or being removed
 }
 
 // openSegments chooses the active segment and its standbys. It performs no I/O.
@@ -95,9 +95,10 @@ func (o *openSegments) selectServers(ring *placement.Ring, excluded []uint64) []
 func (o *openSegments) updateSuspects(servers []*pb.Server, ring *placement.Ring, now time.Time) []uint64 {
 	current := map[uint64]suspicion{}
 	for _, server := range servers {
+		isLastResort := server.State == pb.Server_STATE_REMOVING || server.Slowness != ""
 		switch suspect := o.suspects[server.Id]; {
 		case !server.Live:
-		case server.State == pb.Server_STATE_REMOVING && (suspect.processID != server.ProcessId || now.Sub(suspect.since) >= removalSuspicionAge):
+		case isLastResort && (suspect.processID != server.ProcessId || now.Sub(suspect.since) >= removalSuspicionAge):
 			current[server.Id] = suspicion{processID: server.ProcessId}
 		case suspect.processID == server.ProcessId && now.Sub(suspect.since) < suspicionTimeout:
 			current[server.Id] = suspect

@@ -1,0 +1,289 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+const (
+	// A server is screened every minScreeningInterval, or less often so that the leader sends
+	// at most one probe per screeningSpacing. One probe per syncScreeningInterval has a sync.
+	minScreeningInterval  = 125 * time.Millisecond
+	screeningSpacing      = 400 * time.Microsecond
+	syncScreeningInterval = time.Second
+	probeTimeout          = 2 * time.Second
+
+	// A round probes a server and comparedPeerCount others for roundDuration, with
+	// random pauses of up to maxProbePause.
+	roundDuration     = 250 * time.Millisecond
+	maxProbePause     = 16 * time.Millisecond
+	comparedPeerCount = 3
+	minRoundCount     = 3
+	// maxExaminationCount bounds the servers that are examined at once.
+	maxExaminationCount = 2
+	// peerLatencyLifetime is how long screening uses the peers' latency of the last round.
+	peerLatencyLifetime = 2 * time.Second
+
+	// At most one machine in slowMachineDivisor, or else minSlowMachineLimit, count as slow.
+	slowMachineDivisor  = 10
+	minSlowMachineLimit = 2
+
+	// A slow server is healthy again at a score of minProbation. A passed check adds
+	// probationCheckInterval, and a failed one subtracts failedCheckPenalty. Each further
+	// eviction doubles the required score.
+	minProbation              = 20 * time.Second
+	probationCheckInterval    = 2 * time.Second
+	failedCheckPenalty        = 4 * probationCheckInterval
+	maxProbationDoublingCount = 6
+)
+
+// speedMonitor finds the servers that are slower than their peers, takes their regions
+// away, and admits them again when they have recovered. See journal/slow-machines.md.
+type speedMonitor struct {
+	*term
+	balancer *balancer
+	// evictionSlot makes each eviction count the earlier ones.
+	examinationSlots, evictionSlot *semaphore.Weighted
+	peerLatencies                  map[*symptom]timedLatency
+	// evictionCounts is keyed by server id.
+	evictionCounts map[uint64]int
+}
+
+type timedLatency struct {
+	latency time.Duration
+	time    time.Time
+}
+
+func newSpeedMonitor(t *term, b *balancer) *speedMonitor {
+	return &speedMonitor{
+		term: t, balancer: b, examinationSlots: semaphore.NewWeighted(maxExaminationCount), evictionSlot: semaphore.NewWeighted(1),
+		peerLatencies: map[*symptom]timedLatency{}, evictionCounts: map[uint64]int{},
+	}
+}
+
+// monitorSpeed probes a live incarnation until its fence.
+func (m *speedMonitor) monitorSpeed(ctx context.Context, incarnation uint64) error {
+	for ctx.Err() == nil {
+		server, unfenced, err := m.getLiveServer(incarnation)
+		if err != nil {
+			return nil // Fenced.
+		}
+		liveContext, cancel := syncutil.MergeContexts(ctx, unfenced)
+		if server.Slowness == "" {
+			err = m.screenServer(liveContext, server)
+		} else {
+			err = m.runProbation(liveContext, server)
+		}
+		cancel()
+		if err != nil && unfenced.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// screenServer examines server after each slow probe, until it is evicted or ctx ends.
+func (m *speedMonitor) screenServer(ctx context.Context, server *pb.Server) error {
+	for lastSyncTime := time.Now(); ; {
+		interval := m.tracker.directory.ScaleInterval(minScreeningInterval, screeningSpacing)
+		if !clock.Sleep(ctx, interval/2+rand.N(interval)) || m.tracker.directory.GetServer(server.Id).GetSlowness() != "" {
+			return nil
+		}
+		screened := slowResponses
+		if time.Since(lastSyncTime) > syncScreeningInterval {
+			screened, lastSyncTime = slowSyncs, time.Now()
+			m.connectForRecovery(ctx, server)
+		}
+		latency, _, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: screened.includesSync})
+		if err != nil || latency <= m.getScreeningThreshold(screened) || !m.canSpareServer(server) {
+			continue
+		}
+		if slowness := m.examineServer(ctx, server, screened); slowness != "" {
+			return m.evictServer(server, slowness)
+		}
+	}
+}
+
+// connectForRecovery spares the seal of a log the time of a dial and a handshake.
+func (m *speedMonitor) connectForRecovery(ctx context.Context, server *pb.Server) {
+	ctx, cancel := context.WithTimeout(ctx, maxProbePause)
+	defer cancel()
+	_, _ = m.logs.Pool.GetClient(server.PeerAddress).Connect(ctx) // The dial outlasts ctx.
+}
+
+// getScreeningThreshold rises with the peers' latency, so that a cluster that is slow
+// everywhere leaves the examination slots to the servers that are slower still.
+func (m *speedMonitor) getScreeningThreshold(screened *symptom) time.Duration {
+	var peers timedLatency
+	m.runLocked(func() { peers = m.peerLatencies[screened] })
+	if time.Since(peers.time) > peerLatencyLifetime {
+		peers.latency = 0
+	}
+	return screened.getThreshold(peers.latency/2, slowFactor)
+}
+
+// examineServer describes the symptom if every round shows it, and otherwise returns "".
+// A server that is busy in most rounds is not slow.
+func (m *speedMonitor) examineServer(ctx context.Context, server *pb.Server, examined *symptom) string {
+	if !m.examinationSlots.TryAcquire(1) {
+		return ""
+	}
+	defer m.examinationSlots.Release(1)
+	start, busyRoundCount := time.Now(), 0
+	for roundCount := 1; ; roundCount++ {
+		own, peers, err := m.runRound(ctx, server, examined)
+		if err != nil || own.latency <= examined.getThreshold(peers.latency, slowFactor) {
+			return ""
+		}
+		if own.isBusy(peers) {
+			busyRoundCount++
+		}
+		switch {
+		case roundCount < minRoundCount || time.Since(start) < examined.confirmationDuration:
+		case 2*busyRoundCount >= roundCount:
+			return ""
+		default:
+			return fmt.Sprintf(examined.description, own.latency.Round(time.Millisecond), peers.latency.Round(100*time.Microsecond))
+		}
+	}
+}
+
+// runRound measures server, and at the same time some random peers on other machines.
+func (m *speedMonitor) runRound(ctx context.Context, server *pb.Server, examined *symptom) (own, peers measurement, err error) {
+	others := slices.DeleteFunc(slices.Clone(m.tracker.directory.ListServers()), func(other *pb.Server) bool {
+		return !other.Live || other.Slowness != "" || other.MachineId == server.MachineId
+	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), comparedPeerCount)]
+	var answered []measurement
+	var group sync.WaitGroup
+	for _, other := range others {
+		group.Go(func() {
+			if result, err := m.measureServer(ctx, other, examined); err == nil {
+				m.runLocked(func() { answered = append(answered, result) })
+			}
+		})
+	}
+	own, err = m.measureServer(ctx, server, examined)
+	group.Wait()
+	if 2*len(answered) < len(others) {
+		return own, peers, fmt.Errorf("%d of %d peers answered their probes", len(answered), len(others))
+	}
+	peers = combinePeers(answered)
+	m.runLocked(func() { m.peerLatencies[examined] = timedLatency{peers.latency, time.Now()} })
+	return own, peers, err
+}
+
+func (m *speedMonitor) measureServer(ctx context.Context, server *pb.Server, examined *symptom) (measurement, error) {
+	var latencies []time.Duration
+	var first *pb.ProbeServerResponse
+	var firstTime time.Time
+	for start := time.Now(); clock.Sleep(ctx, 1+rand.N(maxProbePause)); {
+		latency, last, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: examined.includesSync, IncludesCounts: true})
+		if err != nil {
+			return measurement{}, err
+		}
+		latencies = append(latencies, latency)
+		if first == nil {
+			first, firstTime = last, time.Now()
+		} else if time.Since(start) >= roundDuration {
+			slices.Sort(latencies)
+			return newMeasurement(examined.summarize(latencies), first, last, time.Since(firstTime)), nil
+		}
+	}
+	return measurement{}, ctx.Err()
+}
+
+// probeServer returns the duration of the sync if request has one, and otherwise of the call.
+func (m *speedMonitor) probeServer(ctx context.Context, server *pb.Server, request *pb.ProbeServerRequest) (time.Duration, *pb.ProbeServerResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	start := time.Now()
+	response, err := callServer(ctx, m.term, server.Incarnation, noderpc.ProbeServer.Call, request)
+	if request.IncludesSync {
+		return time.Duration(response.GetSyncMicroseconds()) * time.Microsecond, response, err
+	}
+	return time.Since(start), response, err
+}
+
+// canSpareServer reports whether enough healthy machines remain without that of server.
+func (m *speedMonitor) canSpareServer(server *pb.Server) bool {
+	servers := m.tracker.directory.ListServers()
+	isSlow := func(other *pb.Server) bool { return other.Slowness != "" || other.MachineId == server.MachineId }
+	machineCount := placement.CountMachines(servers, func(*pb.Server) bool { return true })
+	return placement.CountMachines(servers, isSlow) <= max(minSlowMachineLimit, machineCount/slowMachineDivisor) &&
+		hasHealthyMajority(servers, func(other *pb.Server) bool { return !isSlow(other) && other.State == pb.Server_STATE_ACTIVE })
+}
+
+// evictServer marks server as slow and fences it, which hands all its regions to their
+// standbys at once. Moves would need flushes on the slow machine, and a redirect from it for
+// each client and region.
+func (m *speedMonitor) evictServer(server *pb.Server, slowness string) error {
+	if !m.evictionSlot.TryAcquire(1) {
+		return nil
+	}
+	defer m.evictionSlot.Release(1)
+	if !m.canSpareServer(server) {
+		return nil
+	}
+	if err := m.setSlowness(m.ctx, server, slowness); err != nil {
+		return err
+	}
+	m.runLocked(func() { m.evictionCounts[server.Id]++ })
+	m.recordEvent("slow", server.Name, "%s gives up its regions and receives no copies: %s", server.Name, slowness)
+	if len(m.tracker.listOwnedRegions(server.Incarnation)) == 0 {
+		return nil
+	}
+	return m.fenceIncarnation(m.ctx, server.Incarnation, slowness)
+}
+
+// runProbation returns when a slow server has been marked as healthy, or ctx ends.
+func (m *speedMonitor) runProbation(ctx context.Context, server *pb.Server) error {
+	var requiredScore time.Duration
+	m.runLocked(func() {
+		requiredScore = minProbation << min(max(m.evictionCounts[server.Id]-1, 0), maxProbationDoublingCount)
+	})
+	for score := time.Duration(0); score < requiredScore; {
+		if !clock.WaitForTick(ctx, probationCheckInterval) || m.tracker.directory.GetServer(server.Id).GetSlowness() == "" {
+			return nil
+		}
+		if m.checkHealth(ctx, server, slowResponses) && m.checkHealth(ctx, server, slowSyncs) {
+			score += probationCheckInterval
+			continue
+		}
+		score = max(0, score-failedCheckPenalty)
+		// It has regions if it was the last resort, or if the leader changed before its fence.
+		if len(m.tracker.listOwnedRegions(server.Incarnation)) > 0 && m.canSpareServer(server) {
+			m.startTask("drain server", server.Id, m.balancer.drainServer)
+		}
+	}
+	m.recordEvent("healthy", server.Name, "%s is no longer slow", server.Name)
+	return m.setSlowness(ctx, server, "")
+}
+
+func (m *speedMonitor) checkHealth(ctx context.Context, server *pb.Server, examined *symptom) bool {
+	own, peers, err := m.runRound(ctx, server, examined)
+	return err == nil && own.latency <= examined.getThreshold(peers.latency, healthyFactor)
+}
+
+func (m *speedMonitor) setSlowness(ctx context.Context, server *pb.Server, slowness string) error {
+	if err := m.store.UpdateServer(ctx, server.Id, func(stored *pb.Server) error {
+		stored.Slowness = slowness
+		return nil
+	}); err != nil {
+		return err
+	}
+	return m.tracker.mirror.Sync(ctx)
+}

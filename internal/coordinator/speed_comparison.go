@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// This file decides from probes whether a server is slower than its peers. It performs no I/O.
+
+const (
+	// A server becomes slow above slowFactor times the latency of its peers, and healthy
+	// again below healthyFactor times that.
+	slowFactor    = 4
+	healthyFactor = 3
+
+	// A server is busy if it uses busyUtilization of its processors, or if it does busyFactor
+	// times the work of its peers and at least one of the minimum rates.
+	busyUtilization           = 0.6
+	busyFactor                = 2
+	minBusyCoreCount          = 0.5
+	minBusyRequestsPerSecond  = 1000
+	minBusyDiskBytesPerSecond = 16 << 20
+)
+
+// symptom is one way in which a machine can be slow.
+type symptom struct {
+	// description takes the latencies of the server and of its peers.
+	description  string
+	includesSync bool
+	// summarize reduces the sorted latencies of one round, of which there are at least two.
+	summarize func(latencies []time.Duration) time.Duration
+	// minPeerLatency replaces any lower latency of the peers, so that a small delay is never slow.
+	minPeerLatency time.Duration
+	// confirmationDuration is how long every round must show the symptom.
+	confirmationDuration time.Duration
+}
+
+var (
+	// slowResponses shows a slow network or processor. A throttled process delays only some
+	// probes, and a lost packet or a collection only one.
+	slowResponses = &symptom{
+		description:    "it is slow: it answers in %v, and its peers in %v",
+		summarize:      func(latencies []time.Duration) time.Duration { return latencies[len(latencies)-2] },
+		minPeerLatency: 4 * time.Millisecond, confirmationDuration: 1200 * time.Millisecond,
+	}
+	slowSyncs = &symptom{
+		description: "it is slow: its disk syncs in %v, and those of its peers in %v", includesSync: true,
+		summarize:      findMedian[time.Duration],
+		minPeerLatency: 5 * time.Millisecond, confirmationDuration: 2 * time.Second,
+	}
+)
+
+// getThreshold returns the highest latency that is not slow beside peerLatency.
+func (s *symptom) getThreshold(peerLatency time.Duration, factor int) time.Duration {
+	return time.Duration(factor) * max(peerLatency, s.minPeerLatency)
+}
+
+// measurement is one server's result in one round of probes.
+type measurement struct {
+	latency time.Duration
+	// The rates of its work during the round.
+	utilization, coreCount, requestsPerSecond, diskBytesPerSecond float64
+}
+
+func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse, elapsed time.Duration) measurement {
+	getRate := func(firstCount, lastCount uint64) float64 {
+		return (float64(lastCount) - float64(firstCount)) / elapsed.Seconds()
+	}
+	coreCount := getRate(first.CpuMicroseconds, last.CpuMicroseconds) / 1e6
+	return measurement{
+		latency: latency, utilization: coreCount / float64(last.ProcessorCount), coreCount: coreCount,
+		requestsPerSecond: getRate(first.RequestCount, last.RequestCount), diskBytesPerSecond: getRate(first.DiskBytes, last.DiskBytes),
+	}
+}
+
+// combinePeers returns the median of each field, so that one other slow peer hides nothing.
+func combinePeers(peers []measurement) measurement {
+	var latencies []time.Duration
+	var coreCounts, requestRates, diskRates []float64
+	for _, peer := range peers {
+		latencies, coreCounts = append(latencies, peer.latency), append(coreCounts, peer.coreCount)
+		requestRates, diskRates = append(requestRates, peer.requestsPerSecond), append(diskRates, peer.diskBytesPerSecond)
+	}
+	return measurement{
+		latency: findMedian(latencies), coreCount: findMedian(coreCounts),
+		requestsPerSecond: findMedian(requestRates), diskBytesPerSecond: findMedian(diskRates),
+	}
+}
+
+// isBusy reports whether its own work explains the server's latency. Evicting it
+// would only pass that work on.
+func (m measurement) isBusy(peers measurement) bool {
+	return m.utilization > busyUtilization || m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
+		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) ||
+		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)
+}
+
+// findMedian sorts values, and returns the upper median, or zero if there is none.
+func findMedian[Value cmp.Ordered](values []Value) (median Value) {
+	if len(values) == 0 {
+		return median
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// relayCheckInterval is the time between checks for peers that are reached through relays.
+const relayCheckInterval = time.Second
+
+// answerProbe reports the work that lets the leader tell a busy server from a slow one.
+func (s *Server) answerProbe(ctx context.Context, request *pb.ProbeServerRequest) (*pb.ProbeServerResponse, error) {
+	response := &pb.ProbeServerResponse{ProcessorCount: uint32(runtime.GOMAXPROCS(0))}
+	if request.IncludesSync {
+		start := time.Now()
+		if err := s.segments.ProbeDisk(ctx); err != nil {
+			return nil, err
+		}
+		response.SyncMicroseconds = uint64(time.Since(start).Microseconds())
+	}
+	if !request.IncludesCounts {
+		return response, nil
+	}
+	if s.config.GetCPUTime != nil {
+		response.CpuMicroseconds = uint64(s.config.GetCPUTime().Microseconds())
+	}
+	engine, files := s.engine.GetCounters(), s.files.GetCounters()
+	response.RequestCount, response.DiskBytes = engine.ReadCount+engine.WriteCount, files.DiskReadBytes+files.DiskWrittenBytes
+	return response, nil
+}
+
+// followRelays makes replica choice avoid the peers without a direct link.
+func (s *Server) followRelays(ctx context.Context) {
+	for clock.WaitForTick(ctx, relayCheckInterval) {
+		s.directory.SetRelayedAddresses(s.peerNetwork.ListAddresses(overlay.StateRelayed))
+	}
+}
