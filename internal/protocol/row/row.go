@@ -105,13 +105,14 @@ func (r *Row) DecodeRecord(input []byte) int {
 	return dataEnd
 }
 
-// GetRecordKey returns the key of a record that DecodeRecord accepts.
+// GetRecordKey returns the key of a record that DecodeRecord accepts. It decodes the
+// length without a call, so that it is inlined.
 func GetRecordKey(record []byte) []byte {
-	if length := int(record[0]); length < 0x80 {
-		return record[1 : 1+length]
+	length, start := int(record[0]&0x7f), 1
+	for ; record[start-1] >= 0x80; start++ {
+		length |= int(record[start]&0x7f) << (7 * start)
 	}
-	start, end := locateBytes(record, 0)
-	return record[start:end]
+	return record[start : start+length]
 }
 
 // AppendProjectedData appends the Data of the columns whose element in isKept is

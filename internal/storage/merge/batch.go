@@ -41,7 +41,7 @@ func (b *Batch) GetEntries(start, end int) []byte {
 
 // GetKey returns the key of the entry at index.
 func (b *Batch) GetKey(index int) []byte {
-	return row.GetRecordKey(b.Payload[getOffset(b.EntryOffsets, index):])
+	return row.GetRecordKey(b.Payload[binary.LittleEndian.Uint16(b.EntryOffsets[2*index:]):])
 }
 
 func (b *Batch) getLayout(index int) []byte {

@@ -69,15 +69,15 @@ func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
 		}
 	}
 	record, isComplete := batch.GetEntries(index, index+1), flags&byte(row.Complete) != 0
-	err = m.advanceWinner(1)
-	for err == nil && m.hasSameKey {
+	err = m.advanceWinner()
+	for err == nil && m.isInRow {
 		switch older := m.winner; {
 		case isComplete:
 			err = m.skipEntries()
 		case older.isInBatch() && !m.isWinnerHidden() && c.isOverwritten(older, minTimestamp):
 			isComplete = older.batch.Flags[older.index]&byte(row.Complete) != 0
 			m.stats.SkippedCount++
-			err = m.advanceWinner(1)
+			err = m.advanceWinner()
 		default:
 			newest := row.Delta{Row: row.Row{Layout: c.layout}, Flags: row.Flags(flags)}
 			newest.DecodeRecord(record)
@@ -96,7 +96,7 @@ func (c *rowCopier) isOverwritten(older *cursor, minTimestamp int64) bool {
 	case EntryHasNoCells:
 		return true
 	case 0:
-		return c.plan.isSingleVersion && getMinTimestampAfterKey(older.key) <= minTimestamp &&
+		return c.plan.isSingleVersion && getMinTimestampAfterKey(older.batch.GetKey(older.index)) <= minTimestamp &&
 			string(older.batch.getLayout(older.index)) == string(c.layout)
 	default:
 		return false
@@ -143,8 +143,9 @@ func (c *rowCopier) copyRun(rowCount int) error {
 			c.appendRecord(winner.batch.GetEntries(index, index+1))
 		}
 	}
-	m.key = winner.batch.GetKey(end - m.step)
-	return m.advanceWinner(rowCount)
+	winner.skipInBatch(rowCount-1, m.step)
+	m.key = winner.getKey()
+	return m.advanceWinner()
 }
 
 func (c *rowCopier) keepsWholeRecords() bool {

@@ -41,13 +41,14 @@ type merger struct {
 	request       *Request
 	stats         Stats
 
-	// key and deltas describe the current row. deltas is empty if a range
-	// tombstone hides the row.
-	key    []byte
+	// deltas are those of the current row: none if a range tombstone hides it.
 	deltas []row.Delta
 	// entryCount is the number of sources that deltas come from.
 	entryCount int
 }
+
+// maxLookaheadCount covers a usual block.
+const maxLookaheadCount = 64
 
 // errTailReached ends a merge that needs a row of the sources that tail outlines.
 var errTailReached = errors.New("merge reached the omitted sources")
@@ -58,6 +59,10 @@ func (m *merger) openSources(sources []Source, tail Outliner, request *Request) 
 	m.sources, m.request, m.step, m.stats = sources, request, 1, Stats{}
 	if request.Reverse {
 		m.step = -1
+	}
+	m.key, m.lookaheadCount = nil, maxLookaheadCount
+	if request.Access == AccessPoint {
+		m.lookaheadCount = 1
 	}
 	m.cursors, m.tombstoneSets = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0]
 	for index, source := range sources {
@@ -74,7 +79,7 @@ func (m *merger) openSources(sources []Source, tail Outliner, request *Request) 
 		m.cursors = append(m.cursors, cursor{})
 	}
 	m.buildTree()
-	m.updateNextBoundary(m.winner.key)
+	m.updateNextBoundary(m.winner.getKey())
 	return nil
 }
 
@@ -109,7 +114,7 @@ func (m *merger) closeSources() {
 	for index := range m.cursors {
 		if current := &m.cursors[index]; current.iterator != nil {
 			current.iterator.Close()
-			*current = cursor{sourceIndex: current.sourceIndex, outline: current.outline}
+			*current = cursor{sourceIndex: current.sourceIndex, outline: current.outline, lookahead: current.lookahead[:0]}
 		}
 	}
 	m.cursors = m.cursors[:0]
@@ -127,10 +132,17 @@ func (m *merger) advanceRow() (bool, error) {
 // startRow makes the newest entry of the next row the winner, and reports whether
 // there is one. The caller must move past all entries of that row.
 func (m *merger) startRow() (bool, error) {
-	for !m.isAtEnd() {
+	for key := m.winner.getKey(); key != nil; key = m.winner.getKey() {
+		if m.hasReached(key, m.nextBoundary) {
+			if m.isAtEnd() {
+				break
+			}
+			m.updateNextBoundary(key)
+		}
 		// A bound is not a row: a page that ended at one might barely advance.
 		if m.winner.iterator != nil {
-			m.key, m.deltas, m.entryCount, m.hasSameKey = m.winner.key, m.deltas[:0], 0, true
+			m.key, m.isInRow, m.entryCount = key, true, 0
+			m.deltas = m.deltas[:0]
 			return true, nil
 		}
 		if err := m.seekWinner(); err != nil {
@@ -140,27 +152,17 @@ func (m *merger) startRow() (bool, error) {
 	return false, nil
 }
 
-// isAtEnd reports whether no row remains. If it returns false, nextBoundary is
-// ahead of the winner.
+// isAtEnd reports whether every cursor is beyond the request's keys.
 func (m *merger) isAtEnd() bool {
-	key := m.winner.key
-	if key == nil {
-		return true
-	}
-	if !m.hasReached(key, m.nextBoundary) {
-		return false
-	}
-	if _, far := m.orderBoundaries(m.request.Keys); m.hasReached(key, far) {
-		return true
-	}
-	m.updateNextBoundary(key)
-	return false
+	_, far := m.orderBoundaries(m.request.Keys)
+	key := m.winner.getKey()
+	return key == nil || m.hasReached(key, far)
 }
 
 // collectDeltas appends the remaining deltas of the current row, down to the first
 // Complete one, and skips the older ones.
 func (m *merger) collectDeltas() (err error) {
-	for err == nil && m.hasSameKey {
+	for err == nil && m.isInRow {
 		switch {
 		case m.isWinnerHidden() || endsWithComplete(m.deltas):
 			err = m.skipEntries()
@@ -186,12 +188,12 @@ func (m *merger) collectWinner() error {
 		return err
 	}
 	m.entryCount++
-	return m.advanceWinner(1)
+	return m.advanceWinner()
 }
 
 // skipEntries moves past the remaining entries of the current row.
 func (m *merger) skipEntries() (err error) {
-	for err == nil && m.hasSameKey {
+	for err == nil && m.isInRow {
 		switch {
 		case m.winner.iterator == nil:
 			err = m.seekWinner()
@@ -200,24 +202,25 @@ func (m *merger) skipEntries() (err error) {
 			err = m.seekWinner()
 		default:
 			m.stats.SkippedCount++
-			err = m.advanceWinner(1)
+			err = m.advanceWinner()
 		}
 	}
 	return err
 }
 
-// advanceWinner moves the winner by entryCount entries: one, or at most the rest of its batch.
-func (m *merger) advanceWinner(entryCount int) error {
-	winner := m.winner
-	winner.index += entryCount * m.step
-	switch {
-	case entryCount < winner.remainingCount:
-		previousKey := winner.key
-		winner.key, winner.remainingCount = winner.batch.GetKey(winner.index), winner.remainingCount-entryCount
-		m.restoreOrder(previousKey)
+// advanceWinner moves the winner to its next entry.
+func (m *merger) advanceWinner() error {
+	switch winner := m.winner; {
+	case winner.remainingCount > 1:
+		if len(winner.lookahead) == 0 {
+			m.fillLookahead()
+		}
+		next := winner.lookahead[len(winner.lookahead)-1]
+		winner.skipInBatch(1, m.step)
+		m.restoreOrder(next)
 		return nil
 	case winner.isInBatch():
-		return m.moveWinner(winner.batchIterator.SeekIndex(winner.index))
+		return m.moveWinner(winner.batchIterator.SeekIndex(winner.index + m.step))
 	default:
 		return m.moveWinner(winner.iterator.Next())
 	}

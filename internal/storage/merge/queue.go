@@ -36,7 +36,9 @@ type cursorQueue struct {
 	cursors []cursor
 	// step is 1, or -1 in reverse.
 	step int
-	tree []sortKey
+	// lookaheadCount limits the sortKeys that a cursor computes at once.
+	lookaheadCount int
+	tree           []sortKey
 	// A sortKey has keyBytes of its key. leafCount is a power of two, and the
 	// unit of the length field.
 	keyBytes  int
@@ -51,8 +53,9 @@ type cursorQueue struct {
 	winner *cursor
 	// winStreak counts the consecutive moves after which the winner stayed first.
 	winStreak int
-	// hasSameKey is set if the last move left the first key unchanged.
-	hasSameKey bool
+	// key is that of the current row, and isInRow is set while the winner has it.
+	key     []byte
+	isInRow bool
 }
 
 func (q *cursorQueue) isReverse() bool { return q.step < 0 }
@@ -80,7 +83,7 @@ func (q *cursorQueue) getKey(abbreviated sortKey) []byte {
 	if q.isTied(abbreviated, sortKey{math.MaxUint64, math.MaxUint64}) {
 		return nil
 	}
-	return q.cursors[q.getCursorIndex(abbreviated)].key
+	return q.cursors[q.getCursorIndex(abbreviated)].getKey()
 }
 
 // buildTree chooses the prefix and orders the cursors. There must be at least one.
@@ -90,13 +93,13 @@ func (q *cursorQueue) buildTree() {
 	q.prefix, q.hasTruncatedKey = nil, false
 	for index := range q.cursors {
 		// A longer prefix than keys of this length need would shrink more often.
-		if key := q.cursors[index].key; key != nil {
+		if key := q.cursors[index].getKey(); key != nil {
 			q.prefix = key[:max(len(key)-q.keyBytes, 0)]
 			break
 		}
 	}
 	for index := range q.cursors {
-		q.shrinkPrefix(q.cursors[index].key)
+		q.shrinkPrefix(q.cursors[index].getKey())
 		q.shrinkPrefix(q.cursors[index].getLastKey(q.step))
 	}
 	q.fillTree()
@@ -116,7 +119,7 @@ func (q *cursorQueue) fillTree() {
 	for index := range leafCount {
 		var key []byte
 		if index < len(q.cursors) {
-			key = q.cursors[index].key
+			key, q.cursors[index].lookahead = q.cursors[index].getKey(), q.cursors[index].lookahead[:0]
 		}
 		q.tree[leafCount+index] = q.buildSortKey(key, index)
 	}
@@ -128,37 +131,53 @@ func (q *cursorQueue) fillTree() {
 
 // setWinnerDelta moves the winner to the delta that its iterator has returned.
 func (q *cursorQueue) setWinnerDelta(delta *row.Delta) {
-	previousKey, prefixLength := q.winner.key, len(q.prefix)
+	prefixLength := len(q.prefix)
 	q.winner.setDelta(delta)
 	q.shrinkPrefix(q.winner.getLastKey(q.step))
 	if len(q.prefix) == prefixLength {
-		q.restoreOrder(previousKey)
+		q.restoreOrder(q.buildSortKey(q.winner.getKey(), q.getWinnerIndex()))
 		return
 	}
 	q.fillTree()
-	q.hasSameKey = bytes.Equal(q.winner.key, previousKey)
+	q.isInRow = bytes.Equal(q.winner.getKey(), q.key)
 }
 
-// restoreOrder computes the nodes above a winner that has left previousKey.
-func (q *cursorQueue) restoreOrder(previousKey []byte) {
-	tree := q.tree
-	previous := tree[1]
-	previousIndex := q.getCursorIndex(previous)
-	first, leaf := q.buildSortKey(q.winner.key, previousIndex), len(tree)/2+previousIndex
+// fillLookahead computes the sortKeys of the winner's next entries. In this loop their
+// cache misses overlap, whereas each move would wait for its own.
+func (q *cursorQueue) fillLookahead() {
+	winner, cursorIndex := q.winner, q.getWinnerIndex()
+	count := min(winner.remainingCount-1, q.lookaheadCount)
+	lookahead, index := slices.Grow(winner.lookahead, count)[:count], winner.index+count*q.step
+	for position := range lookahead {
+		key := winner.batch.GetKey(index)
+		if suffix := key[len(q.prefix):]; len(suffix) >= 8 && len(suffix) <= q.keyBytes {
+			lookahead[position] = q.completeSortKey(packBytes(suffix), len(suffix), cursorIndex) // The usual case, inlined.
+		} else {
+			lookahead[position] = q.buildSortKey(key, cursorIndex)
+		}
+		index -= q.step
+	}
+	winner.lookahead = lookahead
+}
+
+// restoreOrder computes the nodes above the winner, which has moved to first.
+func (q *cursorQueue) restoreOrder(first sortKey) {
+	previous := q.tree[1]
+	leaf := uint(q.leafCount) + uint(q.getCursorIndex(previous))
 	if q.hasTruncatedKey {
 		for node := leaf; node > 1; node /= 2 {
-			tree[node], first = first, q.selectFirst(first, tree[node^1])
+			q.tree[node], first = first, q.selectFirst(first, q.tree[node^1])
 		}
-		q.hasSameKey = bytes.Equal(q.getKey(first), previousKey)
+		q.isInRow = q.isTied(first, previous) && bytes.Equal(q.getKey(first), q.key)
 	} else {
-		first = replayPath(tree, uint(leaf), first)
-		q.hasSameKey = q.isTied(first, previous)
+		first = replayPath(q.tree, leaf, first)
+		q.isInRow = q.isTied(first, previous)
 	}
-	winnerIndex, winStreak := q.getCursorIndex(first), q.winStreak+1
-	if winnerIndex != previousIndex {
+	winner, winStreak := &q.cursors[q.getCursorIndex(first)], q.winStreak+1
+	if winner != q.winner {
 		winStreak = 0
 	}
-	tree[1], q.winner, q.winStreak = first, &q.cursors[winnerIndex], winStreak
+	q.tree[1], q.winner, q.winStreak = first, winner, winStreak
 }
 
 // replayPath stores first in node, updates the ancestors below the root, and returns
@@ -201,23 +220,23 @@ func (q *cursorQueue) buildSortKey(key []byte, index int) sortKey {
 	if key == nil {
 		return sortKey{math.MaxUint64, -q.leafCount | uint64(index)}
 	}
-	var high, low uint64
-	switch suffix := key[len(q.prefix):]; {
-	case len(suffix) > q.keyBytes:
-		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[q.keyBytes-8:])<<(8*uint(16-q.keyBytes))
-		low |= uint64(q.keyBytes+2) * q.leafCount
-		q.hasTruncatedKey = true
-	case len(suffix) >= 8:
-		high, low = binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[len(suffix)-8:])<<(8*uint(16-len(suffix)))
-		low |= uint64(len(suffix)+1) * q.leafCount
-	default:
-		for position, value := range suffix {
-			high |= uint64(value) << (56 - 8*position)
-		}
-		low = uint64(len(suffix)+1) * q.leafCount
+	suffix := key[len(q.prefix):]
+	if len(suffix) < 8 {
+		var padded [8]byte
+		copy(padded[:], suffix)
+		return q.completeSortKey(packBytes(padded[:]), len(suffix), index)
 	}
-	if q.isReverse() {
-		high, low = ^high, low^-q.leafCount
-	}
-	return sortKey{high, low | uint64(index)}
+	q.hasTruncatedKey = q.hasTruncatedKey || len(suffix) > q.keyBytes
+	return q.completeSortKey(packBytes(suffix[:min(len(suffix), q.keyBytes)]), min(len(suffix), q.keyBytes+1), index)
+}
+
+// packBytes returns the first field of a sortKey for 8 to 15 bytes.
+func packBytes(suffix []byte) sortKey {
+	return sortKey{binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[len(suffix)-8:]) << (8 * uint(16-len(suffix)))}
+}
+
+// completeSortKey adds the other fields to the result of packBytes.
+func (q *cursorQueue) completeSortKey(packed sortKey, length, index int) sortKey {
+	inversion := uint64(q.step >> 1)
+	return sortKey{packed.high ^ inversion, ((packed.low|uint64(length+1)*q.leafCount)^inversion)&-q.leafCount | uint64(index)}
 }
