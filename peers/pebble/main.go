@@ -37,6 +37,7 @@ type store interface {
 }
 
 type options struct {
+	order               string
 	operations          *regexp.Regexp
 	duration            time.Duration
 	roundCount          int
@@ -55,6 +56,7 @@ func main() {
 	flag.Float64Var(&settings.mergedMiB, "merged-mib", 0, "memory in which the region merges the newest files of a backlog")
 	flag.Float64Var(&settings.cacheMiB, "cache-mib", 0, "if not zero, flush the region and reopen it in an engine with this much memory")
 	flag.StringVar(&settings.profile, "cpuprofile", "", "profile of the last selected operation")
+	flag.StringVar(&settings.order, "order", "", "scan by a stored order of the files: as a \"source\" of the merge, or \"alone\"")
 	flag.Parse()
 	selectedDatasets, datasetErr := regexp.Compile(*datasetPattern)
 	selectedOperations, operationErr := regexp.Compile(*operationPattern)
@@ -92,6 +94,19 @@ func runDataset(data dataset, settings options) {
 	}
 	if settings.mergedMiB > 0 {
 		ownStore.waitUntilMerged()
+	}
+	if settings.order != "" {
+		if settings.order == "alone" {
+			ownStore.flushMemtable()
+		}
+		start := time.Now()
+		order, err := ownStore.region.UseStoredOrder()
+		checkError(err)
+		printResult(data.name, "order, ms to build", [][]float64{{float64(time.Since(start).Milliseconds())}})
+		printResult(data.name, "order, KiB", [][]float64{{float64(order.GetSize()) / 1024}})
+		if settings.order == "alone" {
+			ownStore.order = order
+		}
 	}
 	printResult(data.name, "stored KiB", storedBytes)
 	for _, timed := range data.operations {
@@ -131,7 +146,7 @@ func timeOperation(timed operation, stores []store, settings options) [][]float6
 		for index, target := range stores {
 			keys, unitCount, start := newKeyGenerator(uint64(round)), 0, time.Now()
 			for time.Since(start) < settings.duration {
-				for range 32 {
+				for endCount := unitCount + 32; unitCount < endCount; {
 					unitCount += timed.run(target, keys)
 				}
 			}
