@@ -49,6 +49,9 @@ func listAllKinds() []Kind {
 		{Name: "immediate_restart", listTargets: nodes, begin: (*Injector).crashAndStartNode, isMasked: always},
 		{Name: "pause", listTargets: nodes, begin: (*Injector).pauseNode, isMasked: always},
 		{Name: "throttle", listTargets: nodes, begin: (*Injector).throttleNode, isMasked: always},
+		{Name: "hang", listTargets: servers, begin: (*Injector).pauseServingProcess, isMasked: always, isSupported: implementsInterface[SupervisorController]},
+		{Name: "kill_supervisor", listTargets: servers, begin: (*Injector).killSupervisor, isMasked: always, isSupported: implementsInterface[SupervisorController]},
+		{Name: "pause_supervisor", listTargets: servers, begin: (*Injector).pauseSupervisor, isMasked: always, isSupported: implementsInterface[SupervisorController]},
 		{Name: "power_loss", listTargets: nodes, begin: (*Injector).cutPowerOfOne, isMasked: always, isSupported: implementsInterface[PowerCutter]},
 		{Name: "power_loss_of_three", listTargets: servers, begin: (*Injector).cutPowerOfThree, isSupported: implementsInterface[PowerCutter]},
 		{Name: "power_loss_of_all", listTargets: nodes, begin: (*Injector).cutPowerOfAll, isSupported: implementsInterface[PowerCutter]},
@@ -67,6 +70,7 @@ func listAllKinds() []Kind {
 		{Name: "partial_partition", listTargets: nodes, begin: (*Injector).cutSomeLinks, isMasked: always},
 		{Name: "one_way_partition", listTargets: nodes, begin: (*Injector).cutOneDirection, isMasked: always},
 		{Name: "slow_links", listTargets: nodes, begin: (*Injector).slowLinks, isMasked: always, isSupported: implementsInterface[LinkInterceptor]},
+		{Name: "datagram_loss", listTargets: nodes, begin: (*Injector).dropDatagrams, isMasked: always, isSupported: implementsInterface[DatagramDropper]},
 		{Name: "reset", listTargets: nodes, begin: (*Injector).resetConnections, isMasked: always, isSupported: implementsInterface[LinkInterceptor]},
 
 		{Name: "clock_step", listTargets: (*Injector).listSteppableClocks, begin: (*Injector).stepClock, isMasked: always},
