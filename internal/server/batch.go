@@ -91,24 +91,29 @@ func (b *mutationBatch) addEntry(index int, entry []byte) {
 	w, group := &b.writes[index], b.group
 	request := &group.requests[group.requestIndex]
 	distance, payload, err := clientrpc.DecodePredecessorDistance(entry, index)
-	if w.err = err; err != nil {
+	w.err = err
+	if err != nil {
 		return
 	}
-	if w.err = request.Decode(payload); w.err != nil {
+	w.err = request.Decode(payload)
+	if w.err != nil {
 		return
 	}
 	var previous *batchWrite
 	if distance > 0 {
 		previous = &b.writes[index-distance]
 	}
-	if w.isSkipped = previous != nil && !b.waitUntilLogged(previous); w.isSkipped {
+	w.isSkipped = previous != nil && !b.waitUntilLogged(previous)
+	if w.isSkipped {
 		return
 	}
-	if w.region, w.err = b.server.admitWrite(&b.from, &request.Target); w.err != nil {
+	w.region, w.err = b.server.admitWrite(&b.from, &request.Target)
+	if w.err != nil {
 		return
 	}
 	// A region that was opened again may have lost the previous write.
-	if w.isSkipped = previous != nil && previous.region != w.region; w.isSkipped {
+	w.isSkipped = previous != nil && previous.region != w.region
+	if w.isSkipped {
 		return
 	}
 	if group.size == region.MaxGroupSize || group.size > 0 && group.writes[0].region != w.region {
@@ -152,7 +157,8 @@ func (b *mutationBatch) submitGroup() {
 
 // waitUntilLogged reports false if w may never reach the log.
 func (b *mutationBatch) waitUntilLogged(w *batchWrite) bool {
-	if b.submitGroup(); w.isLogged || w.isSkipped {
+	b.submitGroup()
+	if w.isLogged || w.isSkipped {
 		return w.isLogged
 	}
 	b.pending.Wait()

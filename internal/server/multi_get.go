@@ -22,7 +22,8 @@ const (
 // sends those entries again.
 func (r *reader) appendMultiGet(reply, payload []byte) ([]byte, error) {
 	var err error
-	if r.entries, err = clientrpc.DecodeBatch(r.entries[:0], payload); err != nil {
+	r.entries, err = clientrpc.DecodeBatch(r.entries[:0], payload)
+	if err != nil {
 		return reply, err
 	}
 	from := r.from

@@ -27,8 +27,9 @@ type requestQueue struct {
 
 // runBoundedWait refuses to wait behind so many requests that they would fill the queue.
 func (s *Server) runBoundedWait(wait func()) error {
+	waitingCount := s.queue.waitingCount.Add(1)
 	defer s.queue.waitingCount.Add(-1)
-	if s.queue.waitingCount.Add(1) > 2*int64(s.config.Budget.MaxWaiterCount) {
+	if waitingCount > 2*int64(s.config.Budget.MaxWaiterCount) {
 		s.metrics.refusals.Inc()
 		return errQueueFull
 	}

@@ -32,7 +32,8 @@ func newDirectAppender(file File) (Appender, error) {
 	}
 	a := &directAppender{file: opened, thread: thread}
 	// Only a write shows that the kernel accepts the flags and the alignment.
-	if err = opened.setFlags(unix.O_DIRECT); err == nil {
+	err = opened.setFlags(unix.O_DIRECT)
+	if err == nil {
 		err = a.AppendDurably(nil, BlockBytes)
 	}
 	if err != nil {

@@ -1,11 +1,13 @@
 package vfs_test
 
 import (
+	"bytes"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
@@ -26,4 +28,27 @@ func TestAppenderReportsAShortWrite(t *testing.T) {
 	err := appender.AppendDurably(make([]byte, limitBytes+1), limitBytes+vfs.BlockBytes)
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &previous))
 	require.ErrorIs(t, err, syscall.EFBIG)
+}
+
+func TestResidentReadNeedsEveryByte(t *testing.T) {
+	data := bytes.Repeat([]byte("0123456789"), 1000)
+	path := filepath.Join(t.TempDir(), "file")
+	file := writeFile(t, vfs.OS{}, path, data)
+	defer file.Close()
+	descriptor := file.(interface{ Fd() uintptr }).Fd()
+	if err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &unix.Cachestat_t{}, 0); err != nil {
+		t.Skipf("cachestat: %v", err)
+	}
+	buffer := make([]byte, 5000)
+	if _, err := unix.Preadv2(int(descriptor), [][]byte{buffer}, 0, unix.RWF_NOWAIT); err != nil {
+		t.Skipf("RWF_NOWAIT: %v", err)
+	}
+	reader := file.(vfs.ResidentReader)
+	require.True(t, reader.ReadResident(buffer, 4003))
+	require.Equal(t, data[4003:9003], buffer)
+	require.False(t, reader.ReadResident(buffer, 5001))
+
+	_, err := file.WriteAt(data, 64<<20)
+	require.NoError(t, err)
+	require.False(t, reader.ReadResident(buffer, 32<<20), "a hole has no cached pages")
 }

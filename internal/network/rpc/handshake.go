@@ -38,7 +38,8 @@ func identifyPeer(conn net.Conn) (identity transport.Identity, err error) {
 	handshake := binary.LittleEndian.AppendUint32([]byte(protocolMagic), protocolVersion)
 	_, writeErr := conn.Write(handshake)
 	// A peer that rejects the connection may have sent the reason, so the read's error takes precedence.
-	if identity, err = readHandshake(conn, handshake); err != nil {
+	identity, err = readHandshake(conn, handshake)
+	if err != nil {
 		return identity, fmt.Errorf("read handshake: %w", err)
 	}
 	if writeErr != nil {

@@ -18,7 +18,8 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 	if err != nil {
 		return response, Errorf(CodeInvalid, "encode %T: %w", request, err)
 	}
-	if payload, err = client.Call(ctx, p.Method, payload); err != nil {
+	payload, err = client.Call(ctx, p.Method, payload)
+	if err != nil {
 		return response, err
 	}
 	return decodeMessage[Response](payload)

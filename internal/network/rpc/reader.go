@@ -104,7 +104,8 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 		r.growForFrame(b)
 		r.updateDeadline(byteCount, hasHandledFrame, len(b.data)+r.skippedBytes > 0)
 	}
-	if r.partial = b; len(b.data) == 0 {
+	r.partial = b
+	if len(b.data) == 0 {
 		b.returnToPool()
 		r.partial = nil
 	}
@@ -155,7 +156,8 @@ func parseFrames(data []byte, handler frameHandler) (incomplete []byte, missingB
 			handler.handleOversizedFrame(h, err)
 			return nil, 0, err
 		}
-		if frameBytes += int(h.payloadBytes); len(rest) < frameBytes {
+		frameBytes += int(h.payloadBytes)
+		if len(rest) < frameBytes {
 			break
 		}
 		if err := handler.handleFrame(h, rest[headerBytes:frameBytes:frameBytes]); err != nil {

@@ -122,7 +122,8 @@ func (c *tlsConn) Write(data []byte) (int, error) {
 		if err != nil {
 			return writtenBytes, err
 		}
-		if writtenBytes += byteCount; writtenBytes == len(data) {
+		writtenBytes += byteCount
+		if writtenBytes == len(data) {
 			return writtenBytes, nil
 		}
 	}

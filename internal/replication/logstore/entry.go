@@ -38,7 +38,8 @@ func iterateEntries(data []byte, marker uint64) iter.Seq2[int, entry] {
 		markerPattern := binary.LittleEndian.AppendUint64(nil, marker)
 		for offset := 0; ; {
 			skippedBytes := bytes.Index(data[offset:], markerPattern)
-			if offset += skippedBytes; skippedBytes < 0 || offset+entryHeaderBytes > len(data) {
+			offset += skippedBytes
+			if skippedBytes < 0 || offset+entryHeaderBytes > len(data) {
 				return
 			}
 			header := data[offset:]
@@ -51,7 +52,8 @@ func iterateEntries(data []byte, marker uint64) iter.Seq2[int, entry] {
 				return
 			}
 			// The length is trusted only if it leads to another entry.
-			if offset += markerBytes; bytes.HasPrefix(data[endOffset:], markerPattern) {
+			offset += markerBytes
+			if bytes.HasPrefix(data[endOffset:], markerPattern) {
 				offset = endOffset
 			}
 		}

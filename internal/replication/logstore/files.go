@@ -55,13 +55,15 @@ func (s *Store) scanJournal() error {
 		if _, err := fmt.Sscanf(name, fileNameFormat, &file.version, &file.marker); err != nil || file.version < 1 || file.version > formatVersion {
 			return fmt.Errorf("file %q is not a journal file of format version 1 to %d", name, formatVersion)
 		}
-		if data, err = s.syncAndReadFile(file, data); err != nil {
+		data, err = s.syncAndReadFile(file, data)
+		if err != nil {
 			return err
 		}
 		file.sizeBytes = int64(len(data))
 		s.files = append(s.files, file)
 		for offset, found := range iterateEntries(data, file.marker) {
-			if found.records = verifyRecords(found.records, found.incarnation, found.position); len(found.records) > 0 {
+			found.records = verifyRecords(found.records, found.incarnation, found.position)
+			if len(found.records) > 0 {
 				s.logs[found.incarnation] = s.logs[found.incarnation].addEntry(found.incarnation, found.getRange(), file, int64(offset))
 			}
 		}
@@ -90,7 +92,7 @@ func (s *Store) syncAndReadFile(file *journalFile, buffer []byte) ([]byte, error
 }
 
 // readFileRange reuses buffer. The result is short if the file is.
-func readFileRange(handle vfs.File, offset, endOffset int64, buffer []byte) ([]byte, error) {
+func readFileRange(handle vfs.Reader, offset, endOffset int64, buffer []byte) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], int(endOffset-offset))[:endOffset-offset]
 	count, err := handle.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {

@@ -214,7 +214,8 @@ func (w *journalWriter) finishGroup(offset int64, err error) {
 		s.counters.SyncCount++
 	}
 	for index, pending := range appends {
-		if appends[index].err = err; err != nil {
+		appends[index].err = err
+		if err != nil {
 			continue
 		}
 		appends[index].err = s.checkSeal(pending.mode, pending.incarnation)

@@ -39,7 +39,8 @@ func (s *Store) TruncateLog(incarnation, position uint64) {
 }
 
 func (s *Store) removeExtents(incarnation uint64, isRemoved func(*extent) bool) {
-	if s.logs[incarnation] = slices.DeleteFunc(s.logs[incarnation], isRemoved); len(s.logs[incarnation]) == 0 {
+	s.logs[incarnation] = slices.DeleteFunc(s.logs[incarnation], isRemoved)
+	if len(s.logs[incarnation]) == 0 {
 		delete(s.logs, incarnation)
 		delete(s.acknowledgedPositions, incarnation)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
@@ -37,7 +38,8 @@ func (s *Store) readChunk(incarnation uint64, span Range) ([]byte, error) {
 		records, _ = reader.appendRecords(records, source, position)
 	}
 	records = records[:min(uint64(len(records)), span.GetSize())]
-	if records = cutRecords(records, maxChunkBytes); len(records) == 0 {
+	records = cutRecords(records, maxChunkBytes)
+	if len(records) == 0 {
 		code := rpc.CodeNotFound
 		if len(tried) > 0 && !reader.hasIOError {
 			code = rpc.CodeCorrupt
@@ -67,16 +69,12 @@ func (r *extentReader) appendRecords(records []byte, source *extent, position ui
 	snapshot := *source
 	s.mutex.Unlock()
 
-	next := position
-	err := r.fillBuffer(snapshot)
-	r.hasIOError = r.hasIOError || err != nil && !errors.Is(err, fs.ErrNotExist)
-	for _, found := range iterateEntries(r.buffer, snapshot.file.marker) {
-		if found.incarnation == snapshot.incarnation && found.getRange().containsPosition(next) {
-			verified := verifyRecords(found.records[next-found.position:], found.incarnation, next)
-			records = append(records, verified...)
-			next += uint64(len(verified))
-		}
+	records, next, err := r.appendVerified(records, snapshot, position, s.openCachedFile)
+	if err == nil && next < snapshot.span.End {
+		// Not every file system keeps the page cache coherent with direct writes.
+		records, next, _ = r.appendVerified(records, snapshot, next, s.config.FS.OpenUncachedFile)
 	}
+	r.hasIOError = r.hasIOError || err != nil && !errors.Is(err, fs.ErrNotExist)
 
 	isComplete = next >= snapshot.span.End
 	s.mutex.Lock()
@@ -95,15 +93,33 @@ func (r *extentReader) appendRecords(records []byte, source *extent, position ui
 	return records, isComplete
 }
 
+type fileOpener func(path string) (vfs.Reader, error)
+
+func (s *Store) openCachedFile(path string) (vfs.Reader, error) { return s.config.FS.OpenFile(path) }
+
+// appendVerified reads source once, and also returns the position after the appended records.
+func (r *extentReader) appendVerified(records []byte, source extent, position uint64, openFile fileOpener) ([]byte, uint64, error) {
+	err := r.fillBuffer(source, openFile)
+	for _, found := range iterateEntries(r.buffer, source.file.marker) {
+		if found.incarnation == source.incarnation && found.getRange().containsPosition(position) {
+			verified := verifyRecords(found.records[position-found.position:], found.incarnation, position)
+			records = append(records, verified...)
+			position += uint64(len(verified))
+		}
+	}
+	return records, position, err
+}
+
 // fillBuffer leaves the readable prefix of source's file range in r.buffer.
-func (r *extentReader) fillBuffer(source extent) error {
+func (r *extentReader) fillBuffer(source extent, openFile fileOpener) error {
 	r.buffer = r.buffer[:0]
-	handle, err := r.store.config.FS.OpenFile(r.store.getPath(source.file))
+	handle, err := openFile(r.store.getPath(source.file))
 	if err != nil {
 		return err
 	}
 	defer handle.Close()
-	if r.buffer, err = readFileRange(handle, source.offset, source.endOffset, r.buffer); err != nil {
+	r.buffer, err = readFileRange(handle, source.offset, source.endOffset, r.buffer)
+	if err != nil {
 		return fmt.Errorf("read at offset %d: %w", source.offset, err)
 	}
 	return nil

@@ -57,7 +57,8 @@ func (w *Writer) auditSegments(ctx context.Context, previousSilentSince map[uint
 
 	silentSince := map[uint64]time.Time{}
 	for _, serverID := range slices.DeleteFunc(listServerIDs(segments, nil), copies.hasAnswered) {
-		if silentSince[serverID] = previousSilentSince[serverID]; silentSince[serverID].IsZero() {
+		silentSince[serverID] = previousSilentSince[serverID]
+		if silentSince[serverID].IsZero() {
 			silentSince[serverID] = time.Now()
 		}
 	}
@@ -102,7 +103,8 @@ func (w *Writer) recordAudit(copies *copySet, segment *pb.ClosedSegment) {
 	defer w.mutex.Unlock()
 	w.counters.RepairedBytes += copies.copiedBytes
 	copies.copiedBytes = 0
-	if w.closed.setHolders(getSpan(segment), holders); w.closed.repairCount != w.closed.storedRepairCount {
+	w.closed.setHolders(getSpan(segment), holders)
+	if w.closed.repairCount != w.closed.storedRepairCount {
 		syncutil.SendSignal(w.wakeRegistrar)
 	}
 }

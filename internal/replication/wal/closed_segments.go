@@ -74,7 +74,8 @@ func (c *closedSegments) setHolders(span logstore.Range, holders []*pb.SegmentRe
 	}
 	previous := c.segments[index]
 	c.segments[index] = closedSegment{span, holders}
-	if previous.span.Start = span.End; previous.span.GetSize() > 0 {
+	previous.span.Start = span.End
+	if previous.span.GetSize() > 0 {
 		c.segments = slices.Insert(c.segments, index+1, previous)
 	}
 	if !slices.Equal(listReplicaIDs(previous.holders), listReplicaIDs(holders)) {

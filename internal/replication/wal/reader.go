@@ -66,7 +66,8 @@ func (r *Reader) getRecoveredState(ctx context.Context, incarnation uint64) (sta
 	if !isSuffix {
 		result, readErr, isShared := r.stateReads.Do(formatStateKey(incarnation), func() (any, error) { return r.environment.getState(ctx, incarnation) })
 		// A shared read may have begun before this call, so only a final state is current.
-		if state, err = result.(storedState), readErr; isShared && !state.GetIsFinal() {
+		state, err = result.(storedState), readErr
+		if isShared && !state.GetIsFinal() {
 			state, err = r.environment.getState(ctx, incarnation)
 		}
 	}

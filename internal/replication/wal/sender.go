@@ -137,7 +137,8 @@ func (w *Writer) collectSends(sends []send, now time.Time) (_ []send, delay time
 		}
 		last := pending.attempt
 		if pending.isAccepting() {
-			if delay = w.pacer.getDelay(now); delay > 0 {
+			delay = w.pacer.getDelay(now)
+			if delay > 0 {
 				break
 			}
 			w.pacer.startBatch(now)
