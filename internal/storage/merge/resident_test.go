@@ -30,6 +30,10 @@ func TestNonBlockingReadUsesVerifiedPagesOfThePageCache(t *testing.T) {
 	var page row.PageBuilder
 	for name, read := range map[string]func() error{
 		"get": func() error { return files.reader.Get(query, []byte("0007#0031"), &page) },
+		"short scan": func() error {
+			_, _, err := files.reader.Scan(query, newRange("0007#", ""), false, merge.Limits{RowCount: 1}, &page)
+			return err
+		},
 	} {
 		file := &residentFile{File: files.files[len(files.files)-1]}
 		stored := &pb.StoredFile{Number: uint64(len(name)), SizeBytes: uint64(file.Len())}

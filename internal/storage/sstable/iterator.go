@@ -40,7 +40,9 @@ type iterator struct {
 	window         []byte
 	locations      []handle
 	readAheadCount int
-	scratch        []byte
+	// hasReadResident limits a non-blocking scan to one block from the page cache.
+	hasReadResident bool
+	scratch         []byte
 	// borrowed holds, until Close, the payloads that the cache did not admit.
 	borrowed []*[]byte
 	// projectedData is the Data of the last projected row.
@@ -56,6 +58,7 @@ var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 // NewIterator implements merge.Source.
 func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
 	i := iteratorPool.Get().(*iterator)
+	i.hasReadResident = false
 	i.reader, i.request, i.step, i.locations = r, request, 1, i.locations[:0]
 	if request.Reverse {
 		i.step = -1
@@ -210,8 +213,15 @@ func (i *iterator) loadPartition() error {
 func (i *iterator) loadBlock() error {
 	location := i.partition.getHandle(i.blockPosition)
 	payload := i.reader.getCachedBlock(location, i.request.Access)
+	var err error
+	if payload == nil && !i.request.MayBlock && !i.hasReadResident {
+		i.hasReadResident = true
+		payload, err = i.reader.loadResidentBlock(location, i.request.Access, validateBlock)
+		if err != nil {
+			return err
+		}
+	}
 	if payload == nil {
-		var err error
 		if !slices.Contains(i.locations, location) {
 			if err = i.readAhead(); err != nil {
 				return err
