@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 )
 
@@ -74,7 +73,7 @@ func (p *aioPool) acquireContext() *aioContext {
 		p.idle = p.idle[:lastIndex]
 		return acquired
 	}
-	if p.setupCount == maxAIOContexts || cpu.IsBigEndian || variant.WriteThreadOnly {
+	if p.setupCount == maxAIOContexts || cpu.IsBigEndian {
 		return nil
 	}
 	p.setupCount++
@@ -125,9 +124,6 @@ func transferAsynchronously(opcode aioOpcode, descriptor uintptr, buffer []byte,
 		opcode: opcode, descriptor: uint32(descriptor), offset: offset, transferFlags: flags | unix.RWF_NOWAIT,
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))), length: uint64(len(buffer)),
 		flags: aioFlagEvent, eventDescriptor: uint32(c.event.Number),
-	}
-	if variant.WaitingAIO && len(buffer) < 128<<10 {
-		c.request.transferFlags = flags
 	}
 	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.request))); errno != 0 {
 		return 0, unix.EAGAIN
