@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -185,4 +186,15 @@ func TestManyUnknownWritesOfOneRowGetAVerdict(t *testing.T) {
 	tested := append(unknownWrites, newGet("a", history.Row{Left: "v0;", Right: "v0;", List: "v4;v1;"}))
 	require.Empty(t, CheckHistory(buildHistory(tested), Options{}).Violations)
 	require.Equal(t, []string{PromiseDurability}, listPromises(CheckHistory(buildHistory(append(tested, newGet("a", history.Row{}))), Options{})))
+}
+
+func TestManyDelayedReadsOfOneRowGetAVerdict(t *testing.T) {
+	const delayedCount = 64
+	tested := append(operations{newPut("a", "v")}, slices.Repeat(operations{newGet("a", history.Row{Left: "v", Right: "v"})}, delayedCount)...)
+	recorded := buildHistory(append(tested, newGet("a", history.Row{})))
+	last := len(recorded.Operations) - 1
+	for index := last - delayedCount; index < last; index++ {
+		recorded.Operations[index].Return = recorded.Operations[last].Return
+	}
+	require.Equal(t, []string{PromiseDurability}, listPromises(CheckHistory(recorded, Options{})))
 }

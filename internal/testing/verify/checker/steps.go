@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,9 +50,27 @@ func divideByRow(recorded *history.History) rowSteps {
 	}
 	for key, steps := range rows {
 		linkSequences(steps)
-		rows[key] = reduceOpenWrites(steps)
+		rows[key] = removeImpliedReads(reduceOpenWrites(steps))
 	}
 	return rows
+}
+
+// removeImpliedReads drops each read that began before, and ended no earlier than, another
+// read of the same value. It can always be ordered next to that one, and the search would
+// otherwise try every subset of the reads whose replies a fault has delayed.
+func removeImpliedReads(steps []porcupine.Operation) []porcupine.Operation {
+	innerReads, isImplied := map[history.Row]porcupine.Operation{}, map[any]bool{}
+	for _, read := range slices.SortedStableFunc(slices.Values(steps), func(a, b porcupine.Operation) int { return cmp.Compare(b.Call, a.Call) }) {
+		if current := read.Input.(*step); current != endOfHistory && current.isRead() {
+			inner, isFound := innerReads[current.row]
+			if !isFound || read.Return < inner.Return {
+				innerReads[current.row] = read
+			} else {
+				isImplied[current] = read.Call < inner.Call
+			}
+		}
+	}
+	return slices.DeleteFunc(steps, func(read porcupine.Operation) bool { return isImplied[read.Input] })
 }
 
 func (r rowSteps) addStep(key string, added *step, end time.Duration) {
