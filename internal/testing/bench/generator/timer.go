@@ -41,6 +41,9 @@ type busyTimer struct{ runtimeTimer }
 
 func (busyTimer) sleepUntil(deadline time.Time) error {
 	for {
+		// Linux often queues the receiver of a loopback send on the sender's CPU,
+		// where it would wait for the rest of this thread's time slice.
+		yieldCPU()
 		if time.Until(deadline) <= 0 {
 			return nil
 		}

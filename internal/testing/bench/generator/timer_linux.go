@@ -90,3 +90,8 @@ func (t *preciseTimer) close() {
 	t.file.Close()
 	t.yieldFile.Close()
 }
+
+// yieldCPU lets the kernel run the other threads that are queued on this CPU.
+func yieldCPU() {
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // cannot fail
+}
