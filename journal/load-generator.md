@@ -1,5 +1,7 @@
 # The load generator
 
+The generator is open loop and checks each reply on arrival. It busy-waits where the machine has spare cores, and otherwise sleeps on a `timerfd`, with one thread per process if the machine is crowded.
+
 ## Problem
 
 The main job is 330,000 requests a second from 4,000 clients, and its number is a count of reads over 10 ms. The generator must send on time, check every reply for content and freshness, and spread over many processes and machines, because one process has 20,000 descriptors and the clients need 240,000.
@@ -45,7 +47,7 @@ At 33,000 requests a second (shared, one run each):
 | 4 × 1 | 73 | 1.28 | 2.21 |
 | 4 × 2 | 108 | 0.52 | 1.31 |
 
-Idle threads spin in Go's scheduler, and with one thread a scan's check delays sends. The default is one process per 45,000 requests a second, with up to eight threads ([processor-share.md](processor-share.md)).
+Idle threads spin in Go's scheduler, and with one thread a scan's check delays sends. Without busy-waiting, the default is one process per 45,000 requests a second, with up to eight threads ([processor-share.md](processor-share.md)).
 
 At 330,000 a second, beside six servers on the idle machine:
 
@@ -79,7 +81,7 @@ Both changes were measured together, on the idle machine, in three alternating r
 The guess that one thread is always best was wrong. It wins when the machine is full, and loses when cores are idle, because scans then share a thread with each other and with every get.
 So `bench` chooses one thread only when that takes at least a quarter as many generators as there are cores. The commit "Give generators one thread only when the machine is crowded" removed the unconditional form.
 
-Callbacks on several threads were tried too (shared). The dispatcher then makes every system call of the sends, and was 60% busy at 14,000 requests a second; send lag p99 was 30 to 34 ms in `scan-churn.json`. A generator with several threads therefore keeps the blocking calls.
+Callbacks on several threads were tried too (shared). The dispatcher then makes every system call of the sends, and was 60% busy at 14,000 requests a second; send lag p99 was 30 to 34 ms in `scan-churn.json`. A generator with several threads therefore keeps the blocking calls, unless it busy-waits.
 
 On one thread a scan yields every 256 rows. `runtime.Gosched` would not do: the scheduler resumes a runnable goroutine before it polls the network. The scan writes to an eventfd and waits for the poller instead.
 
@@ -102,3 +104,23 @@ Planned at 24,000 requests a second, a single-threaded generator was 88% busy, a
 Lag p99 at `--rate-scale 7` is now 3.4 to 4.3 ms (idle machine, three runs). At `--rate-scale 10` the generators use 12.1 to 12.8 cores instead of 13.1 to 13.6.
 
 Identical runs had a get p99 of 0.6 ms and of 90 ms within one minute, with 0.1 and 10 cores of steal time. The report therefore states the steal time.
+
+## Busy-waiting
+
+Waking a thread takes 50 to 500 µs on a virtual machine, and a request needed two wake-ups before it was sent. An independent generator that busy-waits had a send lag p99 of 0.07 to 0.15 ms, which made 0.15 ms at 33,000 requests a second the target.
+
+In this mode the dispatcher spins on the clock and sends through the client's callbacks, while other threads read replies and run scans. There is one process per 13,000 requests a second, so that the sends keep a dispatcher under a third busy. `bench` chooses the mode if that takes at most one process per four cores, and never for a rate search.
+
+`kobalt-tenth.json` on the idle machine, three runs each, in milliseconds:
+
+| Generator and servers | Rate | Processes | Generator cores | Send lag p99 | Calm read p50 | Calm read p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `timerfd`, 0.2.0 | 33,000 | 1 | 3.0–3.3 | 0.62–0.64 | 0.40–0.42 | 1.18–1.22 |
+| Busy-waiting without a yield, 30b9851 | 33,000 | 3 | 4.4–4.5 | 0.35–0.38 | 0.24–0.25 | 3.4–3.5 |
+| The same, `--rate-scale 3.03 --no-faults --duration 10s` | 100,300 | 8 | 11.2–11.4 | 1.7–2.2 | 0.41–0.52 | 5.5–6.5 |
+
+The lag target was missed. Default flags drove 100,000 requests a second without a failure, but all three reports named the generator as the limit.
+
+The median fell and the p99 tripled. The probable cause is that Linux queues the thread that a loopback send wakes on the sender's CPU, expecting the sender to sleep, and it then waits for the spinning thread's time slice. The loop therefore calls `sched_yield` since 5a157fc. In three pairs of 4 s runs at a load average of 100 (shared), read p99 went from 6.7, 16.5 and 16.5 ms to 2.2, 14.4 and 11.6. Those ranges overlap, and the yield has not been measured on an idle machine. At 33,000 a second, `--generators 1` selects the `timerfd` mode for a comparison on the same servers.
+
+A generator that has sent every request over 250 ms late for 5 s ends the run with an error. Before that rule, it fell up to 30 s behind and reported its own lag as failed requests.
