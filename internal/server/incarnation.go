@@ -156,5 +156,6 @@ func (n *incarnation) trimLog() {
 		return
 	}
 	n.log.Truncate(position)
+	engine.SpreadFlushes(n.log.GetNextPosition(), n.server.config.MaxLogBytes)
 	engine.FlushBefore(n.log.GetFlushPosition(n.server.config.MaxLogBytes))
 }

@@ -58,6 +58,9 @@ func (p *rowPins) appendNewPin(r *reader, reply, payload []byte) ([]byte, error)
 	if err := r.get.Decode(payload); err != nil {
 		return reply, err
 	}
+	if err := r.server.engine.CheckPinMemory(); err != nil {
+		return reply, translateError(err)
+	}
 	view, route, err := r.pinView(&r.get.Target)
 	if err != nil {
 		return reply, err

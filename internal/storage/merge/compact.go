@@ -16,6 +16,9 @@ type Output interface {
 	SetRangeTombstones(tombstones []row.Range)
 }
 
+// SkipObserver is an Output that is also told of each row that Compact drops.
+type SkipObserver interface{ SkipRow() }
+
 const (
 	// A row is rewritten as Complete if this many older sources may have it...
 	minHolderCount = 2
@@ -58,6 +61,7 @@ func Compact(ctx context.Context, inputs, older []Source, retention Retention, o
 			return err
 		}
 		if len(merger.deltas) == 0 {
+			compaction.skipRow()
 			continue
 		}
 		// The output keeps the range tombstone, but a row that it hides in the
@@ -95,9 +99,16 @@ func (c *compaction) writeRow(deltas []row.Delta, isCovered bool) error {
 		return err
 	}
 	if !result.HasCells() && len(result.Tombstones) == 0 && (holderCount == 0 || result.Flags&row.Complete == 0) {
+		c.skipRow()
 		return nil
 	}
 	return c.output.Add(result)
+}
+
+func (c *compaction) skipRow() {
+	if observer, isObserver := c.output.(SkipObserver); isObserver {
+		observer.SkipRow()
+	}
 }
 
 // countHolders counts the older sources that may have key, up to minHolderCount.

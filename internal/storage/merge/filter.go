@@ -43,18 +43,19 @@ func (m *filterMask) getMissingBits(line *[FilterLineBytes]byte) uint64 {
 		m[2]&^binary.LittleEndian.Uint64(line[16:]) | m[3]&^binary.LittleEndian.Uint64(line[24:])
 }
 
-// BuildFilter returns the filter of a set of key hashes. It has at least one line.
-func BuildFilter(hashes []uint64) Filter {
-	filter := make(Filter, (len(hashes)/filterKeysPerLine+1)*FilterLineBytes)
+// GetFilterBytes returns the length of a Filter of keyCount keys: at least one line.
+func GetFilterBytes(keyCount int) int { return (keyCount/filterKeysPerLine + 1) * FilterLineBytes }
+
+// AddHashes adds the keys with hashes.
+func (f Filter) AddHashes(hashes []uint64) {
 	var mask filterMask
 	for _, hash := range hashes {
 		mask.resetHash(hash)
-		line := filter.getLine(hash)
+		line := f.getLine(hash)
 		for word, bits := range mask {
 			binary.LittleEndian.PutUint64(line[8*word:], binary.LittleEndian.Uint64(line[8*word:])|bits)
 		}
 	}
-	return filter
 }
 
 func (f Filter) getLine(hash uint64) *[FilterLineBytes]byte {

@@ -45,7 +45,7 @@ func TestBackPressureSparesALightTable(t *testing.T) {
 	})
 }
 
-func TestCacheGivesUpMemoryForOversizedRequestsAndRows(t *testing.T) {
+func TestCacheGivesUpMemoryForOversizedRequests(t *testing.T) {
 	const classBytes = 1 << 20
 	budget := admission.NewBudget(6 * classBytes)
 	runWithRegion(t, region.Config{Budget: budget}, &pb.Family{}, func(h *harness) {
@@ -55,8 +55,6 @@ func TestCacheGivesUpMemoryForOversizedRequestsAndRows(t *testing.T) {
 		require.EqualValues(h.t, 9*classBytes, h.Engine.GetCounters().Cache.ReservedBytes)
 		oversized.Release()
 		h.putRows(0, 1, strings.Repeat("v", 4*classBytes))
-		h.advanceTime(time.Second)
-		require.Greater(h.t, h.Engine.GetCounters().Cache.ReservedBytes, uint64(30*classBytes))
 		h.flushRegion()
 		h.advanceTime(3 * time.Minute)
 		require.Less(h.t, h.Engine.GetCounters().Cache.ReservedBytes, uint64(1<<10), "only the metadata of the file remains")

@@ -47,7 +47,7 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 }
 
 func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, horizon requestHorizon) error {
-	set, readPoint := r.acquireSources()
+	set, readPoint := r.acquireFiles()
 	if set == nil {
 		return ErrClosed
 	}
@@ -65,9 +65,11 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 		return err
 	}
 	defer output.releaseFile()
+	hasHeldRows := set.manifest.HasHeldRows || hasStoredRows(ctx, set)
 	err = r.commitChange(ctx, change{output: output, update: func(manifest *pb.Manifest) {
 		manifest.Files = slices.Replace(manifest.Files, inputs.start, inputs.end, output.listReferences()...)
 		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)
+		manifest.HasHeldRows = manifest.HasHeldRows || hasHeldRows
 		clearFinishedSchemaChange(manifest)
 	}})
 	if err != nil {
@@ -85,6 +87,7 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 func newCompactionJob(set *sourceSet, inputs fileInterval, readPoint int64, horizon requestHorizon) (*fileJob, error) {
 	job := &fileJob{
 		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
+		hasDeletions: sumHiddenBytes(set.manifest.Files[inputs.start:inputs.end]) > 0,
 	}
 	addRequest := horizon.skipForgotten(skipDuplicateEntries(job.requests.addEntry))
 	for _, input := range set.files[inputs.start:inputs.end] {

@@ -22,7 +22,10 @@ type Counters struct {
 	MergedBytes uint64
 	// StandbyBytes is the memory of the standbys' memtables and request ids, and of the feeds.
 	StandbyBytes uint64
-	Cache        blockcache.Counters
+	// JobBytes is the memory of flushes and compactions, and RetiredBytes that of the flushed
+	// memtables that views keep alive.
+	JobBytes, RetiredBytes uint64
+	Cache                  blockcache.Counters
 }
 
 type engineCounters struct {
@@ -33,7 +36,7 @@ type engineCounters struct {
 // regionCounters are per region, so that requests share no cache line.
 type regionCounters struct {
 	readCount, mergedSourceCount, skippedEntryCount    atomic.Uint64
-	scannedRowCount, avoidableReadCost                 atomic.Uint64
+	scannedRowCount, avoidableReadCost, deletionCount  atomic.Uint64
 	writeCount, duplicateWriteCount, refusedWriteCount atomic.Uint64
 }
 
@@ -61,6 +64,7 @@ func (e *Engine) GetCounters() Counters {
 	}
 	totals.MergedBytes = uint64(sumMergedBytes(regions))
 	totals.StandbyBytes = uint64(e.standbyBytes.Load() + e.feedBytes.Load())
+	totals.JobBytes, totals.RetiredBytes = uint64(e.jobBytes.Load()), uint64(e.retiredBytes.Load())
 	own := &e.counters
 	totals.FlushCount, totals.FlushFailureCount, totals.FlushedBytes = own.flushCount.Load(), own.flushFailureCount.Load(), own.flushedBytes.Load()
 	totals.CompactionCount, totals.CompactionFailureCount = own.compactionCount.Load(), own.compactionFailureCount.Load()

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -30,7 +32,10 @@ const (
 	requestPercent = 10
 	// resultPercent is for the resultCache.
 	resultPercent = 5
-	mergedPercent = 12
+	// largeCellsPercent is for jobMemory.reserveCells, and retiredPercent for CheckPinMemory.
+	largeCellsPercent = 15
+	retiredPercent    = 15
+	mergedPercent     = 12
 
 	maxDefaultFlushBytes = 64 << 20
 )
@@ -72,12 +77,14 @@ type Engine struct {
 	memtableBytes, requestBytes atomic.Int64
 	standbyBytes, feedBytes     atomic.Int64
 	ingestionBytes              atomic.Int64
-	// largestRecordBytes is about the largest record logged since the scheduler read it.
-	largestRecordBytes atomic.Int64
-	flushPosition      atomic.Uint64
-	isCompactionPaused atomic.Bool
-	impairment         atomic.Pointer[string]
-	counters           engineCounters
+	// jobBytes sums every jobMemory, and retiredBytes the memtables that only views hold.
+	jobBytes, retiredBytes atomic.Int64
+	largeCellsMemory       *semaphore.Weighted
+	logExtent              atomic.Pointer[logExtent]
+	flushPosition          atomic.Uint64
+	isCompactionPaused     atomic.Bool
+	impairment             atomic.Pointer[string]
+	counters               engineCounters
 
 	mutex sync.Mutex
 	// regions is replaced, never modified.
@@ -95,10 +102,11 @@ func NewEngine(config Config) *Engine {
 	config.MergedBytes = cmp.Or(config.MergedBytes, config.MemoryBytes*mergedPercent/100)
 	e := &Engine{config: config, cache: blockcache.New(config.MemoryBytes), pacer: newPacer(), wakeups: make(chan struct{}, 1)}
 	e.feedSignals = make(chan struct{}, 1)
+	e.largeCellsMemory = semaphore.NewWeighted(e.getBudget(largeCellsPercent))
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	e.readScratches.New = func() any { return &readScratch{} }
 	e.writeScratches.New = func() any { return &writeScratch{} }
-	e.workers.Go((&scheduler{engine: e, results: make(chan jobResult)}).scheduleJobs)
+	e.workers.Go(newScheduler(e).scheduleJobs)
 	return e
 }
 
@@ -133,6 +141,12 @@ func (e *Engine) FlushBefore(position uint64) {
 	if e.flushPosition.Swap(position) != position {
 		syncutil.SendSignal(e.wakeups)
 	}
+}
+
+// SpreadFlushes tells the engine where the log ends and at which size FlushBefore will be
+// called, so that it can flush regions one by one ahead of that.
+func (e *Engine) SpreadFlushes(nextPosition, maxLogBytes uint64) {
+	e.logExtent.Store(&logExtent{nextPosition, maxLogBytes})
 }
 
 // GetImpairment returns why flushes keep failing, or "" if they do not.
@@ -202,11 +216,8 @@ func (e *Engine) releaseBuffer(buffer *writeBuffer) {
 	}
 }
 
-// estimateTransientBytes returns the memory that very large rows take outside every share.
-func (e *Engine) estimateTransientBytes() int64 {
-	// A flush holds 4 copies of a cell, and a compaction 8. Smaller rows fit the slack.
-	const jobCopyCount, slackRowBytes = 12, 1 << 20
+// getOverdrawnBytes returns what very large requests hold beyond Config.Budget.
+func (e *Engine) getOverdrawnBytes() int64 {
 	budget := e.config.Budget
-	overdrawnBytes := budget.Requests.GetCounters().OverdrawnBytes + budget.Work.GetCounters().OverdrawnBytes
-	return int64(overdrawnBytes) + jobCopyCount*max(e.largestRecordBytes.Swap(0)-slackRowBytes, 0)
+	return int64(budget.Requests.GetCounters().OverdrawnBytes + budget.Work.GetCounters().OverdrawnBytes)
 }

@@ -116,11 +116,7 @@ func (r *Region) appendRecord(scratch *writeScratch) error {
 		return fmt.Errorf("append to the log of region %d: %w: %w", r.id, ErrUnavailable, err)
 	}
 	active := r.sources.Load().active
-	recordBytes := int64(len(scratch.payload))
-	r.writeLoad.recentBytes.Add(recordBytes)
-	if recordBytes > r.engine.largestRecordBytes.Load() {
-		r.engine.largestRecordBytes.Store(recordBytes)
-	}
+	r.writeLoad.recentBytes.Add(int64(len(scratch.payload)))
 	active.firstPosition = min(active.firstPosition, position)
 	if r.feed != nil {
 		r.feed.addRecord(position, r.sequence+1, scratch.payload)
@@ -139,6 +135,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	case recordDeleteRange:
 		active.table.DeleteRange(applied.keys, applied.timestamp)
 	}
+	r.noteRecord(active, applied)
 	if !applied.id.IsZero() {
 		entry := newRequestEntry(applied.id, r.engine.storeResult(applied.id, applied.result))
 		r.requests.addEntry(entry)

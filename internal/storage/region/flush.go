@@ -71,6 +71,7 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	snapshot.Reset(&frozen.table, frozen.lastTimestamp)
 	job := fileJob{
 		set: set, inputs: []merge.Source{&snapshot}, olderCount: len(set.files), timestamp: frozen.lastTimestamp, isPaced: isPaced,
+		hasDeletions: frozen.hasDeletions.Load(),
 	}
 	if err := decodeRequestBlock(frozen.requests.data, horizon.floor, horizon.skipForgotten(job.requests.addEntry)); err != nil {
 		return err
@@ -82,6 +83,7 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	defer output.releaseFile()
 	err = r.commitChange(ctx, change{output: output, isFlush: true, update: func(manifest *pb.Manifest) {
 		manifest.Files = append(manifest.Files, output.listReferences()...)
+		manifest.HasHeldRows = manifest.HasHeldRows || frozen.hasCells
 		manifest.FlushedSequence = frozen.lastSequence
 		manifest.TimestampMark = max(manifest.TimestampMark, frozen.lastTimestamp)
 		// A promoted standby may have the inherited records in two buffers.

@@ -67,7 +67,7 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 	}
 	frozen := set.frozen
 	if committed.isFlush {
-		r.engine.releaseBuffer(frozen)
+		r.engine.retireBuffer(frozen)
 		frozen = nil
 	}
 	if committed.output != nil {
@@ -102,6 +102,8 @@ func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
 			reference.HiddenBytes /= 2
 		}
 	}
+	// The compaction that follows a split finds out which halves have rows.
+	clipped.HasHeldRows = false
 	clearFinishedSchemaChange(clipped)
 	return clipped
 }
@@ -115,6 +117,7 @@ func MergeManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	}
 	merged := proto.CloneOf(left)
 	merged.Files = append(merged.Files, proto.CloneOf(right).Files...)
+	merged.HasHeldRows = left.HasHeldRows && right.HasHeldRows
 	merged.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
 	merged.TimestampMark = max(left.TimestampMark, right.TimestampMark)
 	merged.RequestFloor = max(left.RequestFloor, right.RequestFloor)

@@ -69,7 +69,7 @@ func (r *Region) mergeFilesInMemory(ctx context.Context, maxBytes int64) error {
 		return err
 	}
 	writer := sstable.NewMemoryWriter(expectedBytes, r.engine.config.BlockBytes)
-	sink := &rowSink{Writer: writer.Writer, pacer: r.engine.pacer, isPaced: true, sliceStartTime: time.Now()}
+	sink := &rowSink{Writer: writer.Writer, destination: &lazyFile{ctx: ctx}, memory: jobMemory{engine: r.engine}, pacer: r.engine.pacer, isPaced: true, sliceStartTime: time.Now()}
 	retention := merge.Retention{Schema: set.schema, Now: r.getExpiryTime(set, readPoint)}
 	if err := merge.Compact(ctx, set.listFileSources(start, len(set.files)), set.listFileSources(0, start), retention, sink); err != nil {
 		return err

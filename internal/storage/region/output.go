@@ -21,6 +21,8 @@ type fileJob struct {
 	timestamp int64
 	requests  requestBlock
 	isPaced   bool
+	// hasDeletions is set if inputs may delete cells of older files.
+	hasDeletions bool
 	// rewriter is set only by RepairClock.
 	rewriter *timestampRewriter
 }
@@ -56,7 +58,7 @@ func (o *outputFile) releaseFile() {
 func (r *Region) writeFile(ctx context.Context, job *fileJob) (*outputFile, error) {
 	sink := r.newRowSink(ctx, job.set.manifest, job.isPaced)
 	defer sink.abortFile()
-	sink.rewriter = job.rewriter
+	sink.rewriter, sink.chargesBuffers = job.rewriter, true
 	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), r.getRetention(job), sink); err != nil {
 		return nil, err
 	}
@@ -81,11 +83,18 @@ func (r *Region) finishFile(ctx context.Context, job *fileJob, sink *rowSink) (*
 	if err != nil {
 		return nil, err
 	}
+	tombstoneCount := properties.TombstoneCount
+	if job.hasDeletions {
+		// A row that was deleted and written again has no tombstone.
+		tombstoneCount = max(tombstoneCount, min(properties.RowCount, 1))
+	}
 	written := r.engine.openFile(&pb.FileReference{
 		File: stored, StartKey: r.keys.Start, EndKey: r.keys.End, NewestRequestTime: job.requests.newestTime,
 		ReferencedBytes: stored.SizeBytes,
-		HiddenBytes:     estimateHiddenBytes(job.set.files[:job.olderCount], properties.TombstoneCount, sink.rangeTombstones),
-		ExpiryTimestamp: estimateExpiry(r.getRetention(job), properties),
+		HiddenBytes:     estimateHiddenBytes(job.set.files[:job.olderCount], tombstoneCount, sink.rangeTombstones),
+		ExpiryTimestamp: sink.expiries.selectRewriteTime(r.getRetention(job).Now),
+		RequestBytes:    sink.GetSideBlockBytes(),
+		HasOnlyRequests: !sink.hasRows && len(sink.rangeTombstones) == 0,
 	})
 	if err := written.reader.Warm(ctx); err != nil {
 		written.releaseReference()
@@ -115,12 +124,19 @@ func (f *lazyFile) Write(data []byte) (int, error) {
 	return f.writer.Write(data)
 }
 
+// skippedRowBytes is the size of a written row that costs as much as a dropped one.
+const skippedRowBytes = 64
+
 // rowSink is a merge.Output that observes and paces what goes into a file.
 type rowSink struct {
 	*sstable.Writer
-	destination     *lazyFile
-	pacer           *pacer
-	rewriter        *timestampRewriter
+	destination *lazyFile
+	pacer       *pacer
+	rewriter    *timestampRewriter
+	expiries    *expirySampler
+	memory      jobMemory
+	// chargesBuffers is false for an ingestion, which charges its own.
+	chargesBuffers  bool
 	isPaced         bool
 	sliceStartTime  time.Time
 	slicedBytes     int
@@ -130,14 +146,20 @@ type rowSink struct {
 
 func (r *Region) newRowSink(ctx context.Context, manifest *pb.Manifest, isPaced bool) *rowSink {
 	destination := &lazyFile{ctx: ctx, files: r.engine.config.Files, replicaServerIDs: manifest.ReplicaServerIds}
-	return &rowSink{
+	sink := &rowSink{
 		Writer: sstable.NewWriter(destination, r.engine.config.BlockBytes), destination: destination,
 		pacer: r.engine.pacer, isPaced: isPaced, sliceStartTime: time.Now(),
+		expiries: newExpirySampler(manifest.Schema), memory: jobMemory{engine: r.engine},
 	}
+	sink.OnFilterProgress = sink.paceBytes
+	return sink
 }
 
-// abortFile lets the file be collected, unless finishFile has passed it to an outputFile.
+// abortFile releases the memory of the sink. It lets the file be collected, unless finishFile
+// has passed it to an outputFile.
 func (s *rowSink) abortFile() {
+	s.memory.releaseCells()
+	s.memory.setBufferBytes(0)
 	if s.destination.writer != nil {
 		s.destination.writer.Release()
 	}
@@ -152,17 +174,38 @@ func (s *rowSink) Add(delta *row.Delta) error {
 		delta = rewritten
 	}
 	s.hasRows = true
-	s.paceBytes(delta.GetSize())
+	if err := s.admitCells(&delta.Row, delta.Flags&row.MultiTimestamp == 0); err != nil {
+		return err
+	}
+	defer s.memory.releaseCells()
 	if delta.Fragments != nil {
 		delta.Fragments = pacedFragments{delta.Fragments, s}
 	}
 	return s.Writer.Add(delta)
 }
 
+// SkipRow implements merge.SkipObserver.
+func (s *rowSink) SkipRow() { s.paceBytes(skippedRowBytes) }
+
+// admitCells precedes the write of a row or of a fragment.
+func (s *rowSink) admitCells(cells *row.Row, hasOneTimestamp bool) error {
+	byteCount := len(cells.Key) + len(cells.Layout) + len(cells.Data)
+	s.expiries.addCells(cells, hasOneTimestamp)
+	s.paceBytes(byteCount)
+	return s.memory.reserveCells(s.destination.ctx, byteCount)
+}
+
 func (s *rowSink) paceBytes(byteCount int) {
 	s.slicedBytes += byteCount
-	if s.isPaced && s.slicedBytes >= sliceBytes {
-		s.slicedBytes, s.sliceStartTime = 0, s.pacer.finishSlice(s.sliceStartTime)
+	if s.slicedBytes < sliceBytes {
+		return
+	}
+	s.slicedBytes = 0
+	if s.chargesBuffers {
+		s.memory.setBufferBytes(jobBufferBytes + s.GetFilterMemoryBytes())
+	}
+	if s.isPaced {
+		s.sliceStartTime = s.pacer.finishSlice(s.sliceStartTime)
 	}
 }
 
@@ -174,10 +217,10 @@ type pacedFragments struct {
 
 func (p pacedFragments) ReadFragment() (*row.Row, error) {
 	fragment, err := p.fragments.ReadFragment()
-	if fragment != nil {
-		p.sink.paceBytes(len(fragment.Layout) + len(fragment.Data))
+	if fragment == nil || err != nil {
+		return nil, err
 	}
-	return fragment, err
+	return fragment, p.sink.admitCells(fragment, false)
 }
 
 func (s *rowSink) SetRangeTombstones(tombstones []row.Range) {

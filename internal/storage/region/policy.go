@@ -2,12 +2,11 @@ package region
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/merge"
-	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
 
 const (
@@ -16,6 +15,9 @@ const (
 	// log3(region size / flush size) times.
 	minTierFileCount = 4
 	tierGrowthFactor = 3
+	// Each region adds its own part of tierGrowthSpread to that factor, so that regions of
+	// equal age reach their large compactions at different times.
+	tierGrowthSpread = 0.5
 	// minTierFileBytes is the size that smaller files count as.
 	minTierFileBytes = 64 << 10
 	// A region below smallRegionBytes has no tier until it has smallRegionFileCount
@@ -23,10 +25,8 @@ const (
 	// failover or move adds a file. The count is below backlogFileCount.
 	smallRegionBytes     = 128 << 10
 	smallRegionFileCount = 10
-	// A region is compacted fully when tombstones hide 1/hiddenShare of it, and
-	// a file is rewritten when 1/expiredShare of it has expired.
-	hiddenShare  = 4
-	expiredShare = 3
+	// A region is compacted fully when tombstones hide 1/hiddenShare of it.
+	hiddenShare = 4
 	// minReclaimedBytes is the least that is worth a compaction to reclaim.
 	minReclaimedBytes = 16 << 10
 
@@ -53,20 +53,22 @@ type compactionPlan struct {
 	priority float64
 }
 
-// planCompaction chooses a compaction at the TTL clock now. avoidableReadCost
-// is what reads have paid since the last full compaction, beyond what they
+// planCompaction chooses a compaction at the TTL clock now. Request ids below requestFloor
+// are obsolete.
+//
+// avoidableReadCost is what reads have paid since the last full compaction, beyond what they
 // would pay after one. Compacting when that reaches the compaction's own cost
 // never spends more than twice the optimum.
-func planCompaction(manifest *pb.Manifest, now int64, avoidableReadCost uint64) compactionPlan {
+func planCompaction(manifest *pb.Manifest, now, requestFloor int64, avoidableReadCost uint64) compactionPlan {
 	if inputs := selectPrecedingFiles(manifest); !inputs.isEmpty() {
 		return compactionPlan{inputs: inputs, priority: math.Inf(1)}
 	}
 	totalBytes := sumReferencedBytes(manifest.Files)
 	readPressure := float64(avoidableReadCost) / (float64(totalBytes)*compactedByteCost + fixedCompactionCost)
 	plan := compactionPlan{inputs: selectAllFiles(manifest), needsFlush: readPressure >= 1}
-	if hiddenBytes := sumHiddenBytes(manifest.Files); !plan.needsFlush && hiddenBytes < max(totalBytes/hiddenShare, minReclaimedBytes) {
-		if plan.inputs = selectTier(manifest.Files); plan.inputs.isEmpty() {
-			plan.inputs = selectObsoleteFiles(manifest.Files, now)
+	if !plan.needsFlush && !isWorthReclaiming(sumHiddenBytes(manifest.Files), totalBytes, hiddenShare) {
+		if plan.inputs = selectTier(manifest.Files, getGrowthFactor(manifest.RegionId)); plan.inputs.isEmpty() {
+			plan.inputs = selectObsoleteFiles(manifest.Files, now, requestFloor)
 		}
 		if plan.inputs.isEmpty() {
 			return compactionPlan{}
@@ -86,8 +88,12 @@ func selectPrecedingFiles(manifest *pb.Manifest) fileInterval {
 	return fileInterval{0, end}
 }
 
+func getGrowthFactor(regionID uint64) float64 {
+	return tierGrowthFactor + tierGrowthSpread*rand.New(rand.NewPCG(regionID, 0)).Float64()
+}
+
 // selectTier returns the tier with the most files.
-func selectTier(files []*pb.FileReference) (best fileInterval) {
+func selectTier(files []*pb.FileReference, growthFactor float64) (best fileInterval) {
 	if len(files) < smallRegionFileCount && sumReferencedBytes(files) < smallRegionBytes {
 		return fileInterval{}
 	}
@@ -96,7 +102,7 @@ func selectTier(files []*pb.FileReference) (best fileInterval) {
 		for end := start + 1; end <= len(files); end++ {
 			size := max(files[end-1].ReferencedBytes, minTierFileBytes)
 			totalBytes, largestBytes = totalBytes+size, max(largestBytes, size)
-			if end-start >= max(minTierFileCount, best.end-best.start) && totalBytes >= tierGrowthFactor*largestBytes {
+			if end-start >= max(minTierFileCount, best.end-best.start) && float64(totalBytes) >= growthFactor*float64(largestBytes) {
 				best = fileInterval{start, end}
 			}
 		}
@@ -105,8 +111,8 @@ func selectTier(files []*pb.FileReference) (best fileInterval) {
 }
 
 // selectObsoleteFiles returns the files that still hold the other half of a
-// split, or else one file that has partly expired.
-func selectObsoleteFiles(files []*pb.FileReference, now int64) (selected fileInterval) {
+// split, or else one file whose cells or request ids have expired.
+func selectObsoleteFiles(files []*pb.FileReference, now, requestFloor int64) (selected fileInterval) {
 	for index, reference := range files {
 		if reference.ReferencedBytes < reference.File.SizeBytes {
 			selected.end = index + 1
@@ -116,31 +122,22 @@ func selectObsoleteFiles(files []*pb.FileReference, now int64) (selected fileInt
 		return selected
 	}
 	if index := slices.IndexFunc(files, func(reference *pb.FileReference) bool {
-		return reference.ExpiryTimestamp != 0 && reference.ExpiryTimestamp < now
+		return reference.ExpiryTimestamp != 0 && reference.ExpiryTimestamp < now ||
+			isMostlyRequestIDs(reference) && reference.NewestRequestTime < requestFloor
 	}); index >= 0 {
 		return fileInterval{index, index + 1}
 	}
 	return fileInterval{}
 }
 
-// estimateExpiry returns when 1/expiredShare of a file will have expired, if
-// its timestamps are uniform; zero means never. The result lies after
-// retention.Now, so cells without a TTL cannot cause endless rewrites.
-func estimateExpiry(retention merge.Retention, properties sstable.Properties) (timestamp int64) {
-	// minDelay keeps a short TTL from rewriting a file several times a second.
-	const minDelay = 10_000_000
-	for _, family := range retention.Schema.Families {
-		ttl := family.TtlMicroseconds
-		oldest := max(properties.MinTimestamp, retention.Now-ttl)
-		if ttl <= 0 || properties.MaxTimestamp < oldest {
-			continue
-		}
-		// A negative sum has overflowed, and is never reached.
-		if expiry := oldest + (properties.MaxTimestamp-oldest)/expiredShare + ttl; expiry > 0 && (timestamp == 0 || expiry < timestamp) {
-			timestamp = max(expiry, retention.Now+minDelay)
-		}
-	}
-	return timestamp
+// isWorthReclaiming reports whether obsoleteBytes are at least 1/share of totalBytes.
+func isWorthReclaiming(obsoleteBytes, totalBytes, share uint64) bool {
+	return obsoleteBytes >= max(totalBytes/share, minReclaimedBytes)
+}
+
+// isMostlyRequestIDs holds for what remains of rows that were written and deleted recently.
+func isMostlyRequestIDs(reference *pb.FileReference) bool {
+	return reference.HasOnlyRequests || reference.RequestBytes >= max(reference.File.SizeBytes*3/4, minReclaimedBytes)
 }
 
 // estimateHiddenBytes returns how much of older a new file's tombstones hide.

@@ -118,8 +118,8 @@ func (r *Region) Close() {
 		r.mutex.Unlock()
 		return
 	}
-	r.engine.releaseBuffer(set.active)
-	r.engine.releaseBuffer(set.frozen)
+	r.engine.retireBuffer(set.active)
+	r.engine.retireBuffer(set.frozen)
 	r.requests = requestTable{}
 	r.failAndUnlock(ErrClosed)
 	r.endLifetime()

@@ -1,11 +1,11 @@
 package region
 
 import (
-	"cmp"
 	"errors"
 	"runtime"
-	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -33,8 +33,13 @@ type scheduler struct {
 	results       chan jobResult
 	runningCounts [jobKindCount]int
 	reservedBytes int64
-	// transientBytes is a recent peak of estimateTransientBytes.
-	transientBytes int64
+	// overdrawnBytes is a recent peak of what requests hold beyond their budget.
+	overdrawnBytes int64
+	purgeLimiter   *rate.Limiter
+}
+
+func newScheduler(engine *Engine) *scheduler {
+	return &scheduler{engine: engine, results: make(chan jobResult), purgeLimiter: rate.NewLimiter(purgeBytesPerSecond, purgeBurstBytes)}
 }
 
 type jobKind int
@@ -46,13 +51,17 @@ const (
 	warmJob
 	// A mergeJob builds a mergedFile.
 	mergeJob
+	// A measurementJob flushes range tombstones if they hide much.
+	measurementJob
 	jobKindCount
 )
 
 type regionSchedule struct {
-	jobs     [jobKindCount]jobSchedule
-	isWarmed bool
-	merge    mergeSchedule
+	jobs              [jobKindCount]jobSchedule
+	isWarmed          bool
+	writes, deletions idleTimer
+	measurementTime   time.Time
+	merge             mergeSchedule
 }
 
 type jobSchedule struct {
@@ -115,6 +124,8 @@ func (s *scheduler) scheduleJobs() {
 		s.updateImpairment(regions)
 		s.startFlushes(regions)
 		s.startCompactions(regions)
+		s.startPurge(regions)
+		s.startMeasurement(regions)
 		s.startWarming(regions)
 		s.startMerge(regions)
 	}
@@ -129,6 +140,8 @@ func (s *scheduler) advanceTime() {
 	var requestBytes int64
 	for _, r := range s.engine.listRegions() {
 		r.advanceClock()
+		r.schedule.writes.advanceTick(r.counters.writeCount.Load())
+		r.schedule.deletions.advanceTick(r.counters.deletionCount.Load())
 		r.dropIdleMergedFile()
 		r.mutex.Lock()
 		requestBytes += r.requests.expireEntries(tickInterval, window, clusterTime)
@@ -137,15 +150,15 @@ func (s *scheduler) advanceTime() {
 	}
 	s.engine.requestBytes.Store(requestBytes)
 	s.engine.results.expireResults(tickInterval)
-	s.transientBytes = s.transientBytes * 15 / 16
+	s.overdrawnBytes = s.overdrawnBytes * 15 / 16
 }
 
 // reserveMemory takes the memory of memtables, request ids, results, merged files,
-// standbys and large rows from the cache.
+// standbys and large requests from the cache.
 func (s *scheduler) reserveMemory(regions []*Region) {
-	s.transientBytes = max(s.transientBytes, s.engine.estimateTransientBytes())
-	usedBytes := s.transientBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
-	usedBytes += s.engine.standbyBytes.Load() + s.engine.feedBytes.Load()
+	s.overdrawnBytes = max(s.overdrawnBytes, s.engine.getOverdrawnBytes())
+	usedBytes := s.overdrawnBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
+	usedBytes += s.engine.standbyBytes.Load() + s.engine.feedBytes.Load() + s.engine.retiredBytes.Load()
 	if usedBytes != s.reservedBytes {
 		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
 		s.reservedBytes = usedBytes
@@ -160,39 +173,6 @@ func (s *scheduler) updateImpairment(regions []*Region) {
 		}
 	}
 	s.engine.impairment.Store(nil)
-}
-
-// startFlushes starts the flushes that are due, and those of the largest other
-// memtables until the rest fit their budget.
-func (s *scheduler) startFlushes(regions []*Region) {
-	type candidate struct {
-		region    *Region
-		sizeBytes int64
-		isDue     bool
-	}
-	engine, now := s.engine, time.Now()
-	excessBytes := engine.memtableBytes.Load() - engine.getBudget(flushPercent)
-	var candidates []candidate
-	for _, r := range regions {
-		state := r.getBufferState()
-		if r.schedule.jobs[flushJob].isRunning {
-			excessBytes -= cmp.Or(state.frozenBytes, state.activeBytes)
-		}
-		isDue := state.hasFailedFlush || state.hasInheritedLogs || state.activeBytes >= engine.config.FlushBytes ||
-			state.firstPosition < engine.flushPosition.Load()
-		if state.isWritable && r.schedule.jobs[flushJob].canStart(now) && (isDue || excessBytes >= 0 && state.activeBytes > 0) {
-			candidates = append(candidates, candidate{r, state.activeBytes + state.frozenBytes, isDue})
-		}
-	}
-	slices.SortFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.sizeBytes, left.sizeBytes) })
-	for _, next := range candidates {
-		if s.runningCounts[flushJob] < maxFlushCount && (next.isDue || excessBytes >= 0) {
-			excessBytes -= next.sizeBytes
-			// Writes would be refused if a flush that frees memory waited for reads.
-			isPaced := engine.memtableBytes.Load() < engine.getBudget((flushPercent+refusalPercent)/2)
-			s.startJob(next.region, flushJob, func() error { return next.region.flushMemtables(engine.lifetime, isPaced) })
-		}
-	}
 }
 
 func (s *scheduler) startCompactions(regions []*Region) {
@@ -226,7 +206,10 @@ func (s *scheduler) startWarming(regions []*Region) {
 }
 
 func (r *Region) planCompaction(manifest *pb.Manifest) compactionPlan {
-	return planCompaction(manifest, limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load()), r.counters.avoidableReadCost.Load())
+	r.mutex.Lock()
+	requestFloor := r.requests.floor
+	r.mutex.Unlock()
+	return planCompaction(manifest, limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load()), requestFloor, r.counters.avoidableReadCost.Load())
 }
 
 func (r *Region) runCompaction(needsFlush bool) error {

@@ -51,6 +51,13 @@ type writeBuffer struct {
 	// chargedBytes is the buffer's part of account.
 	chargedBytes int64
 	account      *atomic.Int64
+	// referenceCount counts the sourceSets with the buffer. The last one releases it from
+	// retiredAccount, which retireBuffer sets.
+	referenceCount atomic.Int32
+	retiredAccount *atomic.Int64
+	// noteRecord sets these.
+	hasCells                          bool
+	hasDeletions, hasUnmeasuredRanges atomic.Bool
 }
 
 const noPosition = ^uint64(0)
@@ -101,6 +108,8 @@ func (f *file) readRequests(floor int64, visit func(requestEntry)) error {
 func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer, openFiles []*file, merged *mergedFile) *sourceSet {
 	set := &sourceSet{manifest: manifest, schema: e.internSchema(manifest.Schema), active: active, frozen: frozen}
 	set.referenceCount.Store(1)
+	active.addReferences(1)
+	frozen.addReferences(1)
 	for _, reference := range manifest.Files {
 		if index := slices.IndexFunc(openFiles, func(open *file) bool { return open.canServe(reference) }); index >= 0 {
 			openFiles[index].referenceCount.Add(1)
@@ -149,6 +158,8 @@ func (s *sourceSet) listFileSources(start, end int) []merge.Source {
 
 func (s *sourceSet) releaseReference() {
 	if s.referenceCount.Add(-1) == 0 {
+		s.active.addReferences(-1)
+		s.frozen.addReferences(-1)
 		for _, listed := range s.files {
 			listed.releaseReference()
 		}

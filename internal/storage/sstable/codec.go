@@ -71,9 +71,13 @@ func computeChecksum(content []byte, offset uint64) uint32 {
 
 // appendStoredBlock appends content and a trailer.
 func appendStoredBlock(buffer, content []byte, codec byte, offset uint64) []byte {
-	start := len(buffer)
-	buffer = append(append(buffer, content...), codec)
-	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:], offset))
+	return appendTrailer(append(buffer, content...), content, codec, offset)
+}
+
+func appendTrailer(buffer, content []byte, codec byte, offset uint64) []byte {
+	buffer = append(buffer, codec)
+	// The checksum of content seeds that of the codec.
+	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[len(buffer)-1:], uint64(computeChecksum(content, offset))))
 }
 
 func verifyStoredBlock(stored []byte, offset uint64) error {

@@ -12,11 +12,21 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
-// writeBufferBytes is the amount of output that a Writer passes on at once.
-const writeBufferBytes = 256 << 10
+const (
+	// writeBufferBytes is the amount of output that a Writer passes on at once.
+	writeBufferBytes = 256 << 10
+	// Key hashes are kept in batches, so that millions of them are never copied at once.
+	hashBatchCount = 1 << 10
+	// filterCostBytes is the size of a row that takes as long to write as one key to add to the filter.
+	filterCostBytes = 32
+)
 
 // Writer writes one file. After an error every call returns that error.
 type Writer struct {
+	// OnFilterProgress, if set, is called while Finish builds the filter, with the bytes
+	// of rows that are as much work as was done since the previous call.
+	OnFilterProgress func(byteCount int)
+
 	output     io.Writer
 	blockBytes int
 	// isUncompressed is set in a MemoryWriter.
@@ -28,14 +38,15 @@ type Writer struct {
 	payload []byte
 	encoder blockEncoder
 
-	block      blockBuilder
-	partition  []indexEntry
-	partitions []indexEntry
-	hashes     []uint64
-	suffixes   suffixSummaryBuilder
-	sideBlock  []byte
-	hasCells   bool
-	metadata   metadata
+	block       blockBuilder
+	partition   []indexEntry
+	partitions  []indexEntry
+	hashes      []uint64
+	hashBatches [][]uint64 // precede hashes
+	suffixes    suffixSummaryBuilder
+	sideBlock   []byte
+	hasCells    bool
+	metadata    metadata
 }
 
 // NewWriter returns a writer of data blocks of about blockBytes before
@@ -62,6 +73,9 @@ func (w *Writer) Add(delta *row.Delta) error {
 	w.suffixes.addKey(properties.LastKey, delta.Key)
 	w.updateProperties(delta)
 	hash := merge.HashKey(delta.Key)
+	if len(w.hashes) == hashBatchCount {
+		w.hashBatches, w.hashes = append(w.hashBatches, w.hashes), make([]uint64, 0, hashBatchCount)
+	}
 	w.hashes = append(w.hashes, hash)
 	if delta.Fragments != nil || delta.GetSize() > maxInlineDeltaBytes {
 		delta = w.writeWideRow(delta)
@@ -132,11 +146,26 @@ func (w *Writer) writeEncodedBlock(payload []byte, compress func([]byte) ([]byte
 	if compress != nil && !w.isUncompressed {
 		payload, codec = compress(payload)
 	}
+	if len(payload) > writeBufferBytes {
+		return w.writeLargeBlock(payload, codec)
+	}
 	w.buffer = appendStoredBlock(w.buffer, payload, codec, w.offset)
 	written := handle{offset: w.offset, length: uint32(len(w.buffer) - start)}
 	if w.offset = written.getEnd(); len(w.buffer) >= writeBufferBytes {
 		w.flushBuffer()
 	}
+	return written
+}
+
+// writeLargeBlock bypasses the buffer, and releases the scratch memory that content has grown.
+func (w *Writer) writeLargeBlock(content []byte, codec byte) handle {
+	w.flushBuffer()
+	if w.err == nil {
+		_, w.err = w.output.Write(content)
+	}
+	written := handle{offset: w.offset, length: uint32(len(content) + trailerBytes)}
+	w.buffer, w.offset = appendTrailer(w.buffer, content, codec, w.offset), written.getEnd()
+	w.payload, w.encoder.compressed = nil, nil
 	return written
 }
 
@@ -147,8 +176,25 @@ func (w *Writer) flushBuffer() {
 	w.buffer = w.buffer[:0]
 }
 
+// GetSideBlockBytes returns the stored size of the side block after Finish.
+func (w *Writer) GetSideBlockBytes() uint64 { return uint64(w.metadata.sideBlock.length) }
+
+// GetFilterMemoryBytes returns the memory of the key hashes, and of the filter that
+// Finish will build from them.
+func (w *Writer) GetFilterMemoryBytes() int64 {
+	keyCount := (len(w.hashBatches) + 1) * hashBatchCount
+	return int64(8*keyCount + merge.GetFilterBytes(keyCount))
+}
+
 func (w *Writer) writeFilter() {
-	filter := merge.BuildFilter(w.hashes)
+	filter := make(merge.Filter, merge.GetFilterBytes(int(w.metadata.RowCount)))
+	for _, hashes := range append(w.hashBatches, w.hashes) {
+		filter.AddHashes(hashes)
+		if w.OnFilterProgress != nil {
+			w.OnFilterProgress(filterCostBytes * len(hashes))
+		}
+	}
+	w.hashBatches = nil
 	w.metadata.filterBytes, w.metadata.filterOffset = uint64(len(filter)), w.offset
 	if len(filter) <= maxResidentFilterBytes {
 		w.metadata.filter = filter

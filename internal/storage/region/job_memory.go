@@ -1,0 +1,99 @@
+package region
+
+import (
+	"context"
+	"fmt"
+)
+
+const (
+	// jobBufferBytes covers a job's read-ahead and the chunks on their way to the replicas.
+	jobBufferBytes = 3 << 20
+	// A row or fragment above largeCellsBytes has largeCellsCopyCount copies while it is
+	// written: as read, as merged, as encoded and as compressed.
+	largeCellsBytes     = 256 << 10
+	largeCellsCopyCount = 4
+)
+
+// jobMemory is what one flush, compaction or ingestion has taken from the block cache.
+type jobMemory struct {
+	engine                  *Engine
+	bufferBytes, largeBytes int64
+}
+
+func (m *jobMemory) addBytes(byteCount int64) {
+	m.engine.jobBytes.Add(byteCount)
+	m.engine.cache.Reserve(byteCount)
+}
+
+// setBufferBytes charges the memory that lasts until the file is finished.
+func (m *jobMemory) setBufferBytes(byteCount int64) {
+	if byteCount != m.bufferBytes {
+		m.addBytes(byteCount - m.bufferBytes)
+		m.bufferBytes = byteCount
+	}
+}
+
+// reserveCells replaces the charge for the previous cells by one for cellBytes. The large
+// cells of all jobs share largeCellsPercent of the budget; those that exceed it are written alone.
+func (m *jobMemory) reserveCells(ctx context.Context, cellBytes int) error {
+	m.releaseCells()
+	if cellBytes <= largeCellsBytes {
+		return nil
+	}
+	byteCount := largeCellsCopyCount * int64(cellBytes)
+	if err := m.engine.largeCellsMemory.Acquire(ctx, min(byteCount, m.engine.getBudget(largeCellsPercent))); err != nil {
+		return err
+	}
+	m.largeBytes = byteCount
+	m.addBytes(byteCount)
+	return nil
+}
+
+func (m *jobMemory) releaseCells() {
+	if m.largeBytes > 0 {
+		m.addBytes(-m.largeBytes)
+		m.engine.largeCellsMemory.Release(min(m.largeBytes, m.engine.getBudget(largeCellsPercent)))
+		m.largeBytes = 0
+	}
+}
+
+// retireBuffer releases a buffer that the region no longer lists. Its memory stays charged
+// until no view has it. The caller holds a reference to a sourceSet with buffer.
+func (e *Engine) retireBuffer(buffer *writeBuffer) {
+	if buffer != nil {
+		e.releaseBuffer(buffer)
+		buffer.retiredAccount = &e.retiredBytes
+		e.retiredBytes.Add(buffer.chargedBytes)
+	}
+}
+
+func (b *writeBuffer) addReferences(count int32) {
+	if b != nil && b.referenceCount.Add(count) == 0 && b.retiredAccount != nil {
+		b.retiredAccount.Add(-b.chargedBytes)
+	}
+}
+
+// CheckPinMemory returns ErrOverloaded if views keep so many flushed memtables alive that
+// no further view may outlive its request.
+func (e *Engine) CheckPinMemory() error {
+	if retiredBytes, limitBytes := e.retiredBytes.Load(), e.getBudget(retiredPercent); retiredBytes > limitBytes {
+		return fmt.Errorf("pinned rows hold %d bytes of flushed memtables, limit %d: %w", retiredBytes, limitBytes, ErrOverloaded)
+	}
+	return nil
+}
+
+// acquireFiles is acquireSources without the memtables, which a long job would keep alive
+// after their flush.
+func (r *Region) acquireFiles() (*sourceSet, int64) {
+	set, readPoint := r.acquireSources()
+	if set == nil {
+		return nil, 0
+	}
+	defer set.releaseReference()
+	files := &sourceSet{manifest: set.manifest, schema: set.schema, files: set.files}
+	files.referenceCount.Store(1)
+	for _, listed := range files.files {
+		listed.referenceCount.Add(1)
+	}
+	return files, readPoint
+}
