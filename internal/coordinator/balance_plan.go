@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -37,7 +38,8 @@ type balanceRegion struct {
 	ratedRegion
 	sizeBytes uint64
 	// canSplit is false after its owner found no split key.
-	canSplit bool
+	canSplit  bool
+	isEmptied bool
 }
 
 type plannedSplit struct {
@@ -53,8 +55,9 @@ type plannedMove struct {
 
 // balancePlan is the work of one pass. Each region appears at most once.
 type balancePlan struct {
-	splits []plannedSplit
-	moves  []plannedMove
+	splits    []plannedSplit
+	moves     []plannedMove
+	isPlanned map[*balanceRegion]bool
 	// isEqualizing is true while region counts are being evened out.
 	isEqualizing bool
 }
@@ -78,7 +81,6 @@ type balancePass struct {
 	balancePlan
 	servers     []*balanceServer
 	serversByID map[uint64]*balanceServer
-	isPlanned   map[*balanceRegion]bool
 	meanCount   float64
 	meanRate    float64
 	// meanRateChange is the mean rateChange of the servers.
@@ -92,7 +94,7 @@ func planBalance(servers []*candidate, regions []*balanceRegion, splitBytes uint
 		return balancePlan{}
 	}
 	var total load
-	b := &balancePass{serversByID: map[uint64]*balanceServer{}, isPlanned: map[*balanceRegion]bool{}}
+	b := &balancePass{serversByID: map[uint64]*balanceServer{}, balancePlan: balancePlan{isPlanned: map[*balanceRegion]bool{}}}
 	for _, candidate := range servers {
 		server := &balanceServer{candidate: candidate}
 		b.servers, b.serversByID[server.Id] = append(b.servers, server), server
@@ -140,13 +142,19 @@ func (b *balancePass) isCountUneven(server *balanceServer) bool {
 	return math.Abs(float64(server.regionCount)-b.meanCount) > max(1, countTolerance*b.meanCount)
 }
 
+// getSplitBytes gives each region its own limit in the last quarter of maxBytes, so that
+// regions of equal age do not split, and then compact, together.
+func getSplitBytes(regionID, maxBytes uint64) uint64 {
+	return maxBytes - rand.New(rand.NewPCG(regionID, 1)).Uint64N(maxBytes/4+1)
+}
+
 // planSplits splits large regions, and on a hot server the regions that are too
 // busy for any server to receive.
 func (b *balancePass) planSplits(server *balanceServer, splitBytes uint64) {
 	splitCount := 0
 	for _, region := range server.owned {
 		byLoad := b.isStillHot(server) && region.requestRate > max(b.meanRate, minExcessRate/2)
-		if region.canSplit && splitCount < maxSplitsPerServer && (byLoad || region.sizeBytes > splitBytes) {
+		if region.canSplit && splitCount < maxSplitsPerServer && (byLoad || region.sizeBytes > getSplitBytes(region.Route.RegionId, splitBytes)) {
 			b.splits = append(b.splits, plannedSplit{region, byLoad})
 			b.isPlanned[region] = true
 			splitCount++

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	splitExemption   = 5 * time.Minute
 )
 
-// balancer moves and splits the regions of live servers: to even out load, and to
+// balancer moves, splits and merges the regions of live servers: to even out load, and to
 // unload servers that are draining or impaired.
 type balancer struct {
 	*term
@@ -43,6 +44,7 @@ func (b *balancer) exemptRegion(regionID uint64, duration time.Duration) {
 // runPasses executes one balancing pass per report interval.
 func (b *balancer) runPasses() {
 	var plan balancePlan
+	var merger mergePlanner
 	for clock.Sleep(b.ctx, b.getReportInterval()) {
 		b.runLocked(func() {
 			maps.DeleteFunc(b.exemptions, func(_ uint64, end time.Time) bool { return time.Now().After(end) })
@@ -57,6 +59,9 @@ func (b *balancer) runPasses() {
 		servers, regions := b.collectBalanceInput(planner)
 		plan = planBalance(servers, regions, b.config.SplitBytes, plan.isEqualizing)
 		b.executeBalancePlan(planner, plan)
+		b.executeMerges(planner, slices.DeleteFunc(merger.planMerges(regions, time.Now()), func(merge plannedMerge) bool {
+			return plan.isPlanned[merge.emptied] || plan.isPlanned[merge.neighbor]
+		}))
 	}
 }
 
@@ -77,7 +82,7 @@ func (b *balancer) collectBalanceInput(planner *planner) (servers []*candidate, 
 			open := sample.getRegion(route.RegionId, route.Epoch)
 			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= settleDuration && exemptions[route.RegionId].IsZero() &&
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
-				regions = append(regions, &balanceRegion{region, open.FileBytes, splitFailureTimes[route.RegionId].IsZero()})
+				regions = append(regions, &balanceRegion{region, open.FileBytes, splitFailureTimes[route.RegionId].IsZero(), isEmptied(region.Manifest, open.RegionReport)})
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func TestBalancerSplitsLargeRegion(t *testing.T) {
 	const splitBytes = 256 << 10
 	runCluster(t, memcluster.Options{ServerCount: 3, SplitBytes: splitBytes}, 1, func(t *testing.T, f *fixture) {
 		value := make([]byte, 3000)
-		for index := range 300 {
+		for index := range 220 {
 			rand.Read(value)
 			_, err := f.table.Mutate(t.Context(), client.NewMutation(formatKey(index)).Set(family, "q", value))
 			require.NoError(t, err)
@@ -44,6 +44,41 @@ func TestBalancerSplitsLargeRegion(t *testing.T) {
 			require.Less(t, region.Report.FileBytes, uint64(splitBytes))
 		}
 		require.Len(t, f.countRegionsByServer(), 3)
+	})
+}
+
+func TestBalancerMergesEmptiedRegionsButNotUnusedOnes(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.DeleteRange(t.Context(), client.Range{}))
+		time.Sleep(3 * time.Minute)
+		require.Len(t, f.requireAllOpen(), 8)
+
+		f.writeFilesAndLog()
+		require.NoError(t, f.table.DeleteRange(t.Context(), client.Range{Start: formatKey(keysPerRegion), End: formatKey(6 * keysPerRegion)}))
+		time.Sleep(3 * time.Minute)
+		require.Len(t, f.requireAllOpen(), 3)
+		var keys [][]byte
+		for stored, err := range f.table.Scan(t.Context(), client.Range{}, client.ScanOptions{}) {
+			require.NoError(t, err)
+			keys = append(keys, stored.Key)
+		}
+		require.Len(t, keys, 3*keysPerRegion)
+	})
+}
+
+func TestBalancerMergesRegionsWhoseUnflushedRowsExpired(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		keys := [][]byte{formatKey(0), formatKey(1), formatKey(2)}
+		spec := client.TableSpec{Name: "expiring", Families: []client.Family{{Name: family, TTL: time.Minute}}, SplitKeys: keys[1:]}
+		require.NoError(t, f.client.CreateTable(t.Context(), spec))
+		for _, key := range keys {
+			_, err := f.client.Table(spec.Name).Mutate(t.Context(), client.NewMutation(key).Set(family, "q", key))
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, f.getLeaderCounters().MergeCount)
+		time.Sleep(2 * time.Minute)
+		require.EqualValues(t, 2, f.getLeaderCounters().MergeCount)
 	})
 }
 
