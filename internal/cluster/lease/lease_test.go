@@ -169,6 +169,17 @@ func TestConfirmationRequiresTheFenceInTheMetastore(t *testing.T) {
 	})
 }
 
+func TestConfirmationIsPromptAfterAnElection(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		server := c.startValidServer("s")
+		c.killProcess("s")
+		c.fabric.Isolate("metastore")
+		time.Sleep(time.Second)
+		c.fabric.Heal()
+		require.Less(c, c.expireServer(server), 50*time.Millisecond)
+	})
+}
+
 // restrictToSlotZero makes slot 0 the only one that both server and the monitor reach.
 func (c *testCluster) restrictToSlotZero() {
 	c.fabric.Block("s", "c2")

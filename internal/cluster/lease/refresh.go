@@ -63,13 +63,17 @@ func (g *Grantor) followMetastore(ctx context.Context) error {
 	if err := g.claimSlot(ctx); err != nil {
 		return err
 	}
+	var previousDuration time.Duration
 	for {
 		startTime := time.Now()
 		if err := g.refreshAllowList(ctx); err != nil {
 			return err
 		}
-		// Reading takes at most a quarter of the time, however many ask for it.
-		clock.Sleep(ctx, min(max(minRefreshInterval, 3*time.Since(startTime)), refreshInterval))
+		// Reading takes at most a quarter of the time, however many ask for it. A single
+		// slow read means an election rather than load, and a recovery may be waiting.
+		duration := time.Since(startTime)
+		clock.Sleep(ctx, min(max(minRefreshInterval, 3*min(duration, previousDuration)), refreshInterval))
+		previousDuration = duration
 		if !clock.WaitForSignal(ctx, g.refreshRequests, refreshInterval) {
 			return ctx.Err()
 		}

@@ -50,6 +50,7 @@ func newOwnCommand(ctx context.Context, arguments []string) *exec.Cmd {
 func SuperviseParent(ctx context.Context, config lease.SupervisorConfig) error {
 	// systemd sends SIGTERM to a service's other processes when the main one has died.
 	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGPIPE)
+	_ = os.WriteFile("/proc/self/comm", []byte("regiondb-lease"), 0) // Otherwise ps shows "exe".
 	page, err := mapPage(pageDescriptor)
 	if err != nil {
 		return fmt.Errorf("map the page that a server passes to its supervisor: %w", err)
