@@ -165,7 +165,8 @@ func printResult(datasetName, operationName string, results [][]float64) {
 	for _, values := range results {
 		slices.Sort(values)
 		medians = append(medians, values[len(values)/2])
-		if fmt.Printf(" %.1f", values[len(values)/2]); len(values) > 1 {
+		fmt.Printf(" %.1f", values[len(values)/2])
+		if len(values) > 1 {
 			fmt.Printf(" (%.0f-%.0f)", values[0], values[len(values)-1])
 		}
 		fmt.Print(" |")

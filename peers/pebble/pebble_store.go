@@ -87,7 +87,8 @@ func (s *pebbleStore) scanRows(start, end []byte, reverse bool, rowCount, column
 	count := 0
 	for isValid := position(); isValid; isValid = advance() {
 		s.appendRow(iterator.Key(), iterator.Value(), columnCount)
-		if count++; count == rowCount {
+		count++
+		if count == rowCount {
 			break
 		}
 	}
@@ -104,7 +105,8 @@ func (s *pebbleStore) getCells(key, start, end []byte) int {
 	for isValid := iterator.SeekGE(s.seekKey); isValid; {
 		values = append(values, iterator.Value()...)
 		s.seekKey = append(s.seekKey[:0], iterator.Key()[:len(key)+len(start)]...)
-		if isValid = iterator.Next(); isValid && bytes.HasPrefix(iterator.Key(), s.seekKey) {
+		isValid = iterator.Next()
+		if isValid && bytes.HasPrefix(iterator.Key(), s.seekKey) {
 			s.seekKey[len(s.seekKey)-1]++
 			isValid = iterator.SeekGE(s.seekKey)
 		}

@@ -105,7 +105,8 @@ func (s *regionStore) waitUntilMerged() {
 }
 
 func (s *regionStore) selectColumns(columnCount int) {
-	if s.selection = (row.Selection{}); columnCount < readingColumns {
+	s.selection = row.Selection{}
+	if columnCount < readingColumns {
 		s.selection.Columns = s.columns[:columnCount]
 	}
 }
@@ -148,7 +149,8 @@ func (s *regionStore) scanRows(start, end []byte, reverse bool, rowCount, column
 		resumeKey, isLastPage, err := view.Scan(keys, reverse, region.ScanLimits{RowCount: rowCount - s.page.GetRowCount()}, &s.selection, &s.page, true)
 		view.Release()
 		checkError(err)
-		if isEnd = isLastPage; reverse {
+		isEnd = isLastPage
+		if reverse {
 			keys.End = resumeKey
 		} else {
 			keys.Start = resumeKey

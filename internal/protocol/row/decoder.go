@@ -24,7 +24,8 @@ func locateBytes(input []byte, offset int) (start, end int) {
 	if length >= 0x80 {
 		length, size = binary.Uvarint(input[offset:])
 	}
-	if start = offset + size; size <= 0 || length > uint64(len(input)-start) {
+	start = offset + size
+	if size <= 0 || length > uint64(len(input)-start) {
 		return 0, -1
 	}
 	return start, start + int(length)

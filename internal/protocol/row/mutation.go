@@ -199,10 +199,12 @@ func (m *Mutation) Decode(input []byte) ([]byte, error) {
 		m.Condition.Value = decoder.ReadBytes()
 	}
 	var err error
-	if m.Operations, err = decoder.readOperations(m.Operations[:0]); err != nil {
+	m.Operations, err = decoder.readOperations(m.Operations[:0])
+	if err != nil {
 		return nil, err
 	}
-	if m.ElseOperations, err = decoder.readOperations(m.ElseOperations[:0]); err != nil {
+	m.ElseOperations, err = decoder.readOperations(m.ElseOperations[:0])
+	if err != nil {
 		return nil, err
 	}
 	return decoder.GetRest("mutation")

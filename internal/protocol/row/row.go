@@ -122,7 +122,8 @@ func (r *Row) AppendProjectedData(buffer []byte, isKept []bool) []byte {
 	keptStart := 0
 	for _, isColumnKept := range isKept {
 		cellStart := decoder.offset
-		if decoder.ReadFixed(decoder.ReadUvarint() >> cellFlagBits); !isColumnKept {
+		decoder.ReadFixed(decoder.ReadUvarint() >> cellFlagBits)
+		if !isColumnKept {
 			buffer, keptStart = append(buffer, r.Data[keptStart:cellStart]...), decoder.offset
 		}
 	}
@@ -150,7 +151,8 @@ func (r *ColumnReader) Next() bool {
 		return false
 	}
 	header := r.layout.ReadUvarint()
-	if r.IsNewFamily = header&1 != 0; r.IsNewFamily {
+	r.IsNewFamily = header&1 != 0
+	if r.IsNewFamily {
 		r.Column.Family = r.layout.ReadBytes()
 	}
 	r.Column.Qualifier = r.layout.ReadFixed(header >> 1)
@@ -203,10 +205,12 @@ func (r *CellReader) NextColumn(qualifiers Range) bool {
 	// A column costs one comparison below the range, and none above it.
 	for isAbove := false; r.columns.Next(); skippedCount++ {
 		column := &r.columns.Column
-		if isAbove = isAbove && !r.columns.IsNewFamily; isAbove || len(qualifiers.Start) > 0 && bytes.Compare(column.Qualifier, qualifiers.Start) < 0 {
+		isAbove = isAbove && !r.columns.IsNewFamily
+		if isAbove || len(qualifiers.Start) > 0 && bytes.Compare(column.Qualifier, qualifiers.Start) < 0 {
 			continue
 		}
-		if isAbove = !qualifiers.EndsAfter(column.Qualifier); !isAbove {
+		isAbove = !qualifiers.EndsAfter(column.Qualifier)
+		if !isAbove {
 			r.data.skipColumns(skippedCount)
 			// HasOlderVersion keeps Next in this column.
 			r.Cell.Family, r.Cell.Qualifier, r.HasOlderVersion = column.Family, column.Qualifier, true
@@ -223,7 +227,8 @@ func (d *Decoder) skipColumns(count int) {
 		if header&cellHasTimestamp != 0 {
 			d.ReadUvarint()
 		}
-		if d.ReadFixed(header >> cellFlagBits); header&cellHasOlderVersion == 0 {
+		d.ReadFixed(header >> cellFlagBits)
+		if header&cellHasOlderVersion == 0 {
 			count--
 		}
 	}

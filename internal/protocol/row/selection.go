@@ -32,7 +32,8 @@ type Selection struct {
 // MayHaveColumnIn search in logarithmic time. Columns must not change afterwards.
 func (s *Selection) SortColumns() {
 	const maxUnsortedCount = 16
-	if s.isSorted = len(s.Columns) > maxUnsortedCount; s.isSorted {
+	s.isSorted = len(s.Columns) > maxUnsortedCount
+	if s.isSorted {
 		s.Columns = slices.SortedFunc(slices.Values(s.Columns), Column.Compare)
 	}
 }

@@ -130,7 +130,8 @@ func (c *Cache) Put(key Key, block []byte, priority Priority) []byte {
 // Reserve charges memory that is held outside the cache, and evicts blocks to
 // make room for it. A negative count releases it.
 func (c *Cache) Reserve(bytes int64) {
-	if c.reserved.Add(bytes); bytes <= 0 {
+	c.reserved.Add(bytes)
+	if bytes <= 0 {
 		return
 	}
 	limit := c.getSegmentLimit()

@@ -38,7 +38,8 @@ func (h *hashIndex) addNode(keyHash uint64, location address) {
 	if current := h.slots.Load(); current != nil {
 		slots = *current
 	}
-	if h.usedCount++; 3*h.usedCount > 2*len(slots) {
+	h.usedCount++
+	if 3*h.usedCount > 2*len(slots) {
 		grown := make([]atomic.Uint64, max(2*len(slots), minSlotCount))
 		for index := range slots {
 			if slot := slots[index].Load(); slot != 0 {

@@ -27,7 +27,8 @@ type insertionHints struct {
 // exchangeHint makes location the hint for the prefix of key, and returns the previous
 // hint or zero.
 func (h *insertionHints) exchangeHint(key []byte, location address) address {
-	if h.keyCount++; h.keyCount < minHintedKeyCount || h.prefixLength == 0 || len(key) < h.prefixLength {
+	h.keyCount++
+	if h.keyCount < minHintedKeyCount || h.prefixLength == 0 || len(key) < h.prefixLength {
 		return 0
 	}
 	if h.slots == nil {
@@ -35,7 +36,8 @@ func (h *insertionHints) exchangeHint(key []byte, location address) address {
 	}
 	hash := merge.HashKey(key[:h.prefixLength])
 	previous := h.slots[hash%hintCount]
-	if h.slots[hash%hintCount] = hash>>32<<32 | uint64(location); previous>>32 != hash>>32 {
+	h.slots[hash%hintCount] = hash>>32<<32 | uint64(location)
+	if previous>>32 != hash>>32 {
 		return 0
 	}
 	return address(previous)

@@ -126,7 +126,8 @@ func (i *iterator) advanceNode() {
 // a row tombstone, so that the merge counts it against its bound on work.
 func (i *iterator) loadVisible() *row.Delta {
 	for ; i.node != nil; i.advanceNode() {
-		if i.version = i.snapshot.findVersion(i.node); i.version == nil {
+		i.version = i.snapshot.findVersion(i.node)
+		if i.version == nil {
 			continue
 		}
 		switch key := i.node.getKey(); {

@@ -135,7 +135,8 @@ func getDeltas(sources []Source, request *Request, deltas []row.Delta, outcomes 
 			continue
 		}
 		previousCount := len(deltas)
-		if deltas, err = source.Get(request, deltas); err != nil {
+		deltas, err = source.Get(request, deltas)
+		if err != nil {
 			return nil, sourceCount, err
 		}
 		if len(deltas) == previousCount {

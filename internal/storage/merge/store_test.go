@@ -120,7 +120,8 @@ func (s *store) scanRows(keys row.Range, reverse bool, limits merge.Limits, sele
 		if limits.RowCount > 0 {
 			require.LessOrEqual(s.t, len(pageRows), limits.RowCount)
 		}
-		if rows = append(rows, pageRows...); resumeKey == nil {
+		rows = append(rows, pageRows...)
+		if resumeKey == nil {
 			return rows
 		}
 		if reverse {

@@ -108,7 +108,8 @@ func BenchmarkWrite(b *testing.B) {
 			loader := newMeterLoader(b, fixture)
 			b.ReportAllocs()
 			for index := 1; b.Loop(); index++ {
-				if writeRow(loader, index); index%loadRowCount == 0 {
+				writeRow(loader, index)
+				if index%loadRowCount == 0 {
 					loader.log.syncRecords()
 					loader.Close()
 					loader = newMeterLoader(b, fixture)
@@ -152,7 +153,8 @@ func (l *meterLoader) getReading(b testing.TB, meter, reading int, page *row.Pag
 	page.Reset(page.GetBuffer()[:0])
 	view := l.AcquireView()
 	err := view.Get(l.formatKey(meter, reading), nil, page, true)
-	if view.Release(); err != nil || page.GetRowCount() != 1 {
+	view.Release()
+	if err != nil || page.GetRowCount() != 1 {
 		b.Fatalf("get meter=%d, reading=%d: rowCount=%d, error=%v", meter, reading, page.GetRowCount(), err)
 	}
 }

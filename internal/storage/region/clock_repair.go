@@ -76,7 +76,8 @@ type timestampRewriter struct {
 
 // rewriteRow takes a complete row. The result is valid until the next call.
 func (w *timestampRewriter) rewriteRow(source *row.Delta) (_ *row.Delta, err error) {
-	if w.cells, err = source.AppendCells(w.cells[:0]); err != nil {
+	w.cells, err = source.AppendCells(w.cells[:0])
+	if err != nil {
 		return nil, err
 	}
 	w.builder.Reset()

@@ -51,7 +51,8 @@ func (r *Region) executeDeferredWrites() {
 		next := r.deferred[0]
 		reply, err := r.executeWrite(next, scratch)
 		for errors.Is(err, ErrWouldBlock) {
-			if err = r.resolveWithoutMutex(next); err == nil {
+			err = r.resolveWithoutMutex(next)
+			if err == nil {
 				reply, err = r.executeWrite(next, scratch)
 			}
 		}

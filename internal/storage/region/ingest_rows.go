@@ -106,12 +106,14 @@ type rowParts struct {
 
 func (p *rowParts) ReadFragment() (*row.Row, error) {
 	part := p.next
-	if p.next = nil; part == nil {
+	p.next = nil
+	if part == nil {
 		key, err := p.source.PeekKey()
 		if err != nil || !bytes.Equal(key, p.ingestion.lastKey) {
 			return nil, err
 		}
-		if part, err = p.ingestion.readDelta(p.source); err != nil {
+		part, err = p.ingestion.readDelta(p.source)
+		if err != nil {
 			return nil, err
 		}
 		if part.Flags&row.Complete != 0 || len(part.Tombstones) > 0 {

@@ -118,7 +118,7 @@ func (r *Region) replayLog(ctx context.Context, logs LogReader, source *pb.LogSo
 		r.applyRecord(sequence, &replayed, &combiner)
 		return nil
 	}, func(_ uint64, payload []byte) error { return r.undecided.addRecord(source.Incarnation, payload) })
-	r.undecided.mergeRanges()
+	r.undecided.uniteRanges()
 	if err != nil || gapErr == nil {
 		return errors.Join(gapErr, err)
 	}

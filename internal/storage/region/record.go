@@ -78,7 +78,8 @@ func (r *record) decodePayload(payload []byte) error {
 	case kind > uint64(recordDeleteRange):
 		return fmt.Errorf("log record has unknown kind=%d: %w", kind, row.ErrMalformed)
 	case r.kind == recordDelta:
-		if rest, err = r.delta.Decode(rest); err == nil {
+		rest, err = r.delta.Decode(rest)
+		if err == nil {
 			err = row.ValidateKey(r.delta.Key)
 		}
 	case r.kind == recordDeleteRange:

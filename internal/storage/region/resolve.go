@@ -78,7 +78,8 @@ func (e *Engine) resolveMutation(
 	}
 	operations := mutation.Operations
 	if mutation.Condition.Kind != row.ConditionNone {
-		if state.result.Matched = state.isMatch(&mutation.Condition, digest); !state.result.Matched {
+		state.result.Matched = state.isMatch(&mutation.Condition, digest)
+		if !state.result.Matched {
 			operations = mutation.ElseOperations
 		}
 	}

@@ -21,9 +21,13 @@ func TestFailingFlushesBoundMemoryAndAreRetried(t *testing.T) {
 		h.Files.SetFinishHook(func(context.Context) error { return errInjected })
 		acceptedCount, acceptedBeforeRefusal := 0, 0
 		for index := range 5000 {
-			if err := h.submitMutation(row.RequestID{}, formatKey(index), setCell("q", strings.Repeat("v", 1000))).err; err == nil {
+			err := h.submitMutation(row.RequestID{}, formatKey(index), setCell("q", strings.Repeat("v", 1000))).err
+			if err == nil {
 				acceptedCount++
-			} else if require.ErrorIs(h.t, err, region.ErrOverloaded); acceptedBeforeRefusal == 0 {
+				continue
+			}
+			require.ErrorIs(h.t, err, region.ErrOverloaded)
+			if acceptedBeforeRefusal == 0 {
 				acceptedBeforeRefusal = acceptedCount
 			}
 		}

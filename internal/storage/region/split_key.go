@@ -101,7 +101,8 @@ func (r *Region) findMedianKey(candidates []weightedKey) []byte {
 		totalWeight += candidate.weight
 	}
 	for _, candidate := range candidates {
-		if lowerWeight += candidate.weight; 2*lowerWeight >= totalWeight {
+		lowerWeight += candidate.weight
+		if 2*lowerWeight >= totalWeight {
 			return bytes.Clone(candidate.key)
 		}
 	}

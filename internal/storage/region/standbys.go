@@ -108,7 +108,8 @@ func (s *Standbys) WarmRegion(ctx context.Context, route *pb.Route, manifest *pb
 		entry = nil
 	}
 	if entry == nil {
-		if entry, err = s.addEntry(route, manifest, 0); entry == nil {
+		entry, err = s.addEntry(route, manifest, 0)
+		if entry == nil {
 			return err
 		}
 	}
@@ -144,7 +145,8 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 	for clock.WaitForTick(ctx, tickInterval) {
 		var warmings []func()
 		s.visitEntries(ctx, func(entry *standbyEntry) {
-			if entry.idleTime += tickInterval; entry.idleTime > StandbyLifetime {
+			entry.idleTime += tickInterval
+			if entry.idleTime > StandbyLifetime {
 				s.discardEntry(entry)
 				return
 			}

@@ -3,10 +3,10 @@ package region
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
 // undecidedRows is the rows that the undecided tail of an inherited log changes. Those
@@ -24,7 +24,7 @@ type undecidedRows struct {
 // again when that log is final.
 func (r *Region) GetUndecidedLog() uint64 { return r.undecided.incarnation }
 
-// addRecord must be followed by mergeRanges.
+// addRecord must be followed by uniteRanges.
 func (u *undecidedRows) addRecord(incarnation uint64, payload []byte) error {
 	var added record
 	if err := added.decodePayload(payload); err != nil {
@@ -40,18 +40,7 @@ func (u *undecidedRows) addRecord(incarnation uint64, payload []byte) error {
 	return nil
 }
 
-func (u *undecidedRows) mergeRanges() {
-	slices.SortFunc(u.ranges, func(left, right row.Range) int { return bytes.Compare(left.Start, right.Start) })
-	var merged []row.Range
-	for _, next := range u.ranges {
-		if last := len(merged) - 1; last < 0 || !merged[last].EndsAfter(next.Start) {
-			merged = append(merged, next)
-		} else if len(merged[last].End) > 0 && next.EndsAfter(merged[last].End) {
-			merged[last].End = next.End
-		}
-	}
-	u.ranges = merged
-}
+func (u *undecidedRows) uniteRanges() { u.ranges = merge.UniteRanges(u.ranges) }
 
 // findRange returns the index of the first range that ends after key.
 func (u *undecidedRows) findRange(key []byte) int {
@@ -73,11 +62,13 @@ func (u *undecidedRows) clipScan(keys row.Range, reverse bool) (row.Range, error
 	switch {
 	case first > last:
 	case reverse:
-		if keys.Start = u.ranges[last].End; len(keys.Start) == 0 || keys.IsEmpty() {
+		keys.Start = u.ranges[last].End
+		if len(keys.Start) == 0 || keys.IsEmpty() {
 			return keys, u.newError(u.ranges[last])
 		}
 	default:
-		if keys.End = u.ranges[first].Start; len(keys.End) == 0 || keys.IsEmpty() {
+		keys.End = u.ranges[first].Start
+		if len(keys.End) == 0 || keys.IsEmpty() {
 			return keys, u.newError(u.ranges[first])
 		}
 	}

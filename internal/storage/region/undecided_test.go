@@ -41,7 +41,7 @@ func TestScanStopsAtTheFirstUndecidedRow(t *testing.T) {
 	for _, first := range ranges {
 		for _, second := range ranges {
 			undecided := undecidedRows{ranges: []row.Range{first, second}}
-			undecided.mergeRanges()
+			undecided.uniteRanges()
 			for _, key := range keys {
 				require.Equal(t, first.Contains(key) || second.Contains(key), undecided.checkKey(key) != nil)
 			}

@@ -154,9 +154,13 @@ func (s *writeScratch) prebuildDelta(submitted *write) *row.Delta {
 // recordOutcome queues reply if it must wait for the log. The zero reply without a
 // refusal means that the write is deferred. The caller holds the mutex.
 func (r *Region) recordOutcome(finished *write, reply pendingReply, refusal error) {
-	if finished.refusal = refusal; refusal != nil {
+	finished.refusal = refusal
+	if refusal != nil {
 		r.counters.refusedWriteCount.Add(1)
-	} else if finished.reply = reply; reply.done != nil {
+		return
+	}
+	finished.reply = reply
+	if reply.done != nil {
 		finished.isQueued = r.queueReply(reply)
 	}
 }

@@ -68,7 +68,8 @@ func benchmarkFile(b *testing.B, name string, columnCount int, drawValue func(co
 			for b.Loop() {
 				page.Reset(page.GetBuffer()[:0])
 				count, err := run()
-				if totalCount += count; err != nil {
+				totalCount += count
+				if err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -80,7 +80,8 @@ func (b *block) findKey(key []byte, hash uint64) int {
 		if distance < 0 {
 			return -1
 		}
-		if position += distance; bytes.Equal(b.GetKey(position), key) {
+		position += distance
+		if bytes.Equal(b.GetKey(position), key) {
 			return position
 		}
 	}

@@ -67,12 +67,14 @@ func (r *Reader) warmFilter(ctx context.Context, file *metadata) (err error) {
 				for next := number; next < min(number+batchCount, len(file.pinnedFilter)); next++ {
 					locations = append(locations, file.locateFilterPartition(uint64(next)))
 				}
-				if buffers.stored, err = r.readStoredBlocks(buffers.stored, locations...); err != nil {
+				buffers.stored, err = r.readStoredBlocks(buffers.stored, locations...)
+				if err != nil {
 					return err
 				}
 			}
 			stored := buffers.stored[location.offset-locations[0].offset:][:location.length]
-			if payload, err = r.decodeBlock(&buffers.payload, stored, location, merge.AccessPoint, nil); err != nil {
+			payload, err = r.decodeBlock(&buffers.payload, stored, location, merge.AccessPoint, nil)
+			if err != nil {
 				return err
 			}
 		}
@@ -90,7 +92,8 @@ func (r *Reader) EstimateSize(keys row.Range) (uint64, error) {
 
 // locateRange returns the offsets between which the rows of keys are stored.
 func (r *Reader) locateRange(keys row.Range) (file *metadata, start, end uint64, err error) {
-	if file, err = r.getMetadata(true); err != nil || keys.IsEmpty() || !keys.EndsAfter(file.FirstKey) {
+	file, err = r.getMetadata(true)
+	if err != nil || keys.IsEmpty() || !keys.EndsAfter(file.FirstKey) {
 		return file, 0, 0, err
 	}
 	first, err := r.locateBlock(file, keys.Start, merge.AccessScan, true)

@@ -77,7 +77,8 @@ func (i *iterator) Close() {
 
 func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	var err error
-	if i.file, err = i.reader.getMetadata(i.request.MayBlock); err != nil {
+	i.file, err = i.reader.getMetadata(i.request.MayBlock)
+	if err != nil {
 		return nil, err
 	}
 	top, reverse := &i.file.topIndex, i.request.Reverse
@@ -86,7 +87,8 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	} else if i.file.isClipped {
 		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
 	}
-	if i.readAheadCount = scanReadAheadCount; i.request.Access == merge.AccessPoint {
+	i.readAheadCount = scanReadAheadCount
+	if i.request.Access == merge.AccessPoint {
 		i.readAheadCount = 1
 	}
 	i.partitionPosition = top.findLowerBound(key)
@@ -104,7 +106,8 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
-	if i.position = i.block.findLowerBound(key); reverse {
+	i.position = i.block.findLowerBound(key)
+	if reverse {
 		i.position--
 	}
 	return i.decodeCurrent()
@@ -196,7 +199,8 @@ func touchCacheLines(data []byte) (sum byte) {
 }
 
 func (i *iterator) enterNextPartition() (*row.Delta, error) {
-	if i.partitionPosition += i.step; uint(i.partitionPosition) >= uint(i.file.topIndex.count) {
+	i.partitionPosition += i.step
+	if uint(i.partitionPosition) >= uint(i.file.topIndex.count) {
 		return nil, nil
 	}
 	if err := i.loadPartition(); err != nil {
@@ -223,12 +227,14 @@ func (i *iterator) loadBlock() error {
 	}
 	if payload == nil {
 		if !slices.Contains(i.locations, location) {
-			if err = i.readAhead(); err != nil {
+			err = i.readAhead()
+			if err != nil {
 				return err
 			}
 		}
 		stored := i.window[location.offset-i.locations[0].offset:][:location.length]
-		if payload, err = i.decodeMissedBlock(stored, location); err != nil {
+		payload, err = i.decodeMissedBlock(stored, location)
+		if err != nil {
 			return err
 		}
 	}
@@ -268,7 +274,8 @@ func (i *iterator) readAhead() error {
 	}
 	i.readAheadCount = min(readAheadGrowth*i.readAheadCount, indexEntriesPerPartition)
 	var err error
-	if i.window, err = i.reader.readStoredBlocks(i.window, i.locations...); err != nil {
+	i.window, err = i.reader.readStoredBlocks(i.window, i.locations...)
+	if err != nil {
 		i.locations = i.locations[:0]
 	}
 	return err

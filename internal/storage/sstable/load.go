@@ -63,7 +63,8 @@ func (r *Reader) loadBlock(location handle, access merge.Access, mayBlock bool, 
 	buffers := loadBufferPool.Get().(*loadBuffers)
 	defer loadBufferPool.Put(buffers)
 	var err error
-	if buffers.stored, err = r.readStoredBlocks(buffers.stored, location); err != nil {
+	buffers.stored, err = r.readStoredBlocks(buffers.stored, location)
+	if err != nil {
 		return nil, err
 	}
 	return r.decodeBlock(&buffers.payload, buffers.stored, location, access, validate)
@@ -164,7 +165,8 @@ func (r *Reader) decodeBlock(scratch *[]byte, stored []byte, location handle, ac
 // decodePayload returns the payload of a verified block in the memory of buffer.
 func (r *Reader) decodePayload(buffer *[]byte, stored []byte, location handle, validate func([]byte) error) ([]byte, error) {
 	payload, err := decodeStoredBlock(*buffer, stored)
-	if *buffer = payload; err == nil && validate != nil {
+	*buffer = payload
+	if err == nil && validate != nil {
 		err = validate(payload)
 	}
 	if err != nil {
@@ -216,7 +218,8 @@ func (r *Reader) loadPartition(file *metadata, position int, access merge.Access
 	if err != nil {
 		return err
 	}
-	if partition.resetPayload(payload); partition.count == 0 {
+	partition.resetPayload(payload)
+	if partition.count == 0 {
 		return r.wrapError(errMalformedIndex)
 	}
 	return nil
@@ -251,7 +254,8 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 	if file.filterBytes == 0 || file.filterBytes > r.size && len(file.filter) == 0 {
 		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
 	}
-	if file.pinnedIndex = make([]pinnedBlock, file.topIndex.count); len(file.filter) == 0 {
+	file.pinnedIndex = make([]pinnedBlock, file.topIndex.count)
+	if len(file.filter) == 0 {
 		file.pinnedFilter = make([]pinnedBlock, (file.filterBytes+filterPartitionBytes-1)/filterPartitionBytes)
 	}
 	if r.metadata.CompareAndSwap(nil, file) {

@@ -68,7 +68,8 @@ func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, erro
 			return false, nil
 		}
 		var err error
-		if filter, err = r.loadFilterPartition(file, lineOffset/filterPartitionBytes, request.Access, request.MayBlock); err != nil {
+		filter, err = r.loadFilterPartition(file, lineOffset/filterPartitionBytes, request.Access, request.MayBlock)
+		if err != nil {
 			return false, err
 		}
 		lineOffset %= filterPartitionBytes

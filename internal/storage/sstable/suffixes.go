@@ -97,7 +97,8 @@ func (s *suffixSummary) addInterval(added row.Range) {
 	for ; end < len(s.intervals) && bytes.Compare(s.intervals[end].Start, added.End) <= 0; end++ {
 		added = row.Range{Start: selectLesser(added.Start, s.intervals[end].Start), End: selectGreater(added.End, s.intervals[end].End)}
 	}
-	if s.intervals = slices.Replace(s.intervals, start, end, added); len(s.intervals) <= maxSuffixIntervalCount {
+	s.intervals = slices.Replace(s.intervals, start, end, added)
+	if len(s.intervals) <= maxSuffixIntervalCount {
 		return
 	}
 	narrowest, longest := 0, -1
@@ -127,7 +128,8 @@ func (b *suffixSummaryBuilder) addKey(previousKey, key []byte) {
 	if len(previousKey) > 0 {
 		b.branchCounts[min(row.GetCommonPrefixLength(previousKey, key), maxPrefixLength)]++
 	}
-	if b.sample = row.AppendBytes(b.sample, key); len(b.sample) >= maxKeySampleBytes {
+	b.sample = row.AppendBytes(b.sample, key)
+	if len(b.sample) >= maxKeySampleBytes {
 		b.finishSummary()
 	}
 }

@@ -35,7 +35,8 @@ func (u *Union) GetOutline(request *merge.Request, outline *merge.Outline) error
 			outline.Bound = both[:0]
 			break
 		}
-		if outline.Bound = earliest; len(earliest) == 0 || bytes.Compare(next, earliest) < 0 != request.Reverse {
+		outline.Bound = earliest
+		if len(earliest) == 0 || bytes.Compare(next, earliest) < 0 != request.Reverse {
 			outline.Bound = append(both[:0], next...)
 		}
 	}
