@@ -17,7 +17,7 @@ const (
 	aioWrite aioOpcode = 1 // IOCB_CMD_PWRITE
 
 	aioFlagEvent = 1 // IOCB_FLAG_RESFD
-	// maxAIOContexts bounds the concurrent operations of each opcode.
+	// maxAIOContexts bounds the concurrent operations of one pool.
 	maxAIOContexts = 128
 )
 
@@ -61,8 +61,8 @@ type aioPool struct {
 	setupCount int
 }
 
-// aioPools is indexed by opcode, so that reads cannot take every context.
-var aioPools [2]aioPool
+// With two pools, reads cannot take every context.
+var readContexts, writeContexts aioPool
 
 // acquireContext returns nil if no context is available.
 func (p *aioPool) acquireContext() *aioContext {
@@ -89,7 +89,7 @@ func (p *aioPool) releaseContext(released *aioContext) {
 
 func createAIOContext() *aioContext {
 	c := &aioContext{request: &aioRequest{}}
-	event, err := wakeup.OpenEvent(c.takeCompletion)
+	event, err := wakeup.OpenEvent(func(uintptr) bool { return c.takeCompletion() })
 	if err != nil {
 		return nil
 	}
@@ -101,36 +101,42 @@ func createAIOContext() *aioContext {
 	return c
 }
 
-func (c *aioContext) takeCompletion(uintptr) bool {
+func (c *aioContext) takeCompletion() bool {
 	var timeout unix.Timespec
 	count, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, c.id, 0, 1, uintptr(unsafe.Pointer(&c.completion)), uintptr(unsafe.Pointer(&timeout)), 0)
 	return count == 1
 }
 
-// transferAsynchronously reads or writes an O_DIRECT file, and blocks only the calling
-// goroutine. EAGAIN means that the caller must repeat the transfer with a blocking
-// system call: the kernel or the file system lacks support, or would have had to wait.
-func transferAsynchronously(opcode aioOpcode, descriptor uintptr, buffer []byte, offset int64, flags uint32) (int, unix.Errno) {
-	pool := &aioPools[opcode]
-	c := pool.acquireContext()
-	if c == nil {
-		return 0, unix.EAGAIN
-	}
-	defer pool.releaseContext(c)
+func (c *aioContext) prepareRequest(opcode aioOpcode, descriptor uintptr, buffer []byte, offset int64, flags uint32, event *wakeup.Descriptor) {
 	c.buffer = buffer
-	// A raw system call that blocked would keep its processor, and stop all goroutines
-	// at the next garbage collection. RWF_NOWAIT rules that out.
 	*c.request = aioRequest{
-		opcode: opcode, descriptor: uint32(descriptor), offset: offset, transferFlags: flags | unix.RWF_NOWAIT,
+		opcode: opcode, descriptor: uint32(descriptor), offset: offset, transferFlags: flags,
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))), length: uint64(len(buffer)),
-		flags: aioFlagEvent, eventDescriptor: uint32(c.event.Number),
+		flags: aioFlagEvent, eventDescriptor: uint32(event.Number),
 	}
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.request))); errno != 0 {
-		return 0, unix.EAGAIN
-	}
-	c.event.Wait()
+}
+
+func (c *aioContext) getResult() (int, unix.Errno) {
 	if c.completion.result < 0 {
 		return 0, unix.Errno(-c.completion.result)
 	}
 	return int(c.completion.result), 0
+}
+
+// readAsynchronously reads an O_DIRECT file, and blocks only the calling goroutine.
+// EAGAIN means that the caller must repeat the read with a blocking system call: the
+// kernel or the file system lacks support, or would have had to wait.
+func readAsynchronously(descriptor uintptr, buffer []byte, offset int64) (int, unix.Errno) {
+	c := readContexts.acquireContext()
+	if c == nil {
+		return 0, unix.EAGAIN
+	}
+	defer readContexts.releaseContext(c)
+	// A raw system call keeps its processor, so it must not wait for a lock or a full queue.
+	c.prepareRequest(aioRead, descriptor, buffer, offset, unix.RWF_NOWAIT, c.event)
+	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.request))); errno != 0 {
+		return 0, unix.EAGAIN
+	}
+	c.event.Wait()
+	return c.getResult()
 }

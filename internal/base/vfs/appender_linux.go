@@ -73,12 +73,8 @@ func (a *directAppender) AppendDurably(data []byte, paddedEnd int64) error {
 }
 
 func (a *directAppender) writeBlocks(blocks []byte, offset int64) error {
-	const flags = unix.RWF_DSYNC
 	for len(blocks) > 0 {
-		byteCount, errno := transferAsynchronously(aioWrite, a.file.Fd(), blocks, offset, flags)
-		if errno == unix.EAGAIN { // ext4 refuses a write that grows the file or changes its modification time
-			byteCount, errno = a.thread.writeAt(a.file.Fd(), blocks, offset, flags)
-		}
+		byteCount, errno := a.thread.writeAt(a.file.Fd(), blocks, offset, unix.RWF_DSYNC)
 		if errno != 0 && errno != unix.EINTR {
 			return &fs.PathError{Op: "write", Path: a.file.Name(), Err: errno}
 		}

@@ -2,8 +2,10 @@ package vfs_test
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +42,9 @@ func checkAppends(t *testing.T, disk vfs.FS) {
 	require.NoError(t, appender.Close())
 
 	reader, err := disk.OpenUncachedFile(path)
+	if errors.Is(err, syscall.EINVAL) { // The file system lacks O_DIRECT.
+		reader, err = disk.OpenFile(path)
+	}
 	require.NoError(t, err)
 	defer reader.Close()
 	stored := make([]byte, len(expected))

@@ -40,7 +40,7 @@ func (f directFile) ReadAt(buffer []byte, offset int64) (byteCount int, err erro
 		position := offset + int64(byteCount)
 		skippedBytes := int(position % BlockBytes)
 		length := min((skippedBytes+len(buffer)-byteCount+BlockBytes-1)&^(BlockBytes-1), directBufferBytes)
-		readBytes, errno := transferAsynchronously(aioRead, f.Fd(), aligned[:length], position-int64(skippedBytes), 0)
+		readBytes, errno := readAsynchronously(f.Fd(), aligned[:length], position-int64(skippedBytes))
 		if errno == syscall.EAGAIN {
 			readBytes, errno = readDescriptor(f.Fd(), aligned[:length], position-int64(skippedBytes))
 		}

@@ -4,8 +4,7 @@ import "testing"
 
 // DisableAIO acts like a kernel without AIO until the test ends.
 func DisableAIO(t *testing.T) {
-	for index := range aioPools {
-		pool := &aioPools[index]
+	for _, pool := range []*aioPool{&readContexts, &writeContexts} {
 		idle, setupCount := pool.idle, pool.setupCount
 		pool.idle, pool.setupCount = nil, maxAIOContexts
 		t.Cleanup(func() { pool.idle, pool.setupCount = idle, setupCount })

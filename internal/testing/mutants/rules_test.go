@@ -127,6 +127,21 @@ var mutants = []mutant{
 		"replication/wal", "AcknowledgmentWaitsForEachOfThreeSyncs",
 	},
 	{
+		"the durable position stops at a record that lacks fragments",
+		"replication/wal/closed_segments.go", "w.deferred.limitPosition(w.closed.endPosition)", "w.closed.endPosition",
+		"replication/wal", "CrashBetweenFragments",
+	},
+	{
+		"no record passes a large one of its region",
+		"replication/wal/writer.go", "w.deferred.waitingCounts[regionID] > 0", "false",
+		"replication/wal", "LargeRecordDelaysOnlyItsRegion",
+	},
+	{
+		"a replay needs every fragment",
+		"replication/wal/fragments.go", "len(a.payload) == totalBytes", "true",
+		"replication/wal", "CrashBetweenFragments",
+	},
+	{
 		"the journal syncs each group",
 		"base/vfs/appender.go", "return a.Sync()", "return nil",
 		"replication/wal", "PowerLossOfAllMachines",
@@ -318,7 +333,7 @@ var mutants = []mutant{
 	},
 	{
 		"a feed reports the durable position",
-		"replication/wal/closed_segments.go", "return w.closed.endPosition", "return w.nextPosition",
+		"replication/wal/closed_segments.go", "return w.deferred.limitPosition(w.closed.endPosition)", "return w.nextPosition",
 		"replication/wal", "DurablePosition",
 	},
 	{
