@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-grid/regiondb/internal/base/variant"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 )
 
@@ -73,7 +74,7 @@ func (p *aioPool) acquireContext() *aioContext {
 		p.idle = p.idle[:lastIndex]
 		return acquired
 	}
-	if p.setupCount == maxAIOContexts || cpu.IsBigEndian {
+	if p.setupCount == maxAIOContexts || cpu.IsBigEndian || variant.WriteThreadOnly {
 		return nil
 	}
 	p.setupCount++

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-grid/regiondb/internal/base/variant"
 )
 
 // maxDirectWriteBytes is the length of the largest single write.
@@ -23,7 +25,7 @@ type directAppender struct {
 
 func newDirectAppender(file File) (Appender, error) {
 	opened, isOSFile := file.(osFile)
-	if !isOSFile {
+	if !isOSFile || variant.CachedJournal {
 		return nil, errors.ErrUnsupported
 	}
 	thread, err := startWriteThread()
