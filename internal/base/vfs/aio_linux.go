@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 )
 
@@ -74,7 +73,7 @@ func (p *aioPool) acquireContext() *aioContext {
 		p.idle = p.idle[:lastIndex]
 		return acquired
 	}
-	if p.setupCount == maxAIOContexts || cpu.IsBigEndian || variant.WriteThreadOnly {
+	if p.setupCount == maxAIOContexts || cpu.IsBigEndian {
 		return nil
 	}
 	p.setupCount++

@@ -5,8 +5,6 @@ import (
 	"io/fs"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 )
 
 // maxDirectWriteBytes is the length of the largest single write.
@@ -25,7 +23,7 @@ type directAppender struct {
 
 func newDirectAppender(file File) (Appender, error) {
 	opened, isOSFile := file.(osFile)
-	if !isOSFile || variant.CachedJournal {
+	if !isOSFile {
 		return nil, errors.ErrUnsupported
 	}
 	thread, err := startWriteThread()

@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 )
 
 func (f osFile) Sync() error {
@@ -30,9 +28,6 @@ func (f osFile) DropCache(offset, length int64) {
 // ReadResident implements ResidentReader, since Linux 6.5. Its system calls bypass the
 // scheduler. RWF_NOWAIT alone would start the I/O for a missing page, which can block.
 func (f osFile) ReadResident(buffer []byte, offset int64) bool {
-	if variant.QueuedPageReads {
-		return false
-	}
 	span, status := unix.CachestatRange{Off: uint64(offset), Len: uint64(len(buffer))}, unix.Cachestat_t{}
 	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, f.Fd(), uintptr(unsafe.Pointer(&span)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
 	pageBytes := uint64(os.Getpagesize())

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 )
 
@@ -55,9 +54,7 @@ func (t *writeThread) writeAt(descriptor uintptr, data []byte, offset int64, fla
 		t.aio.prepareRequest(aioWrite, descriptor, data, offset, flags, t.finished)
 	}
 	var request byte
-	if variant.InlineAIO && len(data) < 128<<10 {
-		_, _, _ = unix.RawSyscall(unix.SYS_IO_SUBMIT, t.aio.id, 1, uintptr(unsafe.Pointer(&t.aio.request)))
-	} else if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(t.requests[1]), uintptr(unsafe.Pointer(&request)), 1); errno != 0 {
+	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(t.requests[1]), uintptr(unsafe.Pointer(&request)), 1); errno != 0 {
 		return 0, errno
 	}
 	t.finished.Wait()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 )
 
 // Mode selects the implementation.
@@ -45,7 +44,7 @@ type Timer interface {
 
 // NewSignal returns a signal that has not been sent.
 func (m Mode) NewSignal() Signal {
-	if m == Poller && !variant.RuntimeWakeups {
+	if m == Poller {
 		if signal, err := openSignal(); err == nil {
 			return signal
 		}
@@ -55,7 +54,7 @@ func (m Mode) NewSignal() Signal {
 
 // NewTimer returns a stopped timer.
 func (m Mode) NewTimer() Timer {
-	if m == Poller && !variant.RuntimeWakeups {
+	if m == Poller {
 		if timer, err := openTimer(); err == nil {
 			return timer
 		}

@@ -4,8 +4,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 )
 
 const (
@@ -20,9 +18,6 @@ const (
 // after three seconds without an acknowledgment, so that its user redials.
 // A kernel that lacks an option keeps its default.
 func limitRetransmission(descriptor uintptr) {
-	if variant.Reno {
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-	}
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, maxRetransmissionIntervalMilliseconds)
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unacknowledgedTimeoutMilliseconds)
 }

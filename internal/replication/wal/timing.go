@@ -3,8 +3,6 @@ package wal
 import (
 	"errors"
 	"time"
-
-	"github.com/kobalt-grid/regiondb/internal/base/variant"
 )
 
 const (
@@ -35,9 +33,6 @@ func (p *pacer) getDelay(now time.Time) time.Duration {
 
 func (p *pacer) startBatch(now time.Time) {
 	p.nextBatchAt, p.remainingBatchCount = now.Add(batchInterval), max(p.remainingBatchCount-1, 0)
-	if variant.LongBatches {
-		p.nextBatchAt = now.Add(3 * time.Millisecond)
-	}
 }
 
 const (
