@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -77,6 +78,15 @@ func TestPollEndsOnlyWithDepartureOrTimeout(t *testing.T) {
 	}
 }
 
+func TestPartlyCreatedTableHasNoOrphanedRoute(t *testing.T) {
+	replica := NewReplica()
+	require.NoError(t, replica.Apply(&pb.CatalogDelta{
+		Version: 10, HasTables: true, Tables: []*pb.Table{{Id: testTableID}},
+		Servers: []*pb.Server{newServer(1, true)}, Routes: []*pb.Route{newRoute(1, "b", "c", 1, 5)},
+	}))
+	require.Empty(t, listOrphanedRoutes(replica.GetSnapshot()))
+}
+
 func listLocations(t *testing.T, update *pb.RouteUpdate) []Entry[Location] {
 	locations, err := UpdateLocations(&RangeMap[Location]{}, update.Routes[testTableID])
 	require.NoError(t, err)
@@ -114,4 +124,47 @@ func FuzzFirstLoadEqualsUpdate(f *testing.F) {
 		expected := new(RangeMap[Location]).Update(entries)
 		require.Equal(t, slices.Collect(expected.IterateSince(-1)), slices.Collect(loaded.IterateSince(-1)))
 	})
+}
+
+// BenchmarkFailoverOnAServer times a server's work between the arrival of a
+// reassignment and its reply to a poll, at 130 regions a server.
+func BenchmarkFailoverOnAServer(b *testing.B) {
+	for _, serverCount := range []uint64{60, 1000} {
+		initial := &pb.CatalogDelta{Version: 10, HasTables: true, Tables: []*pb.Table{{Id: testTableID}}}
+		fence := &pb.CatalogDelta{SinceVersion: 10, Version: 11, Servers: []*pb.Server{newServer(1, false)}}
+		assignment := &pb.CatalogDelta{SinceVersion: 11, Version: 12}
+		for index := range serverCount {
+			initial.Servers = append(initial.Servers, newServer(index+1, true))
+		}
+		for index := range 130 * serverCount {
+			start, end := fmt.Sprintf("%010d", index), fmt.Sprintf("%010d", index+1)
+			initial.Routes = append(initial.Routes, newRoute(index+1, start, end, index%serverCount+1, 5))
+			if index%serverCount == 0 {
+				assignment.Routes = append(assignment.Routes, newRoute(index+1, start, end, 2, 12))
+			}
+		}
+		request := &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 10}, ServersVersion: 10}
+		b.Run(fmt.Sprint(serverCount, " servers"), func(b *testing.B) {
+			replica := NewReplica()
+			require.NoError(b, errors.Join(replica.Apply(initial), replica.Apply(fence)))
+			fenced := replica.GetSnapshot()
+			orphans := listOrphanedRoutes(fenced)
+			for b.Loop() {
+				replica.current.Store(newUnreplacedCopy(fenced))
+				service := NewService(ServiceConfig{Replica: replica})
+				service.orphans.version, service.orphans.routes = fenced.version, slices.Clone(orphans)
+				require.NoError(b, replica.Apply(assignment))
+				require.Len(b, replica.GetSnapshot().ListRoutesOf(assignment.Routes[0].Incarnation, fenced.version), 130)
+				update, err := service.pollRoutes(b.Context(), request)
+				require.NoError(b, err)
+				require.Len(b, update.Servers, 1)
+			}
+		})
+	}
+}
+
+func newUnreplacedCopy(snapshot *Snapshot) *Snapshot {
+	copied := *snapshot
+	copied.replaced = make(chan struct{})
+	return &copied
 }

@@ -101,7 +101,8 @@ func listOrphanedRoutes(snapshot *Snapshot) (routes []*pb.Route) {
 	for tableID, table := range snapshot.routes {
 		for chunkIndex := range table.chunks {
 			for index, value := range table.chunks[chunkIndex].values {
-				if owner := snapshot.servers[value.serverID]; !owner.GetLive() || owner.Incarnation != value.incarnation {
+				owner, isGap := snapshot.servers[value.serverID], value.version == 0
+				if !isGap && (!owner.GetLive() || owner.Incarnation != value.incarnation) {
 					routes = append(routes, convertToRoute(tableID, table.getEntry(chunkIndex, index)))
 				}
 			}
