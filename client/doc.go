@@ -9,6 +9,6 @@
 //     error matches [ErrOutcomeUnknown] if and only if it may have applied.
 //   - A scan's position is a key that the client holds. It advances only by what
 //     a server reports as complete.
-//   - One poll serves every request that waits for a failed server, and a client
-//     without operations sends nothing.
+//   - One poll, which is sent before any failure, serves every request that waits
+//     for a failed server. A client without operations starts none.
 package client

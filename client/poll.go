@@ -142,13 +142,17 @@ func (p *poller) runPoll(ctx context.Context, request *pb.PollRoutesRequest) {
 // failover looks the same as one on a silent or stale server.
 func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, attemptCount int, request *pb.PollRoutesRequest) error {
 	probeTimeout, probeStart := firstProbeTimeout+time.Duration(attemptCount)*probeTimeoutStep, time.Now()
-	if err := probeServer(ctx, connection, probeTimeout); err != nil {
+	shortTimeout, selectionTimeout := pollServerTimeout<<attemptCount, probeTimeout
+	if p.waiterCount.Load() > 0 {
+		selectionTimeout = shortTimeout // Passing over a server costs no catalog request.
+	}
+	if err := probeServer(ctx, connection, selectionTimeout); err != nil {
 		if rpc.GetFailure(err) == rpc.FailureNone {
 			clock.Sleep(ctx, refusalDelay)
 		}
 		return err
 	}
-	shortTimeout := min(max(pollServerTimeout<<attemptCount, 4*time.Since(probeStart)), probeTimeout)
+	shortTimeout = min(max(shortTimeout, 4*time.Since(probeStart)), probeTimeout)
 	pollTimeout := 2 * catalog.PollDuration
 	if request.IsStanding {
 		pollTimeout += catalog.StandingPollDuration

@@ -31,3 +31,40 @@ func TestBriefSilenceOfManyServersStartsFewTakeovers(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoFailuresAtOnceEndWithinTheirBudget(t *testing.T) {
+	// The metastore's election takes between 300 and 600 ms.
+	const electionDuration, maxOutage = 600 * time.Millisecond, 1200 * time.Millisecond
+	faults := map[string]func(*fixture, string){
+		"silent": func(f *fixture, name string) { f.Fabric.Isolate(name) },
+		"killed": func(f *fixture, name string) {
+			if f.Servers[name] != nil {
+				f.KillServer(name)
+			} else {
+				f.KillCoordinator(name)
+			}
+		},
+	}
+	for description, injectFault := range faults {
+		for _, secondNode := range []string{"server-2", "server-3", "server-4", "coordinator-1"} {
+			t.Run(description+" "+secondNode, func(t *testing.T) {
+				runCluster(t, memcluster.Options{ServerCount: 6}, 36, func(t *testing.T, f *fixture) {
+					f.writeFilesAndLog()
+					time.Sleep(7 * time.Second)
+					f.writeRows("before")
+					start := time.Now()
+					injectFault(f, secondNode)
+					injectFault(f, "server-1")
+					if secondNode == "coordinator-1" {
+						f.SetLeader("")
+						time.AfterFunc(electionDuration, func() { f.SetLeader("coordinator-2") })
+					}
+					f.requireRows()
+					f.writeRows("after")
+					t.Log("simulated outage:", time.Since(start))
+					require.Less(t, time.Since(start), maxOutage)
+				})
+			})
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
@@ -29,6 +30,8 @@ const (
 	// reconnectTimeout is the silence after which a new connection recovers
 	// sooner than the retransmissions of the old one.
 	reconnectTimeout = 4 * minAttemptTimeout
+	// A read also goes to the next coordinator after the attempt's timeout divided by this.
+	hedgeDivisor = 8
 )
 
 // wireErrors maps the definite errors of a KV to their codes.
@@ -80,23 +83,39 @@ func (r *Remote) Txn(ctx context.Context, txn *Txn) (*TxnResult, error) {
 	if err := ValidateTxn(txn); err != nil {
 		return nil, err
 	}
-	return callCoordinator(ctx, r, txnProcedure, txn)
+	if len(txn.Puts)+len(txn.Deletes) == 0 && !txn.Background {
+		return readHedged(ctx, r, txnProcedure, txn)
+	}
+	return callCoordinator(ctx, r, 0, txnProcedure, txn)
 }
 
 // ListPage implements KV.
 func (r *Remote) ListPage(ctx context.Context, request *PageRequest) (*Page, error) {
-	return callCoordinator(ctx, r, listPageProcedure, request)
+	return readHedged(ctx, r, listPageProcedure, request)
 }
 
-func callCoordinator[Request, Response proto.Message](
+func readHedged[Request, Response proto.Message](
 	ctx context.Context, r *Remote, procedure rpc.Procedure[Request, Response], request Request,
+) (Response, error) {
+	r.mutex.Lock()
+	delay := r.attemptTimeout / hedgeDivisor
+	r.mutex.Unlock()
+	return syncutil.CallHedged(ctx, delay,
+		func(ctx context.Context) (Response, error) { return callCoordinator(ctx, r, 0, procedure, request) },
+		func(ctx context.Context) (Response, error) { return callCoordinator(ctx, r, 1, procedure, request) })
+}
+
+// callCoordinator calls the coordinator at offset from the cursor. A success moves the
+// cursor to it, and a failure at offset zero past it.
+func callCoordinator[Request, Response proto.Message](
+	ctx context.Context, r *Remote, offset int, procedure rpc.Procedure[Request, Response], request Request,
 ) (response Response, err error) {
 	coordinators := r.coordinatorDirectory.GetCoordinators()
 	if len(coordinators) == 0 {
 		return response, fmt.Errorf("no coordinator address is configured: %w", ErrInvalid)
 	}
 	r.mutex.Lock()
-	cursor, timeout := r.cursor, r.attemptTimeout
+	cursor, timeout := r.cursor+offset, r.attemptTimeout
 	r.mutex.Unlock()
 
 	client := r.pool.GetClient(coordinators[cursor%len(coordinators)].PeerAddress)
@@ -114,6 +133,9 @@ func callCoordinator[Request, Response proto.Message](
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err == nil {
+		r.cursor = max(r.cursor, cursor)
+	}
 	switch {
 	case err == nil && time.Since(start) < timeout/4:
 		r.attemptTimeout = max(timeout/2, minAttemptTimeout)

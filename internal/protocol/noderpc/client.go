@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -61,21 +62,8 @@ func (c *Client) PollCatalog(ctx context.Context, request *pb.PollCatalogRequest
 	if request.SinceVersion == 0 {
 		return c.pollUntilChanged(ctx, request)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var hedge sync.WaitGroup
-	var hedgeDelta *pb.CatalogDelta
-	hedge.Go(func() {
-		defer cancel()
-		clock.Sleep(ctx, hedgeDelay)
-		hedgeDelta, _ = c.pollUntilChanged(ctx, request)
-	})
-	delta, err := c.pollUntilChanged(ctx, request)
-	cancel()
-	hedge.Wait()
-	if hedgeDelta != nil {
-		return hedgeDelta, nil
-	}
-	return delta, err
+	poll := func(ctx context.Context) (*pb.CatalogDelta, error) { return c.pollUntilChanged(ctx, request) }
+	return syncutil.CallHedged(ctx, hedgeDelay, poll, poll)
 }
 
 // pollUntilChanged rotates through the coordinators, because one that is cut off from the
