@@ -223,7 +223,13 @@ func (m *speedMonitor) canSpareServer(server *pb.Server) bool {
 	servers := m.tracker.directory.ListServers()
 	isSlow := func(other *pb.Server) bool { return other.Slowness != "" || other.MachineId == server.MachineId }
 	machineCount := placement.CountMachines(servers, func(*pb.Server) bool { return true })
-	return placement.CountMachines(servers, isSlow) <= max(minSlowMachineLimit, machineCount/slowMachineDivisor) &&
+	slowMachineIDs := map[string]bool{} // An evicted server is not live until it has registered again.
+	for _, other := range servers {
+		if isSlow(other) {
+			slowMachineIDs[other.MachineId] = true
+		}
+	}
+	return len(slowMachineIDs) <= max(minSlowMachineLimit, machineCount/slowMachineDivisor) &&
 		hasHealthyMajority(servers, func(other *pb.Server) bool { return !isSlow(other) && other.State == pb.Server_STATE_ACTIVE })
 }
 
