@@ -26,6 +26,11 @@ func newDirectAppender(file File) (Appender, error) {
 	if !isOSFile {
 		return nil, errors.ErrUnsupported
 	}
+	// A killed process's asynchronous write can outlast its directory lock. The write
+	// holds this lock until it completes, and so cannot overwrite a successor's data.
+	if err := unix.Flock(int(opened.Fd()), unix.LOCK_EX); err != nil {
+		return nil, err
+	}
 	thread, err := startWriteThread()
 	if err != nil {
 		return nil, err

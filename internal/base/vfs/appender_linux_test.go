@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -15,6 +16,22 @@ import (
 func TestAppenderWorksWithoutAIO(t *testing.T) {
 	vfs.DisableAIO(t)
 	checkAppends(t, vfs.OS{})
+}
+
+// The duplicate descriptor stands for the kernel's reference from an unfinished write.
+func TestAppenderWaitsForTheWritesOfAFormerOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "journal")
+	formerFile := writeFile(t, vfs.OS{}, path, nil)
+	duplicate, err := unix.Dup(int(formerFile.(interface{ Fd() uintptr }).Fd()))
+	require.NoError(t, err)
+	require.NoError(t, vfs.NewAppender(formerFile).Close())
+
+	file, opened := writeFile(t, vfs.OS{}, path, nil), make(chan vfs.Appender, 1)
+	go func() { opened <- vfs.NewAppender(file) }()
+	time.Sleep(200 * time.Millisecond)
+	require.Empty(t, opened)
+	require.NoError(t, unix.Close(duplicate))
+	require.NoError(t, (<-opened).Close())
 }
 
 // The limit on the file size first shortens a write, and then fails its remainder.

@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, leaseMutants...) }
 
 var leaseMutants = []mutant{
 	{
+		"a journal file is reused only after a dead process's writes",
+		"base/vfs/appender_linux.go", "unix.LOCK_EX", "unix.LOCK_SH",
+		"base/vfs", "AppenderWaitsForTheWrites",
+	},
+	{
 		"supervisor: the revocation precedes the surrender",
 		"cluster/lease/supervisor.go", "s.Shared.revokeLease()", "s.Shared.incarnation.Load()",
 		"cluster/lease", "NoCheckPassesAfter",
