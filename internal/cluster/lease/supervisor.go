@@ -25,6 +25,8 @@ const (
 	// A supervisor is replaced after maxStalledCheckCount checks without a tick.
 	supervisorCheckInterval = 250 * time.Millisecond
 	maxStalledCheckCount    = 12
+	// The delay between supervisors that cannot start doubles up to maxRestartDelay.
+	maxRestartDelay = 30 * time.Second
 )
 
 // SupervisorConfig configures Supervise.
@@ -100,13 +102,16 @@ type Supervision struct {
 
 // MaintainSupervisor keeps one supervisor running until ctx ends.
 func (s Supervision) MaintainSupervisor(ctx context.Context, directory *metastore.CoordinatorDirectory, logger *slog.Logger) {
-	for s.RunProcess != nil {
-		coordinators := directory.GetAddresses()
+	for restartDelay := supervisorCheckInterval; s.RunProcess != nil; restartDelay = min(2*restartDelay, maxRestartDelay) {
+		coordinators, firstTickCount := directory.GetAddresses(), s.Shared.supervisorTickCount.Load()
 		group, processCtx := errgroup.WithContext(ctx)
 		group.Go(func() error { return errors.Join(errors.New("it has exited"), s.RunProcess(processCtx, coordinators)) })
 		group.Go(func() error { return s.watchSupervisor(processCtx, directory, coordinators) })
 		cause := group.Wait()
-		if !clock.Sleep(ctx, supervisorCheckInterval) {
+		if s.Shared.supervisorTickCount.Load() != firstTickCount {
+			restartDelay = supervisorCheckInterval
+		}
+		if !clock.Sleep(ctx, restartDelay) {
 			return
 		}
 		logger.Info("replacing the supervisor", "cause", cause)

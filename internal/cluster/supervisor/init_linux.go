@@ -18,6 +18,8 @@ func RunAsInit() (exitCode int, err error) {
 	signals := make(chan os.Signal, 4)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
 	command := newOwnCommand(context.Background(), os.Args[1:])
+	// In this process's group, the child would get a terminal's SIGINT twice.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
