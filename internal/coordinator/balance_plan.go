@@ -40,6 +40,8 @@ type balanceRegion struct {
 	// canSplit is false after its owner found no split key.
 	canSplit  bool
 	isEmptied bool
+	// isUnderReplicated is set if a server of its replica set may lack files.
+	isUnderReplicated bool
 }
 
 type plannedSplit struct {
@@ -229,7 +231,7 @@ func (b *balancePass) selectCountMove(target *balanceServer, regions []*balanceR
 	var bestError float64
 	for _, region := range regions {
 		source := b.serversByID[region.Route.ServerId]
-		if b.isPlanned[region] || !b.canDonate(source, target) || b.isHot(target.requestRate+region.requestRate) {
+		if b.isPlanned[region] || region.isUnderReplicated || !b.canDonate(source, target) || b.isHot(target.requestRate+region.requestRate) {
 			continue
 		}
 		idealRate := (source.requestRate - target.requestRate) / float64(source.regionCount-target.regionCount)

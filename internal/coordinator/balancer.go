@@ -82,7 +82,10 @@ func (b *balancer) collectBalanceInput(planner *planner) (servers []*candidate, 
 			open := sample.getRegion(route.RegionId, route.Epoch)
 			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= settleDuration && exemptions[route.RegionId].IsZero() &&
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
-				regions = append(regions, &balanceRegion{region, open.FileBytes, splitFailureTimes[route.RegionId].IsZero(), isEmptied(region.Manifest, open.RegionReport)})
+				regions = append(regions, &balanceRegion{
+					ratedRegion: region, sizeBytes: open.FileBytes, canSplit: splitFailureTimes[route.RegionId].IsZero(),
+					isEmptied: isEmptied(region.Manifest, open.RegionReport), isUnderReplicated: open.UnderReplicatedFileCount > 0,
+				})
 			}
 		}
 	}

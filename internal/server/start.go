@@ -181,6 +181,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 		ServerID: s.serverID, Membership: s.directory, Network: s.peerNetwork, Logger: s.logger,
 		ListReferences: s.coordinators.ListFileReferences, IsFenced: s.isFenced,
 		BypassPageCache: s.config.BypassPageCache,
+		HasReads:        func() bool { return s.current.Load() != nil && s.engine.HasReads() },
 	})
 	if err != nil {
 		return err

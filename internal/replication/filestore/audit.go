@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -20,7 +21,11 @@ type serverAudit struct {
 	// processID is the process that answered. A later process may have another disk.
 	processID   uint64
 	hasAnswered bool
-	isMissing   map[fileID]bool
+	// hasStarted is set if the process has answered this audit or an earlier one.
+	hasStarted bool
+	isMissing  map[fileID]bool
+	// storedBytes is the size of the owned files that list the server.
+	storedBytes uint64
 	// unavailableSince is zero if the server can store new copies.
 	unavailableSince time.Time
 }
@@ -29,7 +34,7 @@ type serverAudit struct {
 func (r *Repairer) auditRegions(ctx context.Context, regions []Region) *audit {
 	previous := r.lastAudit.Load()
 	result := &audit{regionIDs: map[uint64]bool{}, servers: map[uint64]*serverAudit{}}
-	expectedFiles := map[uint64][]*pb.FileKey{}
+	expectedFiles, storedBytes := map[uint64][]*pb.FileKey{}, map[uint64]uint64{}
 	for _, region := range regions {
 		manifest := region.GetManifest()
 		result.regionIDs[manifest.RegionId] = true
@@ -37,6 +42,7 @@ func (r *Repairer) auditRegions(ctx context.Context, regions []Region) *audit {
 			key := getFileID(reference.File).encodeKey()
 			for _, serverID := range reference.File.ReplicaServerIds {
 				expectedFiles[serverID] = append(expectedFiles[serverID], key)
+				storedBytes[serverID] += reference.File.SizeBytes
 			}
 		}
 	}
@@ -46,7 +52,7 @@ func (r *Repairer) auditRegions(ctx context.Context, regions []Region) *audit {
 	}
 	var calls sync.WaitGroup
 	for _, server := range servers {
-		a := &serverAudit{processID: server.ProcessId, hasAnswered: server.Live}
+		a := &serverAudit{processID: server.ProcessId, hasAnswered: server.Live, storedBytes: storedBytes[server.Id]}
 		result.servers[server.Id] = a
 		recordAvailability := func(isImpaired bool) {
 			if a.hasAnswered && !isImpaired && !isUnusable(server.Id) {
@@ -65,12 +71,27 @@ func (r *Repairer) auditRegions(ctx context.Context, regions []Region) *audit {
 		calls.Go(func() {
 			response, err := checkCopies.callWithTimeout(ctx, r.store, readTimeout, &pb.CheckCopiesRequest{ServerId: server.Id, Files: files})
 			a.hasAnswered, a.isMissing = err == nil, indexFiles(response.GetMissingFiles())
+			r.trackStart(server.Id, a, previous.servers[server.Id], err)
 			recordAvailability(response.GetIsImpaired())
 		})
 	}
 	calls.Wait()
 	r.lastAudit.Store(result)
 	return result
+}
+
+// trackStart keeps a process that has registered, but refuses calls until its store is open,
+// from being suspected for that. The suspicion would delay its repair.
+func (r *Repairer) trackStart(serverID uint64, current, earlier *serverAudit, auditErr error) {
+	isNewProcess := earlier == nil || earlier.processID != current.processID
+	current.hasStarted = current.hasAnswered || !isNewProcess && earlier.hasStarted
+	if current.hasStarted || errors.Is(auditErr, errTimeout) {
+		return
+	}
+	r.store.runLocked(func() { delete(r.store.failureTimes, processKey{serverID, current.processID}) })
+	if isNewProcess {
+		syncutil.SendSignal(r.auditRequests)
+	}
 }
 
 func (a *audit) isUnavailable(serverID uint64) bool {

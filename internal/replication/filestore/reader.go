@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -51,7 +52,11 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	if offset < 0 || uint64(offset)+uint64(len(buffer)) > r.file.SizeBytes {
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v: offset=%d and length=%d exceed size=%d", id, offset, len(buffer), r.file.SizeBytes)
 	}
+	start := time.Now()
 	failures := s.disk.readCopy(id, buffer, offset)
+	if len(buffer) <= maxBlockReadBytes {
+		s.throttle.blockReads.addSample(time.Since(start))
+	}
 	hasDamagedCopy, mayHaveIntactCopy := failures == nil || errors.Is(failures, io.EOF), isProcessError(failures)
 	if failures == nil {
 		if failures = verify(buffer); failures == nil {
@@ -146,8 +151,15 @@ func (s *Store) copyFile(ctx context.Context, file *pb.StoredFile, sourceIDs []u
 
 func (s *Store) transferChunks(ctx context.Context, file *pb.StoredFile, sourceID, targetID uint64, isThrottled bool) (isSourceFault bool, err error) {
 	id, uploadID := getFileID(file), rand.Uint64()
+	// A call that has succeeded no longer reads the buffer, and a failed one ends the transfer.
+	buffer := make([]byte, min(chunkBytes, file.SizeBytes))
 	for offset, isLast := uint64(0), false; !isLast; offset += chunkBytes {
-		data := make([]byte, min(chunkBytes, file.SizeBytes-offset))
+		data := buffer[:min(chunkBytes, file.SizeBytes-offset)]
+		if isThrottled {
+			if err := s.admitChunk(ctx, sourceID, targetID, len(data)); err != nil {
+				return false, err
+			}
+		}
 		if err := s.readReplica(ctx, sourceID, id, data, offset); err != nil {
 			return true, err
 		}

@@ -15,17 +15,20 @@ import (
 
 const (
 	// repairGracePeriod is the time for which an unavailable replica may return
-	// before its copies are rebuilt elsewhere.
-	repairGracePeriod = 30 * time.Second
+	// before its copies are rebuilt elsewhere. It grows with the bytes that this owner
+	// would copy, up to the time of a reboot.
+	repairGracePeriod    = 30 * time.Second
+	maxRepairGracePeriod = 5 * time.Minute
+	graceBytesPerSecond  = 1 << 20
+	// lastCopyGracePeriod applies to a region that has a file with one copy.
+	lastCopyGracePeriod = 5 * time.Second
 	// Audits follow a change of membership, and otherwise recur at
 	// idleAuditInterval, or at busyAuditInterval while repairs are due.
 	minAuditInterval  = 200 * time.Millisecond
 	busyAuditInterval = 2 * time.Second
 	idleAuditInterval = 10 * time.Second
 	// repairRoundDuration is the time after which priorities are computed again.
-	repairRoundDuration = 5 * time.Second
-	// lastCopyGraceDivisor shortens the grace period of a region that has a file with one copy.
-	lastCopyGraceDivisor = 6
+	repairRoundDuration = 15 * time.Second
 )
 
 // Region is a region that this server owns.
@@ -88,7 +91,7 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 	interval := idleAuditInterval
 	var plans []*plan
 	for _, region := range regions {
-		p := r.planRepair(a, ring, region)
+		p := r.planRepair(a, ring, region, a.isUnavailable)
 		if !p.isEmpty() {
 			plans = append(plans, p)
 		}
@@ -97,21 +100,9 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 		}
 	}
 	slices.SortStableFunc(plans, func(a, b *plan) int { return cmp.Compare(a.minCopyCount, b.minCopyCount) })
-	var workDuration time.Duration
-	for _, p := range plans {
-		if ctx.Err() != nil || workDuration > repairRoundDuration {
-			break
-		}
-		if r.isRelocating(p.manifest.RegionId) {
-			continue
-		}
-		start := time.Now()
-		if err := r.store.executePlan(ctx, p); err == nil {
-			// Only successes count, so that failing plans cannot starve the others.
-			workDuration, interval = workDuration+time.Since(start), 0
-		} else if ctx.Err() == nil {
-			r.store.config.Logger.Warn("file repair failed", "region", p.manifest.RegionId, "error", err)
-		}
+	hasSucceeded := r.executePlans(ctx, a, ring, plans)
+	if hasSucceeded {
+		return 0
 	}
 	return interval
 }
@@ -119,7 +110,7 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 // planRepair moves a region's files to a set of available servers. While a
 // replica is in its grace period, it only restores missing copies and gives
 // the owner its own.
-func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *plan {
+func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region, isExcluded func(serverID uint64) bool) *plan {
 	manifest, ownerID := region.GetManifest(), r.store.config.ServerID
 	p := &plan{region: region, manifest: manifest, minCopyCount: placement.ReplicaCount}
 	knownIDs := manifest.ReplicaServerIds
@@ -127,12 +118,8 @@ func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *pl
 		knownIDs = joinServerIDs(knownIDs, reference.File.ReplicaServerIds)
 		p.minCopyCount = min(p.minCopyCount, r.countIntactCopies(a, reference.File))
 	}
-	targetIDs := ring.SelectReplicas(ownerID, knownIDs, a.isUnavailable, manifest.RegionId)
-	gracePeriod := repairGracePeriod
-	if p.minCopyCount <= 1 {
-		gracePeriod /= lastCopyGraceDivisor
-	}
-	if slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.isAwaited(a, serverID, gracePeriod) }) {
+	targetIDs := ring.SelectReplicas(ownerID, knownIDs, isExcluded, manifest.RegionId)
+	if slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.isAwaited(a, serverID, p.minCopyCount) }) {
 		targetIDs = slices.DeleteFunc(targetIDs, func(serverID uint64) bool { return serverID != ownerID })
 	}
 	if len(targetIDs) == placement.ReplicaCount {
@@ -149,8 +136,19 @@ func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region) *pl
 	return p
 }
 
-func (r *Repairer) isAwaited(a *audit, serverID uint64, gracePeriod time.Duration) bool {
-	server, audited := r.store.config.Membership.GetServer(serverID), a.servers[serverID]
-	return server != nil && server.State != pb.Server_STATE_REMOVING && audited != nil &&
-		!audited.unavailableSince.IsZero() && time.Since(audited.unavailableSince) < gracePeriod
+// isAwaited reports whether serverID is in its grace period for a region with minCopyCount.
+func (r *Repairer) isAwaited(a *audit, serverID uint64, minCopyCount int) bool {
+	audited := a.servers[serverID]
+	if r.store.config.Membership.GetServer(serverID) == nil || r.store.isRemoving(serverID) || audited == nil || audited.unavailableSince.IsZero() {
+		return false
+	}
+	gracePeriod := min(max(time.Duration(audited.storedBytes/graceBytesPerSecond)*time.Second, repairGracePeriod), maxRepairGracePeriod)
+	if minCopyCount <= 1 {
+		gracePeriod = lastCopyGracePeriod
+	}
+	return time.Since(audited.unavailableSince) < gracePeriod
+}
+
+func (s *Store) isRemoving(serverID uint64) bool {
+	return s.config.Membership.GetServer(serverID).GetState() == pb.Server_STATE_REMOVING
 }

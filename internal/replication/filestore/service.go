@@ -39,8 +39,8 @@ func (s *Store) serveWriteChunk(ctx context.Context, request *pb.WriteChunkReque
 		return nil, err
 	}
 	if request.IsThrottled {
-		if err := s.copyLimiter.WaitN(ctx, len(request.Data)); err != nil {
-			return nil, rpc.Errorf(rpc.CodeOverloaded, "throttle copy: %w", err)
+		if err := s.throttle.waitForChunk(ctx, len(request.Data)); err != nil {
+			return nil, err
 		}
 	}
 	e, err := s.lockEntry(ctx, getFileID(request.File))

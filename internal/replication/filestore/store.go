@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -22,8 +20,7 @@ const (
 	// chunkBytes is the unit of transfer and of syncing.
 	chunkBytes = 1 << 20
 
-	defaultMaxOpenFiles       = 4096
-	defaultCopyBytesPerSecond = 64 << 20
+	defaultMaxOpenFiles = 4096
 )
 
 // Config configures a Store.
@@ -49,9 +46,11 @@ type Config struct {
 	BypassPageCache bool
 	// MaxOpenFiles bounds the cached descriptors. Zero selects 4096.
 	MaxOpenFiles int
-	// CopyBytesPerSecond limits the repair and relocation traffic into this
-	// server. Zero selects 64 MiB/s.
+	// CopyBytesPerSecond is the highest rate of repair and relocation traffic into and out of
+	// this server. Zero selects 1 GiB/s.
 	CopyBytesPerSecond int
+	// HasReads, if set, reports whether the server has recently answered a read.
+	HasReads func() bool
 }
 
 // Counters are cumulative.
@@ -67,10 +66,12 @@ type Counters struct {
 // Store is one process's copies and its access to those of its peers. It
 // implements storedfile.Store and is safe for concurrent use.
 type Store struct {
-	config      Config
-	disk        *disk
-	pool        *rpc.Pool
-	copyLimiter *rate.Limiter
+	config   Config
+	disk     *disk
+	pool     *rpc.Pool
+	throttle *copyThrottle
+	// roundTripPool has connections on which no chunk delays a call.
+	roundTripPool *rpc.Pool
 	// suspectFiles holds files whose local copy failed a read.
 	suspectFiles chan *pb.StoredFile
 
@@ -94,14 +95,15 @@ type Store struct {
 // Open loads the directory and starts garbage collection and scrubbing.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		config:       config,
-		disk:         newDisk(config),
-		pool:         rpc.NewPool(config.Network),
-		copyLimiter:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyBytesPerSecond, defaultCopyBytesPerSecond)), chunkBytes),
-		suspectFiles: make(chan *pb.StoredFile, 64),
-		holdCounts:   map[fileID]int{},
-		entries:      map[fileID]*entry{},
-		failureTimes: map[processKey]time.Time{},
+		config:        config,
+		disk:          newDisk(config),
+		pool:          rpc.NewPool(config.Network),
+		roundTripPool: rpc.NewPool(config.Network),
+		throttle:      newCopyThrottle(cmp.Or(config.CopyBytesPerSecond, defaultCopyBytesPerSecond)),
+		suspectFiles:  make(chan *pb.StoredFile, 64),
+		holdCounts:    map[fileID]int{},
+		entries:       map[fileID]*entry{},
+		failureTimes:  map[processKey]time.Time{},
 	}
 	if err := s.loadEntries(); err != nil {
 		return nil, fmt.Errorf("open file store %s: %w", config.Directory, err)
@@ -109,6 +111,7 @@ func Open(config Config) (*Store, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(s.runCollector)
 	s.goroutines.Go(s.runScrubber)
+	s.goroutines.Go(s.runThrottle)
 	s.goroutines.Go(s.runReadRepair)
 	s.goroutines.Go(func() { s.disk.runProbes(s.ctx) })
 	return s, nil
@@ -147,6 +150,7 @@ func (s *Store) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.pool.Close()
+	s.roundTripPool.Close()
 	s.goroutines.Wait()
 	s.disk.handles.closeAll()
 }

@@ -41,6 +41,9 @@ func (p *pacer) noteRead() {
 	}
 }
 
+// HasReads reports whether a region has answered a read within about a second.
+func (e *Engine) HasReads() bool { return e.pacer.remainingTickCount.Load() > 0 }
+
 func (p *pacer) advanceTick() {
 	p.limiter.SetLimit(getPacedRate()) // the number of processors follows the load
 	if count := p.remainingTickCount.Load(); count > 0 {

@@ -1,0 +1,79 @@
+package filestore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+)
+
+func TestWipedServerIsNotTheOnlyTarget(t *testing.T) {
+	runCluster(t, 8, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) { config.CopyBytesPerSecond = 8 * chunkBytes }
+		c.startNode(1, c.killNode(1))
+		var regions []*testRegion
+		for range 24 {
+			regions = append(regions, c.addRegion(1, 2, 3))
+			regions[len(regions)-1].flushFile(chunkBytes, nil)
+		}
+		c.configure = func(config *Config) { config.CopyBytesPerSecond = chunkBytes }
+		c.killNode(2)
+		c.startNode(2, memfs.New())
+		time.Sleep(8 * time.Second) // Server 2 alone would need 23 s.
+		regionCounts := map[uint64]int{}
+		for _, region := range regions {
+			for _, serverID := range region.requireConverged() {
+				regionCounts[serverID]++
+			}
+		}
+		require.Equal(t, 24, regionCounts[3])
+		require.Positive(t, regionCounts[2])
+		require.GreaterOrEqual(t, len(regionCounts), 4)
+	})
+}
+
+func TestGracePeriodGrowsWithTheStoredBytes(t *testing.T) {
+	const gracePeriod = 45 * time.Second
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		region := c.addRegion(1, 2, 3)
+		for range gracePeriod / time.Second {
+			region.flushFile(graceBytesPerSecond, nil)
+		}
+		disk := c.killNode(2)
+		time.Sleep(gracePeriod - time.Second)
+		c.startNode(2, disk)
+		time.Sleep(time.Second)
+		require.ElementsMatch(t, []uint64{1, 2, 3}, region.requireConverged())
+		require.Zero(t, c.nodes[1].store.GetCounters().CopiedBytes)
+
+		c.killNode(2)
+		time.Sleep(gracePeriod + 2*busyAuditInterval)
+		require.ElementsMatch(t, []uint64{1, 3, 4}, region.requireConverged())
+	})
+}
+
+func TestCopyRateFallsOnlyWhileReadsSuffer(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) { config.HasReads = func() bool { return true } }
+		c.startNode(1, c.killNode(1))
+		store := c.nodes[1].store
+		// measureRate returns the rate in the last of four seconds.
+		measureRate := func(blockReadDuration time.Duration) (byteCount int) {
+			for start := time.Now(); time.Since(start) < 4*time.Second; {
+				require.NoError(t, store.admitChunk(t.Context(), 1, 2, chunkBytes))
+				store.throttle.blockReads.addSample(blockReadDuration)
+				if time.Since(start) > 3*time.Second {
+					byteCount += chunkBytes
+				}
+			}
+			return byteCount
+		}
+		require.InEpsilon(t, defaultCopyBytesPerSecond, measureRate(0), 0.1)
+		require.InEpsilon(t, minCopyBytesPerSecond, measureRate(5*time.Millisecond), 0.1)
+		require.Greater(t, measureRate(0), defaultCopyBytesPerSecond/2)
+		c.fabric.SetDelay(3*time.Millisecond, 4*time.Millisecond)
+		require.InEpsilon(t, minCopyBytesPerSecond, measureRate(0), 0.1)
+	})
+}
