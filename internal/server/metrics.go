@@ -96,7 +96,6 @@ func (s *Server) sampleComponents(emit metrics.Emit) {
 	emit("standby_bytes", engine.StandbyBytes, "Memory held by standbys, and by records that await one.")
 	emit("standby_promotions_total", s.promotionCount.Load(), "Regions that were opened from a standby.")
 	emit("regions_with_standby", uint64(n.feeder.countFollowedRegions()), "Open regions that a standby follows.")
-	emit("merged_backlog_bytes", engine.MergedBytes, "Memory held by backlogs of files that are merged in memory.")
 	emit("request_id_bytes", engine.RequestBytes, "Memory held by the ids of applied writes.")
 	emit("files", engine.FileCount, "Files of the open regions.")
 	emit("file_bytes", engine.FileBytes, "Size of one copy of the open regions' files.")

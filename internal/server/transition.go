@@ -128,7 +128,7 @@ func (s *Server) mergeRegions(ctx context.Context, request *pb.MergeRegionsReque
 		return regions[0].owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
 			route := deriveRoute(left, mergedID, pb.RouteCause_ROUTE_CAUSE_MERGE)
 			route.EndKey, route.Epoch = right.EndKey, max(left.Epoch, right.Epoch)+1
-			manifest, err := region.MergeManifests(manifests[0], manifests[1])
+			manifest, err := region.JoinManifests(manifests[0], manifests[1])
 			return []metastore.Region{{Route: route, Manifest: manifest}}, err
 		})
 	})

@@ -37,13 +37,13 @@ type store interface {
 }
 
 type options struct {
-	order               string
-	operations          *regexp.Regexp
-	duration            time.Duration
-	roundCount          int
-	hasPebble           bool
-	mergedMiB, cacheMiB float64
-	profile             string
+	order      string
+	operations *regexp.Regexp
+	duration   time.Duration
+	roundCount int
+	hasPebble  bool
+	cacheMiB   float64
+	profile    string
 }
 
 func main() {
@@ -53,7 +53,6 @@ func main() {
 	flag.DurationVar(&settings.duration, "duration", 200*time.Millisecond, "length of one timed round")
 	flag.IntVar(&settings.roundCount, "rounds", 5, "timed rounds per engine, alternating")
 	flag.BoolVar(&settings.hasPebble, "pebble", true, "also run Pebble, and compare every kind of answer with it")
-	flag.Float64Var(&settings.mergedMiB, "merged-mib", 0, "memory in which the region merges the newest files of a backlog")
 	flag.Float64Var(&settings.cacheMiB, "cache-mib", 0, "if not zero, flush the region and reopen it in an engine with this much memory")
 	flag.StringVar(&settings.profile, "cpuprofile", "", "profile of the last selected operation")
 	flag.StringVar(&settings.order, "order", "", "scan by a stored order of the files: as a \"source\" of the merge, or \"alone\"")
@@ -78,7 +77,7 @@ func checkError(err error) {
 }
 
 func runDataset(data dataset, settings options) {
-	ownStore := newRegionStore(int64(settings.mergedMiB * (1 << 20)))
+	ownStore := newRegionStore()
 	stores := []store{ownStore}
 	if settings.hasPebble {
 		stores = append(stores, newPebbleStore())
@@ -91,9 +90,6 @@ func runDataset(data dataset, settings options) {
 	}
 	if settings.cacheMiB > 0 {
 		ownStore.reopenRegion(int64(settings.cacheMiB * (1 << 20)))
-	}
-	if settings.mergedMiB > 0 {
-		ownStore.waitUntilMerged()
 	}
 	if settings.order != "" {
 		if settings.order == "alone" {

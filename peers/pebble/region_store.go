@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -24,17 +23,16 @@ type regionStore struct {
 	fixture *regiontest.Fixture
 	region  *region.Region
 	// undurable has the callbacks of the log records that flush has yet to confirm.
-	undurable   []func(error)
-	mutation    row.Mutation
-	columns     []row.Column
-	selection   row.Selection
-	page        row.PageBuilder
-	mergedBytes int64
+	undurable []func(error)
+	mutation  row.Mutation
+	columns   []row.Column
+	selection row.Selection
+	page      row.PageBuilder
 }
 
-func newRegionStore(mergedBytes int64) *regionStore {
-	s := &regionStore{mergedBytes: cmp.Or(mergedBytes, -1)}
-	s.fixture = regiontest.NewFixture(region.Config{MemoryBytes: 2 * cacheBytes, FlushBytes: cacheBytes / 2, MergedBytes: s.mergedBytes})
+func newRegionStore() *regionStore {
+	s := &regionStore{}
+	s.fixture = regiontest.NewFixture(region.Config{MemoryBytes: 2 * cacheBytes, FlushBytes: cacheBytes / 2})
 	families := []*pb.Family{{Name: string(cellFamily)}, {Name: string(readingFamily), MaxVersions: 1}}
 	s.openRegion(&pb.Manifest{Schema: &pb.Schema{Version: 1, Families: families}, Logs: []*pb.LogSource{{}}})
 	for column := range byte(readingColumns) {
@@ -56,7 +54,7 @@ func (s *regionStore) reopenRegion(memoryBytes int64) {
 	s.flushMemtable()
 	manifest := s.region.GetManifest()
 	s.fixture.Engine.Close()
-	s.fixture.Engine = region.NewEngine(region.Config{MemoryBytes: memoryBytes, Files: s.fixture.Files, Clock: &regiontest.Clock{Clock: clock.System{}}, Logger: slog.Default(), MergedBytes: s.mergedBytes})
+	s.fixture.Engine = region.NewEngine(region.Config{MemoryBytes: memoryBytes, Files: s.fixture.Files, Clock: &regiontest.Clock{Clock: clock.System{}}, Logger: slog.Default()})
 	s.openRegion(manifest)
 }
 
@@ -95,14 +93,6 @@ func (s *regionStore) deleteRow(key []byte) {
 }
 
 func (s *regionStore) flushMemtable() { checkError(s.region.Flush(context.Background())) }
-
-// waitUntilMerged scans until the engine has merged a backlog in memory.
-func (s *regionStore) waitUntilMerged() {
-	const minBacklogFileCount = 12
-	for len(s.region.GetManifest().Files) >= minBacklogFileCount && s.fixture.Engine.GetCounters().MergedBytes == 0 {
-		s.scanRows(nil, nil, false, 0, 0)
-	}
-}
 
 func (s *regionStore) selectColumns(columnCount int) {
 	s.selection = row.Selection{}

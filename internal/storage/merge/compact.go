@@ -121,11 +121,13 @@ func (c *compaction) countHolders(key []byte) int {
 	holderCount := 0
 	for _, source := range c.older {
 		mayContain, err := source.MayContain(&c.lookup)
-		if c.hasLookupFailed = err != nil; c.hasLookupFailed {
+		c.hasLookupFailed = err != nil
+		if c.hasLookupFailed {
 			return 1
 		}
 		if mayContain {
-			if holderCount++; holderCount == minHolderCount {
+			holderCount++
+			if holderCount == minHolderCount {
 				break
 			}
 		}
@@ -140,7 +142,8 @@ func (c *compaction) completeRow(deltas []row.Delta) *row.Delta {
 		return nil
 	}
 	var err error
-	if c.deltas, _, err = getDeltas(c.older, &c.lookup, append(c.deltas[:0], deltas...), nil); err != nil {
+	c.deltas, _, err = getDeltas(c.older, &c.lookup, append(c.deltas[:0], deltas...), nil)
+	if err != nil {
 		c.hasLookupFailed = !errors.Is(err, ErrWideRow)
 		return nil
 	}

@@ -88,7 +88,8 @@ func (r *Request) probeFilters(sources []Source, missingBits *[probeBatchSize]ui
 		}
 	}
 	for index, line := range lines[:len(sources)] {
-		if missingBits[index] = 0; line != nil {
+		missingBits[index] = 0
+		if line != nil {
 			missingBits[index] = r.filterMask.getMissingBits(line)
 		}
 	}

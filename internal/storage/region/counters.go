@@ -18,8 +18,6 @@ type Counters struct {
 	// These are gauges. CompactionDebtBytes is the input of the compactions that
 	// are due.
 	CompactionDebtBytes, MemtableBytes, RequestBytes, FileCount, FileBytes uint64
-	// MergedBytes is the memory of the backlogs that are merged in memory.
-	MergedBytes uint64
 	// StandbyBytes is the memory of the standbys' memtables and request ids, and of the feeds.
 	StandbyBytes uint64
 	// JobBytes is the memory of flushes and compactions, and RetiredBytes that of the flushed
@@ -62,7 +60,6 @@ func (e *Engine) GetCounters() Counters {
 		totals.FileCount += uint64(len(manifest.Files))
 		totals.FileBytes += sumReferencedBytes(manifest.Files)
 	}
-	totals.MergedBytes = uint64(sumMergedBytes(regions))
 	totals.StandbyBytes = uint64(e.standbyBytes.Load() + e.feedBytes.Load())
 	totals.JobBytes, totals.RetiredBytes = uint64(e.jobBytes.Load()), uint64(e.retiredBytes.Load())
 	own := &e.counters

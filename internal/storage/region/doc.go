@@ -20,9 +20,7 @@
 //     every applied id that its requestHorizon does not refuse.
 //   - Files hold only durable records. A memtable leaves the view, and its log
 //     records are released, only after a manifest with its file is committed.
-//   - A compaction replaces files that are adjacent in age. A mergedFile does so
-//     for reads only, and no stored byte derives from it but the result of a
-//     read-modify-write.
+//   - A compaction replaces files that are adjacent in age.
 //   - Reads share no lock with writes, flushes or compactions, and no mutex is
 //     held across I/O.
 package region

@@ -19,7 +19,7 @@ import (
 )
 
 // The shares of Config.MemoryBytes, in percent. The block cache takes whatever
-// memtables, request ids, standbys and merged files do not use.
+// memtables, request ids and standbys do not use.
 const (
 	// Above flushPercent the largest memtables are flushed. From refusalPercent
 	// to memtablePercent the share of refused writes rises from none to all.
@@ -35,7 +35,6 @@ const (
 	// largeCellsPercent is for jobMemory.reserveCells, and retiredPercent for CheckPinMemory.
 	largeCellsPercent = 15
 	retiredPercent    = 15
-	mergedPercent     = 12
 
 	maxDefaultFlushBytes = 64 << 20
 )
@@ -54,9 +53,6 @@ type Config struct {
 	// block size of new files. Zero selects the default.
 	FlushBytes int64
 	BlockBytes int
-	// MergedBytes is the part of MemoryBytes that backlogs of files may take when
-	// they are merged in memory. Zero selects the default, and a negative value none.
-	MergedBytes int64
 }
 
 // Engine holds what the regions of one server share: the block cache, the
@@ -99,7 +95,6 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	config.FlushBytes = cmp.Or(config.FlushBytes, min(config.MemoryBytes*flushPercent/100/2, maxDefaultFlushBytes))
 	config.Budget = cmp.Or(config.Budget, admission.NewBudget(config.MemoryBytes))
-	config.MergedBytes = cmp.Or(config.MergedBytes, config.MemoryBytes*mergedPercent/100)
 	e := &Engine{config: config, cache: blockcache.New(config.MemoryBytes), pacer: newPacer(), wakeups: make(chan struct{}, 1)}
 	e.feedSignals = make(chan struct{}, 1)
 	e.largeCellsMemory = semaphore.NewWeighted(e.getBudget(largeCellsPercent))

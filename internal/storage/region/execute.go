@@ -76,7 +76,8 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 		return err
 	}
 	if executed.delta != nil {
-		if built.kind, built.delta = recordDelta, *executed.delta; built.delta.MinTimestamp == row.ServerTimestamp {
+		built.kind, built.delta = recordDelta, *executed.delta
+		if built.delta.MinTimestamp == row.ServerTimestamp {
 			built.delta.MinTimestamp = now.cellTimestamp
 		}
 		return nil
@@ -90,7 +91,8 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if needsRead(executed.mutation) {
 		resolved := executed.resolution
 		if resolved == nil {
-			if resolved, err = r.resolveWithMutex(scratch, set, now, executed); err != nil {
+			resolved, err = r.resolveWithMutex(scratch, set, now, executed)
+			if err != nil {
 				return err
 			}
 		}

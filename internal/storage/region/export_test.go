@@ -19,11 +19,6 @@ func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int)
 	})
 }
 
-// MergeFilesInMemory does what the scheduler does for a backlog, for any region.
-func (r *Region) MergeFilesInMemory(ctx context.Context, maxBytes int64) error {
-	return r.mergeFilesInMemory(ctx, maxBytes)
-}
-
 // CountStoredRequestEntries returns the number of entries in the request blocks of the region's files.
 func (r *Region) CountStoredRequestEntries() (entryCount int, err error) {
 	set, _ := r.acquireSources()

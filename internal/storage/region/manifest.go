@@ -108,24 +108,24 @@ func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
 	return clipped
 }
 
-// MergeManifests joins the manifests of adjacent quiesced regions. The bounds
+// JoinManifests is the inverse of SplitManifest, for quiesced regions. The bounds
 // of their files are disjoint, so the order between the two lists is free. The
 // caller sets the region id and logs.
-func MergeManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
+func JoinManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	if left.Schema.Version != right.Schema.Version || left.SchemaChange != nil || right.SchemaChange != nil {
 		return nil, fmt.Errorf("merge regions %d and %d: a schema change is in progress: %w", left.RegionId, right.RegionId, ErrUnavailable)
 	}
-	merged := proto.CloneOf(left)
-	merged.Files = append(merged.Files, proto.CloneOf(right).Files...)
-	merged.HasHeldRows = left.HasHeldRows && right.HasHeldRows
-	merged.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
-	merged.TimestampMark = max(left.TimestampMark, right.TimestampMark)
-	merged.RequestFloor = max(left.RequestFloor, right.RequestFloor)
-	merged.ForgottenRequests = uniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
+	joined := proto.CloneOf(left)
+	joined.Files = append(joined.Files, proto.CloneOf(right).Files...)
+	joined.HasHeldRows = left.HasHeldRows && right.HasHeldRows
+	joined.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
+	joined.TimestampMark = max(left.TimestampMark, right.TimestampMark)
+	joined.RequestFloor = max(left.RequestFloor, right.RequestFloor)
+	joined.ForgottenRequests = uniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
 	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {
-		merged.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))
+		joined.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))
 	}
-	return merged, nil
+	return joined, nil
 }
 
 func getFlushedExpiryTime(manifest *pb.Manifest) int64 {

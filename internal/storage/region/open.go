@@ -63,7 +63,7 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 	}
 	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
 	r.onDurable = r.completeRecord
-	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil, nil))
+	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil))
 	if err := r.loadRequests(r.sources.Load().files); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("open region %d: %w", r.id, err)

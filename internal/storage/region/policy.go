@@ -22,7 +22,7 @@ const (
 	minTierFileBytes = 64 << 10
 	// A region below smallRegionBytes has no tier until it has smallRegionFileCount
 	// files. Its compaction costs mostly a commit and three file copies, and every
-	// failover or move adds a file. The count is below backlogFileCount.
+	// failover or move adds a file.
 	smallRegionBytes     = 128 << 10
 	smallRegionFileCount = 10
 	// A region is compacted fully when tombstones hide 1/hiddenShare of it.
@@ -67,7 +67,8 @@ func planCompaction(manifest *pb.Manifest, now, requestFloor int64, avoidableRea
 	readPressure := float64(avoidableReadCost) / (float64(totalBytes)*compactedByteCost + fixedCompactionCost)
 	plan := compactionPlan{inputs: selectAllFiles(manifest), needsFlush: readPressure >= 1}
 	if !plan.needsFlush && !isWorthReclaiming(sumHiddenBytes(manifest.Files), totalBytes, hiddenShare) {
-		if plan.inputs = selectTier(manifest.Files, getGrowthFactor(manifest.RegionId)); plan.inputs.isEmpty() {
+		plan.inputs = selectTier(manifest.Files, getGrowthFactor(manifest.RegionId))
+		if plan.inputs.isEmpty() {
 			plan.inputs = selectObsoleteFiles(manifest.Files, now, requestFloor)
 		}
 		if plan.inputs.isEmpty() {

@@ -79,7 +79,7 @@ func runComparison(t *testing.T, seed uint64) {
 		{110, c.writeRow}, {4, c.deleteRange}, {6, c.retryRequest}, {10, c.compareReads}, {12, c.flushRegion}, {1, c.compactRegion},
 		{1, c.moveRegion}, {2, c.splitRegion}, {2, c.mergeRegions}, {1, c.changeSchema}, {2, c.crashServer},
 		{30, c.updateStandbys}, {2, c.warmTarget},
-		{6, c.compactNewerFiles}, {8, c.mergeFilesInMemory}, {2, func() { c.fixture.Engine.SetCompactionPaused(c.drawChance(60)) }},
+		{6, c.compactNewerFiles}, {2, func() { c.fixture.Engine.SetCompactionPaused(c.drawChance(60)) }},
 	} {
 		steps = append(steps, slices.Repeat([]func(){step.run}, step.weight)...)
 	}
@@ -262,10 +262,6 @@ func (c *comparison) compactRegion() {
 
 func (c *comparison) compactNewerFiles() {
 	require.NoError(c.t, c.getRegion(c.drawKey()).CompactNewerFiles(c.t.Context(), c.IntN(4), 1+c.IntN(3)))
-}
-
-func (c *comparison) mergeFilesInMemory() {
-	require.NoError(c.t, c.getRegion(c.drawKey()).MergeFilesInMemory(c.t.Context(), 1<<(10+c.IntN(10))))
 }
 
 func (c *comparison) updateStandbys() {

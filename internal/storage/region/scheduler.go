@@ -49,8 +49,6 @@ const (
 	compactionJob
 	// A warmJob loads the indexes and filters of a region that has started.
 	warmJob
-	// A mergeJob builds a mergedFile.
-	mergeJob
 	// A measurementJob flushes range tombstones if they hide much.
 	measurementJob
 	jobKindCount
@@ -61,7 +59,6 @@ type regionSchedule struct {
 	isWarmed          bool
 	writes, deletions idleTimer
 	measurementTime   time.Time
-	merge             mergeSchedule
 }
 
 type jobSchedule struct {
@@ -119,7 +116,7 @@ func (s *scheduler) scheduleJobs() {
 		case <-s.engine.wakeups:
 		}
 		regions := s.engine.listRegions()
-		s.reserveMemory(regions)
+		s.reserveMemory()
 		s.engine.classifyTables(regions)
 		s.updateImpairment(regions)
 		s.startFlushes(regions)
@@ -127,7 +124,6 @@ func (s *scheduler) scheduleJobs() {
 		s.startPurge(regions)
 		s.startMeasurement(regions)
 		s.startWarming(regions)
-		s.startMerge(regions)
 	}
 }
 
@@ -142,7 +138,6 @@ func (s *scheduler) advanceTime() {
 		r.advanceClock()
 		r.schedule.writes.advanceTick(r.counters.writeCount.Load())
 		r.schedule.deletions.advanceTick(r.counters.deletionCount.Load())
-		r.dropIdleMergedFile()
 		r.mutex.Lock()
 		requestBytes += r.requests.expireEntries(tickInterval, window, clusterTime)
 		r.pending.shrinkRing()
@@ -153,11 +148,11 @@ func (s *scheduler) advanceTime() {
 	s.overdrawnBytes = s.overdrawnBytes * 15 / 16
 }
 
-// reserveMemory takes the memory of memtables, request ids, results, merged files,
+// reserveMemory takes the memory of memtables, request ids, results,
 // standbys and large requests from the cache.
-func (s *scheduler) reserveMemory(regions []*Region) {
+func (s *scheduler) reserveMemory() {
 	s.overdrawnBytes = max(s.overdrawnBytes, s.engine.getOverdrawnBytes())
-	usedBytes := s.overdrawnBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load() + sumMergedBytes(regions)
+	usedBytes := s.overdrawnBytes + s.engine.memtableBytes.Load() + s.engine.requestBytes.Load() + s.engine.results.sizeBytes.Load()
 	usedBytes += s.engine.standbyBytes.Load() + s.engine.feedBytes.Load() + s.engine.retiredBytes.Load()
 	if usedBytes != s.reservedBytes {
 		s.engine.cache.Reserve(usedBytes - s.reservedBytes)

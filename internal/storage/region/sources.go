@@ -25,8 +25,6 @@ type sourceSet struct {
 	active, frozen *writeBuffer
 	// files is parallel to manifest.Files, oldest first.
 	files []*file
-	// merged is nil, or replaces some of the files in fileSources.
-	merged *mergedFile
 	// fileSources is what reads merge of the files, newest first.
 	fileSources []merge.Source
 	// tail outlines the last tailCount of fileSources, if that is not zero.
@@ -70,11 +68,7 @@ type file struct {
 }
 
 func (e *Engine) openFile(reference *pb.FileReference) *file {
-	return newFile(reference, sstable.Open(e.config.Files.OpenFile(reference.File), reference, e.cache))
-}
-
-func newFile(reference *pb.FileReference, reader *sstable.Reader) *file {
-	opened := &file{reference: reference, reader: reader}
+	opened := &file{reference: reference, reader: sstable.Open(e.config.Files.OpenFile(reference.File), reference, e.cache)}
 	opened.referenceCount.Store(1)
 	return opened
 }
@@ -103,9 +97,8 @@ func (f *file) readRequests(floor int64, visit func(requestEntry)) error {
 	return decodeRequestBlock(data, floor, visit)
 }
 
-// newSourceSet takes the files of manifest from openFiles, or opens them. It
-// ignores merged if that is obsolete.
-func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer, openFiles []*file, merged *mergedFile) *sourceSet {
+// newSourceSet takes the files of manifest from openFiles, or opens them.
+func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer, openFiles []*file) *sourceSet {
 	set := &sourceSet{manifest: manifest, schema: e.internSchema(manifest.Schema), active: active, frozen: frozen}
 	set.referenceCount.Store(1)
 	active.addReferences(1)
@@ -118,18 +111,11 @@ func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer
 			set.files = append(set.files, e.openFile(reference))
 		}
 	}
-	readFiles := set.files
 	set.fileSources = set.listFileSources(0, len(set.files))
-	if inputs := merged.locateInputs(set); !inputs.isEmpty() {
-		set.merged = merged
-		merged.output.referenceCount.Add(1)
-		readFiles = slices.Concat(set.files[:inputs.start], []*file{merged.output}, set.files[inputs.end:])
-		set.fileSources = slices.Replace(set.fileSources, len(set.files)-inputs.end, len(set.files)-inputs.start, merge.Source(merged.output.reader))
-	}
 	// A schema change joins files into one source; that lasts until a compaction.
-	if len(readFiles) >= minTailedFileCount && len(set.fileSources) == len(readFiles) {
+	if len(set.files) >= minTailedFileCount && len(set.fileSources) == len(set.files) {
 		var readers []*sstable.Reader
-		for _, listed := range readFiles[:len(readFiles)-headFileCount] {
+		for _, listed := range set.files[:len(set.files)-headFileCount] {
 			readers = append(readers, listed.reader)
 		}
 		set.tail, set.tailCount = sstable.NewUnion(readers), len(readers)
@@ -162,9 +148,6 @@ func (s *sourceSet) releaseReference() {
 		s.frozen.addReferences(-1)
 		for _, listed := range s.files {
 			listed.releaseReference()
-		}
-		if s.merged != nil {
-			s.merged.output.releaseReference()
 		}
 	}
 }
@@ -201,7 +184,7 @@ func (r *Region) tryPinSources(set *sourceSet) (readPoint int64, isPinned bool) 
 // replaceSources publishes a new set. The caller holds the mutex.
 func (r *Region) replaceSources(manifest *pb.Manifest, active, frozen *writeBuffer, addedFiles ...*file) {
 	previous := r.sources.Load()
-	r.sources.Store(r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files), previous.merged))
+	r.sources.Store(r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files)))
 	r.manifest = manifest
 	previous.releaseReference()
 }

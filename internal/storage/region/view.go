@@ -161,14 +161,7 @@ func (s *sourceSet) describeOutcomes(outcomes []merge.Outcome) []SourceTrace {
 	if s.frozen != nil {
 		names = append(names, "frozen memtable")
 	}
-	merged := s.merged.locateInputs(s)
-	for index, reference := range slices.Backward(s.manifest.Files) {
-		if index >= merged.start && index < merged.end {
-			if index == merged.start {
-				names = append(names, fmt.Sprintf("%d files, merged in memory", merged.end-merged.start))
-			}
-			continue
-		}
+	for _, reference := range slices.Backward(s.manifest.Files) {
 		if reference.PrecedesSchemaChange {
 			names = append(names, "files before the schema change")
 			break

@@ -56,7 +56,8 @@ func (e *blockEncoder) compressDataBlock(payload []byte) (content []byte, codec 
 		content, _ = e.compressBlock(e.transposed)
 		transposedBytes := len(content)
 		content, codec = e.compressBlock(payload)
-		if e.isTransposing = transposedBytes < len(content)-len(content)/4; !e.isTransposing {
+		e.isTransposing = transposedBytes < len(content)-len(content)/4
+		if !e.isTransposing {
 			return content, codec
 		}
 	}
@@ -114,7 +115,8 @@ func decodeStoredBlock(buffer, stored []byte) (_ []byte, err error) {
 	}
 	decoder := blockDecoderPool.Get().(*blockDecoder)
 	defer blockDecoderPool.Put(decoder)
-	if decoder.transposed, err = decompressBlock(decoder.transposed, content, codec&^codecTransposed); err != nil {
+	decoder.transposed, err = decompressBlock(decoder.transposed, content, codec&^codecTransposed)
+	if err != nil {
 		return nil, err
 	}
 	return decoder.restoreBlock(buffer, decoder.transposed)

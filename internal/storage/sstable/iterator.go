@@ -178,7 +178,7 @@ func (i *iterator) enterBlock() (*row.Delta, error) {
 
 // prefetchLookups prepares the cache's lookups of the next blocks, a group at a time.
 func (i *iterator) prefetchLookups() {
-	if i.blockPosition%blockcache.PrefetchCount != 0 || i.reader.content != nil {
+	if i.blockPosition%blockcache.PrefetchCount != 0 {
 		return
 	}
 	keys := make([]blockcache.Key, 0, blockcache.PrefetchCount)

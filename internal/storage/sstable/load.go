@@ -44,10 +44,6 @@ func (r *Reader) getCachedBlock(location handle, access merge.Access) []byte {
 	if access == merge.AccessBulk {
 		return nil
 	}
-	if r.content != nil {
-		end := location.getEnd() - trailerBytes
-		return r.content[location.offset:end:end]
-	}
 	return r.cache.Get(r.getCacheKey(location), getPriority(access))
 }
 

@@ -23,8 +23,6 @@ type Reader struct {
 	file                       storedfile.Reader
 	size                       uint64
 	reservedBytes, pinnedBytes atomic.Int64
-	// content is nil unless the file is from a MemoryWriter.
-	content []byte
 }
 
 // Open returns a reader that owns file. It performs no I/O.

@@ -29,9 +29,7 @@ type Writer struct {
 
 	output     io.Writer
 	blockBytes int
-	// isUncompressed is set in a MemoryWriter.
-	isUncompressed bool
-	err            error
+	err        error
 	// buffer holds the last stored blocks; offset counts them too.
 	buffer  []byte
 	offset  uint64
@@ -89,7 +87,8 @@ func (w *Writer) Add(delta *row.Delta) error {
 
 func (w *Writer) updateProperties(delta *row.Delta) {
 	properties := &w.metadata.Properties
-	if properties.RowCount++; properties.RowCount == 1 {
+	properties.RowCount++
+	if properties.RowCount == 1 {
 		properties.FirstKey = bytes.Clone(delta.Key)
 	}
 	properties.LastKey = append(properties.LastKey[:0], delta.Key...)
@@ -120,7 +119,8 @@ func (w *Writer) includeTimestamp(timestamp int64) {
 func (w *Writer) finishDataBlock() {
 	w.payload = w.block.finishBlock(w.payload[:0])
 	entry := indexEntry{lastKey: bytes.Clone(w.metadata.LastKey), block: w.writeEncodedBlock(w.payload, w.encoder.compressDataBlock)}
-	if w.partition = append(w.partition, entry); len(w.partition) == indexEntriesPerPartition {
+	w.partition = append(w.partition, entry)
+	if len(w.partition) == indexEntriesPerPartition {
 		w.finishPartition()
 	}
 }
@@ -143,7 +143,7 @@ func (w *Writer) writeEncodedBlock(payload []byte, compress func([]byte) ([]byte
 		return handle{}
 	}
 	start, codec := len(w.buffer), byte(0)
-	if compress != nil && !w.isUncompressed {
+	if compress != nil {
 		payload, codec = compress(payload)
 	}
 	if len(payload) > writeBufferBytes {
@@ -151,7 +151,8 @@ func (w *Writer) writeEncodedBlock(payload []byte, compress func([]byte) ([]byte
 	}
 	w.buffer = appendStoredBlock(w.buffer, payload, codec, w.offset)
 	written := handle{offset: w.offset, length: uint32(len(w.buffer) - start)}
-	if w.offset = written.getEnd(); len(w.buffer) >= writeBufferBytes {
+	w.offset = written.getEnd()
+	if len(w.buffer) >= writeBufferBytes {
 		w.flushBuffer()
 	}
 	return written

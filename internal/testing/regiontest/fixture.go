@@ -145,7 +145,7 @@ func (f *Fixture) Merge(left, right *Region) (*Region, error) {
 	if err := errors.Join(leftErr, rightErr); err != nil {
 		return nil, err
 	}
-	manifest, err := region.MergeManifests(leftManifest, rightManifest)
+	manifest, err := region.JoinManifests(leftManifest, rightManifest)
 	if err != nil {
 		return nil, err
 	}
