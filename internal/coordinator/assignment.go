@@ -119,15 +119,26 @@ func listHolders(manifest *pb.Manifest) (holderIDs []uint64) {
 // common with currentIDs, so that a move copies as little as possible.
 func (p *planner) selectCopyset(ownerID uint64, currentIDs []uint64, seed uint64) (best []uint64) {
 	if slices.Contains(currentIDs, ownerID) {
-		return p.ring.SelectReplicas(ownerID, currentIDs, p.isUnreachable, seed)
+		return p.selectReplicas(ownerID, currentIDs, seed)
 	}
 	for offset := range uint64(placement.CopysetCount) {
-		replicaIDs := p.ring.SelectReplicas(ownerID, nil, p.isUnreachable, seed+offset)
+		replicaIDs := p.selectReplicas(ownerID, nil, seed+offset)
 		if best == nil || countCommon(replicaIDs, currentIDs) > countCommon(best, currentIDs) {
 			best = replicaIDs
 		}
 	}
 	return best
+}
+
+// selectReplicas returns a replica set of candidates, with a slow one only if it needs one.
+func (p *planner) selectReplicas(ownerID uint64, keptIDs []uint64, seed uint64) []uint64 {
+	isAvoided := func(serverID uint64) bool {
+		return p.isUnreachable(serverID) || serverID != ownerID && p.servers[serverID].Slowness != ""
+	}
+	if replicaIDs := p.ring.SelectReplicas(ownerID, keptIDs, isAvoided, seed); len(replicaIDs) == placement.ReplicaCount {
+		return replicaIDs
+	}
+	return p.ring.SelectReplicas(ownerID, keptIDs, p.isUnreachable, seed)
 }
 
 func (p *planner) isUnreachable(serverID uint64) bool { return p.candidates[serverID] == nil }
@@ -154,7 +165,7 @@ func (p *planner) planCreation(routes []*pb.Route, schema *pb.Schema) []metastor
 		regions[index] = metastore.Region{Route: route, Manifest: &pb.Manifest{
 			RegionId:         route.RegionId,
 			Schema:           schema,
-			ReplicaServerIds: p.ring.SelectReplicas(owner.Id, nil, p.isUnreachable, uint64(owner.regionCount)),
+			ReplicaServerIds: p.selectReplicas(owner.Id, nil, uint64(owner.regionCount)),
 		}}
 		owner.addRegions(1, 0)
 	}

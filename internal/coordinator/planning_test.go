@@ -228,3 +228,13 @@ func TestBalancerConvergesFromAnyAssignment(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveCopiesToASlowServerOnlyIfNoOtherExists(t *testing.T) {
+	for serverCount, isNeeded := range map[int]bool{3: true, 4: false} {
+		servers := makeServers(serverCount)
+		servers[2].Slowness = "it is slow"
+		replicaIDs := makePlanner(servers, nil).selectCopyset(2, []uint64{1, 2, 3}, 0)
+		require.Len(t, replicaIDs, 3)
+		require.Equal(t, isNeeded, slices.Contains(replicaIDs, servers[2].Id))
+	}
+}

@@ -51,7 +51,7 @@ func (p *planner) planRecovery(regions []ratedRegion, previous recoveryPlan) rec
 		route := proto.CloneOf(region.Route)
 		route.ServerId, route.Incarnation, route.Epoch, route.Cause = owner.Id, owner.Incarnation, route.Epoch+1, pb.RouteCause_ROUTE_CAUSE_FAILURE
 		if !slices.Contains(manifest.ReplicaServerIds, owner.Id) {
-			manifest.ReplicaServerIds = p.ring.SelectReplicas(owner.Id, manifest.ReplicaServerIds, p.isUnreachable, route.RegionId)
+			manifest.ReplicaServerIds = p.selectReplicas(owner.Id, manifest.ReplicaServerIds, route.RegionId)
 		}
 		plan.assigned = append(plan.assigned, region.Region)
 		plan.replacements = append(plan.replacements, metastore.Region{Route: route, Manifest: manifest})
