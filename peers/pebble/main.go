@@ -37,7 +37,6 @@ type store interface {
 }
 
 type options struct {
-	order      string
 	operations *regexp.Regexp
 	duration   time.Duration
 	roundCount int
@@ -55,7 +54,6 @@ func main() {
 	flag.BoolVar(&settings.hasPebble, "pebble", true, "also run Pebble, and compare every kind of answer with it")
 	flag.Float64Var(&settings.cacheMiB, "cache-mib", 0, "if not zero, flush the region and reopen it in an engine with this much memory")
 	flag.StringVar(&settings.profile, "cpuprofile", "", "profile of the last selected operation")
-	flag.StringVar(&settings.order, "order", "", "scan by a stored order of the files: as a \"source\" of the merge, or \"alone\"")
 	flag.Parse()
 	selectedDatasets, datasetErr := regexp.Compile(*datasetPattern)
 	selectedOperations, operationErr := regexp.Compile(*operationPattern)
@@ -90,19 +88,6 @@ func runDataset(data dataset, settings options) {
 	}
 	if settings.cacheMiB > 0 {
 		ownStore.reopenRegion(int64(settings.cacheMiB * (1 << 20)))
-	}
-	if settings.order != "" {
-		if settings.order == "alone" {
-			ownStore.flushMemtable()
-		}
-		start := time.Now()
-		order, err := ownStore.region.UseStoredOrder()
-		checkError(err)
-		printResult(data.name, "order, ms to build", [][]float64{{float64(time.Since(start).Milliseconds())}})
-		printResult(data.name, "order, KiB", [][]float64{{float64(order.GetSize()) / 1024}})
-		if settings.order == "alone" {
-			ownStore.order = order
-		}
 	}
 	printResult(data.name, "stored KiB", storedBytes)
 	for _, timed := range data.operations {

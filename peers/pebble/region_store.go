@@ -8,7 +8,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
 )
@@ -19,7 +18,6 @@ var readingFamily, cellFamily = []byte("r"), []byte("c")
 
 // regionStore reads as a server does: it pins a view and fills a reply page.
 type regionStore struct {
-	order   *merge.StoredOrder
 	fixture *regiontest.Fixture
 	region  *region.Region
 	// undurable has the callbacks of the log records that flush has yet to confirm.
@@ -125,14 +123,6 @@ func (s *regionStore) scanRows(start, end []byte, reverse bool, rowCount, column
 	s.page.Reset(s.page.GetBuffer()[:0])
 	if rowCount == 0 {
 		rowCount = math.MaxInt32
-	}
-	for s.order != nil && !reverse {
-		var err error
-		start, err = s.order.CopyPage(start, rowCount-s.page.GetRowCount(), &s.page)
-		checkError(err)
-		if start == nil || s.page.GetRowCount() == rowCount {
-			return s.page.GetRowCount()
-		}
 	}
 	for keys, isEnd := (row.Range{Start: start, End: end}), false; !isEnd && s.page.GetRowCount() < rowCount; {
 		view := s.region.AcquireView()
