@@ -34,6 +34,16 @@ func getOffset(offsets []byte, index int) int {
 	return int(offsets[2*index+1])<<8 | int(offsets[2*index])
 }
 
+// locateRecordKey returns the offsets of the key of the valid record at offset.
+func locateRecordKey(input []byte, offset int) (start, end int) {
+	length := int(input[offset] & 0x7f)
+	for shift := 7; input[offset] >= 0x80; shift += 7 {
+		offset++
+		length |= int(input[offset]&0x7f) << shift
+	}
+	return offset + 1, offset + 1 + length
+}
+
 // GetEntries returns the bytes of the entries at the indexes [start, end).
 func (b *Batch) GetEntries(start, end int) []byte {
 	return b.Payload[getOffset(b.EntryOffsets, start):getOffset(b.EntryOffsets, end)]
@@ -41,7 +51,8 @@ func (b *Batch) GetEntries(start, end int) []byte {
 
 // GetKey returns the key of the entry at index.
 func (b *Batch) GetKey(index int) []byte {
-	return row.GetRecordKey(b.Payload[binary.LittleEndian.Uint16(b.EntryOffsets[2*index:]):])
+	start, end := locateRecordKey(b.Payload, int(binary.LittleEndian.Uint16(b.EntryOffsets[2*index:])))
+	return b.Payload[start:end]
 }
 
 func (b *Batch) getLayout(index int) []byte {
@@ -57,8 +68,25 @@ func (b *Batch) DecodeDelta(index int, delta *row.Delta) {
 	delta.Layout = b.getLayout(index)
 }
 
-// getMinTimestampAfterKey returns the MinTimestamp of the entry whose key, from
-// GetKey, is given. It is the next field of the record.
-func getMinTimestampAfterKey(key []byte) int64 {
-	return int64(binary.LittleEndian.Uint64(key[len(key) : len(key)+8]))
+// entry is the header of one entry of a Batch, in half a processor cache line.
+type entry struct {
+	sortKey sortKey
+	// These are offsets in Batch.Payload. The record's MinTimestamp follows the key.
+	start, keyStart, keyEnd, end uint16
+	index                        uint16
+	flags, layoutIndex           byte
+}
+
+// readEntries fills entries from the last element down, with the entries from index on,
+// except for their sortKeys. step is 1, or -1 in reverse.
+func (b *Batch) readEntries(entries []entry, index, step int) {
+	for position := len(entries) - 1; position >= 0; position-- {
+		next := &entries[position]
+		offsets := binary.LittleEndian.Uint32(b.EntryOffsets[2*index : 2*index+4])
+		next.start, next.end = uint16(offsets), uint16(offsets>>16)
+		keyStart, keyEnd := locateRecordKey(b.Payload, int(next.start))
+		next.keyStart, next.keyEnd = uint16(keyStart), uint16(keyEnd)
+		next.index, next.flags, next.layoutIndex = uint16(index), b.Flags[index], b.LayoutIndexes[index]
+		index += step
+	}
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// minRunStreak is the number of repeated wins after which a run is likely to
 	// be long enough to repay the search for its end.
-	minRunStreak = 2
+	minRunStreak = 4
 	// An entry with one of uncopyableFlags is never a row as a reader sees it.
 	uncopyableFlags = byte(row.MultiVersion|row.Indirect) | EntryHasNoCells | EntryHasTombstones
 )
@@ -29,13 +29,17 @@ type rowCopier struct {
 	minTimestamp  int64
 	excludedFlags byte
 	// pageLayout is the layout of the copies, and hasPageLayout is set once page has it.
-	pageLayout    []byte
-	hasPageLayout bool
+	pageLayout        []byte
+	hasPageLayout     bool
+	keepsWholeRecords bool
 
+	// generation numbers the calls of setLayout.
+	generation    int
 	projectedData []byte
 }
 
 func (c *rowCopier) setLayout(layout []byte) {
+	c.generation++
 	c.layout, c.plan, c.hasPageLayout = layout, c.combiner.getPlan(layout), false
 	c.minTimestamp, c.excludedFlags = c.combiner.getMinTimestamp(c.plan), uncopyableFlags
 	if !c.plan.keepsAllColumns() {
@@ -45,43 +49,63 @@ func (c *rowCopier) setLayout(layout []byte) {
 	if c.combiner.selection.KeysOnly {
 		c.pageLayout = nil
 	}
+	c.keepsWholeRecords = c.plan.keepsAllColumns() && !c.combiner.selection.KeysOnly
 }
+
+// resetLayout must follow each other use of the combiner or the page.
+func (c *rowCopier) resetLayout() {
+	c.generation++
+	c.layout = nil
+}
+
+// hasLayout reports whether the entry of current has c.layout. The cursor remembers the
+// generation and the layout index of the last match in its batch.
+func (c *rowCopier) hasLayout(current *cursor) bool {
+	head := current.getEntry()
+	if c.layout == nil || string(current.batch.getLayout(int(head.index))) != string(c.layout) {
+		return false
+	}
+	current.layoutTag = c.getLayoutTag(head)
+	return true
+}
+
+func (c *rowCopier) getLayoutTag(head *entry) int { return c.generation<<8 | int(head.layoutIndex) }
 
 // copyRows appends the row that the merger has started, whose newest entry is in a
 // batch, or a run of up to maxRowCount rows that begins with it. It reports false if
 // the row needs the Combiner; the caller then continues with collectDeltas.
 func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
-	m, batch, index := c.merger, &c.merger.winner.batch, c.merger.winner.index
-	flags, layout := batch.Flags[index], batch.getLayout(index)
-	if flags&uncopyableFlags != 0 || len(layout) > maxPlannedLayoutBytes {
-		return false, nil
-	}
-	if c.layout == nil || string(layout) != string(c.layout) {
+	m, winner := c.merger, c.merger.winner
+	newest := winner.getEntry()
+	if winner.layoutTag != c.getLayoutTag(newest) && !c.hasLayout(winner) {
+		layout := winner.batch.getLayout(int(newest.index))
+		if newest.flags&uncopyableFlags != 0 || len(layout) > maxPlannedLayoutBytes {
+			return false, nil
+		}
 		c.setLayout(layout)
 	}
-	minTimestamp := getMinTimestampAfterKey(m.key)
+	flags, minTimestamp := newest.flags, winner.getMinTimestamp()
 	if flags&c.excludedFlags != 0 || len(c.plan.isKept) == 0 || minTimestamp < c.minTimestamp {
 		return false, nil
 	}
-	if m.winStreak >= minRunStreak && batch.MinTimestamp >= c.minTimestamp {
+	if m.winStreak >= minRunStreak && winner.batch.MinTimestamp >= c.minTimestamp {
 		if rowCount := c.measureRun(maxRowCount); rowCount > 0 {
 			return true, c.copyRun(rowCount)
 		}
 	}
-	record, isComplete := batch.GetEntries(index, index+1), flags&byte(row.Complete) != 0
-	err = m.advanceWinner()
+	record, isComplete := winner.batch.Payload[newest.start:newest.end], flags&byte(row.Complete) != 0
+	err = m.advanceWinner(1)
 	for err == nil && m.isInRow {
 		switch older := m.winner; {
 		case isComplete:
 			err = m.skipEntries()
 		case older.isInBatch() && !m.isWinnerHidden() && c.isOverwritten(older, minTimestamp):
-			isComplete = older.batch.Flags[older.index]&byte(row.Complete) != 0
+			isComplete = older.getEntry().flags&byte(row.Complete) != 0
 			m.stats.SkippedCount++
-			err = m.advanceWinner()
+			err = m.advanceWinner(1)
 		default:
-			newest := row.Delta{Row: row.Row{Layout: c.layout}, Flags: row.Flags(flags)}
-			newest.DecodeRecord(record)
-			m.deltas, m.entryCount = append(m.deltas, newest), 1
+			m.deltas, m.entryCount = append(m.deltas, row.Delta{Row: row.Row{Layout: c.layout}, Flags: row.Flags(flags)}), 1
+			m.deltas[0].DecodeRecord(record)
 			return false, nil
 		}
 	}
@@ -92,12 +116,11 @@ func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
 // isOverwritten is the function of that name for the entry of older, and a newest
 // delta that has c.layout and minTimestamp.
 func (c *rowCopier) isOverwritten(older *cursor, minTimestamp int64) bool {
-	switch older.batch.Flags[older.index] &^ byte(row.Complete) {
+	switch head := older.getEntry(); head.flags &^ byte(row.Complete) {
 	case EntryHasNoCells:
 		return true
 	case 0:
-		return c.plan.isSingleVersion && getMinTimestampAfterKey(older.batch.GetKey(older.index)) <= minTimestamp &&
-			string(older.batch.getLayout(older.index)) == string(c.layout)
+		return c.plan.isSingleVersion && older.getMinTimestamp() <= minTimestamp && (older.layoutTag == c.getLayoutTag(head) || c.hasLayout(older))
 	default:
 		return false
 	}
@@ -107,15 +130,15 @@ func (c *rowCopier) isOverwritten(older *cursor, minTimestamp int64) bool {
 // its batch that are in no other source, and that the current plan can copy.
 func (c *rowCopier) measureRun(maxRowCount int) int {
 	m, winner := c.merger, c.merger.winner
-	batch, runnerUpKey := &winner.batch, m.getRunnerUpKey()
+	batch, start, runnerUpKey := &winner.batch, int(winner.getEntry().index), m.getRunnerUpKey()
 	// The search is exponential, since most runs are short.
-	low, high := 0, min(winner.remainingCount, maxRowCount)
+	low, high := 0, min((winner.endIndex-start)*m.step, maxRowCount)
 	if runnerUpKey == nil && len(m.nextBoundary) == 0 {
 		low = high
 	}
 	for low < high {
 		distance := min(2*low+1, (low+high)/2)
-		key := batch.GetKey(winner.index + distance*m.step)
+		key := batch.GetKey(start + distance*m.step)
 		if (runnerUpKey == nil || bytes.Compare(runnerUpKey, key) == m.step) && !m.hasReached(key, m.nextBoundary) {
 			low = distance + 1
 		} else {
@@ -123,8 +146,8 @@ func (c *rowCopier) measureRun(maxRowCount int) int {
 		}
 	}
 	for rowCount := range low {
-		index := winner.index + rowCount*m.step
-		if batch.Flags[index]&c.excludedFlags != 0 || batch.LayoutIndexes[index] != batch.LayoutIndexes[winner.index] {
+		index := start + rowCount*m.step
+		if batch.Flags[index]&c.excludedFlags != 0 || batch.LayoutIndexes[index] != batch.LayoutIndexes[start] {
 			return rowCount
 		}
 	}
@@ -134,29 +157,25 @@ func (c *rowCopier) measureRun(maxRowCount int) int {
 // copyRun appends the winner's next rowCount entries to the page, and moves past them.
 func (c *rowCopier) copyRun(rowCount int) error {
 	m, winner := c.merger, c.merger.winner
-	end := winner.index + rowCount*m.step
-	if !m.isReverse() && c.keepsWholeRecords() {
+	start := int(winner.getEntry().index)
+	end := start + rowCount*m.step
+	if !m.isReverse() && c.keepsWholeRecords {
 		c.setPageLayout()
-		c.page.AppendRecords(winner.batch.GetEntries(winner.index, end), rowCount)
+		c.page.AppendRecords(winner.batch.GetEntries(start, end), rowCount)
 	} else {
-		for index := winner.index; index != end; index += m.step {
+		for index := start; index != end; index += m.step {
 			c.appendRecord(winner.batch.GetEntries(index, index+1))
 		}
 	}
-	winner.skipInBatch(rowCount-1, m.step)
-	m.key = winner.getKey()
-	return m.advanceWinner()
-}
-
-func (c *rowCopier) keepsWholeRecords() bool {
-	return c.plan.keepsAllColumns() && !c.combiner.selection.KeysOnly
+	m.key = winner.batch.GetKey(end - m.step)
+	return m.advanceWinner(rowCount)
 }
 
 // appendRecord appends the selected part of a record that has c.layout.
 func (c *rowCopier) appendRecord(record []byte) {
 	c.setPageLayout()
 	switch {
-	case c.keepsWholeRecords():
+	case c.keepsWholeRecords:
 		c.page.AppendRecords(record, 1)
 	case c.combiner.selection.KeysOnly:
 		c.page.AppendRecord(&row.Row{Key: row.GetRecordKey(record)})

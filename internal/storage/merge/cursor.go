@@ -1,21 +1,28 @@
 package merge
 
-import "github.com/kobalt-grid/regiondb/internal/protocol/row"
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
 
 // cursor is the position of a merge in one source. It is in one of four states:
 //
-//	            iterator  remainingCount  key
-//	unopened    nil       0               outline.Bound
-//	at a delta  open      0               delta.Key
-//	in a batch  open      at least 1      unused
-//	exhausted   any       0               nil
+//	            iterator  entries    key
+//	unopened    nil       empty      outline.Bound
+//	at a delta  open      empty      delta.Key
+//	in a batch  open      not empty  unused
+//	exhausted   any       empty      nil
 type cursor struct {
-	// remainingCount entries of batch are left, starting with the one at index. The
+	// entries is a stack of the next entries of batch, with the current one on top. The
 	// iterator does not follow the moves within a batch.
-	index, remainingCount int
-	// lookahead is a stack of the sortKeys of some entries that follow index.
-	lookahead []sortKey
+	entries []entry
+	// layoutTag belongs to the rowCopier. It is zero for a new batch.
+	layoutTag int
 	batch     Batch
+	// endIndex follows the index of the last entry that the cursor may read of batch.
+	endIndex int
 
 	key      []byte
 	delta    *row.Delta
@@ -27,47 +34,62 @@ type cursor struct {
 	outline     Outline
 }
 
-func (c *cursor) isInBatch() bool { return c.remainingCount > 0 }
+func (c *cursor) isInBatch() bool { return len(c.entries) > 0 }
+
+func (c *cursor) isOpen() bool { return c.isInBatch() || c.iterator != nil }
+
+// getEntry returns the current entry of a cursor that is in a batch.
+func (c *cursor) getEntry() *entry { return &c.entries[len(c.entries)-1] }
+
+// getMinTimestamp returns the lowest timestamp in the current entry.
+func (c *cursor) getMinTimestamp() int64 {
+	offset := int(c.getEntry().keyEnd)
+	return int64(binary.LittleEndian.Uint64(c.batch.Payload[offset : offset+8]))
+}
 
 // getKey returns nil if the cursor is exhausted.
 func (c *cursor) getKey() []byte {
 	if c.isInBatch() {
-		return c.batch.GetKey(c.index)
+		current := c.getEntry()
+		return c.batch.Payload[current.keyStart:current.keyEnd]
 	}
 	return c.key
 }
 
-// skipInBatch moves by entryCount entries, which is below remainingCount. step is 1,
-// or -1 in reverse.
-func (c *cursor) skipInBatch(entryCount, step int) {
-	c.index, c.remainingCount = c.index+entryCount*step, c.remainingCount-entryCount
-	c.lookahead = c.lookahead[:max(len(c.lookahead)-entryCount, 0)]
+// getLastKey returns the last key that the cursor reaches without its iterator. Here
+// and below, step is 1, or -1 in reverse.
+func (c *cursor) getLastKey(step int) []byte {
+	if c.isInBatch() {
+		return c.batch.GetKey(c.endIndex - step)
+	}
+	return c.key
 }
 
 // setDelta moves the cursor to the position at which its iterator returned delta.
-func (c *cursor) setDelta(delta *row.Delta) {
-	c.delta, c.key, c.remainingCount, c.lookahead = delta, nil, 0, c.lookahead[:0]
+func (c *cursor) setDelta(delta *row.Delta, step, maxEntryCount int) {
+	c.delta, c.key, c.entries, c.layoutTag = delta, nil, c.entries[:0], 0
 	switch {
 	case delta == nil:
 	case c.batchIterator == nil:
 		c.key = delta.Key
 	default:
-		c.index, c.remainingCount = c.batchIterator.GetBatch(&c.batch)
+		index, entryCount := c.batchIterator.GetBatch(&c.batch)
+		c.endIndex = index + entryCount*step
+		c.setIndex(index, step, maxEntryCount)
 	}
+}
+
+// setIndex moves the cursor within its batch, and reads up to maxEntryCount entries.
+func (c *cursor) setIndex(index, step, maxEntryCount int) {
+	entryCount := min((c.endIndex-index)*step, maxEntryCount)
+	c.entries = slices.Grow(c.entries[:0], entryCount)[:entryCount]
+	c.batch.readEntries(c.entries, index, step)
 }
 
 // decodeDelta returns the current delta, and moves the iterator to it.
 func (c *cursor) decodeDelta() (*row.Delta, error) {
 	if c.isInBatch() {
-		return c.batchIterator.SeekIndex(c.index)
+		return c.batchIterator.SeekIndex(int(c.getEntry().index))
 	}
 	return c.delta, nil
-}
-
-// getLastKey returns the last key that the cursor reaches without its iterator.
-func (c *cursor) getLastKey(step int) []byte {
-	if c.isInBatch() {
-		return c.batch.GetKey(c.index + step*(c.remainingCount-1))
-	}
-	return c.key
 }

@@ -56,13 +56,9 @@ var errTailReached = errors.New("merge reached the omitted sources")
 // openSources positions the merger before the first row. Call closeSources even if it fails.
 // tail is nil, or outlines older sources that are omitted from sources.
 func (m *merger) openSources(sources []Source, tail Outliner, request *Request) error {
-	m.sources, m.request, m.step, m.stats = sources, request, 1, Stats{}
+	m.sources, m.request, m.step, m.stats, m.key = sources, request, 1, Stats{}, nil
 	if request.Reverse {
 		m.step = -1
-	}
-	m.key, m.lookaheadCount = nil, maxLookaheadCount
-	if request.Access == AccessPoint {
-		m.lookaheadCount = 1
 	}
 	m.cursors, m.tombstoneSets = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0]
 	for index, source := range sources {
@@ -106,7 +102,7 @@ func (m *merger) addCursor(sourceIndex int, source Outliner) error {
 		return nil
 	}
 	delta, err := m.seekCursor(next, near)
-	next.setDelta(delta)
+	next.setDelta(delta, m.step, 1)
 	return err
 }
 
@@ -114,7 +110,7 @@ func (m *merger) closeSources() {
 	for index := range m.cursors {
 		if current := &m.cursors[index]; current.iterator != nil {
 			current.iterator.Close()
-			*current = cursor{sourceIndex: current.sourceIndex, outline: current.outline, lookahead: current.lookahead[:0]}
+			*current = cursor{sourceIndex: current.sourceIndex, outline: current.outline, entries: current.entries[:0]}
 		}
 	}
 	m.cursors = m.cursors[:0]
@@ -140,7 +136,7 @@ func (m *merger) startRow() (bool, error) {
 			m.updateNextBoundary(key)
 		}
 		// A bound is not a row: a page that ended at one might barely advance.
-		if m.winner.iterator != nil {
+		if m.winner.isOpen() {
 			m.key, m.isInRow, m.entryCount = key, true, 0
 			m.deltas = m.deltas[:0]
 			return true, nil
@@ -166,7 +162,7 @@ func (m *merger) collectDeltas() (err error) {
 		switch {
 		case m.isWinnerHidden() || endsWithComplete(m.deltas):
 			err = m.skipEntries()
-		case m.winner.iterator == nil:
+		case !m.winner.isOpen():
 			err = m.seekWinner()
 		default:
 			err = m.collectWinner()
@@ -188,42 +184,53 @@ func (m *merger) collectWinner() error {
 		return err
 	}
 	m.entryCount++
-	return m.advanceWinner()
+	return m.advanceWinner(1)
 }
 
 // skipEntries moves past the remaining entries of the current row.
 func (m *merger) skipEntries() (err error) {
 	for err == nil && m.isInRow {
 		switch {
-		case m.winner.iterator == nil:
+		case !m.winner.isOpen():
 			err = m.seekWinner()
 		case m.isWinnerHidden():
 			m.stats.SkippedCount++
 			err = m.seekWinner()
 		default:
 			m.stats.SkippedCount++
-			err = m.advanceWinner()
+			err = m.advanceWinner(1)
 		}
 	}
 	return err
 }
 
-// advanceWinner moves the winner to its next entry.
-func (m *merger) advanceWinner() error {
-	switch winner := m.winner; {
-	case winner.remainingCount > 1:
-		if len(winner.lookahead) == 0 {
-			m.fillLookahead()
-		}
-		next := winner.lookahead[len(winner.lookahead)-1]
-		winner.skipInBatch(1, m.step)
-		m.restoreOrder(next)
+// advanceWinner moves the winner by entryCount entries: one, or at most the rest of its batch.
+func (m *merger) advanceWinner(entryCount int) error {
+	winner := m.winner
+	if entryCount < len(winner.entries) {
+		winner.entries = winner.entries[:len(winner.entries)-entryCount]
+		m.updatePath(winner.getEntry().sortKey)
 		return nil
-	case winner.isInBatch():
-		return m.moveWinner(winner.batchIterator.SeekIndex(winner.index + m.step))
-	default:
+	}
+	if !winner.isInBatch() {
 		return m.moveWinner(winner.iterator.Next())
 	}
+	index := int(winner.getEntry().index) + entryCount*m.step
+	if index == winner.endIndex {
+		return m.moveWinner(winner.batchIterator.SeekIndex(index))
+	}
+	winner.setIndex(index, m.step, m.getLookaheadCount())
+	m.restoreOrder()
+	return nil
+}
+
+// getLookaheadCount returns how many entries the winner reads at once. In one loop their
+// cache misses overlap, but a short scan or a run needs only the first.
+func (m *merger) getLookaheadCount() int {
+	if m.request.Access == AccessPoint || m.winStreak >= minRunStreak && m.request.Access == AccessScan {
+		return 1
+	}
+	return maxLookaheadCount
 }
 
 // seekWinner moves the winner past the range tombstone that hides it, or else opens it.
@@ -241,7 +248,8 @@ func (m *merger) seekWinner() error {
 // moveWinner takes the results of a call that has moved the winner's iterator.
 func (m *merger) moveWinner(delta *row.Delta, err error) error {
 	if err == nil {
-		m.setWinnerDelta(delta)
+		m.winner.setDelta(delta, m.step, m.getLookaheadCount())
+		m.restoreOrder()
 	}
 	return err
 }

@@ -24,7 +24,7 @@ type hiddenInterval struct {
 	hiddenUntil  []byte
 }
 
-func (m *merger) isWinnerHidden() bool { return m.getWinnerIndex() >= m.firstHidden }
+func (m *merger) isWinnerHidden() bool { return m.winnerIndex >= m.firstHidden }
 
 // orderBoundaries returns the boundaries of keys in the order that the merge meets them.
 func (m *merger) orderBoundaries(keys row.Range) (near, far []byte) {
@@ -36,7 +36,7 @@ func (m *merger) orderBoundaries(keys row.Range) (near, far []byte) {
 
 // hasReached reports whether key lies beyond boundary in the merge's direction.
 func (m *merger) hasReached(key, boundary []byte) bool {
-	return len(boundary) > 0 && bytes.Compare(key, boundary) >= 0 != m.isReverse()
+	return len(boundary) > 0 && bytes.Compare(key, boundary) >= 0 == (m.step > 0)
 }
 
 // updateNextBoundary finds the range tombstones at key and the nearest boundary ahead.

@@ -92,7 +92,8 @@ func (r *Reader) mergePage(sources []Source, tail Outliner, limits Limits, page 
 // fillPage appends the merger's rows to page until a limit is reached.
 func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	merger, copier, selection := &r.merger, &r.copier, &r.combiner.selection
-	copier.merger, copier.combiner, copier.page, copier.layout = merger, &r.combiner, page, nil
+	copier.merger, copier.combiner, copier.page = merger, &r.combiner, page
+	copier.resetLayout()
 	mayCopy := selection.TimeRange.End == 0 && !selection.ReducesCells()
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes
 	r.unselectedCount = 0
@@ -103,7 +104,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 			return err
 		case !winner.isInBatch() || merger.isWinnerHidden():
 			err = r.combineRow(page)
-		case winner.batch.Flags[winner.index] == rowTombstoneFlags:
+		case winner.getEntry().flags == rowTombstoneFlags:
 			err = merger.skipEntries()
 		case mayCopy:
 			err = r.copyRows(endRowCount-page.GetRowCount(), page)
@@ -139,7 +140,7 @@ func (r *Reader) combineRow(page *row.PageBuilder) error {
 	if err := merger.collectDeltas(); err != nil {
 		return err
 	}
-	r.copier.layout = nil
+	r.copier.resetLayout()
 	result, err := r.resolveRow(merger.deltas)
 	if err != nil {
 		return err
