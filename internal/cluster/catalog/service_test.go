@@ -87,6 +87,15 @@ func TestPartlyCreatedTableHasNoOrphanedRoute(t *testing.T) {
 	require.Empty(t, listOrphanedRoutes(replica.GetSnapshot()))
 }
 
+func TestReturnOfAFencedServerIsNoFurtherFailure(t *testing.T) {
+	replica, returned := newTestReplica(t), newServer(1, true)
+	returned.Incarnation++
+	require.NoError(t, replica.Apply(&pb.CatalogDelta{SinceVersion: 10, Version: 11, Servers: []*pb.Server{newServer(1, false)}}))
+	require.NoError(t, replica.Apply(&pb.CatalogDelta{SinceVersion: 11, Version: 12, Servers: []*pb.Server{returned}}))
+	require.True(t, replica.GetSnapshot().HasFailureSince(10))
+	require.False(t, replica.GetSnapshot().HasFailureSince(11))
+}
+
 func listLocations(t *testing.T, update *pb.RouteUpdate) []Entry[Location] {
 	locations, err := UpdateLocations(&RangeMap[Location]{}, update.Routes[testTableID])
 	require.NoError(t, err)
