@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// An open ingestion holds buffers, and a hash and an index share for each row.
+	// An open ingestion holds these buffers, besides its index and filters.
 	ingestionBufferBytes = 4 << 20
-	ingestionRowBytes    = 12
 	// When a server's ingestions hold these shares of Config.MemoryBytes, no other
 	// begins, then they are asked to commit, and then they are aborted.
 	ingestionBeginPercent, ingestionCommitPercent, ingestionAbortPercent = 15, 20, 25

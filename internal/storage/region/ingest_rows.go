@@ -51,7 +51,8 @@ func (i *Ingestion) AddRows(source MutationReader) error {
 func (i *Ingestion) addRow(source MutationReader) error {
 	i.rowCount++
 	if i.rowCount%chargedRowCount == 0 {
-		if heldBytes := i.chargeMemory(chargedRowCount * ingestionRowBytes); heldBytes > i.region.engine.getBudget(ingestionAbortPercent)+ingestionBufferBytes {
+		heldBytes := i.chargeMemory(ingestionBufferBytes + i.sink.GetIndexMemoryBytes() - i.chargedBytes)
+		if heldBytes > i.region.engine.getBudget(ingestionAbortPercent)+ingestionBufferBytes {
 			return fmt.Errorf("ingestions hold %d bytes: %w", heldBytes, ErrIngestionAborted)
 		}
 	}

@@ -85,7 +85,8 @@ func TestIngestionFollowsTheGranularity(t *testing.T) {
 }
 
 func TestIngestionsStayWithinTheMemoryBudget(t *testing.T) {
-	runWithRegion(t, region.Config{MemoryBytes: 4 << 20}, &pb.Family{}, func(h *harness) {
+	// With a block for each row, few rows make a large index.
+	runWithRegion(t, region.Config{MemoryBytes: 4 << 20, BlockBytes: 1}, &pb.Family{}, func(h *harness) {
 		const rowCount = 100_000
 		first := h.beginIngestion(1, setCell("q", "a"))
 		require.False(h.t, first.ShouldCommit())

@@ -202,7 +202,7 @@ func (s *rowSink) paceBytes(byteCount int) {
 	}
 	s.slicedBytes = 0
 	if s.chargesBuffers {
-		s.memory.setBufferBytes(jobBufferBytes + s.GetFilterMemoryBytes())
+		s.memory.setBufferBytes(jobBufferBytes + s.GetIndexMemoryBytes())
 	}
 	if s.isPaced {
 		s.sliceStartTime = s.pacer.finishSlice(s.sliceStartTime)

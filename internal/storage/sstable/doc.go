@@ -9,6 +9,6 @@
 //     reuses, after its Close, the blocks that the cache did not admit.
 //   - A Reader shows no row and no range tombstone outside its key bounds.
 //   - What a Reader keeps in memory is charged to the cache: the metadata block
-//     and, as far as the cache grants it, the index and filter partitions that
-//     gets have used. Other partitions are cached like data blocks.
+//     and, as far as the cache grants it, the partitions of index and filter
+//     that Warm or gets have loaded. Others are cached like data blocks.
 package sstable

@@ -13,16 +13,11 @@ import (
 var ErrCorrupt = errors.New("corrupt sorted file")
 
 const (
-	// Every file of version 1 is also valid in version 2.
-	formatVersion = 2
+	formatVersion = 3
 	magic         = "regiondb"
 	// The footer is an uncompressed block: metadata handle, version and magic.
 	footerBytes = handleBytes + 4 + len(magic) + trailerBytes
 	handleBytes = 12
-	// A filter above maxResidentFilterBytes is split by line number, so a probe
-	// finds its partition without a search.
-	maxResidentFilterBytes = 256 << 10
-	filterPartitionBytes   = 4 << 10
 )
 
 // handle locates a stored block, trailer included.
@@ -66,8 +61,8 @@ type Properties struct {
 
 // metadata is the part of a file that stays in memory.
 type metadata struct {
-	// filter is the whole filter if it is resident. Otherwise filterOffset is that
-	// of the first partition.
+	// filter is the Bloom filter of a small file. A large one of version 1 or 2 has
+	// filterBytes in bloomPartitions, from filterOffset on.
 	filter          merge.Filter
 	rangeTombstones []row.Range
 	filterBytes     uint64
@@ -77,9 +72,8 @@ type metadata struct {
 	topIndex  index
 	sideBlock handle
 	// isClipped is set if the file has rows outside the bounds of its Reader.
-	isClipped bool
-	// pinnedFilter and pinnedIndex have an element for each partition.
-	pinnedFilter, pinnedIndex []pinnedBlock
+	isClipped                   bool
+	partitions, bloomPartitions pinnedBlocks
 }
 
 func appendRanges(buffer []byte, ranges []row.Range) []byte {
@@ -123,8 +117,8 @@ func (m *metadata) decodePayload(payload []byte) error {
 	if err := decoder.Finish("metadata block"); err != nil {
 		return markCorrupt(err)
 	}
-	if len(m.filter)%merge.FilterLineBytes != 0 {
-		return fmt.Errorf("filter length %d is not a multiple of %d: %w", len(m.filter), merge.FilterLineBytes, ErrCorrupt)
+	if len(m.filter) > 0 && uint64(len(m.filter)) != m.filterBytes {
+		return fmt.Errorf("filter has %d bytes, expected %d: %w", len(m.filter), m.filterBytes, ErrCorrupt)
 	}
 	if err := validateIndex(topIndex); err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 
 func TestUnknownVersionIsNamed(t *testing.T) {
 	footer := append(binary.LittleEndian.AppendUint32(handle{}.appendEncoding(nil), formatVersion+1), magic...)
-	require.ErrorContains(t, validateFooter(footer), "format version is 3, expected 1 to 2")
+	require.ErrorContains(t, validateFooter(footer), "format version is 4, expected 1 to 3")
 }
 
 // FuzzBlockDecoders checks that a payload which passes validation is safe to use.
@@ -19,7 +19,7 @@ func FuzzBlockDecoders(f *testing.F) {
 	key := []byte("key")
 	var builder blockBuilder
 	builder.addDelta(&row.Delta{Row: row.Row{Key: key, Layout: []byte("\x01\x01f"), Data: []byte("\x04v")}}, 0)
-	indexPayload := appendIndex(nil, []indexEntry{{lastKey: key}, {lastKey: []byte("kez")}})
+	indexPayload := appendIndex(nil, []indexEntry{{key: key}, {key: []byte("kez"), block: handle{offset: 1}}})
 	file := metadata{suffixes: suffixSummary{prefixLength: 1, intervals: []row.Range{{Start: key, End: key}}}}
 	f.Add(builder.finishBlock(nil))
 	f.Add(indexPayload)

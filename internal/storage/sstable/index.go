@@ -8,11 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// indexEntriesPerPartition makes a partition about as large as a data block.
-const indexEntriesPerPartition = 128
-
-// index maps the last key of each block to the block's handle. The top index
-// lists index partitions, and a partition lists data blocks.
+// index is the top index: it maps the last key of each partition to the partition's handle.
 //
 // Keys are stored without their common prefix. The next eight bytes of each are
 // also in an array of integers, which decides most comparisons of a search.
@@ -67,6 +63,10 @@ func (x *index) getSuffixEnd(position int) int {
 	return int(binary.LittleEndian.Uint32(x.suffixEnds[4*position:]))
 }
 
+func (x *index) getSuffix(position int) []byte {
+	return x.suffixes[x.getSuffixEnd(position-1):x.getSuffixEnd(position)]
+}
+
 func (x *index) getHandle(position int) handle { return decodeHandle(x.handles[handleBytes*position:]) }
 
 // abbreviateSuffix returns the first eight bytes of suffix, padded with zeros.
@@ -93,8 +93,7 @@ func (x *index) findLowerBound(key []byte) int {
 	for low < high {
 		middle := int(uint(low+high) / 2)
 		stored := binary.LittleEndian.Uint64(x.abbreviations[8*middle:])
-		if stored < target ||
-			stored == target && bytes.Compare(x.suffixes[x.getSuffixEnd(middle-1):x.getSuffixEnd(middle)], suffix) < 0 {
+		if stored < target || stored == target && bytes.Compare(x.getSuffix(middle), suffix) < 0 {
 			low = middle + 1
 		} else {
 			high = middle
@@ -104,31 +103,31 @@ func (x *index) findLowerBound(key []byte) int {
 }
 
 type indexEntry struct {
-	lastKey []byte
-	block   handle
+	key   []byte
+	block handle
 }
 
 func appendIndex(buffer []byte, entries []indexEntry) []byte {
 	var prefix []byte
 	if len(entries) > 0 {
-		first := entries[0].lastKey
-		prefix = first[:row.GetCommonPrefixLength(first, entries[len(entries)-1].lastKey)]
+		first := entries[0].key
+		prefix = first[:row.GetCommonPrefixLength(first, entries[len(entries)-1].key)]
 	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(entries)))
 	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(prefix))), prefix...)
 	for _, entry := range entries {
-		buffer = binary.LittleEndian.AppendUint64(buffer, abbreviateSuffix(entry.lastKey[len(prefix):]))
+		buffer = binary.LittleEndian.AppendUint64(buffer, abbreviateSuffix(entry.key[len(prefix):]))
 	}
 	for _, entry := range entries {
 		buffer = entry.block.appendEncoding(buffer)
 	}
 	suffixEnd := 0
 	for _, entry := range entries {
-		suffixEnd += len(entry.lastKey) - len(prefix)
+		suffixEnd += len(entry.key) - len(prefix)
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(suffixEnd))
 	}
 	for _, entry := range entries {
-		buffer = append(buffer, entry.lastKey[len(prefix):]...)
+		buffer = append(buffer, entry.key[len(prefix):]...)
 	}
 	return buffer
 }

@@ -2,8 +2,7 @@ package sstable
 
 import (
 	"bytes"
-	"context"
-	"slices"
+	"cmp"
 	"sort"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -27,60 +26,6 @@ func (r *Reader) ReadSideBlock() ([]byte, error) {
 		return nil, err
 	}
 	return r.loadBlock(file.sideBlock, merge.AccessBulk, true, nil)
-}
-
-// Warm loads the metadata, and caches the filter and the index within the bounds.
-func (r *Reader) Warm(ctx context.Context) error {
-	file, err := r.getMetadata(true)
-	if err != nil {
-		return err
-	}
-	if err := r.warmFilter(ctx, file); err != nil {
-		return err
-	}
-	end := file.topIndex.count
-	if len(r.bounds.End) > 0 {
-		end = min(end, file.topIndex.findLowerBound(r.bounds.End)+1)
-	}
-	for position := file.topIndex.findLowerBound(r.bounds.Start); position < end && ctx.Err() == nil; position++ {
-		if err := r.loadPartition(file, position, merge.AccessPoint, true, &index{}); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// warmFilter reads many of the filter's consecutive partitions with each I/O.
-func (r *Reader) warmFilter(ctx context.Context, file *metadata) (err error) {
-	const batchCount = maxReadAheadBytes / filterPartitionBytes
-	var buffers loadBuffers
-	var locations []handle
-	for number := 0; number < len(file.pinnedFilter) && ctx.Err() == nil; number++ {
-		pinned, location := &file.pinnedFilter[number], file.locateFilterPartition(uint64(number))
-		if pinned.Load() != nil {
-			continue
-		}
-		payload := r.getCachedBlock(location, merge.AccessPoint)
-		if payload == nil {
-			if !slices.Contains(locations, location) {
-				locations = locations[:0]
-				for next := number; next < min(number+batchCount, len(file.pinnedFilter)); next++ {
-					locations = append(locations, file.locateFilterPartition(uint64(next)))
-				}
-				buffers.stored, err = r.readStoredBlocks(buffers.stored, locations...)
-				if err != nil {
-					return err
-				}
-			}
-			stored := buffers.stored[location.offset-locations[0].offset:][:location.length]
-			payload, err = r.decodeBlock(&buffers.payload, stored, location, merge.AccessPoint, nil)
-			if err != nil {
-				return err
-			}
-		}
-		r.pinBlock(pinned, payload)
-	}
-	return ctx.Err()
 }
 
 // EstimateSize returns the stored bytes of the blocks that may hold rows of keys
@@ -118,12 +63,11 @@ func (r *Reader) FindMiddleKey() ([]byte, error) {
 	if err != nil || start == end {
 		return nil, err
 	}
-	middleOffset := start + (end-start)/2
-	var partition index
-	if err := r.loadPartition(file, file.topIndex.searchOffset(middleOffset), merge.AccessScan, true, &partition); err != nil {
+	middle, err := r.locateOffset(file, start+(end-start)/2)
+	if err != nil {
 		return nil, err
 	}
-	payload, err := r.loadBlock(partition.getHandle(partition.searchOffset(middleOffset)), merge.AccessScan, true, validateBlock)
+	payload, err := r.loadBlock(middle, merge.AccessScan, true, validateBlock)
 	if err != nil {
 		return nil, err
 	}
@@ -155,8 +99,15 @@ func (r *Reader) findInnerKey(limit []byte) ([]byte, error) {
 	return bytes.Clone(delta.Key), nil
 }
 
-// searchOffset returns the position of the first block that ends after offset, or
-// of the last block.
-func (x *index) searchOffset(offset uint64) int {
-	return sort.Search(x.count-1, func(position int) bool { return x.getHandle(position).getEnd() > offset })
+// locateOffset returns the first data block that ends after offset, or the last one.
+func (r *Reader) locateOffset(file *metadata, offset uint64) (_ handle, err error) {
+	var blocks partition
+	position := sort.Search(file.topIndex.count-1, func(position int) bool {
+		err = cmp.Or(err, r.loadPartition(file, position, merge.AccessScan, true, &blocks))
+		return err != nil || blocks.getHandle(blocks.count-1).getEnd() > offset
+	})
+	if err := cmp.Or(err, r.loadPartition(file, position, merge.AccessScan, true, &blocks)); err != nil {
+		return handle{}, err
+	}
+	return blocks.getHandle(sort.Search(blocks.count-1, func(position int) bool { return blocks.getHandle(position).getEnd() > offset })), nil
 }

@@ -29,7 +29,7 @@ type iterator struct {
 	step int
 
 	partitionPosition int
-	partition         index
+	partition         partition
 	blockPosition     int
 	block             block
 	position          int
@@ -102,7 +102,7 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	if err := i.loadPartition(); err != nil {
 		return nil, err
 	}
-	i.blockPosition = min(i.partition.findLowerBound(key), i.partition.count-1)
+	i.blockPosition = i.partition.findBlock(key)
 	if err := i.loadBlock(); err != nil {
 		return nil, err
 	}
@@ -272,7 +272,7 @@ func (i *iterator) readAhead() error {
 	if i.step < 0 {
 		slices.Reverse(i.locations)
 	}
-	i.readAheadCount = min(readAheadGrowth*i.readAheadCount, indexEntriesPerPartition)
+	i.readAheadCount = min(readAheadGrowth*i.readAheadCount, maxPartitionBlockCount)
 	var err error
 	i.window, err = i.reader.readStoredBlocks(i.window, i.locations...)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -171,56 +170,6 @@ func (r *Reader) decodePayload(buffer *[]byte, stored []byte, location handle, v
 	return payload, nil
 }
 
-// pinnedBlock is nil, or a payload that its Reader holds until it is closed.
-type pinnedBlock = atomic.Pointer[[]byte]
-
-// loadPinnedBlock is loadBlock for a partition. A lookup in the cache costs two
-// processor cache misses, and a get needs two partitions.
-func (r *Reader) loadPinnedBlock(pinned *pinnedBlock, location handle, access merge.Access, mayBlock bool, validate func([]byte) error) ([]byte, error) {
-	if payload := pinned.Load(); payload != nil {
-		return *payload, nil
-	}
-	payload, err := r.loadBlock(location, access, mayBlock, validate)
-	if err == nil && access == merge.AccessPoint {
-		r.pinBlock(pinned, payload)
-	}
-	return payload, err
-}
-
-// pinBlock does nothing if the cache refuses the memory.
-func (r *Reader) pinBlock(pinned *pinnedBlock, payload []byte) {
-	if size := int64(len(payload)); r.cache.Pin(size) {
-		// The copy keeps the cache's segment from staying alive.
-		if pinned.CompareAndSwap(nil, new(slices.Clone(payload))) {
-			r.pinnedBytes.Add(size)
-		} else {
-			r.cache.Unpin(size)
-		}
-	}
-}
-
-func (r *Reader) loadFilterPartition(file *metadata, number uint64, access merge.Access, mayBlock bool) ([]byte, error) {
-	return r.loadPinnedBlock(&file.pinnedFilter[number], file.locateFilterPartition(number), access, mayBlock, nil)
-}
-
-func (m *metadata) locateFilterPartition(number uint64) handle {
-	length := min(m.filterBytes-number*filterPartitionBytes, filterPartitionBytes)
-	return handle{offset: m.filterOffset + number*(filterPartitionBytes+trailerBytes), length: uint32(length) + trailerBytes}
-}
-
-// loadPartition points partition at the entry of the top index at position.
-func (r *Reader) loadPartition(file *metadata, position int, access merge.Access, mayBlock bool, partition *index) error {
-	payload, err := r.loadPinnedBlock(&file.pinnedIndex[position], file.topIndex.getHandle(position), access, mayBlock, validateIndex)
-	if err != nil {
-		return err
-	}
-	partition.resetPayload(payload)
-	if partition.count == 0 {
-		return r.wrapError(errMalformedIndex)
-	}
-	return nil
-}
-
 func (r *Reader) getMetadata(mayBlock bool) (*metadata, error) {
 	if file := r.metadata.Load(); file != nil {
 		return file, nil
@@ -247,13 +196,10 @@ func (r *Reader) loadMetadata(mayBlock bool) (*metadata, error) {
 	}
 	file.rangeTombstones = slices.DeleteFunc(file.rangeTombstones, row.Range.IsEmpty)
 	file.isClipped = !r.bounds.Contains(file.FirstKey) || !r.bounds.Contains(file.LastKey)
-	if file.filterBytes == 0 || file.filterBytes > r.size && len(file.filter) == 0 {
+	if file.filterBytes > r.size && len(file.filter) == 0 {
 		return nil, r.wrapError(fmt.Errorf("filter of %d bytes in a file of %d: %w", file.filterBytes, r.size, ErrCorrupt))
 	}
-	file.pinnedIndex = make([]pinnedBlock, file.topIndex.count)
-	if len(file.filter) == 0 {
-		file.pinnedFilter = make([]pinnedBlock, (file.filterBytes+filterPartitionBytes-1)/filterPartitionBytes)
-	}
+	file.listPartitions(binary.LittleEndian.Uint32(footer[handleBytes:]))
 	if r.metadata.CompareAndSwap(nil, file) {
 		r.reservedBytes.Store(int64(cap(payload)))
 		r.cache.Reserve(int64(cap(payload)))

@@ -2,7 +2,6 @@ package sstable
 
 import (
 	"bytes"
-	"fmt"
 	"sync/atomic"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -59,23 +58,19 @@ func (r *Reader) MayContain(request *merge.Request) (bool, error) {
 }
 
 func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, error) {
-	key, filter := request.Key, file.filter
-	lineOffset := merge.GetFilterLineOffset(request.KeyHash, file.filterBytes)
-	if len(filter) == 0 {
-		if !r.bounds.Contains(key) || bytes.Compare(key, file.FirstKey) < 0 || bytes.Compare(key, file.LastKey) > 0 {
-			return false, nil
-		}
-		var err error
-		filter, err = r.loadFilterPartition(file, lineOffset/filterPartitionBytes, request.Access, request.MayBlock)
-		if err != nil {
-			return false, err
-		}
-		lineOffset %= filterPartitionBytes
+	switch key := request.Key; {
+	case file.isClipped && !r.bounds.Contains(key):
+		return false, nil
+	case len(file.filter) > 0:
+		return request.MatchesFilterLine(file.filter[merge.GetFilterLineOffset(request.KeyHash, file.filterBytes):]), nil
+	case bytes.Compare(key, file.FirstKey) < 0 || bytes.Compare(key, file.LastKey) > 0 || !file.suffixes.mayContainKey(key):
+		return false, nil
+	case file.filterBytes > 0:
+		return r.probeBloomPartition(file, request)
 	}
-	if lineOffset+merge.FilterLineBytes > uint64(len(filter)) {
-		return false, r.wrapError(fmt.Errorf("filter of %d bytes has no line at %d: %w", len(filter), lineOffset, ErrCorrupt))
-	}
-	return request.MatchesFilterLine(filter[lineOffset:]) && (!file.isClipped || r.bounds.Contains(key)), nil
+	var blocks partition
+	err := r.findPartition(file, request.Key, request.Access, request.MayBlock, &blocks)
+	return blocks.count > 0 && (len(blocks.filter) == 0 || blocks.filter.mayContainHash(request.KeyHash)), err
 }
 
 // Get implements merge.Source.
@@ -94,18 +89,23 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 	return deltas, err
 }
 
-// locateBlock returns the first data block whose last key is not below key. The
-// handle is zero if there is none.
-func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, mayBlock bool) (handle, error) {
+// findPartition points blocks at the partition for key, unless key is above the last one.
+func (r *Reader) findPartition(file *metadata, key []byte, access merge.Access, mayBlock bool, blocks *partition) error {
 	position := file.topIndex.findLowerBound(key)
 	if position == file.topIndex.count {
-		return handle{}, nil
+		return nil
 	}
-	var partition index
-	if err := r.loadPartition(file, position, access, mayBlock, &partition); err != nil {
+	return r.loadPartition(file, position, access, mayBlock, blocks)
+}
+
+// locateBlock returns the only data block that can have key. The handle is zero if key is
+// above the last one.
+func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, mayBlock bool) (handle, error) {
+	var blocks partition
+	if err := r.findPartition(file, key, access, mayBlock, &blocks); blocks.count == 0 {
 		return handle{}, err
 	}
-	return partition.getHandle(min(partition.findLowerBound(key), partition.count-1)), nil
+	return blocks.getHandle(blocks.findBlock(key)), nil
 }
 
 func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {

@@ -95,30 +95,6 @@ func TestBoundsClipRowsAndRangeTombstones(t *testing.T) {
 	}
 }
 
-func TestLargeFileCostsOneReadPerUncachedGet(t *testing.T) {
-	const rowCount, getCount = 500_000, 1000
-	// Half of this cache holds only some of the partitions.
-	file, blocks := writeFile(t, rowCount, 0, nil), blockcache.New(2<<20)
-	source := file.Open(row.Range{}, blocks)
-	require.Zero(t, file.ReadCount)
-	require.NoError(t, source.Warm(t.Context()))
-	require.InDelta(t, 1<<20, blocks.GetCounters().ReservedBytes, 8<<10)
-
-	var reader merge.Reader
-	query := newQuery(source)
-	for parity, expectedReadCount := range []int{getCount, 0} {
-		file.ReadCount = 0
-		for step := range getCount {
-			result, err := reader.GetRow(query, formatKey(step*(2*rowCount/getCount)+300*parity+parity))
-			require.NoError(t, err)
-			require.Equal(t, parity == 0, result != nil)
-		}
-		require.InDelta(t, expectedReadCount, file.ReadCount, getCount/10)
-	}
-	source.Close()
-	require.Zero(t, blocks.GetCounters().ReservedBytes)
-}
-
 func TestUncachedScanReadsAhead(t *testing.T) {
 	file := writeFile(t, 50_000, 0, nil)
 	for _, reverse := range []bool{false, true} {

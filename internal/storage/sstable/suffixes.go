@@ -77,12 +77,18 @@ func (s *suffixSummary) findInterval(suffix []byte) (index int, isContained bool
 	return len(s.intervals), false
 }
 
+// mayContainKey returns false only if the file lacks key.
+func (s *suffixSummary) mayContainKey(key []byte) bool {
+	if s.prefixLength == 0 || len(key) < s.prefixLength {
+		return true
+	}
+	_, isContained := s.findInterval(key[s.prefixLength:])
+	return isContained
+}
+
 // addKey widens the summary to contain key.
 func (s *suffixSummary) addKey(key []byte) {
-	if s.prefixLength == 0 || len(key) < s.prefixLength {
-		return
-	}
-	if _, isContained := s.findInterval(key[s.prefixLength:]); !isContained {
+	if !s.mayContainKey(key) {
 		suffix := bytes.Clone(key[s.prefixLength:])
 		s.addInterval(row.Range{Start: suffix, End: suffix})
 	}

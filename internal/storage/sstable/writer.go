@@ -6,24 +6,17 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
-const (
-	// writeBufferBytes is the amount of output that a Writer passes on at once.
-	writeBufferBytes = 256 << 10
-	// Key hashes are kept in batches, so that millions of them are never copied at once.
-	hashBatchCount = 1 << 10
-	// filterCostBytes is the size of a row that takes as long to write as one key to add to the filter.
-	filterCostBytes = 32
-)
+// writeBufferBytes is the amount of output that a Writer passes on at once.
+const writeBufferBytes = 256 << 10
 
 // Writer writes one file. After an error every call returns that error.
 type Writer struct {
-	// OnFilterProgress, if set, is called while Finish builds the filter, with the bytes
+	// OnFilterProgress, if set, is called while filters are built, with the bytes
 	// of rows that are as much work as was done since the previous call.
 	OnFilterProgress func(byteCount int)
 
@@ -36,15 +29,12 @@ type Writer struct {
 	payload []byte
 	encoder blockEncoder
 
-	block       blockBuilder
-	partition   []indexEntry
-	partitions  []indexEntry
-	hashes      []uint64
-	hashBatches [][]uint64 // precede hashes
-	suffixes    suffixSummaryBuilder
-	sideBlock   []byte
-	hasCells    bool
-	metadata    metadata
+	block     blockBuilder
+	index     partitionWriter
+	suffixes  suffixSummaryBuilder
+	sideBlock []byte
+	hasCells  bool
+	metadata  metadata
 }
 
 // NewWriter returns a writer of data blocks of about blockBytes before
@@ -71,10 +61,10 @@ func (w *Writer) Add(delta *row.Delta) error {
 	w.suffixes.addKey(properties.LastKey, delta.Key)
 	w.updateProperties(delta)
 	hash := merge.HashKey(delta.Key)
-	if len(w.hashes) == hashBatchCount {
-		w.hashBatches, w.hashes = append(w.hashBatches, w.hashes), make([]uint64, 0, hashBatchCount)
+	w.index.hashes = append(w.index.hashes, hash)
+	if w.block.getSize() == 0 {
+		w.index.shortenSeparator(delta.Key)
 	}
-	w.hashes = append(w.hashes, hash)
 	if delta.Fragments != nil || delta.GetSize() > maxInlineDeltaBytes {
 		delta = w.writeWideRow(delta)
 	}
@@ -118,18 +108,7 @@ func (w *Writer) includeTimestamp(timestamp int64) {
 
 func (w *Writer) finishDataBlock() {
 	w.payload = w.block.finishBlock(w.payload[:0])
-	entry := indexEntry{lastKey: bytes.Clone(w.metadata.LastKey), block: w.writeEncodedBlock(w.payload, w.encoder.compressDataBlock)}
-	w.partition = append(w.partition, entry)
-	if len(w.partition) == indexEntriesPerPartition {
-		w.finishPartition()
-	}
-}
-
-func (w *Writer) finishPartition() {
-	w.payload = appendIndex(w.payload[:0], w.partition)
-	lastKey := w.partition[len(w.partition)-1].lastKey
-	w.partitions = append(w.partitions, indexEntry{lastKey: lastKey, block: w.writeBlock(w.payload)})
-	w.partition = w.partition[:0]
+	w.indexDataBlock(w.writeEncodedBlock(w.payload, w.encoder.compressDataBlock))
 }
 
 func (w *Writer) writeBlock(payload []byte) handle {
@@ -180,46 +159,17 @@ func (w *Writer) flushBuffer() {
 // GetSideBlockBytes returns the stored size of the side block after Finish.
 func (w *Writer) GetSideBlockBytes() uint64 { return uint64(w.metadata.sideBlock.length) }
 
-// GetFilterMemoryBytes returns the memory of the key hashes, and of the filter that
-// Finish will build from them.
-func (w *Writer) GetFilterMemoryBytes() int64 {
-	keyCount := (len(w.hashBatches) + 1) * hashBatchCount
-	return int64(8*keyCount + merge.GetFilterBytes(keyCount))
-}
-
-func (w *Writer) writeFilter() {
-	filter := make(merge.Filter, merge.GetFilterBytes(int(w.metadata.RowCount)))
-	for _, hashes := range append(w.hashBatches, w.hashes) {
-		filter.AddHashes(hashes)
-		if w.OnFilterProgress != nil {
-			w.OnFilterProgress(filterCostBytes * len(hashes))
-		}
-	}
-	w.hashBatches = nil
-	w.metadata.filterBytes, w.metadata.filterOffset = uint64(len(filter)), w.offset
-	if len(filter) <= maxResidentFilterBytes {
-		w.metadata.filter = filter
-		return
-	}
-	for partition := range slices.Chunk(filter, filterPartitionBytes) {
-		w.writeEncodedBlock(partition, nil)
-	}
-}
-
 // Finish writes the rest of the file. A file may have no rows.
 func (w *Writer) Finish() (Properties, error) {
 	if w.block.getSize() > 0 {
 		w.finishDataBlock()
 	}
-	if len(w.partition) > 0 {
-		w.finishPartition()
-	}
-	w.writeFilter()
+	topIndex := w.writePartitions()
 	if len(w.sideBlock) > 0 {
 		w.metadata.sideBlock = w.writeBlock(w.sideBlock)
 	}
 	w.metadata.suffixes = w.suffixes.finishSummary()
-	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, appendIndex(nil, w.partitions)))
+	metadataBlock := w.writeBlock(w.metadata.appendEncoding(nil, topIndex))
 	w.writeEncodedBlock(append(binary.LittleEndian.AppendUint32(metadataBlock.appendEncoding(nil), formatVersion), magic...), nil)
 	w.flushBuffer()
 	return w.metadata.Properties, w.err
