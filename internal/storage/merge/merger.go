@@ -1,11 +1,6 @@
 package merge
 
-import (
-	"errors"
-	"slices"
-
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-)
+import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 
 // merger is the k-way merge. For each key of request.Keys, in order, it yields the
 // deltas that make up the row, newest first. Take three sources:
@@ -40,6 +35,8 @@ type merger struct {
 	sources       []Source
 	request       *Request
 	stats         Stats
+	// opening lists the cursors for openCursors.
+	opening []*cursor
 
 	// deltas are those of the current row: none if a range tombstone hides it.
 	deltas []row.Delta
@@ -49,72 +46,6 @@ type merger struct {
 
 // maxLookaheadCount covers a usual block.
 const maxLookaheadCount = 64
-
-// errTailReached ends a merge that needs a row of the sources that tail outlines.
-var errTailReached = errors.New("merge reached the omitted sources")
-
-// openSources positions the merger before the first row. Call closeSources even if it fails.
-// tail is nil, or outlines older sources that are omitted from sources.
-func (m *merger) openSources(sources []Source, tail Outliner, request *Request) error {
-	m.sources, m.request, m.step, m.stats, m.key = sources, request, 1, Stats{}, nil
-	if request.Reverse {
-		m.step = -1
-	}
-	m.cursors, m.tombstoneSets = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0]
-	for index, source := range sources {
-		if err := m.addCursor(index, source); err != nil {
-			return err
-		}
-	}
-	if tail != nil {
-		if err := m.addCursor(len(sources), tail); err != nil {
-			return err
-		}
-	}
-	if len(m.cursors) == 0 {
-		m.cursors = append(m.cursors, cursor{})
-	}
-	m.buildTree()
-	m.updateNextBoundary(m.winner.getKey())
-	return nil
-}
-
-// addCursor adds the range tombstones of source and, if it may have rows in the
-// request's keys, its cursor.
-func (m *merger) addCursor(sourceIndex int, source Outliner) error {
-	next := &m.cursors[:len(m.cursors)+1][len(m.cursors)]
-	outline := &next.outline
-	outline.RangeTombstones, outline.Bound, outline.HasNoRows = nil, outline.Bound[:0], false
-	if err := source.GetOutline(m.request, outline); err != nil {
-		return err
-	}
-	near, far := m.orderBoundaries(m.request.Keys)
-	hasBound := len(outline.Bound) > 0
-	hasRows := !outline.HasNoRows && (!hasBound || !m.hasReached(outline.Bound, far))
-	if hasRows {
-		m.cursors = m.cursors[:len(m.cursors)+1]
-		next.key, next.sourceIndex = outline.Bound, sourceIndex
-	}
-	if len(outline.RangeTombstones) > 0 {
-		m.tombstoneSets = append(m.tombstoneSets, tombstoneSet{tombstones: outline.RangeTombstones, firstCursor: len(m.cursors)})
-	}
-	if !hasRows || hasBound && (len(near) == 0 || m.hasReached(outline.Bound, near)) {
-		return nil
-	}
-	delta, err := m.seekCursor(next, near)
-	next.setDelta(delta, m.step, 1)
-	return err
-}
-
-func (m *merger) closeSources() {
-	for index := range m.cursors {
-		if current := &m.cursors[index]; current.iterator != nil {
-			current.iterator.Close()
-			*current = cursor{sourceIndex: current.sourceIndex, outline: current.outline, entries: current.entries[:0]}
-		}
-	}
-	m.cursors = m.cursors[:0]
-}
 
 // advanceRow moves to the next row, collects its deltas, and reports whether there is one.
 func (m *merger) advanceRow() (bool, error) {
@@ -235,14 +166,19 @@ func (m *merger) getLookaheadCount() int {
 
 // seekWinner moves the winner past the range tombstone that hides it, or else opens it.
 func (m *merger) seekWinner() error {
-	switch near, _ := m.orderBoundaries(m.request.Keys); {
-	case !m.isWinnerHidden():
-		return m.moveWinner(m.seekCursor(m.winner, near))
-	case len(m.hiddenUntil) > 0:
-		return m.moveWinner(m.seekCursor(m.winner, m.hiddenUntil))
-	default:
+	boundary, _ := m.orderBoundaries(m.request.Keys)
+	switch {
+	case m.isWinnerHidden() && len(m.hiddenUntil) == 0:
 		return m.moveWinner(nil, nil)
+	case m.isWinnerHidden():
+		boundary = m.hiddenUntil
+	case m.isBacklogScan():
+		return m.openRemainingCursors()
 	}
+	if err := m.openIterator(m.winner); err != nil {
+		return err
+	}
+	return m.moveWinner(m.winner.iterator.Seek(boundary))
 }
 
 // moveWinner takes the results of a call that has moved the winner's iterator.
@@ -252,19 +188,6 @@ func (m *merger) moveWinner(delta *row.Delta, err error) error {
 		m.restoreOrder()
 	}
 	return err
-}
-
-// seekCursor opens the iterator of current, if necessary, and seeks it to boundary.
-func (m *merger) seekCursor(current *cursor, boundary []byte) (*row.Delta, error) {
-	if current.iterator == nil {
-		if current.sourceIndex == len(m.sources) {
-			return nil, errTailReached
-		}
-		current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
-		current.batchIterator, _ = current.iterator.(BatchIterator)
-		m.stats.SourceCount++
-	}
-	return current.iterator.Seek(boundary)
 }
 
 func endsWithComplete(deltas []row.Delta) bool {

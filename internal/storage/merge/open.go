@@ -1,0 +1,167 @@
+package merge
+
+import (
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// A long scan that has opened backlogSourceCount sources probably needs them all.
+	backlogSourceCount = 8
+	// maxConcurrentSeekCount bounds the disk reads that one scan has in progress.
+	maxConcurrentSeekCount = 8
+)
+
+// errTailReached ends a merge that needs a row of the sources that tail outlines.
+var errTailReached = errors.New("merge reached the omitted sources")
+
+// openSources positions the merger before the first row. Call closeSources even if it fails.
+// tail is nil, or outlines older sources that are omitted from sources.
+func (m *merger) openSources(sources []Source, tail Outliner, request *Request) error {
+	m.sources, m.request, m.step, m.stats, m.key = sources, request, 1, Stats{}, nil
+	if request.Reverse {
+		m.step = -1
+	}
+	m.cursors, m.tombstoneSets, m.opening = slices.Grow(m.cursors[:0], len(sources)+1), m.tombstoneSets[:0], m.opening[:0]
+	for index, source := range sources {
+		if err := m.addCursor(index, source); err != nil {
+			return err
+		}
+	}
+	if tail != nil {
+		if err := m.addCursor(len(sources), tail); err != nil {
+			return err
+		}
+	}
+	if len(m.cursors) == 0 {
+		m.cursors = append(m.cursors, cursor{})
+	}
+	if err := m.openCursors(); err != nil {
+		return err
+	}
+	m.updateNextBoundary(m.winner.getKey())
+	return nil
+}
+
+// addCursor adds the range tombstones of source and, if it may have rows in the
+// request's keys, its cursor.
+func (m *merger) addCursor(sourceIndex int, source Outliner) error {
+	next := &m.cursors[:len(m.cursors)+1][len(m.cursors)]
+	outline := &next.outline
+	outline.RangeTombstones, outline.Bound, outline.HasNoRows = nil, outline.Bound[:0], false
+	if err := source.GetOutline(m.request, outline); err != nil {
+		return err
+	}
+	near, far := m.orderBoundaries(m.request.Keys)
+	hasBound := len(outline.Bound) > 0
+	hasRows := !outline.HasNoRows && (!hasBound || !m.hasReached(outline.Bound, far))
+	if hasRows {
+		m.cursors = m.cursors[:len(m.cursors)+1]
+		next.key, next.sourceIndex = outline.Bound, sourceIndex
+	}
+	if len(outline.RangeTombstones) > 0 {
+		m.tombstoneSets = append(m.tombstoneSets, tombstoneSet{tombstones: outline.RangeTombstones, firstCursor: len(m.cursors)})
+	}
+	// A bound that precedes the request's keys says nothing.
+	if hasRows && (!hasBound || len(near) > 0 && !m.hasReached(outline.Bound, near)) {
+		m.opening = append(m.opening, next)
+	}
+	return nil
+}
+
+func (m *merger) closeSources() {
+	for index := range m.cursors {
+		if current := &m.cursors[index]; current.iterator != nil {
+			current.iterator.Close()
+			*current = cursor{sourceIndex: current.sourceIndex, outline: current.outline, entries: current.entries[:0]}
+		}
+	}
+	m.cursors = m.cursors[:0]
+}
+
+// isBacklogScan reports whether the merge opens its sources concurrently. In sequence,
+// a page over dozens of uncached files would mostly wait for their first blocks.
+func (m *merger) isBacklogScan() bool {
+	return m.request.Access == AccessScan && m.request.MayBlock && m.stats.SourceCount >= backlogSourceCount
+}
+
+// openIterator does nothing if current is open.
+func (m *merger) openIterator(current *cursor) error {
+	if current.iterator != nil {
+		return nil
+	}
+	if current.sourceIndex == len(m.sources) {
+		return errTailReached
+	}
+	current.iterator = m.sources[current.sourceIndex].NewIterator(m.request)
+	current.batchIterator, _ = current.iterator.(BatchIterator)
+	m.stats.SourceCount++
+	return nil
+}
+
+// openRemainingCursors opens every cursor that is at its bound.
+func (m *merger) openRemainingCursors() error {
+	m.opening = m.opening[:0]
+	for index := range m.cursors {
+		if current := &m.cursors[index]; !current.isOpen() && current.key != nil {
+			m.opening = append(m.opening, current)
+		}
+	}
+	return m.openCursors()
+}
+
+// openCursors moves the cursors of m.opening to the start of the request's keys, and
+// then orders all cursors.
+func (m *merger) openCursors() error {
+	for _, current := range m.opening {
+		if err := m.openIterator(current); err != nil {
+			return err
+		}
+	}
+	seekCursors := m.seekInSequence
+	if m.isBacklogScan() {
+		seekCursors = m.seekConcurrently
+	}
+	if err := seekCursors(m.opening); err != nil {
+		return err
+	}
+	m.buildTree()
+	return nil
+}
+
+func (m *merger) seekInSequence(cursors []*cursor) error {
+	for _, current := range cursors {
+		if err := m.seekStart(current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seekConcurrently first tries each seek without I/O, and starts a goroutine only for
+// those that fail.
+func (m *merger) seekConcurrently(cursors []*cursor) error {
+	m.request.MayBlock = false
+	cursors = slices.DeleteFunc(cursors, func(current *cursor) bool { return m.seekStart(current) == nil })
+	m.request.MayBlock = true
+	if len(cursors) < 2 {
+		return m.seekInSequence(cursors)
+	}
+	var seeks errgroup.Group
+	seeks.SetLimit(maxConcurrentSeekCount)
+	for _, current := range cursors {
+		seeks.Go(func() error { return m.seekStart(current) })
+	}
+	return seeks.Wait()
+}
+
+func (m *merger) seekStart(current *cursor) error {
+	near, _ := m.orderBoundaries(m.request.Keys)
+	delta, err := current.iterator.Seek(near)
+	if err == nil {
+		current.setDelta(delta, m.step, 1)
+	}
+	return err
+}
