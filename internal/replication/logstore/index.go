@@ -1,10 +1,15 @@
 package logstore
 
+import "slices"
+
 const (
 	// maxExtentBytes and maxExtentGapBytes bound the journal bytes that a read
 	// of one extent fetches, and the bytes of other logs between its entries.
 	maxExtentBytes    = 1 << 20
 	maxExtentGapBytes = 64 << 10
+	// seekPointBytes is the distance between an extent's seek points. A takeover reads only
+	// the last records of a log.
+	seekPointBytes = 64 << 10
 )
 
 // extent locates consecutive records of one log: they are in the entries
@@ -15,9 +20,26 @@ type extent struct {
 	span              Range
 	file              *journalFile
 	offset, endOffset int64
+	seekPoints        []seekPoint
 	// isDamaged is set while the last read of the whole extent failed. The
 	// extent is kept until another covers it: the failure may be transient.
 	isDamaged bool
+}
+
+// seekPoint is the position and the file offset of an entry.
+type seekPoint struct {
+	position uint64
+	offset   int64
+}
+
+// findOffset returns the offset of an entry at or before position.
+func (e *extent) findOffset(position uint64) int64 {
+	for _, point := range slices.Backward(e.seekPoints) {
+		if point.position <= position {
+			return point.offset
+		}
+	}
+	return e.offset
 }
 
 // logIndex is the synced extents of one log, in the order of their writing.
@@ -31,6 +53,9 @@ func (l logIndex) addEntry(incarnation uint64, span Range, file *journalFile, of
 		last := l[len(l)-1]
 		if last.file == file && last.span.End == span.Start && !last.isDamaged &&
 			offset-last.endOffset <= maxExtentGapBytes && endOffset-last.offset <= maxExtentBytes {
+			if offset-last.findOffset(span.Start) >= seekPointBytes {
+				last.seekPoints = append(last.seekPoints, seekPoint{span.Start, offset})
+			}
 			last.span.End, last.endOffset = span.End, endOffset
 			return l
 		}

@@ -67,6 +67,7 @@ func (r *extentReader) appendRecords(records []byte, source *extent, position ui
 	s := r.store
 	s.mutex.Lock()
 	snapshot := *source
+	snapshot.offset = source.findOffset(position)
 	s.mutex.Unlock()
 
 	records, next, err := r.appendVerified(records, snapshot, position, s.openCachedFile)
