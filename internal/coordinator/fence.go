@@ -20,15 +20,12 @@ func (t *term) fenceIncarnation(ctx context.Context, incarnation uint64, reason 
 	return t.tracker.waitUntil(ctx, func(c clusterView) bool { return c.lifetimes[incarnation] == nil })
 }
 
-// expireIncarnation returns when a fenced incarnation is marked as expired.
-func (t *term) expireIncarnation(ctx context.Context, incarnation uint64) error {
+// confirmExpiry returns when a fenced incarnation can no longer serve.
+func (t *term) confirmExpiry(ctx context.Context, incarnation uint64) error {
 	if queryCluster(t.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 		return nil
 	}
-	if err := t.monitor.ConfirmExpiry(ctx, []uint64{incarnation}); err != nil {
-		return err
-	}
-	return t.store.MarkExpired(ctx, incarnation)
+	return t.monitor.ConfirmExpiry(ctx, []uint64{incarnation})
 }
 
 // isExpired reports whether incarnation can no longer serve any region.

@@ -84,11 +84,11 @@ func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64) e
 			return err
 		}
 		close(fenced)
-		if err := r.expireIncarnation(ctx, incarnation); err != nil {
+		if err := r.confirmExpiry(ctx, incarnation); err != nil {
 			return err
 		}
 		close(expired)
-		return nil
+		return r.store.MarkExpired(ctx, incarnation)
 	})
 	isLogFinal := mayOverlap && wal.RecoverDuringFence(ctx, r.logs, incarnation, fenced)
 	select {
@@ -227,7 +227,7 @@ func (r *reassignment) prepareOwners() {
 	}
 }
 
-// assignRegions commits the plan, and reports whether no region remains.
+// assignRegions commits the plan after the expiry, and reports whether no region remains.
 func (r *reassignment) assignRegions(ctx context.Context) bool {
 	r.updatePlan()
 	if len(r.plan.assigned) == 0 {
@@ -235,7 +235,9 @@ func (r *reassignment) assignRegions(ctx context.Context) bool {
 	}
 	var group errgroup.Group
 	for _, batch := range divideIntoBatches(r.plan.assigned) {
-		replacement := metastore.Replacement{Old: r.plan.assigned[batch.start:batch.end], New: r.plan.replacements[batch.start:batch.end]}
+		replacement := metastore.Replacement{
+			Old: r.plan.assigned[batch.start:batch.end], New: r.plan.replacements[batch.start:batch.end], ConfirmedExpiry: r.incarnation,
+		}
 		group.Go(func() error {
 			if _, err := r.store.ReplaceRegions(ctx, replacement); err != nil {
 				return err

@@ -23,6 +23,9 @@ type Replacement struct {
 	// Caller is the live incarnation that owns Old. It is zero for a
 	// coordinator, which can reassign only the regions of expired incarnations.
 	Caller uint64
+	// ConfirmedExpiry is zero, or a fenced incarnation whose expiry the grantors have
+	// confirmed to this coordinator. Its record need not say so yet.
+	ConfirmedExpiry uint64
 	// Conditions are further guards, which must stay false once they are false.
 	// A create needs RequireTable, and the table must change before one of its
 	// regions is deleted; otherwise a delayed attempt could create it again.
@@ -50,7 +53,7 @@ func (s *Store) replaceRegions(ctx context.Context, replacement Replacement) ([]
 		return nil, err
 	}
 	if replacement.Caller == 0 && len(replacement.New) > 0 {
-		if err := s.checkOwnersExpired(ctx, replacement.Old); err != nil {
+		if err := s.checkOwnersExpired(ctx, replacement); err != nil {
 			return nil, err
 		}
 	}
@@ -125,8 +128,11 @@ func getCoverage(regions []Region) []keyRange {
 }
 
 // checkOwnersExpired needs no transaction condition, since expiry is final.
-func (s *Store) checkOwnersExpired(ctx context.Context, regions []Region) error {
-	for _, id := range listOwners(regions) {
+func (s *Store) checkOwnersExpired(ctx context.Context, replacement Replacement) error {
+	for _, id := range listOwners(replacement.Old) {
+		if id == replacement.ConfirmedExpiry {
+			continue
+		}
 		incarnation, err := s.GetIncarnation(ctx, id)
 		if err != nil {
 			return err
