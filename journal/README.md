@@ -38,6 +38,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Partial partitions](partial-partitions.md)
 - [The order of recovery](recovery-order.md)
 - [Opening regions without a command](opening-regions.md)
+- [Standbys](standbys.md)
 - [A cold cache after a failover](cold-failover.md)
 - [When the balancer acts](balancer.md)
 - [Retrying administrative requests](admin-retries.md)

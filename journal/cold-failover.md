@@ -28,6 +28,6 @@ Local runs of the same workload with `--warmup 8s --duration 7s`, alternating wi
 | Always at least eight processors instead of two | 0.9, 2.0; 4.2, 6.5. It costs idle CPU. |
 | **Eight for 2 s from when a server prepares regions** | 1.5, 3.0, 5.2; 7.6, 11.1, 8.3. Chosen. |
 | Admit only a few uncached gets at once | Not built: a limit low enough to leave a processor idle would cap the throughput on a slow disk. |
-| Load the hot blocks during the lease wait | Not built: only the dead server knew them. |
+| Load the hot blocks during the lease wait | Not built: only the dead server knew them. [Standbys](standbys.md) now receive a sample of keys. |
 
 The processor count follows the load in samples of 50 ms, so it could not react in time. A failover announces itself most of a lease earlier. A machine with fewer than eight cores gains less.

@@ -21,4 +21,4 @@ A split could install its children directly from the transaction's result and sk
 
 ## Clean stops use recovery
 
-A drain before each stop would move about 133 regions, and has nowhere to move them when the whole cluster stops. Instead a stopping server makes its log final and surrenders its lease. The coordinators run the ordinary recovery with no detection time and no lease wait, and clients retry through it.
+A drain before each stop would move about 133 regions, and has nowhere to move them when the whole cluster stops. Instead a stopping server makes its log final and surrenders its lease. The coordinators run the ordinary recovery with no detection time and no lease wait, and clients retry through it. Since [standbys](standbys.md#clean-stops-and-moves), that applies only to the regions that the server could not hand over itself.

@@ -1,0 +1,85 @@
+# Standbys
+
+**Decision.** Each region has a standby on one of the two other servers that hold its files. Every 250 ms the owner sends each such successor one call with the new durable records, changed manifests and a sample of keys. A takeover promotes the standby and reads only the end of the log. A lost standby is rebuilt by a flush. A server that stops cleanly hands its regions to the successors itself.
+
+## Problem
+
+A server's unflushed log is a sawtooth of up to 256 MiB. Release 0.2.0 took 0.6 to 1.4 s to replay 240 MiB, and 0.2 s to load the indexes and filters of each 570 MB region. It then flushed all inherited regions at once, for 3.2 CPU-seconds, while the waiting requests drained. The lease wait hid part of that, and a supervisor now removes that wait.
+
+## Results
+
+The aged run is `kobalt-aged.json` with 30 readings per meter and 1,150,000 aging writes per server: 133 regions and about 214 MiB of unflushed log on each.
+
+On a shared machine with a load average near 90, all 134 regions of a killed server were promoted within 10 to 27 ms each.
+
+## Costs
+
+From one server of the aged run above with 216 MiB of log, on a shared machine, without faults.
+
+| Resource | Cost |
+| --- | --- |
+| Memory | 321 MiB for 133 standbys, against 320 MiB for its own memtables and request ids. The indexes and filters double too. The block cache gives up all of it. With 500 MB regions in 1 GiB, that is an estimated 180 MB of 640. |
+| CPU | 6.8% of a 20 s profile, or 0.027 cores: applying 4.2, sending 1.2, retaining 0.8, expiry and warming 0.6. Two thirds of applying is the skiplist search, which misses the processor cache. |
+| Network | By construction, a third remote copy of each record and four calls a second per successor. No sync. |
+| Flushes | 272 after one kill: its 134 regions, and those whose standby it had. |
+| Balance | Among 60 servers, one successor gets 15 of 134 regions where the mean is 11. Assignment by load gave each 11 or 12, and avoided a busy server. |
+
+Standbys and the server's own memtables together stay within the 45% of the engine's memory that memtables alone could take before. Above that, the larger standbys are dropped, which makes their owners flush. Unacknowledged records take at most 4%, and then their feed stops. No write ever waits for a standby.
+
+## Options
+
+Only the chosen ones were built. The figures of the others are derived.
+
+| Question | Option | Assessment |
+| --- | --- | --- |
+| Source of the records | **The owner streams them** | Independent of where the log is. |
+| | Successors that already hold the log | Saves the network copy and the 2% of sending and retaining, but not the inserts or the memory. A segment has two peers, so each would take half of a failed server's load instead of a twelfth, and would need all of its files. The log could no longer leave a lagging peer. A replica also does not know which records have three copies. |
+| | A smaller log | At 2.5 to 5.8 ms per MiB, 20 ms allow 3 to 8 MiB: files of about 40 KiB, every 20 s for each region. A cap of 32 to 64 MiB already raised simulated write amplification to between 8 and 10. Files would still open cold. |
+| | Keep the records unparsed until the takeover | Saves most of the CPU, but inserts are half of a replay. |
+| Choice of the successor | **Rendezvous hashing over the replica set** | No stored state, so a new leader knows it too. A disagreement costs a replay. |
+| | Stored in the manifest, by load | Better balance, for a manifest commit per change. |
+| Starting a standby | **Flush the region** | No code that reads a live log. Inherited regions need that flush anyway. A feed that starts with its region needs none. |
+| | Replay the live log | The first design. After one failure, every peer's whole log would be read again, with truncation racing against it. |
+| Hot blocks | **One key in 64 requests, read on the standby** | The sample existed for splitting by load. Keys survive a compaction, and block numbers would not. Its gain in latency was not measured alone. |
+
+A server runs these flushes one at a time, from 400 ms after the feed's start. A second failure before a region's turn replays that region. The scheduler flushes inherited logs after a random 3 to 9 s, for regions without a successor.
+
+## Safety argument
+
+A cold open is a function of the stored manifest and the recovered logs. The claim is that a promotion computes the same function, so leases, fencing and the three copies need no change.
+
+1. A standby is always one committed manifest plus every record from that manifest's flushed sequence number up to its own. Records are dense, and a gap discards the standby.
+2. It receives only records that have three copies. Recovery never discards those. So its records are a prefix of the region's records in the final log.
+3. Each update names a log position below which the feed has sent everything. The position is read before the records, and a record enters the feed under the same lock as the log.
+4. A promotion adopts the manifest of the assignment, checks that the decided log reaches that position without a gap, and replays from there with the code of a cold open.
+5. Nothing else reads a standby, and no truncation, repair or recovery decision counts it.
+
+Each rule that closes a counter-example below is in the mutants or in the comparison with the reference model, which feeds and promotes standbys at random.
+
+| Counter-example | Rule |
+| --- | --- |
+| A fed record is discarded by recovery | Only durable records are fed. |
+| The owner flushes and truncates its log after the last update | The promotion adopts the stored manifest, and reads the request ids of every new file. |
+| A flush ends inside the standby's memtable | The standby freezes at the owner's sequence number. Any other boundary discards it. |
+| A standby is promoted with a frozen buffer. Its flush drops the inherited log, as the first flush always did, and a second crash loses the other buffer. | The log stays until the flushed sequence number reaches the last inherited record. |
+| The owner forgets a request id that the standby never saw, and a late retry applies twice | The standby adopts the floor and the forgotten ranges. |
+| Schema change, clock repair or ingestion | All three commit with an empty memtable. An update takes the manifest and the records at one instant, so the manifest arrives first, and resets the clocks as a cold open would. The id of an ingestion is only in its file. |
+| A timed-out update arrives after its retry, and brings back a clock from before a repair | Updates are numbered. |
+| Split or merge | The results have new region ids, so no standby matches. |
+| The region has had another owner since | The standby's epoch must be that of the previous owner. |
+| An operator accepts the loss of records that the standby holds | The standby is refused, because its rows would have no durable copy. |
+| The standby holds records of an undecided tail. It could start, and a later cold open would skip them and apply the next log. | Refused by the same check. So a cluster with fewer than three live machines often replays. |
+
+## Clean stops and moves
+
+A clean stop used to be a recovery without the waits: close, finalize the log, surrender, fence, expire, assign. Now the owner finalizes the log while it still serves reads, and commits the new routes as in a move, with its log left in the manifests. Reads stop for one transaction and the promotion. Whatever fails is left to recovery.
+
+The first version broke the test that a restarted cluster keeps its assignment: each stopping server passed its regions to the next. A server now refuses regions for 100 ms before it offers its own, and offers none without a leader.
+
+A single move keeps its final flush, because inheriting a live log would tie that log's truncation to another server. Its target holds a standby without a feed, so it opens only the last small file.
+
+## Limits
+
+- Rolling restarts do not wait for standbys. `regiondb_regions_with_standby` shows when they are back.
+- A standby expires 8 s after its last update, so a recovery that waits longer replays.
+- Sustained bulk writes pay for each memtable insert twice.
