@@ -38,7 +38,7 @@ type Delta struct {
 type FragmentReader interface {
 	// ReadFragment returns the next cells, or nil after the last. A column may
 	// continue in the next fragment. The Row struct is valid until the next call,
-	// and its bytes never change.
+	// and its bytes never change. After nil the reader must not be used again.
 	ReadFragment() (*Row, error)
 }
 

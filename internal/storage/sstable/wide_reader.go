@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -16,9 +17,12 @@ type fragmentReader struct {
 	request *merge.Request
 	// path holds the unread spans of each directory from the root down.
 	path          []openDirectory
-	fragment      row.Delta
+	fragment      row.Row
 	fragmentCount int
 }
+
+// fragmentReaderPool holds the readers that have reached their end.
+var fragmentReaderPool = sync.Pool{New: func() any { return new(fragmentReader) }}
 
 type openDirectory struct {
 	spans        row.Decoder
@@ -28,7 +32,8 @@ type openDirectory struct {
 // expandWideRow appends the delta that an Indirect entry stands for. Its fragments
 // can be read while request is valid.
 func (r *Reader) expandWideRow(request *merge.Request, entry row.Delta, deltas []row.Delta) ([]row.Delta, error) {
-	fragments := &fragmentReader{file: r, request: request, path: make([]openDirectory, 0, 4)}
+	fragments := fragmentReaderPool.Get().(*fragmentReader)
+	fragments.file, fragments.request, fragments.fragmentCount = r, request, 0
 	tombstones, err := fragments.enterDirectory(decodeHandle(entry.Data), false)
 	return append(deltas, row.Delta{
 		Row: row.Row{Key: entry.Key}, Flags: entry.Flags & row.Complete, Tombstones: tombstones, Fragments: fragments,
@@ -45,27 +50,40 @@ func (r *fragmentReader) enterDirectory(location handle, hasOneFamily bool) (tom
 }
 
 func (r *fragmentReader) ReadFragment() (_ *row.Row, err error) {
+	var next span
 	selection := r.request.Selection
 	for len(r.path) > 0 && err == nil {
-		directory := &r.path[len(r.path)-1]
-		if directory.spans.IsEmpty() {
-			r.path, err = r.path[:len(r.path)-1], r.file.wrapError(markCorrupt(directory.spans.Finish("wide row directory")))
-			continue
-		}
-		var next span
-		next.readBounds(&directory.spans)
+		var hasSpan bool
+		hasSpan, err = r.path[len(r.path)-1].readSelectedSpan(selection, &next)
 		switch {
-		case directory.hasOneFamily && bytes.Compare(next.last.Qualifier, selection.Qualifiers.Start) < 0:
-		case directory.hasOneFamily && !selection.Qualifiers.EndsAfter(next.first.Qualifier):
-			r.path = r.path[:len(r.path)-1]
-		case !next.isSelected(selection):
+		case !hasSpan:
+			r.path, err = r.path[:len(r.path)-1], r.file.wrapError(err)
 		case next.isDirectory:
 			_, err = r.enterDirectory(next.block, string(next.first.Family) == string(next.last.Family))
 		default:
-			return &r.fragment.Row, r.loadFragment(next.block)
+			return &r.fragment, r.loadFragment(next.block)
 		}
 	}
+	if err == nil {
+		r.file, r.request, r.fragment = nil, nil, row.Row{}
+		fragmentReaderPool.Put(r)
+	}
 	return nil, err
+}
+
+// readSelectedSpan sets next to the next span that selection needs, if there is one.
+func (d *openDirectory) readSelectedSpan(selection *row.Selection, next *span) (hasSpan bool, err error) {
+	for !d.spans.IsEmpty() {
+		next.readBounds(&d.spans)
+		switch {
+		case d.hasOneFamily && bytes.Compare(next.last.Qualifier, selection.Qualifiers.Start) < 0:
+		case d.hasOneFamily && !selection.Qualifiers.EndsAfter(next.first.Qualifier):
+			return false, nil
+		case next.isSelected(selection):
+			return true, nil
+		}
+	}
+	return false, markCorrupt(d.spans.Finish("wide row directory"))
 }
 
 func (r *fragmentReader) loadFragment(location handle) error {
@@ -82,7 +100,9 @@ func (r *fragmentReader) loadFragment(location handle) error {
 	if err != nil {
 		return err
 	}
-	_, err = r.fragment.Decode(payload)
+	var fragment row.Delta
+	_, err = fragment.Decode(payload)
+	r.fragment = fragment.Row
 	return r.file.wrapError(markCorrupt(err))
 }
 
