@@ -16,6 +16,9 @@ const (
 	// scan seeks again for each page.
 	scanReadAheadCount = 8
 	readAheadGrowth    = 4
+	// A file is sparse if a page of a long scan enters at most maxSparseBlockCount of its
+	// blocks. keptBlockCount of its blocks then serve several pages.
+	maxSparseBlockCount, keptBlockCount = 2, 4
 	// maxBorrowedCount exceeds the blocks of a page, unless it skips many large rows.
 	maxBorrowedCount = 256
 )
@@ -45,8 +48,9 @@ type iterator struct {
 	scratch         []byte
 	// borrowed holds, until Close, the payloads that the cache did not admit.
 	borrowed []*[]byte
-	// projectedData is the Data of the last projected row.
-	projectedData []byte
+	// loadedCount is the number of blocks that the iterator has entered, and location the last.
+	loadedCount int
+	location    handle
 	// touchedSum keeps the compiler from removing touchCacheLines.
 	touchedSum byte
 }
@@ -67,12 +71,32 @@ func (r *Reader) NewIterator(request *merge.Request) merge.Iterator {
 }
 
 func (i *iterator) Close() {
+	if i.request.Access == merge.AccessScan && i.loadedCount <= maxSparseBlockCount {
+		i.cacheNextBlocks()
+	}
+	i.loadedCount = 0
 	for _, payload := range i.borrowed {
 		payloadPool.Put(payload)
 	}
 	clear(i.borrowed)
 	i.reader, i.request, i.file, i.borrowed = nil, nil, nil, i.borrowed[:0]
 	iteratorPool.Put(i)
+}
+
+// cacheNextBlocks admits the current block and some that were read ahead. Each page of a
+// scan has new iterators, and would otherwise read them again from every sparse file.
+func (i *iterator) cacheNextBlocks() {
+	start := slices.Index(i.locations, i.location)
+	for count := 0; start >= 0 && count < keptBlockCount && uint(start+count*i.step) < uint(len(i.locations)); count++ {
+		location := i.locations[start+count*i.step]
+		// The read that needs a damaged block reports it.
+		_, _ = i.reader.decodeBlock(&i.scratch, i.getStoredBlock(location), location, merge.AccessScan, validateBlock)
+	}
+}
+
+// getStoredBlock returns the part of the window for one of its locations.
+func (i *iterator) getStoredBlock(location handle) []byte {
+	return i.window[location.offset-i.locations[0].offset:][:location.length]
 }
 
 func (i *iterator) Seek(key []byte) (*row.Delta, error) {
@@ -216,6 +240,7 @@ func (i *iterator) loadPartition() error {
 
 func (i *iterator) loadBlock() error {
 	location := i.partition.getHandle(i.blockPosition)
+	i.location, i.loadedCount = location, i.loadedCount+1
 	payload := i.reader.getCachedBlock(location, i.request.Access)
 	var err error
 	if payload == nil && !i.request.MayBlock && !i.hasReadResident {
@@ -232,8 +257,7 @@ func (i *iterator) loadBlock() error {
 				return err
 			}
 		}
-		stored := i.window[location.offset-i.locations[0].offset:][:location.length]
-		payload, err = i.decodeMissedBlock(stored, location)
+		payload, err = i.decodeMissedBlock(i.getStoredBlock(location), location)
 		if err != nil {
 			return err
 		}

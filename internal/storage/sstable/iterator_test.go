@@ -1,6 +1,7 @@
 package sstable_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -34,4 +35,21 @@ func TestScanBlocksThatAreNotAdmittedStayValidUntilClose(t *testing.T) {
 		iterator.Close()
 	}
 	require.Zero(t, blocks.GetCounters().EvictedBytes)
+}
+
+func TestPagesThatUseFewRowsOfAFileShareOneRead(t *testing.T) {
+	for _, step := range []int{1, -1} {
+		file := writeFile(t, 5000, 0, nil)
+		reader := file.Open(row.Range{}, blockcache.New(0))
+		request := &merge.Request{Selection: &row.Selection{}, MayBlock: true, Access: merge.AccessScan, Reverse: step < 0}
+		readCount := 0
+		for page := range 20 {
+			iterator := reader.NewIterator(request)
+			_, err := iterator.Seek(formatKey(2 * (1000 + 10*page*step)))
+			require.NoError(t, err)
+			iterator.Close()
+			readCount = cmp.Or(readCount, file.ReadCount)
+		}
+		require.Equal(t, readCount, file.ReadCount)
+	}
 }
