@@ -92,6 +92,8 @@ func (s *Server) sampleComponents(emit metrics.Emit) {
 	emit("compacted_bytes_total", engine.CompactedBytes, "File bytes written by compactions.")
 	emit("compaction_debt_bytes", engine.CompactionDebtBytes, "File bytes that await compaction.")
 	emit("memtable_bytes", engine.MemtableBytes, "Memory held by memtables.")
+	emit("job_memory_bytes", engine.JobBytes, "Memory held by flushes and compactions.")
+	emit("pinned_memtable_bytes", engine.RetiredBytes, "Memory of flushed memtables that reads still hold.")
 	emit("standbys", uint64(s.standbys.GetCount()), "Standbys of other servers' regions.")
 	emit("standby_bytes", engine.StandbyBytes, "Memory held by standbys, and by records that await one.")
 	emit("standby_promotions_total", s.promotionCount.Load(), "Regions that were opened from a standby.")

@@ -14,7 +14,9 @@ type Procedure[Request, Response proto.Message] struct {
 
 // Call invokes the procedure on the peer of client.
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, request Request) (response Response, err error) {
-	payload, err := proto.Marshal(request)
+	encoded := acquireBuffer(proto.Size(request))
+	defer encoded.returnToPool()
+	payload, err := proto.MarshalOptions{}.MarshalAppend(encoded.data, request)
 	if err != nil {
 		return response, Errorf(CodeInvalid, "encode %T: %w", request, err)
 	}

@@ -138,8 +138,8 @@ func (r *Repairer) planRepair(a *audit, ring *placement.Ring, region Region, isE
 
 // isAwaited reports whether serverID is in its grace period for a region with minCopyCount.
 func (r *Repairer) isAwaited(a *audit, serverID uint64, minCopyCount int) bool {
-	audited := a.servers[serverID]
-	if r.store.config.Membership.GetServer(serverID) == nil || r.store.isRemoving(serverID) || audited == nil || audited.unavailableSince.IsZero() {
+	server, audited := r.store.config.Membership.GetServer(serverID), a.servers[serverID]
+	if server == nil || server.DataLossAccepted || r.store.isRemoving(serverID) || audited == nil || audited.unavailableSince.IsZero() {
 		return false
 	}
 	gracePeriod := min(max(time.Duration(audited.storedBytes/graceBytesPerSecond)*time.Second, repairGracePeriod), maxRepairGracePeriod)

@@ -34,10 +34,10 @@ type writer struct {
 	uploadID     uint64
 	preferredIDs []uint64
 
-	buffer    []byte
-	sentBytes uint64
-	checksum  uint32
-	chunkDone chan struct{} // closed when the chunk in flight has ended; nil before the first
+	buffer, sentBuffer []byte
+	sentBytes          uint64
+	checksum           uint32
+	chunkDone          chan struct{} // closed when the chunk in flight has ended; nil before the first
 
 	// These fields belong to the chunk in flight.
 	activeIDs []uint64 // have every chunk so far
@@ -98,7 +98,7 @@ func (w *writer) Write(data []byte) (int, error) {
 			if err := w.startChunk(false); err != nil {
 				return len(data) - len(rest), err
 			}
-			w.buffer = make([]byte, 0, chunkBytes)
+			w.buffer = slices.Grow(w.buffer, chunkBytes)
 		}
 		byteCount := min(len(rest), chunkBytes-len(w.buffer))
 		w.buffer, rest = append(w.buffer, rest[:byteCount]...), rest[byteCount:]
@@ -106,14 +106,19 @@ func (w *writer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// startChunk gives the buffer away: a dropped replica may still be reading it.
+// startChunk exchanges the buffer for that of the previous chunk, unless a dropped replica
+// may still be reading that one.
 func (w *writer) startChunk(isLast bool) error {
 	if err := w.waitForChunk(); err != nil {
 		return err
 	}
 	data, offset, checksum := w.buffer, w.sentBytes, crc32.Update(w.checksum, castagnoliTable, w.buffer)
 	done := make(chan struct{})
-	w.buffer, w.sentBytes, w.checksum, w.chunkDone = nil, offset+uint64(len(data)), checksum, done
+	if w.failures != nil {
+		w.sentBuffer = nil
+	}
+	w.buffer, w.sentBuffer = w.sentBuffer[:0], data
+	w.sentBytes, w.checksum, w.chunkDone = offset+uint64(len(data)), checksum, done
 	go func() {
 		defer close(done)
 		w.replicateChunk(func(serverID uint64) *pb.WriteChunkRequest {

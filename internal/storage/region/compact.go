@@ -86,7 +86,7 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 // newCompactionJob reads the request ids of inputs that horizon does not cover.
 func newCompactionJob(set *sourceSet, inputs fileInterval, readPoint int64, horizon requestHorizon) (*fileJob, error) {
 	job := &fileJob{
-		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true,
+		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true, isCompaction: true,
 		hasDeletions: sumHiddenBytes(set.manifest.Files[inputs.start:inputs.end]) > 0,
 	}
 	addRequest := horizon.skipForgotten(skipDuplicateEntries(job.requests.addEntry))

@@ -55,8 +55,7 @@ func (e *Engine) GetCounters() Counters {
 	for _, r := range regions {
 		r.counters.addTo(&totals)
 		manifest := r.GetManifest()
-		inputs := r.planCompaction(manifest).inputs
-		totals.CompactionDebtBytes += sumReferencedBytes(manifest.Files[inputs.start:inputs.end])
+		totals.CompactionDebtBytes += r.getCompactionDebt(manifest)
 		totals.FileCount += uint64(len(manifest.Files))
 		totals.FileBytes += sumReferencedBytes(manifest.Files)
 	}

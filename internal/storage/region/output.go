@@ -18,9 +18,9 @@ type fileJob struct {
 	// olderCount is the number of files of set that are older than inputs.
 	olderCount int
 	// timestamp is that of a durable record.
-	timestamp int64
-	requests  requestBlock
-	isPaced   bool
+	timestamp             int64
+	requests              requestBlock
+	isPaced, isCompaction bool
 	// hasDeletions is set if inputs may delete cells of older files.
 	hasDeletions bool
 	// rewriter is set only by RepairClock.
@@ -58,7 +58,7 @@ func (o *outputFile) releaseFile() {
 func (r *Region) writeFile(ctx context.Context, job *fileJob) (*outputFile, error) {
 	sink := r.newRowSink(ctx, job.set.manifest, job.isPaced)
 	defer sink.abortFile()
-	sink.rewriter, sink.chargesBuffers = job.rewriter, true
+	sink.rewriter, sink.isCompaction, sink.chargesBuffers = job.rewriter, job.isCompaction, true
 	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), r.getRetention(job), sink); err != nil {
 		return nil, err
 	}
@@ -136,12 +136,12 @@ type rowSink struct {
 	expiries    *expirySampler
 	memory      jobMemory
 	// chargesBuffers is false for an ingestion, which charges its own.
-	chargesBuffers  bool
-	isPaced         bool
-	sliceStartTime  time.Time
-	slicedBytes     int
-	hasRows         bool
-	rangeTombstones []row.Range
+	chargesBuffers        bool
+	isPaced, isCompaction bool
+	sliceStartTime        time.Time
+	slicedBytes           int
+	hasRows               bool
+	rangeTombstones       []row.Range
 }
 
 func (r *Region) newRowSink(ctx context.Context, manifest *pb.Manifest, isPaced bool) *rowSink {
@@ -205,7 +205,7 @@ func (s *rowSink) paceBytes(byteCount int) {
 		s.memory.setBufferBytes(jobBufferBytes + s.GetIndexMemoryBytes())
 	}
 	if s.isPaced {
-		s.sliceStartTime = s.pacer.finishSlice(s.sliceStartTime)
+		s.sliceStartTime = s.pacer.finishSlice(s.sliceStartTime, s.isCompaction)
 	}
 }
 

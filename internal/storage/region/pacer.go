@@ -15,6 +15,12 @@ const (
 	maxSliceTime = 500 * time.Microsecond
 	// pacedTimePerCore is the time that jobs may use of each second of each core.
 	pacedTimePerCore = time.Second / 4
+	// Compactions together get minCompactionTime of each second, and a whole second per
+	// debtBytesPerCore of due input if that is more. Their garbage, not their CPU time, delays
+	// reads. A region with urgentFileCount files lifts this limit.
+	minCompactionTime = time.Second / 16
+	debtBytesPerCore  = 16 << 30
+	urgentFileCount   = 14
 	// pacedTickCount is the number of ticks after a read for which jobs are paced.
 	pacedTickCount = 2
 )
@@ -23,12 +29,12 @@ const (
 // reads. The Go scheduler polls the network promptly only when a thread has
 // nothing to run, so the jobs must all sleep at times; yielding is not enough.
 type pacer struct {
-	limiter            *rate.Limiter
-	remainingTickCount atomic.Int32
+	limiter, compactionLimiter *rate.Limiter
+	remainingTickCount         atomic.Int32
 }
 
 func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(getPacedRate(), int(maxSliceTime))}
+	return &pacer{limiter: rate.NewLimiter(getPacedRate(), int(maxSliceTime)), compactionLimiter: rate.NewLimiter(rate.Limit(minCompactionTime), int(maxSliceTime))}
 }
 
 func getPacedRate() rate.Limit {
@@ -51,11 +57,30 @@ func (p *pacer) advanceTick() {
 	}
 }
 
+// followDebt lets compactions run no faster than they must to keep up with regions.
+func (p *pacer) followDebt(regions []*Region) {
+	var debtBytes uint64
+	for _, r := range regions {
+		manifest := r.GetManifest()
+		if len(manifest.Files) >= urgentFileCount {
+			p.compactionLimiter.SetLimit(getPacedRate())
+			return
+		}
+		debtBytes += r.getCompactionDebt(manifest)
+	}
+	p.compactionLimiter.SetLimit(max(rate.Limit(minCompactionTime), rate.Limit(time.Second)*rate.Limit(debtBytes)/debtBytesPerCore))
+}
+
 // finishSlice charges the slice that began at startTime, sleeps until the next
 // one may begin, and returns that time.
-func (p *pacer) finishSlice(startTime time.Time) time.Time {
+func (p *pacer) finishSlice(startTime time.Time, isCompaction bool) time.Time {
 	if now := time.Now(); p.remainingTickCount.Load() > 0 {
-		time.Sleep(p.limiter.ReserveN(now, int(min(now.Sub(startTime), maxSliceTime))).DelayFrom(now))
+		cost := int(min(now.Sub(startTime), maxSliceTime))
+		delay := p.limiter.ReserveN(now, cost).DelayFrom(now)
+		if isCompaction {
+			delay = max(delay, p.compactionLimiter.ReserveN(now, cost).DelayFrom(now))
+		}
+		time.Sleep(delay)
 	}
 	return time.Now()
 }

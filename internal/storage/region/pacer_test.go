@@ -7,22 +7,29 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 func TestPacerGivesJobsAQuarterOfTheCoresOnlyWhileThereAreReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sliceCount, sliceTime = 1000, 100 * time.Microsecond
 		pacer := newPacer()
+		isCompaction := false
 		measureSleep := func() time.Duration {
 			startTime := time.Now()
 			for range sliceCount {
-				pacer.finishSlice(time.Now().Add(-sliceTime))
+				pacer.finishSlice(time.Now().Add(-sliceTime), isCompaction)
 			}
 			return time.Since(startTime)
 		}
 		require.Zero(t, measureSleep())
 		pacer.noteRead()
 		pacer.advanceTick()
+		require.InEpsilon(t, 4*sliceCount*sliceTime/time.Duration(runtime.GOMAXPROCS(0)), measureSleep(), 0.02)
+		isCompaction = true
+		require.InEpsilon(t, 16*sliceCount*sliceTime, measureSleep(), 0.02)
+		pacer.followDebt([]*Region{{manifest: &pb.Manifest{Files: make([]*pb.FileReference, urgentFileCount)}}})
 		require.InEpsilon(t, 4*sliceCount*sliceTime/time.Duration(runtime.GOMAXPROCS(0)), measureSleep(), 0.02)
 		pacer.advanceTick()
 		require.Zero(t, measureSleep())

@@ -131,6 +131,11 @@ func (s *scheduler) scheduleJobs() {
 // time, so a paused process forgets no request id.
 func (s *scheduler) advanceTime() {
 	s.engine.pacer.advanceTick()
+	if s.runningCounts[compactionJob] > 0 {
+		s.engine.pacer.followDebt(s.engine.listRegions())
+	} else {
+		s.engine.pacer.followDebt(nil)
+	}
 	window := s.engine.selectRequestWindow(s.engine.requestBytes.Load())
 	clusterTime, _ := s.engine.config.Clock.ReadTime()
 	var requestBytes int64
@@ -205,6 +210,12 @@ func (r *Region) planCompaction(manifest *pb.Manifest) compactionPlan {
 	requestFloor := r.requests.floor
 	r.mutex.Unlock()
 	return planCompaction(manifest, limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load()), requestFloor, r.counters.avoidableReadCost.Load())
+}
+
+// getCompactionDebt returns the input bytes of the compaction that is due.
+func (r *Region) getCompactionDebt(manifest *pb.Manifest) uint64 {
+	inputs := r.planCompaction(manifest).inputs
+	return sumReferencedBytes(manifest.Files[inputs.start:inputs.end])
 }
 
 func (r *Region) runCompaction(needsFlush bool) error {
