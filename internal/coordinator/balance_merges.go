@@ -117,6 +117,9 @@ func (b *balancer) mergeEmptiedRegion(planner *planner, merge plannedMerge) erro
 		if left.GetIncarnation() != right.Incarnation {
 			return nil // A later pass plans again.
 		}
+		if err := b.checkOpen(b.ctx, left.Incarnation, []*pb.RegionTarget{newTarget(left)}, 0); err != nil {
+			return err
+		}
 	}
 	if bytes.Compare(left.StartKey, right.StartKey) > 0 {
 		left, right = right, left

@@ -231,7 +231,7 @@ func (b *balancePass) selectCountMove(target *balanceServer, regions []*balanceR
 	var bestError float64
 	for _, region := range regions {
 		source := b.serversByID[region.Route.ServerId]
-		if b.isPlanned[region] || region.isUnderReplicated || !b.canDonate(source, target) || b.isHot(target.requestRate+region.requestRate) {
+		if b.isPlanned[region] || region.isUnderReplicated || region.isEmptied || !b.canDonate(source, target) || b.isHot(target.requestRate+region.requestRate) {
 			continue
 		}
 		idealRate := (source.requestRate - target.requestRate) / float64(source.regionCount-target.regionCount)
