@@ -23,7 +23,9 @@ type serverAudit struct {
 	hasAnswered bool
 	// hasStarted is set if the process has answered this audit or an earlier one.
 	hasStarted bool
-	isMissing  map[fileID]bool
+	// refusalCount counts the audits that the process refused before that.
+	refusalCount int
+	isMissing    map[fileID]bool
 	// storedBytes is the size of the owned files that list the server.
 	storedBytes uint64
 	// unavailableSince is zero if the server can store new copies.
@@ -89,7 +91,11 @@ func (r *Repairer) trackStart(serverID uint64, current, earlier *serverAudit, au
 		return
 	}
 	r.store.runLocked(func() { delete(r.store.failureTimes, processKey{serverID, current.processID}) })
-	if isNewProcess {
+	if !isNewProcess {
+		current.refusalCount = earlier.refusalCount
+	}
+	current.refusalCount++
+	if current.refusalCount <= int(busyAuditInterval/minAuditInterval) {
 		syncutil.SendSignal(r.auditRequests)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	minCopyBytesPerSecond     = 32 << 20
+	minCopyBytesPerSecond     = 64 << 20
 	initialCopyBytesPerSecond = 256 << 20
 	defaultCopyBytesPerSecond = 1 << 30
 	// After each throttleWindow the rate is multiplied by one of these factors.
