@@ -15,6 +15,8 @@ One entry for each key decision: the problem, every option tried with its number
 - [Choosing compactions](compaction-policy.md)
 - [A backlog of files, merged in memory](merged-backlog.md)
 - [Pacing flushes and compactions](background-pacing.md)
+- [Spreading flushes, compactions and splits](background-spreading.md)
+- [Reclaiming deleted and expired data](reclaiming-space.md)
 - [The read point is a logged timestamp](region-clock.md)
 - [Cluster time](cluster-time.md)
 - [Request ids that need no correct clock](request-ids.md)
@@ -27,6 +29,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [An unknown outcome ends its row in a batch](batch-order.md)
 - [One journal per store, and paced batches](log-group-commit.md)
 - [Replicating and collecting files](file-store.md)
+- [The rate of repair](repair-rate.md)
 - [Replica sets from a ring of copysets](copysets.md)
 
 ## Coordination

@@ -13,7 +13,8 @@ Region counts and request rates are separate rules. One combined score, as recov
 | Count | A server is more than 15%, and more than one region, from the mean | No two counts differ by more than one |
 | Load | A server has 1.5 times the mean rate, and 2,000 requests/s above it | It is within 1.1 times the mean, or no move helps |
 | Split by load | A region on a hot server exceeds the mean server's rate | Its owner finds no split key |
-| Split by size | A region exceeds 1 GiB | |
+| Split by size | A region exceeds [its own limit](background-spreading.md), of 0.75 to 1 GiB | |
+| Merge | A region has [lost all its rows](reclaiming-space.md) | |
 
 No move may make its target hot, so the two rules do not undo each other. A property test runs passes from random assignments and rates; all 3,000 cases reached a state with no further move. The thresholds are judgement and have not been tuned on a workload.
 

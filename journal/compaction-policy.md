@@ -25,8 +25,8 @@ The read trigger needs no threshold per workload: it waits until the waste equal
 twice the best choice in hindsight. Its cost constants are estimates, not fitted values. The same ratio orders the
 regions of a server, so the one whose reads pay most goes first.
 
-Expiry is predicted when a file is written, from its timestamp range, and always lies in the future. An estimate from
-the current clock alone would rewrite a file forever when its old cells belong to a family without a TTL.
+Smaller shares of deleted and expired data have [rules of their own](reclaiming-space.md), and each region
+[varies the factor of 3](background-spreading.md).
 
 A flush wrote 0.38-0.44 µs per row and a compaction of 8 files 0.45-0.59 µs per row (`BenchmarkFlush`,
 `BenchmarkCompaction`; local timings on a shared machine, in-memory files).

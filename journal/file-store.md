@@ -23,7 +23,7 @@ Removing in turn the generation check, the held check, the wait for an unreachab
 
 ## Repair
 
-The owner is the only writer of its manifest, so it repairs. It keeps no state but its last audit. A copy counts only if the process that answered that audit still runs, so a wiped or old disk shows as under-replication from the moment it registers. The rate limit is at the receiver, because about 12 owners refill one wiped server at once.
+The owner is the only writer of its manifest, so it repairs. It keeps no state but its last audit. A copy counts only if the process that answered that audit still runs, so a wiped or old disk shows as under-replication from the moment it registers. [Its rate](repair-rate.md) is limited at the receiver too, because about 12 owners refill one wiped server at once.
 
 ## Page cache
 

@@ -1,0 +1,40 @@
+# Spreading flushes, compactions and splits
+
+## Decision
+
+Flushes are scheduled backwards from the log's cap at a fixed distance. Each region has its own tier factor and split size, derived from its id. While a server has reads, compactions run only as fast as their debt requires. Jobs charge their memory to the block cache.
+
+## Problem
+
+Uniform writes start all 133 memtables of a server at the same log position, so they reached the cap together. Equal flushes then made equal tiers, and equal growth made simultaneous splits.
+
+## Flushes
+
+A fixed phase per region would add a flush per cycle to every region that also flushes by size, and would flush a lone region early. Instead each flush gets the latest position that meets the cap and precedes the next by 0.75 × cap / regions. Only the first cycle is early, so a region pays at most one small file. With the whole cap, a new server would flush after its first 2 MiB.
+
+The cost is that the retained log stays near its cap, where it used to fall to zero once per cycle.
+
+## Compactions
+
+`TestRegionsOfEqualAgeCompactInDifferentCycles` grows 133 regions to 500 MiB by 1,000 flushes each. It runs the policy on sizes, without data.
+
+| Tier factor | Write amplification | Files: mean, most | Compacted in the busiest cycle |
+| --- | --- | --- | --- |
+| 3 | 5.26 | 6.44, 13 | 64,638 MiB |
+| 3 to 3.25 | 5.39 | 6.20, 12 | 2,528 MiB |
+| 3 to 3.5 (chosen) | 5.18 | 6.25, 12 | 1,887 MiB |
+| 3 to 4 | 5.00 | 6.53, 14 | 1,407 MiB |
+
+The differences compound from tier to tier, so a small range is enough.
+
+## One large compaction
+
+The load is half of `kobalt-deep.json` on three servers of 384 MiB, each with one region of 5 million rows (500 MB, stored as 105 MB). All three are compacted at once.
+
+By reading the code, three steps escaped the pacer: rows that a compaction drops, the filter of 5 million keys, and the growth of their 40 MB of hashes. With those fixed, one local run still took the get p99 from 1.5-2.5 ms to 4.1-7.1 ms, for 8 s. A compaction allocates every input block and several copies of every chunk, and a garbage collection occupies both of a server's processors for milliseconds. Hence the lower rate, and reused buffers for chunks and encoded requests. Input blocks are still allocated, because a source's bytes must never change.
+
+## Memory
+
+The cache used to give up 12 times the largest recent log record. That missed compactions of old rows and the hashes of large files, and bounded nothing. A job now charges its hashes as they grow and each large cell before it copies it, and a cell above the jobs' share is written alone. Large blocks bypass the writer's buffer. A compaction no longer holds the memtables of its start.
+
+Four writers of 16 MB values on servers of 128 MiB, one local run each: the owner's peak fell from 355 to 256 MiB, and the 24 puts took 33 s instead of 26. The two builds also differ in changes to the log. The budget is still exceeded: a heap profile shows the value in the frame, the record, the log, two memtables and twice in the flush.

@@ -1,0 +1,40 @@
+# Reclaiming deleted and expired data
+
+## Decision
+
+Obsolete data is compacted when it is a large share of its region, or when it has stopped growing. Regions that lost their rows merge. [The manual](../docs/background-work.md#disk-space) has the thresholds.
+
+## Problem
+
+After `delete-range --all` an idle table kept every file: the tombstone is one small log record, and nothing flushed it. Expiry was predicted from a file's lowest and highest timestamp, so one cell far in the future postponed it for good. No rule merged regions.
+
+## Options
+
+The first three were rejected by arithmetic, not by a run.
+
+| Option | Result |
+| --- | --- |
+| Rewrite any file that has held obsolete data for some minutes | The main job deletes a row of each region every 16 s, so every 500 MB region is rewritten continuously. So is every table with a TTL. |
+| Rewrite when share × age reaches 15 s | A file that spans a year of a TTL is rewritten every 8.5 hours, to free a thousandth. |
+| Rewrite after a fixed 2 minutes without a deletion | A region with a deletion every 30 s has such a pause every half hour. |
+| The pause grows with the region: 30 s plus 1 s per 2 MiB (chosen) | 4.5 minutes at 500 MB. A token bucket bounds the cost when many regions pause together, as after a nightly job. |
+
+Range tombstones are measured against the files' indexes before a flush is spent on them. Otherwise a workload of small range deletions would flush every region every few seconds.
+
+## Expiry
+
+The writer of a file samples up to 1,024 of its bytes, and records when each expires by its family, timestamp and version. The file is rewritten when a third has expired, or earlier at the start of a long interval without expiries.
+
+"Long" must be relative: readings arrive in batches, so every quarter of an hour begins such an interval. The first version required a quarter of the time until a third has expired. In `TestContinuousDeletionsAndExpiryCauseFewRewrites`, a file of 30 batches under continuous deletions, that made 19 compactions that wrote 6.0 times the file. With half, 12 compactions write 2.9 times. Thirds alone cost 2 times by arithmetic.
+
+A share below a third still waits if further cells of its file expire soon after it.
+
+## Empty regions
+
+A compaction keeps request ids for 75 s, so an emptied region still has a file. Its reference says that it has only ids. The balancer ignores it, and the owner drops it when the ids expire.
+
+An age cannot tell an emptied region from one that was split off for next month's keys. The manifest instead records whether the region has held a row. A split clears that, because a split beyond the last row gives both halves the same files. The next compaction looks for a row within the new bounds, expired or not.
+
+The first version sent the merge as soon as the empty region's move had committed. It raced with the opening, and a test failed when it lost.
+
+On four local servers, 60 s after `delete-range --all`, a table's files had gone from 455,134 bytes to 553. Four regions with a TTL of 10 s had become two.

@@ -1,0 +1,37 @@
+# The rate of repair
+
+## Decision
+
+Each owner repairs six regions at once, and sends part of a large backlog to other servers than the one that lacks it. Each server's limit follows its reads, between 64 MiB/s and 1 GiB/s. The grace period grows with the bytes at stake, up to 5 minutes.
+
+## Problem
+
+A server that returned empty was the only target, with a fixed limit of 64 MiB/s: 50 minutes for 200 GB. A reboot of over 30 s started a rebuild of all its files.
+
+## Measurement
+
+Six servers on one shared machine and disk, with a load average near 100, and 48 regions of random values without clients. One server is killed and started with an empty directory. The time runs from that start until no server counts an under-replicated file. Three wipes each; the versions ran one after the other.
+
+| Version | Lost | Seconds | MiB/s |
+| --- | --- | --- | --- |
+| 0.2.0 | 1.8 GiB | 29.5, 29.6, 36.3 | 50-60 |
+| Streams and the adaptive limit | 0.45 GiB | 11.6, 12.2, 12.9 | 37-39 |
+| And no suspicion of a starting process | 1.6-1.8 GiB | 4.4, 5.8, 6.0 | 273-373 |
+
+The second row was a surprise. A server registers before it opens its store, so the first audit was refused, and that failure made the owners avoid it for 10 s. Most files then arrived within a second.
+
+The medians differ by a factor of 5.1. Dividing 200 GB by those rates gives 8.5 to 12 minutes instead of 53 to 64. The extrapolation assumes that separate machines are no slower than one shared disk. It takes no credit for further targets: each owner had 360 MiB for the wiped server, so almost nothing was diverted. Only a test in simulated time shows that part, in which 24 regions take under 8 s where the wiped server alone needs 23.
+
+## When reads suffer
+
+The engine's latency histogram omits the wait for a processor and the network, which is where a copy hurts. The runtime's scheduling delays are per process, so tests in simulated time could not use them. The limit uses two other signals: the time of block reads against their mean before the copy, and the time of an empty call to the peer, on a connection of its own, against its minimum.
+
+The lower bound is the old fixed limit. On a machine that is always noisy the signal never clears, and repair must not be slower there than it was.
+
+## Costs
+
+- A diverted region's replica set is a new triple, like that of a substitute, so it adds to the [failures that lose data](copysets.md). The wiped server ends with fewer copies than its peers, and only moves give it more.
+- A dead server's files have two copies for up to 5 minutes longer. A second failure ends the wait in 5 s.
+- The balancer evens out counts only with fully replicated regions. It would otherwise give a wiped server regions whose files it merely is listed for.
+
+A server with 764 MiB that was down for 75 s was fully replicated 0.4 s after its start. The cluster's 144 copies gained two in that time; their cause was not traced.
