@@ -50,8 +50,9 @@ type Options struct {
 	UseFailoverTimes bool
 	Observer         Observer
 
-	// isBusyWaiting is as in generator.Config.
-	isBusyWaiting bool
+	// isBusyWaiting and dispatcherCPUs are as in generator.Config.
+	isBusyWaiting  bool
+	dispatcherCPUs []int
 	// isVirtualTime is set by tests that run under testing/synctest.
 	isVirtualTime bool
 }
@@ -122,7 +123,8 @@ func (l *leader) createTable(ctx context.Context) error {
 		return fmt.Errorf("create table %s: %w", table, err)
 	}
 	return l.fleet.SetConfig(ctx, generator.Config{
-		Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime, IsBusyWaiting: l.isBusyWaiting,
+		Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime,
+		IsBusyWaiting: l.isBusyWaiting, DispatcherCPUs: l.dispatcherCPUs,
 	})
 }
 

@@ -114,6 +114,11 @@ func (f *commandFlags) runLeader(command *cobra.Command, backend Backend) (err e
 	if err := f.completeOptions(command); err != nil {
 		return err
 	}
+	releaseCPUs, err := f.reserveDispatcherCPUs()
+	if err != nil {
+		return err
+	}
+	defer releaseCPUs()
 	ctx := command.Context()
 	f.Observer.ShowEvent("opening the cluster")
 	cluster, err := backend.OpenCluster(ctx, f.Workload)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/fleet"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/generator"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 )
 
@@ -40,6 +41,17 @@ const (
 	// connectionFraction of a process's descriptors may be connections to servers.
 	connectionFraction = 0.9
 )
+
+// reserveDispatcherCPUs precedes the start of the nodes and the generators. Linux would
+// otherwise queue the threads that a send wakes on the CPU of the busy-waiting sender.
+func (f *commandFlags) reserveDispatcherCPUs() (release func(), err error) {
+	count, mode, err := f.planGenerators()
+	if err != nil || mode != busyWaiting || f.listenAddress != "" {
+		return func() {}, err
+	}
+	f.dispatcherCPUs, release, err = generator.ReserveCPUs(count)
+	return release, err
+}
 
 // startGenerators starts the generators, or waits for the operator's.
 func (f *commandFlags) startGenerators(command *cobra.Command, backend Backend, cluster driver.Cluster) (*fleet.Fleet, error) {

@@ -32,6 +32,8 @@ type Config struct {
 	IsVirtualTime bool
 	// IsBusyWaiting spends a core on sending each request on time.
 	IsBusyWaiting bool
+	// DispatcherCPUs is empty, or holds by Index the CPU on which to busy-wait.
+	DispatcherCPUs []int
 }
 
 // Generator runs one phase at a time; only TakeProgress may overlap another.

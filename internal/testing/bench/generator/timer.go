@@ -16,7 +16,7 @@ type timer interface {
 
 func newTimer(config Config) (timer, error) {
 	if config.IsBusyWaiting {
-		return busyTimer{}, nil
+		return newBusyTimer(config)
 	}
 	if config.IsVirtualTime {
 		return runtimeTimer{}, nil
@@ -37,7 +37,21 @@ func (runtimeTimer) close() {}
 
 // busyTimer never gives up its thread, because waking one takes 50 to 500 µs on a
 // virtual machine.
-type busyTimer struct{ runtimeTimer }
+type busyTimer struct {
+	runtimeTimer
+	unpin func()
+}
+
+// newBusyTimer must run on the goroutine that uses and closes the timer.
+func newBusyTimer(config Config) (timer, error) {
+	if len(config.DispatcherCPUs) == 0 {
+		return busyTimer{unpin: func() {}}, nil
+	}
+	unpin, err := pinGoroutine(config.DispatcherCPUs[config.Index])
+	return busyTimer{unpin: unpin}, err
+}
+
+func (t busyTimer) close() { t.unpin() }
 
 func (busyTimer) sleepUntil(deadline time.Time) error {
 	for {

@@ -1,0 +1,57 @@
+package generator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReserveCPUs keeps this process and its future children off the last count of its
+// CPUs until release is called, and returns those CPUs.
+func ReserveCPUs(count int) (reserved []int, release func(), err error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, nil, fmt.Errorf("get CPU affinity: %w", err)
+	}
+	var cpus []int
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	reserved, remaining := cpus[max(len(cpus)-count, 0):], allowed
+	for _, cpu := range reserved {
+		remaining.Clear(cpu)
+	}
+	return reserved, func() { _ = setProcessAffinity(&allowed) }, setProcessAffinity(&remaining)
+}
+
+func setProcessAffinity(cpus *unix.CPUSet) error {
+	threads, err := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		threadID, _ := strconv.Atoi(thread.Name())
+		if err := unix.SchedSetaffinity(threadID, cpus); err != nil && !errors.Is(err, unix.ESRCH) {
+			return fmt.Errorf("set CPU affinity of thread %d: %w", threadID, err)
+		}
+	}
+	return err
+}
+
+// pinGoroutine runs the caller on cpu until it calls unpin.
+func pinGoroutine(cpu int) (unpin func(), err error) {
+	var previous, pinned unix.CPUSet
+	pinned.Set(cpu)
+	runtime.LockOSThread()
+	if err := errors.Join(unix.SchedGetaffinity(0, &previous), unix.SchedSetaffinity(0, &pinned)); err != nil {
+		runtime.UnlockOSThread()
+		return nil, fmt.Errorf("pin the dispatcher to CPU %d: %w", cpu, err)
+	}
+	return func() {
+		_ = unix.SchedSetaffinity(0, &previous) // a failure costs only time
+		runtime.UnlockOSThread()
+	}, nil
+}

@@ -1,0 +1,36 @@
+package generator
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func getAffinity(t *testing.T) *unix.CPUSet {
+	var cpus unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &cpus))
+	return &cpus
+}
+
+func TestOnlyTheDispatcherUsesItsReservedCPU(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		t.Skip("needs two CPUs")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	original := getAffinity(t)
+	reserved, release, err := ReserveCPUs(1)
+	require.NoError(t, err)
+	require.False(t, getAffinity(t).IsSet(reserved[0]))
+
+	pinned, err := newTimer(Config{IsBusyWaiting: true, DispatcherCPUs: reserved})
+	require.NoError(t, err)
+	require.True(t, getAffinity(t).IsSet(reserved[0]))
+	require.Equal(t, 1, getAffinity(t).Count())
+	pinned.close()
+	require.Equal(t, original.Count()-1, getAffinity(t).Count())
+	release()
+	require.Equal(t, original, getAffinity(t))
+}
