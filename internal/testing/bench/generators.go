@@ -44,9 +44,10 @@ const (
 
 // reserveDispatcherCPUs precedes the start of the nodes and the generators. Linux would
 // otherwise queue the threads that a send wakes on the CPU of the busy-waiting sender.
-func (f *commandFlags) reserveDispatcherCPUs() (release func(), err error) {
+// The nodes of an existing cluster would ignore the reservation.
+func (f *commandFlags) reserveDispatcherCPUs(command *cobra.Command) (release func(), err error) {
 	count, mode, err := f.planGenerators()
-	if err != nil || mode != busyWaiting || f.listenAddress != "" {
+	if err != nil || mode != busyWaiting || f.listenAddress != "" || command.Flags().Changed("cluster") {
 		return func() {}, err
 	}
 	f.dispatcherCPUs, release, err = generator.ReserveCPUs(count)

@@ -3,6 +3,7 @@ package generator
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -14,7 +15,7 @@ func getAffinity(t *testing.T) *unix.CPUSet {
 	return &cpus
 }
 
-func TestOnlyTheDispatcherUsesItsReservedCPU(t *testing.T) {
+func TestDispatcherUsesItsReservedCPUUntilItIsContended(t *testing.T) {
 	if runtime.NumCPU() < 2 {
 		t.Skip("needs two CPUs")
 	}
@@ -29,7 +30,10 @@ func TestOnlyTheDispatcherUsesItsReservedCPU(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, getAffinity(t).IsSet(reserved[0]))
 	require.Equal(t, 1, getAffinity(t).Count())
-	pinned.close()
+	now := time.Now()
+	for range 10 {
+		pinned.(*busyTimer).recordPreemption(now, maxPreemptedTime/10)
+	}
 	require.Equal(t, original.Count()-1, getAffinity(t).Count())
 	release()
 	require.Equal(t, original, getAffinity(t))

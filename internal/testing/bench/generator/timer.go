@@ -35,31 +35,64 @@ func (runtimeTimer) yieldThread() { runtime.Gosched() }
 
 func (runtimeTimer) close() {}
 
+const (
+	// A gap of minPreemption between two readings of the clock means that another thread ran.
+	minPreemption = time.Millisecond
+	// A pinned dispatcher that loses maxPreemptedTime within preemptionWindow shares its
+	// CPU with another program, and needs the kernel's load balancing.
+	maxPreemptedTime = 40 * time.Millisecond
+	preemptionWindow = 200 * time.Millisecond
+)
+
 // busyTimer never gives up its thread, because waking one takes 50 to 500 µs on a
 // virtual machine.
 type busyTimer struct {
 	runtimeTimer
-	unpin func()
+	unpin         func() // nil without a reserved CPU
+	windowEnd     time.Time
+	preemptedTime time.Duration
 }
 
 // newBusyTimer must run on the goroutine that uses and closes the timer.
-func newBusyTimer(config Config) (timer, error) {
-	if len(config.DispatcherCPUs) == 0 {
-		return busyTimer{unpin: func() {}}, nil
+func newBusyTimer(config Config) (_ timer, err error) {
+	t := &busyTimer{}
+	if len(config.DispatcherCPUs) > 0 {
+		t.unpin, err = pinGoroutine(config.DispatcherCPUs[config.Index])
 	}
-	unpin, err := pinGoroutine(config.DispatcherCPUs[config.Index])
-	return busyTimer{unpin: unpin}, err
+	return t, err
 }
 
-func (t busyTimer) close() { t.unpin() }
-
-func (busyTimer) sleepUntil(deadline time.Time) error {
-	for {
+func (t *busyTimer) sleepUntil(deadline time.Time) error {
+	for previous := time.Now(); ; {
 		// Linux often queues the receiver of a loopback send on the sender's CPU,
 		// where it would wait for the rest of this thread's time slice.
-		yieldCPU()
-		if time.Until(deadline) <= 0 {
+		if t.unpin == nil {
+			yieldCPU()
+		}
+		now := time.Now()
+		if gap := now.Sub(previous); gap >= minPreemption {
+			t.recordPreemption(now, gap)
+		}
+		if !now.Before(deadline) {
 			return nil
 		}
+		previous = now
+	}
+}
+
+func (t *busyTimer) recordPreemption(now time.Time, gap time.Duration) {
+	if now.After(t.windowEnd) {
+		t.windowEnd, t.preemptedTime = now.Add(preemptionWindow), 0
+	}
+	t.preemptedTime += min(gap, maxPreemptedTime/4) // One long pause is usually the hypervisor's.
+	if t.preemptedTime >= maxPreemptedTime {
+		t.close()
+	}
+}
+
+func (t *busyTimer) close() {
+	if t.unpin != nil {
+		t.unpin()
+		t.unpin = nil
 	}
 }
