@@ -44,7 +44,7 @@ var (
 	slowResponses = &symptom{
 		description:    "it is slow: it answers in %v, and its peers in %v",
 		summarize:      func(latencies []time.Duration) time.Duration { return latencies[len(latencies)-2] },
-		minPeerLatency: 4 * time.Millisecond, confirmationDuration: 1200 * time.Millisecond,
+		minPeerLatency: 4 * time.Millisecond, confirmationDuration: time.Second,
 	}
 	slowSyncs = &symptom{
 		description: "it is slow: its disk syncs in %v, and those of its peers in %v", includesSync: true,
