@@ -28,6 +28,8 @@ One entry for each key decision: the problem, every option tried with its number
 - [A log tail with fewer than three copies stays undecided](undecided-tail.md)
 - [An unknown outcome ends its row in a batch](batch-order.md)
 - [One journal per store, and paced batches](log-group-commit.md)
+- [Fewer wake-ups per request](asynchronous-journal.md)
+- [Large records in a shared log](large-records.md)
 - [Replicating and collecting files](file-store.md)
 - [The rate of repair](repair-rate.md)
 - [Replica sets from a ring of copysets](copysets.md)

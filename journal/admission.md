@@ -62,4 +62,4 @@ On a server with an empty cache, 30 connections stalled inside a 64 MiB frame ad
 - Requests in the largest class run one at a time on a small server, even when cores are idle.
 - Flushes and compactions are estimated, not charged. With 128 MiB, puts of 16 MB reached 377 MiB, because the cache has too little to give up.
 - A connection's own memory, and about 256 KiB of its unread inline replies, are bounded only by the connection limit and the stall timeout.
-- A record of many megabytes delays the records behind it. Avoiding that needs a log that interleaves fragments.
+- A record of many megabytes delayed the records behind it, until the log interleaved [fragments](large-records.md).

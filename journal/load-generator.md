@@ -121,6 +121,16 @@ In this mode the dispatcher spins on the clock and sends through the client's ca
 
 The lag target was missed. Default flags drove 100,000 requests a second without a failure, but all three reports named the generator as the limit.
 
-The median fell and the p99 tripled. The probable cause is that Linux queues the thread that a loopback send wakes on the sender's CPU, expecting the sender to sleep, and it then waits for the spinning thread's time slice. The loop therefore calls `sched_yield` since 5a157fc. In three pairs of 4 s runs at a load average of 100 (shared), read p99 went from 6.7, 16.5 and 16.5 ms to 2.2, 14.4 and 11.6. Those ranges overlap, and the yield has not been measured on an idle machine. At 33,000 a second, `--generators 1` selects the `timerfd` mode for a comparison on the same servers.
+The median fell and the p99 tripled. The probable cause is that Linux queues the thread that a loopback send wakes on the sender's CPU, expecting the sender to sleep, and it then waits for the spinning thread's time slice. The loop therefore calls `sched_yield` since 5a157fc. In three pairs of 4 s runs at a load average of 100 (shared), read p99 went from 6.7, 16.5 and 16.5 ms to 2.2, 14.4 and 11.6. Those ranges overlap. At 33,000 a second, `--generators 1` selects the `timerfd` mode for a comparison on the same servers.
+
+With a local cluster, each dispatcher now has a CPU that the nodes and all other threads stay off. Three alternating runs of 4 s on the idle machine, with the servers of fb7a729:
+
+| Generator | Send lag p99 | Get p50 | Get p99 |
+| --- | --- | --- | --- |
+| `timerfd` | 0.57–0.61 | 0.38–0.39 | 1.10–1.27 |
+| Busy-waiting with the yield | 0.25–0.26 | 0.22–0.23 | 0.83–0.91 |
+| Also on reserved CPUs (a prototype) | 0.07–0.08 | 0.21–0.23 | 0.84–0.92 |
+
+So the tripled p99 was the generator's, the yield removes it, and the reservation meets the lag target. On a machine with a load average of 90, however, the pinned dispatcher of e93646e shared its CPU with other programs and fell 2 s behind. Since e906631 it unpins itself after losing 40 of 200 ms, and lagged 1.3 and 1.6 ms at a load average of 50 to 70.
 
 A generator that has sent every request over 250 ms late for 5 s ends the run with an error. Before that rule, it fell up to 30 s behind and reported its own lag as failed requests.

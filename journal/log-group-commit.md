@@ -62,6 +62,6 @@ A profile of `kobalt-tenth` (1,300 writes/s per server) showed that the journal 
 - **2 ms at every rate: kept** (5b8a1ce). Batches fell from 4,600 to 2,700 a second and syncs from 10,100 to 7,000; the first figures are from the shared machine. On an idle one, write p99 is 4.1 to 4.3 ms, which leaves no room for a longer interval. Two to seven writers in closed loops now wait 2 ms instead of 1.
 - **Releasing the processor at the start of `fdatasync`: removed.** `runtime.entersyscallblock` should have let the monitor thread sleep. The servers used 4.9 and 5.1 cores with it and 4.7 without; at ten times the rate, 11.2 to 11.4 with it and 11.3 without. The monitor still took 7%. Added in 0ad7968, removed in 7db1fef and 4c88af4.
 - **Batches aligned to the wall clock: not built.** Three appends would share a sync, but only where clocks agree within a fraction of a millisecond, which is to say on one machine.
-- **`O_DIRECT`: not built.** A recovery would read the log from the disk instead of the page cache.
+- **`O_DIRECT`: [built later](asynchronous-journal.md).** A recovery reads the log from the disk instead of the page cache, which matters less with standbys.
 
 Pure acknowledgments, from `ss -ti` on one server at half the rate: 14% of the packets that it sends to clients, connection setup included, and one from the client for each reply. At a few requests a second per connection, no later request can carry that one, so three packets per request is the floor.

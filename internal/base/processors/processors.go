@@ -123,7 +123,8 @@ func newPolicy(minCount, maxCount int) *policy {
 func (p *policy) addSample(s sample) {
 	p.window.duration += s.duration
 	p.window.cpuTime += s.cpuTime
-	if p.interval = sampleInterval; s.getBusyCores() < idleCores && !s.hasBacklog {
+	p.interval = sampleInterval
+	if s.getBusyCores() < idleCores && !s.hasBacklog {
 		p.interval = idleSampleInterval
 	}
 	usefulCount := int(s.getBusyCores()/minUtilization) + 1
@@ -138,7 +139,8 @@ func (p *policy) addSample(s sample) {
 }
 
 func (p *policy) setMinCount(minCount int) {
-	if p.minCount = minCount; p.count < min(minCount, p.maxCount) {
+	p.minCount = minCount
+	if p.count < min(minCount, p.maxCount) {
 		p.startWindow(minCount)
 	}
 }
