@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,15 +25,20 @@ const (
 	// maxConcurrentReadCount fills the queue of an SSD. Each read blocks a thread,
 	// and the runtime ends a process that has 10,000.
 	maxConcurrentReadCount = 128
+	// A read above maxPointReadBytes is of a scan, a compaction, a copy or a large cell. At most
+	// maxBulkReadCount parts of bulkReadBytes of those are in the device's queue ahead of a get.
+	maxPointReadBytes = 32 << 10
+	bulkReadBytes     = 128 << 10
+	maxBulkReadCount  = 4
 )
 
 // disk performs the store's local I/O and tracks the health of the device.
 type disk struct {
-	fs              vfs.FS
-	directory       string
-	bypassPageCache bool
-	handles         handleCache
-	readSlots       chan struct{}
+	fs                       vfs.FS
+	directory                string
+	bypassPageCache          bool
+	handles                  handleCache
+	readSlots, bulkReadSlots chan struct{}
 
 	readCount, readBytes, writtenBytes atomic.Uint64
 	reads                              readTracker
@@ -68,7 +74,7 @@ func (r *readTracker) checkProgress() {
 
 func newDisk(config Config) *disk {
 	d := &disk{fs: config.FS, directory: config.Directory, bypassPageCache: config.BypassPageCache, writeStarts: map[*time.Time]struct{}{}}
-	d.readSlots = make(chan struct{}, maxConcurrentReadCount)
+	d.readSlots, d.bulkReadSlots = make(chan struct{}, maxConcurrentReadCount), make(chan struct{}, maxBulkReadCount)
 	d.handles.capacity = cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles)
 	d.handles.handles = map[fileID]*handle{}
 	d.handles.open = d.openCopy
@@ -98,6 +104,21 @@ func (d *disk) listNames() ([]string, error) {
 
 // readCopy fills buffer from the copy of id.
 func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
+	for part := range slices.Chunk(buffer, bulkReadBytes) {
+		if err := d.readPart(id, part, offset); err != nil {
+			return err
+		}
+		offset += int64(len(part))
+	}
+	d.readCount.Add(1)
+	return nil
+}
+
+func (d *disk) readPart(id fileID, buffer []byte, offset int64) error {
+	if len(buffer) > maxPointReadBytes {
+		d.bulkReadSlots <- struct{}{}
+		defer func() { <-d.bulkReadSlots }()
+	}
 	d.readSlots <- struct{}{}
 	defer func() { <-d.readSlots }()
 	defer d.reads.beginRead().Add(-1)
@@ -107,7 +128,6 @@ func (d *disk) readCopy(id fileID, buffer []byte, offset int64) error {
 	}
 	defer d.handles.releaseHandle(h)
 	byteCount, err := h.ReadAt(buffer, offset)
-	d.readCount.Add(1)
 	d.readBytes.Add(uint64(byteCount))
 	if byteCount < len(buffer) {
 		return fmt.Errorf("read %d bytes at offset %d of %s: %w", len(buffer), offset, id.formatCopyName(), err)
