@@ -180,6 +180,7 @@ func TestMultiGetReadsEachWideRowOnce(t *testing.T) {
 		for _, stored := range rows {
 			require.Len(t, stored.GetValue(family, qualifier), len(value))
 		}
-		require.LessOrEqual(t, readCount.Load(), int64(3*rowCount), "a row has an entry, a directory and one fragment")
+		fragmentReadCount := len(value)/(128<<10) + 1 // The file store reads 128 KiB at a time.
+		require.LessOrEqual(t, readCount.Load(), int64((2+fragmentReadCount)*rowCount), "a row has an entry, a directory and one fragment")
 	})
 }
