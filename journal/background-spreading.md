@@ -33,6 +33,8 @@ The load is half of `kobalt-deep.json` on three servers of 384 MiB, each with on
 
 By reading the code, three steps escaped the pacer: rows that a compaction drops, the filter of 5 million keys, and the growth of their 40 MB of hashes. With those fixed, one local run still took the get p99 from 1.5-2.5 ms to 4.1-7.1 ms, for 8 s. A compaction allocates every input block and several copies of every chunk, and a garbage collection occupies both of a server's processors for milliseconds. Hence the lower rate, and reused buffers for chunks and encoded requests. Input blocks are still allocated, because a source's bytes must never change.
 
+The compaction now takes 67 s. Whether it meets the goal, no second above three times the calm p99, is not established. Two local runs gave ratios of 4.0 and 3.6, while the host withheld 78 and 131 processor seconds. In the second, calm seconds ranged from 2.0 to 9.2 ms and those of the compaction from 1.3 to 9.9 ms.
+
 ## Memory
 
 The cache used to give up 12 times the largest recent log record. That missed compactions of old rows and the hashes of large files, and bounded nothing. A job now charges its hashes as they grow and each large cell before it copies it, and a cell above the jobs' share is written alone. Large blocks bypass the writer's buffer. A compaction no longer holds the memtables of its start.

@@ -28,6 +28,8 @@ The engine's latency histogram omits the wait for a processor and the network, w
 
 The lower bound is the old fixed limit. On a machine that is always noisy the signal never clears, and repair must not be slower there than it was.
 
+In one local run with 6,250 reads a second, a wiped server's 415 MiB were restored in about 2 s. The get p99 was 5.3 ms in the worst of those seconds, and 2.1 to 2.6 ms before the fault.
+
 ## Costs
 
 - A diverted region's replica set is a new triple, like that of a substitute, so it adds to the [failures that lose data](copysets.md). The wiped server ends with fewer copies than its peers, and only moves give it more.
