@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -34,7 +35,14 @@ type uploadKey struct {
 type uploadStep struct {
 	clientrpc.IngestRequest
 	responder rpc.Responder
+	buffer    *stepBuffer
 }
+
+// stepBuffer holds the payload of a step of the usual size. Reuse saves garbage
+// collections, which reads would wait for.
+type stepBuffer [admission.MaxSmallBytes]byte
+
+var stepBufferPool = sync.Pool{New: func() any { return new(stepBuffer) }}
 
 // serveIngestion registers rpc.MethodIngest. Its cleanup must run before that of port,
 // which waits for the uploads.
@@ -42,11 +50,24 @@ func (s *Server) serveIngestion(port *rpc.Server) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	s.addCleanup(endLifetime)
 	service := &ingestService{server: s, lifetime: lifetime}
-	port.Handle(rpc.MethodIngest, func(call *rpc.Call) { s.enqueueCall(call, service.serveStep) })
+	port.Handle(rpc.MethodIngest, service.handleStep)
 }
 
-func (s *ingestService) serveStep(from caller, payload []byte, responder rpc.Responder) {
-	step := &uploadStep{responder: responder}
+func (s *ingestService) handleStep(call *rpc.Call) {
+	step := &uploadStep{}
+	var buffer []byte
+	// A request is charged for its payload, so a small one gets no large buffer.
+	if size := len(call.Payload); size > len(step.buffer)*3/4 && size <= len(step.buffer) {
+		step.buffer = stepBufferPool.Get().(*stepBuffer)
+		buffer = step.buffer[:]
+	}
+	s.server.enqueueCallInto(buffer, call, func(from caller, payload []byte, responder rpc.Responder) {
+		step.responder = responder
+		s.serveStep(from, payload, step)
+	})
+}
+
+func (s *ingestService) serveStep(from caller, payload []byte, step *uploadStep) {
 	if err := step.Decode(payload); err != nil {
 		step.responder.ReplyError(err)
 		return
@@ -159,6 +180,9 @@ func (u *upload) receiveStep() error {
 			state = clientrpc.UploadFull
 		}
 		u.current.sendReply(clientrpc.IngestReply{State: state})
+		if u.current.buffer != nil {
+			stepBufferPool.Put(u.current.buffer)
+		}
 		u.current = nil
 	}
 	select {

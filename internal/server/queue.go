@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +41,11 @@ type queuedHandler func(from caller, payload []byte, responder rpc.Responder)
 
 // enqueueCall runs handler in its own goroutine, or refuses the call.
 func (s *Server) enqueueCall(call *rpc.Call, handler queuedHandler) {
+	s.enqueueCallInto(nil, call, handler)
+}
+
+// enqueueCallInto is enqueueCall with the payload in buffer's memory, if it fits.
+func (s *Server) enqueueCallInto(buffer []byte, call *rpc.Call, handler queuedHandler) {
 	if s.queue.queuedCount.Load() >= maxLapsedQueuedCount && !s.current.Load().holder.IsValid() {
 		s.metrics.refusals.Inc()
 		call.ReplyError(errLeaseLapsed)
@@ -53,7 +57,7 @@ func (s *Server) enqueueCall(call *rpc.Call, handler queuedHandler) {
 		return
 	}
 	from := caller{identity: call.GetIdentity(), ctx: call.GetConnectionContext(), holdDeadline: time.Now().Add(holdTimeout)}
-	payload, responder := slices.Clone(call.Payload), call.Detach()
+	payload, responder := append(buffer[:0], call.Payload...), call.Detach()
 	s.queue.queuedCount.Add(1)
 	s.queue.goroutines.Go(func() {
 		defer s.queue.queuedCount.Add(-1)

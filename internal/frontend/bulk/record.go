@@ -63,7 +63,10 @@ func splitCells(cells []client.Cell) iter.Seq[[]client.Cell] {
 // the last of equal ones. row.ServerTimestamp counts as the newest.
 func sortCells(cells []client.Cell) []client.Cell {
 	compareCells := func(a, b client.Cell) int {
-		return cmp.Or(a.GetColumn().Compare(b.GetColumn()), cmp.Compare(uint64(b.Timestamp), uint64(a.Timestamp)))
+		if order := a.GetColumn().Compare(b.GetColumn()); order != 0 {
+			return order
+		}
+		return cmp.Compare(uint64(b.Timestamp), uint64(a.Timestamp))
 	}
 	for index := 1; index < len(cells); index++ {
 		if compareCells(cells[index-1], cells[index]) >= 0 {

@@ -27,9 +27,14 @@ var ErrInvalid = errors.New("invalid argument")
 
 func validateSize(subject string, size, minimum, maximum int) error {
 	if size < minimum || size > maximum {
-		return fmt.Errorf("%s is %d, expected %d to %d: %w", subject, size, minimum, maximum, ErrInvalid)
+		return newSizeError(subject, size, minimum, maximum)
 	}
 	return nil
+}
+
+// newSizeError is separate so that validateSize, which runs for each field, is inlined.
+func newSizeError(subject string, size, minimum, maximum int) error {
+	return fmt.Errorf("%s is %d, expected %d to %d: %w", subject, size, minimum, maximum, ErrInvalid)
 }
 
 // ValidateKey checks the length of a row key.

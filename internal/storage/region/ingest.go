@@ -37,6 +37,9 @@ type Ingestion struct {
 	lastKey   []byte
 	// chargedBytes is the ingestion's part of Engine.ingestionBytes.
 	chargedBytes, rowCount int64
+	// scratchBytes is the part of chargedBytes that the largest mutation has left in buffers.
+	scratchBytes int64
+	hasDeletions bool
 }
 
 // BeginIngestion starts a file whose cells without a timestamp get the current one.
@@ -138,7 +141,7 @@ func (i *Ingestion) finishFile(entry requestEntry) (*outputFile, error) {
 		return nil, ErrClosed
 	}
 	defer set.releaseReference()
-	job := fileJob{set: set, olderCount: len(set.files), timestamp: readPoint}
+	job := fileJob{set: set, olderCount: len(set.files), timestamp: readPoint, hasDeletions: i.hasDeletions}
 	job.requests.addEntry(entry)
 	return i.region.finishFile(i.ctx, &job, i.sink)
 }

@@ -13,6 +13,8 @@ const (
 	chargedRowCount = 1 << 12
 	// Decoding and validating a row takes decodingCostFactor times as long as writing it.
 	decodingCostFactor = 4
+	// operationBytes is the memory of an operation that is decoded and sorted.
+	operationBytes = 256
 )
 
 // MutationReader yields the mutations of an ingestion in key order. Mutations with
@@ -51,8 +53,8 @@ func (i *Ingestion) AddRows(source MutationReader) error {
 func (i *Ingestion) addRow(source MutationReader) error {
 	i.rowCount++
 	if i.rowCount%chargedRowCount == 0 {
-		heldBytes := i.chargeMemory(ingestionBufferBytes + i.sink.GetIndexMemoryBytes() - i.chargedBytes)
-		if heldBytes > i.region.engine.getBudget(ingestionAbortPercent)+ingestionBufferBytes {
+		heldBytes := i.chargeMemory(ingestionBufferBytes + i.scratchBytes + i.sink.GetIndexMemoryBytes() - i.chargedBytes)
+		if heldBytes > i.region.engine.getBudget(ingestionAbortPercent)+ingestionBufferBytes+i.scratchBytes {
 			return fmt.Errorf("ingestions hold %d bytes: %w", heldBytes, ErrIngestionAborted)
 		}
 	}
@@ -93,7 +95,13 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 		return nil, err
 	}
 	retention := merge.Retention{Schema: i.schema, Now: limitExpiry(i.beginTime.timestamp, i.beginTime.expiryLimit)}
-	return i.combiner.BuildDelta(i.lastKey, mutation.Operations, i.beginTime.cellTimestamp, retention), nil
+	delta := i.combiner.BuildDelta(i.lastKey, mutation.Operations, i.beginTime.cellTimestamp, retention)
+	if scratchBytes := int64(operationBytes*len(mutation.Operations) + 2*delta.GetSize()); scratchBytes > i.scratchBytes {
+		i.chargeMemory(scratchBytes - i.scratchBytes)
+		i.scratchBytes = scratchBytes
+	}
+	i.hasDeletions = i.hasDeletions || delta.Flags&row.Complete != 0
+	return delta, nil
 }
 
 // rowParts is the row.FragmentReader of a row that arrives as several mutations.

@@ -2,6 +2,7 @@ package region_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,8 @@ func TestIngestionsStayWithinTheMemoryBudget(t *testing.T) {
 		require.ErrorIs(h.t, first.AddRows(&rowSequence{rowCount, 9 * rowCount, setCell("q", "a")}), region.ErrIngestionAborted)
 		first.Release()
 		require.Zero(h.t, h.Files.GetPinnedCount())
-		h.beginIngestion(1, setCell("q", "a")).Release()
+		large := h.beginIngestion(1, setCell("q", strings.Repeat("a", 1<<20)))
+		require.True(h.t, large.ShouldCommit())
+		large.Release()
 	})
 }

@@ -9,6 +9,16 @@ var ingestionMutants = []mutant{
 		"server", "LateCommitOfIngestion",
 	},
 	{
+		"ingestion: the simulation sees a file behind an older memtable",
+		"storage/region/ingest.go", "r.pauseAndFlush(i.ctx, false)", "r.waitUntilDurable(i.ctx)",
+		"testing/simulation", "Seed",
+	},
+	{
+		"ingestion: the simulation sees a lost range tombstone",
+		"storage/region/ingest.go", "merge.UniteRanges(deletedRanges)", "nil",
+		"testing/simulation", "Seed",
+	},
+	{
 		"ingestion: the region remembers its request id",
 		"storage/region/ingest.go", "r.requests.addEntry(entry)", "",
 		"server", "LateCommitOfIngestion",
