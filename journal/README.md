@@ -66,6 +66,8 @@ One entry for each key decision: the problem, every option tried with its number
 - [Memory of Bigtable calls](bigtable-memory.md)
 - [Import: sorted runs instead of hash shards](bulk-import.md)
 - [Import checks everything before it writes](import-checks.md)
+- [Import parses speculatively, and checks and ingests by key range](parallel-import.md)
+- [Ingestion: the owner writes the file from a stream of mutations](ingestion.md)
 - [Reading a row above one reply atomically](pinned-rows.md)
 - [Guards on destructive commands](destructive-commands.md)
 

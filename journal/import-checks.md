@@ -27,6 +27,8 @@ Parsing no longer overlaps writing. With 2 million sorted rows of four values, o
 | 0.2.0 | 10.9 to 11.5 | 6.5 to 6.7 | 221 to 227 |
 | Checks first | 13.1 to 14.1 | 7.4 to 7.7 | 248 to 260 |
 
+[Parallel parsing](parallel-import.md) has since won that time back.
+
 ## The repeated hour
 
 The obvious rule, that a meter's first 01:00 is the earlier one, is silently wrong for files that list the newest line first and for a meter that lacks one of the two lines. It also needs memory for every meter when lines are ordered by time. Instead, lines within six hours of a transition are sorted by the key without its time. A series is accepted only if exactly one direction is possible, and the clock restarts exactly once in it. A property test removes random lines and requires the true time or a refusal.

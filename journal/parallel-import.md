@@ -1,0 +1,40 @@
+# Import parses speculatively, and checks and ingests by key range
+
+Chunks of a CSV file are parsed in parallel under a copy of the reader's state, and parsed again in order if anything unusual happens in them. The staged rows are divided into 16 key ranges, which are checked and, with `--bulk`, ingested at once. A local checkpoint lets a bulk import resume.
+
+## Problem
+
+3 million rows a second leaves 330 ns per row. One thread needs about 1.5 µs to parse a line with a date, up to 1.2 µs to sort it and 0.8 µs to send it, and the phases cannot overlap, because [everything is checked first](import-checks.md).
+
+## Parsing
+
+A line's meaning depends on earlier lines: the inferred date order, the last time layout, decimal commas, warnings given once, and quoted line ends. Merging such state across chunks would be a second implementation of each rule. Instead a chunk counts only if it had no error, no warning and no change of state, and the file's reader ended a record exactly at its start. State changes a few times per file. A file with a bad line in every chunk, or with carriage returns alone, is parsed at the old speed; the test uses the latter as its reference. The sequential part is 2% of the importer's CPU time.
+
+## Sorting
+
+Six runs are sorted at once. On 10 million shuffled rows, key comparisons were a quarter of the importer's CPU, mostly cache misses. Comparing the 16 bytes after the run's common prefix, together with a reused request buffer, took it from 50-54 to 38 CPU seconds (a loaded machine). A run's index has only offsets, 4 bytes per 32 KiB, and a seek reads keys from the file: an index of keys would grow with the input.
+
+Emitting cells in column order from the parser would save up to 9%. It was tried and dropped: the error for a repeated key then named the alphabetically first column, not the time column that the key lacks.
+
+## Splits and resuming
+
+Without a target, the coordinator moves a region to a holder of its files, so eight new regions landed on three of six servers. The importer now names the targets.
+
+A checkpoint cannot be atomic with a commit. So it records each file's timestamp before the file is sent, and a resumed range uses that timestamp: a repeated file adds no version and hides no later put. Recording the commit's request id instead would work only within the retry window. The checkpoint's name has the cluster, the table and a digest of the staged rows, so pipes resume too.
+
+## Measurements
+
+An idle machine with 32 AMD EPYC vCPUs ran the importer and all nodes. Rows have a meter, a date and four short values.
+
+| Plain import of 2 million sorted rows, one region, three alternating runs | Seconds |
+| --- | --- |
+| 0.2.0, which wrote while it parsed | 7.59 to 8.51 |
+| 9f1350b, which checks first | 6.94 to 7.37 |
+
+`go test ./internal/testing/integration -run '^$' -bench BulkImport -benchtime 1x` imports 20 million rows into six servers three times. The last import goes to a table that serves about 1,000 gets a second.
+
+| Commit | Sorted, rows/s | Shuffled, rows/s | Beside reads, rows/s | Calm get p99 | Get p99 while ingesting |
+| --- | --- | --- | --- | --- | --- |
+| 9f1350b, one run on a fresh virtual machine | 1.68 million | 2.89 million | 1.24 million | 0.50 ms | 7.5 ms |
+
+With the servers and the reader on 12 cores of their own and data in memory, on a shared machine, each second's p99 was 0.8 ms calm, 1.0 to 1.4 ms during uploads, and 2.3 to 3.6 ms while the files were finished and compacted. It followed the rate of garbage collections, each of which took 3 to 7 ms on a server's two processors. Upload payloads are reused since.
