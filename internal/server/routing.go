@@ -68,14 +68,19 @@ func (s *Server) findRegion(target *clientrpc.Target) *ownedRegion {
 	return s.current.Load().index.Load().findRegion(target)
 }
 
-// authorizeData refuses for good only under a lease, because a server without
-// one may have missed a grant.
+// authorizeData refuses for good only if the server cannot have missed a grant. A grant
+// waits for the incarnations that were registered before it, until their leases expire.
 func (s *Server) authorizeData(identity transport.Identity, tableID uint64, right pb.Right) error {
-	err := security.Authorize(identity, right, s.catalog.GetSnapshot().GetTable(tableID))
-	if err != nil && !s.current.Load().holder.IsValid() {
+	if security.Authorize(identity, right, s.catalog.GetSnapshot().GetTable(tableID)) == nil {
+		return nil
+	}
+	current := s.current.Load()
+	hasLease := current.holder.IsValid()
+	snapshot := s.catalog.GetSnapshot()
+	if !hasLease || snapshot.GetServer(s.serverID).GetIncarnation() != current.id {
 		return errLeaseLapsed
 	}
-	return err
+	return security.Authorize(identity, right, snapshot.GetTable(tableID))
 }
 
 // awaitRegion returns nil when the state has changed and the request should be

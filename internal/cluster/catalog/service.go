@@ -35,7 +35,7 @@ type ServiceConfig struct {
 	IsFollowing func() bool
 	// Synchronize returns once the replica has every change committed before the
 	// call. It precedes only the answers that a stale replica would get wrong: a
-	// missing table and the list of tables. It is optional.
+	// missing table, a missing right and the list of tables. It is optional.
 	Synchronize func(ctx context.Context) error
 	// CanRead reports whether identity may read table. Nil allows everybody.
 	CanRead func(identity transport.Identity, table *pb.Table) bool
@@ -105,7 +105,7 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 		return s.newUpdate(snapshot, map[uint64][]byte{clientrpc.SystemTableID: packLocations(slices.Values(route))}), nil
 	}
 	table := snapshot.GetTableByName(request.Table)
-	if !isReady(table) {
+	if !isReady(table) || s.checkReadRight(ctx, table) != nil {
 		if snapshot, err = s.getCurrentSnapshot(ctx); err != nil {
 			return nil, err
 		}

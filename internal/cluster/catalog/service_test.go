@@ -51,6 +51,21 @@ func TestRoutesNeedReadRight(t *testing.T) {
 	require.Empty(t, tables.Tables)
 }
 
+func TestStaleReplicaDoesNotRefuseAGrantedRight(t *testing.T) {
+	replica := newTestReplica(t)
+	granted := &pb.Table{Id: testTableID, Name: "readings", State: pb.Table_STATE_READY, Grants: map[string]pb.Right{"": pb.Right_RIGHT_READ}}
+	service := NewService(ServiceConfig{
+		Replica: replica,
+		CanRead: func(_ transport.Identity, table *pb.Table) bool { return len(table.Grants) > 0 },
+		Synchronize: func(context.Context) error {
+			return replica.Apply(&pb.CatalogDelta{SinceVersion: 10, Version: 11, HasTables: true, Tables: []*pb.Table{granted}})
+		},
+	})
+	update, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "readings"})
+	require.NoError(t, err)
+	require.NotEmpty(t, listLocations(t, update))
+}
+
 func TestPollEndsOnlyWithDepartureOrTimeout(t *testing.T) {
 	moved := []*pb.Route{newRoute(1, "", "b", 2, 11)}
 	for name, testCase := range map[string]struct {

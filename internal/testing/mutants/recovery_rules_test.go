@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, recoveryMutants...) }
 
 var recoveryMutants = []mutant{
 	{
+		"a stale catalog refuses no load of routes",
+		"cluster/catalog/service.go", "if !isReady(table) || s.checkReadRight(ctx, table) != nil {", "if !isReady(table) {",
+		"cluster/catalog", "DoesNotRefuseAGrantedRight",
+	},
+	{
 		"an assignment waits for the confirmation of the expiry",
 		"coordinator/fence.go", "return t.monitor.ConfirmExpiry(ctx, []uint64{incarnation})", "return nil",
 		"coordinator", "MoveTogetherAfterItsLease",
