@@ -1,11 +1,11 @@
 package server
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
@@ -18,7 +18,7 @@ var errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "queue the request: %w", admis
 // requestQueue runs the requests that cannot complete on their connection:
 // those that read the disk, wait for a region, or do much work.
 type requestQueue struct {
-	goroutines  sync.WaitGroup
+	goroutines  syncutil.WorkerGroup
 	queuedCount atomic.Int64
 	// waitingCount counts the requests in runBoundedWait.
 	waitingCount atomic.Int64
@@ -59,7 +59,7 @@ func (s *Server) enqueueCallInto(buffer []byte, call *rpc.Call, handler queuedHa
 	from := caller{identity: call.GetIdentity(), ctx: call.GetConnectionContext(), holdDeadline: time.Now().Add(holdTimeout)}
 	payload, responder := append(buffer[:0], call.Payload...), call.Detach()
 	s.queue.queuedCount.Add(1)
-	s.queue.goroutines.Go(func() {
+	s.queue.goroutines.StartTask(func() {
 		defer s.queue.queuedCount.Add(-1)
 		handler(from, payload, responder)
 	})
