@@ -1,5 +1,7 @@
 # Gets: filters, complete rows and pinned partitions
 
+Large files have since got [smaller filters, partitioned by key range](index-memory.md).
+
 ## Problem
 
 A get in Pebble takes 4.7 µs on one file and 19 µs on 31. The cost should follow the files that hold the row. A server
