@@ -33,7 +33,7 @@ type rowCopier struct {
 	hasPageLayout     bool
 	keepsWholeRecords bool
 
-	// generation numbers the calls of setLayout.
+	// generation counts the changes of layout.
 	generation    int
 	projectedData []byte
 }

@@ -56,16 +56,16 @@ func (c *cursor) getKey() []byte {
 	return c.key
 }
 
-// getLastKey returns the last key that the cursor reaches without its iterator. Here
-// and below, step is 1, or -1 in reverse.
-func (c *cursor) getLastKey(step int) []byte {
+// getLastKey is getKey for the last element of entries that the cursor will reach.
+func (c *cursor) getLastKey() []byte {
 	if c.isInBatch() {
-		return c.batch.GetKey(c.endIndex - step)
+		return c.batch.Payload[c.entries[0].keyStart:c.entries[0].keyEnd]
 	}
 	return c.key
 }
 
-// setDelta moves the cursor to the position at which its iterator returned delta.
+// setDelta moves the cursor to the position at which its iterator returned delta. Here
+// and below, step is 1, or -1 in reverse.
 func (c *cursor) setDelta(delta *row.Delta, step, maxEntryCount int) {
 	c.delta, c.key, c.entries, c.layoutTag = delta, nil, c.entries[:0], 0
 	switch {

@@ -47,7 +47,7 @@ func (q *cursorQueue) buildTree() {
 	q.format = newSortKeyFormat(len(q.cursors), q.isReverse(), sampleKey)
 	for index := range q.cursors {
 		q.format.shrinkPrefix(q.cursors[index].getKey())
-		q.format.shrinkPrefix(q.cursors[index].getLastKey(q.step))
+		q.format.shrinkPrefix(q.cursors[index].getLastKey())
 	}
 	q.fillTree()
 }
@@ -68,7 +68,7 @@ func (q *cursorQueue) fillTree() {
 // restoreOrder follows any move of the winner.
 func (q *cursorQueue) restoreOrder() {
 	prefixLength := len(q.format.prefix)
-	q.format.shrinkPrefix(q.winner.getLastKey(q.step))
+	q.format.shrinkPrefix(q.winner.getLastKey())
 	if len(q.format.prefix) < prefixLength {
 		q.fillTree()
 	} else {

@@ -26,11 +26,12 @@ var maxSortKey = sortKey{math.MaxUint64, math.MaxUint64}
 // selectLower is written so that it compiles to conditional moves. That also requires
 // that the calling function computes no address to load from its result.
 func selectLower(a, b sortKey) sortKey {
-	_, borrow := bits.Sub64(b.low, a.low, 0)
-	_, borrow = bits.Sub64(b.high, a.high, borrow)
-	high, low := a.high, a.low
-	if borrow != 0 {
+	high, low, lowerLow := a.high, a.low, min(a.low, b.low)
+	if b.high < a.high {
 		high, low = b.high, b.low
+	}
+	if b.high == a.high {
+		low = lowerLow
 	}
 	return sortKey{high, low}
 }

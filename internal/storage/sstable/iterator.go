@@ -146,7 +146,7 @@ func (i *iterator) Next() (*row.Delta, error) {
 func (i *iterator) GetBatch(batch *merge.Batch) (index, entryCount int) {
 	*batch = i.block.Batch
 	start, end, bounds := 0, i.block.count, &i.reader.bounds
-	if i.file.isClipped && !(bounds.Contains(batch.GetKey(0)) && bounds.Contains(batch.GetKey(end-1))) {
+	if i.file.isClipped && (!bounds.Contains(batch.GetKey(0)) || !bounds.Contains(batch.GetKey(end-1))) {
 		start = i.block.findLowerBound(bounds.Start)
 		if len(bounds.End) > 0 {
 			end = i.block.findLowerBound(bounds.End)
