@@ -40,6 +40,8 @@ Not timed by itself: a connection now reads a second time only while an unanswer
 
 A profile of 9e65c62 on a shared machine: sending 25%, scheduler and poller 17%, gets in the engine 13%, the journal 11%, applying writes 7%, receiving 5%, scans 3%, standbys 2%. The monitor thread fell to 1%. The overlay's wrapper, admission and clock reads were too small to be worth a change; in an earlier profile, all clock reads together had 0.4%. A server gets a request every 180 µs, so most still wake a thread and find its caches cold.
 
+With 8,000 writes a second alone, on six virtual machines of two cores, a write took 4.9 context switches and 17.3 system calls (one sample of 3 s). The figures of 0.2.0, 8.0 and 15.2, are from a single machine. The added calls are non-blocking ones on event descriptors.
+
 ## Costs
 
 - A replay or a scrub reads the journal from the disk, not from the page cache. This was not timed.
@@ -48,6 +50,6 @@ A profile of 9e65c62 on a shared machine: sending 25%, scheduler and poller 17%,
 
 ## Durability
 
-A virtual machine's power loss usually keeps direct writes whether or not they were flushed, so [those runs](machine-faults.md) cannot show the flush. It was counted instead, on ext4 on a private loop device with a write-back cache. The device's count of completed flushes rose during each of 5,000 appends, by 5,014 in all. Without `RWF_DSYNC` it stayed at 0.
+A virtual machine's power loss usually keeps direct writes whether or not they were flushed, so [those runs](machine-faults.md) cannot show the flush. It was counted instead, on ext4 on a private loop device with a write-back cache. The device's count of completed flushes rose during each of 5,000 appends, by 5,014 in all. Without `RWF_DSYNC` it stayed at 0. On six servers under load, 3 s had 17,429 journal writes and 17,579 flushes.
 
 The appender's tests passed on ext4 with and without a journal, on tmpfs, on ramfs (no `O_DIRECT`, so `fdatasync`) and with AIO disabled. XFS, Btrfs and macOS were not run.

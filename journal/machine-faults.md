@@ -10,6 +10,15 @@ Killing a process keeps its page cache, so only a power loss tests that syncs ar
 | 3071057 | `verify --cluster`, 130 s, 87,215 operations, six servers, five coordinators | Power loss on one server, on three within 1 s, and on all machines; a partition of two coordinators and two servers; a one-way cut; a destroyed machine | 0 violations; longest wait 7.1 s |
 | 383043b | The same with another seed, 89,514 operations | The same | 0 violations; longest wait 8.0 s |
 
+With the [direct journal](asynchronous-journal.md#durability), at 22e6c48, on six servers and three coordinators without TLS; one run each:
+
+| Load | Power loss on | Result |
+| --- | --- | --- |
+| `verify --cluster`, 88 s, 78,217 operations | One server; three, twice; all servers; all machines | 0 violations; longest wait 5.7 s |
+| `bench`, 8,000 writes a second for 25 s | All servers | 0 wrong, 0 failed; the final scan of 735,812 rows was right |
+
+These machines keep a completed direct write even if it was not flushed. The runs therefore test the file metadata and the recovery, but not the flush.
+
 ## The last sweeps
 
 Each ran on idle machines, where a 60 s seed does 43,000 operations instead of the 16,000 of the earlier sweeps.
