@@ -41,6 +41,8 @@ One entry for each key decision: the problem, every option tried with its number
 - [Restarts with a coordinator absent](absent-coordinator.md)
 - [Metastore writes with unknown outcomes](unknown-outcomes.md)
 - [Leases and failure detection](leases.md)
+- [The supervisor](supervisor.md)
+- [Datagram heartbeats](datagram-heartbeats.md)
 - [Partial partitions](partial-partitions.md)
 - [The order of recovery](recovery-order.md)
 - [Opening regions without a command](opening-regions.md)

@@ -1,5 +1,7 @@
 # Leases and failure detection
 
+**Decision.** A server holds a lease from a majority of the coordinators. The durations below are now the upper limits: [datagram heartbeats](datagram-heartbeats.md) shorten them, and [the supervisor](supervisor.md) ends the lease of a crashed process.
+
 ## Problem
 
 Every read checks that its server still owns the region, and the reads of a dead server wait until that lease has expired. So the check must be nearly free, the lease short, and neither may depend on a coordinator leader.
