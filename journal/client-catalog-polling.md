@@ -1,5 +1,7 @@
 # When a client's catalog poll returns
 
+**Decision.** An active client keeps one [standing poll](#the-standing-poll) on a random server. It returns when a server has departed and every route names a live incarnation again.
+
 ## Problem
 
 A dead server leaves 4,000 clients with about 133 wrong routes each. The budget is two catalog requests per client, and a waiting read should resume within milliseconds of the reassignment. A failover is several catalog versions: the fence, then batches of assignments. Unrelated moves and splits are published in between.
@@ -36,6 +38,25 @@ In 2 of 4 isolations of a server, reads waited up to 3.3 s and writes 4.3 s. Wri
 | **Probe the server before the poll and every 400 ms during it** | Chosen. A server without a lease refuses the probe. Three isolations (shared machine): longest read 0.82, 0.76 and 0.74 s, longest write 1.58, 1.54 and 1.46 s. |
 
 A probe is an empty frame that reads no catalog, and is not counted as a catalog request. Each waiting client sends 2.5 a second. Its timeout grows with each attempt, so that an overloaded cluster does not make polls move in a loop.
+
+## The standing poll
+
+Until 0.2.0 a poll began after 200 ms of silence. With a failover of 400 ms that is too late twice: a client whose first request to a silent server follows the failover still waits 200 ms, and so does a request that was sent just before it.
+
+| Option | Result |
+| --- | --- |
+| A silence timeout of 20 ms | Not built. Every client would still have one slow read, and a slow cluster would be polled all the time. |
+| A failover version in each reply | Not built. It changes the hot path of a released protocol, and an idle connection carries nothing. |
+| Standing polls on two servers | Not built. Renewing both spends the whole budget. |
+| **One standing poll of a minute** | Chosen. It costs an active client one request a minute, and a server one goroutine per poll. |
+
+- The answer makes the client disconnect from the failed server, which reroutes the requests in flight.
+- The server that holds the poll cannot announce its own failure. A request to it counts as stalled after 20 ms, and a probe that is as late moves the poll. That timeout is at least four round trips, and doubles with each move.
+- The first poll is due 3 to 6 s after `Open`, so a cold start and a one-shot command send none.
+- A stall of 4 s replaces the standing poll with one of 4 s. A client that alone is cut from a server therefore learns of a move after 8 s instead of 4.
+- At first the return of a fenced server also ended the poll, and a pause with a resume cost 2.2 requests a client. It is now 1.2.
+
+Every active client now applies the answer at the same instant, not only those that were waiting. Three generators with 4,000 clients at `kobalt-tenth`'s rates counted 4,672 requests after a kill and 5,037 after a pause. Their send lag had a p99 of 72 ms, and the longest reads took 408 and 935 ms (one run, loaded machine). See [herd.md](herd.md#the-kill).
 
 ## Applying the answer
 

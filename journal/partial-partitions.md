@@ -44,5 +44,5 @@ Twelve matrices that met the condition, each with a dead node, ran for 40 s on r
 ## Limits
 
 - A starting server learns of other servers from a coordinator, so it needs a direct link to one.
-- Replica choice does not avoid relayed peers. Throughput through relays was not measured.
+- Replica choice avoids relayed peers [like slow ones](slow-machines.md#duties). Throughput through relays was not measured.
 - Heartbeats that bypass the overlay, such as datagrams, must fall back to a connection while a grant is missing. Without heartbeat replies on a connection, each one-second catalog poll would also cause a probe.

@@ -1,0 +1,54 @@
+# Slow machines
+
+**Decision.** The leader screens every server with probes, and examines a late one beside three peers. A server that is consistently four times slower, and not busy, is marked in its record and fenced. It returns after a probation.
+
+## Problem
+
+One of 60 machines with 60 ms of delay and 3% loss kept its lease, and held the whole cluster's get p99 above 63 ms. A server that was stopped for 40 of every 80 ms stayed a log replica, and raised three other servers' write p99 to 42 ms. The goal is eviction within 5 s and 8,000 slow reads. Behind a delayed link every read is slow, 4,200 a second, so the second limit leaves under 2 s.
+
+## Detection
+
+| Option | Result |
+| --- | --- |
+| Peers report the latency of log appends | Not built. Only about two writers use a server at a time, reports are 2 to 10 s apart, and an evicted or read-only server has no appends. |
+| A leaky bucket of late probes | Rejected by arithmetic. A suspect is probed more often than its peers, so with 1% loss everywhere it collects more retransmission timeouts than they do: about one eviction per server and hour. |
+| **A comparison with peers that are probed at the same time and rate** | Chosen. A slow leader or network delays all alike. |
+
+Screening costs eight probes a second per server, at most 2,500 in all. One a second appends an empty record to the journal, and under load shares a sync.
+
+A round lasts 250 ms. Its figure for responses is the second highest latency: throttling delays three probes of a round, which the median misses, and a lost packet only one. For syncs it is the median. Every round must exceed four times the peers' median, and 16 ms (20 ms for syncs), for 1 s (2 s).
+
+A server is **busy** if it uses 60% of its processors, or has twice its peers' CPU time, requests or file traffic. Evicting it would pass the load on, so it is left to the balancer. At most two machines, or a tenth, are slow at once, and three healthy ones must remain.
+
+## Eviction
+
+A fence hands all regions to their standbys in one transaction, and the clients' standing polls deliver the routes. Moves were not built: each needs a flush on the slow machine, and 400 clients would fetch 133 redirects each from it.
+
+Probation needs 20 s of checks below three times the peers. A failed check costs 8 s, and each further eviction under one leader doubles the period, for machines that are slow only under load.
+
+## Duties
+
+Log writers, new files and moves avoid a marked server while three other machines exist. Reads try its copies last, and repair treats it as absent. A server marks the peers that it reaches through a relay in its own directory only, so the same code avoids them.
+
+Two first versions were wrong. The leader's replica sets for moves ignored the mark. The limit counted only live servers, and an evicted one is not live until it has registered again, so a third eviction passed.
+
+## Results
+
+`kobalt-tenth`, one run each. The first three rows are on ten virtual machines with a 3 ms round trip, where 1 to 3% of all reads are slow anyway.
+
+| Fault | Marked after | Routes after a further | Slow reads of its regions |
+| --- | --- | --- | --- |
+| 60 ms and 3% loss for 25 s, confirmed for 1.2 s | 1.5 s | 0.11 s | 8,595 |
+| The same, confirmed for 1 s (chosen) | 1.3 s | 0.09 s | 7,630 |
+| A disk of 30 operations a second | 3.2 s | 0.08 s | 1,454 |
+| Throttle of the busiest of five servers for 8 s, loaded shared machine | about 2 s | 0.08 s | 6,646; without eviction 18,915 |
+
+The counts on virtual machines start 2 s before the fence. Those servers were healthy again 18 to 20 s after the fault, and the balancer then refilled them. Nobody was evicted in 25 s of 1% loss and 20 ms of jitter on every node, followed by 20 s of 60 ms and 3% on every server.
+
+## Limits
+
+- Only the leader measures. A server that alone has a slow link to the leader is evicted, and one that is slow only toward clients or other servers is not.
+- A single server more than 16 ms from the leader, while the others are near, counts as slow.
+- A machine that is both slow and busy stays until the balancer has unloaded it.
+- A marked server that dies counts against the limit until it returns or is removed.
+- A slow coordinator keeps its role.
