@@ -8,9 +8,26 @@ A server's unflushed log is a sawtooth of up to 256 MiB. Release 0.2.0 took 0.6 
 
 ## Results
 
-The aged run is `kobalt-aged.json` with 30 readings per meter and 1,150,000 aging writes per server: 133 regions and about 214 MiB of unflushed log on each.
+The aged run is `kobalt-aged.json` with 30 readings per meter and 1,150,000 aging writes per server: 133 regions and about 213 MiB of unflushed log on each. It moves ten regions, kills a server, and stops another cleanly 6 s later. The deep run is `kobalt-deep.json` cut to four servers of 256 MiB with one region of five million rows each, at 40% of the rate. The whole workloads were not run.
 
-On a shared machine with a load average near 90, all 134 regions of a killed server were promoted within 10 to 27 ms each.
+Three alternating runs at 22e6c48 on a 32-vCPU AMD EPYC machine with no other user. The control is the parent commit with feeds and handovers switched off. No request failed and no reply was wrong.
+
+| | Control | Standbys |
+| --- | --- | --- |
+| Aged kill: first load begun to last region loaded, ms | 383, 340, 671 | 23, 24, 13 |
+| Longest read, ms | 406, 353, 710 | 42, 43, 44 |
+| Slow reads of its regions | 1,608, 1,354, 2,235 | 134, 129, 634 |
+| Read p99 of other regions in the next 5 s, ms | 2.9, 2.7, 8.6 | 5.0, 3.2, 27.0 |
+| Aged clean stop: longest get in that second, ms | 1,008, 506, 770 | 38, 29, 46 |
+| Aged moves: longest read; write, ms | 10–12; 13–18 | 7–11; 12–16 |
+| Slow reads in the whole aged run | 7,117, 3,500, 7,168 | 388, 425, 3,679 |
+| Resident memory before the kill, MiB | 546–583 | 958–1,060 |
+| Deep kill: region loaded, ms | 28, 18, 23 | 3, 3, 3 |
+| Longest read, ms | 49, 36, 42 | 22, 23, 20 |
+
+Every region was promoted, also at the second failure. The host withheld 1 to 2 cores in the third pair.
+
+Two targets were missed. Other regions did not keep a p99 of 3 ms; the probable cause, not isolated, is that twice as many regions flush as in the control. The clean stop exceeded 20 ms, of which promotion took 22 to 29. Promotion has since moved to before the reads stop, which has not been timed.
 
 ## Costs
 
@@ -34,7 +51,7 @@ Only the chosen ones were built. The figures of the others are derived.
 | --- | --- | --- |
 | Source of the records | **The owner streams them** | Independent of where the log is. |
 | | Successors that already hold the log | Saves the network copy and the 2% of sending and retaining, but not the inserts or the memory. A segment has two peers, so each would take half of a failed server's load instead of a twelfth, and would need all of its files. The log could no longer leave a lagging peer. A replica also does not know which records have three copies. |
-| | A smaller log | At 2.5 to 5.8 ms per MiB, 20 ms allow 3 to 8 MiB: files of about 40 KiB, every 20 s for each region. A cap of 32 to 64 MiB already raised simulated write amplification to between 8 and 10. Files would still open cold. |
+| | A smaller log | At the control's 1.6 to 3.2 ms per MiB, 20 ms allow 6 to 12 MiB: a flush of under 100 KiB from each region, more than once a minute. A cap of 32 to 64 MiB already raised simulated write amplification to between 8 and 10. Files would still open cold. |
 | | Keep the records unparsed until the takeover | Saves most of the CPU, but inserts are half of a replay. |
 | Choice of the successor | **Rendezvous hashing over the replica set** | No stored state, so a new leader knows it too. A disagreement costs a replay. |
 | | Stored in the manifest, by load | Better balance, for a manifest commit per change. |
@@ -72,7 +89,7 @@ Each rule that closes a counter-example below is in the mutants or in the compar
 
 ## Clean stops and moves
 
-A clean stop used to be a recovery without the waits: close, finalize the log, surrender, fence, expire, assign. Now the owner finalizes the log while it still serves reads, and commits the new routes as in a move, with its log left in the manifests. Reads stop for one transaction and the promotion. Whatever fails is left to recovery.
+A clean stop used to be a recovery without the waits: close, finalize the log, surrender, fence, expire, assign. Now the owner finalizes the log while it still serves reads, and commits the new routes as in a move, with its log left in the manifests. The successors promote their standbys before that, so reads stop only for the transaction and its delivery. Whatever fails is left to recovery.
 
 The first version broke the test that a restarted cluster keeps its assignment: each stopping server passed its regions to the next. A server now refuses regions for 100 ms before it offers its own, and offers none without a leader.
 

@@ -22,6 +22,8 @@ const (
 	handoverDelay = 100 * time.Millisecond
 	// handoverTimeout bounds each step of a handover other than closing the log.
 	handoverTimeout = 500 * time.Millisecond
+	// promotionTimeout bounds the wait for a successor that has to replay.
+	promotionTimeout = 50 * time.Millisecond
 	// handoverBatchSize bounds the regions of one transaction.
 	handoverBatchSize = 64
 )
@@ -89,30 +91,41 @@ func (n *incarnation) planHandovers() []handover {
 // commitHandover returns when the catalog replica can redirect the waiting requests.
 // Whatever the outcome, a region that it retires never serves here again.
 func (n *incarnation) commitHandover(ctx context.Context, planned handover) error {
-	replacement := metastore.Replacement{Caller: n.id}
-	var retired []*ownedRegion
-	for _, owned := range planned.regions {
+	regions := slices.DeleteFunc(planned.regions, func(owned *ownedRegion) bool {
 		// A failing move, split or merge would resume the region.
-		if !owned.isInTransition.CompareAndSwap(false, true) || owned.EndCommits(ctx) != nil {
-			continue
-		}
+		return !owned.isInTransition.CompareAndSwap(false, true) || owned.EndCommits(ctx) != nil
+	})
+	if len(regions) == 0 {
+		return nil
+	}
+	n.server.promoteStandbys(ctx, handover{planned.successor, regions})
+	replacement := metastore.Replacement{Caller: n.id}
+	for _, owned := range regions {
 		route := deriveRoute(owned.route, owned.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
 		route.ServerId, route.Incarnation = planned.successor.Id, planned.successor.Incarnation
 		replacement.Old = append(replacement.Old, owned.retireRegion())
 		replacement.New = append(replacement.New, metastore.Region{Route: route, Manifest: proto.CloneOf(owned.GetManifest())})
-		retired = append(retired, owned)
-	}
-	if len(retired) == 0 {
-		return nil
 	}
 	stored, err := n.server.metastore.ReplaceRegions(ctx, replacement)
 	if err != nil {
 		return err
 	}
 	// The final log is never truncated, so these regions may close unflushed.
-	n.removeRegions(retired...)
+	n.removeRegions(regions...)
 	_, err = n.server.catalog.WaitForVersion(ctx, stored[0].Route.Version)
 	return err
+}
+
+// promoteStandbys lets the successor catch up while this server still answers reads.
+func (s *Server) promoteStandbys(ctx context.Context, planned handover) {
+	request := &pb.PrepareRegionsRequest{}
+	for _, owned := range planned.regions {
+		request.Routes = append(request.Routes, owned.route)
+	}
+	ctx, cancel := context.WithTimeout(ctx, promotionTimeout)
+	defer cancel()
+	// After an error, the successor catches up when it sees the routes.
+	_, _ = noderpc.PrepareRegions.Call(ctx, s.feedPool.GetClient(planned.successor.PeerAddress), request)
 }
 
 // finalizeLog runs once, as closeLog.

@@ -133,7 +133,9 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 	if request.WarmOnly {
 		return &pb.Empty{}, s.current.Load().warmRegions(ctx, stored)
 	}
-	s.current.Load().prepareRegions(stored)
+	for _, prepared := range s.current.Load().prepareRegions(stored) {
+		<-prepared.loaded
+	}
 	return &pb.Empty{}, nil
 }
 

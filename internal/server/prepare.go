@@ -17,12 +17,13 @@ const preparedLifetime = 5 * time.Second
 
 // preparedRegion is a replay that started before the region was assigned.
 type preparedRegion struct {
-	// result receives the region, or nil when the replay failed.
-	result chan *region.Region
+	// opened is valid once loaded is closed, and nil if the replay failed.
+	opened *region.Region
+	loaded chan struct{}
 }
 
-// prepareRegions replays a fenced server's regions during its lease wait.
-func (n *incarnation) prepareRegions(stored []metastore.Region) {
+// prepareRegions starts to load regions whose log is final, ahead of their assignment.
+func (n *incarnation) prepareRegions(stored []metastore.Region) (started []*preparedRegion) {
 	n.server.takeoverTime.Store(new(time.Now()))
 	processors.RequestUpdate()
 	n.mutex.Lock()
@@ -36,12 +37,14 @@ func (n *incarnation) prepareRegions(stored []metastore.Region) {
 		if _, isOpening := n.opening[candidate.Route.RegionId]; isOpening || n.index.Load().byID[candidate.Route.RegionId] != nil {
 			continue
 		}
-		prepared := &preparedRegion{result: make(chan *region.Region, 1)}
+		prepared := &preparedRegion{loaded: make(chan struct{})}
 		n.startTask(func() { n.holdPreparedRegion(prepared, candidate, slots) })
 		if n.ctx.Err() == nil {
 			n.prepared[candidate.Route.RegionId] = prepared
+			started = append(started, prepared)
 		}
 	}
+	return started
 }
 
 func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metastore.Region, slots chan struct{}) {
@@ -50,7 +53,8 @@ func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metast
 	slots <- struct{}{}
 	opened, err := n.server.loadRegion(n.ctx, ownerless, stored.Manifest)
 	<-slots
-	prepared.result <- opened
+	prepared.opened = opened
+	close(prepared.loaded)
 	if err == nil {
 		_ = opened.Warm(n.ctx) // Reads load what is missing.
 		clock.Sleep(n.ctx, preparedLifetime)
@@ -74,7 +78,8 @@ func (n *incarnation) takePreparedRegion(regionID uint64) *region.Region {
 	if prepared == nil {
 		return nil
 	}
-	return <-prepared.result
+	<-prepared.loaded
+	return prepared.opened
 }
 
 // warmRegions gives a warm standby to each region that is about to move here.

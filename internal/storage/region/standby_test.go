@@ -50,7 +50,7 @@ func (h *harness) startBlockedFlush() chan<- struct{} {
 			return ctx.Err()
 		}
 	})
-	go h.region.Flush(h.t.Context()) //nolint:errcheck // A crash may end it.
+	go h.region.Flush(h.t.Context())
 	synctest.Wait()
 	return permits
 }

@@ -47,7 +47,7 @@ type Fixture struct {
 type Region struct {
 	*region.Region
 	Route *pb.Route
-	Feed *region.Feed
+	Feed  *region.Feed
 	// PromotionError is nil if the region was opened from a standby.
 	PromotionError error
 }
