@@ -14,7 +14,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Stored bytes: transposed blocks](stored-bytes.md)
 - [Block cache: segments that the collector frees](block-cache.md)
 - [Choosing compactions](compaction-policy.md)
-- [A backlog of files, merged in memory](merged-backlog.md)
+- [Reads over a backlog of files](merged-backlog.md)
 - [Pacing flushes and compactions](background-pacing.md)
 - [Spreading flushes, compactions and splits](background-spreading.md)
 - [Reclaiming deleted and expired data](reclaiming-space.md)

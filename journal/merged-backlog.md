@@ -1,58 +1,97 @@
-# A backlog of files, merged in memory
+# Reads over a backlog of files
+
+A scan merges the files on every read, and that merge is fast: it orders undecoded entries in a tournament tree, and copies a row that equals its newest entry. Nothing is built or kept for a backlog, so the result holds at any region size and just after a move or failover.
 
 ## Problem
 
-With compaction held, a region of 32 extra files cost 2.4 times the engine time of its control for a get, and 7 to 10
-times for a scanned row. The goal was 2. [scan-merge.md](scan-merge.md) shows why no merge algorithm closes that gap: the
-scan reads three entries for each row that it returns, and its control is a `memmove`. The work has to be done once and kept.
+Release 0.2.0 ran a compaction into memory for a region of 12 files or more. A scanned row then cost 33 ns instead of 434, and a get 0.95 µs instead of 2.6, but only if the whole region fit in 12% of the memory. The benchmark's regions had 8 MB, and real ones have 500. When few files fit, the region still qualified, so the job repeated without end, and a row cost 570 ns or more.
 
-## Options
+The goal was 150 ns a row on the dense backlog, with memory for at most a tenth of the region.
 
-Only the last was built.
+| Backlog of 32 in `peers/pebble` | Stored; decoded | Entries per returned row |
+| --- | --- | --- |
+| Dense: each file changes 3.5% of the rows | 4.4 MiB; about 17 | 2.8 |
+| Sparse, like `backlog-deep.json`: 0.35% | 25 MiB; about 110 | 1.2 |
 
-| Option | Verdict |
+## Three designs
+
+Nanoseconds per row, as the fastest of at least 300 scans of 20,000 rows on an overloaded shared machine. The medians were up to several times higher. The small cache holds a tenth of the decoded blocks.
+
+| Design | Dense | Sparse | Dense, small cache | Sparse, small cache | Memory, dense; sparse |
+| --- | --- | --- | --- | --- | --- |
+| The earlier merge | 309 | 75 | 562 | 129 | none |
+| Young files compacted in memory, over the new merge (bba09dd, removed in 38ce633) | 99 | 50 | does not fit | does not fit | a budget of 9.5; 12 MiB |
+| A stored order, read alone (9aa3283, removed in d89a00b) | 53 | 36 | 294 | 79 | 0.23; 0.67 MiB |
+| The same as one source of the merge | 144 | not run | not run | not run | the same |
+| The new merge, at 2331c00 | 167 | not run | 387 | 110 | none |
+| Control without a backlog | 19 | 18 | 58 | 46 | |
+
+**Young files only.** On the dense backlog they are over half of the region. On the sparse one they take a tenth of it to save 25 ns.
+
+**A stored order**, after REMIX (FAST 2021), lists each run of live rows as a file, a count of entries to skip and a count to copy. It is the only design that meets the goal. Its first figures are a lower bound, since that scan ignores memtables, selections and expiry. It lost for three reasons:
+
+- Building it reads every block of the region: 0.3 s per million rows, again after each flush, move or failover unless it is stored. A backlog exists because background work is behind, and that time is better spent on the compaction.
+- Without the region in memory, decoding blocks dominates, and it saves about a quarter.
+- The prototype had 260 lines without reverse scans, range tombstones, partial updates or a schedule.
+
+**The faster merge** was kept. Flushes and compactions use it too.
+
+## The steps of the faster merge
+
+Dense backlog, all blocks cached, on a dedicated 32-vCPU AMD EPYC: the medians of three alternating runs.
+
+| Step | ns per row |
 | --- | --- |
-| A cache of merged rows | Helps repeated gets only, and every write must invalidate it |
-| A stored order of the entries across files | Saves the comparisons, but a scan still jumps among 32 files, row by row |
-| A cache of merged key ranges, filled by scans | Uses memory only for what is read, but needs its own index, filter and invalidation, and a second read path |
-| Run the compaction into memory, and commit nothing | Chosen |
+| 0.2.0 (e5c712c), without its compaction in memory | 348, 370, 389 |
+| Cursors read blocks in place; a tree of 128-bit keys with conditional moves; hidden entries are not decoded (fe5d751) | 204, 219, 232 |
+| A cursor keeps 32-byte headers of its next entries, and the tree has no padding leaves | 186, 190, 194 |
+| Look for a run after five wins instead of three (7be8c79) | **167, 169, 174** |
 
-The result is an ordinary sorted file without compression, written by the code of a compaction and read by the same
-reader, in place and not through the cache. It replaces its inputs in the view only. Writes and flushes do not
-invalidate it, because they are newer sources. A real compaction or a schema change drops it, as does a minute without a read.
+**The goal is missed**, by about an eighth with all blocks cached. If the tenth also bounds the block cache, no design comes near it, because a row needs 2.8 entries decoded. The profile is flat: a fifth waits for blocks from main memory and for their cache lookups, a fifth is the tree, and an eighth reads headers.
 
-A region qualifies when reads see 12 files, no compaction of it is running, and its reads have lost a sixteenth of what
-the merge costs. The first idea, waiting until they have lost the whole cost, would have taken about 40 s on
-`backlog.json` by calculation, so a backlog wastes little processor time; the gain is in latency.
+These gained nothing measurable on the shared machine:
 
-Such files take at most 12% of the engine's memory, out of the block cache. If a region does not fit, only its newest
-files are merged. Those are the many small ones, so a scan then merges a few sources instead of dozens, but it is not a
-`memmove`; that case is tested and was not timed. A merge holds about twice its result while it runs. Pausing
-compaction stops file writes and network traffic, but not this job.
+- Abbreviating a block's keys in one pass, without the other header fields (2331c00).
+- One loop over rows without calls, and the tree's loop inlined into it.
+- Selecting the two words of a key independently (3fb715f, kept as the simpler code).
 
-## Results
+These lost: dropping the touch of a block's cache lines (by a third), or touching every second one (by a quarter). With the cursor's index as a third word, the compiler spilled registers. It also emits branches instead of conditional moves if a function returns one of two structs.
 
-A 32-vCPU AMD EPYC machine with no other user, d67b5f0, medians of three runs. Several measurements ran side by side on
-separate cores. First `peers/pebble` with `-datasets backlog`, with and without `-merged`, in ns on one thread:
+What it costs elsewhere:
 
-| Files | Get | Status row | Newest reading | Scan, per row |
+- A small region that 0.2.0 held in memory now scans at 170 ns a row instead of 33 until it is compacted, and its gets read up to two blocks.
+- The special path for one file of row tombstones is gone. A scan of 31 files with every other row deleted went from 99 to 141 ns (fastest scans, shared machine).
+- Keys that differ over more than 14 bytes within a page need byte comparisons at ties. That path is tested and was not timed.
+
+## Backlogs on disk
+
+A page of 2,500 rows uses about nine entries of each sparse file, and has new iterators. So an uncached page waited for 32 reads in sequence, and the next page read the same blocks again, since a full cache admits a scan's block only at its second miss. Now:
+
+- A long scan that needs eight sources opens all the others too, eight at a time (443d1d6).
+- An iterator that has entered at most two blocks caches four from its read-ahead when it closes (19fdb86).
+
+Tests count the reads and the simulated time of both. Neither was timed by itself on a disk.
+
+Parts of `backlog-deep.json`, with its region size, a backlog in every region, two moves and a kill, on 12 cores of the shared machine. Every reply was right.
+
+| Run | Get p50; p99, ms | Scan p50; p99, ms | Server cores | Generator lag p99, ms |
 | --- | --- | --- | --- | --- |
-| Control | 1,461 | 1,747 | 1,718 | 43 |
-| 32, not merged | 2,551 | 1,926 | 2,106 | 434 |
-| 32, merged | 952 | 1,552 | 1,534 | 33 |
-| 64, merged | 930 | 1,517 | 1,492 | 35 |
-| 128, merged | 927 | 1,602 | 1,562 | 31 |
+| 6 regions, backlog | 0.79; 12 | 28; 115 | 4.2 | 3.1 |
+| 6 regions, control | 1.05; 15 | 23; 84 | 4.1 | 5.0 |
+| 6 regions, control again | 0.41; 5.4 | 14; 30 | 3.8 | 1.6 |
+| 4 regions, a third of the single-row load, backlog | 0.47; 15 | 17; 50 | 2.1 | 12 |
+| Its control, partly at the same time | 0.47; 5.0 | 13; 25 | 2.0 | 2.7 |
 
-Then the servers' own time in the engine during 15 s of `workloads/backlog.json`, in µs per call. It includes first reads of blocks.
+Two runs of one control differ by a factor of three, so these runs do not show the goals for the p99: 1.25 times the control's for single rows, twice for scans, and a p99.9 under 5 ms.
 
-| Files | Get and status row | Newest reading | Scan page |
-| --- | --- | --- | --- |
-| Control | 15.6 | 22.8 | 743 |
-| 32 at 2ae91f2, two runs | 18.0, 20.1 | 20.7, 22.9 | 3,157, 3,661 |
-| 32 | 12.3 | 20.4 | 521 |
-| 64 | 11.7 | 19.9 | 584 |
-| 128 | 9.0 | 15.3 | 505 |
+## The long tail of backlog runs
 
-The client latencies of those runs say nothing about the engine. Four clusters ran at once on six cores each, which was
-a mistake: the generators sent their requests 13 to 580 ms late. Get p99 was 17-30 ms for the control and 36-62 ms for 32 files,
-nearly all of it that delay. The goal of a p99 within 1.25 times the control's is not shown by them.
+With about 50 files and three times the load of `backlog.json`, 0.2.0 had a calm read p99.9 of 64 to 203 ms. The guesses were the allocations of the compaction in memory, and opening 50 files and their request ids after a move.
+
+One run of 0.2.0 on the dedicated machine reproduced it, with 131 ms: 18 servers, 51 files, 90,000 operations a second from four generators, 12 moves and a kill. Each process logged its pauses, and the servers timed those steps.
+
+- Opening a region took at most 44 ms, and no read waited over 50 ms during the moves. No server paused for more than 35 ms.
+- Three isolated seconds made the tail, with maxima of 119, 243 and 152 ms. A generator logged a pause in two of them, of 37 and 158 ms.
+- The p99 of those seconds was two thirds of the maximum. That fits a stall of a quarter of the traffic, which is one generator. One server has too little traffic for it.
+
+So the evidence points to pauses of the load generator on a saturated machine, and not to the engine. Why it paused was not isolated. The host withheld 3 of the 32 vCPUs on average, and on the shared machine one of its garbage collections took 200 ms. The same workload at 7be8c79, with a later generator, had no such second in one run: p99.9 was 15 ms, with a generator lag p99 of 5.7 ms.

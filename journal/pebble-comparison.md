@@ -84,7 +84,7 @@ Misses:
 ## On a machine with no other user
 
 `go run . -duration 100ms -rounds 15` on a 32-vCPU AMD EPYC, beside cluster benchmarks on other cores, without
-[merging in memory](merged-backlog.md). Each figure is Pebble's median over regiondb's in one run.
+the [compaction in memory](merged-backlog.md) of that time. Each figure is Pebble's median over regiondb's in one run.
 
 | Case | 2ae91f2 | d67b5f0 |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Scans: packed rows, runs and the order of cursors
 
+A file entry is a whole row in the encoding of a reply, and a scan copies runs of them. The sorted array of cursors that this entry chose has since been replaced by [a tournament tree over undecoded entries](merged-backlog.md).
+
 ## Problem
 
 Pebble scans a row in about 90 ns, and in 310 ns when every other row is deleted. With one key per cell it is eight
@@ -39,14 +41,12 @@ comparisons instead of five. It is not: it ties on the deletes, and on the backl
 random, it is slower (339-384 ns against 246-280 in a second comparison). A branch-free search (a2d9007) did not close
 that gap.
 
-## Choice
+## The first choice
 
-The array stays, because it has the second and third cursor at hand and can move two cursors at once. That is what
+The array stayed, because it has the second and third cursor at hand and can move two cursors at once. That is what
 lets a run pass through tombstones, which halves the cost of reading past deletes. With a tree, each block would need
-a search of all cursors and a rebuild; that was estimated at 45 ns a row for 31 files and not built. The price is about
+a search of all cursors and a rebuild; that was estimated at 45 ns a row for 31 files and not built. That cost about
 100 ns a row on a backlog of random overwrites, until it is compacted. The tree's last commit is 4df5548, and e6ced02
 removes it.
 
-A backlog scan therefore costs seven to ten times the engine time of its control, which is a `memmove`. It reads three
-entries for each row that it returns, and no merge avoids that; only compaction does, on disk or
-[in memory](merged-backlog.md).
+A backlog scan therefore cost seven to ten times the engine time of its control, which is a `memmove`.

@@ -1,5 +1,7 @@
 # Wide rows and long histories
 
+A row above 16 KiB is stored as fragments under a tree of directories. Reads and compactions stream the fragments that they select.
+
 ## Problem
 
 Packing a row into one entry makes scans fast, but a read of ten columns must not decode a million, and a read of the
@@ -24,7 +26,7 @@ second were measured together.
 ## Choice
 
 The second. A column range is still twice as slow as in Pebble, because cells within a fragment and spans within a
-directory are searched linearly. In exchange the files are half the size. A compaction holds one whole row in memory.
+directory are searched linearly. In exchange the files are half the size.
 
 ## Later changes
 
@@ -56,3 +58,24 @@ Dropped, each tried on top of the last line: a fan-out of 40 (0.70-0.72), 12 (0.
 On a dedicated machine the ratio went from 0.62, 0.76 and 0.62 to 0.95, 0.91 and 0.95, so Pebble still wins. The newest of 1,000 versions went from 1.54-1.80 to 1.46-1.64, and eight local pairs showed no difference. A quarter of the remaining time is the 20 lookups in the block cache. A binary search in larger directories would save four of them for a second directory format, and was not built.
 
 The same skipping helps a row of 100,000 cells that is still in the memtable (`BenchmarkLargeRow` in `internal/integration`, one local run): ten columns take 1.8 ms instead of 4.1, and the newest version 0.19 ms instead of 1.8. Ten old versions by time range still take 10 ms, also in a file. Skipping newer versions there would change what `max_versions` counts.
+
+## Streaming the fragments
+
+The combiner used to list and sort every selected cell, at about 130 bytes each. A row of 6 MiB cost each read over 100 MiB, and a long history could not be compacted. Since a5cccc4 it holds one cell and one fragment per source, and a compaction writes fragments as they are produced.
+
+`peers/pebble` in µs per get, on an overloaded shared machine. Each cell is the range, over three runs, of the fastest of 2,000 rounds. The versions of one table ran side by side, and the tables are not comparable with each other.
+
+| Version | 10 of 200,000 columns | Newest of 1,000 versions |
+| --- | --- | --- |
+| Before a5cccc4 | 10.9-12.2 | 15.5-16.9 |
+| a5cccc4 | 12.6-13.3 | 15.3-25.2 |
+
+So a column range became about an eighth slower. The long history shows no change in two runs of three.
+
+| Version | 10 of 200,000 columns |
+| --- | --- |
+| Before a5cccc4 | 11.4-12.2 |
+| A loop per directory, and one allocation per file instead of two | 12.1-12.4 |
+| Readers from a pool, and no allocation (d75da01) | 10.8-11.1 |
+
+The first guess, the loop over a directory's spans, gained nothing against a5cccc4. The cause was the allocation of a reader per file, which the profile hardly showed.

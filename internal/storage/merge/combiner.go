@@ -7,7 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// Combiner merges the deltas of one row. It passes over their cells and tombstones
+// Combiner combines the deltas of one row. It passes over their cells and tombstones
 // once, in order, and keeps the cells that survive. With at most two versions, for
 // example:
 //
@@ -91,7 +91,7 @@ func (c *Combiner) setRules(retention Retention, selection *row.Selection) {
 	c.retention, c.selection, c.hasAllColumns = retention, *selection, hasAllColumns
 }
 
-// combineDeltas merges deltas, given newest first. isComplete states that nothing
+// combineDeltas combines deltas, given newest first. isComplete states that nothing
 // older exists, which makes the result Complete and its tombstones needless.
 //
 // It returns nil if the cells exceed maxBytes. The builder then has the first of

@@ -33,7 +33,7 @@ const (
 // ordered newest first.
 //
 // A row that no older source has is marked Complete, and its tombstones are
-// dropped. A small row that several older sources have is merged with them and
+// dropped. A small row that several older sources have is combined with them and
 // marked Complete, so that a get stops there however many files have the row.
 func Compact(ctx context.Context, inputs, older []Source, retention Retention, output Output) error {
 	request := Request{Selection: &row.Selection{}, MayBlock: true, Access: AccessBulk}
@@ -65,7 +65,7 @@ func Compact(ctx context.Context, inputs, older []Source, retention Retention, o
 			continue
 		}
 		// The output keeps the range tombstone, but a row that it hides in the
-		// older sources must not be merged with them.
+		// older sources must not be combined with them.
 		isCovered := merger.firstHidden <= len(merger.cursors)
 		if err := compaction.writeRow(merger.deltas, isCovered); err != nil {
 			return err
@@ -135,7 +135,7 @@ func (c *compaction) countHolders(key []byte) int {
 	return holderCount
 }
 
-// completeRow merges deltas with those of the older sources. It returns nil if
+// completeRow combines deltas with those of the older sources. It returns nil if
 // the row is large or unreadable.
 func (c *compaction) completeRow(deltas []row.Delta) *row.Delta {
 	if slices.ContainsFunc(deltas, func(delta row.Delta) bool { return delta.Fragments != nil }) || len(deltas[0].Data) > maxCompletedRowBytes {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// fragmentBytes is the size from which a merged row counts as wide, and the
+	// fragmentBytes is the size from which a combined row counts as wide, and the
 	// step in which it is produced.
 	fragmentBytes = 64 << 10
 	// builderOverhead is the ratio of a Builder's buffers to its size.
