@@ -37,16 +37,27 @@ The last row was 1,062 to 1,232 ms at first. A grantor paced its metastore reads
 
 300 ms would bring the outage under 400 ms, and passed the starvation test below. It was not chosen: a heartbeat has been seen 266 ms late on these virtual machines, which is a gap of 316 ms, and a supervisor cannot report a pause of the whole machine.
 
+## Under load
+
+`kobalt-tenth.json` with two readings per meter, for 20 s, with a kill at 7 s and a pause at 15 s. The victims had 135 to 174 MiB resident and 12 to 14 MiB of log. Three alternating runs on an otherwise idle machine with 32 cores. Ten other commits lie between the two, among them the asynchronous journal.
+
+| | Before (4af3ae2) | With the supervisor and datagrams (7863baf) |
+| --- | --- | --- |
+| Kill: longest read | 799 to 955 ms | 55 to 72 ms |
+| Kill: slow reads of its regions | 3,255 to 4,442 | 196 to 266 |
+| Pause: longest read | 1,555 to 1,631 ms | 470 to 498 ms |
+| Pause: slow reads of its regions | 7,533 to 7,893 | 2,032 to 2,541 |
+
 ## Soaks
 
 All ran on one shared machine, and none had a false failover. Each is shorter than the hour that would be convincing, and none used separate machines.
 
 | Condition | Duration | Remaining lease: minimum, median, maximum |
 | --- | --- | --- |
-| Six servers with light load beside builds and tests; load average 60 to 110 on 32 cores | 32 minutes | 322, 353, 379 ms |
+| Six servers with light load beside builds and tests; load average 60 to 110 on 32 cores | 37 minutes | 321, 353, 379 ms |
 | Five idle servers and the coordinators on one core; 8 to 100 busy loops start at once and run for 20 s of each minute | 10 minutes | |
 | Six servers and the coordinators on one core; 12,000 concurrent requests for 40 s of every 70 | 14 minutes | |
-| Six servers behind a TUN device that drops 1% of packets and delays each by 0 to 20 ms, in each direction | 29 minutes | 188, 332, 778 ms |
+| Six servers behind a TUN device that drops 1% of packets and delays each by 0 to 20 ms, in each direction | 30 minutes | 188, 332, 778 ms |
 
 ## Scale
 
