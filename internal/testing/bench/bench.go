@@ -48,6 +48,8 @@ type Options struct {
 	ReadP99Limit time.Duration
 	// UseFailoverTimes takes the times of external faults from the cluster.
 	UseFailoverTimes bool
+	// A FinalScanDivisor above 1 limits the final scan to that part of each region's meters.
+	FinalScanDivisor int
 	Observer         Observer
 
 	// isBusyWaiting and dispatcherCPUs are as in generator.Config.
@@ -103,6 +105,9 @@ func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, o
 	if result.FinalScan, err = l.verifyTable(ctx); err != nil {
 		return nil, err
 	}
+	if l.FinalScanDivisor > 1 {
+		result.AddNote("The final scan is a sample: the first 1/%d of each region's meters.", l.FinalScanDivisor)
+	}
 	result.WrongCount, result.WrongExamples = l.violations.Count, l.violations.Examples
 	return result, generators.FinishBenchmark(ctx)
 }
@@ -134,7 +139,17 @@ func (l *leader) verifyTable(ctx context.Context) (report.FinalScan, error) {
 	}
 	l.showEvent("comparing the table with the acknowledged writes")
 	start := time.Now()
-	verification, err := l.fleet.VerifyMeters(ctx, l.getAllMeters())
+	verification, err := l.fleet.VerifyMeters(ctx, l.selectFinalScanMeters())
 	l.violations.Merge(verification.Violations)
 	return report.FinalScan{RowCount: verification.RowCount, WrongCount: verification.Violations.Count, Seconds: time.Since(start).Seconds()}, err
+}
+
+// selectFinalScanMeters returns at least one meter of each region of the initial table.
+func (l *leader) selectFinalScanMeters() []dataset.MeterRange {
+	ranges := make([]dataset.MeterRange, l.Workload.Cluster.Regions)
+	for index := range ranges {
+		start, end := l.Workload.GetRegionStart(index), l.Workload.GetRegionStart(index+1)
+		ranges[index] = dataset.MeterRange{Start: start, End: start + 1 + (end-start-1)/max(1, l.FinalScanDivisor)}
+	}
+	return ranges
 }

@@ -210,3 +210,13 @@ func TestSearchBracketsTheLimit(t *testing.T) {
 		require.Equal(t, trial.RateScale <= result.RateScale, trial.IsHeld)
 	}
 }
+
+func TestSampledFinalScanCoversEveryRegion(t *testing.T) {
+	const regionCount, rowsPerMeter = 16, 7
+	for divisor, metersPerRegion := range map[int]int{2: 3, 4: 2, 1000: 1} {
+		result, _ := scenario{Options: Options{FinalScanDivisor: divisor}, operations: `{"type": "get", "rate": 1}`}.runBenchmark(t)
+		require.NoError(t, CheckReport(result))
+		require.EqualValues(t, regionCount*metersPerRegion*rowsPerMeter, result.FinalScan.RowCount)
+		require.Contains(t, fmt.Sprint(result.Notes), fmt.Sprintf("sample: the first 1/%d", divisor))
+	}
+}

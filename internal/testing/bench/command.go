@@ -79,6 +79,7 @@ func NewCommand(backend Backend) *cobra.Command {
 	flags.BoolVar(&f.IsEcho, "echo", false, "send echoes of the same rates and sizes, without faults, to measure the network's floor")
 	flags.DurationVar(&f.ReadP99Limit, "find-max-rate", 0, "search, without faults, for the highest rate whose single-row read p99 is within `LIMIT`")
 	flags.StringVar(&f.faultTimes, "fault-times", "workload", "`SOURCE` of the times of faults injected from outside: workload or events")
+	flags.IntVar(&f.FinalScanDivisor, "sample-final-scan", 1, "scan only 1 in `N` meters of each region after the run")
 	flags.IntVar(&f.generatorCount, "generators", 0, "`COUNT` of generator processes (default: by descriptors and rate)")
 	flags.StringVar(&f.listenAddress, "listen", "", "wait at `HOST:PORT` for generators on other machines instead of starting any")
 	flags.StringVar(&f.leaderAddress, "leader", "", "run as a generator of the benchmark that listens at `HOST:PORT`")
@@ -172,6 +173,8 @@ func (f *commandFlags) completeOptions(command *cobra.Command) error {
 		return errors.New("--find-max-rate needs a workload with single-row reads")
 	case f.faultTimes != "workload" && f.faultTimes != "events":
 		return fmt.Errorf("--fault-times=%q, expected workload or events", f.faultTimes)
+	case f.FinalScanDivisor < 1:
+		return fmt.Errorf("--sample-final-scan=%d, expected at least 1", f.FinalScanDivisor)
 	case f.generatorCount < 0 || f.generatorCount > w.Clients:
 		return fmt.Errorf("--generators=%d, expected 1 to clients=%d", f.generatorCount, w.Clients)
 	case f.listenAddress != "" && f.generatorCount == 0:
