@@ -88,7 +88,10 @@ func (t *Table) Alter(ctx context.Context, change TableChange) error {
 	if err != nil {
 		return fmt.Errorf("alter table %q: %w", t.name, err)
 	}
-	alter := &pb.AlterTable{SetFamilies: families, DropFamilies: change.DropFamilies, SetAttributes: change.SetAttributes, ExpectedFamilies: change.ExpectedFamilies}
+	alter := &pb.AlterTable{
+		SetFamilies: families, ReplacesMinVersions: true, DropFamilies: change.DropFamilies,
+		SetAttributes: change.SetAttributes, ExpectedFamilies: change.ExpectedFamilies,
+	}
 	return t.applyChange(ctx, "alter", &pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 }
 

@@ -80,6 +80,11 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 		schema.Families = slices.Delete(schema.Families, index, index+1)
 	}
 	for _, family := range alter.GetSetFamilies() {
+		index := findFamily(family.GetName())
+		if index >= 0 && !alter.ReplacesMinVersions {
+			family = proto.CloneOf(family)
+			family.MinVersions = schema.Families[index].MinVersions
+		}
 		if err := validateFamily(family); err != nil {
 			return err
 		}
@@ -87,7 +92,7 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 			return rpc.Errorf(rpc.CodeInvalid, "family %q is named more than once", family.Name)
 		}
 		isNamed[family.Name] = true
-		if index := findFamily(family.Name); index >= 0 {
+		if index >= 0 {
 			schema.Families[index] = family
 		} else if schema.Families = append(schema.Families, family); len(schema.Families) > maxFamilyCount {
 			return rpc.Errorf(rpc.CodeInvalid, "table %q would exceed the limit of %d families", table.Name, maxFamilyCount)

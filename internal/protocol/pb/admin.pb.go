@@ -611,8 +611,10 @@ type AlterTable struct {
 	SetAttributes map[string][]byte `protobuf:"bytes,3,rep,name=set_attributes,json=setAttributes,proto3" json:"set_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A precondition: whether each of these families exists.
 	ExpectedFamilies map[string]bool `protobuf:"bytes,4,rep,name=expected_families,json=expectedFamilies,proto3" json:"expected_families,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If unset, as by a client that predates min_versions, existing families keep theirs.
+	ReplacesMinVersions bool `protobuf:"varint,5,opt,name=replaces_min_versions,json=replacesMinVersions,proto3" json:"replaces_min_versions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AlterTable) Reset() {
@@ -671,6 +673,13 @@ func (x *AlterTable) GetExpectedFamilies() map[string]bool {
 		return x.ExpectedFamilies
 	}
 	return nil
+}
+
+func (x *AlterTable) GetReplacesMinVersions() bool {
+	if x != nil {
+		return x.ReplacesMinVersions
+	}
+	return false
 }
 
 type RegionKey struct {
@@ -1649,13 +1658,14 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"attributes\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd3\x03\n" +
 	"\n" +
 	"AlterTable\x126\n" +
 	"\fset_families\x18\x01 \x03(\v2\x13.regiondb.v1.FamilyR\vsetFamilies\x12#\n" +
 	"\rdrop_families\x18\x02 \x03(\tR\fdropFamilies\x12Q\n" +
 	"\x0eset_attributes\x18\x03 \x03(\v2*.regiondb.v1.AlterTable.SetAttributesEntryR\rsetAttributes\x12Z\n" +
-	"\x11expected_families\x18\x04 \x03(\v2-.regiondb.v1.AlterTable.ExpectedFamiliesEntryR\x10expectedFamilies\x1a@\n" +
+	"\x11expected_families\x18\x04 \x03(\v2-.regiondb.v1.AlterTable.ExpectedFamiliesEntryR\x10expectedFamilies\x122\n" +
+	"\x15replaces_min_versions\x18\x05 \x01(\bR\x13replacesMinVersions\x1a@\n" +
 	"\x12SetAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aC\n" +
