@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -78,8 +79,10 @@ func (t *term) runLocked(change func()) {
 
 // recordEvent logs a decision and keeps it for the status.
 func (t *term) recordEvent(kind, serverName, format string, arguments ...any) {
+	reading := t.timeKeeper.ReadClock()
 	event := &pb.Event{
-		UnixMicroseconds: t.config.Clock.GetMicroseconds(), Kind: kind, Server: serverName, Message: fmt.Sprintf(format, arguments...),
+		UnixMicroseconds: cmp.Or(reading.ClusterMicroseconds, reading.WallMicroseconds),
+		Kind:             kind, Server: serverName, Message: fmt.Sprintf(format, arguments...),
 	}
 	t.config.Logger.Info(event.Message, "event", kind, "server", serverName)
 	t.runLocked(func() { t.events = append(t.events[max(0, len(t.events)+1-maxEventCount):], event) })

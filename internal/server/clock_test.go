@@ -103,6 +103,10 @@ func TestMajorityStepIsFollowedIfSmallAndOtherwiseNeedsConfirmation(t *testing.T
 		f.requireClusterTime(time.Minute)
 		require.Equal(t, rows, f.scanTable())
 		require.Contains(t, f.getClockWarnings(), "regiondb clock confirm")
+		require.NoError(t, f.table.RecordRangeDeletion(t.Context(), client.Range{}))
+		status, err := f.client.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.WithinDuration(t, status.Time, status.Events[len(status.Events)-1].Time, time.Second)
 
 		require.NoError(t, f.client.ConfirmTime(t.Context()))
 		f.waitUntil("the rows expire", func() bool { return len(f.scanTable()) == 0 })
