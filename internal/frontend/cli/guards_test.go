@@ -55,6 +55,7 @@ func checkDestructiveCommands(t *testing.T) {
 	require.Contains(t, requireSuccess(t, "status"), `deleted the rows of table guarded in ["", "b")`)
 	requireSuccess(t, "table alter guarded --ttl 13m --yes")
 	require.Equal(t, "c\n", requireSuccess(t, "scan guarded --keys-only"))
+	requireFailure(t, "table alter guarded --ttl 12m", `first in row "c"`)
 	require.Contains(t, requireSuccess(t, "table list"), "guarded (deletion protection)")
 	requireSuccess(t, "table alter guarded --deletion-protection=false")
 	requireSuccess(t, "table drop guarded")

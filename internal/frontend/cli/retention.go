@@ -19,6 +19,9 @@ const (
 	day = 24 * time.Hour
 	// retentionCheckTimeout bounds the search for a cell that new limits remove.
 	retentionCheckTimeout = 10 * time.Second
+	// expiryLookahead makes a cell that expires this soon count as removed, so that minutes
+	// mistaken for months need confirmation also on a table that was just loaded.
+	expiryLookahead = 3 * time.Hour
 )
 
 var longUnitPattern = regexp.MustCompile(`\d*\.?\d+[dwy]`)
@@ -68,7 +71,7 @@ func describeRemovedCells(ctx context.Context, cluster *client.Client, table *cl
 	}
 	// Cells expire by cluster time, which only an admin certificate can read.
 	status, _ := cluster.GetStatus(ctx)
-	cutoff := cmp.Or(status.Time, time.Now()).Add(-next.TTL)
+	cutoff := cmp.Or(status.Time, time.Now()).Add(expiryLookahead - next.TTL)
 	selection := &client.Selection{Families: [][]byte{[]byte(next.Name)}}
 	if !keepsFewer && next.MinVersions == 0 { // Version indexes do not matter, so the servers can filter.
 		selection.TimeRange.End = max(cutoff.UnixMicro(), 1)
