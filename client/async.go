@@ -202,7 +202,7 @@ func (a *asyncCall) finishRequest(reply []byte, err error) {
 func (a *asyncCall) deliverRow(operationName string, page []byte, err error) {
 	var result Row
 	if err == nil {
-		result, err = a.buffer.decodeFirstRow(page)
+		result, err = a.buffer.decodeFirstRow(page, nil)
 	}
 	a.onRow(result, a.table.wrapError(operationName, a.target.Key, err))
 }

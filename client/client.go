@@ -96,6 +96,8 @@ func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.Can
 type Table struct {
 	client *Client
 	name   string
+	// admitRow may be nil.
+	admitRow RowAdmission
 }
 
 // Table returns a handle without checking that the table exists.

@@ -17,7 +17,7 @@ func (t *Table) Get(ctx context.Context, key []byte, selection *Selection) (Row,
 // GetInto is Get without allocation. The row is valid until buffer's next use.
 func (t *Table) GetInto(ctx context.Context, key []byte, selection *Selection, buffer *Buffer) (result Row, err error) {
 	if _, err = t.sendGet(ctx, rpc.MethodGet, key, selection, buffer); err == nil {
-		result, err = buffer.decodeFirstRow(buffer.reply)
+		result, err = buffer.decodeFirstRow(buffer.reply, t.admitRow)
 	}
 	return result, t.wrapError("get row", key, err)
 }
@@ -64,7 +64,7 @@ func (t *Table) MultiGetUpTo(ctx context.Context, keys [][]byte, selection *Sele
 		}
 		err := entries[index].err
 		if err == nil {
-			rows[index], err = new(Buffer).decodeFirstRow(entries[index].reply)
+			rows[index], err = new(Buffer).decodeFirstRow(entries[index].reply, t.admitRow)
 		}
 		if err != nil {
 			return nil, t.wrapError("get row", keys[index], err)
@@ -110,7 +110,7 @@ func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection
 	for _, source := range trace.Sources {
 		explanation.Sources = append(explanation.Sources, Source{source.Name, source.Outcome})
 	}
-	result, err := buffer.decodeFirstRow(page)
+	result, err := buffer.decodeFirstRow(page, nil)
 	return result, explanation, t.wrapError("explain row", key, err)
 }
 

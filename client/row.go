@@ -89,7 +89,7 @@ type Buffer struct {
 }
 
 // decodeFirstRow returns the row of a get's page, which may be empty.
-func (b *Buffer) decodeFirstRow(page []byte) (Row, error) {
+func (b *Buffer) decodeFirstRow(page []byte, admitRow RowAdmission) (Row, error) {
 	var reader row.PageReader
 	if reader.Reset(page); !reader.Next() {
 		return Row{}, reader.Err()
@@ -98,6 +98,11 @@ func (b *Buffer) decodeFirstRow(page []byte) (Row, error) {
 		b.cells = make([]Cell, 0, 8)
 	}
 	var err error
+	if admitRow != nil {
+		if b.cells, err = admitRow.reserveCells(&reader.Row, b.cells); err != nil {
+			return Row{}, err
+		}
+	}
 	b.cells, err = reader.Row.AppendCells(b.cells[:0])
 	return Row{Key: reader.Row.Key, Cells: b.cells}, err
 }

@@ -68,7 +68,7 @@ func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.
 		}
 		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
 		if first := cursor.fetchPage(ctx); first.isLast {
-			first.yieldRows(yield)
+			first.yieldRows(t.admitRow, yield)
 		} else {
 			yieldWithPrefetch(ctx, cursor, first, yield)
 		}
@@ -78,6 +78,7 @@ func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.
 // yieldWithPrefetch yields first and the pages that follow it. One goroutine
 // owns the cursor, so each page starts exactly where its predecessor ended.
 func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, yield func(Row, error) bool) {
+	admitRow := cursor.table.admitRow
 	ctx, cancel := context.WithCancel(ctx)
 	pages := make(chan scanPage)
 	go func() {
@@ -95,7 +96,7 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 			pageBuffers.Put(page.buffer)
 		}
 	}()
-	for page := first; page.yieldRows(yield) && !page.isLast; {
+	for page := first; page.yieldRows(admitRow, yield) && !page.isLast; {
 		page = <-pages
 	}
 }
@@ -114,12 +115,17 @@ type scanPage struct {
 }
 
 // yieldRows consumes the page and reports whether the scan may continue.
-func (p *scanPage) yieldRows(yield func(Row, error) bool) bool {
+func (p *scanPage) yieldRows(admitRow RowAdmission, yield func(Row, error) bool) bool {
 	defer pageBuffers.Put(p.buffer)
 	var reader row.PageReader
 	buffer, err := p.buffer, p.err
 	buffer.unpacker.Reset()
 	for reader.Reset(p.rows); err == nil && p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
+		if admitRow != nil {
+			if buffer.cells, err = admitRow.reserveCells(&reader.Row, buffer.cells); err != nil {
+				break
+			}
+		}
 		buffer.cells, err = buffer.unpacker.UnpackCells(&reader.Row, buffer.cells)
 		if err == nil && !yield(Row{Key: reader.Row.Key, Cells: buffer.cells}, nil) {
 			return false

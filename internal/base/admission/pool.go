@@ -30,6 +30,8 @@ type Budget struct {
 	Requests Pool
 	// Work is for working memory, and for replies until they are written.
 	Work Pool
+	// CapacityBytes is the capacity of both pools together.
+	CapacityBytes int64
 	// MaxConnectionCount bounds the open connections of one port.
 	MaxConnectionCount int
 	// MaxWaiterCount bounds the waiters of one size class, so that their goroutines
@@ -41,6 +43,7 @@ type Budget struct {
 func NewBudget(capacityBytes int64) *Budget {
 	classBytes := int(capacityBytes / (2 * classCount))
 	b := &Budget{
+		CapacityBytes:      capacityBytes,
 		MaxConnectionCount: max(int(capacityBytes/bytesPerConnection), minConnectionCount),
 		MaxWaiterCount:     classBytes / bytesPerWaiter,
 	}

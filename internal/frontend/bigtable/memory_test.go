@@ -97,6 +97,37 @@ func TestLargeRowsAreFetchedWithinBudget(t *testing.T) {
 	})
 }
 
+func TestCellsOfWideRowAreReservedBeforeDecoding(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const cellCount = 100_000
+		mutation := client.NewMutation([]byte("k1"))
+		for index := range cellCount {
+			mutation.Set("a", fmt.Sprint(index), nil)
+		}
+		_, err := f.native.Mutate(t.Context(), mutation)
+		require.NoError(t, err)
+		const valueFilter = `{ value_regex_filter: "x.*" }`
+		runCalls := func() (callErrors []error) {
+			for _, rowSet := range []string{``, `row_keys: "k1"`, `row_keys: ["k0", "k1"]`} {
+				_, err := f.readCells(t.Context(), parseMessage[bigtablepb.ReadRowsRequest](`rows { %s } filter %s`, rowSet, valueFilter))
+				callErrors = append(callErrors, err)
+			}
+			_, err := f.data.CheckAndMutateRow(t.Context(), parseMessage[bigtablepb.CheckAndMutateRowRequest](
+				`table_name: %q row_key: "k1" predicate_filter %s true_mutations %s`, tableName, valueFilter, formatSetCell("1")))
+			return append(callErrors, err)
+		}
+		time.AfterFunc(admissionTimeout/2, exhaustLargeClass(&f.adapter.budget.Work).Release)
+		require.Len(t, f.readValues(t, ""), cellCount)
+		require.Equal(t, make([]error, 4), runCalls())
+
+		f.adapter.budget.CapacityBytes = cellCount * cellOverheadBytes
+		for _, err := range runCalls() {
+			requireStatus(t, codes.FailedPrecondition, "100000 cells of one row", err)
+		}
+		require.Zero(t, f.adapter.sumReservedBytes())
+	})
+}
+
 func TestUnreadScansReleaseTheirPagesAndResume(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const scanCount = 4

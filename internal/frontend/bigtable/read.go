@@ -54,7 +54,8 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	if request.RowsLimit < 0 {
 		return newInvalidError("rows_limit=%d is negative", request.RowsLimit)
 	}
-	r := &rowReader{table: table.Table, isReversed: request.Reversed, rowLimit: cmp.Or(request.RowsLimit, math.MaxInt64)}
+	r := &rowReader{isReversed: request.Reversed, rowLimit: cmp.Or(request.RowsLimit, math.MaxInt64)}
+	r.table = admitDecodedRows(table.Table, s.budget, r.reserveRow)
 	if r.plan, err = filter.Compile(request.Filter); err != nil {
 		return err
 	}

@@ -6,6 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
@@ -54,6 +57,19 @@ func estimateRowBytes(stored client.Row) int {
 		byteCount += len(stored.Cells[index].Qualifier) + len(stored.Cells[index].Value)
 	}
 	return copyCount * byteCount
+}
+
+// admitDecodedRows returns a handle on table that calls reserveBytes before it decodes a
+// large row, and refuses a row whose decoded cells alone would exceed budget.
+func admitDecodedRows(table *client.Table, budget *admission.Budget, reserveBytes func(byteCount int) error) *client.Table {
+	return table.WithRowAdmission(func(cellCount, encodedBytes int) error {
+		if maxCellCount := budget.CapacityBytes / (copyCount * cellOverheadBytes); int64(cellCount) > maxCellCount {
+			return status.Errorf(codes.FailedPrecondition,
+				"the read selects %d cells of one row, but the memory budget permits %d; select fewer columns or versions, or raise --memory-mib",
+				cellCount, maxCellCount)
+		}
+		return reserveBytes(copyCount * (encodedBytes + cellCount*cellOverheadBytes))
+	})
 }
 
 // prepareMemory precedes each fetch of up to rowCount rows.

@@ -139,6 +139,13 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 	plan.NarrowToPredicate()
 	memory := s.budget.Work.NewReservation()
 	defer memory.Release()
+	table.Table = admitDecodedRows(table.Table, s.budget, func(byteCount int) error {
+		err := memory.Charge(byteCount)
+		if err == nil {
+			memory.Refund(byteCount) // The charge for the decoded row reuses it.
+		}
+		return err
+	})
 	for attemptCount := 1; attemptCount <= maxCheckAttemptCount; attemptCount++ {
 		if isMatch, isDone, err := table.tryCheckAndMutate(ctx, &plan, request, &memory); isDone || err != nil {
 			return &bigtablepb.CheckAndMutateRowResponse{PredicateMatched: isMatch}, err
