@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
@@ -23,35 +24,58 @@ const (
 type rowState struct {
 	row       history.Row
 	sequences openSequences
-	hasEnded  bool
+	// passedDeadline is the latest deadline whose step is ordered.
+	passedDeadline int64
 }
+
+var hashSeed = maphash.MakeSeed()
 
 var rowModel = porcupine.Model{
 	Init: func() any { return rowState{} },
 	Step: func(state, input, _ any) (bool, any) { return state.(rowState).applyStep(input.(*step)) },
+	Hash: func(state any) uint64 { return maphash.Comparable(hashSeed, state.(rowState).row) },
 	Equal: func(stateA, stateB any) bool {
 		a, b := stateA.(rowState), stateB.(rowState)
-		return a.row == b.row && a.hasEnded == b.hasEnded && maps.Equal(a.sequences, b.sequences)
+		return a.row == b.row && a.passedDeadline == b.passedDeadline && maps.Equal(a.sequences, b.sequences)
 	},
 }
 
 func (s rowState) applyStep(next *step) (isValid bool, changed rowState) {
-	if s.hasEnded || next == endOfHistory {
-		return true, rowState{hasEnded: true}
-	}
-	if next.isRead() {
+	switch {
+	case next.isDeadline():
+		s.passedDeadline = next.deadline
+		return true, s
+	case next.isRead():
 		return next.row == s.row, s
+	case next.isOpen && next.deadline <= s.passedDeadline:
+		return true, s
 	}
-	isUnknown := next.operation.Outcome == history.OutcomeUnknown
-	sequences, isOvertaken := s.sequences.orderStep(next)
+	isUnknown, isOvertaken := next.operation.Outcome == history.OutcomeUnknown, false
+	s.sequences, isOvertaken = s.sequences.orderStep(next)
 	if isOvertaken { // This order stands for a write that never applied.
-		return isUnknown, rowState{row: s.row, sequences: sequences}
+		return isUnknown, s
 	}
 	row, result := s.row.ApplyMutation(next.mutation)
-	if next.isOpen && row == s.row { // It has the same effect after endOfHistory.
+	if next.isOpen && row == s.row { // It has the same effect after its deadline.
 		return false, s
 	}
-	return isUnknown || result == next.operation.Result, rowState{row: row, sequences: sequences}
+	s.row = row
+	if isUnknown {
+		return next.expectedList == "" || next.expectedList == result.List, s
+	}
+	return result == next.operation.Result, s
+}
+
+// searchRow tries each of applyDelays. An order that is valid with a short delay is
+// valid with any, and only the last search, without a limit, can refute the history.
+func searchRow(steps []porcupine.Operation, timeout time.Duration) (verdict porcupine.CheckResult) {
+	for _, delay := range applyDelays {
+		verdict = porcupine.CheckOperationsTimeout(rowModel, addDeadlines(steps, delay), timeout)
+		if verdict != porcupine.Illegal {
+			break
+		}
+	}
+	return verdict
 }
 
 // checkRows returns one violation for each row that is not linearizable.
@@ -61,11 +85,11 @@ func checkRows(recorded *history.History, rowTimeout time.Duration) []Violation 
 	rows := divideByRow(recorded)
 	for _, key := range slices.Sorted(maps.Keys(rows)) {
 		steps := rows[key]
-		verdict := porcupine.CheckOperationsTimeout(rowModel, steps, rowTimeout)
+		verdict := searchRow(steps, rowTimeout)
 		if verdict == porcupine.Ok {
 			continue
 		}
-		violation := explainRow(key, steps, rowTimeout)
+		violation := explainRow(key, addDeadlines(steps, unlimitedDelay), rowTimeout)
 		if verdict == porcupine.Unknown {
 			undecidedCount++
 			violation = Violation{PromiseUndecided, fmt.Sprintf("no verdict within %v; %s", rowTimeout, violation.Message)}

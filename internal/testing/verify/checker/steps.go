@@ -18,11 +18,17 @@ type step struct {
 	row       history.Row
 	// sequence is set for an entry of a batch.
 	sequence *sequence
+	// expectedList is the result of an append with an unknown outcome, if a reply implies it.
+	expectedList string
 	// isOpen is set for a write with openReturn.
 	isOpen bool
+	// deadline is the time after which an open write no longer applies. A step
+	// with a deadline and no mutation marks that time in the order.
+	deadline int64
 }
 
-func (s *step) isRead() bool { return s.mutation.Action == "" }
+func (s *step) isRead() bool     { return s.mutation.Action == "" && s.deadline == 0 }
+func (s *step) isDeadline() bool { return s.mutation.Action == "" && s.deadline != 0 }
 
 // rowSteps holds each row's steps by key.
 type rowSteps map[string][]porcupine.Operation
@@ -61,7 +67,7 @@ func divideByRow(recorded *history.History) rowSteps {
 func removeImpliedReads(steps []porcupine.Operation) []porcupine.Operation {
 	innerReads, isImplied := map[history.Row]porcupine.Operation{}, map[any]bool{}
 	for _, read := range slices.SortedStableFunc(slices.Values(steps), func(a, b porcupine.Operation) int { return cmp.Compare(b.Call, a.Call) }) {
-		if current := read.Input.(*step); current != endOfHistory && current.isRead() {
+		if current := read.Input.(*step); current.isRead() {
 			inner, isFound := innerReads[current.row]
 			if !isFound || read.Return < inner.Return {
 				innerReads[current.row] = read
@@ -77,8 +83,7 @@ func (r rowSteps) addStep(key string, added *step, end time.Duration) {
 	r[key] = append(r[key], porcupine.Operation{Input: added, Call: int64(added.operation.Call), Return: int64(end)})
 }
 
-// addWrite leaves a write with an unknown outcome open for ever. Ordering it
-// after every other step stands for its never applying.
+// addWrite leaves a write with an unknown outcome open for ever.
 func (r rowSteps) addWrite(key string, operation *history.Operation, mutation history.Mutation) {
 	end := operation.Return
 	if operation.Outcome == history.OutcomeUnknown {

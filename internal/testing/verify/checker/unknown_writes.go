@@ -1,9 +1,11 @@
 package checker
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -13,40 +15,66 @@ import (
 // openReturn is the return time of a write that may apply at any time, or never.
 const openReturn = math.MaxInt64
 
-// endOfHistory follows every step but the open writes. Those ordered after it
-// never applied.
-var endOfHistory = &step{operation: &history.Operation{}}
+// unlimitedDelay exceeds the duration of any history.
+const unlimitedDelay time.Duration = math.MaxInt64 / 2
+
+// applyDelays are the limits, in successive searches, on the time from the error of an
+// open write until it applies. A search is exponential in the number of writes that may
+// apply at one instant, and nearly all apply promptly or never.
+var applyDelays = []time.Duration{time.Millisecond, 250 * time.Millisecond, time.Second, 4 * time.Second, 16 * time.Second, unlimitedDelay}
+
+// addDeadlines returns steps in which each open write applies within delay of its
+// error, or never. Ordering it after the step of its deadline stands for never.
+func addDeadlines(steps []porcupine.Operation, delay time.Duration) []porcupine.Operation {
+	limited := slices.Clone(steps)
+	for index, original := range steps {
+		if write := *original.Input.(*step); write.isOpen {
+			write.deadline = int64(write.operation.Return + delay)
+			limited[index].Input, limited[index].Return = &write, write.deadline
+			marker := &step{operation: write.operation, deadline: write.deadline}
+			limited = append(limited, porcupine.Operation{Input: marker, Call: write.deadline, Return: write.deadline})
+		}
+	}
+	return limited
+}
 
 // reduceOpenWrites returns the steps of one row with fewer open writes, each of
 // which at least doubles the search. The verdict stays the same, because values
 // are unique:
 //   - A write whose value a reply contains has applied before that reply.
+//   - An append whose value a list contains has produced that list up to the value.
 //   - A put or an append whose value no reply contains explains no reply.
 func reduceOpenWrites(steps []porcupine.Operation) []porcupine.Operation {
 	for index, write := range steps {
 		if write.Return == openReturn {
-			steps[index].Return = max(write.Call, findFirstObservation(steps, write.Input.(*step).mutation.Value))
-			write.Input.(*step).isOpen = steps[index].Return == openReturn
+			current := write.Input.(*step)
+			firstReturn, list := findFirstObservation(steps, current.mutation.Value)
+			steps[index].Return = max(write.Call, firstReturn)
+			current.isOpen, current.expectedList = firstReturn == openReturn, list
 		}
 	}
-	steps = slices.DeleteFunc(steps, func(candidate porcupine.Operation) bool {
+	return slices.DeleteFunc(steps, func(candidate porcupine.Operation) bool {
 		write := candidate.Input.(*step)
 		return write.isOpen && (write.mutation.Action == history.ActionPut || write.mutation.Action == history.ActionAppend)
 	})
-	return append(steps, porcupine.Operation{Input: endOfHistory, Call: openReturn - 1, Return: openReturn - 1})
 }
 
-// findFirstObservation returns the time of the first reply that contains value,
-// or openReturn.
-func findFirstObservation(steps []porcupine.Operation, value string) int64 {
-	firstReturn := int64(openReturn)
+// findFirstObservation returns the time of the first reply that contains value, or
+// openReturn, and the part of a replied list that ends with value, if any.
+func findFirstObservation(steps []porcupine.Operation, value string) (firstReturn int64, list string) {
+	firstReturn = openReturn
+	if value == "" {
+		return firstReturn, ""
+	}
 	for _, candidate := range steps {
 		reply := candidate.Input.(*step)
-		isObserved := slices.Contains([]string{reply.row.Left, reply.row.Right, reply.row.Register}, value) ||
-			strings.Contains(reply.row.List, value) || strings.Contains(reply.operation.Result.List, value)
-		if isObserved && value != "" {
+		prefix, _, isListed := strings.Cut(cmp.Or(reply.row.List, reply.operation.Result.List), value)
+		if isListed {
+			list = prefix + value
+		}
+		if isListed || slices.Contains([]string{reply.row.Left, reply.row.Right, reply.row.Register}, value) {
 			firstReturn = min(firstReturn, candidate.Return)
 		}
 	}
-	return firstReturn
+	return firstReturn, list
 }
