@@ -189,7 +189,6 @@ func (m *speedMonitor) runRound(ctx context.Context, server *pb.Server, examined
 func (m *speedMonitor) measureServer(ctx context.Context, server *pb.Server, examined *symptom) (measurement, error) {
 	var latencies []time.Duration
 	var first *pb.ProbeServerResponse
-	var firstTime time.Time
 	for start := time.Now(); clock.Sleep(ctx, 1+rand.N(maxProbePause)); {
 		latency, last, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: examined.includesSync, IncludesCounts: true})
 		if err != nil {
@@ -197,10 +196,10 @@ func (m *speedMonitor) measureServer(ctx context.Context, server *pb.Server, exa
 		}
 		latencies = append(latencies, latency)
 		if first == nil {
-			first, firstTime = last, time.Now()
+			first = last
 		} else if time.Since(start) >= roundDuration {
 			slices.Sort(latencies)
-			return newMeasurement(examined.summarize(latencies), first, last, time.Since(firstTime)), nil
+			return newMeasurement(examined.summarize(latencies), first, last), nil
 		}
 	}
 	return measurement{}, ctx.Err()

@@ -65,7 +65,8 @@ type measurement struct {
 	utilization, coreCount, requestsPerSecond, diskBytesPerSecond float64
 }
 
-func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse, elapsed time.Duration) measurement {
+func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse) measurement {
+	elapsed := time.Duration(last.UptimeNanoseconds - first.UptimeNanoseconds)
 	getRate := func(firstCount, lastCount uint64) float64 {
 		return (float64(lastCount) - float64(firstCount)) / elapsed.Seconds()
 	}

@@ -26,6 +26,7 @@ func (s *Server) answerProbe(ctx context.Context, request *pb.ProbeServerRequest
 	if !request.IncludesCounts {
 		return response, nil
 	}
+	response.UptimeNanoseconds = int64(clock.GetUptime())
 	if s.config.GetCPUTime != nil {
 		response.CpuMicroseconds = uint64(s.config.GetCPUTime().Microseconds())
 	}

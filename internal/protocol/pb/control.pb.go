@@ -849,8 +849,10 @@ type ProbeServerResponse struct {
 	DiskBytes        uint64                 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The processors that it may use now.
 	ProcessorCount uint32 `protobuf:"varint,5,opt,name=processor_count,json=processorCount,proto3" json:"processor_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its monotonic clock when it read the counts.
+	UptimeNanoseconds int64 `protobuf:"varint,6,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeServerResponse) Reset() {
@@ -914,6 +916,13 @@ func (x *ProbeServerResponse) GetDiskBytes() uint64 {
 func (x *ProbeServerResponse) GetProcessorCount() uint32 {
 	if x != nil {
 		return x.ProcessorCount
+	}
+	return 0
+}
+
+func (x *ProbeServerResponse) GetUptimeNanoseconds() int64 {
+	if x != nil {
+		return x.UptimeNanoseconds
 	}
 	return 0
 }
@@ -1081,14 +1090,15 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
 	"\x12ProbeServerRequest\x12#\n" +
 	"\rincludes_sync\x18\x01 \x01(\bR\fincludesSync\x12'\n" +
-	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\"\xda\x01\n" +
+	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\"\x89\x02\n" +
 	"\x13ProbeServerResponse\x12+\n" +
 	"\x11sync_microseconds\x18\x01 \x01(\x04R\x10syncMicroseconds\x12)\n" +
 	"\x10cpu_microseconds\x18\x02 \x01(\x04R\x0fcpuMicroseconds\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x04R\frequestCount\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12'\n" +
-	"\x0fprocessor_count\x18\x05 \x01(\rR\x0eprocessorCount\"8\n" +
+	"\x0fprocessor_count\x18\x05 \x01(\rR\x0eprocessorCount\x12-\n" +
+	"\x12uptime_nanoseconds\x18\x06 \x01(\x03R\x11uptimeNanoseconds\"8\n" +
 	"\x19ListFileReferencesRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\"K\n" +
 	"\x1aListFileReferencesResponse\x12-\n" +
