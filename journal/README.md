@@ -45,6 +45,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Datagram heartbeats](datagram-heartbeats.md)
 - [Partial partitions](partial-partitions.md)
 - [The order of recovery](recovery-order.md)
+- [Slow machines](slow-machines.md)
 - [Opening regions without a command](opening-regions.md)
 - [Standbys](standbys.md)
 - [A cold cache after a failover](cold-failover.md)

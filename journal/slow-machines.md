@@ -41,7 +41,7 @@ Two first versions were wrong. The leader's replica sets for moves ignored the m
 | 60 ms and 3% loss for 25 s, confirmed for 1.2 s | 1.5 s | 0.11 s | 8,595 |
 | The same, confirmed for 1 s (chosen) | 1.3 s | 0.09 s | 7,630 |
 | A disk of 30 operations a second | 3.2 s | 0.08 s | 1,454 |
-| Throttle of the busiest of five servers for 8 s, loaded shared machine | about 2 s | 0.08 s | 6,646; without eviction 18,915 |
+| Throttle of the busiest of five servers for 8 s, loaded shared machine | 1.5 s | 0.08 s | 6,646; without eviction 18,915 |
 
 The counts on virtual machines start 2 s before the fence. Those servers were healthy again 18 to 20 s after the fault, and the balancer then refilled them. Nobody was evicted in 25 s of 1% loss and 20 ms of jitter on every node, followed by 20 s of 60 ms and 3% on every server.
 
