@@ -87,7 +87,7 @@ func TestRecoverySpreadsOverTwelveSuccessors(t *testing.T) {
 	require.Len(t, plan.replacements, len(owned))
 	require.Len(t, plan.addedLoads, 12)
 	for _, added := range plan.addedLoads {
-		require.Less(t, added.regionCount, len(owned)/6)
+		require.LessOrEqual(t, added.regionCount, 15, "the mean is 11")
 	}
 	for _, region := range plan.replacements {
 		require.Contains(t, region.Manifest.Files[0].File.ReplicaServerIds, region.Route.ServerId)
