@@ -20,7 +20,7 @@ Emitting cells in column order from the parser would save up to 9%. It was tried
 
 Without a target, the coordinator moves a region to a holder of its files, so eight new regions landed on three of six servers. The importer now names the targets.
 
-A checkpoint cannot be atomic with a commit. So it records each file's timestamp before the file is sent, and a resumed range uses that timestamp: a repeated file adds no version and hides no later put. Recording the commit's request id instead would work only within the retry window. The checkpoint's name has the cluster, the table and a digest of the staged rows, so pipes resume too.
+A checkpoint cannot be atomic with a commit. So it records each file's timestamp before the file is sent, and a resumed range uses that timestamp: a repeated file adds no version and hides no later put. Recording the commit's request id instead would work only within the retry window. Inferring the commit from a stored cell with that timestamp could mistake another write for it, and skip rows. A repeated file still undoes a deletion, so after a signal or an error the import waits up to 5 s for the commits in flight, and records each at once. The checkpoint's name has the cluster, the table and a digest of the staged rows, so pipes resume too.
 
 ## Measurements
 

@@ -2,16 +2,21 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
+
+// commitGracePeriod is how long an interrupted import waits for the replies to its commits.
+const commitGracePeriod = 5 * time.Second
 
 var errStopped = errors.New("the consumer has stopped the iteration")
 
@@ -42,15 +47,19 @@ func (s *stager) ingestRows(ctx context.Context, table *client.Table, progress *
 
 func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *checkpoint, index int, progress *Progress) error {
 	part := saved.Parts[index]
-	if part.IsComplete {
-		return nil
+	if part.IsComplete || ctx.Err() != nil {
+		return ctx.Err()
 	}
-	// An interrupted import may have committed its last file without recording that. With
+	// The end of ctx stops the rows at once, but lets the checkpoint record a commit in flight.
+	callContext, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelCalls()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(commitGracePeriod, cancelCalls) })()
+	// A killed import may have committed its last file without recording that. With
 	// that file's timestamp, the repetition adds no version and hides no later write.
 	timestamp := part.Timestamp
-	err := table.Ingest(ctx, client.SortedRun{
+	err := table.Ingest(callContext, client.SortedRun{
 		Rows: func(startKey []byte) iter.Seq2[*client.Mutation, error] {
-			return s.rows.iterateMutations(part.Remaining.Intersect(client.Range{Start: startKey}), timestamp)
+			return s.rows.iterateMutations(ctx, part.Remaining.Intersect(client.Range{Start: startKey}), timestamp)
 		},
 		OnBegin: func(startKey []byte, fileTimestamp int64) {
 			if timestamp == row.ServerTimestamp {
@@ -63,10 +72,12 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 		},
 		OnCommit: func(endKey []byte, mutationCount int) {
 			part.Remaining.Start, part.MutationCount = endKey, part.MutationCount+int64(mutationCount)
+			part.IsComplete = len(endKey) == 0 || part.Remaining.IsEmpty()
+			saved.savePart(index, part)
 			progress.RowCount.Add(int64(mutationCount))
 		},
 	})
-	if err == nil {
+	if err == nil && !part.IsComplete {
 		part.IsComplete = true
 		saved.savePart(index, part)
 	}
@@ -75,10 +86,10 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 
 // iterateMutations yields the rows of keys as client.SortedRun requires. timestamp
 // replaces row.ServerTimestamp.
-func (s *spool) iterateMutations(keys client.Range, timestamp int64) iter.Seq2[*client.Mutation, error] {
+func (s *spool) iterateMutations(ctx context.Context, keys client.Range, timestamp int64) iter.Seq2[*client.Mutation, error] {
 	return func(yield func(*client.Mutation, error) bool) {
 		assembler := rowAssembler{timestamp: timestamp, mutation: client.NewMutation(nil), yield: yield}
-		err := s.visitRange(keys, assembler.addRecord)
+		err := s.visitRange(keys, func(record []byte, _ origin) error { return cmp.Or(assembler.addRecord(record), ctx.Err()) })
 		if err == nil {
 			err = assembler.yieldRow()
 		}
@@ -100,7 +111,7 @@ type rowAssembler struct {
 	sortedCount int
 }
 
-func (a *rowAssembler) addRecord(record []byte, _ origin) error {
+func (a *rowAssembler) addRecord(record []byte) error {
 	if !bytes.Equal(row.GetRecordKey(record), a.current.Key) {
 		if err := a.yieldRow(); err != nil {
 			return err

@@ -54,20 +54,24 @@ func TestBulkImportJoinsTheLinesOfEachKey(t *testing.T) {
 }
 
 func TestInterruptedBulkImportResumes(t *testing.T) {
-	const rowCount, valueBytes = 5000, 10_000
+	const rowCount, valueBytes, splitCount = 5000, 10_000, 20
 	var lines strings.Builder
 	for _, index := range rand.Perm(rowCount) {
 		fmt.Fprintf(&lines, "%05d,%0*d\n", index, valueBytes, index)
 	}
 	input := "key,v:x\n" + lines.String()
 	interruptImport := func(f fixture, table *client.Table, options ImportOptions) {
+		// The last key range then ends with many small files, so the interruption leaves it incomplete.
+		for index := range splitCount {
+			require.NoError(f, table.SplitRegion(f.Context(), fmt.Appendf(nil, "%05d", rowCount-1-index)))
+		}
 		options.ReportWarning = func(string) {}
 		ctx, cancel := context.WithCancel(f.Context())
 		defer cancel()
 		options.ReportWriteStart = func(progress *Progress) { context.AfterFunc(f.cancelOnProgress(progress), cancel) }
 		_, err := importText(ctx, table, options, input)
 		require.ErrorIs(f, err, context.Canceled)
-		time.Sleep(time.Second) // Commits that were in flight apply, and no checkpoint has them.
+		time.Sleep(time.Second) // A commit that is still in flight applies.
 	}
 	requireWholeInput := func(f fixture, table *client.Table, options ImportOptions) {
 		rows := f.listRows(table, nil)
@@ -88,8 +92,17 @@ func TestInterruptedBulkImportResumes(t *testing.T) {
 		requireWholeInput(f, table, options)
 		regions, err := table.ListRegions(f.Context())
 		require.NoError(f, err)
-		require.Len(f, regions, 2)
+		require.Len(f, regions, splitCount+2)
 		require.NotEqual(f, regions[0].Server, regions[1].Server)
+	})
+	runBulkImports(t, func(f fixture, table *client.Table, options ImportOptions) {
+		interruptImport(f, table, options)
+		committed := f.listRows(table, &client.Selection{KeysOnly: true})
+		require.NoError(f, table.DeleteRange(f.Context(), client.Range{Start: committed[1].Key}))
+		result, err := importText(f.Context(), table, options, input)
+		require.NoError(f, err)
+		require.EqualValues(f, len(committed), result.ResumedRowCount)
+		require.Len(f, f.listRows(table, &client.Selection{KeysOnly: true}), rowCount-len(committed)+1)
 	})
 	runBulkImports(t, func(f fixture, table *client.Table, options ImportOptions) {
 		interruptImport(f, table, options)
