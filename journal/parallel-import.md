@@ -37,4 +37,4 @@ An idle machine with 32 AMD EPYC vCPUs ran the importer and all nodes. Rows have
 | --- | --- | --- | --- | --- | --- |
 | 9f1350b, one run on a fresh virtual machine | 1.68 million | 2.89 million | 1.24 million | 0.50 ms | 7.5 ms |
 
-With the servers and the reader on 12 cores of their own and data in memory, on a shared machine, each second's p99 was 0.8 ms calm, 1.0 to 1.4 ms during uploads, and 2.3 to 3.6 ms while the files were finished and compacted. It followed the rate of garbage collections, each of which took 3 to 7 ms on a server's two processors. Upload payloads are reused since.
+With the servers and the reader on 12 cores of their own and data in memory, on a shared machine, each second's p99 was 0.8 ms calm, 1.0 to 1.4 ms during uploads, and 2.3 to 3.6 ms while the files were finished and compacted. It followed the rate of garbage collections, each of which took 3 to 7 ms on a server's two processors. With upload payloads and file chunks reused (1794192), a server collected 3 times in that ingestion instead of about 10. That run was noisier: 0.9 to 2.3 ms calm, and 1.6 to 3.2 ms while ingesting. The idle machine's 7.5 ms is not explained. There the importer's 2 GB temporary file shared the servers' disk, and that run has not been repeated since.
