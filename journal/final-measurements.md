@@ -1,6 +1,6 @@
 # Final measurements
 
-The first sections are of release 0.1.0, and [the last](#release-020) of 0.2.0.
+The first sections are of release 0.1.0, and [the later ones](#release-020) of 0.2.0. The gain in slow reads over 220184f that they suggest [was not reproduced](baseline.md#independent-measurements-of-020), and the ratios to HBase [were overstated](hbase-comparison.md#corrections).
 
 Every run was on an idle 32-core machine: a virtual one, whose host had other tenants. "Host wait" is the time in seconds that its processors waited for the host's during a run; latency rises with it.
 No run had a wrong reply. Outside the searches, none had a failed request or a false failover. Latencies are in milliseconds, over calm time.
@@ -137,3 +137,92 @@ Three runs each at 8d7872c. `scan-churn.json` ran for 30 s, and `backlog.json`, 
 The kill's p99 is above the 74 ms of the single run of 0.1.0. Local runs of 22a2969 on a shortened workload gave 98 to 191 ms, so a regression is neither shown nor excluded. Get p99 in `scan-churn.json` and `backlog.json` is 0.2 to 0.4 ms above that release's single runs, probably from the minimum of two processors.
 
 In `getbench`, an echo cost 14.0, 12.5 and 12.6 µs, and a get 16.7, 16.2 and 16.5. Both are cheaper than before, the echo more so.
+
+## Further figures published with 0.2.0
+
+Six idle servers and three coordinators used 0.18 cores. Rows of sparse text took 136 stored bytes, and HBase was not measured on them.
+
+### The cost of a request
+
+`go run ./internal/testing/getbench` saturates one server from 4,000 connections. A cached get costs 1.19, 1.30 and 1.31 times the CPU of an echo in three rounds, against a target of 1.3, and allocates nothing. TLS adds 4 to 10 µs a request. An idle connection holds about 12 KiB, or 22 KiB with TLS, estimated from a heap profile.
+
+### Other calls
+
+`go test ./internal/testing/integration -run '^$' -bench . -benchtime 250ms`: the Go client and three servers. Medians of three runs at 3f7e419.
+
+| Call | Result |
+| --- | --- |
+| One hot row, 256 callers | 176,000 gets, 53,000 puts or 42,000 increments a second |
+| Batch of 1,000 rows; of 1,000 increments of one row | 9.5 ms; 14 ms |
+| Multi-get of 100 rows, cached; uncached | 0.6 ms; 2.8 ms |
+| Reverse scan of 10 rows | 0.14 ms |
+| Scan of 20,000 rows: eight columns; one; keys only | 4.3 ms; 4.6 ms; 2.8 ms |
+| Delete a range of 1,000 regions | 52 ms |
+| 20,000 `StartGet` calls from one goroutine | 526 ms, one system call each; use `MultiGet` |
+
+After a failover onto a cold cache (`workloads/cold-failover.json`), get p99 is back at its calm 0.9 ms in the third second, and unaffected reads have a p99 of 2.1 to 2.6 ms.
+
+### Against Pebble
+
+`go run . -duration 100ms -rounds 15` in [peers/pebble](../peers/pebble/README.md): one thread, a million rows, one packed value per row for Pebble. Pebble's time over regiondb's, in three runs at 5157463.
+
+| Case | Speed-up | Target |
+| --- | --- | --- |
+| Get, 1 file | 2.3 | 2 |
+| Get, 31 files with deletes | 8.4–10.8 | 5 |
+| Scan, 1 file | 4.0–4.6 | 2 |
+| Scan, 31 files with deletes | 2.7–3.1 | 2 |
+| Newest of 1,000 versions | 1.5–1.6 | |
+| 10 of 200,000 columns | 0.91–0.95 | |
+| A row updated two columns at a time | 0.56–0.66 | |
+
+The last row is slower because regiondb merges the update at each read, whereas the Pebble driver rewrites the row at each write.
+
+### A backlog of files
+
+`workloads/backlog.json`, with compaction held. The servers' time in the engine per call, in µs, as medians of three runs at d67b5f0. The target is twice the control. A region with 12 or more files merges them in memory, within 12% of the engine's memory. These regions had 8 MB; the result [did not hold](merged-backlog.md) at 500 MB, and that mechanism is removed.
+
+| Files | Get | Newest reading | Scan page |
+| --- | --- | --- | --- |
+| Control | 15.6 | 22.8 | 743 |
+| 32 | 12.3 | 20.4 | 521 |
+| 64 | 11.7 | 19.9 | 584 |
+| 128 | 9.0 | 15.3 | 505 |
+
+Over 30 minutes of overwrites, deletes and expiry with compaction on, get latency, sources per read (1.08) and file size stay flat. That is the engine alone: `go test ./internal/storage/region -run Soak -soak 30m -timeout 40m`. Reading past a million deleted rows takes 62 pages of 6 to 8 ms, and under 2 µs once the engine has compacted them, about 3.5 s later (`-bench ScanPastDeletes`, on a shared machine).
+
+### Data larger than memory
+
+`workloads/larger-than-memory.json`: ten times the budget of 256 MiB, without the page cache. One run at 4fe2645; the first two rows at d67b5f0.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| Disk reads per uncached get | 1.0 | about 1 |
+| Uncached get p99 | 1.2 ms | |
+| Cached get p99, alone and beside heavy scans | 1.07 ms, 1.54 ms | at most double |
+| Peak memory, load and recovery included | 243 MiB | 256 MiB |
+
+### One deep server
+
+`workloads/deep-server.json` at 5c9b2b4: a four-core, 16 GiB machine owns 133 regions with 100 million rows of 200 bytes, in 13 GB of files, without the page cache. The disks did not hold 330 million.
+
+| Measure | Result |
+| --- | --- |
+| Resident memory | 4.7 GB, with the cache still filling |
+| Uncached get inside the server, during compaction | 95% under 2 ms, p99 between 4 and 8 ms. The target of p99 within 2 ms is **missed**; compaction shared the disk |
+| Write amplification | 1.7, with 4 GB of compaction still due |
+| Time to open its regions after a kill | 1.6 s on three other servers (40 million rows, one shared machine). 16 s on the separate machines, where only two were left and refused all writes |
+
+### Sixty machines
+
+These figures are from d4908e4 to a0e5f94:
+
+- The largest history was 183 million rows (18.5 GB), limited by loading time.
+- After a power loss, all copies were rebuilt in 38 s, 30 of them the grace period. Read p99 stayed in its calm range.
+- Killing the coordinator leader failed no read. In the next 5 s, read p99 was 26 ms and the longest read took 305 ms, no longer than in calm seconds.
+
+| Servers | Cores per server at the main job's load | Highest load per server with read p99 within 50 ms |
+| --- | --- | --- |
+| 6 | 0.68 | 14,300 operations a second |
+| 20 | 0.68 | 13,100 |
+| 59 | 0.67 | 5,600 |

@@ -92,3 +92,16 @@ That gives 1,989 operations a second per core. The run above, on another cluster
 | Stored bytes per row | 51.8 | 54.8 to 55.3 |
 
 At the lower rate, fixed costs are most of regiondb's CPU. The file has that rate because HBase holds it on 16 cores.
+
+## Corrections
+
+An independent evaluation found four claims overstated that 0.2.0 drew from [its three rounds](final-measurements.md#release-020).
+
+| Claim | Error | What holds |
+| --- | --- | --- |
+| Half the disk | The peer's settings give HBase's largest encoding. | HBase's own file writer stores the same rows in 51.7 bytes with them, 33.3 with `FAST_DIFF`, and 23.5 with that and 64 KiB blocks. regiondb took 25.3. |
+| Up to 23 times faster recovery | It paired a contended run of HBase with a quiet one of regiondb. | 16 times, in the round in which HBase's host was quiet. |
+| 7 times the load per core | Each system ran at its own highest rate, where fixed costs weigh least. | About 3 times at equal load. |
+| A calm p99 over 2,000 times lower | HBase's recovery outlasts the 5 s that `calm` leaves out. | 1.9 times before the kill, in the quiet round. |
+
+HBase had also taken 90 s of traffic at the kill, and regiondb 40 s. Not tried: G1 against ZGC on a warm JVM, separate handlers for scans in the final settings, and splitting the log directly into files.

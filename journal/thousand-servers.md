@@ -32,7 +32,20 @@ The connection storm remains. TCP attempts time out after 1 s and dials after 5 
 
 ## The run
 
-`workloads/thousand.json` at 3a791af: 959 one-core servers, 35 one-core generators, five four-core coordinators and one four-core benchmark leader. [docs/performance.md](../docs/performance.md#a-thousand-machines) has the figures.
+`workloads/thousand.json` at 3a791af: 959 one-core servers, 35 one-core generators, five four-core coordinators and one four-core benchmark leader. It had 130,000 regions, 40 million rows loaded in 158 s, and 33,000 operations a second. The final scan found every acknowledged write.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| Start until all servers are live; create the table | 9 s; 18 s | |
+| One machine killed | reads back in 1.5 s | 3 s |
+| 20 machines killed at once | reads back in 2.5 s | 30 s |
+| 100 machines cut off | reassigned 6 s after the first fence. 552 regions had all three copies inside the cut and waited for its end; two gets timed out | 30 s where a copy is left |
+| First packet to an idle peer | 22–35 ms, against 2–3 ms | |
+| Catalog propagation | about 0.15 s: the longest read after the single kill, less the time to reassign | |
+| Coordinator CPU, calm | leader 0.43 cores, others 0.23–0.33 | half of its CPU |
+| Coordinator CPU, during the faults | leader 0.84 cores on average, 2.0 at most | |
+| etcd size; coordinator memory | 150 MB; 0.9–1.1 GB | |
+| Connections | 6,100–7,400 per coordinator, 220 on a sampled server | |
 
 The cut took effect 12 s after it was requested, so the report matched it with no fault, counted its 100 fences as false failovers and included it in the calm percentiles. The cut's figures come from the coordinator's log: fences in two adjacent seconds, and the last reassignment 6 s after the first fence. Three copysets lay wholly inside the cut. Their 552 regions waited until it ended, and two gets timed out on them.
 
