@@ -8,6 +8,23 @@ The goal of 2.8 cores for `kobalt-tenth.json` is **missed**. The variants that c
 
 In 0.2.0 a write cost 414 µs of server CPU and 8 context switches, and the mix 137 µs, against an estimated floor of 60. On a lightly loaded virtual machine, waking a thread costs more than serving a get. Each ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs; that alone was 23 µs of the 137. Each channel send, condition signal or runtime timer also wakes an idle thread.
 
+## Against 0.2.0
+
+`kobalt-tenth.json --no-faults` on an idle virtual machine with 32 AMD EPYC cores, all data cached, three alternating runs. Rate scale 1 ran for 8 s after 10 s of warm-up, and 10 for 5 s after 4. Each commit used its own generator, so the read latencies at rate scale 1 do not compare the servers.
+
+| Rate scale | Commit | Server cores | Get p99, ms | Append p99, ms | Send lag p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.2.0 | 5.17, 5.05, 4.96 | 1.25, 1.22, 1.25 | 4.5, 4.5, 4.4 | 0.62, 0.60, 0.62 |
+| 1 | 22e6c48, with standbys | 3.51, 3.20, 3.61 | 1.11, 1.01, 0.84 | 8.9, 8.6, 4.2 | 0.45, 0.49, 0.13 |
+| 1 | The same on one processor | 3.28, 3.13, 2.84 | 1.22, 1.42, 1.27 | 5.0, 9.1, 9.0 | 0.15, 0.54, 0.50 |
+| 1 | 22e6c48, `--echo` for 4 s | 1.74, 1.70, 1.74 | 0.47, 0.48, 0.52 | | 0.07, 0.06, 0.14 |
+| 10 | 0.2.0 | 12.5, 12.8, 12.9 | 24, 11, 11 | 69, 35, 23 | 9.4, 3.9, 7.3 |
+| 10 | 22e6c48, with standbys | 12.4, 12.8, 12.9 | 15, 12, 7.7 | 58, 60, 27 | 5.1, 4.1, 2.5 |
+
+At rate scale 10 **no gain is shown**, and the goal of 10 cores and 5 ms is missed: busy threads had few wake-ups to save.
+
+The four runs with an append p99 near 9 ms had half the kernel worker time, so their server cores are probably too low as well. The probable cause: the worker that completes an AIO write is bound to one CPU, and a generator was spinning there without yielding. The generator yields again; that was not measured on the idle machine. If this is the cause, any busy thread on that CPU can delay the journal, and `pwritev2` on the thread would avoid it.
+
 ## Each change by itself
 
 `kobalt-tenth.json --no-faults --warmup 3s --duration 4s --generators 1` at fb7a729, with standbys, on an idle virtual machine with 32 AMD EPYC cores; three alternating runs. The 9.3 million rows were in the page cache, and the block cache was still filling. `REGIONDB_VARIANT` selects a row there; d2139fd removes it. Kernel workers complete AIO writes, and their time is not in any process's.

@@ -25,3 +25,12 @@ A standby takes the records below a position from its feed and the rest from the
 | --- | --- | --- | --- |
 | Whole records | 20, 45 | 124, 327 | 99, 91 |
 | Fragments | 12, 10 | 73, 46 | 84, 104 |
+
+Three alternating runs of 12 puts at 22e6c48, on an idle virtual machine with 32 AMD EPYC cores:
+
+| | Small put p50, ms | Small put p99, ms | Large puts, MB/s |
+| --- | --- | --- | --- |
+| Whole records | 17–20 | 125–175 | 127–138 |
+| Fragments | 4.5–5.2 | 104–120 | 137–163 |
+
+**The limit of 50 ms is still missed.** The cause was not isolated. The candidates are the flushes of these rows, which share the one disk with three journals, and the copies of a whole payload outside the log.

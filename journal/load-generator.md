@@ -131,6 +131,6 @@ With a local cluster, each dispatcher now has a CPU that the nodes and all other
 | Busy-waiting with the yield | 0.25–0.26 | 0.22–0.23 | 0.83–0.91 |
 | Also on reserved CPUs (a prototype) | 0.07–0.08 | 0.21–0.23 | 0.84–0.92 |
 
-So the tripled p99 was the generator's, the yield removes it, and the reservation meets the lag target. On a machine with a load average of 90, however, the pinned dispatcher of e93646e shared its CPU with other programs and fell 2 s behind. Since e906631 it unpins itself after losing 40 of 200 ms, and lagged 1.3 and 1.6 ms at a load average of 50 to 70.
+So the tripled p99 was the generator's, the yield removes it, and the reservation met the lag target. Without the yield, which seemed needless on a reserved CPU, the lag was 0.45 to 0.54 ms in [four of six runs](asynchronous-journal.md#against-020), so it stays. On a machine with a load average of 90, however, the pinned dispatcher of e93646e shared its CPU with other programs and fell 2 s behind. Since e906631 it unpins itself after losing 40 of 200 ms, and lagged 1.3 and 1.6 ms at a load average of 50 to 70.
 
 A generator that has sent every request over 250 ms late for 5 s ends the run with an error. Before that rule, it fell up to 30 s behind and reported its own lag as failed requests.

@@ -64,11 +64,9 @@ func newBusyTimer(config Config) (_ timer, err error) {
 
 func (t *busyTimer) sleepUntil(deadline time.Time) error {
 	for previous := time.Now(); ; {
-		// Linux often queues the receiver of a loopback send on the sender's CPU,
-		// where it would wait for the rest of this thread's time slice.
-		if t.unpin == nil {
-			yieldCPU()
-		}
+		// The receiver of a loopback send, or a kernel worker that is bound to this CPU,
+		// would otherwise wait for the rest of this thread's time slice.
+		yieldCPU()
 		now := time.Now()
 		if gap := now.Sub(previous); gap >= minPreemption {
 			t.recordPreemption(now, gap)
