@@ -12,7 +12,10 @@ import (
 
 // sequence stands for the entries that one batch has for one row, up to the last
 // acknowledged one. They must apply in order. Other callers' steps may come between.
-type sequence struct{ stepCount int }
+type sequence struct {
+	stepCount           int
+	acknowledgedIndexes []int
+}
 
 // sequenceProgress is the state of a sequence of which some steps are ordered.
 type sequenceProgress struct{ orderedCount, highestBatchIndex int }
@@ -40,7 +43,18 @@ func linkSequences(steps []porcupine.Operation) {
 		} else if entry.operation.Outcome == history.OutcomeOK {
 			entry.sequence, lastAcknowledged[id] = &sequence{stepCount: 1}, current
 		}
+		if entry.operation.Outcome == history.OutcomeOK {
+			entry.sequence.acknowledgedIndexes = append(entry.sequence.acknowledgedIndexes, entry.operation.BatchIndex)
+		}
 	}
+}
+
+// skipsAcknowledgedEntry reports whether next would precede an earlier acknowledged entry
+// of its batch. The search would otherwise try every subset of the batch's entries.
+func (o openSequences) skipsAcknowledgedEntry(next *step) bool {
+	return next.sequence != nil && slices.ContainsFunc(next.sequence.acknowledgedIndexes, func(index int) bool {
+		return o[next.sequence].highestBatchIndex < index && index < next.operation.BatchIndex
+	})
 }
 
 // orderStep returns the state after next, and whether a later entry of its batch

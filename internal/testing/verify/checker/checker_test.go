@@ -198,3 +198,13 @@ func TestManyDelayedReadsOfOneRowGetAVerdict(t *testing.T) {
 	}
 	require.Equal(t, []string{PromiseDurability}, listPromises(CheckHistory(recorded, Options{})))
 }
+
+func TestLongBatchOfOneRowGetsAVerdict(t *testing.T) {
+	const entryCount = 64
+	recorded := buildHistory(append(slices.Repeat(operations{newPut("a", "v")}, entryCount), newGet("a", history.Row{})))
+	batch := recorded.Operations[3 : 3+entryCount]
+	for index := range batch {
+		batch[index].BatchIndex, batch[index].Call, batch[index].Return = index+1, batch[0].Call, batch[entryCount-1].Return
+	}
+	require.Equal(t, []string{PromiseDurability}, listPromises(CheckHistory(recorded, Options{})))
+}

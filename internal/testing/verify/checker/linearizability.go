@@ -49,6 +49,8 @@ func (s rowState) applyStep(next *step) (isValid bool, changed rowState) {
 		return next.row == s.row, s
 	case next.isOpen && next.deadline <= s.passedDeadline:
 		return true, s
+	case s.sequences.skipsAcknowledgedEntry(next):
+		return false, s
 	}
 	isUnknown, isOvertaken := next.operation.Outcome == history.OutcomeUnknown, false
 	s.sequences, isOvertaken = s.sequences.orderStep(next)
