@@ -23,7 +23,7 @@ In 0.2.0 a write cost 414 µs of server CPU and 8 context switches, and the mix 
 
 At rate scale 10 **no gain is shown**, and the goal of 10 cores and 5 ms is missed: busy threads had few wake-ups to save.
 
-The four runs with an append p99 near 9 ms had half the kernel worker time, so their server cores are probably too low as well. The probable cause: the worker that completes an AIO write is bound to one CPU, and a generator was spinning there without yielding. The generator yields again; that was not measured on the idle machine. If this is the cause, any busy thread on that CPU can delay the journal, and `pwritev2` on the thread would avoid it.
+The four runs with an append p99 near 9 ms had half the kernel worker time, so their server cores are probably too low as well. The probable cause: the worker that completes an AIO write is bound to the CPU of the disk's interrupt, which on a machine of that type is the last, and a generator was spinning there without yielding. The generator now avoids that CPU and yields again; that was not measured on the idle machine. If this is the cause, any busy thread on that CPU can delay the journal, and `pwritev2` on the thread would avoid it.
 
 ## Each change by itself
 

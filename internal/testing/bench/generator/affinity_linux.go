@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReserveCPUs keeps this process and its future children off the last count of its
+// ReserveCPUs keeps this process and its future children off count of its
 // CPUs until release is called, and returns those CPUs.
 func ReserveCPUs(count int) (reserved []int, release func(), err error) {
 	var allowed unix.CPUSet
@@ -23,6 +23,7 @@ func ReserveCPUs(count int) (reserved []int, release func(), err error) {
 			cpus = append(cpus, cpu)
 		}
 	}
+	cpus = cpus[:len(cpus)-1] // The last CPU often takes the interrupts of a disk with one queue.
 	reserved, remaining := cpus[max(len(cpus)-count, 0):], allowed
 	for _, cpu := range reserved {
 		remaining.Clear(cpu)
