@@ -19,6 +19,8 @@ const (
 	MethodGetPinned   Method = 11
 	MethodUnpinRow    Method = 12
 	MethodIngest      Method = 13
+	MethodMultiScan   Method = 14
+	MethodAggregate   Method = 15
 	MethodLoadRoutes  Method = 16
 	MethodPollRoutes  Method = 17
 	MethodListTables  Method = 18
