@@ -52,7 +52,8 @@ type Options struct {
 	FinalScanDivisor int
 	Observer         Observer
 
-	// isBusyWaiting and dispatcherCPUs are as in generator.Config.
+	// isRemote, isBusyWaiting and dispatcherCPUs are as in generator.Config.
+	isRemote       bool
 	isBusyWaiting  bool
 	dispatcherCPUs []int
 	// isVirtualTime is set by tests that run under testing/synctest.
@@ -129,7 +130,7 @@ func (l *leader) createTable(ctx context.Context) error {
 	}
 	return l.fleet.SetConfig(ctx, generator.Config{
 		Workload: l.Workload, Table: table, IsEcho: l.IsEcho, IsVirtualTime: l.isVirtualTime,
-		IsBusyWaiting: l.isBusyWaiting, DispatcherCPUs: l.dispatcherCPUs,
+		IsRemote: l.isRemote, IsBusyWaiting: l.isBusyWaiting, DispatcherCPUs: l.dispatcherCPUs,
 	})
 }
 

@@ -189,6 +189,7 @@ func (f *commandFlags) completeOptions(command *cobra.Command) error {
 	w.Faults = slices.DeleteFunc(w.Faults, func(fault workload.Fault) bool {
 		return f.skipFaults || f.IsEcho || f.ReadP99Limit > 0 || fault.AtSeconds >= w.DurationSeconds
 	})
+	f.isRemote = f.listenAddress != ""
 	f.Workload, f.UseFailoverTimes, f.Observer = w, f.faultTimes == "events", lineObserver{command.ErrOrStderr()}
 	return nil
 }

@@ -29,7 +29,8 @@ func (l *leader) runTrial(ctx context.Context, rateScale float64) (*report.Repor
 		return nil, fmt.Errorf("list regions: %w", err)
 	}
 	trial := generator.Trial{Number: l.trialCount, Workload: w, Servers: l.groupByServer(regions), StartDelay: trialStartDelay}
-	trial.MayLag = l.ReadP99Limit > 0 // A search finds the generators' limit too.
+	// A search finds the generators' limit too. One slow machine among many must not discard a load.
+	trial.MayLag = l.ReadP99Limit > 0 || l.isRemote
 	l.trialCount++
 	clock := traffic.Clock{Origin: time.Now().Add(trialStartDelay + w.WarmupSeconds.ToDuration())}
 	l.showEvent("sending %.0f operations/s from %d clients; the measurement starts at %s",

@@ -30,6 +30,8 @@ type Config struct {
 	IsEcho bool
 	// IsVirtualTime avoids the kernel's timers, for runs under testing/synctest.
 	IsVirtualTime bool
+	// IsRemote is set if the generators run on machines of their own.
+	IsRemote bool
 	// IsBusyWaiting spends a core on sending each request on time.
 	IsBusyWaiting bool
 	// DispatcherCPUs is empty, or holds by Index the CPU on which to busy-wait.
@@ -108,7 +110,11 @@ func (g *Generator) runBulkWorkers(ctx context.Context, work func(context.Contex
 	defer client.Close()
 
 	// The upper bound limits the memory of batches on a large cluster.
-	const minWorkerCount, workersPerServer, workersPerThread = 4, 4, 32
+	const minWorkerCount, workersPerThread = 4, 32
+	workersPerServer := 4
+	if g.config.IsRemote {
+		workersPerServer = 20 // A worker mostly waits for round trips.
+	}
 	workerCount := min(workersPerServer*g.config.Workload.Cluster.Servers/g.config.Count, workersPerThread*runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
 	for range max(minWorkerCount, workerCount) {
