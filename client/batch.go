@@ -19,13 +19,15 @@ const (
 // errUnresolvedRow is of no kind that callers retry.
 var errUnresolvedRow = errors.New("another mutation of the row in this batch may still apply")
 
-// batchEntry is one row of a MultiGet or MutateBatch.
+// batchEntry is one row of a MultiGet or MutateBatch, or one range of a MultiScan.
 type batchEntry struct {
 	key   []byte
 	write *writeState // nil for a read
 	route route       // of the last attempt
 	// predecessor is the previous write of key in the last attempt's frame, or nil.
 	predecessor *batchEntry
+	// isBeforeKey is the Before of the entry's target.
+	isBeforeKey bool
 
 	isDone bool
 	reply  []byte
@@ -63,10 +65,10 @@ type batch struct {
 }
 
 // sendBatch sets the reply or the error of every entry that is not done. It stops
-// early once the replies exceed maxReplyBytes.
+// early once the replies exceed maxReplyBytes, and returns their size.
 func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batchEntry, maxReplyBytes int,
 	encode func(payload []byte, index int, target clientrpc.Target) []byte,
-) {
+) (replyBytes int) {
 	b := batch{operation: operation{table: t, ctx: ctx}, method: method, entries: entries, encode: encode}
 	defer b.releaseContext()
 	for first := 0; first < len(entries) && b.replyBytes <= maxReplyBytes; {
@@ -90,6 +92,7 @@ func (t *Table) sendBatch(ctx context.Context, method rpc.Method, entries []batc
 			b.waitForRetry(b.retryRoute, b.retry)
 		}
 	}
+	return b.replyBytes
 }
 
 func (e *batchEntry) finishEntry(reply []byte, err error) {
@@ -126,7 +129,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			continue
 		}
 		var err error
-		if entry.route, err = b.findRoute(clientrpc.Target{Key: entry.key}); err != nil {
+		if entry.route, err = b.findRoute(clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey}); err != nil {
 			return frames, err
 		}
 		if err := entry.write.checkTarget(entry.route.target); err != nil {

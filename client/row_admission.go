@@ -13,8 +13,8 @@ const minAdmittedRowBytes = 4 << 10
 // cell however short the cell is. Its error ends the read.
 type RowAdmission func(cellCount, encodedBytes int) error
 
-// WithRowAdmission returns a handle whose Get, GetInto, MultiGet, MultiGetUpTo and Scan
-// call admitRow, on the caller's goroutine. It lets a proxy bound its memory.
+// WithRowAdmission returns a handle whose Get, GetInto, MultiGet, MultiGetUpTo, Scan and
+// MultiScan call admitRow, on the caller's goroutine. It lets a proxy bound its memory.
 func (t *Table) WithRowAdmission(admitRow RowAdmission) *Table {
 	return &Table{client: t.client, name: t.name, admitRow: admitRow}
 }

@@ -47,6 +47,13 @@ type ScanOptions struct {
 	OnEmptyPage func(boundary []byte) error
 }
 
+func (o *ScanOptions) validateLimit() error {
+	if o.Limit < 0 {
+		return fmt.Errorf("limit=%d is negative: %w", o.Limit, ErrInvalid)
+	}
+	return nil
+}
+
 // Scan yields the rows in keys in strict key order, each at most once. It skips
 // no row that is present throughout, whatever happens to regions and servers.
 // It is not a snapshot: each page is read when it is fetched, one page or up to
@@ -55,8 +62,8 @@ type ScanOptions struct {
 // A row is valid only in the iteration that receives it. [Row.Clone] keeps it.
 func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		if options.Limit < 0 {
-			yield(Row{}, t.wrapError("scan from", keys.Start, fmt.Errorf("limit=%d is negative: %w", options.Limit, ErrInvalid)))
+		if err := options.validateLimit(); err != nil {
+			yield(Row{}, t.wrapError("scan from", keys.Start, err))
 			return
 		}
 		if keys.IsEmpty() {
@@ -67,17 +74,23 @@ func (t *Table) Scan(ctx context.Context, keys Range, options ScanOptions) iter.
 			pageBytes = largestPageBytes
 		}
 		cursor := scanCursor{table: t, options: options, keys: keys, pageBytes: cmp.Or(options.PageBytes, pageBytes)}
-		if first := cursor.fetchPage(ctx); first.isLast {
-			first.yieldRows(t.admitRow, yield)
-		} else {
-			yieldWithPrefetch(ctx, cursor, first, yield)
-		}
+		first := cursor.fetchPage(ctx)
+		cursor.yieldPages(ctx, &first, yield)
 	}
+}
+
+// yieldPages yields first and the rest of the cursor's keys. It reports whether it
+// reached their end or the limit.
+func (c *scanCursor) yieldPages(ctx context.Context, first *scanPage, yield func(Row, error) bool) bool {
+	if first.isLast {
+		return first.yieldRows(c.table.admitRow, yield)
+	}
+	return yieldWithPrefetch(ctx, *c, *first, yield)
 }
 
 // yieldWithPrefetch yields first and the pages that follow it. One goroutine
 // owns the cursor, so each page starts exactly where its predecessor ended.
-func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, yield func(Row, error) bool) {
+func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, yield func(Row, error) bool) bool {
 	admitRow := cursor.table.admitRow
 	ctx, cancel := context.WithCancel(ctx)
 	pages := make(chan scanPage)
@@ -96,9 +109,12 @@ func yieldWithPrefetch(ctx context.Context, cursor scanCursor, first scanPage, y
 			pageBuffers.Put(page.buffer)
 		}
 	}()
-	for page := first; page.yieldRows(admitRow, yield) && !page.isLast; {
-		page = <-pages
+	for page := first; page.yieldRows(admitRow, yield); page = <-pages {
+		if page.isLast {
+			return true
+		}
 	}
+	return false
 }
 
 // scanPage is a fetched page or the error that ends a scan.
@@ -140,6 +156,22 @@ func (p *scanPage) yieldRows(admitRow RowAdmission, yield func(Row, error) bool)
 	return err == nil
 }
 
+// tableIdentity distinguishes a table from earlier and later ones with its name.
+type tableIdentity struct{ clusterID, tableID uint64 }
+
+func getTableIdentity(target clientrpc.Target) tableIdentity {
+	return tableIdentity{target.ClusterID, target.TableID}
+}
+
+// checkUnchanged stores the first identity that it is given, and fails for any other.
+func (i *tableIdentity) checkUnchanged(current tableIdentity) error {
+	*i = cmp.Or(*i, current)
+	if *i != current {
+		return fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
+	}
+	return nil
+}
+
 // scanCursor is the position of a scan.
 type scanCursor struct {
 	table   *Table
@@ -151,9 +183,9 @@ type scanCursor struct {
 	prefetcher regionPrefetcher
 
 	// These are of the first page's cluster, table and catalog.
-	clusterID, tableID uint64
-	startVersion       int64
-	countedCauses      [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]bool
+	identity      tableIdentity
+	startVersion  int64
+	countedCauses [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]bool
 }
 
 // fetchPage reads the next page and advances the cursor past it.
@@ -165,11 +197,14 @@ func (c *scanCursor) fetchPage(ctx context.Context) (page scanPage) {
 	} else {
 		page = c.table.requestPage(ctx, request)
 	}
-	if c.tableID == 0 {
-		c.clusterID, c.tableID = page.target.ClusterID, page.target.TableID
-	}
-	if page.err == nil && (c.clusterID != page.target.ClusterID || c.tableID != page.target.TableID) {
-		page.err = fmt.Errorf("table was dropped and created again: %w", ErrTableNotFound)
+	c.acceptPage(&page, &request)
+	return page
+}
+
+// acceptPage advances the cursor past page, which answers request, and completes its fields.
+func (c *scanCursor) acceptPage(page *scanPage, request *clientrpc.ScanRequest) {
+	if page.err == nil {
+		page.err = c.identity.checkUnchanged(getTableIdentity(page.target))
 	}
 	if page.err == nil {
 		page.maxRowCount, page.onEmptyPage = clientrpc.MaxPageRows, c.options.OnEmptyPage
@@ -178,12 +213,11 @@ func (c *scanCursor) fetchPage(ctx context.Context) (page scanPage) {
 		}
 		c.countReroute(&page.trailer)
 		page.isLast, page.err = c.advancePast(&page.trailer)
-		c.adaptDepth(&page, request.MaxRows)
+		c.adaptDepth(page, request.MaxRows)
 	}
 	if page.err != nil {
 		page.isLast, page.err = true, c.table.wrapError("scan from", request.Target.Key, page.err)
 	}
-	return page
 }
 
 func (c *scanCursor) newRequest(keys Range, pageBytes int) clientrpc.ScanRequest {

@@ -65,6 +65,18 @@ func TestConcurrentLargeRequestsFinishWithinTheBudget(t *testing.T) {
 			}
 			assert.Equal(t, 3, rowCount)
 		},
+		"multi-scan": func(t *testing.T, table *client.Table, index int) {
+			ranges, rowCount := []client.Range{{Start: getLargeKey(index)}, {Start: getLargeKey(index + 1)}}, 0
+			for stored, err := range table.MultiScan(t.Context(), ranges, client.ScanOptions{Limit: 1}) {
+				checkRow(t, stored.Row, err)
+				rowCount++
+			}
+			assert.Equal(t, 2, rowCount)
+		},
+		"aggregate": func(t *testing.T, table *client.Table, _ int) {
+			_, err := listGroups(t.Context(), table, client.Range{}, newAggregateOptions(0))
+			assert.ErrorContains(t, err, `row "row000" has the value`)
+		},
 		"put": func(t *testing.T, table *client.Table, index int) {
 			_, err := table.Mutate(t.Context(), client.NewMutation(getLargeKey(index)).Set(family, qualifier, make([]byte, largeValueBytes)))
 			assert.NoError(t, err)

@@ -39,6 +39,8 @@ func (s *Server) serveClients() {
 	port.Handle(rpc.MethodGet, s.handleGet)
 	port.Handle(rpc.MethodMultiGet, s.handleMultiGet)
 	port.Handle(rpc.MethodScan, s.handleScan)
+	port.Handle(rpc.MethodMultiScan, s.handleMultiScan)
+	port.Handle(rpc.MethodAggregate, s.handleAggregate)
 	port.Handle(rpc.MethodExplainGet, s.handleExplainGet)
 	port.Handle(rpc.MethodMutate, s.handleMutate)
 	port.Handle(rpc.MethodMutateBatch, s.newBatchHandler())

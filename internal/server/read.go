@@ -44,6 +44,8 @@ type readMethod func(r *reader, reply, payload []byte) ([]byte, error)
 func (s *Server) handleGet(call *rpc.Call)        { s.serveRead(call, (*reader).appendGet) }
 func (s *Server) handleMultiGet(call *rpc.Call)   { s.serveRead(call, (*reader).appendMultiGet) }
 func (s *Server) handleScan(call *rpc.Call)       { s.serveRead(call, (*reader).appendScan) }
+func (s *Server) handleMultiScan(call *rpc.Call)  { s.serveRead(call, (*reader).appendMultiScan) }
+func (s *Server) handleAggregate(call *rpc.Call)  { s.serveRead(call, (*reader).appendAggregate) }
 func (s *Server) handleExplainGet(call *rpc.Call) { s.serveRead(call, (*reader).appendExplainedGet) }
 
 // serveRead answers from memory, straight into the connection's buffer. A read
@@ -107,15 +109,22 @@ func (r *reader) appendGet(reply, payload []byte) ([]byte, error) {
 }
 
 func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
-	request := &r.scan
-	if err := request.Decode(payload); err != nil {
+	if err := r.scan.Decode(payload); err != nil {
 		return reply, err
 	}
+	return r.appendScanPage(reply, &r.scan, keepScanReply)
+}
+
+func keepScanReply(scanReply []byte) ([]byte, error) { return scanReply, nil }
+
+// appendScanPage appends a page and its trailer, and returns what finishReply makes of
+// the result. finishReply runs within the page's slot of the scan gate.
+func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, finishReply func([]byte) ([]byte, error)) ([]byte, error) {
 	if request.Target.TableID == clientrpc.SystemTableID {
 		if err := r.server.authorizeData(r.from.identity, clientrpc.SystemTableID, pb.Right_RIGHT_READ); err != nil {
 			return reply, err
 		}
-		return r.server.catalog.GetSnapshot().AppendSystemScan(reply, request), nil
+		return finishReply(r.server.catalog.GetSnapshot().AppendSystemScan(reply, request))
 	}
 	isBulk := request.MaxRows > maxInlineRows
 	if isBulk && !r.from.mayBlock() {
@@ -133,7 +142,9 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 			return reply, err
 		}
 		defer r.server.scanGate.Release()
-		reply = r.borrowLargeBuffer()
+		if len(reply) == 0 { // Otherwise the page is an outcome of a batch.
+			reply = r.borrowLargeBuffer()
+		}
 		if err := r.memory.CheckCanceled(); err != nil {
 			return reply, err
 		}
@@ -146,10 +157,10 @@ func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 		return reply, translateError(err)
 	}
 	latency.Observe(time.Since(start).Seconds())
-	return clientrpc.AppendScanTrailer(r.page.GetBuffer(), clientrpc.ScanTrailer{
+	return finishReply(clientrpc.AppendScanTrailer(r.page.GetBuffer(), clientrpc.ScanTrailer{
 		ResumeKey: resumeKey, IsEnd: isEnd, RowCount: r.page.GetRowCount(),
 		RouteVersion: route.Version, RouteCause: route.Cause, CatalogVersion: r.server.catalog.GetSnapshot().GetVersion(),
-	}), nil
+	}))
 }
 
 // appendExplainedGet reports the route and what each source contributed.

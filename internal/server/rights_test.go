@@ -50,6 +50,12 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 			func() error { _, err := table.PinRow(ctx, key); return err },
 			func() error { _, _, err := table.ExplainGet(ctx, key, nil); return err },
 			func() error { _, err := table.ListRegions(ctx); return err },
+			func() error { _, err := table.Count(ctx, client.Range{}); return err },
+			func() error { _, err := listGroups(ctx, table, client.Range{}, newAggregateOptions(0)); return err },
+			func() error {
+				_, err := listRangeRows(ctx, table, []client.Range{{}}, client.ScanOptions{})
+				return err
+			},
 			func() (err error) {
 				for _, scanErr := range table.Scan(ctx, client.Range{}, client.ScanOptions{}) {
 					err = scanErr

@@ -72,7 +72,7 @@ func (c *costBenchmark) measureCost(b *testing.B, name string, callerCount, rowC
 		for range callerCount {
 			callers.Go(func() (err error) {
 				for err == nil && callCount.Add(1) <= int64(b.N) {
-					err = call(b.Context(), c.servers[rand.IntN(len(c.servers))], rand.IntN(benchmarkRowCount-rowCount))
+					err = call(b.Context(), c.servers[rand.IntN(len(c.servers))], rand.IntN(max(benchmarkRowCount-rowCount, 1)))
 				}
 				return err
 			})

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// multiGetSize is the most keys of a row set that are read together.
+	// multiGetSize is the most keys or ranges of a row set that are read together.
 	multiGetSize = 128
 	// progressRowCount is the number of filtered-out rows after which the caller
 	// learns the position, so that its retry need not read them again.
@@ -38,7 +38,7 @@ type rowReader struct {
 	isReversed bool
 	rowLimit   int64
 	counts     bigtablepb.ReadIterationStats
-	// batchSize is the most keys that the next get reads.
+	// batchSize is the most keys or ranges that the next fetch reads.
 	batchSize int
 	// lastKey is the key up to which the row set is complete, or empty.
 	lastKey []byte
@@ -112,9 +112,9 @@ func (r *rowReader) readRanges(ctx context.Context, ranges []client.Range) error
 	return nil
 }
 
-// readFirstRanges reads the first range, or several that are keys. It returns how
-// many it completed, also with an error.
-func (r *rowReader) readFirstRanges(ctx context.Context, ranges []client.Range) (readCount int, _ error) {
+// readFirstRanges reads up to batchSize keys or ranges. It returns how many it
+// completed, also with an error.
+func (r *rowReader) readFirstRanges(ctx context.Context, ranges []client.Range) (readCount int, err error) {
 	var keys [][]byte
 	for len(keys) < min(len(ranges), r.batchSize) && isRowKey(ranges[len(keys)]) {
 		keys = append(keys, ranges[len(keys)].Start)
@@ -122,13 +122,23 @@ func (r *rowReader) readFirstRanges(ctx context.Context, ranges []client.Range) 
 	if err := r.prepareMemory(ctx, cmp.Or(int64(len(keys)), r.countRemainingRows())); err != nil {
 		return 0, err
 	}
-	if len(keys) > 0 {
-		return r.getRows(ctx, keys)
+	batchCount := cmp.Or(len(keys), int(min(int64(len(ranges)), int64(r.batchSize), r.countRemainingRows())))
+	switch {
+	case len(keys) > 0:
+		readCount, err = r.getRows(ctx, keys)
+	case batchCount > 1:
+		readCount, err = r.scanRanges(ctx, ranges[:batchCount])
+	default:
+		err = r.scanRange(ctx, &ranges[0])
+		if err == nil {
+			readCount = 1
+		}
 	}
-	if err := r.scanRange(ctx, &ranges[0]); err != nil {
-		return 0, err
+	r.batchSize = min(2*r.batchSize, multiGetSize)
+	if readCount < batchCount {
+		r.batchSize = max(readCount, 1)
 	}
-	return 1, nil
+	return readCount, err
 }
 
 func isRowKey(keys client.Range) bool {
@@ -179,10 +189,6 @@ func (r *rowReader) getRows(ctx context.Context, keys [][]byte) (readCount int, 
 			break
 		}
 	}
-	r.batchSize = min(2*r.batchSize, multiGetSize)
-	if readCount < len(keys) {
-		r.batchSize = max(readCount, 1)
-	}
 	return readCount, err
 }
 
@@ -190,17 +196,11 @@ func (r *rowReader) getRows(ctx context.Context, keys [][]byte) (readCount int, 
 // keys. It asks the owner for as many rows as are missing, and for more each
 // time that the filter drops some.
 func (r *rowReader) scanRange(ctx context.Context, keys *client.Range) error {
-	options := client.ScanOptions{Reverse: r.isReversed, Selection: &r.plan.Selection, OnEmptyPage: func(boundary []byte) error {
-		return r.sendBoundary(ctx, boundary)
-	}}
+	options := r.newScanOptions(ctx)
 	for r.countRemainingRows() > 0 {
 		options.Limit = int(min(max(r.countRemainingRows(), 4*int64(options.Limit)), math.MaxInt32))
 		rowCount, err := r.scanRows(ctx, *keys, options)
-		if len(r.lastKey) > 0 && r.isReversed {
-			*keys = keys.Intersect(client.Range{End: bytes.Clone(r.lastKey)})
-		} else if len(r.lastKey) > 0 {
-			*keys = keys.Intersect(client.Range{Start: row.AppendSuccessor(nil, r.lastKey)})
-		}
+		*keys = r.removeReadKeys(*keys)
 		if err != nil || rowCount < options.Limit {
 			return err
 		}

@@ -18,12 +18,12 @@ var (
 	embeddedFormulaPattern = regexp.MustCompile(`[,;\t\n][\s"]*[-=+@]`)
 )
 
-// escapeField returns a CSV field that a spreadsheet does not evaluate, and that
+// EscapeField returns a CSV field that a spreadsheet does not evaluate, and that
 // unescapeField maps back to value:
 //
 //	=SUM(A1)  ->  '=SUM(A1)
 //	\xff      ->  '"\xff"    also empty, padded and already escaped values
-func escapeField(value string) string {
+func EscapeField(value string) string {
 	switch {
 	case value == "" || !isPlainText(value) || strings.TrimSpace(value) != value || unescapeField(value) != value ||
 		(strings.ContainsAny(value, ",;\t\n") && embeddedFormulaPattern.MatchString(value)):
@@ -41,7 +41,7 @@ func isPlainText(value string) bool {
 	})
 }
 
-// unescapeField changes only what escapeField can produce, so that a name such
+// unescapeField changes only what EscapeField can produce, so that a name such
 // as 's-Hertogenbosch keeps its apostrophe.
 func unescapeField(text string) string {
 	if len(text) < 2 || text[0] != '\'' {

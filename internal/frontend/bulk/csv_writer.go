@@ -35,7 +35,7 @@ func listColumns(ctx context.Context, scanner tableScanner, keys client.Range) (
 	scanner.visitRow = func(next client.Row) error {
 		for index := range next.Cells {
 			if name = appendColumnName(name[:0], &next.Cells[index]); !names[string(name)] {
-				names[string(name)], nameBytes = true, nameBytes+len(escapeField(string(name)))
+				names[string(name)], nameBytes = true, nameBytes+len(EscapeField(string(name)))
 			}
 		}
 		if len(names) > maxCSVColumnCount || nameBytes > sampleBytes/4 {
@@ -79,7 +79,7 @@ func exportCSV(ctx context.Context, scanner tableScanner, output io.Writer, opti
 	}
 	for _, name := range names {
 		writer.indexes[name] = len(writer.record)
-		writer.record = append(writer.record, escapeField(name))
+		writer.record = append(writer.record, EscapeField(name))
 	}
 	scanner.visitRow = writer.addCells
 	if err := scanner.scanRange(ctx, options.Keys); err != nil {
@@ -97,7 +97,7 @@ func (w *csvWriter) addCells(part client.Row) error {
 			return err
 		}
 		clear(w.record)
-		w.key, w.record[0], w.recordBytes = append(w.key[:0], part.Key...), escapeField(string(part.Key)), 0
+		w.key, w.record[0], w.recordBytes = append(w.key[:0], part.Key...), EscapeField(string(part.Key)), 0
 		w.progress.RowCount.Add(1)
 	}
 	for cellIndex := range part.Cells {
@@ -107,7 +107,7 @@ func (w *csvWriter) addCells(part client.Row) error {
 		if !found {
 			return fmt.Errorf("column %.64q was created during the export; run it again, export JSON Lines, or select with --column", w.name)
 		}
-		w.record[index] = escapeField(string(cell.Value))
+		w.record[index] = EscapeField(string(cell.Value))
 		// Quoting can double a field's length.
 		if w.recordBytes += len(w.record[index]); w.recordBytes > maxRecordBytes/2 {
 			return fmt.Errorf("row %.64q exceeds %d MiB as CSV; export JSON Lines", part.Key, maxRecordBytes/2>>20)

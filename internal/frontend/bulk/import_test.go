@@ -205,13 +205,13 @@ func TestEverySkippedLineIsReported(t *testing.T) {
 func TestEscapedFieldIsReversibleAndNoFormula(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		value := strings.Join(rapid.SliceOfN(rapid.SampledFrom(strings.Split("=+-@'\" \t\r\n;,a1\\\x00\xff\u00a0", "")), 0, 6).Draw(t, "characters"), "")
-		escaped := escapeField(value)
+		escaped := EscapeField(value)
 		require.Equal(t, value, unescapeField(strings.TrimSpace(escaped)))
 		if !negativeNumberPattern.MatchString(escaped) {
 			require.NotRegexp(t, `(^\s*|[,;\t\r\n][\s"]*)[-=+@]`, escaped)
 		}
 	})
-	require.Equal(t, []string{"-1.5", "'=1+1", "a, b"}, []string{escapeField("-1.5"), escapeField("=1+1"), escapeField("a, b")})
+	require.Equal(t, []string{"-1.5", "'=1+1", "a, b"}, []string{EscapeField("-1.5"), EscapeField("=1+1"), EscapeField("a, b")})
 }
 
 func FuzzImport(f *testing.F) {

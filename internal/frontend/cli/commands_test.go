@@ -39,6 +39,7 @@ func TestClientCommandsOverTLS(t *testing.T) {
 	require.JSONEq(t, `{"compaction_paused":false,"balancer_paused":true}`, requireSuccess(t, "settings --balancer-paused --json"))
 	t.Run("tables", checkTableCommands)
 	t.Run("rows", checkRowCommands)
+	t.Run("count and aggregate", checkAggregateCommands)
 	t.Run("destructive commands", checkDestructiveCommands)
 	t.Run("bulk data", checkBulkCommands)
 	t.Run("regions and nodes", checkRegionAndNodeCommands)

@@ -49,7 +49,8 @@ func NewRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newDeleteCommand(), newDeleteRangeCommand())
+	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newCountCommand(), newAggregateCommand(),
+		newDeleteCommand(), newDeleteRangeCommand())
 	addHelpGroup(root, "Bulk data:", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand())
 	addHelpGroup(root, "Administration:", newStatusCommand(), newSettingsCommand(), newTableCommand(), newRegionCommand(), newNodeCommand(), newClockCommand())
 	addHelpGroup(root, "Deployment:", newClusterCommand(), newServerCommand(), newCoordinatorCommand(), newGatewayCommand(), newCertificatesCommand())

@@ -59,6 +59,14 @@ func (r *Row) AppendCells(cells []Cell) ([]Cell, error) {
 	return cells, reader.Err()
 }
 
+// GetFirstValue returns the value of the row's first cell, or nil if it has none.
+func (r *Row) GetFirstValue() []byte {
+	var decoder Decoder
+	decoder.resetInput(r.Data)
+	_, _, value := decoder.readCell()
+	return value
+}
+
 // GetDigest hashes the row's cells, for ConditionDigestEquals. An absent row
 // has the digest of the zero Row. The encoding of a set of cells is unique.
 func (r *Row) GetDigest() []byte {

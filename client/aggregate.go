@@ -1,0 +1,99 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+)
+
+// AggregateOptions configure [Table.Aggregate].
+type AggregateOptions struct {
+	// Family and Qualifier name the column. Only its newest version counts, and a row
+	// without it is omitted.
+	Family, Qualifier string
+	// GroupPrefixLength is the number of leading key bytes that name a row's group. A
+	// shorter key is a group by itself. With 0, all rows are one group.
+	GroupPrefixLength int
+	// Int64 reads values as 8-byte big-endian integers, such as those of
+	// [Mutation.Increment], instead of decimal text such as "-12.5" or "1e-3".
+	Int64 bool
+}
+
+// Group is the aggregate of the rows whose keys have one prefix.
+type Group struct {
+	Prefix []byte `json:"group"`
+	Count  int64  `json:"count"`
+	// Sum, Min and Max are exact decimal text without an exponent.
+	Sum string `json:"sum"`
+	Min string `json:"min"`
+	Max string `json:"max"`
+}
+
+// Count returns the number of rows in keys. It reads them as [Table.Aggregate] does.
+func (t *Table) Count(ctx context.Context, keys Range) (rowCount int64, err error) {
+	job := aggregation{table: t, selection: Selection{KeysOnly: true}}
+	err = job.yieldGroups(ctx, keys, func(group *aggregate.Group) bool {
+		rowCount = group.Count
+		return true
+	})
+	return rowCount, t.wrapError("count rows from", keys.Start, err)
+}
+
+// Aggregate yields the groups of the rows in keys that have a column, in key order. The
+// owners compute them, for up to 32 regions at once. As in [Table.Scan], no row counts
+// twice, none that is present throughout is omitted, and the result is not a snapshot.
+// Memory does not grow with the number of groups.
+//
+// An error is the last element, and the groups before it are complete. A value that is
+// not a number is an [ErrInvalid] that names its row.
+func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOptions) iter.Seq2[Group, error] {
+	job := aggregation{
+		table:     t,
+		query:     aggregate.Query{Encoding: aggregate.EncodingDecimal, PrefixLength: options.GroupPrefixLength},
+		selection: Selection{Columns: []Column{{Family: []byte(options.Family), Qualifier: []byte(options.Qualifier)}}, MaxVersions: 1},
+	}
+	if options.Int64 {
+		job.query.Encoding = aggregate.EncodingInt64
+	}
+	return func(yield func(Group, error) bool) {
+		err := job.yieldGroups(ctx, keys, func(group *aggregate.Group) bool {
+			return yield(Group{append([]byte{}, group.Prefix...), group.Count, group.Sum.String(), group.Min.String(), group.Max.String()}, nil)
+		})
+		if err != nil {
+			yield(Group{}, t.wrapError("aggregate from", keys.Start, err))
+		}
+	}
+}
+
+// yieldGroups merges the partial groups of adjacent pages, and yields the complete ones.
+func (a *aggregation) yieldGroups(ctx context.Context, keys Range, yield func(*aggregate.Group) bool) error {
+	if err := cmp.Or(a.query.Validate(), a.selection.Validate(), keys.Validate()); err != nil || keys.IsEmpty() {
+		return err
+	}
+	var group, next aggregate.Group
+	for encoded, err := range a.fetchChunks(ctx, keys) {
+		if err != nil {
+			return err
+		}
+		for len(encoded) > 0 {
+			encoded, err = next.Decode(encoded)
+			switch {
+			case err != nil:
+				return err
+			case group.Count > 0 && bytes.Equal(next.Prefix, group.Prefix):
+				group.Merge(&next)
+			case group.Count > 0 && !yield(&group):
+				return nil
+			default:
+				group = next
+			}
+		}
+	}
+	if group.Count > 0 {
+		yield(&group)
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+)
+
+const (
+	// maxConcurrentPartitionCount bounds the partitions that an aggregation reads at once.
+	maxConcurrentPartitionCount = 32
+	// groupChunkBytes is the size of unread groups at which a partition waits for the caller.
+	groupChunkBytes = 256 << 10
+)
+
+// aggregation divides a key range into partitions at the cached region boundaries, and
+// reads each as a scan does. The partitions are disjoint and cover the range whatever
+// the regions are by then, so a stale boundary cannot skip or repeat a row.
+type aggregation struct {
+	table     *Table
+	query     aggregate.Query
+	selection Selection
+}
+
+// groupChunk is the encoded groups of consecutive pages, or the error that ends a partition.
+type groupChunk struct {
+	encoded  []byte
+	identity tableIdentity
+	err      error
+}
+
+// fetchChunks yields the encoded groups of the pages of keys, in key order.
+func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var identity tableIdentity
+		var queue []chan groupChunk
+		for hasRest := true; hasRest || len(queue) > 0; queue = queue[1:] {
+			for hasRest && len(queue) < maxConcurrentPartitionCount {
+				if err := a.loadRoute(ctx, keys.Start); err != nil {
+					yield(nil, err)
+					return
+				}
+				cursor := scanCursor{table: a.table, options: ScanOptions{Selection: &a.selection}, keys: keys}
+				keys, hasRest = a.table.skipRegion(keys, false)
+				if hasRest {
+					cursor.keys.End = keys.Start
+				}
+				chunks := make(chan groupChunk)
+				workers.Go(func() { a.readPartition(ctx, &cursor, chunks) })
+				queue = append(queue, chunks)
+			}
+			for chunk := range queue[0] {
+				if !yield(chunk.encoded, cmp.Or(chunk.err, identity.checkUnchanged(chunk.identity))) {
+					return
+				}
+			}
+			// A canceled partition may have ended without its last chunk.
+			if ctx.Err() != nil {
+				yield(nil, newContextError(ctx, nil))
+				return
+			}
+		}
+	}
+}
+
+// loadRoute caches the region of key.
+func (a *aggregation) loadRoute(ctx context.Context, key []byte) error {
+	lookup := operation{table: a.table, ctx: ctx}
+	defer lookup.releaseContext()
+	_, err := lookup.findRoute(clientrpc.Target{Key: key})
+	return err
+}
+
+// readPartition sends the groups of cursor's keys to chunks, and closes it.
+func (a *aggregation) readPartition(ctx context.Context, cursor *scanCursor, chunks chan<- groupChunk) {
+	defer close(chunks)
+	for isLast := false; !isLast; {
+		var chunk groupChunk
+		for !isLast && len(chunk.encoded) < groupChunkBytes {
+			chunk.encoded, isLast, chunk.err = a.appendPage(ctx, cursor, chunk.encoded)
+		}
+		chunk.identity = cursor.identity
+		select {
+		case chunks <- chunk:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// appendPage appends the groups of the next page, and advances cursor past it.
+func (a *aggregation) appendPage(ctx context.Context, cursor *scanCursor, encoded []byte) (extended []byte, isLast bool, err error) {
+	request := clientrpc.AggregateRequest{Query: a.query, Scan: cursor.newRequest(cursor.keys, largestPageBytes)}
+	reply, destination, err := a.table.sendRouted(ctx, rpc.MethodAggregate, request.Scan.Target, nil, nil,
+		func(payload []byte, target clientrpc.Target) []byte {
+			request.Scan.Target = target
+			return request.Append(payload)
+		})
+	if err != nil {
+		return nil, true, err
+	}
+	if err := cursor.identity.checkUnchanged(getTableIdentity(destination.target)); err != nil {
+		return nil, true, err
+	}
+	groups, trailer, err := clientrpc.DecodeScanReply(reply)
+	if err != nil {
+		return nil, true, err
+	}
+	isLast, err = cursor.advancePast(&trailer)
+	return append(encoded, groups...), isLast, err
+}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+)
+
+const (
+	// multiScanPageBytes is the default size of the first page of each range.
+	multiScanPageBytes = 32 << 10
+	// maxMultiScanBytes is the size of unread pages above which no batch is requested.
+	maxMultiScanBytes = 4 << 20
+)
+
+// RangeRow is a row of a [Table.MultiScan].
+type RangeRow struct {
+	Row
+	// RangeIndex is the index of the range that has the row.
+	RangeIndex int
+	// BufferedBytes is the size of the fetched pages of later ranges. It lets a proxy
+	// account for its memory.
+	BufferedBytes int
+}
+
+// MultiScan yields what [Table.Scan] yields for each of ranges in turn, but reads the
+// first pages of up to 1,000 ranges with one request per server. options apply to each
+// range, so Reverse with a Limit of 1 yields the last row of each. Ranges may overlap
+// and be in any order. An error is the last element.
+func (t *Table) MultiScan(ctx context.Context, ranges []Range, options ScanOptions) iter.Seq2[RangeRow, error] {
+	return func(yield func(RangeRow, error) bool) {
+		scan := multiScan{table: t, ranges: ranges, options: options}
+		if err := scan.prepareEntries(); err != nil {
+			yield(RangeRow{}, err)
+			return
+		}
+		index := 0
+		yieldRow := func(stored Row, err error) bool { return yield(RangeRow{stored, index, scan.bufferedBytes}, err) }
+		for ; index < len(ranges); index++ {
+			if !ranges[index].IsEmpty() && !scan.yieldRange(ctx, index, yieldRow) {
+				return
+			}
+		}
+	}
+}
+
+// multiScan is the state of one MultiScan.
+type multiScan struct {
+	table   *Table
+	ranges  []Range
+	options ScanOptions
+	// entries has the request for the first page of each range.
+	entries       []batchEntry
+	bufferedBytes int
+	identity      tableIdentity
+}
+
+func (s *multiScan) newCursor(index int) scanCursor {
+	return scanCursor{
+		table: s.table, options: s.options, keys: s.ranges[index],
+		pageBytes: cmp.Or(s.options.PageBytes, multiScanPageBytes), identity: s.identity,
+	}
+}
+
+func (s *multiScan) newRequest(index int) clientrpc.ScanRequest {
+	cursor := s.newCursor(index)
+	return cursor.newRequest(cursor.keys, cursor.pageBytes)
+}
+
+func (s *multiScan) prepareEntries() error {
+	if err := s.options.validateLimit(); err != nil {
+		return s.table.wrapError("scan from", nil, err)
+	}
+	s.entries = make([]batchEntry, len(s.ranges))
+	for index, keys := range s.ranges {
+		request, entry := s.newRequest(index), &s.entries[index]
+		entry.key, entry.isBeforeKey, entry.isDone = request.Target.Key, request.Target.Before, keys.IsEmpty()
+		if err := request.Validate(); err != nil && !entry.isDone {
+			return s.table.wrapError("scan from", entry.key, kindError{err, ErrInvalid})
+		}
+	}
+	return nil
+}
+
+// yieldRange yields the rows of the range at index, and reports whether the scan may continue.
+func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, error) bool) bool {
+	entry, cursor := &s.entries[index], s.newCursor(index)
+	if !entry.isDone {
+		s.bufferedBytes += s.table.sendBatch(ctx, rpc.MethodMultiScan, s.entries[index:], maxMultiScanBytes-s.bufferedBytes,
+			func(payload []byte, offset int, target clientrpc.Target) []byte {
+				request := s.newRequest(index + offset)
+				request.Target = target
+				return request.Append(payload)
+			})
+	}
+	var first scanPage
+	if entry.isDone {
+		first = scanPage{buffer: pageBuffers.Get().(*pageBuffer), target: entry.route.target, err: entry.err}
+		if first.err == nil {
+			first.rows, first.trailer, first.err = clientrpc.DecodeScanReply(entry.reply)
+		}
+		request := cursor.newRequest(cursor.keys, cursor.pageBytes)
+		cursor.acceptPage(&first, &request)
+		s.bufferedBytes, entry.reply = s.bufferedBytes-len(entry.reply), nil
+	} else {
+		first = cursor.fetchPage(ctx) // The pages of later ranges have reached maxMultiScanBytes.
+	}
+	s.identity = cursor.identity
+	return cursor.yieldPages(ctx, &first, yield)
+}

@@ -1,0 +1,123 @@
+package bigtable
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
+)
+
+const queryGroupCount, rowsPerGroup, queryRegionCount, queryRangeCount = 20_000, 100, 40, 5000
+
+func formatGroupKey(groupIndex, rowIndex int) []byte {
+	return fmt.Appendf(nil, "%010d#%010d", groupIndex, rowIndex)
+}
+
+func startQueryBenchmark(b *testing.B) *costBenchmark {
+	c := &costBenchmark{cluster: localclustertest.StartCluster(b, localcluster.Options{ServerCount: 5})}
+	nodes := c.cluster.ListNodes()
+	c.servers = []stubs{dialStubs(b, nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Role == localcluster.RoleServer })].BigtableAddress)}
+	opened, err := c.cluster.OpenClient()
+	require.NoError(b, err)
+	b.Cleanup(func() { opened.Close() })
+	spec := client.TableSpec{Name: tableID, Families: []client.Family{{Name: "a", MaxVersions: 1}}}
+	for index := 1; index < queryRegionCount; index++ {
+		spec.SplitKeys = append(spec.SplitKeys, formatGroupKey(index*queryGroupCount/queryRegionCount, 0))
+	}
+	require.NoError(b, opened.CreateTable(b.Context(), spec))
+	c.native = opened.Table(tableID)
+	var mutations []*client.Mutation
+	for index := range queryGroupCount * rowsPerGroup {
+		mutation := client.NewMutation(formatGroupKey(index%queryGroupCount, index/queryGroupCount))
+		for _, qualifier := range benchmarkQualifiers {
+			mutation.Set("a", qualifier, fmt.Appendf(nil, "%.3f", 1000*rand.Float64()))
+		}
+		mutations = append(mutations, mutation)
+		if len(mutations) == queryGroupCount {
+			_, err := c.native.MutateBatch(b.Context(), mutations)
+			require.NoError(b, err)
+			mutations = nil
+		}
+	}
+	require.NoError(b, c.native.Flush(b.Context()))
+	require.NoError(b, c.native.Compact(b.Context()))
+	return c
+}
+
+// BenchmarkQueries times aggregates and reads of many ranges on five server processes,
+// with two million compacted rows of eight cells.
+func BenchmarkQueries(b *testing.B) {
+	c := startQueryBenchmark(b)
+	c.measureCost(b, "count", 1, queryGroupCount*rowsPerGroup, func(ctx context.Context, _ stubs, _ int) error {
+		rowCount, err := c.native.Count(ctx, client.Range{})
+		return checkCount("rows", int(rowCount), queryGroupCount*rowsPerGroup, err)
+	})
+	c.measureCost(b, "aggregate", 1, queryGroupCount*rowsPerGroup, c.aggregateNative)
+
+	var ranges []client.Range
+	var byKey, byRange bigtablepb.RowSet
+	for _, index := range rand.Perm(queryGroupCount)[:queryRangeCount] {
+		newestKey, end := formatGroupKey(index, rowsPerGroup-1), formatGroupKey(index, rowsPerGroup)
+		ranges = append(ranges, client.Range{Start: formatGroupKey(index, 0), End: end})
+		byKey.RowKeys = append(byKey.RowKeys, newestKey)
+		byRange.RowRanges = append(byRange.RowRanges, newRangeSet([][]byte{newestKey, end}, 2).RowRanges...)
+	}
+	c.measureCost(b, "multi-scan", 1, queryRangeCount, func(ctx context.Context, _ stubs, _ int) (err error) {
+		rowCount := 0
+		for _, err = range c.native.MultiScan(ctx, ranges, client.ScanOptions{Reverse: true, Limit: 1}) {
+			rowCount++
+		}
+		return checkCount("rows", rowCount, queryRangeCount, err)
+	})
+	for name, rows := range map[string]*bigtablepb.RowSet{"row-keys": &byKey, "row-ranges": &byRange} {
+		c.measureCost(b, name, 1, queryRangeCount, func(ctx context.Context, server stubs, _ int) error {
+			return readThroughAdapter(ctx, server, rows, queryRangeCount)
+		})
+	}
+
+	b.Run("get-alone", c.measureGetLatency)
+	ctx, cancel := context.WithCancel(b.Context())
+	var background errgroup.Group
+	background.Go(func() (err error) {
+		for err == nil {
+			err = c.aggregateNative(ctx, stubs{}, 0)
+		}
+		return err
+	})
+	b.Run("get-during-aggregate", c.measureGetLatency)
+	cancel()
+	require.ErrorIs(b, background.Wait(), context.Canceled)
+}
+
+func (c *costBenchmark) aggregateNative(ctx context.Context, _ stubs, _ int) error {
+	groupCount := 0
+	for group, err := range c.native.Aggregate(ctx, client.Range{}, client.AggregateOptions{Family: "a", Qualifier: "kwh", GroupPrefixLength: 10}) {
+		if err := checkCount("rows", int(group.Count), rowsPerGroup, err); err != nil {
+			return err
+		}
+		groupCount++
+	}
+	return checkCount("groups", groupCount, queryGroupCount, nil)
+}
+
+func (c *costBenchmark) measureGetLatency(b *testing.B) {
+	var latencies []time.Duration
+	for b.Loop() {
+		start := time.Now()
+		stored, err := c.native.Get(b.Context(), formatGroupKey(rand.IntN(queryGroupCount), rand.IntN(rowsPerGroup)), nil)
+		latencies = append(latencies, time.Since(start))
+		require.NoError(b, checkCount("cells", len(stored.Cells), len(benchmarkQualifiers), err))
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
+}

@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/csv"
+	"encoding/hex"
+	"fmt"
+	"iter"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+)
+
+// maxTableGroupCount bounds the groups that are held in memory to align their columns.
+const maxTableGroupCount = 10_000
+
+func newCountCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "count TABLE", Short: "Count the rows of a key range on the servers", Args: requireArguments(1, 1),
+		Example: "  regiondb count readings --prefix '0000000042#'",
+	}
+	notation, isJSON, bounds := addNotationFlag(command), addJSONFlag(command), addRangeFlags(command)
+	allowEmptyValues(command, "start", "end", "prefix")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		keys, err := bounds.parseRange(notation)
+		if err != nil {
+			return err
+		}
+		rowCount, err := run.client.Table(arguments[0]).Count(run.ctx, keys)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return run.printJSON(map[string]int64{"row_count": rowCount})
+		}
+		run.printLine("%d", rowCount)
+		return nil
+	})
+}
+
+func newAggregateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "aggregate TABLE --column FAMILY:QUALIFIER", Args: requireArguments(1, 1),
+		Short:   "Compute the count, sum, minimum and maximum of a column on the servers",
+		Example: "  regiondb aggregate readings --column m:kwh --group-by-prefix 10 --csv",
+	}
+	notation, isJSON, bounds := addNotationFlag(command), addJSONFlag(command), addRangeFlags(command)
+	allowEmptyValues(command, "start", "end", "prefix")
+	var options client.AggregateOptions
+	flags := command.Flags()
+	columnNames := flags.StringArray("column", nil, "the column `FAMILY:QUALIFIER`; rows without it are omitted")
+	flags.IntVar(&options.GroupPrefixLength, "group-by-prefix", 0, "group the rows by the first `LENGTH` bytes of their keys (default one group)")
+	flags.BoolVar(&options.Int64, "int64", false, "values are 8-byte big-endian integers (default decimal text)")
+	isCSV := flags.Bool("csv", false, "print CSV")
+	command.MarkFlagsMutuallyExclusive("csv", "json")
+	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		if len(*columnNames) != 1 {
+			return fmt.Errorf("got %d columns, expected one --column FAMILY:QUALIFIER", len(*columnNames))
+		}
+		keys, rangeErr := bounds.parseRange(notation)
+		column, hasQualifier, columnErr := parseColumn(notation, (*columnNames)[0])
+		if !hasQualifier {
+			columnErr = fmt.Errorf("--column %.64q is not FAMILY:QUALIFIER", column.Family)
+		}
+		if err := cmp.Or(rangeErr, columnErr); err != nil {
+			return err
+		}
+		options.Family, options.Qualifier = string(column.Family), string(column.Qualifier)
+		groups := run.client.Table(arguments[0]).Aggregate(run.ctx, keys, options)
+		switch {
+		case *isJSON:
+			return printGroupsAsJSON(run.printer, groups)
+		case *isCSV:
+			return printGroupsAsCSV(run.printer, notation, groups)
+		default:
+			return printGroupsAsTable(run.printer, notation, groups)
+		}
+	})
+}
+
+func printGroupsAsJSON(output printer, groups iter.Seq2[client.Group, error]) error {
+	for group, err := range groups {
+		if err != nil {
+			return err
+		}
+		if err := output.printJSON(group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printGroupsAsCSV(output printer, notation *byteNotation, groups iter.Seq2[client.Group, error]) error {
+	writer := csv.NewWriter(output.output)
+	defer writer.Flush()
+	if err := writer.Write([]string{"group", "count", "sum", "min", "max"}); err != nil {
+		return err
+	}
+	for group, err := range groups {
+		if err != nil {
+			return err
+		}
+		prefix := hex.EncodeToString(group.Prefix)
+		if !notation.isHex && prefix != "" {
+			prefix = bulk.EscapeField(string(group.Prefix))
+		}
+		if err := writer.Write([]string{prefix, strconv.FormatInt(group.Count, 10), group.Sum, group.Min, group.Max}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printGroupsAsTable(output printer, notation *byteNotation, groups iter.Seq2[client.Group, error]) error {
+	const header = "GROUP\tCOUNT\tSUM\tMIN\tMAX"
+	var rows [][]any
+	for group, err := range groups {
+		if err != nil {
+			return err
+		}
+		if len(rows) == maxTableGroupCount {
+			output.printTable(header, rows)
+			rows = rows[:0]
+		}
+		rows = append(rows, []any{notation.formatBytes(group.Prefix), group.Count, group.Sum, group.Min, group.Max})
+	}
+	output.printTable(header, rows)
+	return nil
+}

@@ -1,0 +1,8 @@
+// Package aggregate reduces a page of rows to the count, sum, minimum and maximum of
+// each key prefix, and encodes those groups.
+//
+// Invariants:
+//   - Arithmetic is exact: no operation rounds or overflows.
+//   - The rows of a group are adjacent in key order, so merging adjacent groups gives
+//     the same result wherever the pages end.
+package aggregate

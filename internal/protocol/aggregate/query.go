@@ -1,0 +1,87 @@
+package aggregate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// Encoding is how a cell's value represents a number. The values are part of the
+// wire format.
+type Encoding uint64
+
+// The encodings.
+const (
+	// EncodingNone reads no value, and makes every number zero.
+	EncodingNone Encoding = iota
+	EncodingDecimal
+	// EncodingInt64 is 8 bytes of big-endian two's complement, as an increment writes.
+	EncodingInt64
+)
+
+// Query says how to reduce rows. The value of a row is that of its first cell.
+type Query struct {
+	Encoding Encoding
+	// PrefixLength is the number of leading key bytes that name a row's group.
+	PrefixLength int
+}
+
+// Validate checks the query against the limits.
+func (q Query) Validate() error {
+	if q.Encoding > EncodingInt64 {
+		return fmt.Errorf("value encoding %d is unknown: %w", q.Encoding, row.ErrInvalid)
+	}
+	if q.PrefixLength < 0 || q.PrefixLength > row.MaxKeyBytes {
+		return fmt.Errorf("group prefix length is %d, expected 0 to %d: %w", q.PrefixLength, row.MaxKeyBytes, row.ErrInvalid)
+	}
+	return nil
+}
+
+// AppendGroups appends the encoded groups of the rows of page, in their order.
+func (q Query) AppendGroups(buffer, page []byte) ([]byte, error) {
+	var reader row.PageReader
+	var group, next Group
+	for reader.Reset(page); reader.Next(); {
+		key, value := reader.Row.Key, reader.Row.GetFirstValue()
+		number, isValid := q.Encoding.parseValue(value)
+		if !isValid {
+			return buffer, q.Encoding.newValueError(key, value)
+		}
+		next.Prefix, next.Count = key[:min(len(key), q.PrefixLength)], 1
+		next.Sum, next.Min, next.Max = number, number, number
+		switch {
+		case group.Count == 0:
+			group = next
+		case bytes.Equal(next.Prefix, group.Prefix):
+			group.Merge(&next)
+		default:
+			buffer = group.appendEncoding(buffer)
+			group = next
+		}
+	}
+	if group.Count > 0 {
+		buffer = group.appendEncoding(buffer)
+	}
+	return buffer, reader.Err()
+}
+
+func (e Encoding) parseValue(value []byte) (number Number, isValid bool) {
+	switch {
+	case e == EncodingDecimal:
+		return parseDecimal(value)
+	case e == EncodingInt64 && len(value) == 8:
+		return Number{small: int64(binary.BigEndian.Uint64(value))}, true
+	default:
+		return number, e == EncodingNone
+	}
+}
+
+func (e Encoding) newValueError(key, value []byte) error {
+	if e == EncodingInt64 {
+		return fmt.Errorf("row %q has a value of %d bytes, expected a 64-bit integer of 8 bytes", key, len(value))
+	}
+	return fmt.Errorf("row %q has the value %.64q, expected a decimal number such as -12.5 (at most %d bytes, exponent at most %d)",
+		key, value, maxDecimalBytes, maxExponent)
+}
