@@ -36,9 +36,21 @@ type Status struct {
 	// Awaited says what recovery waits for.
 	Awaited      []string            `json:"awaited"`
 	Settings     Settings            `json:"settings"`
+	Retention    Retention           `json:"retention"`
 	Coordinators []CoordinatorStatus `json:"coordinators"`
 	Servers      []ServerStatus      `json:"servers"`
 	Events       []Event             `json:"events"`
+}
+
+// Retention sums the snapshots and the dropped tables.
+type Retention struct {
+	SnapshotCount     uint64 `json:"snapshot_count"`
+	DroppedTableCount uint64 `json:"dropped_table_count"`
+	// PinnedBytes counts the copies of their files that no table needs.
+	PinnedBytes uint64 `json:"pinned_bytes"`
+	// Warnings names each disk on which they pin more than is free, and each of them
+	// that is incomplete or damaged.
+	Warnings []string `json:"warnings"`
 }
 
 // Settings are the cluster-wide operator switches.
@@ -104,6 +116,10 @@ func decodeStatus(source *pb.ClusterStatus) Status {
 		Time: time.UnixMicro(source.GetClusterMicroseconds()), ExpiryHeld: source.GetIsExpiryHeld(),
 		Cuts: append([]string{}, source.GetCuts()...), ReadOnlyRegionCount: source.GetReadOnlyRegionCount(),
 		ClockWarnings: append([]string{}, source.GetClockWarnings()...),
+	}
+	retention := source.GetRetention()
+	status.Retention = Retention{
+		retention.GetSnapshotCount(), retention.GetDroppedTableCount(), retention.GetPinnedBytes(), append([]string{}, retention.GetWarnings()...),
 	}
 	for _, coordinator := range source.GetCoordinators() {
 		status.Coordinators = append(status.Coordinators, CoordinatorStatus{coordinator.Name, coordinator.PeerAddress, coordinator.Reachable})

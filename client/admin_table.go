@@ -95,9 +95,14 @@ func (t *Table) Alter(ctx context.Context, change TableChange) error {
 	return t.applyChange(ctx, "alter", &pb.AdminRequest{Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 }
 
-// Drop deletes the table with its rows.
+// Drop deletes the table and frees its name. Its files stay for a day, in which
+// [Table.Undrop] restores it. [Table.Purge] frees them at once.
 func (t *Table) Drop(ctx context.Context) error {
-	err := t.applyChange(ctx, "drop", &pb.AdminRequest{Operation: &pb.AdminRequest_DropTable{DropTable: &pb.Empty{}}})
+	return t.applyDrop(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_DropTable{DropTable: &pb.Empty{}}})
+}
+
+func (t *Table) applyDrop(ctx context.Context, request *pb.AdminRequest) error {
+	err := t.applyChange(ctx, "drop", request)
 	return cmp.Or(err, t.client.router.updateCache(func(next *locationCache) error {
 		next.evictTable(t.name)
 		return nil

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// requestKeyPrefix holds, by request id, the route that a request addressed
+	// requestKeyPrefix holds, by request id, what a request addressed
 	// at its first attempt.
 	requestKeyPrefix = "admin/"
 	// markerKeyPrefix holds, by request id, the pb.AdminOutcome of a request.
@@ -29,6 +29,7 @@ type admin struct {
 	balancer *balancer
 	// creationTimes holds, by table id, when a creation last made progress.
 	creationTimes map[uint64]time.Time
+	retention     retentionCache
 }
 
 func newAdmin(t *term, recovery *recovery, balancer *balancer) *admin {
@@ -52,7 +53,19 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 	case *pb.AdminRequest_AlterTable:
 		err = a.alterTable(ctx, request, operation.AlterTable)
 	case *pb.AdminRequest_DropTable:
-		err = a.dropTable(ctx, request)
+		err = a.dropTable(ctx, request, pb.Table_STATE_RETAINING)
+	case *pb.AdminRequest_PurgeTable:
+		err = a.dropTable(ctx, request, pb.Table_STATE_DROPPING)
+	case *pb.AdminRequest_UndropTable:
+		err = a.undropTable(ctx, request)
+	case *pb.AdminRequest_CreateSnapshot:
+		err = a.createSnapshot(ctx, request, operation.CreateSnapshot)
+	case *pb.AdminRequest_DropSnapshot:
+		err = a.dropSnapshot(ctx, request, operation.DropSnapshot)
+	case *pb.AdminRequest_RestoreSnapshot:
+		err = a.restoreSnapshot(ctx, request, operation.RestoreSnapshot)
+	case *pb.AdminRequest_ListSnapshots:
+		response.Snapshots = a.buildRetentionReport().snapshots
 	case *pb.AdminRequest_SetGrant:
 		err = a.setGrant(ctx, request, operation.SetGrant)
 	case *pb.AdminRequest_RecordRangeDeletion:
@@ -106,10 +119,19 @@ func (a *admin) getRequestStore(request *pb.AdminRequest) *metastore.Store {
 	return a.store.WithMarker(formatMarkerKey(request))
 }
 
-// hasMarker reports whether request makes its change through getRequestStore.
+// isRequestSettled reports whether an attempt of request has made its change or was refused.
+func (a *admin) isRequestSettled(ctx context.Context, request *pb.AdminRequest) (bool, error) {
+	marker, err := metastore.GetEntry(ctx, a.config.Metastore, formatMarkerKey(request))
+	return marker.GetRevision() != 0, err
+}
+
+// hasMarker reports whether request makes its change through getRequestStore, or only
+// after isRequestSettled.
 func hasMarker(request *pb.AdminRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.AdminRequest_CreateTable, *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
+		*pb.AdminRequest_PurgeTable, *pb.AdminRequest_UndropTable,
+		*pb.AdminRequest_CreateSnapshot, *pb.AdminRequest_DropSnapshot, *pb.AdminRequest_RestoreSnapshot,
 		*pb.AdminRequest_SetSettings, *pb.AdminRequest_SetServerState, *pb.AdminRequest_DeclareGone, *pb.AdminRequest_AcceptDataLoss:
 		return true
 	default:
@@ -141,20 +163,23 @@ func (a *admin) settleOutcome(ctx context.Context, request *pb.AdminRequest, att
 // resolveOnce returns what resolve returned at the first attempt of requestID,
 // on any leader. It turns a relative request, such as "merge with the next
 // region", into a goal that can be pursued repeatedly.
-func (a *admin) resolveOnce(ctx context.Context, requestID uint64, resolve func() (*pb.Route, error)) (*pb.Route, error) {
+func resolveOnce[Message any, Goal interface {
+	*Message
+	proto.Message
+}](ctx context.Context, a *admin, requestID uint64, resolve func() (Goal, error)) (Goal, error) {
 	key := metastore.FormatKey(requestKeyPrefix, requestID)
 	entry, err := metastore.GetEntry(ctx, a.config.Metastore, key)
 	if err != nil {
 		return nil, err
 	}
 	if entry.Revision == 0 {
-		route, err := resolve()
+		goal, err := resolve()
 		if err != nil {
 			return nil, err
 		}
 		result, err := metastore.CommitTxn(ctx, a.config.Metastore, &metastore.Txn{
 			Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
-			Puts:       []*metastore.Entry{{Key: key, Value: metastore.EncodeValue(route)}},
+			Puts:       []*metastore.Entry{{Key: key, Value: metastore.EncodeValue(goal)}},
 			Reads:      []string{key},
 		})
 		if err != nil {
@@ -162,8 +187,8 @@ func (a *admin) resolveOnce(ctx context.Context, requestID uint64, resolve func(
 		}
 		entry = result.Entries[0]
 	}
-	route := &pb.Route{}
-	return route, metastore.DecodeValue(entry, route)
+	goal := Goal(new(Message))
+	return goal, metastore.DecodeValue(entry, goal)
 }
 
 // expireRequests deletes the records of requests after requestRetention.

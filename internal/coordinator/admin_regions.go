@@ -41,7 +41,7 @@ func (a *admin) resolveRegion(ctx context.Context, request *pb.AdminRequest, key
 	if len(key) > row.MaxKeyBytes {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "key has %d bytes, the limit is %d", len(key), row.MaxKeyBytes)
 	}
-	return a.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
+	return resolveOnce(ctx, a, request.RequestId, func() (*pb.Route, error) {
 		table, err := a.findTable(request.Table)
 		if err != nil {
 			return nil, err

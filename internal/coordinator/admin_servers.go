@@ -22,7 +22,7 @@ func (a *admin) findServer(name string) (*pb.Server, error) {
 // setServerState stores the state, and returns when the reconcile tasks have
 // drained or removed the server.
 func (a *admin) setServerState(ctx context.Context, request *pb.AdminRequest, change *pb.SetServerState) error {
-	resolved, err := a.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.Route, error) {
 		server, err := a.findServer(change.GetServer())
 		if err != nil {
 			return nil, err

@@ -29,26 +29,32 @@ func (a *admin) findTable(name string) (*pb.Table, error) {
 	return nil, rpc.Errorf(rpc.CodeNotFound, "table %.200q does not exist", name)
 }
 
-// createTable stores the table as CREATING, adds its regions in batches, and
-// then makes it visible.
 func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, create *pb.CreateTable) error {
 	definition, startKeys, err := defineTable(request.Table, request.RequestId, create)
 	if err != nil {
 		return err
 	}
-	err = retryOperation(ctx, func() error {
-		if marker, err := metastore.GetEntry(ctx, a.config.Metastore, formatMarkerKey(request)); err != nil || marker.Revision != 0 {
+	return a.buildTable(ctx, request, definition, len(startKeys), func(table metastore.Table) error {
+		return a.createRegions(ctx, table, startKeys, nil)
+	})
+}
+
+// buildTable stores the table as CREATING, repeats addRegions until it succeeds, and
+// then makes the table visible.
+func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, definition *pb.Table, regionCount int, addRegions func(metastore.Table) error) error {
+	err := retryOperation(ctx, func() error {
+		if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
 			return err
 		}
-		table, err := a.claimTableName(ctx, definition, len(startKeys))
+		table, err := a.claimTableName(ctx, definition, regionCount)
 		if err != nil || table.State == pb.Table_STATE_READY {
 			return err
 		}
-		if err := a.createRegions(ctx, table, startKeys); err != nil {
+		if err := addRegions(table); err != nil {
 			return err
 		}
 		_, err = a.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
-			if table.State == pb.Table_STATE_DROPPING {
+			if isDropped(table) {
 				return fmt.Errorf("the creation of table %q expired", table.Name)
 			}
 			table.State = pb.Table_STATE_READY
@@ -57,7 +63,7 @@ func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, creat
 		if err != nil {
 			return err
 		}
-		a.recordEvent("create", "", "created table %s with %s", table.Name, english.Plural(len(startKeys), "region", ""))
+		a.recordEvent("create", "", "created table %s with %s", table.Name, english.Plural(regionCount, "region", ""))
 		return nil
 	})
 	if err == nil {
@@ -92,7 +98,7 @@ func (a *admin) claimTableName(ctx context.Context, definition *pb.Table, region
 			return table, err
 		}
 		return table, errRepeat
-	case table.State != pb.Table_STATE_DROPPING && table.CreationRequestId == definition.CreationRequestId:
+	case !isDropped(table.Table) && table.CreationRequestId == definition.CreationRequestId:
 		return table, nil
 	case table.State == pb.Table_STATE_READY:
 		return table, rpc.Errorf(rpc.CodeAlreadyExists, "table %q already exists", table.Name)
@@ -102,8 +108,9 @@ func (a *admin) claimTableName(ctx context.Context, definition *pb.Table, region
 }
 
 // createRegions adds the regions that do not exist yet. Their ids follow from
-// their indexes, so two leaders cannot both add one.
-func (a *admin) createRegions(ctx context.Context, table metastore.Table, startKeys [][]byte) error {
+// their indexes, so two leaders cannot both add one. parts is nil, or has the
+// files of each region.
+func (a *admin) createRegions(ctx context.Context, table metastore.Table, startKeys [][]byte, parts []metastore.SnapshotPart) error {
 	existing := queryCluster(a.tracker, func(c clusterView) map[uint64]struct{} { return maps.Clone(c.regionsByTable[table.Id]) })
 	var routes []*pb.Route
 	for index, startKey := range startKeys {
@@ -119,11 +126,24 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 	if len(planner.preferred) == 0 {
 		return rpc.Errorf(rpc.CodeUnavailable, "no active server can take the regions of table %q", table.Name)
 	}
-	regions := planner.planCreation(routes, table.Schema)
+	var regions []metastore.Region
+	var sourceConditions []*metastore.Condition
+	if parts == nil {
+		regions = planner.planCreation(routes, table.Schema)
+	} else {
+		for _, route := range routes {
+			part := parts[route.RegionId-table.FirstRegionId]
+			regions = append(regions, planner.planRestoredRegion(route, part))
+			sourceConditions = append(sourceConditions, metastore.RequirePart(part))
+		}
+	}
 	// One batch at a time leaves the metastore free for fences and flushes.
 	for _, batch := range divideIntoBatches(regions) {
 		a.runLocked(func() { a.creationTimes[table.Id] = time.Now() })
 		replacement := metastore.Replacement{New: regions[batch.start:batch.end], Conditions: []*metastore.Condition{metastore.RequireTable(table)}}
+		if parts != nil {
+			replacement.Conditions = append(replacement.Conditions, sourceConditions[batch.start:batch.end]...)
+		}
 		if _, err := a.store.ReplaceRegions(ctx, replacement); err != nil {
 			return fmt.Errorf("create regions of table %q: %w", table.Name, err)
 		}
@@ -247,92 +267,4 @@ func (a *admin) recordRangeDeletion(tableName string, deletion *pb.RangeDeletion
 		a.recordEvent("delete", "", "deleted the rows of table %s in [%.64q, %.64q)", table.Name, deletion.GetStartKey(), deletion.GetEndKey())
 	}
 	return err
-}
-
-// dropTable marks the table, and returns when deleteTable has finished.
-func (a *admin) dropTable(ctx context.Context, request *pb.AdminRequest) error {
-	resolved, err := a.resolveOnce(ctx, request.RequestId, func() (*pb.Route, error) {
-		table, err := a.findTable(request.Table)
-		return &pb.Route{TableId: table.GetId()}, err
-	})
-	if err != nil {
-		return err
-	}
-	table, err := a.getRequestStore(request).UpdateTable(ctx, resolved.TableId, func(table *pb.Table) error {
-		if err := checkUnprotected(table); err != nil {
-			return err
-		}
-		table.State = pb.Table_STATE_DROPPING
-		return nil
-	})
-	if err != nil && !errors.Is(err, metastore.ErrNotFound) {
-		return err
-	}
-	if err == nil && table.State != pb.Table_STATE_DROPPING {
-		return nil // An earlier attempt was refused, which settleOutcome reports.
-	}
-	return a.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[resolved.TableId].Table == nil })
-}
-
-// deleteTable deletes the regions of a DROPPING table, and then the table. It
-// first waits until their owners have closed them, so that no write to the old
-// table is acknowledged after its name is free.
-func (a *admin) deleteTable(ctx context.Context, tableID uint64) error {
-	name := queryCluster(a.tracker, func(c clusterView) string { return c.Tables[tableID].GetName() })
-	err := retryOperation(ctx, func() error {
-		if err := a.tracker.mirror.Sync(ctx); err != nil {
-			return err
-		}
-		var regions []metastore.Region
-		a.tracker.viewCluster(func(c clusterView) {
-			for regionID := range c.regionsByTable[tableID] {
-				regions = append(regions, c.Regions[regionID])
-			}
-		})
-		if len(regions) == 0 {
-			return nil
-		}
-		if err := a.checkClosed(ctx, regions); err != nil {
-			return err
-		}
-		for _, batch := range divideIntoBatches(regions) {
-			if _, err := a.store.ReplaceRegions(ctx, metastore.Replacement{Old: regions[batch.start:batch.end]}); err != nil {
-				return err
-			}
-		}
-		return errRepeat
-	})
-	if err != nil {
-		return err
-	}
-	if err := a.store.DeleteTable(ctx, tableID); err != nil {
-		return err
-	}
-	a.recordEvent("drop", "", "dropped table %s", name)
-	return a.tracker.mirror.Sync(ctx)
-}
-
-// checkClosed succeeds if no owner can still serve one of regions.
-func (a *admin) checkClosed(ctx context.Context, regions []metastore.Region) error {
-	routesByOwner := map[uint64][]*pb.Route{}
-	for _, region := range regions {
-		routesByOwner[region.Route.Incarnation] = append(routesByOwner[region.Route.Incarnation], region.Route)
-	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCallCount)
-	for incarnation, routes := range routesByOwner {
-		if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
-			continue
-		}
-		group.Go(func() error {
-			sample, err := a.fetchSample(ctx, incarnation)
-			for _, route := range routes {
-				if sample.getRegion(route.RegionId, route.Epoch).RegionReport != nil {
-					return fmt.Errorf("region %d is still open", route.RegionId)
-				}
-			}
-			return err
-		})
-	}
-	return group.Wait()
 }

@@ -60,7 +60,7 @@ func (b *balancer) removeServer(ctx context.Context, serverID uint64) error {
 	isUnused := queryCluster(b.tracker, func(c clusterView) bool {
 		server = c.Servers[serverID]
 		return server.GetState() == pb.Server_STATE_REMOVING && len(c.regionsByOwner[server.Incarnation]) == 0 &&
-			len(c.regionsByHolder[serverID]) == 0
+			len(c.regionsByHolder[serverID]) == 0 && len(c.partsByHolder[serverID]) == 0
 	})
 	if !isUnused {
 		return nil

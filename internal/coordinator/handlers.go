@@ -14,6 +14,7 @@ func (c *Coordinator) registerHandlers(server *rpc.Server) {
 	server.HandleAsync(noderpc.PollCatalog.Method, feed.handlePoll)
 	noderpc.GetCatalogVersion.Handle(server, c.handleGetCatalogVersion)
 	noderpc.ListFileReferences.Handle(server, c.handleListFileReferences)
+	noderpc.ListCustody.Handle(server, c.handleListCustody)
 	noderpc.CheckLeader.Handle(server, func(context.Context, *pb.Empty) (*pb.Empty, error) {
 		_, err := c.getLeader()
 		return &pb.Empty{}, err

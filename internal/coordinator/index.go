@@ -19,6 +19,8 @@ type index struct {
 	regionsByLog regionSets
 	// regionsByTable holds the regions of a table.
 	regionsByTable regionSets
+	// partsByHolder and partsBySnapshot hold the ids of snapshot parts.
+	partsByHolder, partsBySnapshot regionSets
 	// schemaCounts counts the manifests at each version of a table's schema.
 	schemaCounts map[schemaID]int
 	// lifetimes has an entry for each live incarnation.
@@ -56,9 +58,19 @@ func (s regionSets) setMembership(key, regionID uint64, isMember bool) {
 	s[key][regionID] = struct{}{}
 }
 
+// setHolders sets the membership of id for each server with a file of manifest.
+func (s regionSets) setHolders(manifest *pb.Manifest, id uint64, isMember bool) {
+	for _, reference := range manifest.Files {
+		for _, serverID := range reference.File.ReplicaServerIds {
+			s.setMembership(serverID, id, isMember)
+		}
+	}
+}
+
 func newIndex() *index {
 	return &index{
 		regionsByOwner: regionSets{}, regionsByHolder: regionSets{}, regionsByLog: regionSets{}, regionsByTable: regionSets{},
+		partsByHolder: regionSets{}, partsBySnapshot: regionSets{},
 		schemaCounts: map[schemaID]int{}, lifetimes: map[uint64]*lifetime{}, restartTimes: map[uint64]time.Time{},
 	}
 }
@@ -81,6 +93,10 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 		} else if change.Old != nil && change.Old.Incarnation != change.New.Incarnation {
 			x.restartTimes[change.ID] = now
 		}
+	}
+	for _, change := range changes.Parts {
+		x.setPart(change.Old, false)
+		x.setPart(change.New, true)
 	}
 	for _, change := range changes.Regions {
 		x.setRegion(change.Old, false)
@@ -107,16 +123,19 @@ func (x *index) setRegion(region metastore.Region, isPresent bool) {
 	for _, source := range region.Manifest.Logs {
 		x.regionsByLog.setMembership(source.Incarnation, route.RegionId, isPresent)
 	}
-	for _, reference := range region.Manifest.Files {
-		for _, serverID := range reference.File.ReplicaServerIds {
-			x.regionsByHolder.setMembership(serverID, route.RegionId, isPresent)
-		}
-	}
+	x.regionsByHolder.setHolders(region.Manifest, route.RegionId, isPresent)
 	schema := schemaID{route.TableId, region.Manifest.Schema.GetVersion()}
 	if isPresent {
 		x.schemaCounts[schema]++
 	} else if x.schemaCounts[schema]--; x.schemaCounts[schema] == 0 {
 		delete(x.schemaCounts, schema)
+	}
+}
+
+func (x *index) setPart(part metastore.SnapshotPart, isPresent bool) {
+	if part.SnapshotPart != nil {
+		x.partsBySnapshot.setMembership(part.SnapshotId, part.GetID(), isPresent)
+		x.partsByHolder.setHolders(part.Manifest, part.GetID(), isPresent)
 	}
 }
 

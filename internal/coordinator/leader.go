@@ -38,7 +38,11 @@ func (l *leader) runTerm() {
 	for l.ctx.Err() == nil {
 		membershipChanged := l.tracker.membershipChanged.WatchNext()
 		suspects, suspectsChanged := l.monitor.GetSuspects()
-		l.tracker.viewCluster(func(c clusterView) { l.startDueTasks(c, suspects) })
+		now := l.timeKeeper.ReadClock()
+		l.tracker.viewCluster(func(c clusterView) {
+			l.startDueTasks(c, suspects)
+			l.startSnapshotTasks(c, now.ClusterMicroseconds, now.IsExpiryHeld)
+		})
 		select {
 		case <-membershipChanged:
 		case <-suspectsChanged:
@@ -77,8 +81,21 @@ func (l *leader) startDueTasks(c clusterView, suspects []uint64) {
 		switch table.State {
 		case pb.Table_STATE_CREATING:
 			l.startTask("expire table creation", id, l.admin.expireCreation)
+		case pb.Table_STATE_RETAINING:
+			l.startTask("retain table", id, l.admin.retainTable)
 		case pb.Table_STATE_DROPPING:
 			l.startTask("delete table", id, l.admin.deleteTable)
+		}
+	}
+}
+
+func (l *leader) startSnapshotTasks(c clusterView, clusterTime int64, isExpiryHeld bool) {
+	for id, snapshot := range c.Snapshots {
+		switch expiryTime := getExpiryTime(snapshot); {
+		case snapshot.State == pb.Snapshot_STATE_CREATING:
+			l.startTask("complete snapshots", snapshot.Table.Id, l.admin.completeSnapshots)
+		case snapshot.State == pb.Snapshot_STATE_DELETING, expiryTime != 0 && expiryTime < clusterTime && !isExpiryHeld && c.Tables[id].Table == nil:
+			l.startTask("delete snapshot", id, l.admin.deleteSnapshot)
 		}
 	}
 }

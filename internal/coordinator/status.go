@@ -33,6 +33,7 @@ func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
 	})
 	a.addClockStatus(status, samples)
 	a.addCuts(status, samples)
+	a.addRetentionStatus(status, samples)
 	if machineCount := countLiveMachines(status.Servers); machineCount < placement.ReplicaCount {
 		status.Awaited = append(status.Awaited,
 			fmt.Sprintf("writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount))
@@ -70,14 +71,16 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 			serverStatus.Impairment, serverStatus.RequestRate = sample.report.Impairment, sample.requestRate
 			serverStatus.DiskFreeBytes = sample.report.DiskFreeBytes
 			status.UnderReplicatedCount += sample.report.UnderReplicatedSegmentCount
-			reportedFileCount += sample.underReplicatedFileCount
+			reportedFileCount += sample.underReplicatedFileCount + sample.report.UnderReplicatedSnapshotFileCount
 		}
 		serverStatus.Impairment = cmp.Or(serverStatus.Impairment, server.Slowness)
 		status.Servers = append(status.Servers, serverStatus)
 	}
 	// Owners notice a lost copy with a delay; the manifests show it at once.
 	degradedFiles := map[fileID]bool{}
-	for serverID := range c.regionsByHolder {
+	holders := maps.Clone(c.regionsByHolder)
+	maps.Copy(holders, c.partsByHolder)
+	for serverID := range holders {
 		if c.Servers[serverID].GetLive() {
 			continue
 		}

@@ -23,7 +23,7 @@ type tracker struct {
 	index     *index
 	logger    *slog.Logger
 	// recordChanged signals any change, and membershipChanged a change of a
-	// server, an incarnation or a table.
+	// server, an incarnation, a table or a snapshot.
 	recordChanged, membershipChanged syncutil.Broadcast
 }
 
@@ -52,7 +52,7 @@ func (t *tracker) applyChanges(state *metastore.State, changes *metastore.Change
 		}
 	}
 	t.recordChanged.NotifyAll()
-	if len(changes.Servers)+len(changes.Incarnations)+len(changes.Tables) > 0 {
+	if len(changes.Servers)+len(changes.Incarnations)+len(changes.Tables)+len(changes.Snapshots) > 0 {
 		t.membershipChanged.NotifyAll()
 	}
 }
@@ -116,16 +116,22 @@ func (t *tracker) listOwnedRegions(incarnation uint64) (regions []metastore.Regi
 	return regions
 }
 
-// listFiles returns each distinct file that the manifests place on serverID.
+// listFiles returns each distinct file that the regions and the snapshots place on serverID.
 func (c clusterView) listFiles(serverID uint64) (files []*pb.StoredFile) {
 	isListed := map[fileID]bool{}
-	for regionID := range c.regionsByHolder[serverID] {
-		for _, reference := range c.Regions[regionID].Manifest.Files {
+	addFiles := func(manifest *pb.Manifest) {
+		for _, reference := range manifest.Files {
 			if file := reference.File; slices.Contains(file.ReplicaServerIds, serverID) && !isListed[getFileID(file)] {
 				isListed[getFileID(file)] = true
 				files = append(files, file)
 			}
 		}
+	}
+	for regionID := range c.regionsByHolder[serverID] {
+		addFiles(c.Regions[regionID].Manifest)
+	}
+	for partID := range c.partsByHolder[serverID] {
+		addFiles(c.Parts[partID].Manifest)
 	}
 	return files
 }

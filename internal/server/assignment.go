@@ -116,6 +116,10 @@ func (n *incarnation) isListedInCatalog(regionID uint64) bool {
 }
 
 func (n *incarnation) openRegion(stored metastore.Region) error {
+	// An older catalog may not show that the table was dropped.
+	if _, err := n.server.catalog.WaitForVersion(n.ctx, stored.Route.Version); err != nil {
+		return err
+	}
 	owned := &ownedRegion{owner: n, route: stored.Route}
 	owned.manifestRevision.Store(stored.ManifestRevision)
 	start := func(opened *region.Region) error {
@@ -139,7 +143,7 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 			return err
 		}
 	}
-	owned.SetGranularity(row.GetGranularity(n.server.catalog.GetSnapshot().GetTable(stored.Route.TableId).GetAttributes()))
+	owned.applyWriteRules(n.server.catalog.GetSnapshot().GetTable(stored.Route.TableId))
 	n.feeder.reconcileFeed(owned)
 	n.publishRegion(owned)
 	n.applyTable(owned, n.server.catalog.GetSnapshot())
@@ -175,7 +179,7 @@ func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot)
 		n.removeRegions(owned)
 		return
 	}
-	owned.SetGranularity(row.GetGranularity(table.Attributes))
+	owned.applyWriteRules(table)
 	if !owned.isBehindSchema(table) || !owned.isChangingSchema.CompareAndSwap(false, true) {
 		return
 	}
@@ -194,14 +198,30 @@ func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot)
 	})
 }
 
+// applyWriteRules takes the table, or nil, from a catalog that has the region's route.
+func (o *ownedRegion) applyWriteRules(table *pb.Table) {
+	o.SetGranularity(row.GetGranularity(table.GetAttributes()))
+	if table == nil || table.State == pb.Table_STATE_RETAINING {
+		o.MarkDropped()
+	}
+}
+
 func (o *ownedRegion) isBehindSchema(table *pb.Table) bool {
 	return o.GetManifest().Schema.GetVersion() < table.Schema.GetVersion()
 }
 
 // commitManifest is the region's region.ManifestCommitter.
 func (o *ownedRegion) commitManifest(ctx context.Context, manifest *pb.Manifest) error {
+	return o.commitManifestIf(ctx, manifest)
+}
+
+// commitManifestIf fails with region.ErrIngestionAborted unless conditions hold.
+func (o *ownedRegion) commitManifestIf(ctx context.Context, manifest *pb.Manifest, conditions ...*metastore.Condition) error {
 	n := o.owner
-	revision, err := n.server.metastore.CommitManifest(ctx, n.id, manifest, o.manifestRevision.Load())
+	revision, err := n.server.metastore.CommitManifest(ctx, n.id, manifest, o.manifestRevision.Load(), conditions...)
+	if errors.Is(err, metastore.ErrRejected) {
+		return fmt.Errorf("%w: %w", err, region.ErrIngestionAborted)
+	}
 	if err == nil {
 		o.manifestRevision.Store(revision)
 	} else if ctx.Err() == nil {

@@ -24,13 +24,14 @@ const (
 
 // incarnation is one lease holder's lifetime, with its log and its regions.
 type incarnation struct {
-	server   *Server
-	record   *pb.Server
-	id       uint64
-	holder   *lease.Holder
-	log      *wal.Writer
-	repairer *filestore.Repairer
-	feeder   *standbyFeeder
+	server    *Server
+	record    *pb.Server
+	id        uint64
+	holder    *lease.Holder
+	log       *wal.Writer
+	repairer  *filestore.Repairer
+	feeder    *standbyFeeder
+	custodian *custodian
 
 	// ctx ends with the incarnation; its cause says why.
 	ctx   context.Context
@@ -48,13 +49,15 @@ type incarnation struct {
 	// error of the last attempt.
 	opening  map[uint64]error
 	prepared map[uint64]*preparedRegion
+	// cuts is keyed by the revision of the snapshot.
+	cuts map[int64]*tableCut
 }
 
 // newIncarnation starts to heartbeat for a registered incarnation.
 func (s *Server) newIncarnation(record *pb.Server) *incarnation {
 	n := &incarnation{
 		server: s, record: record, id: record.Incarnation,
-		opening: map[uint64]error{}, prepared: map[uint64]*preparedRegion{},
+		opening: map[uint64]error{}, prepared: map[uint64]*preparedRegion{}, cuts: map[int64]*tableCut{},
 		holder: lease.StartHolder(lease.HolderConfig{
 			Incarnation: record.Incarnation, ProcessID: s.processID, Shared: s.config.Supervision.Shared, Datagrams: s.config.Datagrams,
 			CoordinatorDirectory: s.coordinatorDirectory, Network: s.peerNetwork, Time: s.clusterTime, Logger: s.logger,
@@ -74,6 +77,7 @@ func (n *incarnation) openLog() {
 		Environment: s.logEnvironment, Incarnation: n.id, ServerID: s.serverID, Store: s.segments,
 		SegmentBytes: s.config.LogSegmentBytes, WakeupMode: s.config.WakeupMode,
 	})
+	n.custodian = newCustodian(n)
 	n.repairer = filestore.NewRepairer(s.files, func() (regions []filestore.Region) {
 		for _, owned := range n.index.Load().sorted {
 			regions = append(regions, owned.Region)
@@ -111,6 +115,7 @@ func (n *incarnation) serveUntilFenced(stop context.Context) {
 	n.tasks.Go(n.feeder.runUpdates)
 	n.tasks.Go(n.feeder.runFlushes)
 	n.tasks.Go(func() { n.repairer.Run(n.ctx) })
+	n.tasks.Go(func() { n.custodian.repairer.Run(n.ctx) })
 	select {
 	case <-n.holder.WatchFenced():
 		n.abort(metastore.ErrFenced)

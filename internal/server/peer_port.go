@@ -27,6 +27,8 @@ func (s *Server) registerControlHandlers(port *rpc.Server) {
 	noderpc.SplitRegion.Handle(port, s.splitRegion)
 	noderpc.MergeRegions.Handle(port, s.mergeRegions)
 	noderpc.MaintainRegions.Handle(port, s.maintainRegions)
+	noderpc.CutRegions.Handle(port, s.cutRegions)
+	noderpc.RestoreRange.Handle(port, s.restoreRange)
 }
 
 func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, error) {
@@ -75,6 +77,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 		ClockErrorMicroseconds:      s.clusterTime.GetWallClockError(),
 	}
 	report.IsLeaseLapsed, report.IsReadOnly = !n.holder.IsValid(), !n.log.GetHealth().IsWritable
+	report.UnderReplicatedSnapshotFileCount = n.custodian.countUnderReplicatedFiles()
 	report.RelayedAddresses = s.peerNetwork.ListAddresses(overlay.StateRelayed)
 	report.UnreachableAddresses = s.peerNetwork.ListAddresses(overlay.StateUnreachable)
 	for _, owned := range regions {

@@ -37,6 +37,8 @@ func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Chang
 		Servers:      map[uint64]*pb.Server{},
 		Incarnations: map[uint64]*pb.Incarnation{},
 		Regions:      map[uint64]Region{},
+		Snapshots:    map[uint64]Snapshot{},
+		Parts:        map[uint64]SnapshotPart{},
 	}}
 }
 

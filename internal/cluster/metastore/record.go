@@ -24,6 +24,10 @@ const (
 	serverPrefix      = "server/"
 	tableNamePrefix   = "table-name/"
 	tablePrefix       = "table/"
+
+	snapshotNamePrefix = "snapshot-name/"
+	snapshotPartPrefix = "snapshot-part/"
+	snapshotPrefix     = "snapshot/"
 )
 
 // formatVersion is the first byte of every value.

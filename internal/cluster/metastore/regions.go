@@ -63,15 +63,17 @@ func (r *Region) setManifest(entry *Entry) (err error) {
 // CommitManifest replaces the manifest at revision on behalf of its owner
 // incarnation, and returns the new revision. ErrFenced and ErrConflict mean
 // that the caller has lost the region; its manifest may have committed first.
+// ErrRejected means that one of conditions, which must stay false once they are
+// false, does not hold, and that no attempt has committed or can.
 func (s *Store) CommitManifest(
-	ctx context.Context, incarnation uint64, manifest *pb.Manifest, revision int64,
+	ctx context.Context, incarnation uint64, manifest *pb.Manifest, revision int64, conditions ...*Condition,
 ) (newRevision int64, err error) {
 	manifest = proto.CloneOf(manifest)
 	manifest.OperationId = drawRandomID()
 	put := NewPut(FormatKey(manifestPrefix, manifest.RegionId), manifest)
 	live := RequireLive(incarnation)
 	txn := &Txn{
-		Conditions: []*Condition{RequireRevision(put.Key, revision), live},
+		Conditions: append([]*Condition{RequireRevision(put.Key, revision), live}, conditions...),
 		Puts:       []*Entry{put},
 		Background: true,
 	}
@@ -84,6 +86,8 @@ func (s *Store) CommitManifest(
 		return result.Entries[0].Revision, nil
 	case result.Entries[1].Revision == 0:
 		err = ErrFenced
+	case result.Entries[0].Revision == revision:
+		err = ErrRejected
 	default:
 		err = ErrConflict
 	}

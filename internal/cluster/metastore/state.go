@@ -16,6 +16,8 @@ type State struct {
 	Servers      map[uint64]*pb.Server
 	Incarnations map[uint64]*pb.Incarnation
 	Regions      map[uint64]Region
+	Snapshots    map[uint64]Snapshot
+	Parts        map[uint64]SnapshotPart
 }
 
 // Change is the difference in one record. Old is the zero value for a created
@@ -32,7 +34,9 @@ type Changes struct {
 	Servers         []Change[*pb.Server]
 	Incarnations    []Change[*pb.Incarnation]
 	// Old.Route == New.Route if only the manifest changed.
-	Regions []Change[Region]
+	Regions   []Change[Region]
+	Snapshots []Change[Snapshot]
+	Parts     []Change[SnapshotPart]
 }
 
 // stateUpdate holds decoded events: the new version of each affected record,
@@ -43,6 +47,8 @@ type stateUpdate struct {
 	servers      map[uint64]*pb.Server
 	incarnations map[uint64]*pb.Incarnation
 	regions      map[uint64]Region
+	snapshots    map[uint64]Snapshot
+	parts        map[uint64]SnapshotPart
 }
 
 // decodeEvents reads s but does not change it.
@@ -52,12 +58,18 @@ func (s *State) decodeEvents(events []Event) (*stateUpdate, error) {
 		servers:      map[uint64]*pb.Server{},
 		incarnations: map[uint64]*pb.Incarnation{},
 		regions:      map[uint64]Region{},
+		snapshots:    map[uint64]Snapshot{},
+		parts:        map[uint64]SnapshotPart{},
 	}
 	for _, event := range events {
 		var err error
 		switch prefix, id := parseKey(event.Entry.Key); prefix {
 		case tablePrefix:
 			update.tables[id], err = decodeEvent(event, decodeTable)
+		case snapshotPrefix:
+			update.snapshots[id], err = decodeEvent(event, decodeSnapshot)
+		case snapshotPartPrefix:
+			update.parts[id], err = decodeEvent(event, decodePart)
 		case serverPrefix:
 			update.servers[id], err = decodeEvent(event, decodeRecord[pb.Server])
 		case incarnationPrefix:
@@ -102,6 +114,8 @@ func (s *State) applyUpdate(update *stateUpdate, revision int64) *Changes {
 		Servers:         applyRecords(s.Servers, update.servers),
 		Incarnations:    applyRecords(s.Incarnations, update.incarnations),
 		Regions:         applyRecords(s.Regions, update.regions),
+		Snapshots:       applyRecords(s.Snapshots, update.snapshots),
+		Parts:           applyRecords(s.Parts, update.parts),
 	}
 	s.Revision, s.Settings = revision, cmp.Or(update.settings, s.Settings)
 	return changes
@@ -136,6 +150,8 @@ func (s *State) deriveEvents(entries []*Entry) []Event {
 	}
 	return slices.Concat(events,
 		deriveDeletes(s.Tables, tablePrefix, listedKeys),
+		deriveDeletes(s.Snapshots, snapshotPrefix, listedKeys),
+		deriveDeletes(s.Parts, snapshotPartPrefix, listedKeys),
 		deriveDeletes(s.Servers, serverPrefix, listedKeys),
 		deriveDeletes(s.Incarnations, incarnationPrefix, listedKeys),
 		deriveDeletes(s.Regions, routePrefix, listedKeys))

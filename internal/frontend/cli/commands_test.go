@@ -41,6 +41,7 @@ func TestClientCommandsOverTLS(t *testing.T) {
 	t.Run("rows", checkRowCommands)
 	t.Run("count and aggregate", checkAggregateCommands)
 	t.Run("destructive commands", checkDestructiveCommands)
+	t.Run("snapshots", checkSnapshotCommands)
 	t.Run("bulk data", checkBulkCommands)
 	t.Run("regions and nodes", checkRegionAndNodeCommands)
 	t.Run("killed server", func(t *testing.T) { checkKilledServer(t, directory) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -40,6 +41,13 @@ func printSummary(output printer, status *client.Status) {
 		output.printLine("read-only:         %d of the unavailable regions", status.ReadOnlyRegionCount)
 	}
 	output.printLine("under-replicated:  %d (files and log segments)", status.UnderReplicatedCount)
+	if retention := status.Retention; retention.SnapshotCount+retention.DroppedTableCount > 0 {
+		output.printLine("retained:          %s and %s pin %s", english.Plural(int(retention.SnapshotCount), "snapshot", ""),
+			english.Plural(int(retention.DroppedTableCount), "dropped table", ""), humanize.IBytes(retention.PinnedBytes))
+	}
+	for _, warning := range status.Retention.Warnings {
+		output.printLine("retained:          %s", escapeText(warning))
+	}
 	printSettings(output, status.Settings)
 }
 

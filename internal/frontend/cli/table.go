@@ -23,15 +23,13 @@ import (
 )
 
 func newTableCommand() *cobra.Command {
-	drop := &cobra.Command{Use: "drop TABLE", Short: "Delete a table with its rows", Args: requireArguments(1, 1)}
 	grant := &cobra.Command{Use: "grant TABLE CLIENT none|read|write|admin", Short: "Set a client's right on a table", Args: requireArguments(3, 3)}
 	return newCommandGroup("table", "Create, list, alter and drop tables",
 		newTableCreateCommand(),
 		newTableListCommand(),
 		newTableAlterCommand(),
-		newClientCommand(drop, tableChangeTimeout, func(run *invocation, arguments []string) error {
-			return run.client.Table(arguments[0]).Drop(run.ctx)
-		}),
+		newTableDropCommand(),
+		newTableUndropCommand(),
 		newClientCommand(grant, client.DefaultTimeout, func(run *invocation, arguments []string) error {
 			return run.client.Table(arguments[0]).Grant(run.ctx, arguments[1], client.Right(arguments[2]))
 		}),

@@ -35,6 +35,7 @@ const (
 	MethodCheckLeader        Method = 42
 	MethodLeaderAdmin        Method = 43
 	MethodGetCatalogVersion  Method = 44
+	MethodListCustody        Method = 45
 )
 
 // Calls from the leader to a server, in package noderpc.
@@ -46,6 +47,8 @@ const (
 	MethodMergeRegions    Method = 52
 	MethodMaintainRegions Method = 53
 	MethodProbeServer     Method = 57
+	MethodCutRegions      Method = 58
+	MethodRestoreRange    Method = 59
 )
 
 // Calls from a region's owner to its successor, in package noderpc.

@@ -103,6 +103,12 @@ func (c *Client) ListFileReferences(ctx context.Context, serverID uint64) ([]*pb
 	return response.GetFiles(), err
 }
 
+// ListCustody returns the revisions of the snapshot parts that serverID is to repair, by id.
+func (c *Client) ListCustody(ctx context.Context, serverID uint64) (map[uint64]int64, error) {
+	response, err := callAny(ctx, c, listTimeout, ListCustody, &pb.ListCustodyRequest{ServerId: serverID})
+	return response.GetRevisions(), err
+}
+
 // procedure is the calling side of an rpc.Procedure.
 type procedure[Request, Response any] interface {
 	Call(ctx context.Context, client *rpc.Client, request Request) (Response, error)

@@ -18,6 +18,12 @@ const (
 	// ReportWaitDuration is the longest that a server holds a GetServerReport
 	// call while the requested regions open.
 	ReportWaitDuration = time.Second
+	// CutPrepareTimeout bounds an owner's preparation of a cut, and its wait for the others.
+	CutPrepareTimeout = 3 * time.Second
+	// CutHoldTimeout is the longest that an owner holds writes for a cut.
+	CutHoldTimeout = 75 * time.Millisecond
+	// CutStoreTimeout bounds the flushes and the metastore writes of a cut.
+	CutStoreTimeout = 2 * time.Minute
 )
 
 // Procedures on the peer port of every coordinator.
@@ -27,6 +33,8 @@ var (
 	PollCatalog = rpc.Procedure[*pb.PollCatalogRequest, *pb.CatalogDelta]{Method: rpc.MethodPollCatalog}
 	// ListFileReferences returns the files that the manifests place on a server.
 	ListFileReferences = rpc.Procedure[*pb.ListFileReferencesRequest, *pb.ListFileReferencesResponse]{Method: rpc.MethodListFileReferences}
+	// ListCustody returns the snapshot parts that a server is to repair.
+	ListCustody = rpc.Procedure[*pb.ListCustodyRequest, *pb.ListCustodyResponse]{Method: rpc.MethodListCustody}
 	// CheckLeader fails with rpc.CodeNotLeader on a follower.
 	CheckLeader = rpc.Procedure[*pb.Empty, *pb.Empty]{Method: rpc.MethodCheckLeader}
 	// Admin returns when the operation is complete. It fails with
@@ -56,6 +64,10 @@ var (
 	SplitRegion = rpc.Procedure[*pb.SplitRegionRequest, *pb.Empty]{Method: rpc.MethodSplitRegion}
 	// MergeRegions returns when the merge is committed.
 	MergeRegions = rpc.Procedure[*pb.MergeRegionsRequest, *pb.Empty]{Method: rpc.MethodMergeRegions}
+	// CutRegions returns when one step of a snapshot's cut is complete.
+	CutRegions = rpc.Procedure[*pb.CutRegionsRequest, *pb.Empty]{Method: rpc.MethodCutRegions}
+	// RestoreRange returns when a region has committed the files of a snapshot part.
+	RestoreRange = rpc.Procedure[*pb.RestoreRangeRequest, *pb.RestoreRangeResponse]{Method: rpc.MethodRestoreRange}
 	// MaintainRegions returns when the regions are flushed or compacted.
 	MaintainRegions = rpc.Procedure[*pb.MaintainRegionsRequest, *pb.Empty]{Method: rpc.MethodMaintainRegions}
 )

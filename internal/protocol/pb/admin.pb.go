@@ -47,6 +47,12 @@ type AdminRequest struct {
 	//	*AdminRequest_SetGrant
 	//	*AdminRequest_ConfirmTime
 	//	*AdminRequest_RecordRangeDeletion
+	//	*AdminRequest_PurgeTable
+	//	*AdminRequest_UndropTable
+	//	*AdminRequest_CreateSnapshot
+	//	*AdminRequest_DropSnapshot
+	//	*AdminRequest_ListSnapshots
+	//	*AdminRequest_RestoreSnapshot
 	//	*AdminRequest_GetQuorumStatus
 	//	*AdminRequest_DeclareGone
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
@@ -240,6 +246,60 @@ func (x *AdminRequest) GetRecordRangeDeletion() *RangeDeletion {
 	return nil
 }
 
+func (x *AdminRequest) GetPurgeTable() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_PurgeTable); ok {
+			return x.PurgeTable
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetUndropTable() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_UndropTable); ok {
+			return x.UndropTable
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetCreateSnapshot() string {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_CreateSnapshot); ok {
+			return x.CreateSnapshot
+		}
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetDropSnapshot() string {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_DropSnapshot); ok {
+			return x.DropSnapshot
+		}
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetListSnapshots() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ListSnapshots); ok {
+			return x.ListSnapshots
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetRestoreSnapshot() *RestoreSnapshot {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_RestoreSnapshot); ok {
+			return x.RestoreSnapshot
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetGetQuorumStatus() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_GetQuorumStatus); ok {
@@ -322,6 +382,31 @@ type AdminRequest_RecordRangeDeletion struct {
 	RecordRangeDeletion *RangeDeletion `protobuf:"bytes,19,opt,name=record_range_deletion,json=recordRangeDeletion,proto3,oneof"`
 }
 
+type AdminRequest_PurgeTable struct {
+	PurgeTable *Empty `protobuf:"bytes,30,opt,name=purge_table,json=purgeTable,proto3,oneof"`
+}
+
+type AdminRequest_UndropTable struct {
+	UndropTable *Empty `protobuf:"bytes,31,opt,name=undrop_table,json=undropTable,proto3,oneof"`
+}
+
+type AdminRequest_CreateSnapshot struct {
+	// These two hold the name of the snapshot.
+	CreateSnapshot string `protobuf:"bytes,32,opt,name=create_snapshot,json=createSnapshot,proto3,oneof"`
+}
+
+type AdminRequest_DropSnapshot struct {
+	DropSnapshot string `protobuf:"bytes,33,opt,name=drop_snapshot,json=dropSnapshot,proto3,oneof"`
+}
+
+type AdminRequest_ListSnapshots struct {
+	ListSnapshots *Empty `protobuf:"bytes,34,opt,name=list_snapshots,json=listSnapshots,proto3,oneof"`
+}
+
+type AdminRequest_RestoreSnapshot struct {
+	RestoreSnapshot *RestoreSnapshot `protobuf:"bytes,35,opt,name=restore_snapshot,json=restoreSnapshot,proto3,oneof"`
+}
+
 type AdminRequest_GetQuorumStatus struct {
 	// These two need no leader.
 	GetQuorumStatus *Empty `protobuf:"bytes,17,opt,name=get_quorum_status,json=getQuorumStatus,proto3,oneof"`
@@ -361,6 +446,18 @@ func (*AdminRequest_ConfirmTime) isAdminRequest_Operation() {}
 
 func (*AdminRequest_RecordRangeDeletion) isAdminRequest_Operation() {}
 
+func (*AdminRequest_PurgeTable) isAdminRequest_Operation() {}
+
+func (*AdminRequest_UndropTable) isAdminRequest_Operation() {}
+
+func (*AdminRequest_CreateSnapshot) isAdminRequest_Operation() {}
+
+func (*AdminRequest_DropSnapshot) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ListSnapshots) isAdminRequest_Operation() {}
+
+func (*AdminRequest_RestoreSnapshot) isAdminRequest_Operation() {}
+
 func (*AdminRequest_GetQuorumStatus) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeclareGone) isAdminRequest_Operation() {}
@@ -372,7 +469,8 @@ type AdminResponse struct {
 	Regions        []*RegionStatus `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	Status         *ClusterStatus  `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// Of declare_gone: what the declaration can lose.
-	Consequence   string `protobuf:"bytes,4,opt,name=consequence,proto3" json:"consequence,omitempty"`
+	Consequence   string            `protobuf:"bytes,4,opt,name=consequence,proto3" json:"consequence,omitempty"`
+	Snapshots     []*SnapshotStatus `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +531,13 @@ func (x *AdminResponse) GetConsequence() string {
 		return x.Consequence
 	}
 	return ""
+}
+
+func (x *AdminResponse) GetSnapshots() []*SnapshotStatus {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
 }
 
 // AdminOutcome is the stored outcome of a request: empty if it made its change.
@@ -1414,7 +1519,8 @@ type ClusterStatus struct {
 	// Names the failed links between nodes.
 	Cuts []string `protobuf:"bytes,15,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// The unavailable regions that can still be read.
-	ReadOnlyRegionCount uint64 `protobuf:"varint,16,opt,name=read_only_region_count,json=readOnlyRegionCount,proto3" json:"read_only_region_count,omitempty"`
+	ReadOnlyRegionCount uint64           `protobuf:"varint,16,opt,name=read_only_region_count,json=readOnlyRegionCount,proto3" json:"read_only_region_count,omitempty"`
+	Retention           *RetentionStatus `protobuf:"bytes,17,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1561,6 +1667,13 @@ func (x *ClusterStatus) GetReadOnlyRegionCount() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetRetention() *RetentionStatus {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 // ServerCounters are one server's cumulative counters, by metric name.
 type ServerCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1610,7 +1723,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\"\xff\b\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xc9\v\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -1634,15 +1747,23 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x10accept_data_loss\x18\x0e \x01(\v2\x1b.regiondb.v1.AcceptDataLossH\x00R\x0eacceptDataLoss\x124\n" +
 	"\tset_grant\x18\x0f \x01(\v2\x15.regiondb.v1.SetGrantH\x00R\bsetGrant\x127\n" +
 	"\fconfirm_time\x18\x10 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\vconfirmTime\x12P\n" +
-	"\x15record_range_deletion\x18\x13 \x01(\v2\x1a.regiondb.v1.RangeDeletionH\x00R\x13recordRangeDeletion\x12@\n" +
+	"\x15record_range_deletion\x18\x13 \x01(\v2\x1a.regiondb.v1.RangeDeletionH\x00R\x13recordRangeDeletion\x125\n" +
+	"\vpurge_table\x18\x1e \x01(\v2\x12.regiondb.v1.EmptyH\x00R\n" +
+	"purgeTable\x127\n" +
+	"\fundrop_table\x18\x1f \x01(\v2\x12.regiondb.v1.EmptyH\x00R\vundropTable\x12)\n" +
+	"\x0fcreate_snapshot\x18  \x01(\tH\x00R\x0ecreateSnapshot\x12%\n" +
+	"\rdrop_snapshot\x18! \x01(\tH\x00R\fdropSnapshot\x12;\n" +
+	"\x0elist_snapshots\x18\" \x01(\v2\x12.regiondb.v1.EmptyH\x00R\rlistSnapshots\x12I\n" +
+	"\x10restore_snapshot\x18# \x01(\v2\x1c.regiondb.v1.RestoreSnapshotH\x00R\x0frestoreSnapshot\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
-	"\toperation\"\xc3\x01\n" +
+	"\toperation\"\xfe\x01\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
 	"\x06status\x18\x03 \x01(\v2\x1a.regiondb.v1.ClusterStatusR\x06status\x12 \n" +
-	"\vconsequence\x18\x04 \x01(\tR\vconsequence\"<\n" +
+	"\vconsequence\x18\x04 \x01(\tR\vconsequence\x129\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x1b.regiondb.v1.SnapshotStatusR\tsnapshots\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
@@ -1722,7 +1843,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xcb\x05\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\x87\x06\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -1740,7 +1861,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0eclock_warnings\x18\r \x03(\tR\rclockWarnings\x12+\n" +
 	"\x06remedy\x18\x0e \x01(\v2\x13.regiondb.v1.RemedyR\x06remedy\x12\x12\n" +
 	"\x04cuts\x18\x0f \x03(\tR\x04cuts\x123\n" +
-	"\x16read_only_region_count\x18\x10 \x01(\x04R\x13readOnlyRegionCount\"\x8c\x01\n" +
+	"\x16read_only_region_count\x18\x10 \x01(\x04R\x13readOnlyRegionCount\x12:\n" +
+	"\tretention\x18\x11 \x01(\v2\x1c.regiondb.v1.RetentionStatusR\tretention\"\x8c\x01\n" +
 	"\x0eServerCounters\x12?\n" +
 	"\x06values\x18\x01 \x03(\v2'.regiondb.v1.ServerCounters.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1787,12 +1909,15 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	nil,                       // 23: regiondb.v1.ServerCounters.ValuesEntry
 	(*Empty)(nil),             // 24: regiondb.v1.Empty
 	(*Settings)(nil),          // 25: regiondb.v1.Settings
-	(*Family)(nil),            // 26: regiondb.v1.Family
-	(Server_State)(0),         // 27: regiondb.v1.Server.State
-	(Right)(0),                // 28: regiondb.v1.Right
-	(*Route)(nil),             // 29: regiondb.v1.Route
-	(*RegionReport)(nil),      // 30: regiondb.v1.RegionReport
-	(*Server)(nil),            // 31: regiondb.v1.Server
+	(*RestoreSnapshot)(nil),   // 26: regiondb.v1.RestoreSnapshot
+	(*SnapshotStatus)(nil),    // 27: regiondb.v1.SnapshotStatus
+	(*Family)(nil),            // 28: regiondb.v1.Family
+	(Server_State)(0),         // 29: regiondb.v1.Server.State
+	(Right)(0),                // 30: regiondb.v1.Right
+	(*Route)(nil),             // 31: regiondb.v1.Route
+	(*RegionReport)(nil),      // 32: regiondb.v1.RegionReport
+	(*Server)(nil),            // 33: regiondb.v1.Server
+	(*RetentionStatus)(nil),   // 34: regiondb.v1.RetentionStatus
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
@@ -1810,32 +1935,38 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	13, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
 	24, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
 	3,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
-	24, // 15: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	11, // 16: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	14, // 17: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	18, // 18: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	26, // 19: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	20, // 20: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	26, // 21: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	21, // 22: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	22, // 23: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	27, // 24: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	11, // 25: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
-	28, // 26: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	29, // 27: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	30, // 28: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	31, // 29: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	16, // 30: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	15, // 31: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	17, // 32: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	25, // 33: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	12, // 34: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
-	23, // 35: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
+	24, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
+	24, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
+	26, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
+	24, // 19: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	11, // 20: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	14, // 21: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	18, // 22: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	27, // 23: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	28, // 24: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	20, // 25: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	28, // 26: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	21, // 27: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	22, // 28: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	29, // 29: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	11, // 30: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
+	30, // 31: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	31, // 32: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	32, // 33: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	33, // 34: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	16, // 35: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	15, // 36: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	17, // 37: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	25, // 38: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	12, // 39: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
+	34, // 40: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	23, // 41: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -1845,6 +1976,7 @@ func file_regiondb_v1_admin_proto_init() {
 	}
 	file_regiondb_v1_control_proto_init()
 	file_regiondb_v1_metadata_proto_init()
+	file_regiondb_v1_snapshot_proto_init()
 	file_regiondb_v1_admin_proto_msgTypes[0].OneofWrappers = []any{
 		(*AdminRequest_CreateTable)(nil),
 		(*AdminRequest_AlterTable)(nil),
@@ -1861,6 +1993,12 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_SetGrant)(nil),
 		(*AdminRequest_ConfirmTime)(nil),
 		(*AdminRequest_RecordRangeDeletion)(nil),
+		(*AdminRequest_PurgeTable)(nil),
+		(*AdminRequest_UndropTable)(nil),
+		(*AdminRequest_CreateSnapshot)(nil),
+		(*AdminRequest_DropSnapshot)(nil),
+		(*AdminRequest_ListSnapshots)(nil),
+		(*AdminRequest_RestoreSnapshot)(nil),
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}

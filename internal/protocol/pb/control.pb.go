@@ -666,9 +666,11 @@ type ServerReport struct {
 	// It answers no request.
 	IsLeaseLapsed bool `protobuf:"varint,11,opt,name=is_lease_lapsed,json=isLeaseLapsed,proto3" json:"is_lease_lapsed,omitempty"`
 	// Its log accepts no record.
-	IsReadOnly    bool `protobuf:"varint,12,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReadOnly bool `protobuf:"varint,12,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// Of the snapshot parts that it repairs.
+	UnderReplicatedSnapshotFileCount uint64 `protobuf:"varint,13,opt,name=under_replicated_snapshot_file_count,json=underReplicatedSnapshotFileCount,proto3" json:"under_replicated_snapshot_file_count,omitempty"`
+	unknownFields                    protoimpl.UnknownFields
+	sizeCache                        protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
@@ -783,6 +785,13 @@ func (x *ServerReport) GetIsReadOnly() bool {
 		return x.IsReadOnly
 	}
 	return false
+}
+
+func (x *ServerReport) GetUnderReplicatedSnapshotFileCount() uint64 {
+	if x != nil {
+		return x.UnderReplicatedSnapshotFileCount
+	}
+	return 0
 }
 
 // ProbeServerRequest measures how fast a server responds.
@@ -1066,7 +1075,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\x98\x05\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xe8\x05\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -1084,7 +1093,8 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	" \x03(\tR\x14unreachableAddresses\x12&\n" +
 	"\x0fis_lease_lapsed\x18\v \x01(\bR\risLeaseLapsed\x12 \n" +
 	"\fis_read_only\x18\f \x01(\bR\n" +
-	"isReadOnly\x1a=\n" +
+	"isReadOnly\x12N\n" +
+	"$under_replicated_snapshot_file_count\x18\r \x01(\x04R underReplicatedSnapshotFileCount\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +

@@ -138,6 +138,8 @@ const (
 	Table_STATE_CREATING Table_State = 0
 	Table_STATE_READY    Table_State = 1
 	Table_STATE_DROPPING Table_State = 2
+	// Dropped, and refuses writes. STATE_DROPPING follows when a snapshot has its rows.
+	Table_STATE_RETAINING Table_State = 3
 )
 
 // Enum value maps for Table_State.
@@ -146,11 +148,13 @@ var (
 		0: "STATE_CREATING",
 		1: "STATE_READY",
 		2: "STATE_DROPPING",
+		3: "STATE_RETAINING",
 	}
 	Table_State_value = map[string]int32{
-		"STATE_CREATING": 0,
-		"STATE_READY":    1,
-		"STATE_DROPPING": 2,
+		"STATE_CREATING":  0,
+		"STATE_READY":     1,
+		"STATE_DROPPING":  2,
+		"STATE_RETAINING": 3,
 	}
 )
 
@@ -1163,7 +1167,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\fmin_versions\x18\x04 \x01(\rR\vminVersions\"S\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
-	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\xb2\x04\n" +
+	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\xc7\x04\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1180,11 +1184,12 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"U\n" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DROPPING\x10\x02J\x04\b\a\x10\b\"\x8a\x04\n" +
+	"\x0eSTATE_DROPPING\x10\x02\x12\x13\n" +
+	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"\x8a\x04\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

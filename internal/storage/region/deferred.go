@@ -51,7 +51,7 @@ func (r *Region) executeDeferredWrites() {
 		next := r.deferred[0]
 		reply, err := r.executeWrite(next, scratch)
 		for errors.Is(err, ErrWouldBlock) {
-			err = r.resolveWithoutMutex(next)
+			err = r.unblockWrite(next)
 			if err == nil {
 				reply, err = r.executeWrite(next, scratch)
 			}
@@ -63,6 +63,15 @@ func (r *Region) executeDeferredWrites() {
 		r.mutex.Unlock()
 		next.sendImmediateReply()
 	}
+}
+
+// unblockWrite releases the mutex until another attempt of deferred can succeed.
+func (r *Region) unblockWrite(deferred *write) error {
+	if r.writeHold == nil {
+		return r.resolveWithoutMutex(deferred)
+	}
+	r.waitForWriteHold(deferred)
+	return nil
 }
 
 // resolveWithMutex returns ErrWouldBlock if the row is large or needs a file.

@@ -12,10 +12,16 @@ import (
 const maxRecordBytes = 48 << 20
 
 // executeWrite logs and applies a write, or finds that it is a duplicate. It
-// returns ErrWouldBlock if it needs a file. The caller holds the mutex.
+// returns ErrWouldBlock if it needs a file or writes are held. The caller holds the mutex.
 func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingReply, error) {
 	if err := r.checkWritable(); err != nil {
 		return pendingReply{}, err
+	}
+	if r.isDropped {
+		return pendingReply{}, errTableDropped
+	}
+	if r.writeHold != nil {
+		return pendingReply{}, ErrWouldBlock
 	}
 	id, now := executed.id, r.getWriteTime()
 	if now.clusterTime == 0 {
@@ -59,8 +65,13 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	return pendingReply{done: executed.done, result: built.result, recordTimestamp: built.timestamp}, nil
 }
 
+// encodeRangeEnd returns the result of a write to keys.
+func encodeRangeEnd(keys row.Range) encodedResult {
+	return encodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
+}
+
 func buildRangeRecord(built *record, keys row.Range) {
-	built.result = encodeResult(&row.Result{Cells: []row.Cell{{Value: keys.End}}})
+	built.result = encodeRangeEnd(keys)
 	if !keys.IsEmpty() {
 		built.kind, built.keys = recordDeleteRange, keys
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -94,45 +95,64 @@ func (i *Ingestion) Release() {
 // with id that first deletes the region's rows in deletedRanges. Other writes pause for
 // one small flush and one manifest commit.
 func (i *Ingestion) Commit(id row.RequestID, deletedRanges []row.Range) error {
+	_, err := i.commitFiles(id, nil, deletedRanges, linkedFiles{})
+	return err
+}
+
+// linkedFiles are existing files that an ingestion lists above its own.
+type linkedFiles struct {
+	references []*pb.FileReference
+	// timestampMark is that of their manifest.
+	timestampMark int64
+	commit        ManifestCommitter
+}
+
+// commitFiles returns result, or for a duplicate that of the original.
+func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedRanges []row.Range, linked linkedFiles) (encodedResult, error) {
 	r := i.region
 	if id.GetIssueTime() <= 0 {
-		return fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
+		return nil, fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
 	}
-	entry := newRequestEntry(id, nil)
+	entry := newRequestEntry(id, result)
 	// The bounds of the file's reference clip its range tombstones to the region.
 	i.sink.SetRangeTombstones(merge.UniteRanges(deletedRanges))
 	output, err := i.finishFile(entry)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer output.releaseFile()
 	if err := r.acquirePauseLock(i.ctx); err != nil {
-		return err
+		return nil, err
 	}
 	defer r.resumeWrites()
 	// Reads take every memtable for newer than every file. A compaction may go on, as it
 	// replaces only older files.
 	if err := r.pauseAndFlush(i.ctx, false); err != nil {
-		return err
+		return nil, err
 	}
-	if err := r.FindIngestion(id); !errors.Is(err, ErrIngestionAborted) {
-		return err
+	if original, err := r.findIngestionResult(id); !errors.Is(err, ErrIngestionAborted) {
+		return original, err
 	}
 	now, err := i.getCommitTime()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	err = r.commitChange(i.ctx, change{output: output, setsClock: true, update: func(manifest *pb.Manifest) {
-		manifest.Files = append(manifest.Files, output.file.reference)
+	if !isInFuture(linked.timestampMark, now.clusterTime) {
+		now.timestamp = max(now.timestamp, linked.timestampMark)
+	}
+	err = r.commitChange(i.ctx, change{output: output, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
+		manifest.Files = slices.Concat(manifest.Files, output.listReferences(), linked.references)
 		manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit
 	}})
-	if err != nil {
-		return fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrOutcomeUnknown)
+	if errors.Is(err, ErrIngestionAborted) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrOutcomeUnknown)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.requests.addEntry(entry)
-	return nil
+	return result, nil
 }
 
 func (i *Ingestion) finishFile(entry requestEntry) (*outputFile, error) {
@@ -152,6 +172,9 @@ func (i *Ingestion) getCommitTime() (writeTime, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.getWriteTime()
+	if r.isDropped {
+		return now, errTableDropped
+	}
 	if r.manifest.Schema.Version != i.schema.Version || now.granularity != i.beginTime.granularity || now.timestamp < i.beginTime.timestamp {
 		return now, fmt.Errorf("the schema, granularity or clock of region %d was changed: %w", r.id, ErrIngestionAborted)
 	}
@@ -161,15 +184,20 @@ func (i *Ingestion) getCommitTime() (writeTime, error) {
 // FindIngestion returns nil if a Commit with id has applied, and ErrIngestionAborted
 // if none has. No Commit with id may be in progress on another goroutine.
 func (r *Region) FindIngestion(id row.RequestID) error {
+	_, err := r.findIngestionResult(id)
+	return err
+}
+
+func (r *Region) findIngestionResult(id row.RequestID) (encodedResult, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.state.checkOwned(); err != nil {
-		return err
+		return nil, err
 	}
 	clusterTime := r.getWriteTime().clusterTime
 	r.requests.followTime(clusterTime)
-	if _, isApplied, err := r.requests.findResult(id, clusterTime); isApplied || err != nil {
-		return err
+	if result, isApplied, err := r.requests.findResult(id, clusterTime); isApplied || err != nil {
+		return result, err
 	}
-	return ErrIngestionAborted
+	return nil, ErrIngestionAborted
 }

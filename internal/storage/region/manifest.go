@@ -21,6 +21,9 @@ type change struct {
 	isFlush bool
 	// setsClock gives the region the clocks of the manifest. No record may be pending.
 	setsClock bool
+	// commit, if set, replaces the region's committer. It may fail with ErrIngestionAborted,
+	// which leaves the region as it was.
+	commit ManifestCommitter
 }
 
 // UpdateManifest commits the changes that update makes to the replica lists of
@@ -46,7 +49,13 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 	manifest = proto.CloneOf(manifest)
 	manifest.RequestFloor, manifest.ForgottenRequests, manifest.ExpiryLimit = horizon.floor, horizon.forgotten, expiryLimit
 	committed.update(manifest)
-	err = r.commit(r.lifetime, manifest)
+	if committed.commit == nil {
+		committed.commit = r.commit
+	}
+	err = committed.commit(r.lifetime, manifest)
+	if errors.Is(err, ErrIngestionAborted) {
+		return err
+	}
 
 	r.mutex.Lock()
 	if err != nil {

@@ -75,6 +75,9 @@ type Region struct {
 	// deferred holds the writes behind a read-modify-write that reads a file.
 	deferred      []*write
 	deferredBytes int
+	// writeHold is nil, or is closed when the Cut that defers all writes lets them go on.
+	writeHold chan struct{}
+	isDropped bool
 	// bufferAccount is the engine's count of memtable bytes, or of standby bytes.
 	bufferAccount *atomic.Int64
 	// inheritedSequence is that of the last record before Start. The scheduler flushes

@@ -313,7 +313,7 @@ var mutants = []mutant{
 	},
 	{
 		"a protected table is not dropped",
-		"coordinator/admin_tables.go", "if err := checkUnprotected(table); err != nil { return err }", "",
+		"coordinator/admin_drop.go", "if err := checkUnprotected(table); err != nil && !isDropped(table) { return err }", "",
 		"coordinator", "DeletionProtectionBinds",
 	},
 	{

@@ -93,7 +93,7 @@ func runOnExistingCluster(ctx context.Context, options Options) (*Report, error)
 	if err == nil && report.ViolationCount == 0 {
 		ctx, cancel := context.WithTimeout(ctx, dropTimeout)
 		defer cancel()
-		if administrator.Table(options.Load.Table).Drop(ctx) == nil {
+		if load.PurgeByPrefix(ctx, administrator, options.Load.Table) == nil {
 			report.Table = ""
 		}
 	}

@@ -219,5 +219,5 @@ func (c *Cluster) Close() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 	defer cancel()
-	return errors.Join(c.admin.SetSettings(ctx, c.initialSettings), c.table.Drop(ctx))
+	return errors.Join(c.admin.SetSettings(ctx, c.initialSettings), c.table.Purge(ctx))
 }

@@ -156,6 +156,8 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 		ingester := newWorker(l, session{l.recorder, store, fmt.Sprint("ingester", index)}, forkRandom())
 		l.tasks.Go(func() { ingester.runIngestions(ctx) })
 	}
+	snapshotRandom := forkRandom()
+	l.tasks.Go(func() { l.runSnapshotChecks(ctx, snapshotRandom) })
 	return nil
 }
 

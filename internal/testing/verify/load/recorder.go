@@ -56,6 +56,13 @@ func (r *recorder) recordOperation(operation history.Operation, err error) {
 	}
 }
 
+// appendOperation records a complete operation that the workers need not know about.
+func (r *recorder) appendOperation(operation history.Operation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Operations = append(r.history.Operations, operation)
+}
+
 // getRecentKey returns the key of a recently acknowledged write.
 func (r *recorder) getRecentKey(index int) string {
 	r.mutex.Lock()

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// SnapshotInfo describes a snapshot.
+type SnapshotInfo struct {
+	Name  string `json:"name"`
+	Table string `json:"table"`
+	// State is "creating", "ready" or "deleting".
+	State string    `json:"state"`
+	Time  time.Time `json:"time"`
+	// IsDroppedTable marks the snapshot that [Table.Drop] took. It is deleted at ExpiryTime.
+	IsDroppedTable bool      `json:"dropped_table"`
+	ExpiryTime     time.Time `json:"expiry_time,omitzero"`
+	RegionCount    uint64    `json:"region_count"`
+	// SizeBytes counts one copy of each file. PinnedBytes counts all copies that no table
+	// needs, and ExclusiveBytes those of them that dropping this snapshot frees.
+	SizeBytes      uint64 `json:"size_bytes"`
+	PinnedBytes    uint64 `json:"pinned_bytes"`
+	ExclusiveBytes uint64 `json:"exclusive_bytes"`
+	// LostFileCount counts the files whose every copy was declared lost.
+	LostFileCount uint64 `json:"lost_file_count"`
+}
+
+// CreateSnapshot records the table as it is at one instant during the call. It copies no
+// data. The snapshot outlives the table, and name is unique in the cluster.
+func (t *Table) CreateSnapshot(ctx context.Context, name string) error {
+	return t.applyChange(ctx, "snapshot", &pb.AdminRequest{Operation: &pb.AdminRequest_CreateSnapshot{CreateSnapshot: name}})
+}
+
+// RestoreSnapshot creates the table with the rows, families and attributes of a snapshot,
+// without its grants and deletion protection. It copies no data.
+func (t *Table) RestoreSnapshot(ctx context.Context, name string) error {
+	return t.applyChange(ctx, "restore", &pb.AdminRequest{Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: &pb.RestoreSnapshot{Name: name}}})
+}
+
+// RestoreRange replaces the table's rows in keys by those of a snapshot, whose families
+// the table must have with the same limits. Each row is replaced once, by one write
+// during the call, but the range is not replaced atomically.
+func (t *Table) RestoreRange(ctx context.Context, name string, keys Range) error {
+	restore := &pb.RestoreSnapshot{Name: name, ReplacesRange: true, StartKey: keys.Start, EndKey: keys.End}
+	err := t.applyChange(ctx, "restore a range of", &pb.AdminRequest{Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
+	progress := writeState{mayHaveApplied: errors.Is(err, ErrConflict)}
+	return progress.markOutcome(err)
+}
+
+// DropSnapshot deletes a snapshot. The tables that were restored from it keep their rows.
+func (c *Client) DropSnapshot(ctx context.Context, name string) error {
+	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_DropSnapshot{DropSnapshot: name}}); err != nil {
+		return fmt.Errorf("drop snapshot %q: %w", name, err)
+	}
+	return nil
+}
+
+// ListSnapshots returns the snapshots, those of dropped tables included.
+func (c *Client) ListSnapshots(ctx context.Context) ([]SnapshotInfo, error) {
+	response, err := callLookup(ctx, c, clientrpc.Admin, &pb.AdminRequest{Operation: &pb.AdminRequest_ListSnapshots{ListSnapshots: &pb.Empty{}}})
+	if err != nil {
+		return nil, fmt.Errorf("list snapshots: %w", err)
+	}
+	snapshots := make([]SnapshotInfo, len(response.Snapshots))
+	for index, status := range response.Snapshots {
+		snapshot := status.Snapshot
+		snapshots[index] = SnapshotInfo{
+			Name: snapshot.GetName(), Table: snapshot.GetTable().GetName(), State: formatEnum(snapshot.GetState(), "STATE_"),
+			Time: time.UnixMicro(snapshot.GetUnixMicroseconds()), IsDroppedTable: snapshot.GetId() == snapshot.GetTable().GetId(),
+			RegionCount: status.PartCount, LostFileCount: status.LostFileCount,
+			SizeBytes: status.SizeBytes, PinnedBytes: status.PinnedBytes, ExclusiveBytes: status.ExclusiveBytes,
+		}
+		if status.ExpiryMicroseconds != 0 {
+			snapshots[index].ExpiryTime = time.UnixMicro(status.ExpiryMicroseconds)
+		}
+	}
+	return snapshots, nil
+}
+
+// Undrop restores the table of this name that was dropped last, with its grants.
+func (t *Table) Undrop(ctx context.Context) error {
+	return t.applyChange(ctx, "undrop", &pb.AdminRequest{Operation: &pb.AdminRequest_UndropTable{UndropTable: &pb.Empty{}}})
+}
+
+// Purge deletes the table with its rows for good. If no table has the name, it frees the
+// dropped tables that had it. Snapshots of the table stay.
+func (t *Table) Purge(ctx context.Context) error {
+	return t.applyDrop(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_PurgeTable{PurgeTable: &pb.Empty{}}})
+}

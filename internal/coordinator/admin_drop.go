@@ -1,0 +1,218 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// A drop takes a table from READY through RETAINING, in which a snapshot with the table's
+// id receives its rows, to DROPPING. A purge omits RETAINING or ends it.
+
+// droppedTableRetention is how long a drop can be undone, in cluster time.
+const droppedTableRetention = 24 * time.Hour
+
+func isDropped(table *pb.Table) bool {
+	return table.State == pb.Table_STATE_RETAINING || table.State == pb.Table_STATE_DROPPING
+}
+
+// getExpiryTime returns the cluster time at which snapshot is deleted, or zero for never.
+func getExpiryTime(snapshot metastore.Snapshot) (unixMicroseconds int64) {
+	if !snapshot.IsDroppedTable() || snapshot.State != pb.Snapshot_STATE_READY {
+		return 0
+	}
+	return snapshot.UnixMicroseconds + droppedTableRetention.Microseconds()
+}
+
+// listDroppedTables returns the ids of the retained tables with name, oldest first.
+func (a *admin) listDroppedTables(name string) (tableIDs []uint64) {
+	a.tracker.viewCluster(func(c clusterView) {
+		for id, snapshot := range c.Snapshots {
+			if snapshot.IsDroppedTable() && snapshot.Table.Name == name && snapshot.State == pb.Snapshot_STATE_READY {
+				tableIDs = append(tableIDs, id)
+			}
+		}
+		if table := c.catalog.GetTableByName(name); table.GetState() == pb.Table_STATE_RETAINING {
+			tableIDs = append(tableIDs, table.Id)
+		}
+	})
+	slices.Sort(tableIDs)
+	return slices.Compact(tableIDs)
+}
+
+// resolveDroppedTable sets SnapshotId to the table with name that was dropped last.
+func (a *admin) resolveDroppedTable(name string) (*pb.SnapshotResolution, error) {
+	tableIDs := a.listDroppedTables(name)
+	if len(tableIDs) == 0 {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "no dropped table %.200q is retained", name)
+	}
+	return &pb.SnapshotResolution{SnapshotId: slices.Max(tableIDs)}, nil
+}
+
+// dropTable gives the table state, and returns when deleteTable has finished. A purge of
+// a name without a table frees the dropped tables that had it.
+func (a *admin) dropTable(ctx context.Context, request *pb.AdminRequest, state pb.Table_State) error {
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
+		table, err := a.findTable(request.Table)
+		if dropped, _ := a.resolveDroppedTable(request.Table); err != nil && dropped != nil && state == pb.Table_STATE_DROPPING {
+			return dropped, nil
+		}
+		return &pb.SnapshotResolution{TableId: table.GetId()}, err
+	})
+	if err != nil {
+		return err
+	}
+	if resolved.TableId == 0 {
+		return a.purgeDroppedTables(ctx, request, resolved.SnapshotId)
+	}
+	return a.markDropped(ctx, a.getRequestStore(request), resolved.TableId, state)
+}
+
+func (a *admin) markDropped(ctx context.Context, store *metastore.Store, tableID uint64, state pb.Table_State) error {
+	table, err := store.UpdateTable(ctx, tableID, func(table *pb.Table) error {
+		if err := checkUnprotected(table); err != nil && !isDropped(table) {
+			return err
+		}
+		if table.State != pb.Table_STATE_DROPPING {
+			table.State = state
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, metastore.ErrNotFound) {
+		return err
+	}
+	if err == nil && !isDropped(table.Table) {
+		return nil // An earlier attempt was refused, which settleOutcome reports.
+	}
+	return a.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[tableID].Table == nil })
+}
+
+// purgeDroppedTables frees the dropped tables with the request's name and ids up to lastID.
+func (a *admin) purgeDroppedTables(ctx context.Context, request *pb.AdminRequest, lastID uint64) error {
+	isSettled, err := a.isRequestSettled(ctx, request)
+	for _, tableID := range a.listDroppedTables(request.Table) {
+		if !isSettled && err == nil && tableID <= lastID {
+			err = a.purgeDroppedTable(ctx, tableID)
+		}
+	}
+	return err
+}
+
+func (a *admin) purgeDroppedTable(ctx context.Context, tableID uint64) error {
+	if err := a.markDropped(ctx, a.store, tableID, pb.Table_STATE_DROPPING); err != nil {
+		return err
+	}
+	return a.deleteSnapshot(ctx, tableID)
+}
+
+// undropTable restores the table that was dropped last, and then deletes its snapshot.
+func (a *admin) undropTable(ctx context.Context, request *pb.AdminRequest) error {
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) { return a.resolveDroppedTable(request.Table) })
+	if err != nil {
+		return err
+	}
+	isSettled, err := a.isRequestSettled(ctx, request)
+	if !isSettled && err == nil {
+		err = a.restoreTable(ctx, request, resolved.SnapshotId, func(*pb.Table) {})
+	}
+	if rpc.GetCode(err) == rpc.CodeAlreadyExists {
+		err = rpc.Errorf(rpc.CodeAlreadyExists, "%v; to restore the dropped table under another name, run: regiondb snapshot restore %s NEW_TABLE",
+			err, formatRetainedName(request.Table, resolved.SnapshotId))
+	}
+	// The marker may be the refusal of another attempt, which has restored nothing.
+	if err := a.settleOutcome(ctx, request, err); err != nil {
+		return err
+	}
+	return a.deleteSnapshot(ctx, resolved.SnapshotId)
+}
+
+// formatRetainedName returns a name that no other snapshot can have.
+func formatRetainedName(tableName string, tableID uint64) string {
+	return fmt.Sprintf("%s@%d", tableName, tableID)
+}
+
+// retainTable takes a RETAINING table to DROPPING, once its snapshot is ready.
+func (a *admin) retainTable(ctx context.Context, tableID uint64) error {
+	table := a.GetCatalog().GetTable(tableID)
+	if table == nil {
+		return nil
+	}
+	if err := a.store.CreateSnapshot(ctx, &pb.Snapshot{Id: tableID, Name: formatRetainedName(table.Name, tableID), Table: table}); err != nil {
+		return err
+	}
+	if _, _, err := a.awaitSnapshot(ctx, tableID); err != nil {
+		return err
+	}
+	return a.markDropped(ctx, a.store, tableID, pb.Table_STATE_DROPPING)
+}
+
+// deleteTable deletes the regions of a DROPPING table, and then the table. It
+// first waits until their owners have closed them, so that no write to the old
+// table is acknowledged after its name is free.
+func (a *admin) deleteTable(ctx context.Context, tableID uint64) error {
+	name := queryCluster(a.tracker, func(c clusterView) string { return c.Tables[tableID].GetName() })
+	err := retryOperation(ctx, func() error {
+		if err := a.tracker.mirror.Sync(ctx); err != nil {
+			return err
+		}
+		var regions []metastore.Region
+		a.tracker.viewCluster(func(c clusterView) {
+			for regionID := range c.regionsByTable[tableID] {
+				regions = append(regions, c.Regions[regionID])
+			}
+		})
+		if len(regions) == 0 {
+			return nil
+		}
+		if err := a.checkClosed(ctx, regions); err != nil {
+			return err
+		}
+		for _, batch := range divideIntoBatches(regions) {
+			if _, err := a.store.ReplaceRegions(ctx, metastore.Replacement{Old: regions[batch.start:batch.end]}); err != nil {
+				return err
+			}
+		}
+		return errRepeat
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.store.DeleteTable(ctx, tableID); err != nil {
+		return err
+	}
+	a.recordEvent("drop", "", "dropped table %s", name)
+	return a.tracker.mirror.Sync(ctx)
+}
+
+// checkClosed succeeds if no owner can still serve one of regions.
+func (a *admin) checkClosed(ctx context.Context, regions []metastore.Region) error {
+	routesByOwner := map[uint64][]*pb.Route{}
+	for _, region := range regions {
+		routesByOwner[region.Route.Incarnation] = append(routesByOwner[region.Route.Incarnation], region.Route)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCallCount)
+	for incarnation, routes := range routesByOwner {
+		if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
+			continue
+		}
+		group.Go(func() error {
+			sample, err := a.fetchSample(ctx, incarnation)
+			for _, route := range routes {
+				if sample.getRegion(route.RegionId, route.Epoch).RegionReport != nil {
+					return fmt.Errorf("region %d is still open", route.RegionId)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

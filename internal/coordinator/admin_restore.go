@@ -1,0 +1,186 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// restoredPartsPerServer times the number of servers is how many parts a restore of a
+// range applies at once.
+const restoredPartsPerServer = 16
+
+func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, restore *pb.RestoreSnapshot) error {
+	if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
+		return err
+	}
+	keys := row.Range{Start: restore.GetStartKey(), End: restore.GetEndKey()}
+	if err := keys.Validate(); err != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "%w", err)
+	}
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
+		snapshot, err := a.findSnapshot(restore.GetName())
+		if err != nil || !restore.ReplacesRange {
+			return &pb.SnapshotResolution{SnapshotId: snapshot.GetId()}, err
+		}
+		issueTime := a.timeKeeper.ReadClock().ClusterMicroseconds
+		if issueTime == 0 {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "%w", errTimeUnknown)
+		}
+		table, err := a.findTable(request.Table)
+		return &pb.SnapshotResolution{SnapshotId: snapshot.Id, TableId: table.GetId(), UnixMicroseconds: issueTime}, err
+	})
+	if err != nil {
+		return err
+	}
+	if restore.ReplacesRange {
+		return a.restoreRange(ctx, request.RequestId, resolved, keys)
+	}
+	return a.restoreTable(ctx, request, resolved.SnapshotId, func(definition *pb.Table) {
+		definition.Grants = nil
+		delete(definition.Attributes, row.ProtectionAttribute)
+	})
+}
+
+// loadRestoredParts returns a snapshot and its parts that overlap keys. It refuses parts
+// with lost files, whose rows would be missing or outdated.
+func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys row.Range) (metastore.Snapshot, []metastore.SnapshotPart, error) {
+	snapshot, parts, err := a.awaitSnapshot(ctx, snapshotID)
+	if err != nil {
+		return snapshot, nil, err
+	}
+	parts = slices.DeleteFunc(parts, func(part metastore.SnapshotPart) bool { return part.GetKeys().Intersect(keys).IsEmpty() })
+	lostIndex := queryCluster(a.tracker, func(c clusterView) int {
+		return slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool {
+			return slices.ContainsFunc(part.Manifest.Files, func(reference *pb.FileReference) bool { return isFileLost(reference.File, c.Servers) })
+		})
+	})
+	if lostIndex >= 0 {
+		err = rpc.Errorf(rpc.CodeInvalid, "every copy of a file of snapshot %q with keys in [%.64q, %.64q) was declared lost; other key ranges can be restored",
+			snapshot.Name, parts[lostIndex].StartKey, parts[lostIndex].EndKey)
+	}
+	return snapshot, parts, err
+}
+
+// restoreTable creates the request's table with one region for each part of a snapshot.
+// editDefinition receives a copy of the snapshot's definition.
+func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, snapshotID uint64, editDefinition func(*pb.Table)) error {
+	definition, _, err := defineTable(request.Table, request.RequestId, nil)
+	if err != nil {
+		return err
+	}
+	snapshot, parts, err := a.loadRestoredParts(ctx, snapshotID, row.Range{})
+	if err != nil {
+		return err
+	}
+	source := proto.CloneOf(snapshot.Table)
+	definition.Schema, definition.Attributes, definition.Grants = source.Schema, source.Attributes, source.Grants
+	editDefinition(definition)
+	return a.buildTable(ctx, request, definition, len(parts), func(table metastore.Table) error {
+		// Repair may have changed the replica lists since the last attempt.
+		_, parts, err := a.loadRestoredParts(ctx, snapshotID, row.Range{})
+		if err != nil {
+			return err
+		}
+		startKeys := make([][]byte, len(parts))
+		for index, part := range parts {
+			startKeys[index] = part.StartKey
+		}
+		return a.createRegions(ctx, table, startKeys, parts)
+	})
+}
+
+// planRestoredRegion gives route an owner that holds the files of part, if there is one.
+func (p *planner) planRestoredRegion(route *pb.Route, part metastore.SnapshotPart) metastore.Region {
+	manifest := proto.CloneOf(part.Manifest)
+	owner := p.selectOwner(manifest, 0)
+	owner.addRegions(1, 0)
+	route.ServerId, route.Incarnation = owner.Id, owner.Incarnation
+	manifest.ReplicaServerIds = p.selectCopyset(owner.Id, manifest.ReplicaServerIds, route.RegionId)
+	return metastore.Region{Route: route, Manifest: manifest}
+}
+
+// restoreRange replaces the rows in keys of a table by those of a snapshot.
+func (a *admin) restoreRange(ctx context.Context, requestID uint64, resolved *pb.SnapshotResolution, keys row.Range) error {
+	snapshot, parts, err := a.loadRestoredParts(ctx, resolved.SnapshotId, keys)
+	if err != nil {
+		return err
+	}
+	if err := checkRestorable(snapshot, a.GetCatalog().GetTable(resolved.TableId)); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(restoredPartsPerServer * max(len(a.tracker.directory.ListServers()), 1))
+	for _, part := range parts {
+		group.Go(func() error {
+			remaining := part.GetKeys().Intersect(keys)
+			return retryOperation(ctx, func() error {
+				catalog := a.GetCatalog()
+				if err := checkRestorable(snapshot, catalog.GetTable(resolved.TableId)); err != nil {
+					return err
+				}
+				route := catalog.FindRoute(resolved.TableId, remaining.Start)
+				response, err := callServer(ctx, a.term, route.Incarnation, noderpc.RestoreRange.Call, &pb.RestoreRangeRequest{
+					Region: newTarget(route), PartId: part.GetID(), StartKey: remaining.Start, EndKey: remaining.End,
+					RequestId: deriveWriteID(requestID, resolved.UnixMicroseconds, remaining.Start),
+				})
+				if err != nil || bytes.Equal(response.EndKey, remaining.End) {
+					return err
+				}
+				remaining.Start = response.EndKey
+				return errRepeat
+			})
+		})
+	}
+	if err := group.Wait(); isRefusal(err) {
+		return rpc.Errorf(rpc.CodeConflict, "the range may be restored only in part: %v", err)
+	} else if err != nil {
+		return err
+	}
+	a.recordEvent("restore", "", "restored the rows of table %s in [%.64q, %.64q) from snapshot %s",
+		a.GetCatalog().GetTable(resolved.TableId).GetName(), keys.Start, keys.End, snapshot.Name)
+	return nil
+}
+
+// deriveWriteID returns the row.RequestID of the write that restores the keys from startKey.
+// A duplicate reports the end of its original, so every attempt of an admin request
+// derives the same ids, however the regions were split or merged meanwhile.
+func deriveWriteID(requestID uint64, issueTime int64, startKey []byte) []byte {
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, requestID), startKey...))
+	return append(binary.BigEndian.AppendUint64(nil, uint64(issueTime)), digest[:]...)[:row.RequestIDBytes]
+}
+
+// checkRestorable succeeds if table, which may be nil, reads the files of snapshot under
+// the limits that they were written with.
+func checkRestorable(snapshot metastore.Snapshot, table *pb.Table) error {
+	if table == nil {
+		return rpc.Errorf(rpc.CodeNotFound, "the table was dropped")
+	}
+	var difference error
+	if row.GetGranularity(table.Attributes) != row.GetGranularity(snapshot.Table.Attributes) {
+		difference = errors.New("another timestamp granularity")
+	}
+	for _, family := range snapshot.Table.Schema.Families {
+		if !slices.ContainsFunc(table.Schema.Families, func(current *pb.Family) bool { return proto.Equal(current, family) }) {
+			difference = fmt.Errorf("no family %q with max_versions=%d, min_versions=%d and ttl_microseconds=%d",
+				family.Name, family.MaxVersions, family.MinVersions, family.TtlMicroseconds)
+		}
+	}
+	if difference != nil {
+		return rpc.Errorf(rpc.CodeInvalid, "unlike snapshot %q, table %q has %v; alter the table, or restore to a new one", snapshot.Name, table.Name, difference)
+	}
+	return nil
+}

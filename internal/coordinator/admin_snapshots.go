@@ -1,0 +1,159 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// These bound the memory of the coordinators, which hold every part. A drop is never refused.
+const maxSnapshotCount, maxPartCount = 1000, 200_000
+
+// getSnapshotByName returns the zero value if no snapshot has name.
+func (c clusterView) getSnapshotByName(name string) metastore.Snapshot {
+	for _, snapshot := range c.Snapshots {
+		if snapshot.Name == name {
+			return snapshot
+		}
+	}
+	return metastore.Snapshot{}
+}
+
+func (c clusterView) listParts(snapshotID uint64) (parts []metastore.SnapshotPart) {
+	for partID := range c.partsBySnapshot[snapshotID] {
+		parts = append(parts, c.Parts[partID])
+	}
+	return parts
+}
+
+func (a *admin) findSnapshot(name string) (metastore.Snapshot, error) {
+	snapshot := queryCluster(a.tracker, func(c clusterView) metastore.Snapshot { return c.getSnapshotByName(name) })
+	if snapshot.Snapshot == nil {
+		return snapshot, rpc.Errorf(rpc.CodeNotFound, "snapshot %.200q does not exist", name)
+	}
+	return snapshot, nil
+}
+
+// awaitSnapshot returns a snapshot once it is ready, with its parts in key order.
+func (a *admin) awaitSnapshot(ctx context.Context, snapshotID uint64) (snapshot metastore.Snapshot, parts []metastore.SnapshotPart, err error) {
+	if err := a.tracker.mirror.Sync(ctx); err != nil {
+		return snapshot, nil, err
+	}
+	var lastError string
+	err = a.tracker.waitUntil(ctx, func(c clusterView) bool {
+		if snapshot = c.Snapshots[snapshotID]; snapshot.Snapshot == nil {
+			return c.Tables[snapshotID].GetState() != pb.Table_STATE_RETAINING
+		}
+		lastError = snapshot.LastError
+		if snapshot.State == pb.Snapshot_STATE_READY {
+			parts = c.listParts(snapshotID)
+		}
+		return snapshot.State != pb.Snapshot_STATE_CREATING
+	})
+	switch {
+	case err != nil:
+	case snapshot.GetState() == pb.Snapshot_STATE_READY:
+		slices.SortFunc(parts, func(a, b metastore.SnapshotPart) int { return bytes.Compare(a.StartKey, b.StartKey) })
+	case lastError != "":
+		err = rpc.Errorf(rpc.CodeNotFound, "the snapshot was discarded before it was complete; its last attempt failed: %s", lastError)
+	default:
+		err = rpc.Errorf(rpc.CodeNotFound, "the snapshot with id %d was dropped", snapshotID)
+	}
+	return snapshot, parts, err
+}
+
+// createSnapshot stores the record, and returns when completeSnapshots has made it ready.
+func (a *admin) createSnapshot(ctx context.Context, request *pb.AdminRequest, name string) error {
+	if !tableNamePattern.MatchString(name) {
+		return rpc.Errorf(rpc.CodeInvalid, "snapshot name %.200q must have 1 to 128 letters, digits, '_', '-' or '.', and not start with '-' or '.'", name)
+	}
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
+		table, err := a.findTable(request.Table)
+		if err != nil {
+			return nil, err
+		}
+		if queryCluster(a.tracker, func(c clusterView) bool { return !c.hasRoomForSnapshot(table.Id) }) {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "snapshot %q would exceed the limit of %d snapshots, or of %d regions in snapshots and dropped tables; drop one first",
+				name, maxSnapshotCount, maxPartCount)
+		}
+		snapshotID, err := a.store.AllocateID(ctx)
+		return &pb.SnapshotResolution{SnapshotId: snapshotID, TableId: table.Id}, err
+	})
+	if err != nil {
+		return err
+	}
+	snapshot := &pb.Snapshot{Id: resolved.SnapshotId, Name: name, Table: &pb.Table{Id: resolved.TableId, Name: request.Table}}
+	if err := a.getRequestStore(request).CreateSnapshot(ctx, snapshot); errors.Is(err, metastore.ErrAlreadyExists) {
+		return rpc.Errorf(rpc.CodeAlreadyExists, "%w", err)
+	} else if err != nil {
+		return err
+	}
+	_, _, err = a.awaitSnapshot(ctx, snapshot.Id)
+	return err
+}
+
+func (c clusterView) hasRoomForSnapshot(tableID uint64) bool {
+	snapshotCount := 0
+	for _, snapshot := range c.Snapshots {
+		if !snapshot.IsDroppedTable() {
+			snapshotCount++
+		}
+	}
+	return snapshotCount < maxSnapshotCount && len(c.Parts)+len(c.regionsByTable[tableID]) <= maxPartCount
+}
+
+func (a *admin) dropSnapshot(ctx context.Context, request *pb.AdminRequest, name string) error {
+	if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
+		return err
+	}
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
+		snapshot, err := a.findSnapshot(name)
+		return &pb.SnapshotResolution{SnapshotId: snapshot.GetId(), TableId: snapshot.GetTable().GetId()}, err
+	})
+	if err != nil {
+		return err
+	}
+	if resolved.SnapshotId == resolved.TableId {
+		return a.purgeDroppedTable(ctx, resolved.TableId)
+	}
+	return a.deleteSnapshot(ctx, resolved.SnapshotId)
+}
+
+// deleteSnapshot marks a snapshot, which ends the creation of its parts, and deletes them
+// and then the record. The servers collect the files.
+func (a *admin) deleteSnapshot(ctx context.Context, snapshotID uint64) error {
+	return retryOperation(ctx, func() error {
+		wasMarked := false
+		snapshot, err := a.store.UpdateSnapshot(ctx, snapshotID, func(snapshot *pb.Snapshot) error {
+			wasMarked, snapshot.State = snapshot.State == pb.Snapshot_STATE_DELETING, pb.Snapshot_STATE_DELETING
+			return nil
+		})
+		if errors.Is(err, metastore.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !wasMarked {
+			a.recordEvent("snapshot", "", "dropped snapshot %s", snapshot.Name)
+		}
+		if err := a.deleteParts(ctx, snapshot); err != nil {
+			return err
+		}
+		return a.store.DeleteSnapshot(ctx, snapshotID)
+	})
+}
+
+// deleteParts deletes every part that was stored before the revision of snapshot.
+func (a *admin) deleteParts(ctx context.Context, snapshot metastore.Snapshot) error {
+	if err := a.tracker.mirror.Sync(ctx); err != nil {
+		return err
+	}
+	partIDs := queryCluster(a.tracker, func(c clusterView) []uint64 { return slices.Sorted(maps.Keys(c.partsBySnapshot[snapshot.Id])) })
+	return a.store.DeleteParts(ctx, snapshot, partIDs)
+}

@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// handleListCustody may answer from an outdated mirror, which only delays a repair.
+func (c *Coordinator) handleListCustody(_ context.Context, request *pb.ListCustodyRequest) (*pb.ListCustodyResponse, error) {
+	response := &pb.ListCustodyResponse{Revisions: map[uint64]int64{}}
+	c.tracker.viewCluster(func(c clusterView) {
+		if len(c.Parts) == 0 {
+			return
+		}
+		var eligibleIDs []uint64
+		for _, server := range c.catalog.ListServers() {
+			if server.Live && server.State != pb.Server_STATE_REMOVING {
+				eligibleIDs = append(eligibleIDs, server.Id)
+			}
+		}
+		for partID, part := range c.Parts {
+			if len(part.Manifest.Files) > 0 && selectCustodian(part, eligibleIDs) == request.ServerId {
+				response.Revisions[partID] = part.Revision
+			}
+		}
+	})
+	return response, nil
+}
+
+// selectCustodian returns the server that repairs part, or zero. It is one of the sorted
+// eligibleIDs, and if possible one that has the files.
+func selectCustodian(part metastore.SnapshotPart, eligibleIDs []uint64) uint64 {
+	choices := make([]uint64, 0, placement.ReplicaCount)
+	for _, serverID := range part.Manifest.ReplicaServerIds {
+		if _, isEligible := slices.BinarySearch(eligibleIDs, serverID); isEligible {
+			choices = append(choices, serverID)
+		}
+	}
+	if len(choices) == 0 {
+		choices = eligibleIDs
+	}
+	if len(choices) == 0 {
+		return 0
+	}
+	return choices[part.GetID()%uint64(len(choices))]
+}
+
+// isFileLost reports whether every copy of file was declared lost.
+func isFileLost(file *pb.StoredFile, servers map[uint64]*pb.Server) bool {
+	isReadable, awaitedIDs := inspectCopies(file, servers)
+	return !isReadable && len(awaitedIDs) == 0
+}

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func checkSnapshotCommands(t *testing.T) {
+	requireKeys := func(table, expected string) {
+		t.Helper()
+		require.Equal(t, expected, requireSuccess(t, "scan --keys-only "+table))
+	}
+	for _, commandLine := range []string{
+		"table create undone --family m", "put undone a1 m:x=1", "put undone b1 m:x=1", "snapshot create undone monday",
+		"delete-range undone --all", "put undone a2 m:x=2", "put undone b2 m:x=2",
+		"snapshot restore monday undone_copy", "snapshot restore monday undone --prefix a",
+	} {
+		requireSummary(t, commandLine)
+	}
+	requireKeys("undone_copy", "a1\nb1\n")
+	requireFailure(t, "snapshot restore monday undone", "to replace its rows, pass")
+	requireFailure(t, "snapshot restore monday undone --prefix=", "--prefix is empty")
+	requireFailure(t, "snapshot restore monday undone --prefix a --start b", "no key satisfies")
+
+	requireSuccess(t, "table drop undone")
+	require.NotContains(t, requireSuccess(t, "snapshot list --json"), "undone@")
+	require.Regexp(t, `undone@\d+ .* kept until`, requireSuccess(t, "snapshot list --dropped"))
+	require.Contains(t, requireSuccess(t, "status"), "1 snapshot and")
+	requireSuccess(t, "table undrop undone")
+	requireKeys("undone", "a1\nb2\n")
+	requireSuccess(t, "snapshot restore monday undone --all")
+	requireKeys("undone", "a1\nb1\n")
+
+	for _, commandLine := range []string{"table drop undone", "table drop undone --purge", "table drop undone_copy --purge", "snapshot drop monday"} {
+		requireSuccess(t, commandLine)
+	}
+	requireFailure(t, "table undrop undone", "no dropped table")
+	require.JSONEq(t, "[]", requireSuccess(t, "snapshot list --json"))
+}

@@ -1,0 +1,99 @@
+package region
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+)
+
+// cutPauseLockTimeout ends a deadlock with a merge, which also locks several regions.
+const cutPauseLockTimeout = 250 * time.Millisecond
+
+// Cut makes a region's manifest hold exactly the writes that precede an instant:
+//
+//	PrepareCut ─► HoldWrites ─► FreezeMemtable ─► FlushMemtable ─► Release
+//
+// Until Release, the manifest changes only by FlushMemtable, compaction and repair.
+// Reads are unaffected. A Cut is not safe for concurrent use.
+type Cut struct{ region *Region }
+
+// PrepareCut waits for the region's flush, and excludes further flushes, ingestions,
+// schema changes and transitions. Writes go on.
+func (r *Region) PrepareCut(ctx context.Context) (Cut, error) {
+	ctx, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	defer cancel()
+	lockContext, cancelLock := context.WithTimeout(ctx, cutPauseLockTimeout)
+	defer cancelLock()
+	if err := r.acquirePauseLock(lockContext); err != nil {
+		return Cut{}, fmt.Errorf("region %d is paused or not writable: %w", r.id, err)
+	}
+	if err := r.acquireLock(ctx, r.flushLock); err != nil {
+		r.pauseLock.releaseLock()
+		return Cut{}, fmt.Errorf("wait for the flush of region %d: %w", r.id, err)
+	}
+	cut := Cut{r}
+	err := r.flushFrozenBuffer(ctx, false)
+	if err != nil {
+		cut.Release()
+	}
+	return cut, err
+}
+
+// HoldWrites queues new writes until FreezeMemtable or Release.
+func (c *Cut) HoldWrites() {
+	c.region.mutex.Lock()
+	defer c.region.mutex.Unlock()
+	c.region.writeHold = make(chan struct{})
+}
+
+// FreezeMemtable separates the logged writes from later ones, and ends the hold.
+func (c *Cut) FreezeMemtable() {
+	c.region.freezeActiveBuffer()
+	c.region.endWriteHold()
+}
+
+// FlushMemtable commits the writes that precede FreezeMemtable.
+func (c *Cut) FlushMemtable(ctx context.Context) error {
+	ctx, cancel := syncutil.MergeContexts(ctx, c.region.lifetime)
+	defer cancel()
+	return c.region.flushFrozenBuffer(ctx, true)
+}
+
+// Release ends the cut at any step. It does nothing on a zero or released Cut.
+func (c *Cut) Release() {
+	if r := c.region; r != nil {
+		r.endWriteHold()
+		r.flushLock.releaseLock()
+		r.pauseLock.releaseLock()
+		c.region = nil
+	}
+}
+
+func (r *Region) endWriteHold() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.writeHold != nil {
+		close(r.writeHold)
+		r.writeHold = nil
+	}
+}
+
+// waitForWriteHold releases the mutex until the current hold has ended.
+func (r *Region) waitForWriteHold(held *write) {
+	ended := r.writeHold
+	held.resolution = nil // The row may change before the mutex is taken again.
+	r.mutex.Unlock()
+	<-ended
+	r.mutex.Lock()
+}
+
+// MarkDropped refuses every later write and ingestion. Reads and flushes go on.
+func (r *Region) MarkDropped() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isDropped = true
+}
+
+var errTableDropped = fmt.Errorf("the table is being dropped: %w", ErrUnavailable)

@@ -1,0 +1,78 @@
+package region
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// RestoreRange replaces the part of keys in the region, which must contain keys.Start,
+// by the rows of source. It is an ingestion whose file deletes that range, and whose
+// manifest lists the files of source above it. commit stores that manifest, on the
+// condition that source is still stored.
+//
+// It returns the end of the replaced range. For a duplicate that is the original's end,
+// which may predate a split or merge.
+func (r *Region) RestoreRange(ctx context.Context, id row.RequestID, keys row.Range, source *pb.Manifest, commit ManifestCommitter) (endKey []byte, err error) {
+	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
+		return nil, err
+	}
+	result, err := r.findIngestionResult(id)
+	if errors.Is(err, ErrIngestionAborted) {
+		result, err = r.ingestManifest(ctx, id, keys.Intersect(r.keys), source, commit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := result.decodeResult()
+	if err != nil || len(decoded.Cells) != 1 {
+		return nil, fmt.Errorf("request id %x was used for another write: %w", id, ErrInvalid)
+	}
+	return bytes.Clone(decoded.Cells[0].Value), nil
+}
+
+func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.Range, source *pb.Manifest, commit ManifestCommitter) (encodedResult, error) {
+	ingestion, err := r.BeginIngestion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer ingestion.Release()
+	if !isExtension(source.Schema, ingestion.schema) {
+		return nil, fmt.Errorf("the families of region %d differ from those of the snapshot: %w", r.id, ErrUnavailable)
+	}
+	source = clipManifest(source, keys)
+	source.Files = slices.DeleteFunc(source.Files, (*pb.FileReference).GetHasOnlyRequests)
+	for _, reference := range source.Files {
+		// The request ids may be those of another table.
+		reference.NewestRequestTime = 0
+	}
+	linked := linkedFiles{references: source.Files, timestampMark: source.TimestampMark, commit: commit}
+	var rewritten *outputFile
+	if source.SchemaChange != nil {
+		// Only the oldest files of a manifest can be read under earlier limits.
+		if rewritten, err = r.rewriteFiles(ingestion.ctx, source); err != nil {
+			return nil, err
+		}
+		defer rewritten.releaseFile()
+		linked.references = clipManifest(&pb.Manifest{Files: rewritten.listReferences()}, keys).Files
+	}
+	result, err := ingestion.commitFiles(id, encodeRangeEnd(keys), []row.Range{keys}, linked)
+	if rewritten != nil {
+		rewritten.mayBeCommittedLater = errors.Is(err, ErrOutcomeUnknown)
+	}
+	return result, err
+}
+
+// rewriteFiles merges the files of source, which it modifies, into one file on the
+// region's replicas.
+func (r *Region) rewriteFiles(ctx context.Context, source *pb.Manifest) (*outputFile, error) {
+	source.ReplicaServerIds, source.TimestampMark = r.GetManifest().ReplicaServerIds, getFlushedExpiryTime(source)
+	set := r.engine.newSourceSet(source, nil, nil, nil)
+	defer set.releaseReference()
+	return r.writeFile(ctx, &fileJob{set: set, inputs: set.fileSources, timestamp: source.TimestampMark, isPaced: true})
+}

@@ -1,0 +1,71 @@
+package mutants_test
+
+func init() { mutants = append(mutants, snapshotMutants...) }
+
+var snapshotMutants = []mutant{
+	{
+		"a snapshot holds writes until every owner does",
+		"server/snapshot_cut.go", "visitCuts(c.cuts, (*region.Cut).HoldWrites)", "",
+		"coordinator", "SnapshotIsOneInstant",
+	},
+	{
+		"the files of a snapshot are not collected",
+		"coordinator/tracker.go", "addFiles(c.Parts[partID].Manifest)", "_ = partID",
+		"coordinator", "SnapshotOutlivesItsTable",
+	},
+	{
+		"the files of a snapshot are repaired",
+		"server/incarnation.go", "n.custodian.repairer.Run(n.ctx)", "",
+		"coordinator", "SnapshotSurvivesTheLoss",
+	},
+	{
+		"a server with files of a snapshot is not removed",
+		"coordinator/drain.go", "&& len(c.partsByHolder[serverID]) == 0", "",
+		"coordinator", "RemovalWaitsForTheRepairOfSnapshots",
+	},
+	{
+		"a snapshot part is copied only from the current manifest",
+		"cluster/metastore/snapshots.go", "RequireRevision(FormatKey(manifestPrefix, region.Route.RegionId), region.ManifestRevision)", "RequireSnapshot(snapshot)",
+		"coordinator", "PartIsNotCreatedFromAnOutdatedManifest",
+	},
+	{
+		"an earlier attempt of a snapshot stores no part",
+		"cluster/metastore/snapshots.go", "RequireSnapshot(snapshot), RequireRevision(firstKey, 0)", "RequireRevision(firstKey, 0)",
+		"coordinator", "NextLeaderRepeatsAnInterruptedCut",
+	},
+	{
+		"a snapshot has the parts of one attempt",
+		"coordinator/snapshot_cut.go", "a.deleteParts(ctx, snapshot)", "a.tracker.mirror.Sync(ctx)",
+		"coordinator", "NextLeaderRepeatsAnInterruptedCut",
+	},
+	{
+		"a range is restored only from a stored snapshot part",
+		"server/snapshot_restore.go", "metastore.RequirePart(part)", "[]*metastore.Condition{}...",
+		"coordinator", "RestoreFailsIfItsSnapshotIsDroppedFirst",
+	},
+	{
+		"a table is restored only from stored snapshot parts",
+		"coordinator/admin_tables.go", "metastore.RequirePart(part)", "metastore.RequireTable(table)",
+		"coordinator", "RestoreFailsIfItsSnapshotIsDroppedFirst",
+	},
+	{
+		"a retried restore of a snapshot has the same write ids",
+		"coordinator/admin_restore.go", "requestID, resolved.UnixMicroseconds,", "requestID, a.timeKeeper.ReadClock().ClusterMicroseconds,",
+		"coordinator", "RestoreOfARangeAppliesOnce",
+	},
+	{
+		"files of a snapshot that precede a schema change are rewritten",
+		"storage/region/restore.go", "reference.NewestRequestTime = 0", "reference.PrecedesSchemaChange, source.SchemaChange = false, nil",
+		"coordinator", "RestoreKeepsCellsThatASchemaChangeRemovedHidden",
+	},
+	{
+		"a dropped table accepts no write after its snapshot",
+		"server/assignment.go", "o.MarkDropped()", "",
+		"coordinator", "UndropRestoresEveryAcknowledgedWrite",
+	},
+	{
+		"a refused undrop keeps the snapshot",
+		"coordinator/admin_drop.go", "err := a.settleOutcome(ctx, request, err); err != nil", "err != nil",
+		"coordinator", "DroppedTablesShareTheirName",
+	},
+}

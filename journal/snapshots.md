@@ -1,0 +1,51 @@
+# Snapshots are manifests without an owner, cut under a short hold of writes
+
+**Decision.** A snapshot is one record and a copy of each region's manifest, a *part*, in the metastore. The leader cuts a table in three steps, and all owners hold writes between the second and the third. A drop takes a snapshot that expires. A restore gives the parts' file references to new regions, or ingests them into existing ones. Everything below but the table of figures was decided by reasoning; the rejected designs were not built.
+
+## Problem
+
+A dropped table's files were collected within 20 s. A backup was no point in time, and one meter could be recovered only by a full restore.
+
+## Where a snapshot lives
+
+| Option | Result |
+| --- | --- |
+| A hidden table whose regions have owners | Repair, removal and collection would need no change. But seven daily snapshots would multiply the catalog, and the regions of each failover, by eight. |
+| Parts without an owner | Chosen. They cost the servers nothing on a failover. Collection and removal need one more index. Repair needs a server: the coordinators name a *custodian* among a part's live holders, which runs a second instance of the regions' repairer. The swap on the part's revision makes two custodians harmless, so there is no assignment to store. |
+
+Collection lists the references at one revision. That is safe only if a file is referenced at *every* revision until its last use, so each transaction that copies references (manifest to part, part to new region, part to existing region) requires the revision of its source.
+
+## The cut
+
+| Option | Result |
+| --- | --- |
+| Flush each region independently | Not a cut. The mutant without the hold fails its test. |
+| A timestamp | Correct only under a bound on clock error, which nothing else here assumes. |
+| Pause, flush, resume | The pause would last as long as the slowest of 8,000 flushes. |
+| Prepare, hold, then freeze and resume | Chosen. Whatever can wait for I/O precedes the hold, and the flushes follow it. Held writes use the queue of deferred writes, so no client backs off. |
+
+An owner ends its hold after 75 ms by itself, and then refuses the third step, so a dead leader costs an attempt and never consistency. Each attempt rewrites the snapshot's record, and parts are stored on the condition of that revision. The price is that no snapshot completes while the leader's round trip to an owner exceeds 75 ms.
+
+A dropped table refuses writes for good instead, since a write that is acknowledged after the cut would be missing after an undrop. For that, a server opens a region only with a catalog that is as new as the region's route.
+
+## Restoring a range
+
+It is an ingestion whose file holds a range tombstone and the request id, and whose manifest lists the part's files, clipped, above that file. Standbys therefore need no change. The id is derived from the admin request and the start key, and its stored result is the end key, as for a range delete. A retry on another leader follows the same chain of keys whatever was split or merged.
+
+Files hold versions that their limits hide, so other limits in the target could bring those back. Such a restore is refused. A part that still has files under *earlier* limits is rewritten, because only the oldest files of a manifest can form such a group.
+
+`--purge` of a name with both a table and dropped tables deletes only the table: the smaller of two irreversible readings that still drops what the command names.
+
+## Figures
+
+Local figures on a shared, busy machine: 12 servers, 3 coordinators and the client on 12 cores and one disk; 8,000 regions with 800,000 small rows; every region has unflushed writes; 8 writers and 8 readers that pause for 1 ms. Without a snapshot, the slowest write in 3 s took 14 to 25 ms, and the slowest read 8 to 22 ms. Three snapshots each:
+
+| Concurrent flushes per server | Snapshot | Slowest write | Slowest read |
+| --- | --- | --- | --- |
+| 32 | 5.1 to 5.9 s | 208 to 247 ms | 102 to 135 ms |
+| 32, paced | 4.8 to 5.9 s | 189 to 398 ms | 97 to 197 ms |
+| 8, paced (chosen) | 7.7 to 8.1 s | 90 to 99 ms | 35 to 64 ms |
+
+Pacing gains nothing on files this small; it stays for full memtables, which were not measured. No read takes a lock of the cut, so the slower reads are presumably contention with the flushes; that was not profiled.
+
+One run each: a restore to a new table took 2.2 s, of one region's range 52 ms, and of all 8,000 ranges 8.2 s (27.7 s with 4 instead of 16 parts per server at once). A drop took 5.1 s, an undrop 1.6 s, and the list of three snapshots 0.3 s.
