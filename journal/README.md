@@ -72,6 +72,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Import checks everything before it writes](import-checks.md)
 - [Import parses speculatively, and checks and ingests by key range](parallel-import.md)
 - [Ingestion: the owner writes the file from a stream of mutations](ingestion.md)
+- [Snapshots are manifests without an owner, cut under a short hold of writes](snapshots.md)
 - [Reading a row above one reply atomically](pinned-rows.md)
 - [Guards on destructive commands](destructive-commands.md)
 
