@@ -8,6 +8,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [The cost of a write in the engine](write-path.md)
 - [Gets: filters, complete rows and pinned partitions](get-filters.md)
 - [Indexes and filters: one partition per key range](index-memory.md)
+- [A get that misses the cache](disk-reads.md)
 - [Scans: packed rows, runs and the order of cursors](scan-merge.md)
 - [Short scans over many files](short-scans.md)
 - [Wide rows and long histories](wide-rows.md)
