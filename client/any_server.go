@@ -66,7 +66,8 @@ func (r *router) callAnyServer(ctx context.Context, attemptTimeout time.Duration
 		var lastErr error
 		isMisconfigured := !r.hasReachedCluster.Load()
 		for _, connection := range r.listCandidates() {
-			if lastErr = runAttempt(ctx, attemptTimeout, connection, attempt); lastErr == nil {
+			lastErr = runAttempt(ctx, attemptTimeout, connection, attempt)
+			if lastErr == nil {
 				r.hasReachedCluster.Store(true)
 				return nil
 			}

@@ -85,7 +85,8 @@ type asyncRequest struct {
 }
 
 func (t *Table) acquireAsyncCall(ctx context.Context, method rpc.Method, target clientrpc.Target) (a *asyncCall) {
-	if a = t.client.idleAsyncCalls.takeItem(); a == nil {
+	a = t.client.idleAsyncCalls.takeItem()
+	if a == nil {
 		a = &asyncCall{call: newCall()}
 		a.onReply = a.handleFirstReply
 		a.silenceTimer = time.AfterFunc(time.Hour, a.resumeSilentRequest)

@@ -108,7 +108,8 @@ func (c *fakeCluster) startServer(serverID uint64) {
 					if err != nil {
 						return nil, err
 					}
-					if entry = request; distance > 0 && !isApplied[index-distance] {
+					entry = request
+					if distance > 0 && !isApplied[index-distance] {
 						reply = clientrpc.AppendSkippedOutcome(reply)
 						continue
 					}
@@ -319,8 +320,10 @@ func (c *fakeCluster) serveScan(serverID uint64, payload []byte) ([]byte, error)
 		if !clipped.Contains([]byte(key)) {
 			continue
 		}
-		if c.appendRow(&page, key); page.GetRowCount() == request.MaxRows {
-			if trailer.IsEnd, trailer.ResumeKey = false, []byte(key); !request.Reverse {
+		c.appendRow(&page, key)
+		if page.GetRowCount() == request.MaxRows {
+			trailer.IsEnd, trailer.ResumeKey = false, []byte(key)
+			if !request.Reverse {
 				trailer.ResumeKey = append(trailer.ResumeKey, 0)
 			}
 			break
@@ -397,7 +400,8 @@ func scanKeys(t *testing.T, table *Table, keys Range, options ScanOptions, after
 	actual := []string{}
 	for current, err := range table.Scan(t.Context(), keys, options) {
 		require.NoError(t, err)
-		if actual = append(actual, string(current.Key)); afterRow != nil {
+		actual = append(actual, string(current.Key))
+		if afterRow != nil {
 			afterRow(len(actual))
 		}
 	}

@@ -95,7 +95,8 @@ func (u *upload) sendStep(request clientrpc.IngestRequest, write *writeState) er
 	u.stepCount++
 	payload, _, err := u.table.sendRouted(u.ctx, rpc.MethodIngest, clientrpc.Target{Key: u.keys.Start}, write, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
-			if request.Target = target; write != nil {
+			request.Target = target
+			if write != nil {
 				request.ID = write.getID(&u.table.client.requestIDs)
 			}
 			if len(request.Rows) <= maxIdleBufferBytes {

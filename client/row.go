@@ -91,7 +91,8 @@ type Buffer struct {
 // decodeFirstRow returns the row of a get's page, which may be empty.
 func (b *Buffer) decodeFirstRow(page []byte, admitRow RowAdmission) (Row, error) {
 	var reader row.PageReader
-	if reader.Reset(page); !reader.Next() {
+	reader.Reset(page)
+	if !reader.Next() {
 		return Row{}, reader.Err()
 	}
 	if b.cells == nil {

@@ -243,7 +243,8 @@ func (t *Table) requestPage(ctx context.Context, request clientrpc.ScanRequest) 
 			request.Target = target
 			return request.Append(payload)
 		})
-	if page.target = destination.target; page.err == nil {
+	page.target = destination.target
+	if page.err == nil {
 		page.rows, page.trailer, page.err = clientrpc.DecodeScanReply(page.buffer.reply)
 	}
 	return page

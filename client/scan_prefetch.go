@@ -93,7 +93,8 @@ func (c *scanCursor) takePrefetch() chan scanPage {
 		if order > 0 {
 			break
 		}
-		if p.queue = p.queue[1:]; order == 0 {
+		p.queue = p.queue[1:]
+		if order == 0 {
 			return next.page
 		}
 		pageBuffers.Put((<-next.page).buffer)

@@ -161,7 +161,8 @@ func TestInterruptedScanEndsWithError(t *testing.T) {
 				defer cancel()
 				var errs []error
 				for _, err := range table.Scan(ctx, Range{}, ScanOptions{PageRows: 5}) {
-					if errs = append(errs, err); len(errs) == 1 {
+					errs = append(errs, err)
+					if len(errs) == 1 {
 						testCase.interrupt(cluster, cancel)
 					}
 				}

@@ -79,8 +79,10 @@ func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]Batch
 	failedCount := 0
 	for index := range entries {
 		entry, result := &entries[index], &results[index]
-		if result.Result, result.Err = t.decodeResult(entry.key, entry.reply, entry.err); result.Err != nil {
-			if failedCount++; firstErr == nil {
+		result.Result, result.Err = t.decodeResult(entry.key, entry.reply, entry.err)
+		if result.Err != nil {
+			failedCount++
+			if firstErr == nil {
 				firstErr = result.Err
 			}
 		}

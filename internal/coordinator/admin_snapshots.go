@@ -47,7 +47,8 @@ func (a *admin) awaitSnapshot(ctx context.Context, snapshotID uint64) (snapshot 
 	}
 	var lastError string
 	err = a.tracker.waitUntil(ctx, func(c clusterView) bool {
-		if snapshot = c.Snapshots[snapshotID]; snapshot.Snapshot == nil {
+		snapshot = c.Snapshots[snapshotID]
+		if snapshot.Snapshot == nil {
 			return c.Tables[snapshotID].GetState() != pb.Table_STATE_RETAINING
 		}
 		lastError = snapshot.LastError

@@ -120,7 +120,8 @@ func hasHealthyMajority(servers []*pb.Server, isHealthy func(*pb.Server) bool) b
 
 func (b *balancer) reserveImpairmentFence() (isReserved bool) {
 	b.runLocked(func() {
-		if isReserved = time.Since(b.lastImpairmentFence) >= impairmentFenceInterval; isReserved {
+		isReserved = time.Since(b.lastImpairmentFence) >= impairmentFenceInterval
+		if isReserved {
 			b.lastImpairmentFence = time.Now()
 		}
 	})

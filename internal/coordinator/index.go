@@ -47,7 +47,8 @@ type regionSets map[uint64]map[uint64]struct{}
 
 func (s regionSets) setMembership(key, regionID uint64, isMember bool) {
 	if !isMember {
-		if delete(s[key], regionID); len(s[key]) == 0 {
+		delete(s[key], regionID)
+		if len(s[key]) == 0 {
 			delete(s, key)
 		}
 		return

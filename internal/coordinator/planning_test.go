@@ -176,7 +176,8 @@ func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []ratedR
 		for _, region := range regions {
 			movable = append(movable, &balanceRegion{ratedRegion: region})
 		}
-		if plan = planBalance(makePlanner(servers, regions).preferred, movable, defaultSplitBytes, plan.isEqualizing); len(plan.moves) == 0 {
+		plan = planBalance(makePlanner(servers, regions).preferred, movable, defaultSplitBytes, plan.isEqualizing)
+		if len(plan.moves) == 0 {
 			return moveCount
 		}
 		stepCounts := map[uint64]int{}

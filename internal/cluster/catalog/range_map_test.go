@@ -116,7 +116,8 @@ func BenchmarkFailoverUpdate(b *testing.B) {
 	for index := range 8000 {
 		entry := Entry[Location]{fmt.Appendf(nil, "%010d", index), fmt.Appendf(nil, "%010d", index+1), newLocation(uint64(index%60), 1, 0)}
 		all = append(all, entry)
-		if entry.Value = newLocation(1, 2, 0); index%60 == 0 {
+		entry.Value = newLocation(1, 2, 0)
+		if index%60 == 0 {
 			moved = append(moved, entry)
 		}
 	}

@@ -109,7 +109,8 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 		if snapshot, err = s.getCurrentSnapshot(ctx); err != nil {
 			return nil, err
 		}
-		if table = snapshot.GetTableByName(request.Table); !isReady(table) {
+		table = snapshot.GetTableByName(request.Table)
+		if !isReady(table) {
 			return s.newUpdate(snapshot, nil), nil
 		}
 	}

@@ -107,7 +107,8 @@ func (m *Monitor) setReport(slot int, report *pb.SuspicionReport) {
 		// A surrender is a fact, so it needs no majority.
 		suspects = append(suspects, report.GetSurrendered()...)
 		for _, incarnation := range report.GetIncarnations() {
-			if voteCounts[incarnation]++; voteCounts[incarnation] == getMajority(report.Slot) {
+			voteCounts[incarnation]++
+			if voteCounts[incarnation] == getMajority(report.Slot) {
 				suspects = append(suspects, incarnation)
 			}
 		}
@@ -180,7 +181,8 @@ func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) erro
 		select {
 		case <-changed:
 		case slot := <-confirmations:
-			if count++; count == getMajority(slot) {
+			count++
+			if count == getMajority(slot) {
 				return nil
 			}
 		case <-ctx.Done():

@@ -119,7 +119,8 @@ func (c *costBenchmark) getNative(ctx context.Context, _ stubs, index int) error
 func (c *costBenchmark) scanNative(ctx context.Context, _ stubs, first int) error {
 	rowCount := 0
 	for _, err := range c.native.Scan(ctx, client.Range{Start: formatBenchmarkKey(first)}, client.ScanOptions{Limit: benchmarkScanSize}) {
-		if rowCount++; err != nil {
+		rowCount++
+		if err != nil {
 			return err
 		}
 	}

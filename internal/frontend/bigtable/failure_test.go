@@ -126,7 +126,8 @@ func TestIdempotencyTokenAppliesOnce(t *testing.T) {
 			require.Equal(t, []int32{0, 0}, entryCodes)
 			require.Equal(t, []string{"second", "first", "first"}, f.readValues(t, ""), "the token's scope is one row")
 
-			if time.Sleep(5 * time.Minute); hasStartTime {
+			time.Sleep(5 * time.Minute)
+			if hasStartTime {
 				requireStatus(t, codes.Unknown, "outcome unknown", f.mutateRow(t.Context(), "k1", write))
 			}
 		})

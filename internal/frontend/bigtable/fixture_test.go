@@ -175,7 +175,8 @@ func decodeCells(responses []*bigtablepb.ReadRowsResponse) (committed []readCell
 				cell.label += label
 			}
 			cell.value += string(chunk.Value)
-			if isContinued = chunk.ValueSize > 0; !isContinued {
+			isContinued = chunk.ValueSize > 0
+			if !isContinued {
 				pending = append(pending, cell)
 			}
 			if chunk.GetCommitRow() {

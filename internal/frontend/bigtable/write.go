@@ -178,7 +178,8 @@ func (t openedTable) tryCheckAndMutate(
 	}
 	cells, err := new(filter.Evaluator).FilterRow(ctx, plan, current)
 	operations := request.FalseMutations
-	if isMatch = len(cells) > 0; isMatch {
+	isMatch = len(cells) > 0
+	if isMatch {
 		operations = request.TrueMutations
 	}
 	if err != nil || len(operations) == 0 {

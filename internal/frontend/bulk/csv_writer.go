@@ -34,7 +34,8 @@ func listColumns(ctx context.Context, scanner tableScanner, keys client.Range) (
 	nameBytes := 0
 	scanner.visitRow = func(next client.Row) error {
 		for index := range next.Cells {
-			if name = appendColumnName(name[:0], &next.Cells[index]); !names[string(name)] {
+			name = appendColumnName(name[:0], &next.Cells[index])
+			if !names[string(name)] {
 				names[string(name)], nameBytes = true, nameBytes+len(EscapeField(string(name)))
 			}
 		}
@@ -109,7 +110,8 @@ func (w *csvWriter) addCells(part client.Row) error {
 		}
 		w.record[index] = EscapeField(string(cell.Value))
 		// Quoting can double a field's length.
-		if w.recordBytes += len(w.record[index]); w.recordBytes > maxRecordBytes/2 {
+		w.recordBytes += len(w.record[index])
+		if w.recordBytes > maxRecordBytes/2 {
 			return fmt.Errorf("row %.64q exceeds %d MiB as CSV; export JSON Lines", part.Key, maxRecordBytes/2>>20)
 		}
 	}

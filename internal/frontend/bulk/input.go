@@ -92,7 +92,8 @@ func (r *recordInput) Read(buffer []byte) (int, error) {
 		return 0, errRecordTooLong
 	}
 	count, err := r.source.Read(buffer)
-	if r.recordBytes += count; r.usesCarriageReturn {
+	r.recordBytes += count
+	if r.usesCarriageReturn {
 		copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n")))
 	}
 	return count, err

@@ -108,7 +108,8 @@ func (p *jsonParser) parseRow(line *jsonLine) error {
 	for index, cell := range encoded.Cells {
 		timestamp := row.ServerTimestamp
 		if cell.Timestamp != nil {
-			if timestamp = *cell.Timestamp; timestamp < 0 {
+			timestamp = *cell.Timestamp
+			if timestamp < 0 {
 				return fmt.Errorf("timestamp %d is negative", timestamp)
 			}
 		}

@@ -65,7 +65,8 @@ func (r *jsonReader) parseChunk() {
 	r.lines, r.nextIndex = r.lines[:0], 0
 	for byteCount := 0; byteCount < jsonChunkBytes && r.readErr == nil; {
 		var text []byte
-		if text, r.readErr = r.buffered.ReadBytes('\n'); r.readErr != nil && !errors.Is(r.readErr, io.EOF) {
+		text, r.readErr = r.buffered.ReadBytes('\n')
+		if r.readErr != nil && !errors.Is(r.readErr, io.EOF) {
 			break
 		}
 		r.lineCount, r.input.recordBytes = r.lineCount+1, 0

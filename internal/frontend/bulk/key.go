@@ -47,7 +47,8 @@ func parseKeyTemplate(text string) (keyTemplate, error) {
 		case unixMilliseconds:
 			part.width, part.timeUnit = 13, time.Millisecond
 		default:
-			if part.width, _ = strconv.Atoi(format); part.width < 1 || part.width > maxPaddedWidth {
+			part.width, _ = strconv.Atoi(format)
+			if part.width < 1 || part.width > maxPaddedWidth {
 				return nil, fmt.Errorf("--key has the format %q in %s, expected a width of 1 to %d, unix or unixms", format, match[0], maxPaddedWidth)
 			}
 		}

@@ -33,7 +33,8 @@ func (s *tableScanner) scanRange(ctx context.Context, keys client.Range) error {
 		}
 		var scanErr error
 		for next, err := range s.table.Scan(ctx, client.Range{Start: bytes.Clone(keys.Start), End: keys.End}, options) {
-			if scanErr = err; err != nil {
+			scanErr = err
+			if err != nil {
 				break
 			}
 			if err := s.visitRow(next); err != nil {

@@ -131,13 +131,15 @@ type batchSender struct {
 // buildBatch sets mutations from the first records, and returns the others.
 // Records of one key share a mutation, which saves a log record for each.
 func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpan, error) {
-	if s.mutations = s.mutations[:0]; s.hasLargeMutation {
+	s.mutations = s.mutations[:0]
+	if s.hasLargeMutation {
 		s.mutations, s.hasLargeMutation = nil, false
 	}
 	var mutation *client.Mutation
 	for byteCount, cellCount := 0, 0; len(records) > 0 && len(s.mutations) < maxBatchRowCount; records = records[1:] {
 		record, previousKey := source.getRecord(records[0]), s.decoded.Key
-		if byteCount += len(record); byteCount > maxBatchBytes && mutation != nil {
+		byteCount += len(record)
+		if byteCount > maxBatchBytes && mutation != nil {
 			break
 		}
 		if _, err := decodeRecord(record, &s.decoded); err != nil {

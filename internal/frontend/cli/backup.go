@@ -18,7 +18,8 @@ func runWithBackup(command *cobra.Command, action, outcome string, operate func(
 	progress := &bulk.Progress{}
 	display := startRowDisplay(command, action, progress)
 	manifest, err := operate(progress)
-	if display.stopDisplay(); err != nil {
+	display.stopDisplay()
+	if err != nil {
 		return nil, err
 	}
 	rowCount, byteCount := manifest.SumParts()

@@ -53,7 +53,8 @@ func newExportCommand() *cobra.Command {
 		} else {
 			err = replaceFile(path, exportRows)
 		}
-		if display.stopDisplay(); err == nil {
+		display.stopDisplay()
+		if err == nil {
 			display.printMessage("exported " + display.describeRate(options.Progress.RowCount.Load()))
 		}
 		return err

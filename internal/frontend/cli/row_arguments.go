@@ -80,7 +80,8 @@ func (f *selectionFlags) parseSelection(notation *byteNotation) (*client.Selecti
 		selection.TimeRange.Start = max(f.since.UnixMicro(), 0)
 	}
 	if !f.until.IsZero() {
-		if selection.TimeRange.End = f.until.UnixMicro(); selection.TimeRange.End <= selection.TimeRange.Start {
+		selection.TimeRange.End = f.until.UnixMicro()
+		if selection.TimeRange.End <= selection.TimeRange.Start {
 			return nil, fmt.Errorf("--until %s is not after --since and the Unix epoch", f.until.Format(time.RFC3339))
 		}
 	}

@@ -39,7 +39,8 @@ func FuzzFrameReader(f *testing.F) {
 		completeBytes, isOversized := 0, false
 		for len(stream)-completeBytes >= headerBytes {
 			payloadBytes := int(binary.LittleEndian.Uint32(stream[completeBytes:]))
-			if isOversized = payloadBytes > MaxPayloadBytes; completeBytes+headerBytes+payloadBytes > len(stream) {
+			isOversized = payloadBytes > MaxPayloadBytes
+			if completeBytes+headerBytes+payloadBytes > len(stream) {
 				break
 			}
 			completeBytes += headerBytes + payloadBytes

@@ -338,7 +338,8 @@ type exhaustedListener struct {
 }
 
 func (l *exhaustedListener) Accept() (net.Conn, error) {
-	if l.failureCount--; l.failureCount >= 0 {
+	l.failureCount--
+	if l.failureCount >= 0 {
 		return nil, syscall.EMFILE
 	}
 	return l.Listener.Accept()

@@ -40,7 +40,8 @@ func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.A
 				return response, err
 			}
 		}
-		if clock.Sleep(ctx, retryDelay); ctx.Err() != nil {
+		clock.Sleep(ctx, retryDelay)
+		if ctx.Err() != nil {
 			return nil, rpc.Errorf(code, "no coordinator leader completed the request: %v", err)
 		}
 	}

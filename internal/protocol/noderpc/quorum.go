@@ -37,7 +37,8 @@ func CheckDeclaration(declaration *pb.DeclareGone, remedy *pb.Remedy) error {
 func (c *Client) getQuorumStatus(ctx context.Context) *pb.ClusterStatus {
 	addresses := c.getAddresses()
 	responses, errs := c.callEach(ctx, addresses, GetQuorumStatus, &pb.AdminRequest{})
-	if responses = slices.DeleteFunc(responses, func(response *pb.AdminResponse) bool { return response.GetStatus() == nil }); len(responses) > 0 {
+	responses = slices.DeleteFunc(responses, func(response *pb.AdminResponse) bool { return response.GetStatus() == nil })
+	if len(responses) > 0 {
 		return slices.MaxFunc(responses, func(a, b *pb.AdminResponse) int {
 			return cmp.Or(cmp.Compare(a.Status.Leader, b.Status.Leader), cmp.Compare(len(b.Status.Awaited), len(a.Status.Awaited)))
 		}).Status

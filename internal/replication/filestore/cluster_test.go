@@ -198,7 +198,8 @@ func (r *testRegion) GetManifest() (manifest *pb.Manifest) {
 
 func (r *testRegion) UpdateManifest(_ context.Context, update func(*pb.Manifest)) error {
 	var beforeCommit func()
-	if r.cluster.runLocked(func() { beforeCommit = r.beforeCommit }); beforeCommit != nil {
+	r.cluster.runLocked(func() { beforeCommit = r.beforeCommit })
+	if beforeCommit != nil {
 		beforeCommit()
 	}
 	r.changeManifest(update)

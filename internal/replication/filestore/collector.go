@@ -135,7 +135,8 @@ func (s *Store) collectEntry(ctx context.Context, c candidate, isReferenced bool
 	var isDeleted bool
 	s.runLocked(func() {
 		e.holders = nil
-		if isDeleted = !isReferenced && e.pinCount == 0 && e.state != copyAbsent; isDeleted {
+		isDeleted = !isReferenced && e.pinCount == 0 && e.state != copyAbsent
+		if isDeleted {
 			e.state = copyAbsent
 		}
 	})

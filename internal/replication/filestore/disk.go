@@ -67,7 +67,8 @@ func (r *readTracker) beginRead() *atomic.Int64 {
 // checkProgress starts a generation if the one before the current has no reads left.
 func (r *readTracker) checkProgress() {
 	isStuck := r.pendingCounts[(r.generation.Load()+1)%2].Load() > 0
-	if r.isStuck.Store(isStuck); !isStuck {
+	r.isStuck.Store(isStuck)
+	if !isStuck {
 		r.generation.Add(1)
 	}
 }
@@ -235,7 +236,8 @@ func (d *disk) getImpairment() string {
 // send no writes.
 func (d *disk) runProbes(ctx context.Context) {
 	for clock.Sleep(ctx, probeInterval) {
-		if d.reads.checkProgress(); d.getImpairment() == "" {
+		d.reads.checkProgress()
+		if d.getImpairment() == "" {
 			continue
 		}
 		if errors.Join(d.writeFile(probeName, make([]byte, chunkBytes), 0), d.removeFile(probeName)) == nil {

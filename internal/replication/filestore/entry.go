@@ -187,7 +187,8 @@ func (s *Store) getCopyState(id fileID) copyState {
 }
 
 func (e *entry) forgetUpload(uploadID uint64) {
-	if delete(e.uploads, uploadID); len(e.uploads) == 0 {
+	delete(e.uploads, uploadID)
+	if len(e.uploads) == 0 {
 		e.uploads = nil
 	}
 }

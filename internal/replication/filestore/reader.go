@@ -59,7 +59,8 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	}
 	hasDamagedCopy, mayHaveIntactCopy := failures == nil || errors.Is(failures, io.EOF), isProcessError(failures)
 	if failures == nil {
-		if failures = verify(buffer); failures == nil {
+		failures = verify(buffer)
+		if failures == nil {
 			return nil
 		}
 	}
@@ -142,7 +143,8 @@ func (s *Store) copyFile(ctx context.Context, file *pb.StoredFile, sourceIDs []u
 		if err == nil {
 			return nil
 		}
-		if failures = errors.Join(failures, err); !isSourceFault {
+		failures = errors.Join(failures, err)
+		if !isSourceFault {
 			break
 		}
 	}

@@ -50,7 +50,8 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 func (r *Repairer) addRelocations(regionID uint64, count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.relocationCounts[regionID] += count; r.relocationCounts[regionID] == 0 {
+	r.relocationCounts[regionID] += count
+	if r.relocationCounts[regionID] == 0 {
 		delete(r.relocationCounts, regionID)
 	}
 }

@@ -175,7 +175,8 @@ func (s *Store) acquireHold(id fileID) (incarnation uint64) {
 func (s *Store) releaseHold(id fileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.holdCounts[id]--; s.holdCounts[id] == 0 {
+	s.holdCounts[id]--
+	if s.holdCounts[id] == 0 {
 		delete(s.holdCounts, id)
 	}
 }

@@ -48,7 +48,8 @@ type writer struct {
 // CreateFile implements storedfile.Store.
 func (s *Store) CreateFile(ctx context.Context, replicaServerIDs []uint64) (storedfile.Writer, error) {
 	w := &writer{store: s, uploadID: rand.Uint64(), preferredIDs: slices.Clone(replicaServerIDs)}
-	if w.activeIDs = w.selectReplicas(nil); len(w.activeIDs) < placement.ReplicaCount {
+	w.activeIDs = w.selectReplicas(nil)
+	if len(w.activeIDs) < placement.ReplicaCount {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "create file: %d live machines, need %d", len(w.activeIDs), placement.ReplicaCount)
 	}
 	s.runLocked(func() {

@@ -83,7 +83,8 @@ func (r *Ring) SelectReplicas(ownerID uint64, keep []uint64, isExcluded func(ser
 	}
 	for _, rule := range [...]constraint{distinctRack, distinctMachine, allowRemoving} {
 		for server := range r.iterateCandidates(r.indexes[ownerID], set, rule, seed) {
-			if set.addServer(server, rule); set.size == ReplicaCount {
+			set.addServer(server, rule)
+			if set.size == ReplicaCount {
 				return set.listServerIDs()
 			}
 		}

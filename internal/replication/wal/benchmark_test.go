@@ -54,7 +54,8 @@ func startDiskCluster(b *testing.B, serverCount int) *Writer {
 			server.Close()
 			require.NoError(b, store.Close())
 		})
-		if servers = append(servers, record); index == 0 {
+		servers = append(servers, record)
+		if index == 0 {
 			config.Incarnation, config.ServerID, config.Store = record.Incarnation, record.Id, store
 		}
 	}

@@ -250,7 +250,8 @@ func (l *testLog) appendRecord(payloadBytes int) error {
 	position, err := l.Append(sequence%testRegionCount, testEpoch, sequence, buildPayload(l.incarnation, sequence, payloadBytes), func(err error) {
 		l.historyMutex.Lock()
 		defer l.historyMutex.Unlock()
-		if l.completedCount++; l.completedCount != int(sequence) || err == nil && l.acknowledgedCount != int(sequence)-1 {
+		l.completedCount++
+		if l.completedCount != int(sequence) || err == nil && l.acknowledgedCount != int(sequence)-1 {
 			l.cluster.Errorf("callback of sequence %d: completedCount=%d, acknowledgedCount=%d", sequence, l.completedCount, l.acknowledgedCount)
 		}
 		if err == nil {

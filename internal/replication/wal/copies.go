@@ -59,7 +59,8 @@ func (c *copySet) startInspections(ctx context.Context, serverIDs []uint64, seal
 			defer cancel()
 			result := inspection{serverID: serverID}
 			var client *rpc.Client
-			if client, result.err = c.getClient(serverID); result.err == nil {
+			client, result.err = c.getClient(serverID)
+			if result.err == nil {
 				result.inventory, result.err = logstore.InspectLog(ctx, client,
 					&pb.InspectLogRequest{ServerId: serverID, Incarnation: c.incarnation, Seal: seal})
 			}

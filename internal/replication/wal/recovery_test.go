@@ -308,7 +308,8 @@ func TestShortAndCorruptCopiesComplementEachOther(t *testing.T) {
 		log := c.startLog(c.nodes[0])
 		var oldDisk *memfs.FS
 		for index := range 30 {
-			if log.writeRecords(1, 1000); index == 4 {
+			log.writeRecords(1, 1000)
+			if index == 4 {
 				oldDisk = c.nodes[0].disk.Clone()
 			}
 		}

@@ -140,7 +140,8 @@ func (s *memoryStore) Scan(_ context.Context, scan driver.Scan, visit driver.Row
 	for _, key := range keys {
 		if cells := s.readRow(key, scan.Columns); len(cells) > 0 {
 			visit([]byte(key), cells)
-			if rowCount++; rowCount == scan.Limit {
+			rowCount++
+			if rowCount == scan.Limit {
 				break
 			}
 		}

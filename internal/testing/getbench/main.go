@@ -80,7 +80,8 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 		if err != nil {
 			return err
 		}
-		if tables[index] = opened.Table(tableName); index == 0 {
+		tables[index] = opened.Table(tableName)
+		if index == 0 {
 			if serverName, keys, err = loadTable(ctx, opened); err != nil {
 				return err
 			}

@@ -115,7 +115,8 @@ func (f *fixture) checkScan(boundaryIndex int, options client.ScanOptions, cellC
 		if err != nil {
 			return err
 		}
-		if rowCount++; rowCount == options.Limit {
+		rowCount++
+		if rowCount == options.Limit {
 			return checkRow(row, formatKey(0, lastIndex), cellCount)
 		}
 	}
@@ -175,7 +176,8 @@ func BenchmarkBurst(b *testing.B) {
 					pending.Done()
 				})
 			}
-			if pending.Wait(); failure.Load() != nil {
+			pending.Wait()
+			if failure.Load() != nil {
 				return fmt.Errorf("a request of the burst failed: %s", failure.Load())
 			}
 			return nil

@@ -80,7 +80,8 @@ func (p *pipe) readSegment(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	byteCount := copy(buffer, first.data)
-	if first.data = first.data[byteCount:]; len(first.data) == 0 {
+	first.data = first.data[byteCount:]
+	if len(first.data) == 0 {
 		*first = segment{}
 		p.segments = p.segments[1:]
 	}
@@ -97,7 +98,8 @@ func (c *conn) Write(data []byte) (int, error) {
 		if err := c.checkState(c.writeDeadline); err != nil {
 			return writtenBytes, err
 		}
-		if writtenBytes += c.writeAvailable(data[writtenBytes:]); writtenBytes == len(data) {
+		writtenBytes += c.writeAvailable(data[writtenBytes:])
+		if writtenBytes == len(data) {
 			return writtenBytes, nil
 		}
 		if c.output.readerClosed && !c.fabric.isBlocked(c.input.direction) {

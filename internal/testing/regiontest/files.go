@@ -92,7 +92,8 @@ func (f *Files) addPins(number uint64, count int) {
 	if f.pinCounts == nil {
 		f.pinCounts, f.contents = map[uint64]int{}, map[uint64][]byte{}
 	}
-	if f.pinCounts[number] += count; f.pinCounts[number] == 0 {
+	f.pinCounts[number] += count
+	if f.pinCounts[number] == 0 {
 		delete(f.pinCounts, number)
 	}
 }

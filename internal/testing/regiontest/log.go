@@ -86,7 +86,8 @@ func (l *Log) Sync() {
 	defer l.callbackMutex.Unlock()
 	l.mutex.Lock()
 	var unsynced []logRecord
-	if l.isSyncScheduled = false; !l.isSuspended {
+	l.isSyncScheduled = false
+	if !l.isSuspended {
 		unsynced, l.syncedCount = l.records[l.syncedCount:], len(l.records)
 	}
 	l.mutex.Unlock()

@@ -63,7 +63,8 @@ func (s columnSet) convertToSelection() (selection client.Selection, isExact boo
 			selection.Families = append(selection.Families, []byte(selector.family))
 		}
 	}
-	if isExact = isEnumerable && !hasEveryFamily; !isExact {
+	isExact = isEnumerable && !hasEveryFamily
+	if !isExact {
 		selection.Qualifiers = getHull(ranges)
 		isExact = !slices.ContainsFunc(ranges, func(other client.Range) bool {
 			return !bytes.Equal(other.Start, selection.Qualifiers.Start) || !bytes.Equal(other.End, selection.Qualifiers.End)

@@ -79,7 +79,8 @@ func newError(format string, arguments ...any) error {
 }
 
 func (s scope) compileChain(source *bigtablepb.RowFilter) (chain, error) {
-	if s.depth++; s.depth > maxFilterDepth {
+	s.depth++
+	if s.depth > maxFilterDepth {
 		return nil, newError("filters are nested over %d deep", maxFilterDepth)
 	}
 	switch source.GetFilter().(type) {

@@ -124,7 +124,8 @@ func limitVersions(limit int) applyFunc {
 			if previous := &kept[len(kept)-1]; !bytes.Equal(cell.Qualifier, previous.Qualifier) || !bytes.Equal(cell.Family, previous.Family) {
 				versionCount = 0
 			}
-			if versionCount++; versionCount <= limit {
+			versionCount++
+			if versionCount <= limit {
 				kept = append(kept, cell)
 			}
 		}

@@ -43,7 +43,8 @@ func (s scope) compilePattern(fieldName, source string) (pattern, error) {
 		return compiled, newError("%s: %v", fieldName, err)
 	}
 	var isComplete bool
-	if compiled.prefixes, isComplete = expandPrefixes(tree); isComplete {
+	compiled.prefixes, isComplete = expandPrefixes(tree)
+	if isComplete {
 		isMismatch := func(candidate string) bool { return !compiled.expression.MatchString(candidate) }
 		return pattern{prefixes: slices.DeleteFunc(compiled.prefixes, isMismatch)}, nil
 	}
@@ -121,7 +122,8 @@ func expandSequence(parts []*syntax.Regexp) (prefixes []string, isComplete bool)
 	prefixes, isComplete = []string{""}, true
 	for index := 0; index < len(parts) && isComplete; index++ {
 		var suffixes, extended []string
-		if suffixes, isComplete = expandPrefixes(parts[index]); len(prefixes)*len(suffixes) > maxPrefixCount {
+		suffixes, isComplete = expandPrefixes(parts[index])
+		if len(prefixes)*len(suffixes) > maxPrefixCount {
 			return prefixes, false
 		}
 		for _, prefix := range prefixes {

@@ -133,14 +133,16 @@ func (p *Plan) pushSteps(areColumnsExact bool) {
 		case kindColumn:
 			isPushed = current.isExact && areColumnsExact
 		case kindTime:
-			if isPushed = !hasLimit && current.times.End >= 0; isPushed {
+			isPushed = !hasLimit && current.times.End >= 0
+			if isPushed {
 				p.pushTimeRange(current.times)
 			}
 			dropsVersions = dropsVersions || !isPushed
 		case kindValue:
 			dropsVersions = true
 		case kindVersionLimit:
-			if hasLimit = true; !dropsVersions {
+			hasLimit = true
+			if !dropsVersions {
 				p.pushVersionLimit(current.limit)
 			}
 			isPushed = len(p.remainder) == 0 // An interleave's duplicates count too.

@@ -174,7 +174,8 @@ func (w *worker) checkScanRow(key []byte, cells []driver.Cell) {
 	if w.outcome.RowCount%rowsPerYield == 0 {
 		w.yieldThread()
 	}
-	if r.delayDebt += r.rowDelay; r.delayDebt >= minRowDelaySleep {
+	r.delayDebt += r.rowDelay
+	if r.delayDebt >= minRowDelaySleep {
 		sleepStart := time.Now()
 		time.Sleep(r.delayDebt)
 		r.delayDebt -= time.Since(sleepStart)

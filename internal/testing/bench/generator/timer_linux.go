@@ -78,7 +78,8 @@ func (t *preciseTimer) yieldThread() {
 
 // signalPoller writes on its first call, and reports completion on its second.
 func (t *preciseTimer) signalPoller(descriptor uintptr) bool {
-	if t.isSignaled = !t.isSignaled; !t.isSignaled {
+	t.isSignaled = !t.isSignaled
+	if !t.isSignaled {
 		return true
 	}
 	increment := uint64(1)

@@ -109,7 +109,8 @@ func (w *worker) finishRequest(err error) {
 	switch operationType := w.sampler.Operation.Type; {
 	case err != nil || w.config.IsEcho:
 	case operationType.IsWrite():
-		if w.outcome.RowCount = w.write.RowCount; w.write.RowCount > 0 {
+		w.outcome.RowCount = w.write.RowCount
+		if w.write.RowCount > 0 {
 			w.oracle.Acknowledge(w.write)
 		}
 	case operationType == workload.Scan || operationType == workload.GetLatest:

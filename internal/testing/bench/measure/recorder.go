@@ -95,7 +95,8 @@ func (e *Errors) Add(operationName string, err error) {
 	if err == nil {
 		return
 	}
-	if e.Count++; len(e.Examples) < maxExampleCount {
+	e.Count++
+	if len(e.Examples) < maxExampleCount {
 		e.Examples = append(e.Examples, operationName+": "+err.Error())
 	}
 }

@@ -147,7 +147,8 @@ func (c *Checker) explainRow(initial *version, versions []version) bool {
 		previousCount := pendingCount
 		c.floors.reset()
 		for index := len(versions) - 1; index >= 0; index-- {
-			if pendingCount -= c.explainColumns(&versions[index]); pendingCount == 0 {
+			pendingCount -= c.explainColumns(&versions[index])
+			if pendingCount == 0 {
 				return true
 			}
 			c.floors.raiseToVersion(&versions[index], c.startedAt)

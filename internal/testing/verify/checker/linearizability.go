@@ -96,7 +96,8 @@ func checkRows(recorded *history.History, rowTimeout time.Duration) []Violation 
 			undecidedCount++
 			violation = Violation{PromiseUndecided, fmt.Sprintf("no verdict within %v; %s", rowTimeout, violation.Message)}
 		}
-		if violations = append(violations, violation); undecidedCount == maxUndecidedCount {
+		violations = append(violations, violation)
+		if undecidedCount == maxUndecidedCount {
 			break
 		}
 	}

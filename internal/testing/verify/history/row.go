@@ -64,7 +64,8 @@ func (r Row) ApplyMutation(mutation Mutation) (Row, Result) {
 		r.List += mutation.Value
 		result.List = r.List
 	case ActionCompareAndSet:
-		if result.IsSwapped = r.Register == mutation.Expected; result.IsSwapped {
+		result.IsSwapped = r.Register == mutation.Expected
+		if result.IsSwapped {
 			r.Register = mutation.Value
 		}
 	case ActionDeleteRow, ActionReplaceExpired:

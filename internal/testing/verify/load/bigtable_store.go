@@ -84,7 +84,8 @@ func (s *bigtableStore) Scan(ctx context.Context, keys history.Range, visit func
 		}
 		err := streamRows(ctx, stub, request, func(key string, row history.Row) {
 			visit(key, row)
-			if keys.Limit = max(keys.Limit-1, 0); keys.Reverse {
+			keys.Limit = max(keys.Limit-1, 0)
+			if keys.Reverse {
 				keys.End = key
 			} else {
 				keys.Start = key + "\x00"
@@ -116,7 +117,8 @@ func streamRows(ctx context.Context, stub bigtablepb.BigtableClient, request *bi
 				cell.Qualifier = chunk.Qualifier.Value
 			}
 			cell.Value = chunk.Value
-			if stored.Cells = append(stored.Cells, cell); !chunk.GetCommitRow() {
+			stored.Cells = append(stored.Cells, cell)
+			if !chunk.GetCommitRow() {
 				continue
 			}
 			decoded, err := decodeRow(stored)
@@ -199,7 +201,8 @@ func (s *bigtableStore) sendEntries(ctx context.Context, stub bigtablepb.Bigtabl
 
 func (s *bigtableStore) modifyRow(ctx context.Context, write Write) (reply Reply) {
 	rule := &bigtablepb.ReadModifyWriteRule{FamilyName: stateFamily, ColumnQualifier: []byte(listQualifier)}
-	if rule.Rule = (&bigtablepb.ReadModifyWriteRule_AppendValue{AppendValue: []byte(write.Value)}); write.Action == history.ActionIncrement {
+	rule.Rule = (&bigtablepb.ReadModifyWriteRule_AppendValue{AppendValue: []byte(write.Value)})
+	if write.Action == history.ActionIncrement {
 		rule.ColumnQualifier, rule.Rule = []byte(counterQualifier), &bigtablepb.ReadModifyWriteRule_IncrementAmount{IncrementAmount: write.Delta}
 	}
 	request := &bigtablepb.ReadModifyWriteRowRequest{TableName: s.tableName, RowKey: []byte(write.Key), Rules: []*bigtablepb.ReadModifyWriteRule{rule}}

@@ -65,7 +65,8 @@ func fetchPage(ctx context.Context, connection *rpc.Client, target clientrpc.Tar
 
 func decodePage(key string, page []byte) (history.Row, error) {
 	var reader row.PageReader
-	if reader.Reset(page); !reader.Next() {
+	reader.Reset(page)
+	if !reader.Next() {
 		return history.Row{}, reader.Err()
 	}
 	cells, err := reader.Row.AppendCells(nil)

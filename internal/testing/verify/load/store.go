@@ -90,7 +90,8 @@ func decodeRow(stored client.Row) (history.Row, error) {
 		case stateFamily + ":" + registerQualifier:
 			unpad(&decoded.Register)
 		case stateFamily + ":" + counterQualifier:
-			if isValid = decoded.Counter == 0 && len(cell.Value) == 8; isValid {
+			isValid = decoded.Counter == 0 && len(cell.Value) == 8
+			if isValid {
 				decoded.Counter = int64(binary.BigEndian.Uint64(cell.Value))
 			}
 		case stateFamily + ":" + listQualifier:
