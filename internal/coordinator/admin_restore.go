@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -22,6 +24,9 @@ import (
 // restoredPartsPerServer times the number of servers is how many parts a restore of a
 // range applies at once.
 const restoredPartsPerServer = 16
+
+// copyCheckTimeout is the time after which a silent server counts as having its copies.
+const copyCheckTimeout = 2 * time.Second
 
 func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, restore *pb.RestoreSnapshot) error {
 	if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
@@ -63,16 +68,45 @@ func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys r
 		return snapshot, nil, err
 	}
 	parts = slices.DeleteFunc(parts, func(part metastore.SnapshotPart) bool { return part.GetKeys().Intersect(keys).IsEmpty() })
-	lostIndex := queryCluster(a.tracker, func(c clusterView) int {
-		return slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool {
-			return slices.ContainsFunc(part.Manifest.Files, func(reference *pb.FileReference) bool { return isFileLost(reference.File, c.Servers) })
-		})
-	})
+	isAbsent := a.findAbsentCopies(ctx, parts)
+	isLost := func(reference *pb.FileReference) bool {
+		return !slices.ContainsFunc(reference.File.ReplicaServerIds, func(serverID uint64) bool { return !isAbsent[copyID{getFileID(reference.File), serverID}] })
+	}
+	lostIndex := slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool { return slices.ContainsFunc(part.Manifest.Files, isLost) })
 	if lostIndex >= 0 {
-		err = rpc.Errorf(rpc.CodeInvalid, "every copy of a file of snapshot %q with keys in [%.64q, %.64q) was declared lost; other key ranges can be restored",
+		err = rpc.Errorf(rpc.CodeInvalid, "every copy of a file of snapshot %q with keys in [%.64q, %.64q) is missing or was declared lost; other key ranges can be restored",
 			snapshot.Name, parts[lostIndex].StartKey, parts[lostIndex].EndKey)
 	}
 	return snapshot, parts, err
+}
+
+// findAbsentCopies asks each holder of the files of parts which of them it lacks.
+func (a *admin) findAbsentCopies(ctx context.Context, parts []metastore.SnapshotPart) map[copyID]bool {
+	filesByHolder := map[uint64][]*pb.StoredFile{}
+	for _, part := range parts {
+		for _, reference := range part.Manifest.Files {
+			for _, serverID := range reference.File.ReplicaServerIds {
+				filesByHolder[serverID] = append(filesByHolder[serverID], reference.File)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyCheckTimeout)
+	defer cancel()
+	isAbsent := map[copyID]bool{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for serverID, files := range filesByHolder {
+		calls.Go(func() {
+			absent, _ := a.recovery.listAbsentFiles(ctx, a.tracker.directory.GetServer(serverID), files) // A failure proves no absence.
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, file := range absent {
+				isAbsent[copyID{getFileID(file), serverID}] = true
+			}
+		})
+	}
+	calls.Wait()
+	return isAbsent
 }
 
 // restoreTable creates the request's table with one region for each part of a snapshot.

@@ -172,3 +172,23 @@ func TestRestoreRefusesLostFiles(t *testing.T) {
 		require.ErrorContains(t, f.table.RestoreSnapshot(t.Context(), snapshotName), "declared lost")
 	})
 }
+
+func TestRestoreKeepsTheRowsIfEveryDiskOfTheSnapshotWasEmptied(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		f.createPinningSnapshot()
+		require.NoError(t, f.table.Purge(t.Context()))
+		names := []string{"server-1", "server-2", "server-3"}
+		for _, name := range names {
+			require.NoError(t, f.StopServer(name))
+			delete(f.Disks, name)
+		}
+		for _, name := range names {
+			f.StartServer(name)
+		}
+		_, err := f.callAdmin(newCreateRequest(1))
+		require.NoError(t, err)
+		f.writeRows("new")
+		require.ErrorContains(t, f.table.RestoreRange(t.Context(), snapshotName, client.Range{}), "is missing")
+		f.requireRows()
+	})
+}
