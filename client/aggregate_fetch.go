@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
@@ -34,6 +35,21 @@ type groupChunk struct {
 	err      error
 }
 
+// serverSlot serializes the requests of one server's partitions, so that an aggregation
+// uses one processor there and leaves the others to gets.
+type serverSlot chan struct{}
+
+// runRequest waits for the slot for at most silenceTimeout, so that a slow disk or an
+// unavailable region does not stall the server's other partitions.
+func (s serverSlot) runRequest(sendRequest func()) {
+	select {
+	case s <- struct{}{}:
+		defer func() { <-s }()
+	case <-time.After(silenceTimeout):
+	}
+	sendRequest()
+}
+
 // fetchChunks yields the encoded groups of the pages of keys, in key order.
 func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
@@ -42,20 +58,25 @@ func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]b
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var identity tableIdentity
+		slots := map[uint64]serverSlot{}
 		var queue []chan groupChunk
 		for hasRest := true; hasRest || len(queue) > 0; queue = queue[1:] {
 			for hasRest && len(queue) < maxConcurrentPartitionCount {
-				if err := a.loadRoute(ctx, keys.Start); err != nil {
+				serverID, err := a.findOwner(ctx, keys.Start)
+				if err != nil {
 					yield(nil, err)
 					return
+				}
+				if slots[serverID] == nil {
+					slots[serverID] = make(serverSlot, 1)
 				}
 				cursor := scanCursor{table: a.table, options: ScanOptions{Selection: &a.selection}, keys: keys}
 				keys, hasRest = a.table.skipRegion(keys, false)
 				if hasRest {
 					cursor.keys.End = keys.Start
 				}
-				chunks := make(chan groupChunk)
-				workers.Go(func() { a.readPartition(ctx, &cursor, chunks) })
+				chunks, slot := make(chan groupChunk), slots[serverID]
+				workers.Go(func() { a.readPartition(ctx, &cursor, slot, chunks) })
 				queue = append(queue, chunks)
 			}
 			for chunk := range queue[0] {
@@ -72,21 +93,21 @@ func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]b
 	}
 }
 
-// loadRoute caches the region of key.
-func (a *aggregation) loadRoute(ctx context.Context, key []byte) error {
+// findOwner caches the region of key, and returns its server.
+func (a *aggregation) findOwner(ctx context.Context, key []byte) (serverID uint64, _ error) {
 	lookup := operation{table: a.table, ctx: ctx}
 	defer lookup.releaseContext()
-	_, err := lookup.findRoute(clientrpc.Target{Key: key})
-	return err
+	destination, err := lookup.findRoute(clientrpc.Target{Key: key})
+	return destination.location.ServerID, err
 }
 
 // readPartition sends the groups of cursor's keys to chunks, and closes it.
-func (a *aggregation) readPartition(ctx context.Context, cursor *scanCursor, chunks chan<- groupChunk) {
+func (a *aggregation) readPartition(ctx context.Context, cursor *scanCursor, slot serverSlot, chunks chan<- groupChunk) {
 	defer close(chunks)
 	for isLast := false; !isLast; {
 		var chunk groupChunk
 		for !isLast && len(chunk.encoded) < groupChunkBytes {
-			chunk.encoded, isLast, chunk.err = a.appendPage(ctx, cursor, chunk.encoded)
+			slot.runRequest(func() { chunk.encoded, isLast, chunk.err = a.appendPage(ctx, cursor, chunk.encoded) })
 		}
 		chunk.identity = cursor.identity
 		select {

@@ -52,33 +52,32 @@ type multiScan struct {
 	table   *Table
 	ranges  []Range
 	options ScanOptions
+	// request is the same for every range, but for its Range and Target.
+	request clientrpc.ScanRequest
 	// entries has the request for the first page of each range.
 	entries       []batchEntry
 	bufferedBytes int
 	identity      tableIdentity
 }
 
-func (s *multiScan) newCursor(index int) scanCursor {
+func (s *multiScan) newCursor(keys Range) scanCursor {
 	return scanCursor{
-		table: s.table, options: s.options, keys: s.ranges[index],
+		table: s.table, options: s.options, keys: keys,
 		pageBytes: cmp.Or(s.options.PageBytes, multiScanPageBytes), identity: s.identity,
 	}
-}
-
-func (s *multiScan) newRequest(index int) clientrpc.ScanRequest {
-	cursor := s.newCursor(index)
-	return cursor.newRequest(cursor.keys, cursor.pageBytes)
 }
 
 func (s *multiScan) prepareEntries() error {
 	if err := s.options.validateLimit(); err != nil {
 		return s.table.wrapError("scan from", nil, err)
 	}
-	s.entries = make([]batchEntry, len(s.ranges))
+	cursor := s.newCursor(Range{})
+	s.request, s.entries = cursor.newRequest(cursor.keys, cursor.pageBytes), make([]batchEntry, len(s.ranges))
 	for index, keys := range s.ranges {
-		request, entry := s.newRequest(index), &s.entries[index]
-		entry.key, entry.isBeforeKey, entry.isDone = request.Target.Key, request.Target.Before, keys.IsEmpty()
-		if err := request.Validate(); err != nil && !entry.isDone {
+		s.request.Range = keys
+		target, entry := clientrpc.NewRangeTarget(keys, s.options.Reverse), &s.entries[index]
+		entry.key, entry.isBeforeKey, entry.isDone = target.Key, target.Before, keys.IsEmpty()
+		if err := s.request.Validate(); err != nil && !entry.isDone {
 			return s.table.wrapError("scan from", entry.key, kindError{err, ErrInvalid})
 		}
 	}
@@ -87,13 +86,12 @@ func (s *multiScan) prepareEntries() error {
 
 // yieldRange yields the rows of the range at index, and reports whether the scan may continue.
 func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, error) bool) bool {
-	entry, cursor := &s.entries[index], s.newCursor(index)
+	entry, cursor := &s.entries[index], s.newCursor(s.ranges[index])
 	if !entry.isDone {
 		s.bufferedBytes += s.table.sendBatch(ctx, rpc.MethodMultiScan, s.entries[index:], maxMultiScanBytes-s.bufferedBytes,
 			func(payload []byte, offset int, target clientrpc.Target) []byte {
-				request := s.newRequest(index + offset)
-				request.Target = target
-				return request.Append(payload)
+				s.request.Range, s.request.Target = s.ranges[index+offset], target
+				return s.request.Append(payload)
 			})
 	}
 	var first scanPage
@@ -102,8 +100,8 @@ func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, e
 		if first.err == nil {
 			first.rows, first.trailer, first.err = clientrpc.DecodeScanReply(entry.reply)
 		}
-		request := cursor.newRequest(cursor.keys, cursor.pageBytes)
-		cursor.acceptPage(&first, &request)
+		s.request.Target.Key = entry.key
+		cursor.acceptPage(&first, &s.request)
 		s.bufferedBytes, entry.reply = s.bufferedBytes-len(entry.reply), nil
 	} else {
 		first = cursor.fetchPage(ctx) // The pages of later ranges have reached maxMultiScanBytes.

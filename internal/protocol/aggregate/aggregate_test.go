@@ -58,7 +58,7 @@ func TestEncodedAndMergedGroupsEqualRationalArithmetic(t *testing.T) {
 			expectedMin, expectedMax = expectedMax, expectedMin
 		}
 		merged := Group{[]byte("prefix"), 1, left, left, left}
-		merged.Merge(&Group{nil, 1, right, right, right})
+		merged.addValue(right)
 		encoded := merged.appendEncoding(nil)
 		var decoded Group
 		rest, err := decoded.Decode(encoded)

@@ -26,6 +26,17 @@ func (g *Group) Merge(other *Group) {
 	}
 }
 
+// addValue is Merge for one row. Most values have the scale of their group, and need no call.
+func (g *Group) addValue(value Number) {
+	sum, fits := addInt64(g.Sum.small, value.small)
+	if !fits || value.large != nil || !g.Sum.isSmallAt(value.scale) || !g.Min.isSmallAt(value.scale) || !g.Max.isSmallAt(value.scale) {
+		g.Merge(&Group{nil, 1, value, value, value})
+		return
+	}
+	g.Count++
+	g.Sum.small, g.Min.small, g.Max.small = sum, min(g.Min.small, value.small), max(g.Max.small, value.small)
+}
+
 func (g *Group) appendEncoding(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(row.AppendBytes(buffer, g.Prefix), uint64(g.Count))
 	return g.Max.appendEncoding(g.Min.appendEncoding(g.Sum.appendEncoding(buffer)))

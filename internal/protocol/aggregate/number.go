@@ -96,11 +96,15 @@ func (n Number) rescaleLarge(scale int) *big.Int {
 	return coefficient
 }
 
+func (n Number) isSmallAt(scale int) bool { return n.large == nil && n.scale == scale }
+
+func addInt64(a, b int64) (sum int64, fits bool) { return a + b, (a+b < a) == (b < 0) }
+
 func addNumbers(a, b Number) Number {
 	scale := max(a.scale, b.scale)
 	left, leftFits := a.rescaleSmall(scale)
 	right, rightFits := b.rescaleSmall(scale)
-	if sum := left + right; leftFits && rightFits && (sum < left) == (right < 0) {
+	if sum, fits := addInt64(left, right); leftFits && rightFits && fits {
 		return Number{small: sum, scale: scale}
 	}
 	sum := a.rescaleLarge(scale)

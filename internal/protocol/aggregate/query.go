@@ -42,24 +42,22 @@ func (q Query) Validate() error {
 // AppendGroups appends the encoded groups of the rows of page, in their order.
 func (q Query) AppendGroups(buffer, page []byte) ([]byte, error) {
 	var reader row.PageReader
-	var group, next Group
+	var group Group
 	for reader.Reset(page); reader.Next(); {
 		key, value := reader.Row.Key, reader.Row.GetFirstValue()
 		number, isValid := q.Encoding.parseValue(value)
 		if !isValid {
 			return buffer, q.Encoding.newValueError(key, value)
 		}
-		next.Prefix, next.Count = key[:min(len(key), q.PrefixLength)], 1
-		next.Sum, next.Min, next.Max = number, number, number
-		switch {
-		case group.Count == 0:
-			group = next
-		case bytes.Equal(next.Prefix, group.Prefix):
-			group.Merge(&next)
-		default:
-			buffer = group.appendEncoding(buffer)
-			group = next
+		prefix := key[:min(len(key), q.PrefixLength)]
+		if group.Count > 0 && bytes.Equal(prefix, group.Prefix) {
+			group.addValue(number)
+			continue
 		}
+		if group.Count > 0 {
+			buffer = group.appendEncoding(buffer)
+		}
+		group = Group{prefix, 1, number, number, number}
 	}
 	if group.Count > 0 {
 		buffer = group.appendEncoding(buffer)

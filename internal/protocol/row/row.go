@@ -126,16 +126,28 @@ func GetRecordKey(record []byte) []byte {
 // AppendProjectedData appends the Data of the columns whose element in isKept is
 // set. The row must have the same timestamp in every cell.
 func (r *Row) AppendProjectedData(buffer []byte, isKept []bool) []byte {
-	decoder := NewDecoder(r.Data)
-	keptStart := 0
+	for len(isKept) > 0 && !isKept[len(isKept)-1] {
+		isKept = isKept[:len(isKept)-1]
+	}
+	data, keptStart, end := r.Data, 0, 0
 	for _, isColumnKept := range isKept {
-		cellStart := decoder.offset
-		decoder.ReadFixed(decoder.ReadUvarint() >> cellFlagBits)
+		cellStart := end
+		// Most headers take one byte, and this path keeps the offset in a register.
+		if end < len(data) && data[end] < 0x80 {
+			end = min(end+1+int(data[end]>>cellFlagBits), len(data))
+		} else {
+			decoder := Decoder{input: data, offset: end}
+			decoder.ReadFixed(decoder.ReadUvarint() >> cellFlagBits)
+			end = decoder.offset
+		}
 		if !isColumnKept {
-			buffer, keptStart = append(buffer, r.Data[keptStart:cellStart]...), decoder.offset
+			if keptStart < cellStart {
+				buffer = append(buffer, data[keptStart:cellStart]...)
+			}
+			keptStart = end
 		}
 	}
-	return append(buffer, r.Data[keptStart:decoder.offset]...)
+	return append(buffer, data[keptStart:end]...)
 }
 
 // ColumnReader iterates the columns of a layout.
