@@ -73,10 +73,6 @@ func TestConcurrentLargeRequestsFinishWithinTheBudget(t *testing.T) {
 			}
 			assert.Equal(t, 2, rowCount)
 		},
-		"aggregate": func(t *testing.T, table *client.Table, _ int) {
-			_, err := listGroups(t.Context(), table, client.Range{}, newAggregateOptions(0))
-			assert.ErrorContains(t, err, `row "row000" has the value`)
-		},
 		"put": func(t *testing.T, table *client.Table, index int) {
 			_, err := table.Mutate(t.Context(), client.NewMutation(getLargeKey(index)).Set(family, qualifier, make([]byte, largeValueBytes)))
 			assert.NoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -93,6 +94,19 @@ func TestAggregateOfIntegersAndInvalidInput(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrNotFound)
 		_, err = f.client.Table("absent").Count(ctx, client.Range{})
 		require.ErrorIs(t, err, client.ErrTableNotFound)
+	})
+}
+
+func TestAggregateWaitsForMemoryAndReleasesIt(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, f *fixture, budget *admission.Budget) {
+		held := budget.Work.NewReservation()
+		held.Resize(requestBudgetBytes / 6) // fills the size class of a page
+		_, err := listGroups(t.Context(), f.table, client.Range{}, newAggregateOptions(0))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.AfterFunc(time.Second, held.Release)
+		_, err = listGroups(t.Context(), f.table, client.Range{}, newAggregateOptions(0))
+		require.ErrorContains(t, err, `row "row000" has the value`)
+		f.waitUntil("the memory is released", func() bool { return budget.Work.GetCounters().ReservedBytes == 0 })
 	})
 }
 
