@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // Status is the coordinator leader's view of the cluster.
 type Status struct {
+	// Health is "healthy", "degraded", "unavailable", or "unknown" if no coordinator answers.
+	Health string `json:"health"`
+	// Summary is Health followed by the worst problem and the response to it.
+	Summary         string `json:"summary"`
 	Leader          string `json:"leader"`
 	LiveServerCount int    `json:"live_server_count"`
 	RegionCount     uint64 `json:"region_count"`
@@ -108,7 +113,9 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 }
 
 func decodeStatus(source *pb.ClusterStatus) Status {
+	assessment := health.AssessStatus(source)
 	status := Status{
+		Health: string(assessment.State), Summary: assessment.FormatSummary(),
 		Leader: source.GetLeader(), RegionCount: source.GetRegionCount(), MetastoreBytes: source.GetMetastoreBytes(),
 		UnavailableRegionCount: source.GetUnavailableRegionCount(), UnderReplicatedCount: source.GetUnderReplicatedCount(),
 		Settings: Settings{source.GetSettings().GetCompactionPaused(), source.GetSettings().GetBalancerPaused()},

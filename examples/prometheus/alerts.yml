@@ -19,10 +19,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} files or log segments have under three copies"}
       - alert: NodeDown
-        expr: up{job="regiondb"} == 0
+        # An isolated node still answers Prometheus, so the leader's view counts too.
+        expr: up{job="regiondb"} == 0 or max by (node) (regiondb_cluster_node_live) == 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} does not answer"}
+        annotations: {summary: "{{ or $labels.node $labels.instance }} is down or isolated"}
       - alert: ServerImpaired
         expr: regiondb_cluster_impaired_servers > 0
         for: 1m
@@ -57,6 +58,11 @@ groups:
         expr: increase(regiondb_damaged_copies_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} returned corrupt data"}
+      - alert: MetastoreDiskSlow
+        expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket{job="regiondb"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of coordinator {{ $labels.instance }} syncs slowly, which delays failovers"}
       - alert: CertificateExpiring
         expr: regiondb_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -35,6 +35,7 @@ func (l *leader) runTerm() {
 	l.recordEvent("lead", "", "%s is the leader", l.config.Name)
 	l.goroutines.Go(l.balancer.runPasses)
 	l.goroutines.Go(l.admin.expireRequests)
+	l.goroutines.Go(l.recordTraffic)
 	for l.ctx.Err() == nil {
 		membershipChanged := l.tracker.membershipChanged.WatchNext()
 		suspects, suspectsChanged := l.monitor.GetSuspects()

@@ -32,7 +32,19 @@ func (c *Coordinator) SampleMetrics(emit metrics.Emit) {
 		return // The absence of the gauges is itself an alert.
 	}
 	var downCount, impairedCount uint64
+	emitNode := func(role, name string, isLive bool) {
+		var value uint64
+		if isLive {
+			value = 1
+		}
+		emit("cluster_node_live", value, "1 for a live server or a coordinator that the leader reaches, otherwise 0.",
+			metrics.Label{Name: "role", Value: role}, metrics.Label{Name: "node", Value: name})
+	}
+	for _, coordinator := range status.Coordinators {
+		emitNode("coordinator", coordinator.Name, coordinator.Reachable)
+	}
 	for _, server := range status.Servers {
+		emitNode("server", server.Server.Name, server.Server.Live)
 		if !server.Server.Live {
 			downCount++
 		} else if server.Impairment != "" {

@@ -36,8 +36,13 @@ type serverSample struct {
 	regions map[uint64]regionSample
 	time    time.Time
 	// revision is the mirror's revision before the report was requested.
-	revision    int64
+	revision int64
+	// requestRate is the load that the balancer evens out: operationRate plus
+	// the cost of scanned rows.
 	requestRate float64
+	// operationRate counts gets, scan pages and row writes per second.
+	operationRate float64
+	traffic       trafficWindow
 	// rateChange is the rate since the previous report minus the smoothed requestRate.
 	rateChange float64
 	// closedRegionCount counts the assigned regions that were not open.
@@ -47,7 +52,7 @@ type serverSample struct {
 
 type regionSample struct {
 	*pb.RegionReport
-	requestRate float64
+	requestRate, operationRate, scannedRowRate float64
 	// firstSeen is the time of the first report at this epoch.
 	firstSeen time.Time
 }
@@ -56,20 +61,29 @@ type regionSample struct {
 // report was requested, and previous, which may be nil, is its last sample.
 func buildSample(report *pb.ServerReport, owned []metastore.Region, previous *serverSample, now time.Time) *serverSample {
 	sample := &serverSample{report: report, regions: make(map[uint64]regionSample, len(report.Regions)), time: now}
+	if previous != nil {
+		sample.traffic = previous.traffic
+	}
+	sample.traffic = sample.traffic.advanceWindow(report.Latencies, now)
 	for _, region := range report.Regions {
 		current := regionSample{RegionReport: region, firstSeen: now}
 		if last := previous.getRegion(region.RegionId, region.Epoch); last.RegionReport != nil {
-			current.firstSeen, current.requestRate = last.firstSeen, last.requestRate
+			current = last
+			current.RegionReport = region
 			if elapsed := now.Sub(previous.time).Seconds(); elapsed > 0 {
 				rate := max(0, countRequests(region)-countRequests(last.RegionReport)) / elapsed
 				// The plain average applies until the history spans the time constant.
 				weight := max(1-math.Exp(-elapsed/rateTimeConstant.Seconds()), elapsed/now.Sub(last.firstSeen).Seconds())
 				current.requestRate += weight * (rate - last.requestRate)
 				sample.rateChange += rate - current.requestRate
+				scannedRowRate := max(0, float64(region.ScannedRowCount)-float64(last.ScannedRowCount)) / elapsed
+				current.scannedRowRate += weight * (scannedRowRate - last.scannedRowRate)
+				current.operationRate = max(0, current.requestRate-current.scannedRowRate/scannedRowsPerRequest)
 			}
 		}
 		sample.regions[region.RegionId] = current
 		sample.requestRate += current.requestRate
+		sample.operationRate += current.operationRate
 		sample.underReplicatedFileCount += region.UnderReplicatedFileCount
 	}
 	report.Regions = nil

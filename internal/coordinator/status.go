@@ -42,7 +42,7 @@ func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		status.Awaited = append(status.Awaited, "files without a live copy await "+a.describeServers(awaitedIDs))
 	}
 	a.runLocked(func() {
-		status.Events = slices.Clone(a.events)
+		status.Events, status.Traffic = slices.Clone(a.events), slices.Clone(a.traffic)
 		for _, progress := range a.recovery.progressByIncarnation {
 			status.Awaited = append(status.Awaited, progress.awaited)
 			awaitedIDs = append(awaitedIDs, progress.awaitedIDs...)
@@ -68,7 +68,7 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 	for _, server := range c.catalog.ListServers() {
 		serverStatus := &pb.ServerStatus{Server: server, RegionCount: uint64(len(c.regionsByOwner[server.Incarnation]))}
 		if sample := samples[server.Incarnation]; sample != nil {
-			serverStatus.Impairment, serverStatus.RequestRate = sample.report.Impairment, sample.requestRate
+			serverStatus.Impairment, serverStatus.RequestRate = sample.report.Impairment, sample.operationRate
 			serverStatus.DiskFreeBytes = sample.report.DiskFreeBytes
 			status.UnderReplicatedCount += sample.report.UnderReplicatedSegmentCount
 			reportedFileCount += sample.underReplicatedFileCount + sample.report.UnderReplicatedSnapshotFileCount
@@ -131,7 +131,8 @@ func (a *admin) listRegions(ctx context.Context, tableName string) (regions []*p
 	for route := range snapshot.IterateRoutes(table.Id) {
 		sample := samples[route.Incarnation]
 		open := sample.getRegion(route.RegionId, route.Epoch)
-		region := &pb.RegionStatus{Route: route, Server: a.getServerName(route.ServerId), Report: open.RegionReport, RequestRate: open.requestRate}
+		region := &pb.RegionStatus{Route: route, Server: a.getServerName(route.ServerId), Report: open.RegionReport}
+		region.RequestRate, region.ScannedRowRate = open.operationRate, open.scannedRowRate
 		if progress, isRecovering := recoveries[route.Incarnation]; isRecovering {
 			region.Transition, region.TransitionMilliseconds = cmp.Or(progress.awaited, "recovering"), time.Since(progress.startTime).Milliseconds()
 		} else if current, exists := transitions[route.RegionId]; exists {

@@ -37,6 +37,7 @@ type term struct {
 	// impairmentTimes holds, by server id, when it last reported an impairment.
 	impairmentTimes map[uint64]time.Time
 	events          []*pb.Event
+	traffic         []*pb.TrafficSample
 }
 
 // taskID names a background task. At most one task runs per id.

@@ -14,7 +14,7 @@ import (
 
 // requestMetrics are the request path's own measurements.
 type requestMetrics struct {
-	registry, latencyRegistry *prometheus.Registry
+	registry, latencyRegistry, tableRegistry *prometheus.Registry
 
 	getLatency, shortScanLatency, scanLatency, writeLatency prometheus.Observer
 	redirects, refusals                                     prometheus.Counter
@@ -24,11 +24,12 @@ func newMetrics(server *Server) *requestMetrics {
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    metrics.Prefix + "request_duration_seconds",
 		Help:    "Time in the engine for a read, and until durability for a write.",
-		Buckets: prometheus.ExponentialBuckets(1e-6, 2, 24),
+		Buckets: metrics.ListLatencyBounds(),
 	}, []string{"operation"})
 	m := &requestMetrics{
 		registry:         metrics.NewRegistry(server.sampleComponents),
 		latencyRegistry:  prometheus.NewRegistry(),
+		tableRegistry:    metrics.NewPlainRegistry((&tableSampler{server: server}).sampleTables),
 		getLatency:       latency.WithLabelValues("get"),
 		shortScanLatency: latency.WithLabelValues("short_scan"),
 		scanLatency:      latency.WithLabelValues("scan"),
@@ -47,12 +48,22 @@ func newMetrics(server *Server) *requestMetrics {
 
 // GetMetrics returns the server's Prometheus metrics.
 func (s *Server) GetMetrics() prometheus.Gatherer {
-	return s.metrics.registry
+	return prometheus.Gatherers{s.metrics.registry, s.metrics.tableRegistry}
 }
 
-// GetLatencyMetrics returns the request duration histograms alone.
-func (s *Server) GetLatencyMetrics() prometheus.Gatherer {
-	return s.metrics.latencyRegistry
+// gatherLatencies returns the request duration histograms by operation.
+func (m *requestMetrics) gatherLatencies() map[string]*pb.LatencyHistogram {
+	families, _ := m.latencyRegistry.Gather() // Gathering plain histograms cannot fail.
+	latencies := map[string]*pb.LatencyHistogram{}
+	for _, metric := range families[0].Metric {
+		var counts []uint64
+		var cumulativeCount uint64
+		for _, bucket := range metric.Histogram.Bucket {
+			counts, cumulativeCount = append(counts, bucket.GetCumulativeCount()-cumulativeCount), bucket.GetCumulativeCount()
+		}
+		latencies[metric.Label[0].GetValue()] = &pb.LatencyHistogram{BucketCounts: append(counts, metric.Histogram.GetSampleCount()-cumulativeCount)}
+	}
+	return latencies
 }
 
 // GetRemainingLease returns the time until the lease lapses, unless it is renewed.

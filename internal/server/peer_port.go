@@ -80,6 +80,9 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	report.UnderReplicatedSnapshotFileCount = n.custodian.countUnderReplicatedFiles()
 	report.RelayedAddresses = s.peerNetwork.ListAddresses(overlay.StateRelayed)
 	report.UnreachableAddresses = s.peerNetwork.ListAddresses(overlay.StateUnreachable)
+	if len(request.Regions) == 0 {
+		report.Latencies = s.metrics.gatherLatencies()
+	}
 	for _, owned := range regions {
 		regionReport := owned.GetReport()
 		regionReport.UnderReplicatedFileCount = n.repairer.CountUnderReplicatedFiles(owned.GetManifest())

@@ -12,16 +12,34 @@ import (
 // Prefix starts the name of every regiondb metric.
 const Prefix = "regiondb_"
 
+// TableLabel is the name of the label that holds a table's name.
+const TableLabel = "table"
+
+// LatencyBucketCount is the number of bounded buckets in a request latency histogram.
+const LatencyBucketCount = 24
+
+// ListLatencyBounds returns the upper bounds of those buckets, in seconds.
+func ListLatencyBounds() []float64 { return prometheus.ExponentialBuckets(1e-6, 2, LatencyBucketCount) }
+
+// Label distinguishes the series of one metric.
+type Label struct{ Name, Value string }
+
 // Emit reports one value. A name that ends in _total is a counter, and any
 // other is a gauge.
-type Emit func(name string, value uint64, help string)
+type Emit func(name string, value uint64, help string, labels ...Label)
 
 // NewRegistry returns a registry with the process's and the Go runtime's
 // metrics, which also calls sample at each scrape.
 func NewRegistry(sample func(Emit)) *prometheus.Registry {
+	registry := NewPlainRegistry(sample)
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// NewPlainRegistry returns a registry that only calls sample at each scrape.
+func NewPlainRegistry(sample func(Emit)) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(sampler(sample),
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(sampler(sample))
 	return registry
 }
 
@@ -31,11 +49,15 @@ type sampler func(Emit)
 func (sampler) Describe(chan<- *prometheus.Desc) {}
 
 func (s sampler) Collect(samples chan<- prometheus.Metric) {
-	s(func(name string, value uint64, help string) {
+	s(func(name string, value uint64, help string, labels ...Label) {
+		labelValues := prometheus.Labels{}
+		for _, label := range labels {
+			labelValues[label.Name] = label.Value
+		}
 		valueType := prometheus.GaugeValue
 		if strings.HasSuffix(name, "_total") {
 			valueType = prometheus.CounterValue
 		}
-		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(Prefix+name, help, nil, nil), valueType, float64(value))
+		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(Prefix+name, help, nil, labelValues), valueType, float64(value))
 	})
 }

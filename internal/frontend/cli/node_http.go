@@ -58,17 +58,10 @@ func (s *httpServer) openJoiningConsole(cluster console.Cluster) {
 func (s *httpServer) openConsole(config console.Config) {
 	config.NodeName = s.process.name
 	s.process.addCertificateChecks(&config)
-	s.replaceConsole(console.New(config))
-}
-
-func (s *httpServer) replaceConsole(next *console.Console) {
-	if previous := s.console.Swap(next); previous != nil {
-		previous.Close()
-	}
+	s.console.Store(console.New(config))
 }
 
 // Close may be called more than once.
 func (s *httpServer) Close() {
 	s.server.Close()
-	s.replaceConsole(nil)
 }

@@ -122,7 +122,7 @@ func (f *serverFlags) serveAdapters(
 	}
 	defer adapter.Close()
 	httpServer.openConsole(console.Config{
-		Cluster: node, CheckHealth: node.CheckHealth, Latencies: node.GetLatencyMetrics(),
+		Cluster: node, CheckHealth: node.CheckHealth, ProbePeers: node.ProbePeers,
 		Metrics: prometheus.Gatherers{node.GetMetrics(), adapter.GetMetrics()},
 	})
 	defer httpServer.Close()

@@ -52,6 +52,7 @@ func printSummary(output printer, status *client.Status) {
 }
 
 func printStatus(output printer, status *client.Status) {
+	output.printLine("%s", escapeText(status.Summary))
 	if status.Leader != "" {
 		printSummary(output, status)
 	}

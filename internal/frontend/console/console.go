@@ -1,9 +1,9 @@
 // Package console serves a node's HTTP port: the health check, metrics,
 // profiles and a read-only web console.
 //
-// Pages are rendered on the node and contain no script, and html/template
-// escapes every key and name. Each page needs the right that the command with
-// the same information needs.
+// Pages are rendered on the node and html/template escapes every key and name.
+// The only script fetches the page again and applies the differences. Each page
+// needs the right that the command with the same information needs.
 package console
 
 import (
@@ -17,18 +17,18 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
+	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 const (
 	adminTimeout   = 5 * time.Second
-	refreshSeconds = "3"
+	securityPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; form-action 'self'; frame-ancestors 'none'"
 )
 
 //go:embed assets
@@ -47,8 +47,8 @@ type Config struct {
 	Cluster     Cluster
 	CheckHealth func() error
 	Metrics     prometheus.Gatherer
-	// Latencies has the histograms to plot; nil on a coordinator.
-	Latencies prometheus.Gatherer
+	// ProbePeers is nil unless the node is a server that has joined the cluster.
+	ProbePeers func(context.Context) (reachableCount, peerCount int)
 }
 
 // Console is the handler of the HTTP port.
@@ -56,20 +56,18 @@ type Console struct {
 	http.Handler
 	config    Config
 	templates *template.Template
-	history   *latencyHistory
 }
 
-// New returns a handler that samples latencies until Close.
+// New returns the handler of the node that config describes.
 func New(config Config) *Console {
 	routes := http.NewServeMux()
 	c := &Console{
 		Handler:   routes,
 		config:    config,
 		templates: template.Must(template.New("").Funcs(templateFunctions).ParseFS(assets, "assets/*.html")),
-		history:   startLatencyHistory(config.Latencies),
 	}
 	routes.HandleFunc("GET /healthz", c.serveHealth)
-	routes.Handle("GET /metrics", requireRight(pb.Right_RIGHT_NONE, promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{})))
+	routes.Handle("GET /metrics", requireRight(pb.Right_RIGHT_NONE, http.HandlerFunc(c.serveMetrics)))
 	routes.Handle("GET /debug/pprof/", requireRight(pb.Right_RIGHT_ADMIN, http.HandlerFunc(pprof.Index)))
 	routes.Handle("GET /debug/pprof/profile", requireRight(pb.Right_RIGHT_ADMIN, http.HandlerFunc(pprof.Profile)))
 	routes.Handle("GET /debug/pprof/trace", requireRight(pb.Right_RIGHT_ADMIN, http.HandlerFunc(pprof.Trace)))
@@ -77,15 +75,11 @@ func New(config Config) *Console {
 		return c
 	}
 	routes.Handle("GET /assets/console.css", http.FileServerFS(assets))
-	routes.Handle("GET /{$}", c.newPageHandler("overview.html", true, c.buildOverview))
+	routes.Handle("GET /assets/refresh.js", http.FileServerFS(assets))
+	routes.Handle("GET /{$}", c.newPageHandler("overview.html", true, buildOverview))
 	routes.Handle("GET /table", c.newPageHandler("table.html", true, c.buildTablePage))
 	routes.Handle("GET /locate", c.newPageHandler("locate.html", false, c.buildLocatePage))
 	return c
-}
-
-// Close stops the sampling.
-func (c *Console) Close() {
-	c.history.stop()
 }
 
 func (c *Console) serveHealth(response http.ResponseWriter, _ *http.Request) {
@@ -109,21 +103,39 @@ func requireRight(right pb.Right, next http.Handler) http.Handler {
 // page is the input of a template.
 type page struct {
 	NodeName string
+	// UnixMicroseconds is the node's time when it rendered the page.
+	UnixMicroseconds int64
+	IsLive           bool
 	// Tables are those that the viewer may read.
-	Tables  []*pb.Table
+	Tables []*pb.Table
+	// Health is nil if the viewer may not see the status.
+	Health  *health.Assessment
 	Err     error
 	Content any
 }
 
-func (c *Console) newPageHandler(templateName string, isLive bool, build func(*http.Request) (any, error)) http.Handler {
+// pageRequest is a request with the outcome of its query for the status.
+type pageRequest struct {
+	*http.Request
+	status    *pb.ClusterStatus
+	statusErr error
+}
+
+func mayReadTable(request *http.Request, table *pb.Table) bool {
+	return security.Authorize(transport.GetTLSIdentity(request.TLS), pb.Right_RIGHT_READ, table) == nil
+}
+
+func (c *Console) newPageHandler(templateName string, isLive bool, build func(pageRequest) (any, error)) http.Handler {
 	return requireRight(pb.Right_RIGHT_NONE, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		input := page{NodeName: c.config.NodeName}
+		status, assessment, err := c.fetchStatus(request)
+		input := page{NodeName: c.config.NodeName, IsLive: isLive, Health: assessment}
 		for _, table := range c.config.Cluster.GetCatalog().ListTables() {
-			if security.Authorize(transport.GetTLSIdentity(request.TLS), pb.Right_RIGHT_READ, table) == nil {
+			if table.State == pb.Table_STATE_READY && mayReadTable(request, table) {
 				input.Tables = append(input.Tables, table)
 			}
 		}
-		input.Content, input.Err = build(request)
+		input.Content, input.Err = build(pageRequest{request, status, err})
+		input.UnixMicroseconds = time.Now().UnixMicro()
 		var body bytes.Buffer
 		if err := c.templates.ExecuteTemplate(&body, templateName, input); err != nil {
 			http.Error(response, err.Error(), http.StatusInternalServerError)
@@ -131,10 +143,8 @@ func (c *Console) newPageHandler(templateName string, isLive bool, build func(*h
 		}
 		header := response.Header()
 		header.Set("Content-Type", "text/html; charset=utf-8")
-		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'")
-		if isLive {
-			header.Set("Refresh", refreshSeconds)
-		}
+		header.Set("Content-Security-Policy", securityPolicy)
+		header.Set("Cache-Control", "no-store")
 		response.WriteHeader(getHTTPStatus(input.Err))
 		_, _ = body.WriteTo(response) // The browser has gone.
 	}))

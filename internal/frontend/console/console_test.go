@@ -9,10 +9,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/base/metrics"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -41,12 +40,15 @@ func (fakeCluster) CallAdmin(context.Context, *pb.AdminRequest) (*pb.AdminRespon
 func newTestConsole(t *testing.T) *Console {
 	replica := catalog.NewReplica()
 	require.NoError(t, replica.Apply(&pb.CatalogDelta{Version: 1, HasTables: true, Tables: []*pb.Table{
-		{Id: 1, Name: "meters", Grants: map[string]pb.Right{"dashboard": pb.Right_RIGHT_READ}},
-		{Id: 2, Name: "billing"},
+		{Id: 1, Name: "meters", State: pb.Table_STATE_READY, Grants: map[string]pb.Right{"dashboard": pb.Right_RIGHT_READ}},
+		{Id: 2, Name: "billing", State: pb.Table_STATE_READY},
 	}}))
-	console := New(Config{Cluster: fakeCluster{replica}, CheckHealth: func() error { return nil }, Metrics: prometheus.NewRegistry()})
-	t.Cleanup(console.Close)
-	return console
+	registry := metrics.NewPlainRegistry(func(emit metrics.Emit) {
+		for _, name := range []string{"meters", "billing", "dropped"} {
+			emit("table_regions", 1, "Open regions.", metrics.Label{Name: metrics.TableLabel, Value: name})
+		}
+	})
+	return New(Config{Cluster: fakeCluster{replica}, CheckHealth: func() error { return nil }, Metrics: registry})
 }
 
 func requestPage(console *Console, path string, state *tls.ConnectionState) *httptest.ResponseRecorder {
@@ -63,14 +65,16 @@ func TestPagesShowTheClusterAndEscapeKeys(t *testing.T) {
 		"/table?table=meters":                   "recovering",
 		"/locate":                               "Which server",
 		"/locate?table=meters&key=%3Cscript%3E": "<td>left",
-		`/locate?table=meters&key=%3Cscript%3E\xff0`: "<td>right",
+		`/locate?table=meters&key=%3Cscript%3E\xff0`:                   "<td>left",
+		`/locate?table=meters&notation=quoted&key="%3Cscript%3E\xff0"`: "<td>right",
+		`/locate?table=meters&notation=hex&key=ff`:                     `colspan="5">unknown`,
 	} {
 		response := requestPage(console, path, nil)
 		require.Equal(t, http.StatusOK, response.Code, "%s: %s", path, response.Body)
 		require.Contains(t, response.Body.String(), expectedText, path)
 		require.NotContains(t, response.Body.String(), "<script>", path)
 	}
-	require.Equal(t, http.StatusBadRequest, requestPage(console, `/locate?table=meters&key=\q`, nil).Code)
+	require.Equal(t, http.StatusBadRequest, requestPage(console, `/locate?table=meters&notation=hex&key=q`, nil).Code)
 }
 
 func TestPagesRequireRights(t *testing.T) {
@@ -97,19 +101,26 @@ func TestPagesRequireRights(t *testing.T) {
 		}
 	}
 	require.NotContains(t, requestPage(console, "/locate", viewers[1]).Body.String(), "billing")
+	exposition := requestPage(console, "/metrics", viewers[1]).Body.String()
+	require.Regexp(t, `(?s)table="#2".*table="meters"`, exposition)
+	require.NotRegexp(t, "billing|dropped", exposition)
+	require.Contains(t, requestPage(console, "/metrics", viewers[2]).Body.String(), "billing")
+	require.NotContains(t, requestPage(console, "/locate", viewers[1]).Body.String(), "is down")
+	require.Contains(t, requestPage(console, "/locate", viewers[2]).Body.String(), "is down")
 }
 
-func TestQuantileCoversOnlyNewObservations(t *testing.T) {
-	histogram := prometheus.NewHistogram(prometheus.HistogramOpts{Name: "h", Buckets: []float64{1, 2, 4}})
-	observe := func(value float64) *dto.Histogram {
-		for range 100 {
-			histogram.Observe(value)
-		}
-		var metric dto.Metric
-		require.NoError(t, histogram.Write(&metric))
-		return metric.Histogram
+func TestMapCellDescribesOneRegion(t *testing.T) {
+	cell := buildCell([]*pb.RegionStatus{
+		{Route: &pb.Route{StartKey: []byte("a")}, Report: &pb.RegionReport{FileCount: 31}},
+		{Route: &pb.Route{StartKey: []byte("b")}, Report: &pb.RegionReport{FileCount: 2}, RequestRate: 5},
+	}, 5)
+	require.Equal(t, "b", string(cell.StartKey))
+	require.EqualValues(t, 2, cell.Report.FileCount)
+}
+
+func TestMissingStatusDistinguishesIsolationFromStoppedCoordinators(t *testing.T) {
+	for reachableCount, expectedText := range map[int]string{0: "isolated", 4: "coordinators are probably down"} {
+		console := New(Config{ProbePeers: func(context.Context) (int, int) { return reachableCount, 4 }})
+		require.Contains(t, console.diagnoseMissingStatus(t.Context()).Description, expectedText)
 	}
-	previous, current := observe(0.5), observe(3)
-	require.InDelta(t, 3, findQuantile(previous, current, 0.5), 1e-9)
-	require.Zero(t, findQuantile(current, current, 0.5))
 }

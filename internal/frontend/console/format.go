@@ -1,44 +1,62 @@
 package console
 
 import (
+	"encoding/hex"
 	"html/template"
 	"math"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 var templateFunctions = template.FuncMap{
-	"formatKey":                formatKey,
-	"formatBytes":              humanize.IBytes,
-	"formatCount":              func(count uint64) string { return humanize.Comma(int64(count)) },
-	"formatDeclareGoneCommand": clientrpc.FormatDeclareGoneCommand,
-	"formatRate":               formatRate,
-	"formatTime":               func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.DateTime) },
+	"formatKey":   formatKey,
+	"formatBytes": humanize.IBytes,
+	"formatCount": func(count uint64) string { return humanize.Comma(int64(count)) },
+	"formatHex":   hex.EncodeToString,
+	"formatRate":  formatRate,
+	"formatTime":  func(microseconds int64) string { return time.UnixMicro(microseconds).UTC().Format(time.DateTime) },
 	"formatState": func(state pb.Server_State) string {
 		return strings.ToLower(strings.TrimPrefix(state.String(), "STATE_"))
 	},
 }
 
-// formatKey spells a key as the inside of a Go string literal, which parseKey
-// reads back.
+// formatKey returns printable text unchanged, and any other key as a Go string
+// literal. Only a literal starts with a quotation mark.
 func formatKey(key []byte) string {
-	quoted := strconv.Quote(string(key))
-	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+	text := string(key)
+	if !utf8.Valid(key) || strings.HasPrefix(text, `"`) || strings.TrimSpace(text) != text ||
+		strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
+		return strconv.Quote(text)
+	}
+	return text
 }
 
-func parseKey(text string) ([]byte, error) {
-	key, err := strconv.Unquote(`"` + strings.ReplaceAll(text, `"`, `\"`) + `"`)
-	if err != nil {
-		return nil, rpc.Errorf(rpc.CodeInvalid, `key %q has an invalid escape: write a byte as \xff and a backslash as \\`, text)
+func parseKey(text, notation string) ([]byte, error) {
+	switch notation {
+	case "", "text":
+		return []byte(text), nil
+	case "hex":
+		key, err := hex.DecodeString(text)
+		if err != nil {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "key %.64q is not hexadecimal: %w", text, err)
+		}
+		return key, nil
+	case "quoted":
+		key, err := strconv.Unquote(text)
+		if err != nil {
+			return nil, rpc.Errorf(rpc.CodeInvalid, `key %.64q is not a quoted string such as "meter\xff"`, text)
+		}
+		return []byte(key), nil
+	default:
+		return nil, rpc.Errorf(rpc.CodeInvalid, "notation=%.64q, expected text, hex or quoted", notation)
 	}
-	return []byte(key), nil
 }
 
 func formatRate(rate float64) string {

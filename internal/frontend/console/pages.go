@@ -2,13 +2,12 @@ package console
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"net/http"
 	"slices"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -26,20 +25,21 @@ type overviewPage struct {
 	*pb.ClusterStatus
 	LiveServerCount int
 	RequestRate     float64
-	RecentEvents    []*pb.Event
-	Plots           []plot
+	// RegionEvents are separate so that the balancer cannot displace a failure.
+	RecentEvents, RegionEvents []*pb.Event
+	Plots                      []plot
 }
 
-func (c *Console) buildOverview(request *http.Request) (any, error) {
-	status, err := clientrpc.GetStatusOrOutage(request.Context(), func(ctx context.Context, query *pb.AdminRequest) (*pb.AdminResponse, error) {
-		return c.callAdmin(request.WithContext(ctx), query)
-	})
-	if err != nil {
-		return nil, err
+func buildOverview(request pageRequest) (any, error) {
+	if request.statusErr != nil {
+		return nil, request.statusErr
 	}
-	content := overviewPage{ClusterStatus: status, Plots: c.history.buildPlots()}
+	status := request.status
+	content := overviewPage{ClusterStatus: status, Plots: buildPlots(status.Traffic)}
+	for _, plot := range content.Plots {
+		content.RequestRate += plot.Rate
+	}
 	for _, server := range status.Servers {
-		content.RequestRate += server.RequestRate
 		if server.Server.Live {
 			content.LiveServerCount++
 		}
@@ -47,35 +47,47 @@ func (c *Console) buildOverview(request *http.Request) (any, error) {
 	slices.SortFunc(status.Servers, func(a, b *pb.ServerStatus) int {
 		return cmp.Or(cmp.Compare(len(a.Server.Name), len(b.Server.Name)), cmp.Compare(a.Server.Name, b.Server.Name))
 	})
-	content.RecentEvents = slices.Clone(status.Events[max(0, len(status.Events)-maxEventCount):])
-	slices.Reverse(content.RecentEvents)
+	for _, event := range slices.Backward(status.Events) {
+		events := &content.RecentEvents
+		if event.Kind == "move" || event.Kind == "split" || event.Kind == "merge" {
+			events = &content.RegionEvents
+		}
+		if len(*events) < maxEventCount {
+			*events = append(*events, event)
+		}
+	}
 	return content, nil
 }
 
 type tablePage struct {
-	Name         string
-	RegionCount  uint64
-	Cells        []regionCell
-	InTransition []*pb.RegionStatus
-	Busiest      []*pb.RegionStatus
+	Name               string
+	RegionCount        uint64
+	RegionsPerCell     int
+	Cells              []regionCell
+	InTransition       []*pb.RegionStatus
+	Busiest, MostFiles []*pb.RegionStatus
 }
 
-// regionCell is one square of the region map: the busiest of adjacent regions.
+// regionCell is one square of the region map. All of its fields describe one of
+// adjacent regions: the first in transition, or else the busiest.
 type regionCell struct {
 	StartKey     []byte
 	Description  string
 	HeatLevel    int
-	FileCount    uint64
+	Report       *pb.RegionReport
 	InTransition bool
 }
 
-func (c *Console) listRegions(request *http.Request) ([]*pb.RegionStatus, error) {
-	response, err := c.callAdmin(request,
+func (c *Console) listRegions(request pageRequest) ([]*pb.RegionStatus, error) {
+	if request.status.GetLeader() == "" && rpc.GetCode(request.statusErr) != rpc.CodePermissionDenied {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "regions cannot be listed without a coordinator leader")
+	}
+	response, err := c.callAdmin(request.Request,
 		&pb.AdminRequest{Table: request.FormValue("table"), Operation: &pb.AdminRequest_ListRegions{}})
 	return response.GetRegions(), err
 }
 
-func (c *Console) buildTablePage(request *http.Request) (any, error) {
+func (c *Console) buildTablePage(request pageRequest) (any, error) {
 	regions, err := c.listRegions(request)
 	if err != nil || len(regions) == 0 {
 		return nil, err
@@ -83,7 +95,13 @@ func (c *Console) buildTablePage(request *http.Request) (any, error) {
 	content := tablePage{Name: request.FormValue("table"), RegionCount: uint64(len(regions))}
 	byRate := slices.SortedStableFunc(slices.Values(regions), func(a, b *pb.RegionStatus) int { return compareRates(b, a) })
 	content.Busiest = byRate[:min(len(byRate), maxListedRegionCount)]
-	for group := range slices.Chunk(regions, (len(regions)+maxCellCount-1)/maxCellCount) {
+	content.RegionsPerCell = (len(regions) + maxCellCount - 1) / maxCellCount
+	if content.RegionsPerCell > 1 {
+		content.MostFiles = slices.SortedStableFunc(slices.Values(regions), func(a, b *pb.RegionStatus) int {
+			return cmp.Compare(b.Report.GetFileCount(), a.Report.GetFileCount())
+		})[:maxListedRegionCount]
+	}
+	for group := range slices.Chunk(regions, content.RegionsPerCell) {
 		content.Cells = append(content.Cells, buildCell(group, byRate[0].RequestRate))
 	}
 	for _, region := range regions {
@@ -97,33 +115,32 @@ func (c *Console) buildTablePage(request *http.Request) (any, error) {
 func compareRates(a, b *pb.RegionStatus) int { return cmp.Compare(a.RequestRate, b.RequestRate) }
 
 func buildCell(group []*pb.RegionStatus, highestRate float64) regionCell {
-	busiest := slices.MaxFunc(group, compareRates)
+	region := slices.MaxFunc(group, compareRates)
+	if index := slices.IndexFunc(group, func(region *pb.RegionStatus) bool { return region.Transition != "" }); index >= 0 {
+		region = group[index]
+	}
 	cell := regionCell{
-		StartKey: busiest.Route.StartKey,
-		Description: fmt.Sprintf("[%s, %s) on %s, %s requests/s", formatKey(busiest.Route.StartKey),
-			formatKey(busiest.Route.EndKey), busiest.Server, formatRate(busiest.RequestRate)),
+		StartKey: region.Route.StartKey, Report: region.Report, InTransition: region.Transition != "",
+		Description: fmt.Sprintf("[%s, %s) on %s, %s requests/s", formatKey(region.Route.StartKey),
+			formatKey(region.Route.EndKey), region.Server, formatRate(region.RequestRate)),
 	}
-	if busiest.RequestRate >= 1 { // Each level stands for a doubling.
-		cell.HeatLevel = max(1, maxHeatLevel-int(math.Log2(highestRate/busiest.RequestRate)))
-	}
-	for _, region := range group {
-		cell.FileCount = max(cell.FileCount, region.Report.GetFileCount())
-		cell.InTransition = cell.InTransition || region.Transition != ""
+	if region.RequestRate >= 1 { // Each level stands for a doubling.
+		cell.HeatLevel = max(1, maxHeatLevel-int(math.Log2(highestRate/region.RequestRate)))
 	}
 	return cell
 }
 
 type locatePage struct {
-	Table, Key string
-	Owners     []*pb.RegionStatus
+	Table, Key, Notation string
+	Owners               []*pb.RegionStatus
 }
 
-func (c *Console) buildLocatePage(request *http.Request) (any, error) {
-	content := locatePage{Table: request.FormValue("table"), Key: request.FormValue("key")}
+func (c *Console) buildLocatePage(request pageRequest) (any, error) {
+	content := locatePage{Table: request.FormValue("table"), Key: request.FormValue("key"), Notation: request.FormValue("notation")}
 	if content.Table == "" {
 		return content, nil
 	}
-	key, err := parseKey(content.Key)
+	key, err := parseKey(content.Key, content.Notation)
 	if err != nil {
 		return content, err
 	}

@@ -1212,10 +1212,11 @@ type RegionStatus struct {
 	// Operation in progress or reason for unavailability; empty when serving.
 	Transition             string `protobuf:"bytes,4,opt,name=transition,proto3" json:"transition,omitempty"`
 	TransitionMilliseconds int64  `protobuf:"varint,5,opt,name=transition_milliseconds,json=transitionMilliseconds,proto3" json:"transition_milliseconds,omitempty"`
-	// Requests per second, smoothed.
-	RequestRate   float64 `protobuf:"fixed64,6,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Gets, scan pages and row writes per second, smoothed.
+	RequestRate    float64 `protobuf:"fixed64,6,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
+	ScannedRowRate float64 `protobuf:"fixed64,7,opt,name=scanned_row_rate,json=scannedRowRate,proto3" json:"scanned_row_rate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegionStatus) Reset() {
@@ -1286,6 +1287,13 @@ func (x *RegionStatus) GetTransitionMilliseconds() int64 {
 func (x *RegionStatus) GetRequestRate() float64 {
 	if x != nil {
 		return x.RequestRate
+	}
+	return 0
+}
+
+func (x *RegionStatus) GetScannedRowRate() float64 {
+	if x != nil {
+		return x.ScannedRowRate
 	}
 	return 0
 }
@@ -1521,8 +1529,10 @@ type ClusterStatus struct {
 	// The unavailable regions that can still be read.
 	ReadOnlyRegionCount uint64           `protobuf:"varint,16,opt,name=read_only_region_count,json=readOnlyRegionCount,proto3" json:"read_only_region_count,omitempty"`
 	Retention           *RetentionStatus `protobuf:"bytes,17,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// One sample for each 2 s of the last two minutes of this leader, oldest first.
+	Traffic       []*TrafficSample `protobuf:"bytes,20,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1674,6 +1684,127 @@ func (x *ClusterStatus) GetRetention() *RetentionStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetTraffic() []*TrafficSample {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// TrafficSample describes the requests that all servers completed.
+type TrafficSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operations    []*OperationTraffic    `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficSample) Reset() {
+	*x = TrafficSample{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficSample) ProtoMessage() {}
+
+func (x *TrafficSample) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficSample.ProtoReflect.Descriptor instead.
+func (*TrafficSample) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TrafficSample) GetOperations() []*OperationTraffic {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+type OperationTraffic struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation string                 `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Requests per second.
+	Rate          float64 `protobuf:"fixed64,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	MedianSeconds float64 `protobuf:"fixed64,3,opt,name=median_seconds,json=medianSeconds,proto3" json:"median_seconds,omitempty"`
+	P99Seconds    float64 `protobuf:"fixed64,4,opt,name=p99_seconds,json=p99Seconds,proto3" json:"p99_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationTraffic) Reset() {
+	*x = OperationTraffic{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationTraffic) ProtoMessage() {}
+
+func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationTraffic.ProtoReflect.Descriptor instead.
+func (*OperationTraffic) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OperationTraffic) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *OperationTraffic) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *OperationTraffic) GetMedianSeconds() float64 {
+	if x != nil {
+		return x.MedianSeconds
+	}
+	return 0
+}
+
+func (x *OperationTraffic) GetP99Seconds() float64 {
+	if x != nil {
+		return x.P99Seconds
+	}
+	return 0
+}
+
 // ServerCounters are one server's cumulative counters, by metric name.
 type ServerCounters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1684,7 +1815,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1827,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1840,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -1817,7 +1948,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\vconsequence\x18\x02 \x01(\tR\vconsequence\"L\n" +
 	"\bSetGrant\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12(\n" +
-	"\x05right\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05right\"\xff\x01\n" +
+	"\x05right\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05right\"\xa9\x02\n" +
 	"\fRegionStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.regiondb.v1.RouteR\x05route\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x121\n" +
@@ -1826,7 +1957,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"transition\x18\x04 \x01(\tR\n" +
 	"transition\x127\n" +
 	"\x17transition_milliseconds\x18\x05 \x01(\x03R\x16transitionMilliseconds\x12!\n" +
-	"\frequest_rate\x18\x06 \x01(\x01R\vrequestRate\"\xc9\x01\n" +
+	"\frequest_rate\x18\x06 \x01(\x01R\vrequestRate\x12(\n" +
+	"\x10scanned_row_rate\x18\a \x01(\x01R\x0escannedRowRate\"\xc9\x01\n" +
 	"\fServerStatus\x12+\n" +
 	"\x06server\x18\x01 \x01(\v2\x13.regiondb.v1.ServerR\x06server\x12!\n" +
 	"\fregion_count\x18\x02 \x01(\x04R\vregionCount\x12\x1e\n" +
@@ -1843,7 +1975,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\x87\x06\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xbd\x06\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -1862,7 +1994,18 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x06remedy\x18\x0e \x01(\v2\x13.regiondb.v1.RemedyR\x06remedy\x12\x12\n" +
 	"\x04cuts\x18\x0f \x03(\tR\x04cuts\x123\n" +
 	"\x16read_only_region_count\x18\x10 \x01(\x04R\x13readOnlyRegionCount\x12:\n" +
-	"\tretention\x18\x11 \x01(\v2\x1c.regiondb.v1.RetentionStatusR\tretention\"\x8c\x01\n" +
+	"\tretention\x18\x11 \x01(\v2\x1c.regiondb.v1.RetentionStatusR\tretention\x124\n" +
+	"\atraffic\x18\x14 \x03(\v2\x1a.regiondb.v1.TrafficSampleR\atraffic\"N\n" +
+	"\rTrafficSample\x12=\n" +
+	"\n" +
+	"operations\x18\x01 \x03(\v2\x1d.regiondb.v1.OperationTrafficR\n" +
+	"operations\"\x8c\x01\n" +
+	"\x10OperationTraffic\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\tR\toperation\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12%\n" +
+	"\x0emedian_seconds\x18\x03 \x01(\x01R\rmedianSeconds\x12\x1f\n" +
+	"\vp99_seconds\x18\x04 \x01(\x01R\n" +
+	"p99Seconds\"\x8c\x01\n" +
 	"\x0eServerCounters\x12?\n" +
 	"\x06values\x18\x01 \x03(\v2'.regiondb.v1.ServerCounters.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1881,7 +2024,7 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),      // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),     // 1: regiondb.v1.AdminResponse
@@ -1902,71 +2045,75 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*CoordinatorStatus)(nil), // 16: regiondb.v1.CoordinatorStatus
 	(*Event)(nil),             // 17: regiondb.v1.Event
 	(*ClusterStatus)(nil),     // 18: regiondb.v1.ClusterStatus
-	(*ServerCounters)(nil),    // 19: regiondb.v1.ServerCounters
-	nil,                       // 20: regiondb.v1.CreateTable.AttributesEntry
-	nil,                       // 21: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                       // 22: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	nil,                       // 23: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),             // 24: regiondb.v1.Empty
-	(*Settings)(nil),          // 25: regiondb.v1.Settings
-	(*RestoreSnapshot)(nil),   // 26: regiondb.v1.RestoreSnapshot
-	(*SnapshotStatus)(nil),    // 27: regiondb.v1.SnapshotStatus
-	(*Family)(nil),            // 28: regiondb.v1.Family
-	(Server_State)(0),         // 29: regiondb.v1.Server.State
-	(Right)(0),                // 30: regiondb.v1.Right
-	(*Route)(nil),             // 31: regiondb.v1.Route
-	(*RegionReport)(nil),      // 32: regiondb.v1.RegionReport
-	(*Server)(nil),            // 33: regiondb.v1.Server
-	(*RetentionStatus)(nil),   // 34: regiondb.v1.RetentionStatus
+	(*TrafficSample)(nil),     // 19: regiondb.v1.TrafficSample
+	(*OperationTraffic)(nil),  // 20: regiondb.v1.OperationTraffic
+	(*ServerCounters)(nil),    // 21: regiondb.v1.ServerCounters
+	nil,                       // 22: regiondb.v1.CreateTable.AttributesEntry
+	nil,                       // 23: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                       // 24: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                       // 25: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),             // 26: regiondb.v1.Empty
+	(*Settings)(nil),          // 27: regiondb.v1.Settings
+	(*RestoreSnapshot)(nil),   // 28: regiondb.v1.RestoreSnapshot
+	(*SnapshotStatus)(nil),    // 29: regiondb.v1.SnapshotStatus
+	(*Family)(nil),            // 30: regiondb.v1.Family
+	(Server_State)(0),         // 31: regiondb.v1.Server.State
+	(Right)(0),                // 32: regiondb.v1.Right
+	(*Route)(nil),             // 33: regiondb.v1.Route
+	(*RegionReport)(nil),      // 34: regiondb.v1.RegionReport
+	(*Server)(nil),            // 35: regiondb.v1.Server
+	(*RetentionStatus)(nil),   // 36: regiondb.v1.RetentionStatus
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
 	5,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	24, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	24, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	26, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	26, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
 	7,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
 	6,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
 	6,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
 	8,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	24, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	25, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	26, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	27, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
 	9,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
 	10, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
 	13, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	24, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	26, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
 	3,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
-	24, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
-	24, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
-	24, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
-	26, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	24, // 19: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	26, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
+	26, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
+	26, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
+	28, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
+	26, // 19: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
 	11, // 20: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
 	14, // 21: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
 	18, // 22: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	27, // 23: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	28, // 24: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	20, // 25: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	28, // 26: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	21, // 27: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	22, // 28: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	29, // 29: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	29, // 23: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	30, // 24: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	22, // 25: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	30, // 26: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	23, // 27: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	24, // 28: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	31, // 29: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
 	11, // 30: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
-	30, // 31: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	31, // 32: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	32, // 33: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	33, // 34: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	32, // 31: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	33, // 32: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	34, // 33: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	35, // 34: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
 	16, // 35: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
 	15, // 36: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
 	17, // 37: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	25, // 38: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	27, // 38: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
 	12, // 39: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
-	34, // 40: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	23, // 41: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	36, // 40: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	19, // 41: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	20, // 42: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	25, // 43: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -2009,7 +2156,7 @@ func file_regiondb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

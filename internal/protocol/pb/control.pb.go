@@ -669,8 +669,10 @@ type ServerReport struct {
 	IsReadOnly bool `protobuf:"varint,12,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// Of the snapshot parts that it repairs.
 	UnderReplicatedSnapshotFileCount uint64 `protobuf:"varint,13,opt,name=under_replicated_snapshot_file_count,json=underReplicatedSnapshotFileCount,proto3" json:"under_replicated_snapshot_file_count,omitempty"`
-	unknownFields                    protoimpl.UnknownFields
-	sizeCache                        protoimpl.SizeCache
+	// Latencies since the start of the process, by operation.
+	Latencies     map[string]*LatencyHistogram `protobuf:"bytes,20,rep,name=latencies,proto3" json:"latencies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
@@ -794,6 +796,59 @@ func (x *ServerReport) GetUnderReplicatedSnapshotFileCount() uint64 {
 	return 0
 }
 
+func (x *ServerReport) GetLatencies() map[string]*LatencyHistogram {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
+}
+
+// LatencyHistogram counts requests by latency. Bucket i ends at 2^i microseconds,
+// except that the last one is unbounded.
+type LatencyHistogram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketCounts  []uint64               `protobuf:"varint,1,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyHistogram) Reset() {
+	*x = LatencyHistogram{}
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyHistogram) ProtoMessage() {}
+
+func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
+func (*LatencyHistogram) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LatencyHistogram) GetBucketCounts() []uint64 {
+	if x != nil {
+		return x.BucketCounts
+	}
+	return nil
+}
+
 // ProbeServerRequest measures how fast a server responds.
 type ProbeServerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -807,7 +862,7 @@ type ProbeServerRequest struct {
 
 func (x *ProbeServerRequest) Reset() {
 	*x = ProbeServerRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +874,7 @@ func (x *ProbeServerRequest) String() string {
 func (*ProbeServerRequest) ProtoMessage() {}
 
 func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[11]
+	mi := &file_regiondb_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +887,7 @@ func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeServerRequest.ProtoReflect.Descriptor instead.
 func (*ProbeServerRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProbeServerRequest) GetIncludesSync() bool {
@@ -866,7 +921,7 @@ type ProbeServerResponse struct {
 
 func (x *ProbeServerResponse) Reset() {
 	*x = ProbeServerResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +933,7 @@ func (x *ProbeServerResponse) String() string {
 func (*ProbeServerResponse) ProtoMessage() {}
 
 func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[12]
+	mi := &file_regiondb_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +946,7 @@ func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeServerResponse.ProtoReflect.Descriptor instead.
 func (*ProbeServerResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProbeServerResponse) GetSyncMicroseconds() uint64 {
@@ -947,7 +1002,7 @@ type ListFileReferencesRequest struct {
 
 func (x *ListFileReferencesRequest) Reset() {
 	*x = ListFileReferencesRequest{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[13]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1014,7 @@ func (x *ListFileReferencesRequest) String() string {
 func (*ListFileReferencesRequest) ProtoMessage() {}
 
 func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[13]
+	mi := &file_regiondb_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1027,7 @@ func (x *ListFileReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListFileReferencesRequest) GetServerId() uint64 {
@@ -991,7 +1046,7 @@ type ListFileReferencesResponse struct {
 
 func (x *ListFileReferencesResponse) Reset() {
 	*x = ListFileReferencesResponse{}
-	mi := &file_regiondb_v1_control_proto_msgTypes[14]
+	mi := &file_regiondb_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1058,7 @@ func (x *ListFileReferencesResponse) String() string {
 func (*ListFileReferencesResponse) ProtoMessage() {}
 
 func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_control_proto_msgTypes[14]
+	mi := &file_regiondb_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1071,7 @@ func (x *ListFileReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFileReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListFileReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListFileReferencesResponse) GetFiles() []*StoredFile {
@@ -1075,7 +1130,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xe8\x05\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\x8d\a\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionReportR\aregions\x12\x1e\n" +
@@ -1094,10 +1149,16 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x0fis_lease_lapsed\x18\v \x01(\bR\risLeaseLapsed\x12 \n" +
 	"\fis_read_only\x18\f \x01(\bR\n" +
 	"isReadOnly\x12N\n" +
-	"$under_replicated_snapshot_file_count\x18\r \x01(\x04R underReplicatedSnapshotFileCount\x1a=\n" +
+	"$under_replicated_snapshot_file_count\x18\r \x01(\x04R underReplicatedSnapshotFileCount\x12F\n" +
+	"\tlatencies\x18\x14 \x03(\v2(.regiondb.v1.ServerReport.LatenciesEntryR\tlatencies\x1a=\n" +
 	"\x0fOpenErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a[\n" +
+	"\x0eLatenciesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.regiondb.v1.LatencyHistogramR\x05value:\x028\x01\"7\n" +
+	"\x10LatencyHistogram\x12#\n" +
+	"\rbucket_counts\x18\x01 \x03(\x04R\fbucketCounts\"b\n" +
 	"\x12ProbeServerRequest\x12#\n" +
 	"\rincludes_sync\x18\x01 \x01(\bR\fincludesSync\x12'\n" +
 	"\x0fincludes_counts\x18\x02 \x01(\bR\x0eincludesCounts\"\x89\x02\n" +
@@ -1126,7 +1187,7 @@ func file_regiondb_v1_control_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_control_proto_rawDescData
 }
 
-var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_regiondb_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_regiondb_v1_control_proto_goTypes = []any{
 	(*Empty)(nil),                      // 0: regiondb.v1.Empty
 	(*PollCatalogRequest)(nil),         // 1: regiondb.v1.PollCatalogRequest
@@ -1139,16 +1200,18 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	(*RegionReport)(nil),               // 8: regiondb.v1.RegionReport
 	(*ServerReportRequest)(nil),        // 9: regiondb.v1.ServerReportRequest
 	(*ServerReport)(nil),               // 10: regiondb.v1.ServerReport
-	(*ProbeServerRequest)(nil),         // 11: regiondb.v1.ProbeServerRequest
-	(*ProbeServerResponse)(nil),        // 12: regiondb.v1.ProbeServerResponse
-	(*ListFileReferencesRequest)(nil),  // 13: regiondb.v1.ListFileReferencesRequest
-	(*ListFileReferencesResponse)(nil), // 14: regiondb.v1.ListFileReferencesResponse
-	nil,                                // 15: regiondb.v1.ServerReport.OpenErrorsEntry
-	(*Route)(nil),                      // 16: regiondb.v1.Route
-	(*StoredFile)(nil),                 // 17: regiondb.v1.StoredFile
+	(*LatencyHistogram)(nil),           // 11: regiondb.v1.LatencyHistogram
+	(*ProbeServerRequest)(nil),         // 12: regiondb.v1.ProbeServerRequest
+	(*ProbeServerResponse)(nil),        // 13: regiondb.v1.ProbeServerResponse
+	(*ListFileReferencesRequest)(nil),  // 14: regiondb.v1.ListFileReferencesRequest
+	(*ListFileReferencesResponse)(nil), // 15: regiondb.v1.ListFileReferencesResponse
+	nil,                                // 16: regiondb.v1.ServerReport.OpenErrorsEntry
+	nil,                                // 17: regiondb.v1.ServerReport.LatenciesEntry
+	(*Route)(nil),                      // 18: regiondb.v1.Route
+	(*StoredFile)(nil),                 // 19: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
-	16, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
+	18, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
 	2,  // 1: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 2: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 3: regiondb.v1.MergeRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
@@ -1156,13 +1219,15 @@ var file_regiondb_v1_control_proto_depIdxs = []int32{
 	2,  // 5: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
 	2,  // 6: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
 	8,  // 7: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	15, // 8: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	17, // 9: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 8: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	17, // 9: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
+	19, // 10: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	11, // 11: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_control_proto_init() }
@@ -1177,7 +1242,7 @@ func file_regiondb_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_control_proto_rawDesc), len(file_regiondb_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,41 @@
+package console
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/kobalt-grid/regiondb/internal/base/metrics"
+)
+
+func (c *Console) serveMetrics(response http.ResponseWriter, request *http.Request) {
+	promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		families, err := c.config.Metrics.Gather()
+		for _, family := range families {
+			family.Metric = slices.DeleteFunc(family.Metric, func(metric *dto.Metric) bool { return !c.redactTableName(request, metric) })
+		}
+		return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool { return len(family.Metric) == 0 }), err
+	}), promhttp.HandlerOpts{}).ServeHTTP(response, request)
+}
+
+// redactTableName replaces the name of a table that the viewer may not read by
+// its id. It returns false if the table no longer exists.
+func (c *Console) redactTableName(request *http.Request, metric *dto.Metric) bool {
+	for _, label := range metric.Label {
+		if label.GetName() != metrics.TableLabel {
+			continue
+		}
+		table := c.config.Cluster.GetCatalog().GetTableByName(label.GetValue())
+		if table == nil {
+			return false
+		}
+		if !mayReadTable(request, table) {
+			label.Value = new(fmt.Sprintf("#%d", table.Id))
+		}
+	}
+	return true
+}
