@@ -3,10 +3,12 @@
 package metrics
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	dto "github.com/prometheus/client_model/go"
 )
 
 // Prefix starts the name of every regiondb metric.
@@ -41,6 +43,12 @@ func NewPlainRegistry(sample func(Emit)) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(sampler(sample))
 	return registry
+}
+
+// GatherEtcdMetrics returns what the embedded etcd adds to the default registry.
+func GatherEtcdMetrics() ([]*dto.MetricFamily, error) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool { return !strings.HasPrefix(family.GetName(), "etcd_") }), err
 }
 
 type sampler func(Emit)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/internal/base/metrics"
@@ -109,7 +110,10 @@ func (f *coordinatorFlags) runCoordinator(ctx context.Context) error {
 		return err
 	}
 	defer httpServer.Close()
-	httpServer.openConsole(console.Config{Cluster: node, CheckHealth: checkHealth, Metrics: metrics.NewRegistry(node.SampleMetrics)})
+	httpServer.openConsole(console.Config{
+		Cluster: node, CheckHealth: checkHealth,
+		Metrics: prometheus.Gatherers{metrics.NewRegistry(node.SampleMetrics), prometheus.GathererFunc(metrics.GatherEtcdMetrics)},
+	})
 	if err := member.Run(node.GetContext()); err != nil || ctx.Err() != nil {
 		return err
 	}

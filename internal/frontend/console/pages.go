@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"

@@ -3,19 +3,35 @@ package etcd
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"golang.org/x/time/rate"
 )
 
-// newZapLogger forwards etcd's log to logger. Only fatal entries stay above the
-// debug level, since etcd reports each routine effect of a stop as an error.
+// actionableMessages are etcd's warnings about its disk, processor and quota.
+var actionableMessages = []string{
+	"slow fdatasync",
+	"apply request took too long",
+	"leader failed to send out heartbeat on time; took too long, leader is overloaded likely from slow disk",
+	"message exceeded backend quota; raising alarm",
+}
+
+// newZapLogger forwards etcd's log to logger. Since etcd reports each routine
+// effect of a stop as an error, only fatal entries stay above the debug level,
+// and each of actionableMessages once per minute.
 func newZapLogger(logger *slog.Logger) *zap.Logger {
-	return zap.New(slogCore{logger.With("component", "etcd")})
+	limiters := map[string]*rate.Limiter{}
+	for _, message := range actionableMessages {
+		limiters[message] = rate.NewLimiter(rate.Every(time.Minute), 1)
+	}
+	return zap.New(slogCore{logger.With("component", "etcd"), limiters})
 }
 
 type slogCore struct {
-	logger *slog.Logger
+	logger            *slog.Logger
+	limitersByMessage map[string]*rate.Limiter
 }
 
 func convertLevel(level zapcore.Level) slog.Level {
@@ -42,11 +58,11 @@ func convertFields(fields []zapcore.Field) []any {
 }
 
 func (c slogCore) Enabled(level zapcore.Level) bool {
-	return c.logger.Enabled(context.Background(), convertLevel(level))
+	return level >= zapcore.WarnLevel || c.logger.Enabled(context.Background(), convertLevel(level))
 }
 
 func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
-	return slogCore{c.logger.With(convertFields(fields)...)}
+	return slogCore{c.logger.With(convertFields(fields)...), c.limitersByMessage}
 }
 
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
@@ -57,7 +73,11 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 }
 
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
-	c.logger.Log(context.Background(), convertLevel(entry.Level), entry.Message, convertFields(fields)...)
+	level := convertLevel(entry.Level)
+	if limiter := c.limitersByMessage[entry.Message]; limiter != nil && limiter.Allow() {
+		level = max(level, slog.LevelWarn)
+	}
+	c.logger.Log(context.Background(), level, entry.Message, convertFields(fields)...)
 	return nil
 }
 

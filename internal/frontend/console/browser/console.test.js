@@ -1,0 +1,122 @@
+// Drives the console of a local cluster in a browser. Run it with .ci/console.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import test from "node:test";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+/** @import { Page } from "playwright-core" */
+
+/** @param {string[]} commandArguments */
+const runCommand = (...commandArguments) => promisify(execFile)("regiondb", commandArguments);
+
+/**
+ * Waits until the first line of each page matches pattern, and checks that no page overflows.
+ * @param {Page[]} pages
+ * @param {RegExp} pattern
+ */
+async function waitForHealth(pages, pattern) {
+  for (const page of pages) {
+    await page
+      .locator("#health", { hasText: pattern })
+      .waitFor()
+      .catch(async () => assert.fail(`expected ${pattern}, found: ${await page.innerText("header")}`));
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width);
+  }
+}
+
+/** @param {Page} page */
+async function waitForRefresh(page) {
+  await page.locator("time", { hasNotText: await page.innerText("time") }).waitFor();
+}
+
+test("console at laptop and phone widths", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "regiondb-console-"));
+  /** @param {string[]} commandArguments */
+  const runClusterCommand = (...commandArguments) => runCommand("cluster", ...commandArguments, "--dir", directory);
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-quic"] });
+  context.after(async () => {
+    await browser.close();
+    await runClusterCommand("down");
+    await rm(directory, { recursive: true });
+  });
+  const { stdout } = await runClusterCommand("up", "--servers", "4");
+  process.env.REGIONDB_CLUSTER = stdout.match(/REGIONDB_CLUSTER=(\S+)/)?.[1];
+  /** @type {{servers: {name: string, http_address: string}[]}} */
+  const { servers } = JSON.parse((await runCommand("status", "--json")).stdout);
+  const baseURL = `http://${servers[0].http_address}`;
+  await runCommand("table", "create", "readings", "--family", "m");
+  await runCommand("region", "split", "readings", "--key", `a@${"x".repeat(300)}`);
+  const pages = await Promise.all([1366, 360].map((width) => browser.newPage({ baseURL, viewport: { width, height: 640 } })));
+
+  await context.test("a backslash in a key is text", async () => {
+    for (const page of pages) {
+      await page.goto("/locate");
+      await page.fill("input", "a\\tb");
+      await page.click("button");
+      assert.match(await page.locator("td code").first().innerText(), /^a@x/);
+      await waitForHealth([page], /^healthy/);
+    }
+  });
+
+  await context.test("a refresh keeps focus, selection and scroll positions", async () => {
+    const getViewState = () => [
+      document.activeElement?.textContent,
+      getSelection()?.toString(),
+      document.querySelector("table")?.getBoundingClientRect().top,
+      document.querySelector(".scroll")?.scrollLeft,
+    ];
+    for (const page of pages) {
+      for (const path of ["/table?table=readings", "/"]) {
+        await page.goto(path);
+        await waitForHealth([page], /^healthy/);
+        await page.locator("svg, .map").first().waitFor();
+        await page.locator("nav a").first().focus();
+        await page.locator("td").first().evaluate((cell) => {
+          getSelection()?.selectAllChildren(cell);
+          cell.closest(".scroll")?.scrollTo(40, 0);
+          scrollTo(0, 100);
+        });
+        const expectedState = await page.evaluate(getViewState);
+        assert.ok(expectedState[1]);
+        await waitForRefresh(page);
+        assert.deepEqual(await page.evaluate(getViewState), expectedState);
+      }
+    }
+  });
+
+  await context.test("an isolated server and a write outage", async () => {
+    await runClusterCommand("isolate", "server-4");
+    await waitForHealth(pages, /^degraded: server-4 .* is down\. Start or reconnect/);
+    const isolatedPage = await browser.newPage();
+    await isolatedPage.goto(`http://${servers[3].http_address}`);
+    await waitForHealth([isolatedPage], /^unknown: server-4 .* probably isolated/);
+    await isolatedPage.close();
+    await runClusterCommand("kill-node", "server-3");
+    await waitForHealth(pages, /^unavailable: .*server-3 .*writes need live servers/);
+    await runClusterCommand("heal");
+    await runClusterCommand("start-node", "server-3");
+    await waitForHealth(pages, /^healthy/);
+  });
+
+  await context.test("a page says when its node stops answering", async () => {
+    await runClusterCommand("kill-node", "server-1");
+    for (const page of pages) await page.locator("#stale").waitFor();
+    await runClusterCommand("start-node", "server-1");
+    for (const page of pages) await page.locator("#stale").waitFor({ state: "hidden" });
+    await waitForHealth(pages, /^healthy/);
+  });
+
+  await context.test("no coordinator majority", async () => {
+    await runClusterCommand("kill-node", "coordinator-1");
+    await runClusterCommand("kill-node", "coordinator-2");
+    await waitForHealth(pages, /^unavailable: .*no majority.*coordinator-1.*coordinator-2.*Start/);
+    await runClusterCommand("kill-node", "coordinator-3");
+    await waitForHealth(pages, /^unknown: .*coordinators are probably down/);
+    await runClusterCommand("up");
+    await waitForHealth(pages, /^healthy/);
+  });
+});
