@@ -48,7 +48,7 @@ func (c *Coordinator) handleAdmin(ctx context.Context, request *pb.AdminRequest)
 	}
 	ctx, cancel := syncutil.MergeContexts(ctx, leader.ctx)
 	defer cancel()
-	response, err := leader.admin.executeAdmin(ctx, request)
+	response, err := leader.admin.executeAudited(ctx, request)
 	if err != nil && leader.ctx.Err() != nil {
 		return nil, c.newNotLeaderError()
 	}

@@ -79,6 +79,7 @@ func (s *Server) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 	if err := security.AuthorizeAdmin(rpc.GetIdentity(ctx), request, s.GetCatalog().GetTableByName(request.Table)); err != nil {
 		return nil, err
 	}
+	s.setCaller(request, rpc.GetIdentity(ctx))
 	return s.CallAdmin(ctx, request)
 }
 

@@ -97,6 +97,16 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 			}
 		}
 
+		f.waitUntil("the audit log names the callers", func() bool {
+			records, err := f.client.ListAuditRecords(ctx)
+			require.NoError(t, err)
+			callers := map[string]string{}
+			for _, record := range records {
+				callers[record.Operation] = record.Caller
+			}
+			return callers["set_grant"] == "admin:admin" && callers["delete_range"] == "client:billing"
+		})
+
 		// A redirect would reveal the keys of a route.
 		network := transport.TLS{Base: f.Fabric.GetHost(memcluster.ClientHost), DialConfig: loadCredentials("clients/billing").NewDialConfig()}
 		for name := range f.Servers {

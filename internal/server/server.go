@@ -114,6 +114,7 @@ type Server struct {
 	catalogService *catalog.Service
 	queue          requestQueue
 	metrics        *requestMetrics
+	deletions      deletionAudit
 	diskFreeBytes  atomic.Int64
 	// Scans may wait for a file while they hold a slot, so replays have their own gate.
 	scanGate, replayGate *processors.Gate

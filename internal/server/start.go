@@ -211,6 +211,7 @@ func (s *Server) startTasks(first *incarnation) {
 	s.tasks.Go(func() { s.config.Supervision.MaintainSupervisor(ctx, s.coordinatorDirectory, s.logger) })
 	s.tasks.Go(func() { s.followCatalog(ctx) })
 	s.tasks.Go(func() { s.followRelays(ctx) })
+	s.tasks.Go(func() { s.reportDeletions(ctx) })
 	s.tasks.Go(func() { s.measureFreeSpace(ctx) })
 	s.tasks.Go(func() { s.standbys.RunMaintenance(ctx) })
 	s.tasks.Go(func() { wal.MaintainStore(ctx, s.logEnvironment, s.segments) })

@@ -128,6 +128,7 @@ func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Res
 		responder.ReplyError(err)
 		return
 	}
+	s.deletions.addDeletion(deletionSource{from.identity, s.GetCatalog().GetTable(owned.route.TableId).GetName()}, request.Range)
 	owned.DeleteRange(request.ID, request.Range, func(endKey []byte, err error) {
 		if err := owned.checkWriteOutcome(err); err != nil {
 			responder.ReplyError(err)

@@ -30,6 +30,9 @@ type AdminRequest struct {
 	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Table that the operation addresses; empty for cluster operations.
 	Table string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// The server that receives a request sets these two, for the audit log.
+	Caller          string `protobuf:"bytes,40,opt,name=caller,proto3" json:"caller,omitempty"`
+	ReceivingServer string `protobuf:"bytes,41,opt,name=receiving_server,json=receivingServer,proto3" json:"receiving_server,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*AdminRequest_CreateTable
@@ -53,6 +56,8 @@ type AdminRequest struct {
 	//	*AdminRequest_DropSnapshot
 	//	*AdminRequest_ListSnapshots
 	//	*AdminRequest_RestoreSnapshot
+	//	*AdminRequest_ListAuditRecords
+	//	*AdminRequest_AuditDeletions
 	//	*AdminRequest_GetQuorumStatus
 	//	*AdminRequest_DeclareGone
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
@@ -100,6 +105,20 @@ func (x *AdminRequest) GetRequestId() uint64 {
 func (x *AdminRequest) GetTable() string {
 	if x != nil {
 		return x.Table
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetReceivingServer() string {
+	if x != nil {
+		return x.ReceivingServer
 	}
 	return ""
 }
@@ -300,6 +319,24 @@ func (x *AdminRequest) GetRestoreSnapshot() *RestoreSnapshot {
 	return nil
 }
 
+func (x *AdminRequest) GetListAuditRecords() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ListAuditRecords); ok {
+			return x.ListAuditRecords
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetAuditDeletions() *DeletionSummary {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_AuditDeletions); ok {
+			return x.AuditDeletions
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetGetQuorumStatus() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_GetQuorumStatus); ok {
@@ -407,6 +444,14 @@ type AdminRequest_RestoreSnapshot struct {
 	RestoreSnapshot *RestoreSnapshot `protobuf:"bytes,35,opt,name=restore_snapshot,json=restoreSnapshot,proto3,oneof"`
 }
 
+type AdminRequest_ListAuditRecords struct {
+	ListAuditRecords *Empty `protobuf:"bytes,42,opt,name=list_audit_records,json=listAuditRecords,proto3,oneof"`
+}
+
+type AdminRequest_AuditDeletions struct {
+	AuditDeletions *DeletionSummary `protobuf:"bytes,43,opt,name=audit_deletions,json=auditDeletions,proto3,oneof"`
+}
+
 type AdminRequest_GetQuorumStatus struct {
 	// These two need no leader.
 	GetQuorumStatus *Empty `protobuf:"bytes,17,opt,name=get_quorum_status,json=getQuorumStatus,proto3,oneof"`
@@ -458,6 +503,10 @@ func (*AdminRequest_ListSnapshots) isAdminRequest_Operation() {}
 
 func (*AdminRequest_RestoreSnapshot) isAdminRequest_Operation() {}
 
+func (*AdminRequest_ListAuditRecords) isAdminRequest_Operation() {}
+
+func (*AdminRequest_AuditDeletions) isAdminRequest_Operation() {}
+
 func (*AdminRequest_GetQuorumStatus) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeclareGone) isAdminRequest_Operation() {}
@@ -471,6 +520,7 @@ type AdminResponse struct {
 	// Of declare_gone: what the declaration can lose.
 	Consequence   string            `protobuf:"bytes,4,opt,name=consequence,proto3" json:"consequence,omitempty"`
 	Snapshots     []*SnapshotStatus `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	AuditRecords  []*AuditRecord    `protobuf:"bytes,10,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +586,13 @@ func (x *AdminResponse) GetConsequence() string {
 func (x *AdminResponse) GetSnapshots() []*SnapshotStatus {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetAuditRecords() []*AuditRecord {
+	if x != nil {
+		return x.AuditRecords
 	}
 	return nil
 }
@@ -1854,11 +1911,13 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xc9\v\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\x99\r\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\tR\x05table\x12=\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
+	"\x06caller\x18( \x01(\tR\x06caller\x12)\n" +
+	"\x10receiving_server\x18) \x01(\tR\x0freceivingServer\x12=\n" +
 	"\fcreate_table\x18\x03 \x01(\v2\x18.regiondb.v1.CreateTableH\x00R\vcreateTable\x12:\n" +
 	"\valter_table\x18\x04 \x01(\v2\x17.regiondb.v1.AlterTableH\x00R\n" +
 	"alterTable\x123\n" +
@@ -1885,16 +1944,20 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0fcreate_snapshot\x18  \x01(\tH\x00R\x0ecreateSnapshot\x12%\n" +
 	"\rdrop_snapshot\x18! \x01(\tH\x00R\fdropSnapshot\x12;\n" +
 	"\x0elist_snapshots\x18\" \x01(\v2\x12.regiondb.v1.EmptyH\x00R\rlistSnapshots\x12I\n" +
-	"\x10restore_snapshot\x18# \x01(\v2\x1c.regiondb.v1.RestoreSnapshotH\x00R\x0frestoreSnapshot\x12@\n" +
+	"\x10restore_snapshot\x18# \x01(\v2\x1c.regiondb.v1.RestoreSnapshotH\x00R\x0frestoreSnapshot\x12B\n" +
+	"\x12list_audit_records\x18* \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x10listAuditRecords\x12G\n" +
+	"\x0faudit_deletions\x18+ \x01(\v2\x1c.regiondb.v1.DeletionSummaryH\x00R\x0eauditDeletions\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
-	"\toperation\"\xfe\x01\n" +
+	"\toperation\"\xbd\x02\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
 	"\x06status\x18\x03 \x01(\v2\x1a.regiondb.v1.ClusterStatusR\x06status\x12 \n" +
 	"\vconsequence\x18\x04 \x01(\tR\vconsequence\x129\n" +
-	"\tsnapshots\x18\x05 \x03(\v2\x1b.regiondb.v1.SnapshotStatusR\tsnapshots\"<\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x1b.regiondb.v1.SnapshotStatusR\tsnapshots\x12=\n" +
+	"\raudit_records\x18\n" +
+	" \x03(\v2\x18.regiondb.v1.AuditRecordR\fauditRecords\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
@@ -2055,14 +2118,16 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*Empty)(nil),             // 26: regiondb.v1.Empty
 	(*Settings)(nil),          // 27: regiondb.v1.Settings
 	(*RestoreSnapshot)(nil),   // 28: regiondb.v1.RestoreSnapshot
-	(*SnapshotStatus)(nil),    // 29: regiondb.v1.SnapshotStatus
-	(*Family)(nil),            // 30: regiondb.v1.Family
-	(Server_State)(0),         // 31: regiondb.v1.Server.State
-	(Right)(0),                // 32: regiondb.v1.Right
-	(*Route)(nil),             // 33: regiondb.v1.Route
-	(*RegionReport)(nil),      // 34: regiondb.v1.RegionReport
-	(*Server)(nil),            // 35: regiondb.v1.Server
-	(*RetentionStatus)(nil),   // 36: regiondb.v1.RetentionStatus
+	(*DeletionSummary)(nil),   // 29: regiondb.v1.DeletionSummary
+	(*SnapshotStatus)(nil),    // 30: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),       // 31: regiondb.v1.AuditRecord
+	(*Family)(nil),            // 32: regiondb.v1.Family
+	(Server_State)(0),         // 33: regiondb.v1.Server.State
+	(Right)(0),                // 34: regiondb.v1.Right
+	(*Route)(nil),             // 35: regiondb.v1.Route
+	(*RegionReport)(nil),      // 36: regiondb.v1.RegionReport
+	(*Server)(nil),            // 37: regiondb.v1.Server
+	(*RetentionStatus)(nil),   // 38: regiondb.v1.RetentionStatus
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
@@ -2084,36 +2149,39 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	26, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
 	26, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
 	28, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	26, // 19: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	11, // 20: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	14, // 21: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	18, // 22: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	29, // 23: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	30, // 24: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	22, // 25: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	30, // 26: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	23, // 27: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	24, // 28: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	31, // 29: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	11, // 30: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
-	32, // 31: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	33, // 32: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	34, // 33: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	35, // 34: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	16, // 35: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	15, // 36: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	17, // 37: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	27, // 38: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	12, // 39: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
-	36, // 40: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	19, // 41: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	20, // 42: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	25, // 43: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	26, // 19: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	29, // 20: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	26, // 21: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	11, // 22: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	14, // 23: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	18, // 24: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	30, // 25: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	31, // 26: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	32, // 27: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	22, // 28: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	32, // 29: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	23, // 30: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	24, // 31: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	33, // 32: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	11, // 33: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
+	34, // 34: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	35, // 35: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	36, // 36: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	37, // 37: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	16, // 38: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	15, // 39: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	17, // 40: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	27, // 41: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	12, // 42: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
+	38, // 43: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	19, // 44: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	20, // 45: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	25, // 46: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -2121,6 +2189,7 @@ func file_regiondb_v1_admin_proto_init() {
 	if File_regiondb_v1_admin_proto != nil {
 		return
 	}
+	file_regiondb_v1_audit_proto_init()
 	file_regiondb_v1_control_proto_init()
 	file_regiondb_v1_metadata_proto_init()
 	file_regiondb_v1_snapshot_proto_init()
@@ -2146,6 +2215,8 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_DropSnapshot)(nil),
 		(*AdminRequest_ListSnapshots)(nil),
 		(*AdminRequest_RestoreSnapshot)(nil),
+		(*AdminRequest_ListAuditRecords)(nil),
+		(*AdminRequest_AuditDeletions)(nil),
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}
