@@ -100,3 +100,5 @@ One entry for each key decision: the problem, every option tried with its number
 - [A thousand machines](thousand-servers.md)
 - [Final measurements](final-measurements.md)
 - [The tail of unaffected reads in a herd](herd.md)
+- [The console's health line, traffic and refresh](console.md)
+- [The audit log](audit-log.md)

@@ -1,0 +1,18 @@
+# The console's health line, traffic and refresh
+
+**Decision.** `protocol/health` derives one line from the status: the state, the worst problem with its machine, and the action. `status` and every console page start with it. The leader sums the servers' latency histograms. A small script patches the rendered page in place.
+
+## Problem
+
+The console showed counts and left the diagnosis to the operator. A write outage looked like a paused balancer, and a lost coordinator majority like one isolated server. Latency plots covered only the node that served the page. The `Refresh` header cleared focus and selection every 3 s, and pages had no time.
+
+## Choices
+
+- **The assessment is a function of the status**, not a field that the leader fills in, because it is needed most when there is no leader.
+- **A node that reaches no coordinator reports `unknown`.** The first version reported a lost majority and that no server reads or writes. The browser test showed that text on an isolated server while the cluster was serving. The console now probes the other servers to tell isolation from stopped coordinators.
+- **Histograms travel in the reports that the leader already polls.** Polling 60 servers from each console would add calls and lack history; averaging percentiles is wrong. The cost is that the plots restart with each leader. Check: with 3,301 requests per second offered to five local servers, three page loads showed 3,310, 3,302 and 3,432, the last two about 13 s after a server was isolated.
+- **Reported request rates count requests.** The balancer still weighs 100 scanned rows as one request; that load figure is no longer displayed.
+- **A script, instead of reloads.** It compares two rendered pages, so templates and escaping stay on the node. A failed fetch marks the page as stale.
+- **A key is literal text** unless another notation is chosen. With implicit escapes, `a\tb` was ambiguous.
+- **Table metrics are summed from the regions' counters at each scrape**, so the request path is unchanged. Latency by table would need a histogram for each table and operation, and was not built. A region that leaves takes its counts since the last scrape with it.
+- **etcd's warnings are selected by message.** It logs each routine stop of a peer as a warning or an error, so only those about its disk, processor and quota are promoted.
