@@ -45,7 +45,8 @@ Local figures on a shared, busy machine: 12 servers, 3 coordinators and the clie
 | 32 | 5.1 to 5.9 s | 208 to 247 ms | 102 to 135 ms |
 | 32, paced | 4.8 to 5.9 s | 189 to 398 ms | 97 to 197 ms |
 | 8, paced (chosen) | 7.7 to 8.1 s | 90 to 99 ms | 35 to 64 ms |
+| 8, paced, on 10 cores | 10.3 to 11.0 s | 94 to 126 ms | 40 to 58 ms |
 
-Pacing gains nothing on files this small; it stays for full memtables, which were not measured. No read takes a lock of the cut, so the slower reads are presumably contention with the flushes; that was not profiled.
+The last row misses the targets of 10 s and 100 ms. Each server has five times the regions of a production server. Pacing gains nothing on files this small; it stays for full memtables, which were not measured. No read takes a lock of the cut, so the slower reads are presumably contention with the flushes; that was not profiled.
 
-One run each: a restore to a new table took 2.2 s, of one region's range 52 ms, and of all 8,000 ranges 8.2 s (27.7 s with 4 instead of 16 parts per server at once). A drop took 5.1 s, an undrop 1.6 s, and the list of three snapshots 0.3 s.
+One run each: a restore to a new table took 2.2 s, of one region's range 52 ms, and of all 8,000 ranges 8.2 s (27.7 s with 4 instead of 16 parts per server at once). A drop took 5.1 s, an undrop 1.6 s, and the list of three snapshots 0.3 s. On 10 cores, and with the check that every file has a copy, the three restores took 3.2 s, 61 ms and 12.7 s. While 8,000 restored regions opened, the slowest write to the live table took 0.5 s.
