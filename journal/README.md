@@ -76,6 +76,8 @@ One entry for each key decision: the problem, every option tried with its number
 - [Snapshots are manifests without an owner, cut under a short hold of writes](snapshots.md)
 - [Reading a row above one reply atomically](pinned-rows.md)
 - [Guards on destructive commands](destructive-commands.md)
+- [The console's health line, traffic and refresh](console.md)
+- [The audit log](audit-log.md)
 
 ## Correctness checks
 
@@ -100,5 +102,3 @@ One entry for each key decision: the problem, every option tried with its number
 - [A thousand machines](thousand-servers.md)
 - [Final measurements](final-measurements.md)
 - [The tail of unaffected reads in a herd](herd.md)
-- [The console's health line, traffic and refresh](console.md)
-- [The audit log](audit-log.md)
