@@ -25,9 +25,9 @@ const (
 	operationTimeout   = 35 * time.Second
 	workersPerClient   = 2
 	initialRegionCount = 8
-	// canaryCount evenly spaced rows stand for all regions in WaitUntilAvailable.
-	canaryCount = 32
-	batchSize   = 200
+	// sampledRowCount evenly spaced rows stand for all regions in WaitUntilAvailable.
+	sampledRowCount = 32
+	batchSize       = 200
 )
 
 // Options configure a load. Only Client is required.
@@ -212,7 +212,7 @@ func (l *Load) RecordEvent(kind, detail string) { l.recorder.recordEvent(kind, d
 func (l *Load) WaitUntilAvailable(ctx context.Context) error {
 	return l.retryAudit(ctx, func(ctx context.Context) error {
 		var writes []Write
-		for _, key := range selectEvenly(l.recorder.history.Keys, canaryCount) {
+		for _, key := range selectEvenly(l.recorder.history.Keys, sampledRowCount) {
 			writes = append(writes, Write{Key: key, Mutation: history.Mutation{Action: history.ActionIncrement, Delta: 1}, RequestID: l.issueRequestID()})
 		}
 		if err := l.auditor.scanRange(ctx, history.Range{}, 0); err != nil {
