@@ -23,6 +23,11 @@ const (
 	minBusyCoreCount          = 0.5
 	minBusyRequestsPerSecond  = 1000
 	minBusyDiskBytesPerSecond = 16 << 20
+
+	// On a saturated machine, the network stack and the hypervisor take up to two thirds of the
+	// processor time. So saturatedUtilization is busy too, if it is over minSaturatedCoreCount.
+	saturatedUtilization  = 1.0 / 3
+	minSaturatedCoreCount = 1.2
 )
 
 // symptom is one way in which a machine can be slow.
@@ -94,7 +99,8 @@ func combinePeers(peers []measurement) measurement {
 // isBusy reports whether its own work explains the server's latency. Evicting it
 // would only pass that work on.
 func (m measurement) isBusy(peers measurement) bool {
-	return m.utilization > busyUtilization || m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
+	return m.utilization > busyUtilization || m.utilization > saturatedUtilization && m.coreCount > minSaturatedCoreCount ||
+		m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
 		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) ||
 		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)
 }

@@ -1,0 +1,31 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+func TestSaturatedMachineIsBusy(t *testing.T) {
+	testCases := []struct {
+		name           string
+		coreCount      float64
+		processorCount uint32
+		isBusy         bool
+	}{
+		{"the network stack takes half of the machine", 1.9, 4, true},
+		{"the hypervisor takes a further quarter", 1.45, 4, true},
+		{"one saturated processor", 0.9, 1, true},
+		{"normal load", 0.9, 2, false},
+		{"normal load after a takeover", 1.25, 4, false},
+	}
+	for _, testCase := range testCases {
+		own := newMeasurement(time.Second, &pb.ProbeServerResponse{}, &pb.ProbeServerResponse{
+			UptimeNanoseconds: int64(time.Second), CpuMicroseconds: uint64(testCase.coreCount * 1e6), ProcessorCount: testCase.processorCount,
+		})
+		require.Equal(t, testCase.isBusy, own.isBusy(measurement{coreCount: testCase.coreCount}), testCase.name)
+	}
+}
