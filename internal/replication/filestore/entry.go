@@ -3,6 +3,7 @@ package filestore
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,6 +42,9 @@ func (id fileID) encodeKey() *pb.FileKey {
 }
 
 func (id fileID) String() string { return fmt.Sprintf("%d-%d", id.incarnation, id.number) }
+
+// LogValue replaces the unexported fields, which a JSON log would omit.
+func (id fileID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 
 func (id fileID) formatCopyName() string { return id.String() + "." + copyExtension }
 
