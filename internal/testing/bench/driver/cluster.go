@@ -21,6 +21,8 @@ type Server struct {
 	IsLive      bool
 	// FencedAt is the time of its latest failover; zero if unknown.
 	FencedAt time.Time
+	// IsEvicted is set if that failover was an eviction for slowness.
+	IsEvicted bool
 }
 
 // Status is the membership of the cluster.

@@ -20,7 +20,8 @@ const (
 // MatchExternalFailures completes the records of server failures that the
 // operator injected: each takes as its nodes the servers that were fenced around
 // its scheduled time. With useFailoverTimes it takes the next fenced servers
-// whatever their time, and begins detectionTime before the first of them.
+// whatever their time, and begins detectionTime before the first of them. An eviction
+// for slowness matches only a throttle.
 func MatchExternalFailures(records []Record, failovers []monitor.Failover, useFailoverTimes bool, initialRegions []driver.Region) {
 	slices.SortStableFunc(records, func(left, right Record) int { return cmp.Compare(left.AtSeconds, right.AtSeconds) })
 	for index := range records {
@@ -30,7 +31,7 @@ func MatchExternalFailures(records []Record, failovers []monitor.Failover, useFa
 		}
 		start, end := record.GetWindow()
 		for ; len(failovers) > 0 && len(record.Nodes) < record.Count && (useFailoverTimes || failovers[0].At < end); failovers = failovers[1:] {
-			if !useFailoverTimes && failovers[0].At < start-detectionTime {
+			if !useFailoverTimes && failovers[0].At < start-detectionTime || failovers[0].IsEviction && record.Action != workload.Throttle {
 				continue
 			}
 			if useFailoverTimes && len(record.Nodes) == 0 {

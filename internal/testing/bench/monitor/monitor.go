@@ -148,6 +148,8 @@ func (h History) GetPeakRSSBytes() float64 {
 type Failover struct {
 	Server string
 	At     time.Duration
+	// IsEviction is set if the server was slow, and not absent.
+	IsEviction bool
 }
 
 // ListFailovers returns, in time order, each case of a live server that became
@@ -167,7 +169,7 @@ func (h History) ListFailovers(clock traffic.Clock) []Failover {
 				if !server.FencedAt.IsZero() {
 					at = min(max(server.FencedAt.Sub(clock.Origin), last.at), at)
 				}
-				failovers = append(failovers, Failover{server.Name, at})
+				failovers = append(failovers, Failover{server.Name, at, server.IsEvicted})
 			}
 			previous[server.Name] = observation{server, sample.At}
 		}

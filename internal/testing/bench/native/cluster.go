@@ -136,14 +136,17 @@ func (c *Cluster) GetStatus(ctx context.Context) (driver.Status, error) {
 			result.Coordinators = append(result.Coordinators, coordinator.Name)
 		}
 	}
-	fencedAt := map[string]time.Time{}
+	fencedAt, previousKinds, isEvicted := map[string]time.Time{}, map[string]string{}, map[string]bool{}
 	for _, event := range status.Events {
 		if event.Kind == "fence" && event.Time.After(fencedAt[event.Server]) {
-			fencedAt[event.Server] = event.Time
+			fencedAt[event.Server], isEvicted[event.Server] = event.Time, previousKinds[event.Server] == "slow"
 		}
+		previousKinds[event.Server] = event.Kind
 	}
 	for _, server := range status.Servers {
-		result.Servers = append(result.Servers, driver.Server{Name: server.Name, Incarnation: server.Incarnation, IsLive: server.Live, FencedAt: fencedAt[server.Name]})
+		result.Servers = append(result.Servers, driver.Server{
+			Name: server.Name, Incarnation: server.Incarnation, IsLive: server.Live, FencedAt: fencedAt[server.Name], IsEvicted: isEvicted[server.Name],
+		})
 	}
 	return result, nil
 }
