@@ -2,6 +2,66 @@
 
 Virtual machines on an overlay network with a 2 ms round trip, TLS on every port, 4,000 clients with 240,000 connections. [docs/performance.md](../docs/performance.md#the-main-job-on-60-machines) has the current figures.
 
+## One terabyte
+
+Sixty four-core servers held the full load on 1.01 TB through every fault, with no wrong reply and no failed request. The longest read was 0.39 s after a crash, 0.6 s after two and 1.02 s after a cut, against targets of 0.3 and 1 s, and servers without an injected fault were evicted as slow.
+
+`tools/run-host` started three coordinators, 60 servers with default settings (8 GiB, page cache on) and 48 generators, all on four-core machines. Each figure is from one run. The hypervisor withheld 4% of the median server's processor time, and 32% of the worst one's. The builds also logged each slow round of an examination.
+
+| | `kobalt-terabyte.json` | Small table |
+| --- | --- | --- |
+| Code | 6e86c73 with 989a365 | 3c837d7 with the new [limit for busy servers](#evictions) |
+| Rows; one stored copy | 10.0 billion; 204 GB | 303 million; 7 GB |
+| Load | 259 s, 38.6 million rows a second | 18 s |
+| Aging | 150 million writes in 54 s; caches full after 42 s more | 18 million writes |
+| Measured | 110 s at 330,000 operations a second | 55 s |
+| Calm read p50, p99, p99.9 | 4.7, 35, 218 ms | 4.7, 34, 177 ms |
+| Reads over 10 ms, faults included | 14.6% | 20.4% |
+| Median write; median scan | 17.7 ms; 30.7 ms | 17.2 ms; 29.7 ms |
+| Cores of all servers; of the generators | 48.7; 45.7 | 44.2; 49.2 |
+| Peak resident memory | 8,010 MiB | 1,399 MiB |
+| Final scan, all right | A sample of 1 in 20 meters: 514 million rows in 5.5 s | All 324 million rows |
+
+On the terabyte, the median server's machine was 37% idle, and the fullest disk kept 14 GB free, so time set the depth. A read merged 1.28 sources, and 35% of block lookups missed the cache. Inside a server, the mean get took 0.07 ms and the mean write 15 ms. The coordinators used 0.5 to 0.7 cores and 170 MiB each.
+
+### Faults
+
+| Fault | Fenced after | Last region open after | Longest read, write | Catalog requests per client | Target |
+| --- | --- | --- | --- | --- | --- |
+| Crash | 66 ms | 259 ms | 389, 447 ms | 1.04 | 300 ms: not shown |
+| Cut from all machines | 0.4 s | 0.8 s | 1,023, 1,114 ms | 1.08 | 1 s: missed narrowly |
+| Two crashes at once | 50 and 167 ms | 320 ms | 597, 668 ms | 2.08 | 300 ms, 2 requests: missed |
+| 60 ms of delay and 3% loss | 2.3 s | | 544, 757 ms | | 5 s: met |
+| Small table: crash | 73 ms | | 267, 290 ms | 1.06 | Met |
+| Small table: power loss, restart after 7 s | Under 0.5 s | | 595, 667 ms | 1.11 | Met |
+
+The terabyte's crashed and cut servers had 7.0 to 7.6 GiB resident and 255 to 258 MiB of log. Standbys served 1,463 of 1,464 takeovers. Unaffected reads had a p99 of 26 to 50 ms.
+
+- **The longest request is a noisy measure here.** It covers all 60 servers for 5 s, and the longest get of a second without a fault took 65 to 520 ms, 186 in the median. Requests scheduled in the first 1.1 s after the crash took at most 250 ms to read and 270 ms to write. The 389 ms came in the next second, and was not traced.
+- **The cut** waited for one successor, whose machine was evicted 5 s later with 46% of its time withheld. The other eleven had opened their regions 225 ms earlier.
+- **Two crashes** were two failovers, because one supervisor revoked its lease after 133 ms instead of 5. Each ends the clients' polls. Neither that delay nor the 280 ms after the last region opened was traced.
+- **The slow machine** needs 1 s of confirmation. Its first slow round ended 1.2 s after the delay began; the earlier time was not traced.
+- **A cold start** of all clients had a read p99 of 2.9 s in its first second, and a longest read of 6.4 s. The generators were then the limit.
+
+### Evictions
+
+No lease expired without a fault, even at 85% busy during the load: the median remaining lease stayed between 337 and 369 ms. No node logged a relay. But ten evictions had no injected fault, in 13 minutes of running.
+
+| Count | Machine | Judgment |
+| --- | --- | --- |
+| 8 | The hypervisor withheld 26 to 49% of its time. It answered in 26 to 277 ms, or synced in 197 ms. | Slow in fact. They cost up to 0.9 s of reads. One machine was evicted three times in one run, because it passes probation while idle. |
+| 2 | About 80% busy with the TLS handshakes of a cold start, with 8 to 11% withheld | False |
+
+A saturated server used only 36 to 54% of its four processors, because the tunnel and the hypervisor took the rest, so the limit of 60% did not call it busy. A third of the processors now counts too, if that is over 1.2 cores; the machine with the injected delay used 0.8 to 1.1. Before the change, each of two cold starts had a false eviction. After it, neither of two had. The delay was not injected again.
+
+### What broke in the benchmark
+
+- One generator lagged for 5 s in the cold start, which ended the first run and dropped its table. Generators on other machines may now lag, and the report says so.
+- Four ingestion workers per server waited for round trips, and wrote 28 MB/s to each disk. Twenty write 53 MB/s, with the servers' machines 85% busy. Each step still waits for the slowest generator and server.
+- An unplanned eviction was matched with the first kill, which shifted the labels of the later faults. The table takes each window by its server's name, and the slow machine's figures from the timeline. An eviction now matches only a throttle.
+
+Not run: 4 TB, 1,000 machines, echoes beside the load, and the repair after a crash, which waits up to 5 minutes.
+
 ## Two cores leave no reserve on this network
 
 The network's tunnel runs on each machine's own cores and costs more than regiondb does. An echo at half the rate kept 45% of a two-core server busy, of which 8 points were the process.
