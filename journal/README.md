@@ -42,6 +42,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Restarts with a coordinator absent](absent-coordinator.md)
 - [Metastore writes with unknown outcomes](unknown-outcomes.md)
 - [Leases and failure detection](leases.md)
+- [Certificates: reload and renewal](certificates.md)
 - [The supervisor](supervisor.md)
 - [Datagram heartbeats](datagram-heartbeats.md)
 - [Partial partitions](partial-partitions.md)
@@ -82,6 +83,7 @@ One entry for each key decision: the problem, every option tried with its number
 ## Correctness checks
 
 - [Checking the promises from outside](promise-checking.md)
+- [Checking that safety rules have tests](safety-mutants.md)
 - [The seeded simulation](simulation.md)
 - [One fault catalogue, and the faults that the checks missed](fault-catalogue.md)
 - [An independent check of the promises](promise-check.md)

@@ -58,15 +58,15 @@ const (
 
 // Package metastore.
 const (
-	MethodTxn      Method = 64
-	MethodListPage Method = 65
+	MethodTxn      Method = 66
+	MethodListPage Method = 67
 )
 
 // The start gate, in package etcd.
 const (
-	MethodGateReport      Method = 80
-	MethodGateAdmit       Method = 81
-	MethodGatePromote     Method = 82
+	MethodGateReport      Method = 87
+	MethodGateAdmit       Method = 88
+	MethodGatePromote     Method = 89
 	MethodGatePromise     Method = 83
 	MethodGateExclude     Method = 84
 	MethodGetQuorumStatus Method = 85
@@ -75,7 +75,7 @@ const (
 
 // Package lease.
 const (
-	MethodHeartbeat     Method = 96
+	MethodHeartbeat     Method = 100
 	MethodPollSuspects  Method = 97
 	MethodConfirmExpiry Method = 98
 	MethodProbeProcess  Method = 99
@@ -100,3 +100,8 @@ const (
 	MethodFileCheckCopies Method = 146
 	MethodFileListHolds   Method = 147
 )
+
+// RetiredMethods are the metastore calls, start gate and heartbeat of release 0.2.0.
+// Their successors have new numbers, so that its nodes, which would misread today's
+// logs and metadata, can neither join a newer cluster nor keep a lease in it.
+var RetiredMethods = []Method{64, 65, 80, 81, 82, 96}
