@@ -42,6 +42,7 @@ func TestAggregateReadsTheMergedRows(t *testing.T) {
 			f.mutateRow(newPut(key, "0.1").Set(family, "a", []byte("text")))
 		}
 		require.NoError(t, f.table.SplitRegion(ctx, []byte("aa2")))
+		f.table = f.OpenClient().Table(tableName) // loads the boundary, and so reads two partitions
 		f.mutateRow(newPut("aa3", "-7.25"))
 		f.mutateRow(client.NewMutation([]byte("ab1")).DeleteColumn(family, qualifier))
 		f.mutateRow(client.NewMutation([]byte("ac1")).DeleteRow())
