@@ -15,6 +15,9 @@ import (
 const (
 	// maxConcurrentPartitionCount bounds the partitions that an aggregation reads at once.
 	maxConcurrentPartitionCount = 32
+	// aggregatePageBytes is the size of the selected rows that one request reduces. A get
+	// can wait for one such page; see journal/queries.md.
+	aggregatePageBytes = 128 << 10
 	// groupChunkBytes is the size of unread groups at which a partition waits for the caller.
 	groupChunkBytes = 256 << 10
 )
@@ -120,7 +123,7 @@ func (a *aggregation) readPartition(ctx context.Context, cursor *scanCursor, slo
 
 // appendPage appends the groups of the next page, and advances cursor past it.
 func (a *aggregation) appendPage(ctx context.Context, cursor *scanCursor, encoded []byte) (extended []byte, isLast bool, err error) {
-	request := clientrpc.AggregateRequest{Query: a.query, Scan: cursor.newRequest(cursor.keys, largestPageBytes)}
+	request := clientrpc.AggregateRequest{Query: a.query, Scan: cursor.newRequest(cursor.keys, aggregatePageBytes)}
 	reply, destination, err := a.table.sendRouted(ctx, rpc.MethodAggregate, request.Scan.Target, nil, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
 			request.Scan.Target = target

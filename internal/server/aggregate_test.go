@@ -42,6 +42,7 @@ func TestAggregateReadsTheMergedRows(t *testing.T) {
 			f.mutateRow(newPut(key, "0.1").Set(family, "a", []byte("text")))
 		}
 		require.NoError(t, f.table.SplitRegion(ctx, []byte("aa2")))
+		time.Sleep(time.Second)                   // lets every server learn of the split
 		f.table = f.OpenClient().Table(tableName) // loads the boundary, and so reads two partitions
 		f.mutateRow(newPut("aa3", "-7.25"))
 		f.mutateRow(client.NewMutation([]byte("ab1")).DeleteColumn(family, qualifier))
@@ -111,7 +112,7 @@ func TestAggregateWaitsForMemoryAndReleasesIt(t *testing.T) {
 	})
 }
 
-// longKeyRowCount rows of putLongKeyRows fill about 12 pages.
+// longKeyRowCount rows of putLongKeyRows fill about 50 pages of an aggregate.
 const longKeyRowCount = 3000
 
 // putLongKeyRows gives each row its index as its value and as the first 4 bytes of its key.

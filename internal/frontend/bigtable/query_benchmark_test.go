@@ -87,10 +87,14 @@ func BenchmarkQueries(b *testing.B) {
 
 	b.Run("get-alone", c.measureGetLatency)
 	ctx, cancel := context.WithCancel(b.Context())
+	otherClient, err := c.cluster.OpenClient()
+	require.NoError(b, err)
+	defer otherClient.Close()
 	var background errgroup.Group
+	other := costBenchmark{native: otherClient.Table(tableID)}
 	background.Go(func() (err error) {
 		for err == nil {
-			err = c.aggregateNative(ctx, stubs{}, 0)
+			err = other.aggregateNative(ctx, stubs{}, 0)
 		}
 		return err
 	})
