@@ -34,6 +34,13 @@ func listGroups(ctx context.Context, table *client.Table, keys client.Range, opt
 	return groups, nil
 }
 
+// splitBetweenServers gives the client two routes, so that an aggregate has two partitions.
+func (f *fixture) splitBetweenServers(key string) {
+	require.NoError(f.t, f.table.SplitRegion(f.t.Context(), []byte(key)))
+	require.NoError(f.t, f.table.MoveRegion(f.t.Context(), []byte(key), ""))
+	f.getValue(key)
+}
+
 func TestAggregateReadsTheMergedRows(t *testing.T) {
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		ctx := t.Context()
@@ -41,9 +48,7 @@ func TestAggregateReadsTheMergedRows(t *testing.T) {
 		for _, key := range []string{"a", "aa1", "aa2", "aa3", "ab1", "ac1"} {
 			f.mutateRow(newPut(key, "0.1").Set(family, "a", []byte("text")))
 		}
-		require.NoError(t, f.table.SplitRegion(ctx, []byte("aa2")))
-		time.Sleep(time.Second)                   // lets every server learn of the split
-		f.table = f.OpenClient().Table(tableName) // loads the boundary, and so reads two partitions
+		f.splitBetweenServers("aa2")
 		f.mutateRow(newPut("aa3", "-7.25"))
 		f.mutateRow(client.NewMutation([]byte("ab1")).DeleteColumn(family, qualifier))
 		f.mutateRow(client.NewMutation([]byte("ac1")).DeleteRow())
@@ -123,7 +128,7 @@ func (f *fixture) putLongKeyRows() {
 	}
 	_, err := f.table.MutateBatch(f.t.Context(), mutations)
 	require.NoError(f.t, err)
-	require.NoError(f.t, f.table.SplitRegion(f.t.Context(), []byte("2050")))
+	f.splitBetweenServers("2050")
 }
 
 // listRegionChanges returns changes to the regions of putLongKeyRows. They use another
