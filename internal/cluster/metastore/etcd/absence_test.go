@@ -167,6 +167,22 @@ func TestIntactMajorityRestartsAfterTheLeaseOfASilentWitness(t *testing.T) {
 	})
 }
 
+func TestCleanStopWaitsForTheRestartOfAnIntactMajority(t *testing.T) {
+	c := startProcessCluster(t, 3, 2*shortExclusionLease)
+	c.requireNoLostWrite(func() {
+		c.signalProcess(2, syscall.SIGSTOP)
+		c.waitForExclusion(0, 1)
+		c.killProcesses(1)
+		c.signalProcess(2, syscall.SIGCONT)
+		c.waitUntil("slot 0 is in the gate", func() bool { return c.getQuorumStatus(0).GetRemedy() != nil })
+		c.stopProcess(0)
+		c.startProcess(0)
+		c.waitUntilServing(0, 2)
+		c.startProcess(1)
+		c.waitUntilAllServe()
+	})
+}
+
 func TestPromiseSurvivesARestartOnlyAsALowerBound(t *testing.T) {
 	c := newCluster(t, 3)
 	promise := func(term uint64) error {

@@ -61,6 +61,23 @@ func (p pollResult) areSilentSlotsRefusing() bool {
 	return !slices.ContainsFunc(p, func(a answer) bool { return a.err != nil && rpc.GetFailure(a.err) != rpc.FailureRefused })
 }
 
+// waitForPendingRestart delays a stop until a bare majority of intact members has
+// started a new group. A restarted process is not intact, so they then could not.
+func (m *Member) waitForPendingRestart(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, m.config.ExclusionLease+stopPreparationTimeout)
+	defer cancel()
+	isIntactOrVoting := func(report *pb.GateReport) bool {
+		return report.GetIsIntact() || isRunning(report) && report.RaftClusterId != 0
+	}
+	answers := m.pollAllSlots(ctx)
+	if answers.countSlots((*pb.GateReport).GetIsIntact) == 0 || answers.countSlots(isIntactOrVoting) < answers.getMajority() {
+		return
+	}
+	for answers.isBareMajority() && answers.countSlots((*pb.GateReport).GetIsServing) < answers.getMajority() && clock.Sleep(ctx, maxPollInterval) {
+		answers = m.pollAllSlots(ctx)
+	}
+}
+
 // prepareStop makes the other voters witnesses, if the stop of voter ends their quorum.
 func (m *Member) prepareStop(voter *instance) {
 	ctx, cancel := context.WithTimeout(voter.ctx, stopPreparationTimeout)
@@ -119,7 +136,8 @@ func (m *Member) excludeSilentSlot(ctx context.Context, answers pollResult, isPe
 		if err := leader.swapExclusion(ctx, &pb.Exclusion{Slot: new(uint32(slot)), IsPermanent: isPermanent}, revision); err != nil {
 			return err
 		}
-		m.config.Logger.Warn("a coordinator that does not answer has lost its vote until it rejoins", "coordinator", name, "is_permanent", isPermanent)
+		m.config.Logger.Warn("a coordinator that does not answer has lost its vote until it rejoins",
+			"coordinator", name, "is_permanent", isPermanent, "error", answers[slot].err)
 		// This entry tells the followers that the record is committed.
 		return leader.commitBarrier(ctx)
 	})

@@ -78,14 +78,22 @@ func (m *Member) Register(server *rpc.Server) {
 }
 
 // Run takes the member through the gate and runs etcd, again whenever the group
-// has to be rebuilt. It returns nil after ctx ends, and otherwise a fatal error.
-func (m *Member) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	var follower sync.WaitGroup
+// has to be rebuilt. It returns nil after callerCtx ends, and otherwise a fatal error.
+func (m *Member) Run(callerCtx context.Context) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(callerCtx))
+	var tasks sync.WaitGroup
 	defer m.pool.Close()
-	defer follower.Wait()
+	defer tasks.Wait()
 	defer cancel()
-	follower.Go(func() { m.coordinatorDirectory.FollowStore(ctx, m, membership.NewDirectory()) })
+	tasks.Go(func() {
+		select {
+		case <-callerCtx.Done():
+			m.waitForPendingRestart(ctx)
+			cancel()
+		case <-ctx.Done():
+		}
+	})
+	tasks.Go(func() { m.coordinatorDirectory.FollowStore(ctx, m, membership.NewDirectory()) })
 	for {
 		voter, err := m.passGate(ctx)
 		if err == nil {
