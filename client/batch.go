@@ -16,9 +16,6 @@ const (
 	batchFrameBytes = 1 << 20
 )
 
-// errUnresolvedRow is of no kind that callers retry.
-var errUnresolvedRow = errors.New("another mutation of the row in this batch may still apply")
-
 // batchEntry is one row of a MultiGet or MutateBatch, or one range of a MultiScan.
 type batchEntry struct {
 	key   []byte
@@ -137,7 +134,7 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			continue
 		}
 		if b.unresolvedKeys[string(entry.key)] {
-			b.failEntry(entry, errUnresolvedRow)
+			b.failEntry(entry, ErrUnresolvedRow)
 			continue
 		}
 		frame := frames[entry.route.server.connection]

@@ -32,6 +32,9 @@ var (
 	// ErrOutcomeUnknown marks a write that may have applied, or may still apply.
 	// A write with any other error did not apply.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrUnresolvedRow marks a mutation of a batch that was abandoned because another of
+	// its row failed with ErrOutcomeUnknown. That one could still overwrite a retry.
+	ErrUnresolvedRow = errors.New("another mutation of the row in this batch may still apply")
 	// ErrCorrupt marks data of which no intact copy is readable.
 	ErrCorrupt = errors.New("corrupt data")
 	// ErrClosed marks the use of a closed client.

@@ -96,6 +96,8 @@ func TestDelayedAttemptOverwritesNoLaterMutationOfItsBatch(t *testing.T) {
 				require.Equal(t, "1", string(stored.GetValue("added", qualifier)), "the delayed attempt has applied")
 				if results[fillerCount+1].Err == nil {
 					require.Equal(t, "a=later", formatRow(stored))
+				} else {
+					require.ErrorIs(t, results[fillerCount+1].Err, client.ErrUnresolvedRow)
 				}
 			})
 		})

@@ -33,7 +33,8 @@ const (
 	OutcomeOK Outcome = "ok"
 	// OutcomeUnavailable is a timeout or a retryable error; nothing applied.
 	OutcomeUnavailable Outcome = "unavailable"
-	// OutcomeRefused is a write that names a dropped family; nothing applied.
+	// OutcomeRefused is a write that names a dropped family, or that its batch abandoned
+	// after an unknown outcome in its row; nothing applied.
 	OutcomeRefused Outcome = "refused"
 	// OutcomeUnknown is a write that may have applied, or may still apply.
 	OutcomeUnknown Outcome = "unknown"

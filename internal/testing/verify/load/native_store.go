@@ -9,6 +9,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
+// errAbandoned marks a client.ErrUnresolvedRow that an unknown outcome in its batch explains.
+var errAbandoned = errors.New("write is abandoned")
+
 // nativeStore is the Store of the native client.
 type nativeStore struct {
 	*client.Client
@@ -53,7 +56,16 @@ func (s nativeStore) MutateRows(ctx context.Context, writes []Write) []Reply {
 		results, _ = s.table.MutateBatch(ctx, mutations) // Each result has its own error.
 	}
 	replies := make([]Reply, len(writes))
+	unresolvedKeys := map[string]bool{}
 	for index, result := range results {
+		if errors.Is(result.Err, client.ErrOutcomeUnknown) {
+			unresolvedKeys[writes[index].Key] = true
+		}
+	}
+	for index, result := range results {
+		if errors.Is(result.Err, client.ErrUnresolvedRow) && unresolvedKeys[writes[index].Key] {
+			result.Err = fmt.Errorf("%w: %w", errAbandoned, result.Err)
+		}
 		replies[index] = decodeResult(writes[index], result)
 		replies[index].IsOrdered = len(writes) > 1
 	}

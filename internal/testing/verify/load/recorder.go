@@ -82,7 +82,7 @@ func classifyError(err error) history.Outcome {
 		return history.OutcomeOK
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return history.OutcomeUnknown
-	case errors.Is(err, errDroppedFamily):
+	case errors.Is(err, errDroppedFamily), errors.Is(err, errAbandoned):
 		return history.OutcomeRefused
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
