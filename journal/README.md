@@ -98,6 +98,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Load per server core](server-capacity.md)
 - [Data ten times the memory budget](larger-than-memory.md)
 - [Scanned rows per server core](scan-cost.md)
+- [Aggregates and many ranges reuse the scan](queries.md)
 - [The engine against Pebble](pebble-comparison.md)
 - [A fair HBase to compare with](hbase-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)
