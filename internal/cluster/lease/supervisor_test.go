@@ -43,6 +43,15 @@ func TestNoCheckPassesAfterASupervisorsSurrender(t *testing.T) {
 	})
 }
 
+func TestRevocationFailsTheNextCheck(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		server := c.startValidServer("s")
+		synctest.Wait() // No goroutine of the holder can now react before the check.
+		server.config.Shared.revokeLease()
+		require.False(c, server.IsValid())
+	})
+}
+
 func TestRevocationOutlastsTheNextIncarnationAndSparesIt(t *testing.T) {
 	var shared SharedState
 	shared.setHolder(5, 1)

@@ -16,7 +16,7 @@ var leaseMutants = []mutant{
 	{
 		"supervisor: each lease check reads the revocation",
 		"cluster/lease/holder.go", "&& !h.config.Shared.isRevoked(h.config.Incarnation)", "",
-		"cluster/lease", "NoCheckPassesAfter",
+		"cluster/lease", "RevocationFailsTheNextCheck",
 	},
 	{
 		"supervisor: a new incarnation ends no revocation",
