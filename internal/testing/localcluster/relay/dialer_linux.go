@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink/nl"
@@ -32,6 +33,8 @@ type dialerIndex struct {
 	mutex sync.Mutex
 	// nodeNames is keyed by the target of a descriptor's link in /proc.
 	nodeNames map[string]string
+	// listingTime is when the listing began. It has every older socket that is still open.
+	listingTime time.Time
 }
 
 // identifyDialer returns "" if no node holds the socket from source to destination.
@@ -40,10 +43,11 @@ func (d *dialerIndex) identifyDialer(source, destination net.Addr, listNodes fun
 	if err != nil || inode == 0 {
 		return ""
 	}
-	target := fmt.Sprintf("socket:[%d]", inode)
+	target, lookupTime := fmt.Sprintf("socket:[%d]", inode), time.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.nodeNames[target] == "" {
+	if d.nodeNames[target] == "" && !d.listingTime.After(lookupTime) {
+		d.listingTime = time.Now()
 		nodes, _ := listNodes() // Without nodes, the dialer is unknown.
 		d.nodeNames = listDescriptors(nodes)
 	}
