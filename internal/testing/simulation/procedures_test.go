@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 )
@@ -29,10 +31,13 @@ func (s *simulation) replaceDisks(replaceDisk func(name string) error, servers .
 	s.checkServers()
 }
 
-// removeServer repeats a removal that a round's drain of the server has overridden.
+// removeServer repeats a removal that a round's drain of the server has overridden,
+// or that was refused because a fault had left too few live machines.
 func (s *simulation) removeServer(ctx context.Context, name string) error {
 	for {
-		if err := s.client.RemoveServer(ctx, name); !errors.Is(err, client.ErrConflict) {
+		err := s.client.RemoveServer(ctx, name)
+		lacksMachines := errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "live machines")
+		if !errors.Is(err, client.ErrConflict) && !lacksMachines || !clock.Sleep(ctx, 10*time.Millisecond) {
 			return err
 		}
 	}
