@@ -1,6 +1,8 @@
 # An independent check of the promises
 
-The check described here was not kept. Its scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](../docs/guarantees.md#other-tests), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
+Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-after-020) found no violation of P1 to P5, and five other defects, which are fixed.
+
+The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](../docs/guarantees.md#other-tests), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
 ## Problem
 
@@ -172,3 +174,63 @@ Seeds 7301 and 7302 then passed on the final code too, with the nine default sce
 Earlier commits passed the complete check with seeds 106, 107 and 202 to 204, `verify` with 12 seeds, and 1,500 simulation seeds. Three scenarios passed with the race detector in the nodes. Backups of each release were restored by the other once.
 
 This check still covers no power loss, clock step, full disk or partial partition; `verify` and the simulation do. Nothing here combined overload with faults, used separate machines, or ran Google's Python or Java client. Overload was not repeated after 259c224.
+
+## The check after 0.2.0
+
+A fourth model, which had written none of the code, wrote a new recorder of about 400 lines with [the same method](#method). It checked cluster time, the gateway, ingestion, standbys, the supervisor, short leases, the asynchronous journal, the new scan merge, snapshots and aggregates.
+
+The load has two tables with a TTL of 30 days, one of them `MILLIS`. Client timestamps are 20 minutes from expiry, so a clock that jumps shows as loss. Half of the row writes use Google's Go client with its default retries, through the gateway. Three writers have clocks that are wrong by up to 25 years. A row with an unknown outcome gets no further write.
+
+| Promise | Check |
+| --- | --- |
+| P1, P2, P5 and the data model | Every read and result matches the model: versions, all deletes, conditions, increments and appends. In some runs values reach 400 KB, and rows thousands of columns. |
+| P3; selections; multi-scans and aggregates | Order, range and limit, in both directions, with seven selections. An omitted row counts as read. |
+| P4 | Readers with their own route caches run while owners are cut off or paused. The longest write is recorded. |
+| At most once; a definite error has no effect | Shared counters give unique values in real-time order. Failed writes are left out of the model. |
+| A batch's entries of one row apply in order | Batches repeat rows, through both APIs. |
+| Ingestion, range deletes and range restores are one write per row | They take part in each row's sequence. |
+| A snapshot is one instant; undrop keeps every write | No included write began after an excluded one was acknowledged. A restored table is dropped under increments, undropped and compared. |
+| No single clock matters; `MILLIS` has whole milliseconds | Every timestamp is checked. One column mixes client and server timestamps. |
+
+On one machine, the faults were kills of one to three servers, of the leader and of all nodes; kills during a drain or clean stop; pauses, throttling and isolation; empty and old server disks; and clock steps. Some runs paused compaction and flushed continuously. On nine virtual machines, they were power losses of one node, all servers and all nodes, partial and one-way partitions, a slow disk, and stepped system clocks.
+
+**It can fail.** A build without the read's lease and ownership check gave 18 violations in 90 s. Each run also adds about 190 lost writes to its record, and detected all.
+
+| | Earlier commits | `de16bc7` and `d2a3f09`, whose nodes have the same code | Nine machines: `1794192`; `de16bc7` |
+| --- | --- | --- | --- |
+| Runs of 75 to 300 s | 23 | 10 | 1; 1 |
+| Violations | 0 | 0 | 0; 0 |
+| Acknowledged row writes | 9,650,938 | 4,015,041 | 407,514; 360,748 |
+| Rows compared with the model | 66 million | 31 million | 3.0; 3.4 million |
+| Faults; clock steps | 708; 403 | 277; 145 | 14 power losses and 4 steps in all |
+| Snapshots restored, dropped and undropped | 215 | 198 | 0; 17 |
+| Longest write, on a shared machine in the first two columns | 6.9 s | 7.2 s | 4.8; 4.1 s |
+
+One further run on the nine machines failed, by design of the data model. It removed the gap of 150 ms that the other two kept between server and client timestamps in one column. Server timestamps were about 50 ms ahead of the client's clock, and hid its later writes. Likewise, in a `MICROS` table an increment hid a following `Set(bigtable.Now())` 26 times in 1,000, because that client rounds down to milliseconds. The README now states this beside the promises.
+
+### Findings
+
+These came from repeating the known faults of 0.2.0 by commands and small programs, with other sizes and shapes.
+
+| Finding | Cause | Fix and test |
+| --- | --- | --- |
+| A 0.2.0 client that raised `max_versions` expired the cells that `min_versions` kept. | It sends the family without that field. | An alteration keeps the field unless the client knows it. `TestClientThatPredatesMinVersionsDoesNotResetThem` |
+| `table alter --ttl 18m` needed no confirmation on a table that was just loaded. | No cell was that old yet. | The search looks three hours ahead. `checkDestructiveCommands` |
+| Eight reads of a row with 1.5 million columns took a gateway with 512 MiB to 2,337 MiB. | It reserved memory after decoding. | It reserves first, and refuses a row that cannot fit. Sixteen reads of a million columns peak at 539 MiB. `TestCellsOfWideRowAreReservedBeforeDecoding` |
+| An interrupted bulk import had committed 5,000 rows and recorded 993. Resuming would undo their deletion. | Cancellation abandoned the commits in flight. | [It waits for them](parallel-import.md#splits-and-resuming). `TestInterruptedBulkImportResumes` |
+| Events in `status` were dated two days ahead. | They used the leader's wall clock. | They use cluster time. `server/clock_test.go` |
+
+A cluster of 0.2.0 was killed with unflushed writes, range deletes, a split, a merge and a dropped family. Its export of 113,178 rows was identical after the upgrade, after a second crash and after a compaction. The 0.2.0 commands worked against the new nodes, and each release restored a backup of 0.2.0.
+
+With compaction paused, repeated flushes, splits and merges left one region with a file count of 8,421. Its answers were right; the growth was not investigated.
+
+### The reductions in the checker of `verify`
+
+None can hide a violation. This was decided by reading.
+
+- Commits `4ae0021`, `81b19d1` and `0fe995e` shorten an unknown write's interval, fix it as never applied, or refuse an order. Every order that remains is valid for the full history, so an error in them can only be a false alarm.
+- Commit `b6ddb82` drops a read whose interval contains that of a kept read with an equal result. Any valid order can take the dropped read directly after the kept one.
+
+### Not covered
+
+Peak load; TLS under faults; a crash of the gateway; lost coordinator disks; full disks; slow DNS, container limits, suspension and a failed sync; regions that 0.2.0 left with a future clock or request id. Three attempts to leave a log tail with one copy produced none that a read could see. The simulated power loss keeps `O_DIRECT` writes, so it tests the files and the metastore, but not the log's cache flush.
