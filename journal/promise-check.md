@@ -177,7 +177,7 @@ This check still covers no power loss, clock step, full disk or partial partitio
 
 ## The check after 0.2.0
 
-A fourth model, which had written none of the code, wrote a new recorder of about 400 lines with [the same method](#method). It checked cluster time, the gateway, ingestion, standbys, the supervisor, short leases, the asynchronous journal, the new scan merge, snapshots and aggregates.
+A fourth model, which had written none of the code, wrote a new recorder of about 470 lines with [the same method](#method). It checked cluster time, the gateway, ingestion, standbys, the supervisor, short leases, the asynchronous journal, the new scan merge, snapshots and aggregates.
 
 The load has two tables with a TTL of 30 days, one of them `MILLIS`. Client timestamps are 20 minutes from expiry, so a clock that jumps shows as loss. Half of the row writes use Google's Go client with its default retries, through the gateway. Three writers have clocks that are wrong by up to 25 years. A row with an unknown outcome gets no further write.
 
@@ -222,7 +222,7 @@ These came from repeating the known faults of 0.2.0 by commands and small progra
 
 A cluster of 0.2.0 was killed with unflushed writes, range deletes, a split, a merge and a dropped family. Its export of 113,178 rows was identical after the upgrade, after a second crash and after a compaction. The 0.2.0 commands worked against the new nodes, and each release restored a backup of 0.2.0.
 
-With compaction paused, repeated flushes, splits and merges left one region with a file count of 8,421. Its answers were right; the growth was not investigated.
+With compaction paused, a region reached 531 files in an early run, and 3,223 to 8,421 in four later runs that also restored ranges from recent snapshots. Each restore probably adds a reference to every file of the snapshot that covers the range; that was not confirmed. The answers were right.
 
 ### The reductions in the checker of `verify`
 
