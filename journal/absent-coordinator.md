@@ -62,6 +62,8 @@ Single runs on a shared 32-core machine: four servers, an almost empty cluster o
 
 The 23 s are the price of the exclusion: without one, Raft would elect a leader at once.
 
+A clean restart of one of the two during that wait removed their proof, and the cluster needed an operator; `verify` found it. The stop now waits, for at most 25 s, until they have started the new group. Storing the proof instead would not work, because the disk that holds it may be an old one.
+
 ## What still waits
 
 - Two crashes so close together that no exclusion was committed. The survivor cannot tell that from having been cut off while the others wrote.

@@ -19,6 +19,8 @@ The relay withholds bytes instead of closing connections, because a reset is the
 
 The first lookup asked the kernel for a dump of all sockets and listed every node's descriptors, once per link. An idle cluster hid the cost. With eight clusters on four cores, the 130 links of each looked up their dialers at once when a cut began, the links that were not cut stalled, and their timeouts opened further links: five of eight `verify` runs stayed unavailable for 30 s. An exact socket lookup and one shared listing removed the stall.
 
+The overlay's probes brought it back, in one `verify` run of 200. A socket that closed while its lookup waited was in no listing, so each caused another. Once that queue exceeded a probe's timeout, every new socket closed in it. Lookups now share any listing that began after them. With 25 ms added to each listing, one of three runs of link matrices showed the same collapse before this change, and none of three after it.
+
 The relay adds a hop to each replicated write. `bench` therefore uses it only when the workload has an `isolate` fault, and `cluster up --direct` leaves it out.
 
 A full disk is injected the same way, from outside: the node's file size limit is set to zero.

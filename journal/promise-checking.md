@@ -17,6 +17,18 @@ P1 to P5 have to be checked on real processes under faults, from calls and repli
 
 The alternatives were reasoned about, not built.
 
+## Bounding the search
+
+Three shapes of history made the search exponential, so that a correct run could end as `undecided`. Each remedy only excludes orders, and so cannot accept an invalid history. `TestVerdictEqualsThatOfASearchWithoutReductions` compares the verdicts with a plain search on 3,000 random histories, without batches.
+
+| Shape | Remedy | Steps of the model |
+| --- | --- | --- |
+| Unknown appends that had applied were tried in every order | A replied list fixes each one's result | over 660,000 in one seed; now under 30,000 |
+| Every subset of two overlapping batches was tried | An entry may not skip an earlier acknowledged one | 1,100,000 in one seed; now under 30,000 |
+| Each unknown increment or delete doubled the search until the end of the history | Searches that limit a write's delay to 1 ms, 0.25, 1, 4 and 16 s run first; only the unlimited one refutes | A synthetic history with 300 of them gets a verdict |
+
+The third was the first guess, but the two slow rows in about 1,700 instrumented seeds were of the other shapes. A history that is invalid and has dozens of unknown increments of one row still ends as `undecided`, which fails the run.
+
 ## Removing one safeguard at a time
 
 Each change was made alone in a scratch copy; the product has no such switch. `verify` ran seed 1 for 60 s, and the simulation ran seeds 1 to 200.
@@ -64,3 +76,13 @@ All are of 60 s with distinct seeds, up to ten at a time on a shared, overloaded
 Between the relay fix and those, 146 runs on earlier versions of the system and the load found no wrong answer. Three of them used the race detector, 12 had only partitions and full disks, and 12 concentrated on the coordinators.
 
 Two of the 146, seeds 1012 and 1013, broke the 30 s limit. Both included a kill of all nodes while the machine's load average was 300 on 32 cores, and the cluster ran at low priority: starting its eight processes took 12 to 17 s. The limit is unchanged. The injector now starts the nodes together, and the later runs had normal priority.
+
+With standbys, the supervisor, ingestion and snapshots, seeds 1 to 100 ran for 60 s, four at a time on virtual machines of 8 cores. Every fifth used `--api bigtable`. No run had a wrong answer or a lost write.
+
+| Code | Operations | Failed seeds | Longest wait of the others |
+| --- | --- | --- | --- |
+| `61858b2` | 4,280,623 | 7: a coordinator's clean restart [stopped the cluster](absent-coordinator.md#figures) | 15 s |
+| `de16bc7` | 4,216,789 | 36: [the fault relay](local-partitions.md) stalled links that were not cut | 11 s |
+| `d2a3f09` | 4,343,265 | none | 26 s in seed 7, and then 15 s; the median run's was 5.4 s |
+
+In about one run of 15, a coordinator lost its vote before the first fault. The wrong guess was a stall of the machine; the same seeds and coordinators recurred. `verify` pauses a node while it copies its disk for `old_disk`, and records no event for that. On those machines the first copy evidently took over 2 s. Seed 7 then kills a second coordinator and restarts the third.

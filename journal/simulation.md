@@ -58,3 +58,12 @@ The code and the fault mix changed between sweeps, so a seed number in two rows 
 | The same, with drains, size splits and `--small-logs` | 900 | 1 of the second bug |
 | After the second fix | 3,361 | 1 of the third bug |
 | After the third fix (`a3e8f3b`) | 2,579, and 1,001 with `--small-logs` | none |
+| With standbys, the supervisor and ingestion (`61858b2`) | 1 to 10,013, 20009 and 820958 | 1: seed 3781 |
+| `de16bc7` | the same | none |
+| `d2a3f09` | the same | none |
+
+Each of the last three took under 150 s on 136 cores.
+
+In seed 3781 a batch [abandoned a row's mutations](batch-order.md), as documented, but with an error that no caller could identify, so the checker reported it. It is now `ErrUnresolvedRow`. The load accepts it only beside an unknown outcome of that row in that batch, and the write must never apply.
+
+Beside each of those sweeps, the plain tests ran repeatedly: `TestFixedSeeds` 12 to 14 times, and the scripted tests with 12 seeds, about 1,000 cases in all. One was flaky, 4 times on `de16bc7`. `TestServerRemovedUnderFaultsLeavesThreeCopies` assumed that a removal is validated before the concurrent fault; otherwise the leader rightly refuses to leave two live machines. The test now repeats the request, which must still succeed.
