@@ -37,6 +37,8 @@ func WaitForTick(ctx context.Context, interval time.Duration) bool {
 
 // GetTimeUntilTick returns how long WaitForTick would sleep.
 func GetTimeUntilTick(interval time.Duration) time.Duration {
-	phase := (time.Since(tickOrigin)%interval + interval) % interval // virtual time precedes tickOrigin
+	// The phase counts from the Unix epoch, so that no interval's ticks in virtual
+	// time depend on when the process started.
+	phase := (time.Duration(tickOrigin.UnixNano()) + time.Since(tickOrigin)) % interval
 	return interval - phase
 }
