@@ -95,6 +95,7 @@ One entry for each key decision: the problem, every option tried with its number
 
 - [The load generator](load-generator.md)
 - [The baseline](baseline.md)
+- [The whole workloads at production depth](production-depth.md)
 - [Load per server core](server-capacity.md)
 - [Data ten times the memory budget](larger-than-memory.md)
 - [Scanned rows per server core](scan-cost.md)
