@@ -50,7 +50,7 @@ The last row was 1,062 to 1,232 ms at first. A grantor paced its metastore reads
 
 ## Soaks
 
-All ran on one shared machine, and none had a false failover. Each is shorter than the hour that would be convincing, and none used separate machines.
+None had a false failover. Each is shorter than the hour that would be convincing, and all but the last ran on one shared machine.
 
 | Condition | Duration | Remaining lease: minimum, median, maximum |
 | --- | --- | --- |
@@ -58,6 +58,9 @@ All ran on one shared machine, and none had a false failover. Each is shorter th
 | Five idle servers and the coordinators on one core; 8 to 100 busy loops start at once and run for 20 s of each minute | 10 minutes | |
 | Six servers and the coordinators on one core; 12,000 concurrent requests for 40 s of every 70 | 14 minutes | |
 | Six servers behind a TUN device that drops 1% of packets and delays each by 0 to 20 ms, in each direction | 30 minutes | 188, 332, 778 ms |
+| Six servers and three coordinators on separate two-core machines, with TLS, at 2f30be2. Each machine loses 1% of what it sends and delays it by 0 to 20 ms. `kobalt-tenth.json` at a fifth of its rate | 15 minutes | |
+
+In the last soak no server was evicted as slow, and no request failed or was wrong. Each server switched log segments 125 to 133 times. The 800 small regions had 5,868 flushes and 5,815 compactions, one of each about every two minutes, which is far more than their writes need. The reclaiming of deleted rows is the suspected cause; it was not traced.
 
 ## Scale
 
