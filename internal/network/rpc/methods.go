@@ -28,6 +28,12 @@ const (
 	MethodGetCounters Method = 21
 )
 
+// Transfers of backup files, also on the client port.
+const (
+	MethodBeginTransfer    Method = 32
+	MethodContinueTransfer Method = 33
+)
+
 // Calls to a coordinator, in package noderpc.
 const (
 	MethodPollCatalog        Method = 40

@@ -56,6 +56,10 @@ type AdminRequest struct {
 	//	*AdminRequest_DropSnapshot
 	//	*AdminRequest_ListSnapshots
 	//	*AdminRequest_RestoreSnapshot
+	//	*AdminRequest_BeginBackup
+	//	*AdminRequest_FinishImport
+	//	*AdminRequest_BeginRestore
+	//	*AdminRequest_RenewSnapshot
 	//	*AdminRequest_ListAuditRecords
 	//	*AdminRequest_AuditDeletions
 	//	*AdminRequest_GetQuorumStatus
@@ -319,6 +323,42 @@ func (x *AdminRequest) GetRestoreSnapshot() *RestoreSnapshot {
 	return nil
 }
 
+func (x *AdminRequest) GetBeginBackup() string {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_BeginBackup); ok {
+			return x.BeginBackup
+		}
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetFinishImport() string {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_FinishImport); ok {
+			return x.FinishImport
+		}
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetBeginRestore() *BeginRestore {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_BeginRestore); ok {
+			return x.BeginRestore
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetRenewSnapshot() *RenewSnapshot {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_RenewSnapshot); ok {
+			return x.RenewSnapshot
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetListAuditRecords() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_ListAuditRecords); ok {
@@ -444,6 +484,23 @@ type AdminRequest_RestoreSnapshot struct {
 	RestoreSnapshot *RestoreSnapshot `protobuf:"bytes,35,opt,name=restore_snapshot,json=restoreSnapshot,proto3,oneof"`
 }
 
+type AdminRequest_BeginBackup struct {
+	// These two hold the name of a temporary snapshot.
+	BeginBackup string `protobuf:"bytes,50,opt,name=begin_backup,json=beginBackup,proto3,oneof"`
+}
+
+type AdminRequest_FinishImport struct {
+	FinishImport string `protobuf:"bytes,51,opt,name=finish_import,json=finishImport,proto3,oneof"`
+}
+
+type AdminRequest_BeginRestore struct {
+	BeginRestore *BeginRestore `protobuf:"bytes,52,opt,name=begin_restore,json=beginRestore,proto3,oneof"`
+}
+
+type AdminRequest_RenewSnapshot struct {
+	RenewSnapshot *RenewSnapshot `protobuf:"bytes,53,opt,name=renew_snapshot,json=renewSnapshot,proto3,oneof"`
+}
+
 type AdminRequest_ListAuditRecords struct {
 	ListAuditRecords *Empty `protobuf:"bytes,42,opt,name=list_audit_records,json=listAuditRecords,proto3,oneof"`
 }
@@ -503,6 +560,14 @@ func (*AdminRequest_ListSnapshots) isAdminRequest_Operation() {}
 
 func (*AdminRequest_RestoreSnapshot) isAdminRequest_Operation() {}
 
+func (*AdminRequest_BeginBackup) isAdminRequest_Operation() {}
+
+func (*AdminRequest_FinishImport) isAdminRequest_Operation() {}
+
+func (*AdminRequest_BeginRestore) isAdminRequest_Operation() {}
+
+func (*AdminRequest_RenewSnapshot) isAdminRequest_Operation() {}
+
 func (*AdminRequest_ListAuditRecords) isAdminRequest_Operation() {}
 
 func (*AdminRequest_AuditDeletions) isAdminRequest_Operation() {}
@@ -518,11 +583,12 @@ type AdminResponse struct {
 	Regions        []*RegionStatus `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	Status         *ClusterStatus  `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// Of declare_gone: what the declaration can lose.
-	Consequence   string            `protobuf:"bytes,4,opt,name=consequence,proto3" json:"consequence,omitempty"`
-	Snapshots     []*SnapshotStatus `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	AuditRecords  []*AuditRecord    `protobuf:"bytes,10,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Consequence       string             `protobuf:"bytes,4,opt,name=consequence,proto3" json:"consequence,omitempty"`
+	Snapshots         []*SnapshotStatus  `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	AuditRecords      []*AuditRecord     `protobuf:"bytes,10,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	TemporarySnapshot *TemporarySnapshot `protobuf:"bytes,20,opt,name=temporary_snapshot,json=temporarySnapshot,proto3" json:"temporary_snapshot,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -593,6 +659,13 @@ func (x *AdminResponse) GetSnapshots() []*SnapshotStatus {
 func (x *AdminResponse) GetAuditRecords() []*AuditRecord {
 	if x != nil {
 		return x.AuditRecords
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetTemporarySnapshot() *TemporarySnapshot {
+	if x != nil {
+		return x.TemporarySnapshot
 	}
 	return nil
 }
@@ -1911,7 +1984,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\x99\r\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xec\x0e\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -1944,12 +2017,16 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0fcreate_snapshot\x18  \x01(\tH\x00R\x0ecreateSnapshot\x12%\n" +
 	"\rdrop_snapshot\x18! \x01(\tH\x00R\fdropSnapshot\x12;\n" +
 	"\x0elist_snapshots\x18\" \x01(\v2\x12.regiondb.v1.EmptyH\x00R\rlistSnapshots\x12I\n" +
-	"\x10restore_snapshot\x18# \x01(\v2\x1c.regiondb.v1.RestoreSnapshotH\x00R\x0frestoreSnapshot\x12B\n" +
+	"\x10restore_snapshot\x18# \x01(\v2\x1c.regiondb.v1.RestoreSnapshotH\x00R\x0frestoreSnapshot\x12#\n" +
+	"\fbegin_backup\x182 \x01(\tH\x00R\vbeginBackup\x12%\n" +
+	"\rfinish_import\x183 \x01(\tH\x00R\ffinishImport\x12@\n" +
+	"\rbegin_restore\x184 \x01(\v2\x19.regiondb.v1.BeginRestoreH\x00R\fbeginRestore\x12C\n" +
+	"\x0erenew_snapshot\x185 \x01(\v2\x1a.regiondb.v1.RenewSnapshotH\x00R\rrenewSnapshot\x12B\n" +
 	"\x12list_audit_records\x18* \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x10listAuditRecords\x12G\n" +
 	"\x0faudit_deletions\x18+ \x01(\v2\x1c.regiondb.v1.DeletionSummaryH\x00R\x0eauditDeletions\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
-	"\toperation\"\xbd\x02\n" +
+	"\toperation\"\x8c\x03\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
@@ -1957,7 +2034,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\vconsequence\x18\x04 \x01(\tR\vconsequence\x129\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x1b.regiondb.v1.SnapshotStatusR\tsnapshots\x12=\n" +
 	"\raudit_records\x18\n" +
-	" \x03(\v2\x18.regiondb.v1.AuditRecordR\fauditRecords\"<\n" +
+	" \x03(\v2\x18.regiondb.v1.AuditRecordR\fauditRecords\x12M\n" +
+	"\x12temporary_snapshot\x18\x14 \x01(\v2\x1e.regiondb.v1.TemporarySnapshotR\x11temporarySnapshot\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
@@ -2118,16 +2196,19 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*Empty)(nil),             // 26: regiondb.v1.Empty
 	(*Settings)(nil),          // 27: regiondb.v1.Settings
 	(*RestoreSnapshot)(nil),   // 28: regiondb.v1.RestoreSnapshot
-	(*DeletionSummary)(nil),   // 29: regiondb.v1.DeletionSummary
-	(*SnapshotStatus)(nil),    // 30: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),       // 31: regiondb.v1.AuditRecord
-	(*Family)(nil),            // 32: regiondb.v1.Family
-	(Server_State)(0),         // 33: regiondb.v1.Server.State
-	(Right)(0),                // 34: regiondb.v1.Right
-	(*Route)(nil),             // 35: regiondb.v1.Route
-	(*RegionReport)(nil),      // 36: regiondb.v1.RegionReport
-	(*Server)(nil),            // 37: regiondb.v1.Server
-	(*RetentionStatus)(nil),   // 38: regiondb.v1.RetentionStatus
+	(*BeginRestore)(nil),      // 29: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),     // 30: regiondb.v1.RenewSnapshot
+	(*DeletionSummary)(nil),   // 31: regiondb.v1.DeletionSummary
+	(*SnapshotStatus)(nil),    // 32: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),       // 33: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil), // 34: regiondb.v1.TemporarySnapshot
+	(*Family)(nil),            // 35: regiondb.v1.Family
+	(Server_State)(0),         // 36: regiondb.v1.Server.State
+	(Right)(0),                // 37: regiondb.v1.Right
+	(*Route)(nil),             // 38: regiondb.v1.Route
+	(*RegionReport)(nil),      // 39: regiondb.v1.RegionReport
+	(*Server)(nil),            // 40: regiondb.v1.Server
+	(*RetentionStatus)(nil),   // 41: regiondb.v1.RetentionStatus
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
@@ -2149,39 +2230,42 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	26, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
 	26, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
 	28, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	26, // 19: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
-	29, // 20: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
-	26, // 21: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	11, // 22: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	14, // 23: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	18, // 24: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	30, // 25: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	31, // 26: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	32, // 27: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	22, // 28: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	32, // 29: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	23, // 30: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	24, // 31: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	33, // 32: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	11, // 33: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
-	34, // 34: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	35, // 35: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	36, // 36: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	37, // 37: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	16, // 38: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	15, // 39: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	17, // 40: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	27, // 41: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	12, // 42: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
-	38, // 43: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	19, // 44: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	20, // 45: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	25, // 46: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	29, // 19: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
+	30, // 20: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
+	26, // 21: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	31, // 22: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	26, // 23: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	11, // 24: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	14, // 25: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	18, // 26: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	32, // 27: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	33, // 28: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	34, // 29: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	35, // 30: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	22, // 31: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	35, // 32: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	23, // 33: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	24, // 34: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	36, // 35: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	11, // 36: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
+	37, // 37: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	38, // 38: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	39, // 39: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	40, // 40: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	16, // 41: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	15, // 42: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	17, // 43: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	27, // 44: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	12, // 45: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
+	41, // 46: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	19, // 47: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	20, // 48: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	25, // 49: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -2190,6 +2274,7 @@ func file_regiondb_v1_admin_proto_init() {
 		return
 	}
 	file_regiondb_v1_audit_proto_init()
+	file_regiondb_v1_backup_proto_init()
 	file_regiondb_v1_control_proto_init()
 	file_regiondb_v1_metadata_proto_init()
 	file_regiondb_v1_snapshot_proto_init()
@@ -2215,6 +2300,10 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_DropSnapshot)(nil),
 		(*AdminRequest_ListSnapshots)(nil),
 		(*AdminRequest_RestoreSnapshot)(nil),
+		(*AdminRequest_BeginBackup)(nil),
+		(*AdminRequest_FinishImport)(nil),
+		(*AdminRequest_BeginRestore)(nil),
+		(*AdminRequest_RenewSnapshot)(nil),
 		(*AdminRequest_ListAuditRecords)(nil),
 		(*AdminRequest_AuditDeletions)(nil),
 		(*AdminRequest_GetQuorumStatus)(nil),

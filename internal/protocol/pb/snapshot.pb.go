@@ -30,6 +30,8 @@ const (
 	// Its parts cover the key space exactly once.
 	Snapshot_STATE_READY    Snapshot_State = 1
 	Snapshot_STATE_DELETING Snapshot_State = 2
+	// A restore of a backup is storing its parts. STATE_READY follows.
+	Snapshot_STATE_IMPORTING Snapshot_State = 3
 )
 
 // Enum value maps for Snapshot_State.
@@ -38,11 +40,13 @@ var (
 		0: "STATE_CREATING",
 		1: "STATE_READY",
 		2: "STATE_DELETING",
+		3: "STATE_IMPORTING",
 	}
 	Snapshot_State_value = map[string]int32{
-		"STATE_CREATING": 0,
-		"STATE_READY":    1,
-		"STATE_DELETING": 2,
+		"STATE_CREATING":  0,
+		"STATE_READY":     1,
+		"STATE_DELETING":  2,
+		"STATE_IMPORTING": 3,
 	}
 )
 
@@ -137,7 +141,11 @@ type Snapshot struct {
 	// Cluster time at the start of the last attempt to cut.
 	UnixMicroseconds int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	// Why the attempt before it failed; empty once the snapshot is ready.
-	LastError     string `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	LastError string `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// It belongs to a backup or a restore, and is deleted unless that renews it.
+	IsTemporary bool `protobuf:"varint,20,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	// The parts of an import have consecutive ids from this one, in key order.
+	FirstPartId   uint64 `protobuf:"varint,21,opt,name=first_part_id,json=firstPartId,proto3" json:"first_part_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +220,20 @@ func (x *Snapshot) GetLastError() string {
 		return x.LastError
 	}
 	return ""
+}
+
+func (x *Snapshot) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
+}
+
+func (x *Snapshot) GetFirstPartId() uint64 {
+	if x != nil {
+		return x.FirstPartId
+	}
+	return 0
 }
 
 // SnapshotPart is one region at the cut. Only its replica lists change.
@@ -894,7 +916,7 @@ var File_regiondb_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\x99\x02\n" +
+	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\xf5\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -902,11 +924,14 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\v2\x12.regiondb.v1.TableR\x05table\x12+\n" +
 	"\x11unix_microseconds\x18\x05 \x01(\x03R\x10unixMicroseconds\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x06 \x01(\tR\tlastError\"@\n" +
+	"last_error\x18\x06 \x01(\tR\tlastError\x12!\n" +
+	"\fis_temporary\x18\x14 \x01(\bR\visTemporary\x12\"\n" +
+	"\rfirst_part_id\x18\x15 \x01(\x04R\vfirstPartId\"U\n" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
-	"\x0eSTATE_DELETING\x10\x02\"\x98\x01\n" +
+	"\x0eSTATE_DELETING\x10\x02\x12\x13\n" +
+	"\x0fSTATE_IMPORTING\x10\x03\"\x98\x01\n" +
 	"\fSnapshotPart\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x04R\n" +
 	"snapshotId\x12\x1b\n" +
