@@ -11,6 +11,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
+// A restore that would leave more than maxRestoredFileCount files merges those of its source.
+// Otherwise each restore from a recent snapshot would double a region's files.
+const maxRestoredFileCount = 64
+
 // RestoreRange replaces the part of keys in the region, which must contain keys.Start,
 // by the rows of source. It is an ingestion whose file deletes that range, and whose
 // manifest lists the files of source above it. commit stores that manifest, on the
@@ -53,8 +57,9 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 	}
 	linked := linkedFiles{references: source.Files, timestampMark: source.TimestampMark, commit: commit}
 	var rewritten *outputFile
-	if source.SchemaChange != nil {
-		// Only the oldest files of a manifest can be read under earlier limits.
+	hasTooManyFiles := len(source.Files) > 1 && len(r.GetManifest().Files)+len(source.Files) > maxRestoredFileCount
+	// Only the oldest files of a manifest can be read under earlier limits.
+	if source.SchemaChange != nil || hasTooManyFiles {
 		if rewritten, err = r.rewriteFiles(ingestion.ctx, source); err != nil {
 			return nil, err
 		}
