@@ -11,17 +11,27 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
+// A purge is a full compaction for tombstones that hide less than 1/hiddenShare of a region.
+// The less they hide, the longer it waits for more of them:
+//
+//	hidden share of the region   due
+//	1/purgedShare                at once
+//	1/bulkShare                  when the deletions in the region have ended
+//	less                         when those in all of the table's regions here have ended
+//
+// Deletions that are scattered over a table leave long pauses in each region, so such a
+// pause alone must not cause a rewrite.
 const (
-	// Unflushed range tombstones are measured at most once per measurementInterval.
-	measurementInterval = 10 * time.Second
-	// A purge is a full compaction for tombstones that hide less than 1/hiddenShare of a
-	// region. It is due if they hide 1/purgedShare, or when the region has had no deletion
-	// for minPurgeDelay plus its size at purgeBytesPerSecond.
-	purgedShare   = 16
+	purgedShare, bulkShare = 16, 128
+	// Deletions have ended after minPurgeDelay plus the region's size at purgeBytesPerSecond.
 	minPurgeDelay = 30 * time.Second
-	// The purges of a server share a token bucket of bytes written.
-	purgeBytesPerSecond = 2 << 20
-	purgeBurstBytes     = 4 << 30
+	// A server has one token bucket of bytes written for the purges of at least 1/bulkShare,
+	// and one for the minor ones.
+	purgeBurstBytes          = 4 << 30
+	purgeBytesPerSecond      = 2 << 20
+	minorPurgeBytesPerSecond = purgeBurstBytes / (24 * 3600)
+	// Unflushed deletions are measured at most once per measurementInterval.
+	measurementInterval = 10 * time.Second
 )
 
 // idleTimer measures for how long a counter has not changed.
@@ -45,29 +55,32 @@ func (r *Region) noteRecord(active *writeBuffer, applied *record) {
 		active.hasUnmeasuredRanges.Store(true)
 	}
 	if applied.kind == recordDeleteRange || isDelta && (delta.Flags&row.Complete != 0 || len(delta.Tombstones) > 0) {
-		active.hasDeletions.Store(true)
+		active.deletionCount.Add(1)
 		r.counters.deletionCount.Add(1)
 	}
 }
 
-// startMeasurement finds the range deletions that are worth a flush. One small log record
-// can hide a whole region, so neither the log's cap nor the memtable's size would flush it.
+// startMeasurement finds out how much the unflushed deletions of a region hide. One small log
+// record can hide a whole region, so neither the log's cap nor the memtable's size would flush it.
 func (s *scheduler) startMeasurement(regions []*Region) {
 	if s.runningCounts[measurementJob] > 0 || s.engine.isCompactionPaused.Load() {
 		return
 	}
 	for _, r := range regions {
-		if set := r.sources.Load(); set != nil && set.active.hasUnmeasuredRanges.Load() &&
-			time.Since(r.schedule.measurementTime) >= measurementInterval && r.getBufferState().isWritable {
+		set, schedule := r.sources.Load(), &r.schedule
+		hasPaused := schedule.deletions.count != schedule.measuredDeletionCount && schedule.deletions.idleDuration >= minPurgeDelay
+		if set != nil && (hasPaused || set.active.hasUnmeasuredRanges.Load()) &&
+			time.Since(schedule.measurementTime) >= measurementInterval && r.getBufferState().isWritable {
 			set.active.hasUnmeasuredRanges.Store(false)
-			r.schedule.measurementTime = time.Now()
-			s.startJob(r, measurementJob, r.flushLargeRangeDeletions)
+			schedule.measurementTime, schedule.measuredDeletionCount = time.Now(), schedule.deletions.count
+			s.startJob(r, measurementJob, r.measureDeletions)
 			return
 		}
 	}
 }
 
-func (r *Region) flushLargeRangeDeletions() error {
+// measureDeletions sets the hiddenBytes of the active buffer, and flushes it if a purge is due at once.
+func (r *Region) measureDeletions() error {
 	set, _ := r.acquireSources()
 	if set == nil {
 		return ErrClosed
@@ -78,11 +91,26 @@ func (r *Region) flushLargeRangeDeletions() error {
 	snapshot.Reset(&set.active.table, set.active.lastTimestamp)
 	r.mutex.Unlock()
 	var outline merge.Outline
-	err := snapshot.GetOutline(&merge.Request{Selection: &row.Selection{}}, &outline)
-	if err != nil || !isWorthReclaiming(estimateHiddenBytes(set.files, 0, outline.RangeTombstones), sumReferencedBytes(set.manifest.Files), purgedShare) {
+	if err := snapshot.GetOutline(&merge.Request{Selection: &row.Selection{}}, &outline); err != nil {
 		return err
 	}
+	hiddenBytes := estimateHiddenBytes(set.files, set.active.deletionCount.Load(), outline.RangeTombstones)
+	set.active.hiddenBytes.Store(hiddenBytes)
+	if !isWorthReclaiming(hiddenBytes, sumReferencedBytes(set.manifest.Files), purgedShare) {
+		return nil
+	}
 	return r.flushMemtables(r.engine.lifetime, true)
+}
+
+// getTableIdleDurations returns for how long the regions of each table have had no deletion.
+func getTableIdleDurations(regions []*Region) map[uint64]time.Duration {
+	durations := map[uint64]time.Duration{}
+	for _, r := range regions {
+		if shortest, isListed := durations[r.tableID]; !isListed || r.schedule.deletions.idleDuration < shortest {
+			durations[r.tableID] = r.schedule.deletions.idleDuration
+		}
+	}
+	return durations
 }
 
 // startPurge starts the purge that frees the largest share of its region, if no
@@ -93,14 +121,17 @@ func (s *scheduler) startPurge(regions []*Region) {
 	}
 	var chosen *Region
 	now, largestShare, writtenBytes := time.Now(), -1.0, uint64(0)
+	tableIdleDurations := getTableIdleDurations(regions)
 	for _, r := range regions {
 		set := r.sources.Load()
 		if set == nil || !r.schedule.jobs[compactionJob].canStart(now) {
 			continue
 		}
-		hiddenBytes, totalBytes := sumHiddenBytes(set.manifest.Files), sumReferencedBytes(set.manifest.Files)
-		hasEnded := r.schedule.deletions.idleDuration >= minPurgeDelay+time.Duration(totalBytes/purgeBytesPerSecond)*time.Second
-		isDue := isWorthReclaiming(hiddenBytes, totalBytes, purgedShare) || hasEnded && (hiddenBytes > 0 || set.active.hasDeletions.Load())
+		hiddenBytes, totalBytes := sumHiddenBytes(set.manifest.Files)+set.active.hiddenBytes.Load(), sumReferencedBytes(set.manifest.Files)
+		delay := minPurgeDelay + time.Duration(totalBytes/purgeBytesPerSecond)*time.Second
+		isDue := isWorthReclaiming(hiddenBytes, totalBytes, purgedShare) ||
+			isWorthReclaiming(hiddenBytes, totalBytes, bulkShare) && r.schedule.deletions.idleDuration >= delay ||
+			(hiddenBytes > 0 || set.active.deletionCount.Load() > 0) && tableIdleDurations[r.tableID] >= delay
 		if share := float64(hiddenBytes) / float64(totalBytes+1); isDue && share > largestShare && r.getBufferState().isWritable {
 			chosen, largestShare, writtenBytes = r, share, totalBytes-min(hiddenBytes, totalBytes)
 		}
@@ -108,7 +139,11 @@ func (s *scheduler) startPurge(regions []*Region) {
 	if chosen == nil {
 		return
 	}
-	hasBudget := s.purgeLimiter.AllowN(now, int(min(writtenBytes, purgeBurstBytes)))
+	limiter := s.purgeLimiter
+	if largestShare < 1.0/bulkShare {
+		limiter = s.minorPurgeLimiter
+	}
+	hasBudget := limiter.AllowN(now, int(min(writtenBytes, purgeBurstBytes)))
 	if hasBudget {
 		s.startJob(chosen, compactionJob, chosen.purgeDeletedRows)
 	}

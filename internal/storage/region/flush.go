@@ -71,7 +71,7 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	snapshot.Reset(&frozen.table, frozen.lastTimestamp)
 	job := fileJob{
 		set: set, inputs: []merge.Source{&snapshot}, olderCount: len(set.files), timestamp: frozen.lastTimestamp, isPaced: isPaced,
-		hasDeletions: frozen.hasDeletions.Load(),
+		hasDeletions: frozen.deletionCount.Load() > 0,
 	}
 	if err := decodeRequestBlock(frozen.requests.data, horizon.floor, horizon.skipForgotten(job.requests.addEntry)); err != nil {
 		return err

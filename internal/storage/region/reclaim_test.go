@@ -171,3 +171,53 @@ func TestJobsAndPinnedMemtablesAreCharged(t *testing.T) {
 		require.Zero(t, counters.RetiredBytes+counters.JobBytes+counters.MemtableBytes)
 	})
 }
+
+// createFilledRegions returns regions of one table, each with a file of 1,000 rows of 1,000 bytes.
+func (h *harness) createFilledRegions(regionCount int) (regions []*regiontest.Region) {
+	for range regionCount {
+		h.setRegion(h.CreateRegion(row.Range{}, newSchema(1, &pb.Family{MaxVersions: 1})))
+		for index := range 1000 {
+			h.applyOperations(formatKey(index), setCell("q", generateValue(1000)))
+		}
+		h.flushRegion()
+		regions = append(regions, h.region)
+	}
+	return regions
+}
+
+// Each region has pauses of 100 s between its deletions, but the table has none.
+func TestScatteredDeletionsArePurgedOnlyWhenTheyEnd(t *testing.T) {
+	const regionCount, deletedCount = 10, 5
+	runWithDefaultRegion(t, func(h *harness) {
+		regions := h.createFilledRegions(regionCount)
+		for index := range deletedCount {
+			for _, h.region = range regions {
+				h.applyOperations(formatKey(index), deleteRow())
+				h.runScheduler(10 * time.Second)
+			}
+		}
+		before := h.Engine.GetCounters()
+		require.Zero(h.t, before.CompactionCount)
+		require.EqualValues(h.t, regionCount, before.FlushCount)
+		h.runScheduler(time.Minute)
+		require.EqualValues(h.t, regionCount, h.Engine.GetCounters().CompactionCount)
+		require.Less(h.t, h.Engine.GetCounters().FileBytes, before.FileBytes-regionCount*(deletedCount-1)*1000)
+	})
+}
+
+func TestBulkDeletionIsPurgedAmidScatteredDeletions(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		regions := h.createFilledRegions(2)
+		initialBytes := h.getFileBytes()
+		for index := range 20 {
+			h.applyOperations(formatKey(index), deleteRow())
+		}
+		h.region = regions[0]
+		for index := range 6 {
+			h.applyOperations(formatKey(index), deleteRow())
+			h.runScheduler(10 * time.Second)
+		}
+		require.EqualValues(h.t, 1, h.Engine.GetCounters().CompactionCount)
+		require.Less(h.t, regions[1].GetReport().FileBytes, initialBytes-19*1000)
+	})
+}

@@ -35,11 +35,15 @@ type scheduler struct {
 	reservedBytes int64
 	// overdrawnBytes is a recent peak of what requests hold beyond their budget.
 	overdrawnBytes int64
-	purgeLimiter   *rate.Limiter
+
+	purgeLimiter, minorPurgeLimiter *rate.Limiter
 }
 
 func newScheduler(engine *Engine) *scheduler {
-	return &scheduler{engine: engine, results: make(chan jobResult), purgeLimiter: rate.NewLimiter(purgeBytesPerSecond, purgeBurstBytes)}
+	return &scheduler{
+		engine: engine, results: make(chan jobResult),
+		purgeLimiter: rate.NewLimiter(purgeBytesPerSecond, purgeBurstBytes), minorPurgeLimiter: rate.NewLimiter(minorPurgeBytesPerSecond, purgeBurstBytes),
+	}
 }
 
 type jobKind int
@@ -49,7 +53,7 @@ const (
 	compactionJob
 	// A warmJob loads the indexes and filters of a region that has started.
 	warmJob
-	// A measurementJob flushes range tombstones if they hide much.
+	// A measurementJob estimates what unflushed deletions hide.
 	measurementJob
 	jobKindCount
 )
@@ -58,7 +62,9 @@ type regionSchedule struct {
 	jobs              [jobKindCount]jobSchedule
 	isWarmed          bool
 	writes, deletions idleTimer
-	measurementTime   time.Time
+	// These are from the start of the last measurementJob.
+	measurementTime       time.Time
+	measuredDeletionCount uint64
 }
 
 type jobSchedule struct {

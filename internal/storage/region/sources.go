@@ -54,8 +54,11 @@ type writeBuffer struct {
 	referenceCount atomic.Int32
 	retiredAccount *atomic.Int64
 	// noteRecord sets these.
-	hasCells                          bool
-	hasDeletions, hasUnmeasuredRanges atomic.Bool
+	hasCells            bool
+	hasUnmeasuredRanges atomic.Bool
+	deletionCount       atomic.Uint64
+	// hiddenBytes is what the deletions hid of the files at the last measurement.
+	hiddenBytes atomic.Uint64
 }
 
 const noPosition = ^uint64(0)
