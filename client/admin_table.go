@@ -22,6 +22,25 @@ type Family struct {
 	TTL time.Duration
 	// MinVersions is the number of newest versions per column that do not expire.
 	MinVersions int
+	// Aggregator is fixed when the family is created, so [Table.Alter] may omit it.
+	Aggregator Aggregator
+}
+
+// Aggregator is the function that [Mutation.AddToCell] applies. The cells of a family
+// that has one are 64-bit big-endian integers.
+type Aggregator string
+
+// The aggregators. A sum wraps around.
+const (
+	AggregatorNone Aggregator = ""
+	AggregatorSum  Aggregator = "sum"
+	AggregatorMin  Aggregator = "min"
+	AggregatorMax  Aggregator = "max"
+)
+
+// listAggregators returns the aggregators, indexed by pb.Aggregator.
+func listAggregators() []Aggregator {
+	return []Aggregator{AggregatorNone, AggregatorSum, AggregatorMin, AggregatorMax}
 }
 
 // Right is a level of access to a table. Each level includes the lower ones.
@@ -164,8 +183,13 @@ func encodeFamilies(families []Family) ([]*pb.Family, error) {
 		if family.MinVersions < 0 || family.MinVersions > math.MaxInt32 {
 			return nil, fmt.Errorf("family %q has minVersions=%d, expected 0 to %d: %w", family.Name, family.MinVersions, math.MaxInt32, ErrInvalid)
 		}
+		aggregator := slices.Index(listAggregators(), family.Aggregator)
+		if aggregator < 0 {
+			return nil, fmt.Errorf("family %q has aggregator=%.64q, expected one of %q: %w", family.Name, family.Aggregator, listAggregators(), ErrInvalid)
+		}
 		encoded[index] = &pb.Family{
 			Name: family.Name, MaxVersions: uint32(family.MaxVersions), TtlMicroseconds: family.TTL.Microseconds(), MinVersions: uint32(family.MinVersions),
+			Aggregator: pb.Aggregator(aggregator),
 		}
 	}
 	return encoded, nil
@@ -175,7 +199,11 @@ func decodeTable(table *pb.Table) TableInfo {
 	info := TableInfo{ID: table.Id, Name: table.Name, Grants: map[string]Right{}, Attributes: table.Attributes}
 	for _, family := range table.Schema.GetFamilies() {
 		ttl := time.Duration(family.TtlMicroseconds) * time.Microsecond
-		info.Families = append(info.Families, Family{family.Name, int(family.MaxVersions), ttl, int(family.MinVersions)})
+		decoded := Family{Name: family.Name, MaxVersions: int(family.MaxVersions), TTL: ttl, MinVersions: int(family.MinVersions)}
+		if family.Aggregator != pb.Aggregator_AGGREGATOR_NONE {
+			decoded.Aggregator = Aggregator(formatEnum(family.Aggregator, "AGGREGATOR_"))
+		}
+		info.Families = append(info.Families, decoded)
 	}
 	for clientName, level := range table.Grants {
 		info.Grants[clientName] = Right(formatEnum(level, "RIGHT_"))

@@ -66,6 +66,12 @@ func (m *Mutation) Append(family, qualifier string, suffix []byte) *Mutation {
 	return m.addOperation(family, qualifier, row.Operation{Kind: row.Append, Value: suffix})
 }
 
+// AddToCell combines input with the version at timestamp, in Unix microseconds, by the
+// family's [Aggregator]. If that version is absent, its value becomes input.
+func (m *Mutation) AddToCell(family, qualifier string, timestamp, input int64) *Mutation {
+	return m.addOperation(family, qualifier, row.Operation{Kind: row.AddToCell, Timestamp: timestamp, Amount: input})
+}
+
 // If makes the mutation a check-and-mutate. The operations added before Else
 // apply only if condition holds, and those added after it only if it does not.
 func (m *Mutation) If(condition Condition) *Mutation {

@@ -209,8 +209,8 @@ func checkRestorable(snapshot metastore.Snapshot, table *pb.Table) error {
 	}
 	for _, family := range snapshot.Table.Schema.Families {
 		if !slices.ContainsFunc(table.Schema.Families, func(current *pb.Family) bool { return proto.Equal(current, family) }) {
-			difference = fmt.Errorf("no family %q with max_versions=%d, min_versions=%d and ttl_microseconds=%d",
-				family.Name, family.MaxVersions, family.MinVersions, family.TtlMicroseconds)
+			difference = fmt.Errorf("no family %q with max_versions=%d, min_versions=%d, ttl_microseconds=%d and %v",
+				family.Name, family.MaxVersions, family.MinVersions, family.TtlMicroseconds, family.Aggregator)
 		}
 	}
 	if difference != nil {

@@ -81,9 +81,16 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 	}
 	for _, family := range alter.GetSetFamilies() {
 		index := findFamily(family.GetName())
-		if index >= 0 && !alter.ReplacesMinVersions {
+		if index >= 0 {
+			stored := schema.Families[index]
+			if family.Aggregator != pb.Aggregator_AGGREGATOR_NONE && family.Aggregator != stored.Aggregator {
+				return rpc.Errorf(rpc.CodeInvalid, "the aggregator of family %q cannot change from %v to %v", family.Name, stored.Aggregator, family.Aggregator)
+			}
 			family = proto.CloneOf(family)
-			family.MinVersions = schema.Families[index].MinVersions
+			family.Aggregator = stored.Aggregator
+			if !alter.ReplacesMinVersions {
+				family.MinVersions = stored.MinVersions
+			}
 		}
 		if err := validateFamily(family); err != nil {
 			return err
@@ -122,6 +129,9 @@ func checkUnprotected(table *pb.Table) error {
 func validateFamily(family *pb.Family) error {
 	if err := row.ValidateFamily([]byte(family.GetName())); err != nil {
 		return rpc.Errorf(rpc.CodeInvalid, "%w", err)
+	}
+	if pb.Aggregator_name[int32(family.Aggregator)] == "" {
+		return rpc.Errorf(rpc.CodeInvalid, "family %q has the unknown aggregator %d", family.Name, family.Aggregator)
 	}
 	if family.TtlMicroseconds < 0 {
 		return rpc.Errorf(rpc.CodeInvalid, "family %q has a negative TTL of %d microseconds", family.Name, family.TtlMicroseconds)

@@ -12,16 +12,17 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const tableNameSeparator = "/tables/"
 
 // The table attributes that hold what only this API knows.
 const (
-	// millisecondsAttribute is set if the table's granularity is MILLIS.
-	millisecondsAttribute = "bigtable.v1.milliseconds"
 	// gcRuleAttributePrefix precedes a family name. The value is a GcRule.
 	gcRuleAttributePrefix = "bigtable.v1.gc_rule."
+	// valueTypeAttributePrefix precedes a family name. The value is a Type other than an aggregate.
+	valueTypeAttributePrefix = "bigtable.v1.value_type."
 )
 
 // openedTable is a table on which the caller has the right that it asked for, or
@@ -70,7 +71,7 @@ func (s *Server) openTable(ctx context.Context, resourceName string, right pb.Ri
 		}
 		attributes = info.Attributes
 	}
-	hasMilliseconds := len(attributes[millisecondsAttribute]) > 0
+	hasMilliseconds := len(attributes[row.MillisecondsAttribute]) > 0
 	return openedTable{table, func() (bool, error) { return hasMilliseconds, nil }}, nil
 }
 

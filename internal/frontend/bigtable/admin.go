@@ -39,7 +39,7 @@ func (s *adminService) CreateTable(ctx context.Context, request *adminpb.CreateT
 	if err != nil {
 		return nil, err
 	}
-	attributes[millisecondsAttribute] = encodeFlag(request.Table.GetGranularity() != adminpb.Table_MICROS)
+	attributes[row.MillisecondsAttribute] = encodeFlag(request.Table.GetGranularity() != adminpb.Table_MICROS)
 	attributes[row.ProtectionAttribute] = encodeFlag(request.Table.GetDeletionProtection())
 	spec := client.TableSpec{Name: request.TableId, Families: families, Attributes: attributes}
 	for _, split := range request.InitialSplits {
@@ -92,10 +92,7 @@ func (s *adminService) UpdateTable(ctx context.Context, request *adminpb.UpdateT
 	if err != nil {
 		return nil, err
 	}
-	if len(request.UpdateMask.GetPaths()) == 0 {
-		return nil, newInvalidError("update_mask is empty")
-	}
-	if err := checkUpdateMask(request.UpdateMask.Paths, "deletion_protection"); err != nil {
+	if err := checkUpdateMask(request.UpdateMask.GetPaths(), "deletion_protection"); err != nil {
 		return nil, err
 	}
 	definition.DeletionProtection = request.Table.DeletionProtection
@@ -167,11 +164,11 @@ func convertTable(resourceName string, info client.TableInfo) *adminpb.Table {
 		Name: resourceName, ColumnFamilies: map[string]*adminpb.ColumnFamily{},
 		Granularity: adminpb.Table_MICROS, DeletionProtection: len(info.Attributes[row.ProtectionAttribute]) > 0,
 	}
-	if len(info.Attributes[millisecondsAttribute]) > 0 {
+	if len(info.Attributes[row.MillisecondsAttribute]) > 0 {
 		table.Granularity = adminpb.Table_MILLIS
 	}
 	for _, family := range info.Families {
-		table.ColumnFamilies[family.Name] = &adminpb.ColumnFamily{GcRule: decodeGCRule(family, info.Attributes)}
+		table.ColumnFamilies[family.Name] = &adminpb.ColumnFamily{GcRule: decodeGCRule(family, info.Attributes), ValueType: decodeValueType(family, info.Attributes)}
 	}
 	return table
 }
@@ -192,6 +189,9 @@ func checkUnprotected(definition *adminpb.Table) error {
 }
 
 func checkUpdateMask(paths []string, supportedPath string) error {
+	if len(paths) == 0 {
+		return newInvalidError("update_mask is empty")
+	}
 	for _, path := range paths {
 		if path != supportedPath {
 			return newUnimplementedError("updating " + path)

@@ -101,7 +101,8 @@ func TestFamilyModificationsApplyTogether(t *testing.T) {
 		requireStatus(t, codes.NotFound, `"c"`, f.modifyFamilies(t.Context(), drop+`modifications { id: "c" update {} }`))
 		requireStatus(t, codes.InvalidArgument, `"c:"`, f.modifyFamilies(t.Context(), drop+`modifications { id: "c:" create {} }`))
 		requireStatus(t, codes.InvalidArgument, "max_num_versions", f.modifyFamilies(t.Context(), `modifications { id: "a" update { gc_rule { max_num_versions: 0 } } }`))
-		requireStatus(t, codes.Unimplemented, "value_type", f.modifyFamilies(t.Context(), `modifications { id: "c" create { value_type {} } }`))
+		requireStatus(t, codes.Unimplemented, "hllpp_unique_count",
+			f.modifyFamilies(t.Context(), `modifications { id: "c" create { value_type { aggregate_type { hllpp_unique_count {} } } } }`))
 		require.Equal(t, []string{"1"}, f.readValues(t, ""))
 
 		require.NoError(t, f.modifyFamilies(t.Context(), drop+`modifications { id: "c" create { gc_rule { max_num_versions: 1 } } }`))

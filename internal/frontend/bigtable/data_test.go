@@ -62,7 +62,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 			{read: `materialized_view_name: "v"`, expectedCode: codes.Unimplemented, expectedText: "materialized_view_name"},
 			{write: " ", expectedCode: codes.InvalidArgument, expectedText: "no mutations"},
 			{write: "mutations {}", expectedCode: codes.InvalidArgument, expectedText: "no operation"},
-			{write: "mutations { add_to_cell {} }", expectedCode: codes.Unimplemented, expectedText: "add_to_cell"},
+			{write: "mutations { add_to_cell {} }", expectedCode: codes.InvalidArgument, expectedText: "column_qualifier"},
 			{write: `mutations { set_cell { family_name: "a" timestamp_micros: 1001 } }`, expectedCode: codes.InvalidArgument, expectedText: "MILLIS"},
 			{write: `mutations { set_cell { family_name: "a" timestamp_micros: -1000 } }`, expectedCode: codes.InvalidArgument, expectedText: "-1000"},
 			{write: validMutation + `mutations { set_cell { family_name: "missing" } }`, expectedCode: codes.NotFound, expectedText: `"missing"`},

@@ -1,7 +1,6 @@
 package bigtable
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"regexp"
@@ -35,12 +34,13 @@ func (s *adminService) ModifyColumnFamilies(ctx context.Context, request *adminp
 	// The coordinator repeats the checks of existence, atomically with the change.
 	expectedFamilies := map[string]bool{}
 	for _, modification := range request.Modifications {
-		if err := checkModification(definition, modification); err != nil {
+		family, err := applyModification(definition, modification)
+		if err != nil {
 			return nil, err
 		}
 		name := modification.Id
 		expectedFamilies[name] = storedFamilies[name] != nil
-		if family := cmp.Or(modification.GetCreate(), modification.GetUpdate()); family != nil {
+		if family != nil {
 			definition.ColumnFamilies[name], changedFamilies[name] = family, family
 			continue
 		}
@@ -58,37 +58,56 @@ func (s *adminService) ModifyColumnFamilies(ctx context.Context, request *adminp
 		if changedFamilies[name] != nil {
 			return nil, newUnimplementedError("dropping and creating family " + name + " in one request")
 		}
-		change.SetAttributes[gcRuleAttributePrefix+name] = nil
+		change.SetAttributes[gcRuleAttributePrefix+name], change.SetAttributes[valueTypeAttributePrefix+name] = nil, nil
 	}
 	return definition, table.Alter(ctx, change)
 }
 
-func checkModification(definition *adminpb.Table, modification *adminpb.ModifyColumnFamiliesRequest_Modification) error {
-	switch name, exists := modification.Id, definition.ColumnFamilies[modification.Id] != nil; {
-	case modification.GetCreate() != nil && exists:
-		return status.Errorf(codes.AlreadyExists, "family %q already exists", name)
+// applyModification returns the family that modification leaves, or nil for a drop.
+func applyModification(definition *adminpb.Table, modification *adminpb.ModifyColumnFamiliesRequest_Modification) (*adminpb.ColumnFamily, error) {
+	switch name, stored := modification.Id, definition.ColumnFamilies[modification.Id]; {
+	case modification.GetCreate() != nil && stored != nil:
+		return nil, status.Errorf(codes.AlreadyExists, "family %q already exists", name)
 	case modification.GetCreate() != nil:
-		return nil
+		return modification.GetCreate(), nil
 	case modification.GetUpdate() == nil && !modification.GetDrop():
-		return newInvalidError("modification of family %.200q has none of create, update and drop", name)
-	case !exists:
-		return status.Errorf(codes.NotFound, "family %.200q does not exist", name)
+		return nil, newInvalidError("modification of family %.200q has none of create, update and drop", name)
+	case stored == nil:
+		return nil, status.Errorf(codes.NotFound, "family %.200q does not exist", name)
 	case modification.GetDrop():
-		return checkUnprotected(definition)
+		return nil, checkUnprotected(definition)
+	case len(modification.UpdateMask.GetPaths()) == 0:
+		return updateFamily(stored, modification.GetUpdate(), "gc_rule")
 	default:
-		return checkUpdateMask(modification.UpdateMask.GetPaths(), "gc_rule")
+		return updateFamily(stored, modification.GetUpdate(), modification.UpdateMask.Paths...)
 	}
 }
 
-// encodeFamilies returns native families, and attributes that keep their rules.
+// updateFamily returns a copy of stored in which the fields at paths are those of update.
+func updateFamily(stored, update *adminpb.ColumnFamily, paths ...string) (*adminpb.ColumnFamily, error) {
+	family := proto.CloneOf(stored)
+	for _, path := range paths {
+		switch {
+		case path == "gc_rule":
+			family.GcRule = update.GcRule
+		case path != "value_type":
+			return nil, newUnimplementedError("updating " + path)
+		case stored.ValueType.GetAggregateType() != nil || update.ValueType.GetAggregateType() != nil:
+			return nil, newInvalidError("Immutable fields 'value_type.aggregate_type' cannot be updated") // Callers match this text.
+		default:
+			family.ValueType = update.ValueType
+		}
+	}
+	return family, nil
+}
+
+// encodeFamilies returns native families, and attributes that keep their rules and types.
 func encodeFamilies(families map[string]*adminpb.ColumnFamily) (encoded []client.Family, attributes map[string][]byte, err error) {
 	attributes = map[string][]byte{}
 	for name, family := range families {
 		switch rule := family.GetGcRule(); {
 		case !familyNamePattern.MatchString(name):
 			return nil, nil, newInvalidError("family name is %.200q, expected a match of %s", name, familyNamePattern)
-		case family.GetValueType() != nil:
-			return nil, nil, newUnimplementedError("ColumnFamily.value_type")
 		case proto.Size(rule) > maxGCRuleBytes:
 			return nil, nil, newInvalidError("gc_rule of family %q has %d bytes, the limit is %d", name, proto.Size(rule), maxGCRuleBytes)
 		}
@@ -97,6 +116,9 @@ func encodeFamilies(families map[string]*adminpb.ColumnFamily) (encoded []client
 			return nil, nil, err
 		}
 		if attributes[gcRuleAttributePrefix+name], err = proto.Marshal(family.GetGcRule()); err != nil {
+			return nil, nil, err
+		}
+		if limits.Aggregator, attributes[valueTypeAttributePrefix+name], err = encodeValueType(name, family.GetValueType()); err != nil {
 			return nil, nil, err
 		}
 		encoded = append(encoded, limits)

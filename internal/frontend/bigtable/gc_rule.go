@@ -96,6 +96,7 @@ func removeImpliedTerms(terms []gcTerm) (kept []gcTerm) {
 // decodeGCRule returns the rule that was given through this API, unless the
 // family's limits were since set through the native one.
 func decodeGCRule(family client.Family, attributes map[string][]byte) *adminpb.GcRule {
+	family.Aggregator = client.AggregatorNone // Only the limits are compared.
 	if stored := new(adminpb.GcRule); proto.Unmarshal(attributes[gcRuleAttributePrefix+family.Name], stored) == nil {
 		if limits, err := convertGCRule(family.Name, stored); err == nil && limits == family {
 			return stored

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
@@ -38,7 +39,7 @@ func (c *granularityCache) hasMilliseconds(ctx context.Context, table *client.Ta
 		return false, nil
 	case err != nil:
 		return false, err
-	case len(info.Attributes[millisecondsAttribute]) > 0:
+	case len(info.Attributes[row.MillisecondsAttribute]) > 0:
 		c.evictTable(name)
 		return true, nil
 	default:

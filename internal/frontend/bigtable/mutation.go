@@ -73,9 +73,16 @@ func (t openedTable) addOperations(mutation *client.Mutation, operations []*bigt
 		case *bigtablepb.Mutation_DeleteFromRow_:
 			mutation.DeleteRow()
 		case *bigtablepb.Mutation_AddToCell_:
-			return newUnimplementedError("Mutation.add_to_cell")
+			if err := t.addAggregateWrite(mutation, operation.AddToCell, source.TimestampOrigin); err != nil {
+				return err
+			}
 		case *bigtablepb.Mutation_MergeToCell_:
-			return newUnimplementedError("Mutation.merge_to_cell")
+			if operation.MergeToCell.GetInput().GetKind() == nil {
+				// Merging NULL has no effect. Nor has deleting an empty time range, which the owner still checks.
+				mutation.DeleteVersions(operation.MergeToCell.GetFamilyName(), "", 1, 1)
+			} else if err := t.addAggregateWrite(mutation, operation.MergeToCell, source.TimestampOrigin); err != nil {
+				return err
+			}
 		default:
 			return newInvalidError("a mutation has no operation")
 		}

@@ -64,12 +64,19 @@ func (k attemptKind) checkOutcome(ctx context.Context, table openedTable, write 
 	if result.Err != nil || k != resentAttempt || result.Matched || hasToken(write) {
 		return result.Err
 	}
-	current, err := table.Get(ctx, write.GetRowKey(), selectWrittenColumns(write.GetMutations()))
-	if err == nil && table.hasEffect(current, write.GetMutations()) {
-		return nil
+	// An aggregate does not show which inputs it holds.
+	if !slices.ContainsFunc(write.GetMutations(), isAggregateWrite) {
+		current, err := table.Get(ctx, write.GetRowKey(), selectWrittenColumns(write.GetMutations()))
+		if err == nil && table.hasEffect(current, write.GetMutations()) {
+			return nil
+		}
 	}
 	return fmt.Errorf("resend for row %.64q was not applied, because an equal write was, which may be its first attempt: %w",
 		write.GetRowKey(), client.ErrOutcomeUnknown)
+}
+
+func isAggregateWrite(operation *bigtablepb.Mutation) bool {
+	return operation.GetAddToCell() != nil || operation.GetMergeToCell() != nil
 }
 
 // selectWrittenColumns returns nil if operations may change any column.

@@ -40,8 +40,9 @@ type manifestFamily struct {
 	Name        string        `json:"name"`
 	MaxVersions int           `json:"max_versions"`
 	TTL         time.Duration `json:"ttl_nanoseconds"`
-	// MinVersions is omitted when zero, so that the checksums of older backups match.
-	MinVersions int `json:"min_versions,omitempty"`
+	// These two are omitted when zero, so that the checksums of older backups match.
+	MinVersions int               `json:"min_versions,omitempty"`
+	Aggregator  client.Aggregator `json:"aggregator,omitempty"`
 }
 
 // partSummary describes the file whose name getPartPath derives from its index.

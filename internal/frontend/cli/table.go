@@ -189,6 +189,7 @@ type jsonFamily struct {
 	MaxVersions int     `json:"max_versions"`
 	TTLSeconds  float64 `json:"ttl_seconds"`
 	MinVersions int     `json:"min_versions,omitempty"`
+	Aggregator  string  `json:"aggregator,omitempty"`
 }
 
 func describeFamily(family client.Family) string {
@@ -201,6 +202,9 @@ func describeFamily(family client.Family) string {
 	}
 	if family.MinVersions > 0 {
 		ttl += ", min versions: " + strconv.Itoa(family.MinVersions)
+	}
+	if family.Aggregator != client.AggregatorNone {
+		ttl += ", aggregator: " + string(family.Aggregator)
 	}
 	return fmt.Sprintf("%s (versions: %s, ttl: %s)", family.Name, maxVersions, ttl)
 }
@@ -219,7 +223,7 @@ func newTableListCommand() *cobra.Command {
 			families := []jsonFamily{}
 			var descriptions, grants []string
 			for _, family := range table.Families {
-				families = append(families, jsonFamily{family.Name, family.MaxVersions, family.TTL.Seconds(), family.MinVersions})
+				families = append(families, jsonFamily{family.Name, family.MaxVersions, family.TTL.Seconds(), family.MinVersions, string(family.Aggregator)})
 				descriptions = append(descriptions, describeFamily(family))
 			}
 			for _, name := range slices.Sorted(maps.Keys(table.Grants)) {

@@ -32,6 +32,7 @@ const (
 const (
 	MethodBeginTransfer    Method = 32
 	MethodContinueTransfer Method = 33
+	MethodSampleKeys       Method = 30
 )
 
 // Calls to a coordinator, in package noderpc.

@@ -56,6 +56,7 @@ type AdminRequest struct {
 	//	*AdminRequest_DropSnapshot
 	//	*AdminRequest_ListSnapshots
 	//	*AdminRequest_RestoreSnapshot
+	//	*AdminRequest_SetSnapshotExpiry
 	//	*AdminRequest_BeginBackup
 	//	*AdminRequest_FinishImport
 	//	*AdminRequest_BeginRestore
@@ -323,6 +324,15 @@ func (x *AdminRequest) GetRestoreSnapshot() *RestoreSnapshot {
 	return nil
 }
 
+func (x *AdminRequest) GetSetSnapshotExpiry() *SetSnapshotExpiry {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_SetSnapshotExpiry); ok {
+			return x.SetSnapshotExpiry
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetBeginBackup() string {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_BeginBackup); ok {
@@ -484,6 +494,10 @@ type AdminRequest_RestoreSnapshot struct {
 	RestoreSnapshot *RestoreSnapshot `protobuf:"bytes,35,opt,name=restore_snapshot,json=restoreSnapshot,proto3,oneof"`
 }
 
+type AdminRequest_SetSnapshotExpiry struct {
+	SetSnapshotExpiry *SetSnapshotExpiry `protobuf:"bytes,36,opt,name=set_snapshot_expiry,json=setSnapshotExpiry,proto3,oneof"`
+}
+
 type AdminRequest_BeginBackup struct {
 	// These two hold the name of a temporary snapshot.
 	BeginBackup string `protobuf:"bytes,50,opt,name=begin_backup,json=beginBackup,proto3,oneof"`
@@ -559,6 +573,8 @@ func (*AdminRequest_DropSnapshot) isAdminRequest_Operation() {}
 func (*AdminRequest_ListSnapshots) isAdminRequest_Operation() {}
 
 func (*AdminRequest_RestoreSnapshot) isAdminRequest_Operation() {}
+
+func (*AdminRequest_SetSnapshotExpiry) isAdminRequest_Operation() {}
 
 func (*AdminRequest_BeginBackup) isAdminRequest_Operation() {}
 
@@ -1984,7 +2000,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xec\x0e\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xbe\x0f\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -2017,7 +2033,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0fcreate_snapshot\x18  \x01(\tH\x00R\x0ecreateSnapshot\x12%\n" +
 	"\rdrop_snapshot\x18! \x01(\tH\x00R\fdropSnapshot\x12;\n" +
 	"\x0elist_snapshots\x18\" \x01(\v2\x12.regiondb.v1.EmptyH\x00R\rlistSnapshots\x12I\n" +
-	"\x10restore_snapshot\x18# \x01(\v2\x1c.regiondb.v1.RestoreSnapshotH\x00R\x0frestoreSnapshot\x12#\n" +
+	"\x10restore_snapshot\x18# \x01(\v2\x1c.regiondb.v1.RestoreSnapshotH\x00R\x0frestoreSnapshot\x12P\n" +
+	"\x13set_snapshot_expiry\x18$ \x01(\v2\x1e.regiondb.v1.SetSnapshotExpiryH\x00R\x11setSnapshotExpiry\x12#\n" +
 	"\fbegin_backup\x182 \x01(\tH\x00R\vbeginBackup\x12%\n" +
 	"\rfinish_import\x183 \x01(\tH\x00R\ffinishImport\x12@\n" +
 	"\rbegin_restore\x184 \x01(\v2\x19.regiondb.v1.BeginRestoreH\x00R\fbeginRestore\x12C\n" +
@@ -2196,19 +2213,20 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*Empty)(nil),             // 26: regiondb.v1.Empty
 	(*Settings)(nil),          // 27: regiondb.v1.Settings
 	(*RestoreSnapshot)(nil),   // 28: regiondb.v1.RestoreSnapshot
-	(*BeginRestore)(nil),      // 29: regiondb.v1.BeginRestore
-	(*RenewSnapshot)(nil),     // 30: regiondb.v1.RenewSnapshot
-	(*DeletionSummary)(nil),   // 31: regiondb.v1.DeletionSummary
-	(*SnapshotStatus)(nil),    // 32: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),       // 33: regiondb.v1.AuditRecord
-	(*TemporarySnapshot)(nil), // 34: regiondb.v1.TemporarySnapshot
-	(*Family)(nil),            // 35: regiondb.v1.Family
-	(Server_State)(0),         // 36: regiondb.v1.Server.State
-	(Right)(0),                // 37: regiondb.v1.Right
-	(*Route)(nil),             // 38: regiondb.v1.Route
-	(*RegionReport)(nil),      // 39: regiondb.v1.RegionReport
-	(*Server)(nil),            // 40: regiondb.v1.Server
-	(*RetentionStatus)(nil),   // 41: regiondb.v1.RetentionStatus
+	(*SetSnapshotExpiry)(nil), // 29: regiondb.v1.SetSnapshotExpiry
+	(*BeginRestore)(nil),      // 30: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),     // 31: regiondb.v1.RenewSnapshot
+	(*DeletionSummary)(nil),   // 32: regiondb.v1.DeletionSummary
+	(*SnapshotStatus)(nil),    // 33: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),       // 34: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil), // 35: regiondb.v1.TemporarySnapshot
+	(*Family)(nil),            // 36: regiondb.v1.Family
+	(Server_State)(0),         // 37: regiondb.v1.Server.State
+	(Right)(0),                // 38: regiondb.v1.Right
+	(*Route)(nil),             // 39: regiondb.v1.Route
+	(*RegionReport)(nil),      // 40: regiondb.v1.RegionReport
+	(*Server)(nil),            // 41: regiondb.v1.Server
+	(*RetentionStatus)(nil),   // 42: regiondb.v1.RetentionStatus
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
@@ -2230,42 +2248,43 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	26, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
 	26, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
 	28, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	29, // 19: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
-	30, // 20: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
-	26, // 21: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
-	31, // 22: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
-	26, // 23: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	11, // 24: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	14, // 25: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	18, // 26: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	32, // 27: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	33, // 28: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	34, // 29: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	35, // 30: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	22, // 31: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	35, // 32: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	23, // 33: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	24, // 34: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	36, // 35: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	11, // 36: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
-	37, // 37: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	38, // 38: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	39, // 39: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	40, // 40: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	16, // 41: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	15, // 42: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	17, // 43: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	27, // 44: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	12, // 45: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
-	41, // 46: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	19, // 47: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	20, // 48: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	25, // 49: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	29, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
+	30, // 20: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
+	31, // 21: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
+	26, // 22: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	32, // 23: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	26, // 24: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	11, // 25: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	14, // 26: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	18, // 27: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	33, // 28: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	34, // 29: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	35, // 30: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	36, // 31: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	22, // 32: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	36, // 33: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	23, // 34: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	24, // 35: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	37, // 36: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	11, // 37: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
+	38, // 38: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	39, // 39: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	40, // 40: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	41, // 41: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	16, // 42: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	15, // 43: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	17, // 44: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	27, // 45: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	12, // 46: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
+	42, // 47: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	19, // 48: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	20, // 49: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	25, // 50: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -2300,6 +2319,7 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_DropSnapshot)(nil),
 		(*AdminRequest_ListSnapshots)(nil),
 		(*AdminRequest_RestoreSnapshot)(nil),
+		(*AdminRequest_SetSnapshotExpiry)(nil),
 		(*AdminRequest_BeginBackup)(nil),
 		(*AdminRequest_FinishImport)(nil),
 		(*AdminRequest_BeginRestore)(nil),

@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Aggregator combines a cell, which is a 64-bit big-endian integer, with an input.
+type Aggregator int32
+
+const (
+	Aggregator_AGGREGATOR_NONE Aggregator = 0
+	Aggregator_AGGREGATOR_SUM  Aggregator = 1
+	Aggregator_AGGREGATOR_MIN  Aggregator = 2
+	Aggregator_AGGREGATOR_MAX  Aggregator = 3
+)
+
+// Enum value maps for Aggregator.
+var (
+	Aggregator_name = map[int32]string{
+		0: "AGGREGATOR_NONE",
+		1: "AGGREGATOR_SUM",
+		2: "AGGREGATOR_MIN",
+		3: "AGGREGATOR_MAX",
+	}
+	Aggregator_value = map[string]int32{
+		"AGGREGATOR_NONE": 0,
+		"AGGREGATOR_SUM":  1,
+		"AGGREGATOR_MIN":  2,
+		"AGGREGATOR_MAX":  3,
+	}
+)
+
+func (x Aggregator) Enum() *Aggregator {
+	p := new(Aggregator)
+	*p = x
+	return p
+}
+
+func (x Aggregator) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Aggregator) Descriptor() protoreflect.EnumDescriptor {
+	return file_regiondb_v1_metadata_proto_enumTypes[0].Descriptor()
+}
+
+func (Aggregator) Type() protoreflect.EnumType {
+	return &file_regiondb_v1_metadata_proto_enumTypes[0]
+}
+
+func (x Aggregator) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Aggregator.Descriptor instead.
+func (Aggregator) EnumDescriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{0}
+}
+
 // Right is a level of access to a table. Each level includes the lower ones.
 type Right int32
 
@@ -60,11 +113,11 @@ func (x Right) String() string {
 }
 
 func (Right) Descriptor() protoreflect.EnumDescriptor {
-	return file_regiondb_v1_metadata_proto_enumTypes[0].Descriptor()
+	return file_regiondb_v1_metadata_proto_enumTypes[1].Descriptor()
 }
 
 func (Right) Type() protoreflect.EnumType {
-	return &file_regiondb_v1_metadata_proto_enumTypes[0]
+	return &file_regiondb_v1_metadata_proto_enumTypes[1]
 }
 
 func (x Right) Number() protoreflect.EnumNumber {
@@ -73,7 +126,7 @@ func (x Right) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Right.Descriptor instead.
 func (Right) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{1}
 }
 
 // RouteCause is the operation that last changed a route.
@@ -116,11 +169,11 @@ func (x RouteCause) String() string {
 }
 
 func (RouteCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_regiondb_v1_metadata_proto_enumTypes[1].Descriptor()
+	return file_regiondb_v1_metadata_proto_enumTypes[2].Descriptor()
 }
 
 func (RouteCause) Type() protoreflect.EnumType {
-	return &file_regiondb_v1_metadata_proto_enumTypes[1]
+	return &file_regiondb_v1_metadata_proto_enumTypes[2]
 }
 
 func (x RouteCause) Number() protoreflect.EnumNumber {
@@ -129,7 +182,7 @@ func (x RouteCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RouteCause.Descriptor instead.
 func (RouteCause) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{1}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{2}
 }
 
 type Table_State int32
@@ -169,11 +222,11 @@ func (x Table_State) String() string {
 }
 
 func (Table_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_regiondb_v1_metadata_proto_enumTypes[2].Descriptor()
+	return file_regiondb_v1_metadata_proto_enumTypes[3].Descriptor()
 }
 
 func (Table_State) Type() protoreflect.EnumType {
-	return &file_regiondb_v1_metadata_proto_enumTypes[2]
+	return &file_regiondb_v1_metadata_proto_enumTypes[3]
 }
 
 func (x Table_State) Number() protoreflect.EnumNumber {
@@ -220,11 +273,11 @@ func (x Server_State) String() string {
 }
 
 func (Server_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_regiondb_v1_metadata_proto_enumTypes[3].Descriptor()
+	return file_regiondb_v1_metadata_proto_enumTypes[4].Descriptor()
 }
 
 func (Server_State) Type() protoreflect.EnumType {
-	return &file_regiondb_v1_metadata_proto_enumTypes[3]
+	return &file_regiondb_v1_metadata_proto_enumTypes[4]
 }
 
 func (x Server_State) Number() protoreflect.EnumNumber {
@@ -271,11 +324,11 @@ func (x Incarnation_State) String() string {
 }
 
 func (Incarnation_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_regiondb_v1_metadata_proto_enumTypes[4].Descriptor()
+	return file_regiondb_v1_metadata_proto_enumTypes[5].Descriptor()
 }
 
 func (Incarnation_State) Type() protoreflect.EnumType {
-	return &file_regiondb_v1_metadata_proto_enumTypes[4]
+	return &file_regiondb_v1_metadata_proto_enumTypes[5]
 }
 
 func (x Incarnation_State) Number() protoreflect.EnumNumber {
@@ -296,7 +349,9 @@ type Family struct {
 	// Zero disables expiry.
 	TtlMicroseconds int64 `protobuf:"varint,3,opt,name=ttl_microseconds,json=ttlMicroseconds,proto3" json:"ttl_microseconds,omitempty"`
 	// The number of newest versions of a column that do not expire.
-	MinVersions   uint32 `protobuf:"varint,4,opt,name=min_versions,json=minVersions,proto3" json:"min_versions,omitempty"`
+	MinVersions uint32 `protobuf:"varint,4,opt,name=min_versions,json=minVersions,proto3" json:"min_versions,omitempty"`
+	// Fixed when the family is created.
+	Aggregator    Aggregator `protobuf:"varint,5,opt,name=aggregator,proto3,enum=regiondb.v1.Aggregator" json:"aggregator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +412,13 @@ func (x *Family) GetMinVersions() uint32 {
 		return x.MinVersions
 	}
 	return 0
+}
+
+func (x *Family) GetAggregator() Aggregator {
+	if x != nil {
+		return x.Aggregator
+	}
+	return Aggregator_AGGREGATOR_NONE
 }
 
 // Schema is one version of a table's families. A table has at most one schema
@@ -1159,12 +1221,15 @@ var File_regiondb_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/metadata.proto\x12\vregiondb.v1\"\x8d\x01\n" +
+	"\x1aregiondb/v1/metadata.proto\x12\vregiondb.v1\"\xc6\x01\n" +
 	"\x06Family\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmax_versions\x18\x02 \x01(\rR\vmaxVersions\x12)\n" +
 	"\x10ttl_microseconds\x18\x03 \x01(\x03R\x0fttlMicroseconds\x12!\n" +
-	"\fmin_versions\x18\x04 \x01(\rR\vminVersions\"S\n" +
+	"\fmin_versions\x18\x04 \x01(\rR\vminVersions\x127\n" +
+	"\n" +
+	"aggregator\x18\x05 \x01(\x0e2\x17.regiondb.v1.AggregatorR\n" +
+	"aggregator\"S\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\"\xc7\x04\n" +
@@ -1257,7 +1322,13 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x12replica_server_ids\x18\x05 \x03(\x04R\x10replicaServerIds\"C\n" +
 	"\tLogSource\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch*I\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch*]\n" +
+	"\n" +
+	"Aggregator\x12\x13\n" +
+	"\x0fAGGREGATOR_NONE\x10\x00\x12\x12\n" +
+	"\x0eAGGREGATOR_SUM\x10\x01\x12\x12\n" +
+	"\x0eAGGREGATOR_MIN\x10\x02\x12\x12\n" +
+	"\x0eAGGREGATOR_MAX\x10\x03*I\n" +
 	"\x05Right\x12\x0e\n" +
 	"\n" +
 	"RIGHT_NONE\x10\x00\x12\x0e\n" +
@@ -1285,46 +1356,48 @@ func file_regiondb_v1_metadata_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_metadata_proto_rawDescData
 }
 
-var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_regiondb_v1_metadata_proto_goTypes = []any{
-	(Right)(0),             // 0: regiondb.v1.Right
-	(RouteCause)(0),        // 1: regiondb.v1.RouteCause
-	(Table_State)(0),       // 2: regiondb.v1.Table.State
-	(Server_State)(0),      // 3: regiondb.v1.Server.State
-	(Incarnation_State)(0), // 4: regiondb.v1.Incarnation.State
-	(*Family)(nil),         // 5: regiondb.v1.Family
-	(*Schema)(nil),         // 6: regiondb.v1.Schema
-	(*Table)(nil),          // 7: regiondb.v1.Table
-	(*Server)(nil),         // 8: regiondb.v1.Server
-	(*Incarnation)(nil),    // 9: regiondb.v1.Incarnation
-	(*Route)(nil),          // 10: regiondb.v1.Route
-	(*Settings)(nil),       // 11: regiondb.v1.Settings
-	(*CatalogDelta)(nil),   // 12: regiondb.v1.CatalogDelta
-	(*StoredFile)(nil),     // 13: regiondb.v1.StoredFile
-	(*LogSource)(nil),      // 14: regiondb.v1.LogSource
-	nil,                    // 15: regiondb.v1.Table.GrantsEntry
-	nil,                    // 16: regiondb.v1.Table.AttributesEntry
+	(Aggregator)(0),        // 0: regiondb.v1.Aggregator
+	(Right)(0),             // 1: regiondb.v1.Right
+	(RouteCause)(0),        // 2: regiondb.v1.RouteCause
+	(Table_State)(0),       // 3: regiondb.v1.Table.State
+	(Server_State)(0),      // 4: regiondb.v1.Server.State
+	(Incarnation_State)(0), // 5: regiondb.v1.Incarnation.State
+	(*Family)(nil),         // 6: regiondb.v1.Family
+	(*Schema)(nil),         // 7: regiondb.v1.Schema
+	(*Table)(nil),          // 8: regiondb.v1.Table
+	(*Server)(nil),         // 9: regiondb.v1.Server
+	(*Incarnation)(nil),    // 10: regiondb.v1.Incarnation
+	(*Route)(nil),          // 11: regiondb.v1.Route
+	(*Settings)(nil),       // 12: regiondb.v1.Settings
+	(*CatalogDelta)(nil),   // 13: regiondb.v1.CatalogDelta
+	(*StoredFile)(nil),     // 14: regiondb.v1.StoredFile
+	(*LogSource)(nil),      // 15: regiondb.v1.LogSource
+	nil,                    // 16: regiondb.v1.Table.GrantsEntry
+	nil,                    // 17: regiondb.v1.Table.AttributesEntry
 }
 var file_regiondb_v1_metadata_proto_depIdxs = []int32{
-	5,  // 0: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
-	6,  // 1: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
-	2,  // 2: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
-	15, // 3: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
-	16, // 4: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
-	3,  // 5: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
-	4,  // 6: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
-	1,  // 7: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
-	10, // 8: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
-	7,  // 9: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
-	8,  // 10: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
-	11, // 11: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
-	0,  // 12: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 0: regiondb.v1.Family.aggregator:type_name -> regiondb.v1.Aggregator
+	6,  // 1: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
+	7,  // 2: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
+	3,  // 3: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
+	16, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
+	17, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
+	4,  // 6: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
+	5,  // 7: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
+	2,  // 8: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
+	11, // 9: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
+	8,  // 10: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
+	9,  // 11: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
+	12, // 12: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
+	1,  // 13: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metadata_proto_init() }
@@ -1337,7 +1410,7 @@ func file_regiondb_v1_metadata_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metadata_proto_rawDesc), len(file_regiondb_v1_metadata_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

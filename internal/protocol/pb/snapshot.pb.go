@@ -142,6 +142,8 @@ type Snapshot struct {
 	UnixMicroseconds int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	// Why the attempt before it failed; empty once the snapshot is ready.
 	LastError string `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// Cluster time at which the snapshot is deleted; zero for never.
+	ExpiryMicroseconds int64 `protobuf:"varint,7,opt,name=expiry_microseconds,json=expiryMicroseconds,proto3" json:"expiry_microseconds,omitempty"`
 	// It belongs to a backup or a restore, and is deleted unless that renews it.
 	IsTemporary bool `protobuf:"varint,20,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
 	// The parts of an import have consecutive ids from this one, in key order.
@@ -220,6 +222,13 @@ func (x *Snapshot) GetLastError() string {
 		return x.LastError
 	}
 	return ""
+}
+
+func (x *Snapshot) GetExpiryMicroseconds() int64 {
+	if x != nil {
+		return x.ExpiryMicroseconds
+	}
+	return 0
 }
 
 func (x *Snapshot) GetIsTemporary() bool {
@@ -746,6 +755,58 @@ func (x *RestoreSnapshot) GetEndKey() []byte {
 	return nil
 }
 
+type SetSnapshotExpiry struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ExpiryMicroseconds int64                  `protobuf:"varint,2,opt,name=expiry_microseconds,json=expiryMicroseconds,proto3" json:"expiry_microseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SetSnapshotExpiry) Reset() {
+	*x = SetSnapshotExpiry{}
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSnapshotExpiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSnapshotExpiry) ProtoMessage() {}
+
+func (x *SetSnapshotExpiry) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSnapshotExpiry.ProtoReflect.Descriptor instead.
+func (*SetSnapshotExpiry) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetSnapshotExpiry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetSnapshotExpiry) GetExpiryMicroseconds() int64 {
+	if x != nil {
+		return x.ExpiryMicroseconds
+	}
+	return 0
+}
+
 type SnapshotStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot  *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -758,7 +819,7 @@ type SnapshotStatus struct {
 	ExclusiveBytes uint64 `protobuf:"varint,5,opt,name=exclusive_bytes,json=exclusiveBytes,proto3" json:"exclusive_bytes,omitempty"`
 	// Files whose every copy was declared lost.
 	LostFileCount uint64 `protobuf:"varint,6,opt,name=lost_file_count,json=lostFileCount,proto3" json:"lost_file_count,omitempty"`
-	// When a dropped table is purged; zero for any other snapshot.
+	// When the snapshot or the dropped table is deleted; zero for never.
 	ExpiryMicroseconds int64 `protobuf:"varint,7,opt,name=expiry_microseconds,json=expiryMicroseconds,proto3" json:"expiry_microseconds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -766,7 +827,7 @@ type SnapshotStatus struct {
 
 func (x *SnapshotStatus) Reset() {
 	*x = SnapshotStatus{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +839,7 @@ func (x *SnapshotStatus) String() string {
 func (*SnapshotStatus) ProtoMessage() {}
 
 func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[9]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +852,7 @@ func (x *SnapshotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotStatus.ProtoReflect.Descriptor instead.
 func (*SnapshotStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotStatus) GetSnapshot() *Snapshot {
@@ -856,7 +917,7 @@ type RetentionStatus struct {
 
 func (x *RetentionStatus) Reset() {
 	*x = RetentionStatus{}
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +929,7 @@ func (x *RetentionStatus) String() string {
 func (*RetentionStatus) ProtoMessage() {}
 
 func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_snapshot_proto_msgTypes[10]
+	mi := &file_regiondb_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +942,7 @@ func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
 func (*RetentionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetentionStatus) GetSnapshotCount() uint64 {
@@ -916,7 +977,7 @@ var File_regiondb_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\xf5\x02\n" +
+	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\xa6\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -924,7 +985,8 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x05table\x18\x04 \x01(\v2\x12.regiondb.v1.TableR\x05table\x12+\n" +
 	"\x11unix_microseconds\x18\x05 \x01(\x03R\x10unixMicroseconds\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x06 \x01(\tR\tlastError\x12!\n" +
+	"last_error\x18\x06 \x01(\tR\tlastError\x12/\n" +
+	"\x13expiry_microseconds\x18\a \x01(\x03R\x12expiryMicroseconds\x12!\n" +
 	"\fis_temporary\x18\x14 \x01(\bR\visTemporary\x12\"\n" +
 	"\rfirst_part_id\x18\x15 \x01(\x04R\vfirstPartId\"U\n" +
 	"\x05State\x12\x12\n" +
@@ -979,7 +1041,10 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ereplaces_range\x18\x02 \x01(\bR\rreplacesRange\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\xa6\x02\n" +
+	"\aend_key\x18\x04 \x01(\fR\x06endKey\"X\n" +
+	"\x11SetSnapshotExpiry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x13expiry_microseconds\x18\x02 \x01(\x03R\x12expiryMicroseconds\"\xa6\x02\n" +
 	"\x0eSnapshotStatus\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.regiondb.v1.SnapshotR\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1009,7 +1074,7 @@ func file_regiondb_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(Snapshot_State)(0),          // 0: regiondb.v1.Snapshot.State
 	(CutRegionsRequest_Step)(0),  // 1: regiondb.v1.CutRegionsRequest.Step
@@ -1022,21 +1087,22 @@ var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(*ListCustodyResponse)(nil),  // 8: regiondb.v1.ListCustodyResponse
 	(*SnapshotResolution)(nil),   // 9: regiondb.v1.SnapshotResolution
 	(*RestoreSnapshot)(nil),      // 10: regiondb.v1.RestoreSnapshot
-	(*SnapshotStatus)(nil),       // 11: regiondb.v1.SnapshotStatus
-	(*RetentionStatus)(nil),      // 12: regiondb.v1.RetentionStatus
-	nil,                          // 13: regiondb.v1.ListCustodyResponse.RevisionsEntry
-	(*Table)(nil),                // 14: regiondb.v1.Table
-	(*Manifest)(nil),             // 15: regiondb.v1.Manifest
-	(*RegionTarget)(nil),         // 16: regiondb.v1.RegionTarget
+	(*SetSnapshotExpiry)(nil),    // 11: regiondb.v1.SetSnapshotExpiry
+	(*SnapshotStatus)(nil),       // 12: regiondb.v1.SnapshotStatus
+	(*RetentionStatus)(nil),      // 13: regiondb.v1.RetentionStatus
+	nil,                          // 14: regiondb.v1.ListCustodyResponse.RevisionsEntry
+	(*Table)(nil),                // 15: regiondb.v1.Table
+	(*Manifest)(nil),             // 16: regiondb.v1.Manifest
+	(*RegionTarget)(nil),         // 17: regiondb.v1.RegionTarget
 }
 var file_regiondb_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Snapshot.state:type_name -> regiondb.v1.Snapshot.State
-	14, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
-	15, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
+	15, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
+	16, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
 	1,  // 3: regiondb.v1.CutRegionsRequest.step:type_name -> regiondb.v1.CutRegionsRequest.Step
-	16, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	16, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
-	13, // 6: regiondb.v1.ListCustodyResponse.revisions:type_name -> regiondb.v1.ListCustodyResponse.RevisionsEntry
+	17, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
+	17, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
+	14, // 6: regiondb.v1.ListCustodyResponse.revisions:type_name -> regiondb.v1.ListCustodyResponse.RevisionsEntry
 	2,  // 7: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
@@ -1059,7 +1125,7 @@ func file_regiondb_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_snapshot_proto_rawDesc), len(file_regiondb_v1_snapshot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,9 @@ const (
 	Increment
 	// Append appends Value to the value of Family:Qualifier.
 	Append
+	// AddToCell combines Amount with the cell of Family:Qualifier at Timestamp, by the
+	// family's aggregator.
+	AddToCell
 )
 
 // Operation is one step of a mutation.
@@ -144,11 +147,11 @@ func (m *Mutation) validateCondition() error {
 
 func (o *Operation) validateFields() error {
 	switch {
-	case o.Kind < SetCell || o.Kind > Append:
+	case o.Kind < SetCell || o.Kind > AddToCell:
 		return fmt.Errorf("unknown operation kind %d: %w", o.Kind, ErrInvalid)
 	case o.Kind == DeleteRow:
 		return nil
-	case o.Timestamp < ServerTimestamp:
+	case o.Timestamp < ServerTimestamp, o.Timestamp == ServerTimestamp && o.Kind == AddToCell:
 		return fmt.Errorf("timestamp %d is negative: %w", o.Timestamp, ErrInvalid)
 	}
 	if err := o.TimeRange.validateBounds(); err != nil {
@@ -184,6 +187,8 @@ func appendOperations(buffer []byte, operations []Operation) []byte {
 			buffer = binary.AppendUvarint(buffer, uint64(operation.Amount))
 		case Append:
 			buffer = AppendBytes(buffer, operation.Value)
+		case AddToCell:
+			buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(operation.Timestamp)), uint64(operation.Amount))
 		}
 	}
 	return buffer
@@ -226,6 +231,8 @@ func (d *Decoder) readOperations(operations []Operation) ([]Operation, error) {
 			operation.Amount = d.ReadInt64()
 		case Append:
 			operation.Value = d.ReadBytes()
+		case AddToCell:
+			operation.Timestamp, operation.Amount = d.ReadInt64(), d.ReadInt64()
 		}
 		operations = append(operations, operation)
 	}

@@ -108,6 +108,7 @@ var (
 			{Kind: row.SetCell, Family: family, Timestamp: 1<<63 - 1},
 			{Kind: row.DeleteColumn, Family: family, Qualifier: qualifier, TimeRange: row.TimeRange{Start: 3, End: 9}},
 			{Kind: row.Increment, Family: family, Amount: -5},
+			{Kind: row.AddToCell, Family: family, Timestamp: 7, Amount: -5},
 			{Kind: row.Append, Family: family, Value: []byte("tail")},
 		},
 		ElseOperations: []row.Operation{{Kind: row.DeleteFamily, Family: family}, {Kind: row.DeleteRow}},

@@ -98,7 +98,7 @@ func checkTimestamps(schema *pb.Schema, mutation *row.Mutation, now writeTime) e
 	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := range operations {
 			operation := &operations[index]
-			if operation.Kind != row.SetCell || operation.Timestamp == row.ServerTimestamp {
+			if operation.Kind != row.SetCell && operation.Kind != row.AddToCell || operation.Timestamp == row.ServerTimestamp {
 				continue
 			}
 			if operation.Timestamp%now.granularity != 0 {

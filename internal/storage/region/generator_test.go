@@ -12,6 +12,8 @@ import (
 // generator draws requests from a small universe, so that they often collide.
 type generator struct {
 	*rand.Rand
+	// aggregator is that of the first family.
+	aggregator               pb.Aggregator
 	keyCount, qualifierCount int
 	// now is the simulated wall time, a multiple of stepTime.
 	now int64
@@ -82,6 +84,7 @@ func (g *generator) drawSchema(version uint64) *pb.Schema {
 		}
 		schema.Families = append(schema.Families, family)
 	}
+	schema.Families[0].Aggregator = g.aggregator
 	return schema
 }
 
@@ -91,6 +94,8 @@ func (g *generator) drawOperations(schema *pb.Schema) []row.Operation {
 		column := g.drawColumn(schema)
 		operation := row.Operation{Family: column.Family, Qualifier: column.Qualifier}
 		switch choice := g.IntN(100); {
+		case choice < 72 && g.aggregator != pb.Aggregator_AGGREGATOR_NONE && string(column.Family) == familyNames[0] && g.drawChance(90):
+			operation.Kind, operation.Timestamp, operation.Amount = row.AddToCell, g.drawTimestamp(), int64(g.Uint64())
 		case choice < 40:
 			operation.Kind, operation.Timestamp, operation.Value = row.SetCell, row.ServerTimestamp, g.drawValue()
 		case choice < 72:

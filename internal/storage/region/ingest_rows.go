@@ -86,7 +86,7 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 		return nil, err
 	}
 	if mutation.Condition.Kind != row.ConditionNone || needsRead(mutation) {
-		return nil, fmt.Errorf("an ingested mutation cannot have a condition, an increment, an append or a deletion by time range: %w", ErrInvalid)
+		return nil, fmt.Errorf("an ingested mutation cannot have a condition, an increment, an append, an AddToCell or a deletion by time range: %w", ErrInvalid)
 	}
 	if err := checkMutatedFamilies(i.schema, mutation); err != nil {
 		return nil, err

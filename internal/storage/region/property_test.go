@@ -65,6 +65,9 @@ func runComparison(t *testing.T, seed uint64) {
 		Clock: &regiontest.Clock{Clock: c.clock}, BlockBytes: []int{64, 512, 0}[c.IntN(3)], FlushBytes: []int64{8 << 10, 0}[c.IntN(2)],
 	})
 	defer func() { c.fixture.Close() }()
+	if seed%4 == 3 {
+		c.aggregator = pb.Aggregator(1 + seed/4%3)
+	}
 	c.schema = c.drawSchema(1)
 	c.model = model.NewTable(c.schema)
 	first, err := c.fixture.CreateRegion(row.Range{}, c.schema)
@@ -127,7 +130,7 @@ func (c *comparison) sendRequest(sent *request) <-chan string {
 
 func formatReply(result any, err error) string {
 	switch {
-	case errors.Is(err, region.ErrInvalid), errors.Is(err, model.ErrRejected):
+	case errors.Is(err, region.ErrInvalid), errors.Is(err, region.ErrUnknownFamily), errors.Is(err, model.ErrRejected):
 		return "rejected"
 	case errors.Is(err, region.ErrOutcomeUnknown):
 		return "unknown"

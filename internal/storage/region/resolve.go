@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -38,7 +39,7 @@ func needsRead(mutation *row.Mutation) bool {
 }
 
 func isDependent(operation *row.Operation) bool {
-	return operation.Kind == row.Increment || operation.Kind == row.Append ||
+	return operation.Kind == row.Increment || operation.Kind == row.Append || operation.Kind == row.AddToCell ||
 		operation.Kind == row.DeleteColumn && !operation.TimeRange.IsUnbounded()
 }
 
@@ -63,18 +64,23 @@ func (e *Engine) resolveMutation(
 	if err != nil {
 		return nil, err
 	}
-	dependencies, selection := selectDependencies(mutation)
-	current, err := readRow(selection)
-	if err != nil {
-		return nil, err
-	}
-	const copyCount = 4 // the loaded cells, the new ones, the result and the log record
-	if err := memory.Charge(copyCount * len(current.Data)); err != nil {
-		return nil, err
-	}
-	state := resolver{schema: set.schema, now: now, expiryTime: expiryTime}
-	if rejection := state.columns.loadRow(current, dependencies); rejection != nil {
-		return &resolution{time: now, result: encodeRejection(rejection)}, nil
+	state := resolver{schema: set.schema, now: now, expiryTime: expiryTime, columns: newColumnSet()}
+	for _, selection := range selectDependencies(mutation) {
+		state.columns.addColumns(selection.Columns)
+		if len(selection.Columns) > row.MaxSelectorCount {
+			selection.Columns = nil
+		}
+		current, err := readRow(selection)
+		if err != nil {
+			return nil, err
+		}
+		const copyCount = 4 // the loaded cells, the new ones, the result and the log record
+		if err := memory.Charge(copyCount * len(current.Data)); err != nil {
+			return nil, err
+		}
+		if rejection := state.columns.loadRow(current); rejection != nil {
+			return &resolution{time: now, result: encodeRejection(rejection)}, nil
+		}
 	}
 	operations := mutation.Operations
 	if mutation.Condition.Kind != row.ConditionNone {
@@ -102,29 +108,34 @@ func computeConditionDigest(condition *row.Condition, readRow func(*row.Selectio
 	return selected.GetDigest(), err
 }
 
-// selectDependencies returns the columns whose versions the resolver needs, and the
-// cells to read for them.
-func selectDependencies(mutation *row.Mutation) (columns []row.Column, selection *row.Selection) {
-	selection = &row.Selection{MaxVersions: 1}
+// selectDependencies returns the reads of the versions that the resolver needs: all of
+// a column with a deleted time range, those that AddToCell names, or else the newest.
+func selectDependencies(mutation *row.Mutation) []*row.Selection {
+	newest, all := &row.Selection{MaxVersions: 1}, &row.Selection{}
+	aggregated := &row.Selection{TimeRange: row.TimeRange{Start: math.MaxInt64}}
 	condition := &mutation.Condition
 	if condition.Kind == row.ConditionColumnExists || condition.Kind == row.ConditionValueEquals {
-		columns = append(columns, row.Column{Family: condition.Family, Qualifier: condition.Qualifier})
+		newest.Columns = append(newest.Columns, row.Column{Family: condition.Family, Qualifier: condition.Qualifier})
 	}
+	var maxTimestamp int64
 	for _, operations := range [][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := range operations {
-			if operation := &operations[index]; isDependent(operation) {
-				columns = append(columns, operation.GetColumn())
-				if operation.Kind == row.DeleteColumn {
-					selection.MaxVersions = 0
-				}
+			switch operation := &operations[index]; {
+			case !isDependent(operation):
+			case operation.Kind == row.DeleteColumn:
+				all.Columns = append(all.Columns, operation.GetColumn())
+			case operation.Kind == row.AddToCell:
+				aggregated.Columns = append(aggregated.Columns, operation.GetColumn())
+				aggregated.TimeRange.Start, maxTimestamp = min(aggregated.TimeRange.Start, operation.Timestamp), max(maxTimestamp, operation.Timestamp)
+			default:
+				newest.Columns = append(newest.Columns, operation.GetColumn())
 			}
 		}
 	}
-	selection.KeysOnly = len(columns) == 0
-	if len(columns) <= row.MaxSelectorCount {
-		selection.Columns = columns
+	if maxTimestamp < math.MaxInt64 {
+		aggregated.TimeRange.End = maxTimestamp + 1
 	}
-	return columns, selection
+	return slices.DeleteFunc([]*row.Selection{newest, all, aggregated}, func(selection *row.Selection) bool { return len(selection.Columns) == 0 })
 }
 
 // resolver applies operations to the cells that were read, and emits
@@ -173,6 +184,8 @@ func (r *resolver) applyOperation(operation *row.Operation) error {
 	switch operation.Kind {
 	case row.Increment, row.Append:
 		return r.modifyCell(operation)
+	case row.AddToCell:
+		return r.addToCell(operation)
 	case row.DeleteColumn:
 		if column := r.columns.findColumn(operation.GetColumn()); isDependent(operation) {
 			column.deleteVersions(operation.TimeRange)

@@ -36,9 +36,12 @@ type cellVersion struct {
 	isStored bool
 }
 
-func (s *columnSet) loadRow(current *row.Row, columns []row.Column) error {
+func newColumnSet() columnSet {
+	return columnSet{byName: map[[2]string]*columnVersions{}, filled: map[string][]*columnVersions{}}
+}
+
+func (s *columnSet) addColumns(columns []row.Column) {
 	const treeDegree = 16
-	s.byName, s.filled = map[[2]string]*columnVersions{}, map[string][]*columnVersions{}
 	freeNodes := btree.NewFreeListG[cellVersion](0)
 	isOlder := func(left, right cellVersion) bool { return left.timestamp < right.timestamp }
 	for _, column := range columns {
@@ -47,6 +50,10 @@ func (s *columnSet) loadRow(current *row.Row, columns []row.Column) error {
 			s.all, s.byName[[2]string{string(column.Family), string(column.Qualifier)}] = append(s.all, added), added
 		}
 	}
+}
+
+// loadRow inserts the cells of current that belong to the added columns.
+func (s *columnSet) loadRow(current *row.Row) error {
 	var cells row.CellReader
 	versionCount := 0
 	for cells.Reset(current); cells.Next(); {
@@ -56,7 +63,7 @@ func (s *columnSet) loadRow(current *row.Row, columns []row.Column) error {
 		}
 		versionCount++
 		if versionCount > maxLoadedVersionCount {
-			return fmt.Errorf("mutation deletes time ranges of columns with over %d versions, at column %s:%q",
+			return fmt.Errorf("mutation deletes or aggregates time ranges of columns with over %d versions, at column %s:%q",
 				maxLoadedVersionCount, column.Family, column.Qualifier)
 		}
 		// The emitted operations outlive the reader that owns current.

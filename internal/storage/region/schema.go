@@ -101,13 +101,21 @@ func checkFamily(schema *pb.Schema, name []byte) error {
 	return nil
 }
 
+func checkOperation(schema *pb.Schema, operation *row.Operation) error {
+	if operation.Kind == row.DeleteRow {
+		return nil
+	}
+	if family := findFamily(schema, operation.Family); family != nil {
+		return checkValueType(family, operation)
+	}
+	return checkFamily(schema, operation.Family)
+}
+
 func checkMutatedFamilies(schema *pb.Schema, mutation *row.Mutation) error {
 	for _, operations := range [...][]row.Operation{mutation.Operations, mutation.ElseOperations} {
 		for index := range operations {
-			if operation := &operations[index]; operation.Kind != row.DeleteRow {
-				if err := checkFamily(schema, operation.Family); err != nil {
-					return err
-				}
+			if err := checkOperation(schema, &operations[index]); err != nil {
+				return err
 			}
 		}
 	}

@@ -64,7 +64,7 @@ func (t *Table) AdvanceClock(timestamp int64) {
 // Mutate applies a mutation to one row, completely or not at all.
 func (t *Table) Mutate(key string, mutation *row.Mutation) (row.Result, error) {
 	for _, operation := range slices.Concat(mutation.Operations, mutation.ElseOperations) {
-		if operation.Kind != row.DeleteRow && t.families[string(operation.Family)] == nil {
+		if operation.Kind != row.DeleteRow && !isAccepted(t.families[string(operation.Family)], &operation) {
 			return row.Result{}, ErrRejected
 		}
 	}
@@ -88,6 +88,8 @@ func (t *Table) Mutate(key string, mutation *row.Mutation) (row.Result, error) {
 				return row.Result{}, err
 			}
 			cells, result.Cells = t.setCell(cells, cell), append(result.Cells, cell)
+		case row.AddToCell:
+			cells = t.setCell(cells, t.aggregateCell(cells, &operation))
 		default:
 			cells = slices.DeleteFunc(cells, func(cell row.Cell) bool { return isDeleted(&cell, &operation) })
 		}
@@ -155,6 +157,30 @@ func (t *Table) modifyCell(cells []row.Cell, operation *row.Operation) (row.Cell
 		return row.Cell{}, ErrRejected
 	}
 	return cell, nil
+}
+
+// aggregateCell returns the cell that an AddToCell writes.
+func (t *Table) aggregateCell(cells []row.Cell, operation *row.Operation) row.Cell {
+	value := operation.Amount
+	for _, cell := range cells {
+		if cell.GetColumn().Compare(operation.GetColumn()) == 0 && cell.Timestamp == operation.Timestamp {
+			stored := int64(binary.BigEndian.Uint64(cell.Value))
+			value = map[pb.Aggregator]int64{
+				pb.Aggregator_AGGREGATOR_SUM: stored + value, pb.Aggregator_AGGREGATOR_MIN: min(stored, value), pb.Aggregator_AGGREGATOR_MAX: max(stored, value),
+			}[t.families[string(cell.Family)].Aggregator]
+		}
+	}
+	return row.Cell{
+		Family: operation.Family, Qualifier: operation.Qualifier, Timestamp: operation.Timestamp, Value: binary.BigEndian.AppendUint64(nil, uint64(value)),
+	}
+}
+
+// isAccepted reports whether family, which may be nil, permits operation.
+func isAccepted(family *pb.Family, operation *row.Operation) bool {
+	if family.GetAggregator() == pb.Aggregator_AGGREGATOR_NONE {
+		return family != nil && operation.Kind != row.AddToCell
+	}
+	return operation.Kind != row.Increment && operation.Kind != row.Append && (operation.Kind != row.SetCell || len(operation.Value) == 8)
 }
 
 func (t *Table) applyLimits(cells []row.Cell) []row.Cell {
