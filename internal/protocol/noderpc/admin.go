@@ -20,7 +20,12 @@ const leaderCheckInterval = time.Second
 // repetitions safe. The caller checks access rights.
 func (c *Client) CallAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 	if request.GetGetQuorumStatus() != nil {
-		return &pb.AdminResponse{Status: c.getQuorumStatus(ctx)}, nil
+		status := c.getQuorumStatus(ctx)
+		if ctx.Err() != nil {
+			// The canceled calls would make running coordinators look unreachable.
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "ask the coordinators for their status: %v", ctx.Err())
+		}
+		return &pb.AdminResponse{Status: status}, nil
 	}
 	if request.RequestId == 0 {
 		request.RequestId = rand.Uint64()
