@@ -27,9 +27,9 @@ type SortedRun struct {
 	Rows func(startKey []byte) iter.Seq2[*Mutation, error]
 	// DeletedRanges are deleted atomically with, and just before, the rows in them.
 	DeletedRanges []Range
-	// OnBegin, if set, is called before each file is sent, with its first key and the
-	// timestamp of its cells that have none.
-	OnBegin func(startKey []byte, timestamp int64)
+	// BeforeCommit, if set, is called before each file is committed, and its error ends the
+	// run. A caller that stores the upload can pass it to [Table.ResolveUpload] after a crash.
+	BeforeCommit func(Upload) error
 	// OnCommit, if set, is called when the part of the run below endKey is durable.
 	// An empty endKey is the end of the table. mutationCount is that of the new part.
 	OnCommit func(endKey []byte, mutationCount int)
@@ -130,9 +130,6 @@ func (i *ingestion) advanceTo(nextKey []byte) (err error) {
 				return nil
 			}
 			i.open, err = i.table.beginUpload(i.ctx, startKey)
-			if err == nil && i.run.OnBegin != nil {
-				i.run.OnBegin(i.open.keys.Start, i.open.reply.Timestamp)
-			}
 		case nextKey == nil || !i.open.keys.EndsAfter(nextKey):
 			err = i.commitUpload()
 		case i.open.isFull || i.open.sizeBytes >= i.limitBytes:
@@ -167,6 +164,11 @@ func (i *ingestion) clipDeletedRanges(bounds Range) (clipped []Range) {
 
 func (i *ingestion) commitUpload() error {
 	committed := i.open
+	if i.run.BeforeCommit != nil {
+		if err := i.run.BeforeCommit(Upload{committed.id, committed.timestamp, committed.keys, committed.mutationCount}); err != nil {
+			return err
+		}
+	}
 	if err := committed.sendCommit(i.clipDeletedRanges(committed.keys)); err != nil {
 		return err
 	}

@@ -19,11 +19,35 @@ const stepBytes = 224 << 10
 // errUploadAborted means that an upload has applied nothing and can be repeated.
 var errUploadAborted = errors.New("the server ended the upload")
 
+// Upload describes one file of a [SortedRun].
+type Upload struct {
+	ID uint64
+	// Timestamp is that of the file's cells that had none.
+	Timestamp     int64
+	Keys          Range
+	MutationCount int
+}
+
+// ResolveUpload reports whether pending was committed. If not, it never will be. A region
+// remembers its 16 newest files; for an older one the error matches [ErrOutcomeUnknown].
+func (t *Table) ResolveUpload(ctx context.Context, pending Upload) (isCommitted bool, _ error) {
+	ended := upload{table: t, ctx: ctx, id: pending.ID, keys: pending.Keys}
+	switch err := ended.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestAbort}, nil); {
+	case !errors.Is(err, errUploadAborted):
+		return err == nil, t.wrapError("resolve the upload from", pending.Keys.Start, err)
+	case pending.Timestamp <= ended.reply.Timestamp:
+		return false, t.wrapError("resolve the upload from", pending.Keys.Start, fmt.Errorf("its region has ingested too many files since: %w", ErrOutcomeUnknown))
+	default:
+		return false, nil
+	}
+}
+
 // upload sends the rows of one file. One step is in flight while the next is filled.
 type upload struct {
-	table *Table
-	ctx   context.Context
-	id    uint64
+	table     *Table
+	ctx       context.Context
+	id        uint64
+	timestamp int64
 	// keys.Start routes every step.
 	keys                     Range
 	sizeBytes, mutationCount int
@@ -43,7 +67,7 @@ func (t *Table) beginUpload(ctx context.Context, startKey []byte) (*upload, erro
 		begun := &upload{table: t, ctx: ctx, keys: Range{Start: bytes.Clone(startKey)}}
 		err := begun.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestBegin}, nil)
 		if err == nil {
-			begun.id, begun.keys.End = begun.reply.UploadID, begun.reply.EndKey
+			begun.id, begun.timestamp, begun.keys.End = begun.reply.UploadID, begun.reply.Timestamp, begun.reply.EndKey
 			return begun, nil
 		}
 		if !errors.Is(err, ErrOverloaded) || ctx.Err() != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -89,11 +88,18 @@ func (s *ingestService) serveStep(from caller, payload []byte, step *uploadStep)
 		}
 	}
 	// The upload has ended, here or with an earlier owner, so its outcome is final.
-	err = region.ErrIngestionAborted
-	if step.Step == clientrpc.IngestCommit {
-		err = owned.FindIngestion(step.ID)
+	switch step.Step {
+	case clientrpc.IngestCommit:
+		step.sendFinalReply(owned, owned.FindIngestion(step.ID), 0)
+	case clientrpc.IngestAbort:
+		isCommitted, horizon, err := owned.FindReceipt(step.UploadID)
+		if err == nil && !isCommitted {
+			err = region.ErrIngestionAborted
+		}
+		step.sendFinalReply(owned, err, horizon)
+	default:
+		step.sendFinalReply(owned, region.ErrIngestionAborted, 0)
 	}
-	step.sendFinalReply(owned, err)
 }
 
 // runUpload returns when the upload that begin starts has ended.
@@ -103,7 +109,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 		begin.responder.ReplyError(translateError(err))
 		return
 	}
-	key := uploadKey{owned, rand.Uint64()}
+	key := uploadKey{owned, ingestion.UploadID}
 	started := &upload{ingestion: ingestion, steps: make(chan *uploadStep), ended: make(chan struct{})}
 	s.uploads.Store(key, started)
 	begin.sendReply(clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: key.id, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey})
@@ -114,17 +120,17 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 	s.uploads.Delete(key)
 	close(started.ended)
 	if started.current != nil {
-		started.current.sendFinalReply(owned, err)
+		started.current.sendFinalReply(owned, err, 0)
 	}
 }
 
 func (s *uploadStep) sendReply(reply clientrpc.IngestReply) { s.responder.Reply(reply.Append(nil)) }
 
-// sendFinalReply reports the outcome of an upload that has ended.
-func (s *uploadStep) sendFinalReply(owned *ownedRegion, err error) {
+// sendFinalReply reports the outcome of an upload that has ended. horizon is 0, or that of FindReceipt.
+func (s *uploadStep) sendFinalReply(owned *ownedRegion, err error, horizon int64) {
 	reply := clientrpc.IngestReply{State: clientrpc.UploadCommitted}
 	if errors.Is(err, region.ErrIngestionAborted) {
-		reply, err = clientrpc.IngestReply{State: clientrpc.UploadAborted, Reason: err.Error()}, nil
+		reply, err = clientrpc.IngestReply{State: clientrpc.UploadAborted, Timestamp: horizon, Reason: err.Error()}, nil
 	}
 	if err := owned.checkWriteOutcome(err); err != nil {
 		s.responder.ReplyError(err)

@@ -141,6 +141,39 @@ func TestLateCommitOfIngestionRestoresNothing(t *testing.T) {
 	}
 }
 
+func TestUploadIsResolvedAfterItsRequestIDHasExpired(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("row500")))
+		requireOutcome := func(pending client.Upload, expected bool) {
+			isCommitted, err := f.table.ResolveUpload(t.Context(), pending)
+			require.NoError(t, err)
+			require.Equal(t, expected, isCommitted)
+		}
+		var uploads []client.Upload
+		run := newRun(newPut("row600", "ingested"))
+		run.BeforeCommit = func(pending client.Upload) error {
+			if len(uploads) == 0 {
+				requireOutcome(pending, false)
+			}
+			uploads = append(uploads, pending)
+			return nil
+		}
+		require.NoError(t, f.table.Ingest(t.Context(), run))
+		require.Len(t, uploads, 2, "the resolved upload must be repeated")
+		time.Sleep(90 * time.Second)
+		for _, name := range []string{"merge", "compaction", "split", "move", "schema change", "failover"} {
+			require.NoError(t, regionChanges[name](f))
+			requireOutcome(uploads[0], false)
+			requireOutcome(uploads[1], true)
+		}
+		for range 16 {
+			require.NoError(t, f.table.Ingest(t.Context(), run))
+		}
+		_, err := f.table.ResolveUpload(t.Context(), uploads[1])
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	})
+}
+
 func TestEndedUploadNeverCommits(t *testing.T) {
 	for name, endUpload := range map[string]func(*fixture, clientrpc.IngestRequest){
 		"idle timeout": func(*fixture, clientrpc.IngestRequest) { time.Sleep(40 * time.Second) },

@@ -1,11 +1,11 @@
 package bulk
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,33 +14,43 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
 
-const checkpointVersion = 1
+const checkpointVersion = 2
 
-// checkpoint records the progress of a bulk import of one input into one table. Without
-// it the import starts over, so a file that cannot be read or written is only a warning.
+// checkpoint records the progress of a bulk import of one input into one table. It has
+// each upload before that is committed, so no file is written twice.
 type checkpoint struct {
 	Version int          `json:"version"`
 	Parts   []importPart `json:"parts"`
 
-	path          string
-	reportWarning func(message string)
-	mutex         sync.Mutex
-	hasFile       bool
-	hasWarned     bool
+	// path is empty if the import cannot resume.
+	path string
+	// mutex guards Parts and isDirty. It is acquired after fileMutex.
+	mutex, fileMutex sync.Mutex
+	isDirty          bool
+	writeErr         error
 }
 
 // importPart is the progress in one key range.
 type importPart struct {
 	IsComplete bool         `json:"complete"`
 	Remaining  client.Range `json:"remaining"`
-	// FirstKey is that of the first of the MutationCount committed mutations.
-	FirstKey      []byte `json:"first_key"`
-	MutationCount int64  `json:"mutation_count"`
-	// Timestamp is that of the file that was begun last, or row.ServerTimestamp.
-	Timestamp int64 `json:"timestamp"`
+	// Committed has the keys of the MutationCount committed mutations.
+	Committed     client.Range `json:"committed"`
+	MutationCount int64        `json:"mutation_count"`
+	// Pending is nil, or a further upload that may have been committed.
+	Pending *client.Upload `json:"pending"`
+}
+
+func (p *importPart) commitPending() {
+	keys := p.Pending.Keys.Intersect(p.Remaining)
+	if p.MutationCount == 0 {
+		p.Committed.Start = keys.Start
+	}
+	p.Committed.End, p.Remaining.Start, p.MutationCount = keys.End, keys.End, p.MutationCount+int64(p.Pending.MutationCount)
+	p.IsComplete, p.Pending = bytes.Equal(keys.End, p.Remaining.End), nil
 }
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same rows, or a new one.
@@ -49,77 +59,85 @@ func (s *stager) openCheckpoint(ctx context.Context, table *client.Table) (*chec
 	if err != nil {
 		return nil, err
 	}
-	opened := &checkpoint{
-		path:          filepath.Join(s.options.CheckpointDirectory, fmt.Sprintf("import-%016x-%d-%016x.json", clusterID, s.info.ID, s.digest)),
-		reportWarning: s.options.ReportWarning,
-	}
-	if err := opened.readFile(); err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			opened.reportWarning(fmt.Sprintf("the import starts over, because %s is unreadable: %v", opened.path, err))
+	opened := &checkpoint{path: filepath.Join(s.options.CheckpointDirectory, fmt.Sprintf("import-%016x-%d-%016x.json", clusterID, s.info.ID, s.digest))}
+	if _, err := os.Stat(opened.path); err == nil {
+		if err := opened.loadParts(ctx, table); err != nil {
+			return nil, fmt.Errorf("cannot resume: %w; removing %s writes all rows again, also over later writes", err, opened.path)
 		}
-	} else if hasRows, err := opened.findCommittedRows(ctx, table); hasRows || err != nil {
-		return opened, err
-	} else {
-		opened.reportWarning("the import starts over, because the rows of its interrupted run are no longer in the table")
+		if isDeleted, err := opened.isEveryRowDeleted(ctx, table); !isDeleted || err != nil {
+			return opened, cmp.Or(err, opened.writeFile())
+		}
+		s.options.ReportWarning("the import starts over, because all rows of its interrupted run were deleted")
 	}
-	opened.Version, opened.Parts = checkpointVersion, nil
+	opened.Version, opened.Parts, opened.isDirty = checkpointVersion, nil, true
 	for _, keys := range s.parts {
-		opened.Parts = append(opened.Parts, importPart{Remaining: keys, Timestamp: row.ServerTimestamp})
+		opened.Parts = append(opened.Parts, importPart{Remaining: keys})
+	}
+	if err := cmp.Or(os.MkdirAll(s.options.CheckpointDirectory, 0o700), opened.writeFile()); err != nil {
+		s.options.ReportWarning(fmt.Sprintf("the import cannot resume after an interruption: %v; --checkpoint-dir selects another directory", err))
+		opened.path, opened.writeErr = "", nil
 	}
 	return opened, nil
 }
 
-func (c *checkpoint) readFile() error {
+// loadParts reads the file, and resolves its pending uploads.
+func (c *checkpoint) loadParts(ctx context.Context, table *client.Table) error {
 	content, err := os.ReadFile(c.path)
-	if err != nil {
-		return err
-	}
-	c.hasFile = true
-	if err := json.Unmarshal(content, c); err != nil {
+	if err := cmp.Or(err, json.Unmarshal(content, c)); err != nil {
 		return err
 	}
 	if c.Version != checkpointVersion || len(c.Parts) == 0 {
-		return fmt.Errorf("it has version=%d and %d parts, expected version %d and at least one", c.Version, len(c.Parts), checkpointVersion)
+		return fmt.Errorf("the checkpoint has version=%d and %d parts, expected version %d and at least one", c.Version, len(c.Parts), checkpointVersion)
+	}
+	for index := range c.Parts {
+		part := &c.Parts[index]
+		if part.Pending == nil {
+			continue
+		}
+		if isCommitted, err := table.ResolveUpload(ctx, *part.Pending); err != nil {
+			return err
+		} else if isCommitted {
+			part.commitPending()
+		}
+		part.Pending, c.isDirty = nil, true
 	}
 	return nil
 }
 
-// findCommittedRows reports false if rows were committed, and the first of each part is gone.
-func (c *checkpoint) findCommittedRows(ctx context.Context, table *client.Table) (bool, error) {
-	var keys [][]byte
+// isEveryRowDeleted reports whether rows were committed, and their key ranges are empty.
+func (c *checkpoint) isEveryRowDeleted(ctx context.Context, table *client.Table) (isDeleted bool, _ error) {
 	for _, part := range c.Parts {
-		if part.MutationCount > 0 {
-			keys = append(keys, part.FirstKey)
+		if part.MutationCount == 0 {
+			continue
 		}
+		for _, err := range table.Scan(ctx, part.Committed, client.ScanOptions{Selection: &client.Selection{KeysOnly: true}, Limit: 1}) {
+			return false, err
+		}
+		isDeleted = true
 	}
-	rows, err := table.MultiGet(ctx, keys, &client.Selection{KeysOnly: true})
-	return len(keys) == 0 || slices.ContainsFunc(rows, client.Row.Exists), err
+	return isDeleted, nil
 }
 
-func (c *checkpoint) savePart(index int, part importPart) {
+// savePart returns when part is durable. Concurrent calls share a write.
+func (c *checkpoint) savePart(index int, part importPart) error {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.Parts[index] = part
-	if err := c.writeFile(); err == nil {
-		c.hasFile = true
-	} else if !c.hasWarned {
-		c.hasWarned = true
-		c.reportWarning(fmt.Sprintf("the import cannot resume after an interruption: %v; --checkpoint-dir selects another directory", err))
-	}
+	c.Parts[index], c.isDirty = part, true
+	c.mutex.Unlock()
+	return c.writeFile()
 }
 
+// writeFile fails from its first error on.
 func (c *checkpoint) writeFile() error {
-	content, err := json.Marshal(c)
-	directory := filepath.Dir(c.path)
-	if err := errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
-		return err
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	c.mutex.Lock()
+	snapshot, isDirty := &checkpoint{Version: c.Version, Parts: slices.Clone(c.Parts)}, c.isDirty
+	c.isDirty = false
+	c.mutex.Unlock()
+	if isDirty && c.path != "" && c.writeErr == nil {
+		content, _ := json.Marshal(snapshot) // It has only numbers and bytes.
+		directory := filepath.Dir(c.path)
+		c.writeErr = cmp.Or(renameio.WriteFile(c.path, content, 0o600, renameio.WithTempDir(directory)), vfs.OS{}.SyncDirectory(directory))
 	}
-	return renameio.WriteFile(c.path, content, 0o600, renameio.WithTempDir(directory))
-}
-
-func (c *checkpoint) removeFile() error {
-	if !c.hasFile {
-		return nil
-	}
-	return os.RemoveAll(c.path)
+	return c.writeErr
 }

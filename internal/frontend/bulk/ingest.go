@@ -7,16 +7,13 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
-	"time"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
-
-// commitGracePeriod is how long an interrupted import waits for the replies to its commits.
-const commitGracePeriod = 5 * time.Second
 
 var errStopped = errors.New("the consumer has stopped the iteration")
 
@@ -42,7 +39,7 @@ func (s *stager) ingestRows(ctx context.Context, table *client.Table, progress *
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return saved.removeFile()
+	return os.RemoveAll(saved.path)
 }
 
 func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *checkpoint, index int, progress *Progress) error {
@@ -50,45 +47,26 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 	if part.IsComplete || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	// The end of ctx stops the rows at once, but lets the checkpoint record a commit in flight.
-	callContext, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancelCalls()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(commitGracePeriod, cancelCalls) })()
-	// A killed import may have committed its last file without recording that. With
-	// that file's timestamp, the repetition adds no version and hides no later write.
-	timestamp := part.Timestamp
-	err := table.Ingest(callContext, client.SortedRun{
+	return table.Ingest(ctx, client.SortedRun{
 		Rows: func(startKey []byte) iter.Seq2[*client.Mutation, error] {
-			return s.rows.iterateMutations(ctx, part.Remaining.Intersect(client.Range{Start: startKey}), timestamp)
+			return s.rows.iterateMutations(ctx, part.Remaining.Intersect(client.Range{Start: startKey}))
 		},
-		OnBegin: func(startKey []byte, fileTimestamp int64) {
-			if timestamp == row.ServerTimestamp {
-				part.Timestamp = fileTimestamp
-			}
-			if part.FirstKey == nil {
-				part.FirstKey = startKey
-			}
-			saved.savePart(index, part)
+		BeforeCommit: func(pending client.Upload) error {
+			part.Pending = &pending
+			return saved.savePart(index, part)
 		},
-		OnCommit: func(endKey []byte, mutationCount int) {
-			part.Remaining.Start, part.MutationCount = endKey, part.MutationCount+int64(mutationCount)
-			part.IsComplete = len(endKey) == 0 || part.Remaining.IsEmpty()
-			saved.savePart(index, part)
+		OnCommit: func(_ []byte, mutationCount int) {
+			part.commitPending()
+			_ = saved.savePart(index, part) // Otherwise the next run resolves the upload.
 			progress.RowCount.Add(int64(mutationCount))
 		},
 	})
-	if err == nil && !part.IsComplete {
-		part.IsComplete = true
-		saved.savePart(index, part)
-	}
-	return err
 }
 
-// iterateMutations yields the rows of keys as client.SortedRun requires. timestamp
-// replaces row.ServerTimestamp.
-func (s *spool) iterateMutations(ctx context.Context, keys client.Range, timestamp int64) iter.Seq2[*client.Mutation, error] {
+// iterateMutations yields the rows of keys as client.SortedRun requires.
+func (s *spool) iterateMutations(ctx context.Context, keys client.Range) iter.Seq2[*client.Mutation, error] {
 	return func(yield func(*client.Mutation, error) bool) {
-		assembler := rowAssembler{timestamp: timestamp, mutation: client.NewMutation(nil), yield: yield}
+		assembler := rowAssembler{mutation: client.NewMutation(nil), yield: yield}
 		err := s.visitRange(keys, func(record []byte, _ origin) error { return cmp.Or(assembler.addRecord(record), ctx.Err()) })
 		if err == nil {
 			err = assembler.yieldRow()
@@ -101,9 +79,8 @@ func (s *spool) iterateMutations(ctx context.Context, keys client.Range, timesta
 
 // rowAssembler joins the records of each key.
 type rowAssembler struct {
-	timestamp int64
-	mutation  *client.Mutation
-	yield     func(*client.Mutation, error) bool
+	mutation *client.Mutation
+	yield    func(*client.Mutation, error) bool
 
 	firstRecord      []byte
 	current, decoded client.Row
@@ -135,7 +112,7 @@ func (a *rowAssembler) yieldRow() error {
 		return nil
 	}
 	for cells := range splitCells(sortCells(a.current.Cells)) {
-		setCells(a.mutation.Reset(a.current.Key), cells, a.timestamp)
+		setCells(a.mutation.Reset(a.current.Key), cells, row.ServerTimestamp)
 		if !a.yield(a.mutation, nil) {
 			return errStopped
 		}

@@ -115,3 +115,42 @@ func TestInterruptedBulkImportResumes(t *testing.T) {
 		requireWholeInput(f, table, options)
 	})
 }
+
+// Each delay interrupts the import at another point of its uploads, as a kill would.
+func TestResumedBulkImportKeepsLaterWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 3})
+		f, unrecordedCount := fixture{T: t, client: cluster.OpenClient()}, 0
+		cluster.Fabric.SetDelay(time.Millisecond, time.Millisecond)
+		for delay := time.Duration(0); ; delay += time.Millisecond {
+			const input = "key,v:x\na,1\nb,1\nc,1\nz,1\n"
+			table := f.createTable(fmt.Sprint("delay", delay.Milliseconds()), "m")
+			options := ImportOptions{IsBulk: true, CheckpointDirectory: t.TempDir(), ReportWarning: func(message string) { t.Error(message) }}
+			ctx, cancel := context.WithCancel(t.Context())
+			t.Cleanup(cancel)
+			var progress *Progress
+			options.ReportWriteStart = func(started *Progress) {
+				progress = started
+				time.AfterFunc(delay, cancel)
+			}
+			if _, err := importText(ctx, table, options, input); err == nil {
+				break
+			}
+			time.Sleep(time.Second)
+			expectedRows := []string{"a v:x=1", "b v:x=1", "c v:x=1", "z v:x=1"}
+			if rowCount := len(f.listRows(table, nil)); rowCount > 0 {
+				unrecordedCount += rowCount - int(progress.RowCount.Load())
+				require.NoError(t, table.DeleteRange(t.Context(), client.Range{End: []byte("c")}))
+				expectedRows = expectedRows[2:]
+			}
+			_, err := importText(t.Context(), table, options, input)
+			require.NoError(t, err)
+			var rows []string
+			for _, stored := range f.listRows(table, nil) {
+				rows = append(rows, formatRow(stored))
+			}
+			require.Equal(t, expectedRows, rows, "delay=%v", delay)
+		}
+		require.Positive(t, unrecordedCount, "no import was interrupted during a commit")
+	})
+}

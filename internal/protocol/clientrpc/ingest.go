@@ -106,6 +106,7 @@ const (
 type IngestReply struct {
 	State UploadState
 	// UploadID, and the Timestamp of cells that have none, are set in the reply to IngestBegin.
+	// In the reply to IngestAbort, UploadAborted holds only for an upload with a higher Timestamp.
 	UploadID  uint64
 	Timestamp int64
 	// EndKey, in the reply to IngestBegin, is the end of the region, and so of the upload's rows.

@@ -51,9 +51,11 @@ type Manifest struct {
 	// Issue times in the future whose ids were dropped; sorted and disjoint.
 	ForgottenRequests []*IssueTimeRange `protobuf:"bytes,12,rep,name=forgotten_requests,json=forgottenRequests,proto3" json:"forgotten_requests,omitempty"`
 	// A flush or compaction has seen a row since the region was created or split off.
-	HasHeldRows   bool `protobuf:"varint,13,opt,name=has_held_rows,json=hasHeldRows,proto3" json:"has_held_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasHeldRows bool `protobuf:"varint,13,opt,name=has_held_rows,json=hasHeldRows,proto3" json:"has_held_rows,omitempty"`
+	// The 16 committed uploads with the highest timestamps, in ascending order.
+	UploadReceipts []*UploadReceipt `protobuf:"bytes,14,rep,name=upload_receipts,json=uploadReceipts,proto3" json:"upload_receipts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -177,6 +179,67 @@ func (x *Manifest) GetHasHeldRows() bool {
 	return false
 }
 
+func (x *Manifest) GetUploadReceipts() []*UploadReceipt {
+	if x != nil {
+		return x.UploadReceipts
+	}
+	return nil
+}
+
+// UploadReceipt records that an ingested file was committed.
+type UploadReceipt struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UploadId uint64                 `protobuf:"fixed64,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// Timestamp of the upload's start, in microseconds.
+	Timestamp     int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadReceipt) Reset() {
+	*x = UploadReceipt{}
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadReceipt) ProtoMessage() {}
+
+func (x *UploadReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadReceipt.ProtoReflect.Descriptor instead.
+func (*UploadReceipt) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UploadReceipt) GetUploadId() uint64 {
+	if x != nil {
+		return x.UploadId
+	}
+	return 0
+}
+
+func (x *UploadReceipt) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // IssueTimeRange is the issue times [start, end) of request ids.
 type IssueTimeRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +251,7 @@ type IssueTimeRange struct {
 
 func (x *IssueTimeRange) Reset() {
 	*x = IssueTimeRange{}
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +263,7 @@ func (x *IssueTimeRange) String() string {
 func (*IssueTimeRange) ProtoMessage() {}
 
 func (x *IssueTimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[1]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +276,7 @@ func (x *IssueTimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTimeRange.ProtoReflect.Descriptor instead.
 func (*IssueTimeRange) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{1}
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *IssueTimeRange) GetStart() int64 {
@@ -243,7 +306,7 @@ type SchemaChange struct {
 
 func (x *SchemaChange) Reset() {
 	*x = SchemaChange{}
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +318,7 @@ func (x *SchemaChange) String() string {
 func (*SchemaChange) ProtoMessage() {}
 
 func (x *SchemaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[2]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +331,7 @@ func (x *SchemaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchemaChange.ProtoReflect.Descriptor instead.
 func (*SchemaChange) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{2}
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SchemaChange) GetPreviousSchema() *Schema {
@@ -313,7 +376,7 @@ type FileReference struct {
 
 func (x *FileReference) Reset() {
 	*x = FileReference{}
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[3]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +388,7 @@ func (x *FileReference) String() string {
 func (*FileReference) ProtoMessage() {}
 
 func (x *FileReference) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_manifest_proto_msgTypes[3]
+	mi := &file_regiondb_v1_manifest_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +401,7 @@ func (x *FileReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReference.ProtoReflect.Descriptor instead.
 func (*FileReference) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_manifest_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileReference) GetFile() *StoredFile {
@@ -415,7 +478,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xcd\x04\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\x92\x05\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -430,7 +493,11 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	" \x01(\v2\x19.regiondb.v1.SchemaChangeR\fschemaChange\x12!\n" +
 	"\fexpiry_limit\x18\v \x01(\x03R\vexpiryLimit\x12J\n" +
 	"\x12forgotten_requests\x18\f \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x11forgottenRequests\x12\"\n" +
-	"\rhas_held_rows\x18\r \x01(\bR\vhasHeldRows\"8\n" +
+	"\rhas_held_rows\x18\r \x01(\bR\vhasHeldRows\x12C\n" +
+	"\x0fupload_receipts\x18\x0e \x03(\v2\x1a.regiondb.v1.UploadReceiptR\x0euploadReceipts\"J\n" +
+	"\rUploadReceipt\x12\x1b\n" +
+	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"8\n" +
 	"\x0eIssueTimeRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\"j\n" +
@@ -462,29 +529,31 @@ func file_regiondb_v1_manifest_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_manifest_proto_rawDescData
 }
 
-var file_regiondb_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_regiondb_v1_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_regiondb_v1_manifest_proto_goTypes = []any{
 	(*Manifest)(nil),       // 0: regiondb.v1.Manifest
-	(*IssueTimeRange)(nil), // 1: regiondb.v1.IssueTimeRange
-	(*SchemaChange)(nil),   // 2: regiondb.v1.SchemaChange
-	(*FileReference)(nil),  // 3: regiondb.v1.FileReference
-	(*LogSource)(nil),      // 4: regiondb.v1.LogSource
-	(*Schema)(nil),         // 5: regiondb.v1.Schema
-	(*StoredFile)(nil),     // 6: regiondb.v1.StoredFile
+	(*UploadReceipt)(nil),  // 1: regiondb.v1.UploadReceipt
+	(*IssueTimeRange)(nil), // 2: regiondb.v1.IssueTimeRange
+	(*SchemaChange)(nil),   // 3: regiondb.v1.SchemaChange
+	(*FileReference)(nil),  // 4: regiondb.v1.FileReference
+	(*LogSource)(nil),      // 5: regiondb.v1.LogSource
+	(*Schema)(nil),         // 6: regiondb.v1.Schema
+	(*StoredFile)(nil),     // 7: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_manifest_proto_depIdxs = []int32{
-	3, // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
-	4, // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
-	5, // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
-	2, // 3: regiondb.v1.Manifest.schema_change:type_name -> regiondb.v1.SchemaChange
-	1, // 4: regiondb.v1.Manifest.forgotten_requests:type_name -> regiondb.v1.IssueTimeRange
-	5, // 5: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
-	6, // 6: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 0: regiondb.v1.Manifest.files:type_name -> regiondb.v1.FileReference
+	5, // 1: regiondb.v1.Manifest.logs:type_name -> regiondb.v1.LogSource
+	6, // 2: regiondb.v1.Manifest.schema:type_name -> regiondb.v1.Schema
+	3, // 3: regiondb.v1.Manifest.schema_change:type_name -> regiondb.v1.SchemaChange
+	2, // 4: regiondb.v1.Manifest.forgotten_requests:type_name -> regiondb.v1.IssueTimeRange
+	1, // 5: regiondb.v1.Manifest.upload_receipts:type_name -> regiondb.v1.UploadReceipt
+	6, // 6: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
+	7, // 7: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_manifest_proto_init() }
@@ -499,7 +568,7 @@ func file_regiondb_v1_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_manifest_proto_rawDesc), len(file_regiondb_v1_manifest_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
@@ -27,6 +28,9 @@ var ErrIngestionAborted = errors.New("ingestion was aborted")
 // Ingestion writes sorted rows to one file, without the log or a memtable. Commit
 // makes that file the region's next write. It is not safe for concurrent use.
 type Ingestion struct {
+	// UploadID identifies the ingestion to FindReceipt.
+	UploadID uint64
+
 	region *Region
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -55,7 +59,7 @@ func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
 	if now.clusterTime == 0 {
 		return nil, fmt.Errorf("ingest into region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
 	}
-	begun := &Ingestion{region: r, schema: manifest.Schema, beginTime: now}
+	begun := &Ingestion{UploadID: rand.Uint64(), region: r, schema: manifest.Schema, beginTime: now}
 	begun.ctx, begun.cancel = syncutil.MergeContexts(ctx, r.lifetime)
 	begun.sink = r.newRowSink(begun.ctx, manifest, true)
 	if otherBytes := begun.chargeMemory(ingestionBufferBytes); otherBytes > r.engine.getBudget(ingestionBeginPercent) {
@@ -143,6 +147,7 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	err = r.commitChange(i.ctx, change{output: output, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
 		manifest.Files = slices.Concat(manifest.Files, output.listReferences(), linked.references)
 		manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit
+		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: i.GetTimestamp()})
 	}})
 	if errors.Is(err, ErrIngestionAborted) {
 		return nil, err

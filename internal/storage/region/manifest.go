@@ -131,6 +131,7 @@ func JoinManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	joined.TimestampMark = max(left.TimestampMark, right.TimestampMark)
 	joined.RequestFloor = max(left.RequestFloor, right.RequestFloor)
 	joined.ForgottenRequests = uniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
+	joined.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)
 	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {
 		joined.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))
 	}

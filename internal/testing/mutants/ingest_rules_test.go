@@ -29,6 +29,21 @@ var ingestionMutants = []mutant{
 		"server", "LateCommitOfIngestion",
 	},
 	{
+		"ingestion: a merge keeps the receipts of both regions",
+		"storage/region/manifest.go", "left.UploadReceipts, right.UploadReceipts...", "left.UploadReceipts",
+		"server", "UploadIsResolved",
+	},
+	{
+		"ingestion: a dropped receipt is no abort",
+		"../client/ingest_upload.go", "pending.Timestamp <= ended.reply.Timestamp", "false",
+		"server", "UploadIsResolved",
+	},
+	{
+		"ingestion: a bulk import records an upload before its commit",
+		"frontend/bulk/ingest.go", "return saved.savePart(index, part)", "return nil",
+		"frontend/bulk", "ResumedBulkImport",
+	},
+	{
 		"ingestion: a schema change aborts it",
 		"storage/region/ingest.go", "r.manifest.Schema.Version != i.schema.Version ||", "",
 		"server", "EndedUploadNeverCommits",
