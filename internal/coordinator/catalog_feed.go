@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -34,21 +35,23 @@ func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, e
 	}
 	ctx, cancel := context.WithTimeout(ctx, noderpc.PollDuration)
 	defer cancel()
-	batching, cancelBatching := context.WithTimeout(ctx, f.tracker.directory.ScaleInterval(0, noderpc.DeltaSpacing))
-	defer cancelBatching()
-	f.waitForUrgentChange(batching, request)
 	if _, err := f.tracker.catalog.WaitForVersion(ctx, request.SinceVersion+1); err != nil {
 		return proto.Marshal(&pb.CatalogDelta{SinceVersion: request.SinceVersion, Version: request.SinceVersion})
 	}
+	f.delayUnlessUrgent(ctx, request)
 	return f.getEncoder(request.SinceVersion)()
 }
 
-// waitForUrgentChange returns when ctx ends, or the catalog has a change that client
-// requests may be waiting for: a failure, or a change of the caller's regions.
-func (f *catalogFeed) waitForUrgentChange(ctx context.Context, request *pb.PollCatalogRequest) {
+// delayUnlessUrgent holds a delta for a random time that grows with the cluster, so that the
+// replies to all servers do not delay a recovery. It returns early once client requests may be
+// waiting for the delta: after a failover, or a change of the caller's regions.
+func (f *catalogFeed) delayUnlessUrgent(ctx context.Context, request *pb.PollCatalogRequest) {
+	maxDelay := f.tracker.directory.ScaleInterval(noderpc.DeltaSpacing, noderpc.DeltaSpacing)
+	ctx, cancel := context.WithTimeout(ctx, maxDelay-rand.N(maxDelay/2))
+	defer cancel()
 	isUrgent := func(c clusterView) bool {
-		caller := c.lifetimes[c.Servers[request.ServerId].GetIncarnation()]
-		return c.catalog.HasFailureSince(request.SinceVersion) || caller != nil && caller.routeRevision > request.SinceVersion
+		caller := c.lifetimes[c.catalog.GetServer(request.ServerId).GetIncarnation()]
+		return !request.IsHedge && c.failoverRevision > request.SinceVersion || caller != nil && caller.routeRevision > request.SinceVersion
 	}
 	for version := request.SinceVersion; ctx.Err() == nil; {
 		snapshot, err := f.tracker.catalog.WaitForVersion(ctx, version+1)

@@ -29,6 +29,9 @@ type index struct {
 	restartTimes map[uint64]time.Time
 	// lastMembershipChange is when a server record last changed.
 	lastMembershipChange time.Time
+	// failoverRevision is the last revision at which a region of a fenced incarnation was
+	// reassigned, or an incarnation without regions was fenced.
+	failoverRevision int64
 }
 
 type schemaID struct{ tableID, version uint64 }
@@ -85,6 +88,9 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 		} else if current != nil && !isLive {
 			current.cancel()
 			delete(x.lifetimes, change.ID)
+			if len(x.regionsByOwner[change.ID]) == 0 {
+				x.failoverRevision = state.Revision
+			}
 		}
 	}
 	for _, change := range changes.Servers {
@@ -108,6 +114,8 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 		for _, route := range [...]*pb.Route{change.Old.Route, change.New.Route} {
 			if owner := x.lifetimes[route.GetIncarnation()]; owner != nil {
 				owner.routeRevision = state.Revision
+			} else if route != nil {
+				x.failoverRevision = state.Revision
 			}
 		}
 	}

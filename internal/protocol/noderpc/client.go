@@ -15,8 +15,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// DeltaSpacing times the number of servers is how long a coordinator holds a poll unless
-// a change is urgent, so that a burst of changes shares one delta in a large cluster.
+// DeltaSpacing times the number of servers is the longest that a coordinator holds a delta
+// that is not urgent, so that a burst of changes shares one delta in a large cluster.
 const DeltaSpacing = 300 * time.Microsecond
 
 const (
@@ -63,7 +63,10 @@ func (c *Client) PollCatalog(ctx context.Context, request *pb.PollCatalogRequest
 		return c.pollUntilChanged(ctx, request)
 	}
 	poll := func(ctx context.Context) (*pb.CatalogDelta, error) { return c.pollUntilChanged(ctx, request) }
-	return syncutil.CallHedged(ctx, hedgeDelay, poll, poll)
+	hedge := func(ctx context.Context) (*pb.CatalogDelta, error) {
+		return c.pollUntilChanged(ctx, &pb.PollCatalogRequest{SinceVersion: request.SinceVersion, ServerId: request.ServerId, IsHedge: true})
+	}
+	return syncutil.CallHedged(ctx, hedgeDelay, poll, hedge)
 }
 
 // pollUntilChanged rotates through the coordinators, because one that is cut off from the

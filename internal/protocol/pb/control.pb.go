@@ -64,7 +64,9 @@ type PollCatalogRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SinceVersion int64                  `protobuf:"varint,1,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
 	// The caller, which receives a change of its own regions without delay.
-	ServerId      uint64 `protobuf:"varint,2,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
+	ServerId uint64 `protobuf:"varint,2,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
+	// The caller has the same poll outstanding on another coordinator.
+	IsHedge       bool `protobuf:"varint,3,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *PollCatalogRequest) GetServerId() uint64 {
 		return x.ServerId
 	}
 	return 0
+}
+
+func (x *PollCatalogRequest) GetIsHedge() bool {
+	if x != nil {
+		return x.IsHedge
+	}
+	return false
 }
 
 // RegionTarget addresses a region at one epoch on its owner.
@@ -1086,10 +1095,11 @@ var File_regiondb_v1_control_proto protoreflect.FileDescriptor
 const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"\x19regiondb/v1/control.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\a\n" +
-	"\x05Empty\"V\n" +
+	"\x05Empty\"q\n" +
 	"\x12PollCatalogRequest\x12#\n" +
 	"\rsince_version\x18\x01 \x01(\x03R\fsinceVersion\x12\x1b\n" +
-	"\tserver_id\x18\x02 \x01(\x04R\bserverId\"A\n" +
+	"\tserver_id\x18\x02 \x01(\x04R\bserverId\x12\x19\n" +
+	"\bis_hedge\x18\x03 \x01(\bR\aisHedge\"A\n" +
 	"\fRegionTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"`\n" +
