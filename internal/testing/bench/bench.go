@@ -46,6 +46,9 @@ type Options struct {
 	IsEcho bool
 	// A positive ReadP99Limit searches for the highest rate that holds it.
 	ReadP99Limit time.Duration
+	// A positive SearchDuration is the duration of each trial of that search, after
+	// which the workload itself runs on the same table.
+	SearchDuration time.Duration
 	// UseFailoverTimes takes the times of external faults from the cluster.
 	UseFailoverTimes bool
 	// A FinalScanDivisor above 1 limits the final scan to that part of each region's meters.
@@ -95,10 +98,13 @@ func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, o
 		return nil, fmt.Errorf("aging: %w", err)
 	}
 	runTrials := l.runTrial
-	if l.ReadP99Limit > 0 {
+	switch {
+	case l.SearchDuration > 0:
+		runTrials = l.runTrialAfterSearch
+	case l.ReadP99Limit > 0:
 		runTrials = l.searchRate
 	}
-	result, err := runTrials(ctx, l.RateScale)
+	result, err := runTrials(ctx, l.Workload, l.RateScale)
 	if err != nil {
 		return nil, err
 	}

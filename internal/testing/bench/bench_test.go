@@ -211,6 +211,19 @@ func TestSearchBracketsTheLimit(t *testing.T) {
 	}
 }
 
+func TestSearchDurationRunsWorkloadAfterTheSearch(t *testing.T) {
+	result, _ := scenario{
+		Options:    Options{ReadP99Limit: 50 * time.Millisecond, SearchDuration: 10 * time.Second},
+		operations: `{"type": "get", "rate": 20}`, extraFields: `, "faults": [{"at_seconds": 2, "action": "pause", "duration_seconds": 1}]`,
+		prepare: func(s *memoryStore) { s.getLatency = 10 * time.Millisecond },
+	}.runBenchmark(t)
+	require.Greater(t, len(result.Search), 2)
+	require.EqualValues(t, 1, result.RateScale)
+	require.EqualValues(t, 20, result.DurationSeconds)
+	require.Len(t, result.Faults, 1)
+	require.Equal(t, 1, result.Faults[0].CompletedCount)
+}
+
 func TestSampledFinalScanCoversEveryRegion(t *testing.T) {
 	const regionCount, rowsPerMeter = 16, 7
 	for divisor, metersPerRegion := range map[int]int{2: 3, 4: 2, 1000: 1} {

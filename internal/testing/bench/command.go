@@ -78,6 +78,7 @@ func NewCommand(backend Backend) *cobra.Command {
 	flags.BoolVar(&f.skipFaults, "no-faults", false, "leave out the workload's faults")
 	flags.BoolVar(&f.IsEcho, "echo", false, "send echoes of the same rates and sizes, without faults, to measure the network's floor")
 	flags.DurationVar(&f.ReadP99Limit, "find-max-rate", 0, "search, without faults, for the highest rate whose single-row read p99 is within `LIMIT`")
+	flags.DurationVar(&f.SearchDuration, "search-duration", 0, "measure each trial of --find-max-rate for this long, and then run the workload with its faults")
 	flags.StringVar(&f.faultTimes, "fault-times", "workload", "`SOURCE` of the times of faults injected from outside: workload or events")
 	flags.IntVar(&f.FinalScanDivisor, "sample-final-scan", 1, "scan only 1 in `N` meters of each region after the run")
 	flags.IntVar(&f.generatorCount, "generators", 0, "`COUNT` of generator processes (default: by descriptors and rate)")
@@ -169,6 +170,8 @@ func (f *commandFlags) completeOptions(command *cobra.Command) error {
 		return fmt.Errorf("--rate-scale=%v, expected a positive number", f.RateScale)
 	case f.duration < 0 || f.warmup < 0 || f.ReadP99Limit < 0:
 		return errors.New("--duration, --warmup and --find-max-rate must not be negative")
+	case f.SearchDuration < 0 || f.SearchDuration > 0 && f.ReadP99Limit == 0:
+		return fmt.Errorf("--search-duration=%v, expected a positive duration together with --find-max-rate", f.SearchDuration)
 	case f.ReadP99Limit > 0 && !hasReads:
 		return errors.New("--find-max-rate needs a workload with single-row reads")
 	case f.faultTimes != "workload" && f.faultTimes != "events":
@@ -187,7 +190,7 @@ func (f *commandFlags) completeOptions(command *cobra.Command) error {
 		w.WarmupSeconds = workload.Seconds(f.warmup.Seconds())
 	}
 	w.Faults = slices.DeleteFunc(w.Faults, func(fault workload.Fault) bool {
-		return f.skipFaults || f.IsEcho || f.ReadP99Limit > 0 || fault.AtSeconds >= w.DurationSeconds
+		return f.skipFaults || f.IsEcho || f.ReadP99Limit > 0 && f.SearchDuration == 0 || fault.AtSeconds >= w.DurationSeconds
 	})
 	f.isRemote = f.listenAddress != ""
 	f.Workload, f.UseFailoverTimes, f.Observer = w, f.faultTimes == "events", lineObserver{command.ErrOrStderr()}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/report"
+	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 )
 
 const (
@@ -18,13 +19,13 @@ const (
 
 // searchRate doubles or halves the rate until one trial holds ReadP99Limit and
 // another does not, and then bisects. It returns the best trial that held.
-func (l *leader) searchRate(ctx context.Context, rateScale float64) (*report.Report, error) {
+func (l *leader) searchRate(ctx context.Context, w *workload.Workload, rateScale float64) (*report.Report, error) {
 	var (
 		best, lowestFailed *report.Report
 		trials             []report.SearchTrial
 	)
 	for range maxSearchTrialCount {
-		result, err := l.runTrial(ctx, rateScale)
+		result, err := l.runTrial(ctx, w, rateScale)
 		if err != nil {
 			return nil, err
 		}
@@ -62,4 +63,21 @@ func (l *leader) searchRate(ctx context.Context, rateScale float64) (*report.Rep
 	}
 	best.Search = trials
 	return best, nil
+}
+
+// runTrialAfterSearch searches with trials of SearchDuration without faults, and
+// then runs w. Its report is that of w, with the trials of the search.
+func (l *leader) runTrialAfterSearch(ctx context.Context, w *workload.Workload, rateScale float64) (*report.Report, error) {
+	shortened := *w
+	shortened.DurationSeconds, shortened.Faults = workload.Seconds(l.SearchDuration.Seconds()), nil
+	best, err := l.searchRate(ctx, &shortened, rateScale)
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.runTrial(ctx, w, rateScale)
+	if err != nil {
+		return nil, err
+	}
+	result.Search = best.Search
+	return result, nil
 }

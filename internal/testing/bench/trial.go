@@ -19,8 +19,8 @@ import (
 const trialStartDelay = 300 * time.Millisecond
 
 // runTrial runs one warm-up and measurement.
-func (l *leader) runTrial(ctx context.Context, rateScale float64) (*report.Report, error) {
-	w := l.Workload.ScaleRates(rateScale)
+func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rateScale float64) (*report.Report, error) {
+	w := unscaled.ScaleRates(rateScale)
 	if l.trialCount == 0 {
 		w.WarmupSeconds = max(w.WarmupSeconds, workload.Seconds(l.FirstWarmup.Seconds()))
 	}

@@ -175,11 +175,16 @@ func newMutationAction(mutation driver.Mutation) *action {
 	return result
 }
 
-func (c *client) Write(ctx context.Context, mutations []driver.Mutation) error {
+func newMutationActions(mutations []driver.Mutation) []*action {
 	actions := make([]*action, len(mutations))
 	for index, mutation := range mutations {
 		actions[index] = newMutationAction(mutation)
 	}
+	return actions
+}
+
+func (c *client) Write(ctx context.Context, mutations []driver.Mutation) error {
+	actions := newMutationActions(mutations)
 	if len(actions) != 1 {
 		return c.executeBatch(ctx, actions)
 	}

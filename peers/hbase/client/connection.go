@@ -25,9 +25,9 @@ const (
 	preamble = "HBas\x00\x50"
 	// rpcTimeout is hbase.rpc.timeout.
 	rpcTimeout = 5 * time.Second
+	// readTimeout is hbase.rpc.read.timeout, which ends a read of a silent server.
+	readTimeout = time.Second
 )
-
-var errRPCTimeout = fmt.Errorf("no response within rpcTimeout=%v", rpcTimeout)
 
 // remoteError is an exception that a server returned.
 type remoteError struct {
@@ -50,6 +50,13 @@ type call struct {
 	request, response proto.Message
 	requestCells      []byte
 	responseCells     cellBlock
+}
+
+func (c *call) getTimeout() time.Duration {
+	if len(c.requestCells) == 0 {
+		return readTimeout
+	}
+	return rpcTimeout
 }
 
 // reply is a response frame after its header, or an error.
@@ -171,7 +178,7 @@ func (c *connection) invokeCall(ctx context.Context, call *call) error {
 	if err := c.writeFrame(frame); err != nil {
 		c.failCalls(err)
 	}
-	timer := time.NewTimer(rpcTimeout)
+	timer := time.NewTimer(call.getTimeout())
 	defer timer.Stop()
 	select {
 	case reply := <-replies:
@@ -181,7 +188,7 @@ func (c *connection) invokeCall(ctx context.Context, call *call) error {
 		call.responseCells, err = consumeMessage(reply.body, call.response)
 		return err
 	case <-timer.C:
-		return errRPCTimeout
+		return fmt.Errorf("%s: no response within %v", call.method, call.getTimeout())
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -199,7 +206,7 @@ func (c *connection) writeFrame(frame []byte) error {
 func encodeFrame(callID uint32, call *call) (frame []byte, err error) {
 	header := &pb.RequestHeader{
 		CallId: &callID, Method: &call.method, HasRequest: new(true), Priority: &call.priority,
-		TimeoutMilliseconds: new(uint32(rpcTimeout.Milliseconds())),
+		TimeoutMilliseconds: new(uint32(call.getTimeout().Milliseconds())),
 	}
 	if len(call.requestCells) > 0 {
 		header.CellBlock = &pb.CellBlockMeta{Length: new(uint32(len(call.requestCells)))}

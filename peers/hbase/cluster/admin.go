@@ -168,5 +168,13 @@ func (c *Cluster) GetCounters(ctx context.Context) map[string]driver.Counters {
 	if err := c.callAdmin(ctx, "getStoredBytes", adminRequest{}, &storedBytes); err == nil {
 		result["table"][driver.StoredBytes] = storedBytes
 	}
+	var logBytesByPort map[int]float64
+	if err := c.callAdmin(ctx, "getLogBytes", adminRequest{}, &logBytesByPort); err == nil {
+		for _, s := range c.listServers() {
+			if counters := result[s.name]; counters != nil {
+				counters[driver.UnflushedLogBytes] = logBytesByPort[s.port]
+			}
+		}
+	}
 	return result
 }

@@ -43,7 +43,8 @@ func (c *Cluster) writeConfiguration() error {
 	if err != nil {
 		return err
 	}
-	zooKeeperConfiguration := fmt.Appendf(nil, "tickTime=500\nmaxSessionTimeout=90000\nmaxClientCnxns=0\nadmin.enableServer=false\n"+
+	// forceSync=no stands for a disk of ZooKeeper's own: a slow sync would expire short sessions.
+	zooKeeperConfiguration := fmt.Appendf(nil, "tickTime=100\nforceSync=no\nmaxSessionTimeout=90000\nmaxClientCnxns=0\nadmin.enableServer=false\n"+
 		"clientPortAddress=127.0.0.1\nclientPort=%d\ndataDir=%s\n", c.zooKeeperPort, c.getPath("zookeeper"))
 	if err := os.MkdirAll(c.getPath("conf"), 0o755); err != nil {
 		return err

@@ -83,6 +83,13 @@ type CallbackClient interface {
 	StartEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(error))
 }
 
+// UnsyncedWriter is an optional part of a Client, for a store that would sync once
+// per region of a batch. Only the preload and the aging use it.
+type UnsyncedWriter interface {
+	// WriteUnsynced logs mutations as Write does, but does not wait for the sync.
+	WriteUnsynced(ctx context.Context, mutations []Mutation) error
+}
+
 // Ingester is an optional part of a Store, which loads the history of the table.
 type Ingester interface {
 	// Ingest stores mutations as files, through a client of the store. They have ascending

@@ -124,7 +124,11 @@ func (l *loader) sendBatch(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*workload.OperationTimeout)
 	defer cancel()
-	if err := l.client.Write(ctx, l.batch.mutations); err != nil {
+	write := l.client.Write
+	if writer, canSkipSync := l.client.(driver.UnsyncedWriter); canSkipSync {
+		write = writer.WriteUnsynced
+	}
+	if err := write(ctx, l.batch.mutations); err != nil {
 		return fmt.Errorf("load %d rows from key %q: %w", len(l.batch.mutations), l.batch.mutations[0].Key, err)
 	}
 	for _, write := range l.updates {

@@ -796,6 +796,7 @@ type Mutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Row           []byte                 `protobuf:"bytes,1,opt,name=row" json:"row,omitempty"`
 	Type          *int32                 `protobuf:"varint,2,opt,name=type" json:"type,omitempty"`
+	Durability    *int32                 `protobuf:"varint,6,opt,name=durability" json:"durability,omitempty"`
 	CellCount     *int32                 `protobuf:"varint,8,opt,name=cell_count,json=cellCount" json:"cell_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -841,6 +842,13 @@ func (x *Mutation) GetRow() []byte {
 func (x *Mutation) GetType() int32 {
 	if x != nil && x.Type != nil {
 		return *x.Type
+	}
+	return 0
+}
+
+func (x *Mutation) GetDurability() int32 {
+	if x != nil && x.Durability != nil {
+		return *x.Durability
 	}
 	return 0
 }
@@ -1804,10 +1812,13 @@ const file_hbase_proto_rawDesc = "" +
 	"\x03get\x18\x02 \x01(\v2\n" +
 	".hbase.GetR\x03get\"4\n" +
 	"\vGetResponse\x12%\n" +
-	"\x06result\x18\x01 \x01(\v2\r.hbase.ResultR\x06result\"O\n" +
+	"\x06result\x18\x01 \x01(\v2\r.hbase.ResultR\x06result\"o\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x1d\n" +
+	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x1e\n" +
+	"\n" +
+	"durability\x18\x06 \x01(\x05R\n" +
+	"durability\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\b \x01(\x05R\tcellCount\"l\n" +
 	"\rMutateRequest\x12.\n" +

@@ -10,15 +10,20 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.AbstractFSWALProvider;
 import org.apache.hadoop.hbase.zookeeper.ZKUtil;
 import org.apache.hadoop.hbase.zookeeper.ZKWatcher;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -108,6 +113,9 @@ public final class AdminServer {
                 CommonFSUtils.getTableDir(CommonFSUtils.getRootDir(configuration), name))
             .getLength();
       }
+      case "getLogBytes" -> {
+        return getLogBytes(hdfs);
+      }
       case "listRegions" -> {
         return table.listRegions();
       }
@@ -125,6 +133,17 @@ public final class AdminServer {
       default -> throw new IllegalArgumentException("unknown method " + method);
     }
     return null;
+  }
+
+  /** Returns the size of each RegionServer's closed log files by its port. */
+  private Map<Integer, Long> getLogBytes(FileSystem hdfs) throws IOException {
+    Map<Integer, Long> bytesByPort = new HashMap<>();
+    Path pattern = new Path(CommonFSUtils.getWALRootDir(configuration), "WALs/*/*");
+    for (FileStatus log : hdfs.globStatus(pattern)) {
+      int port = AbstractFSWALProvider.getServerNameFromWALDirectoryName(log.getPath()).getPort();
+      bytesByPort.merge(port, log.getLen(), Long::sum);
+    }
+    return bytesByPort;
   }
 
   private void deleteZnode(int port) throws KeeperException {
