@@ -75,10 +75,14 @@ func (s *Server) openTable(ctx context.Context, resourceName string, right pb.Ri
 	return openedTable{table, func() (bool, error) { return hasMilliseconds, nil }}, nil
 }
 
-// openDelegatedTable leaves it to the servers to check the table and the right.
+// openDelegatedTable leaves it to the servers to check the table and the right. They
+// do not see the certificate, so its revocation is checked here.
 func (s *Server) openDelegatedTable(ctx context.Context, name string) (_ openedTable, err error) {
 	cluster := s.cluster
 	if identity := getIdentity(ctx); identity.Role == transport.RoleClient {
+		if err := authorizeCluster(ctx, pb.Right_RIGHT_NONE); err != nil {
+			return openedTable{}, err
+		}
 		cluster, err = s.delegates.getClient(identity.Name)
 	} else {
 		err = authorizeCluster(ctx, pb.Right_RIGHT_ADMIN)

@@ -37,5 +37,25 @@ func newCertificatesCommand() *cobra.Command {
 	create.Flags().StringSliceVar(&hosts, "host", nil, "DNS name or IP address by which browsers and Bigtable clients reach nodes")
 	create.Flags().StringSliceVar(&clientNames, "client", nil, "name of a client; give it rights with: table grant")
 	cobra.CheckErr(create.MarkFlagRequired("dir"))
-	return newCommandGroup("certs", "Manage TLS certificates", create)
+	return newCommandGroup("certs", "Manage TLS certificates", create, newRevokeCommand())
+}
+
+func newRevokeCommand() *cobra.Command {
+	var directory string
+	revoke := &cobra.Command{
+		Use:     "revoke --dir DIRECTORY CERTIFICATE_FILE",
+		Short:   "Add an admin or client certificate to the file of certificates that nodes refuse",
+		Example: "  regiondb certs revoke --dir certs certs/admin/tls.crt",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path, err := security.RevokeCertificate(directory, arguments[0])
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), "to take effect, copy", path, "into the certificate directory of every node and gateway")
+			}
+			return err
+		},
+	}
+	revoke.Flags().StringVar(&directory, "dir", "", "directory of certs create (required)")
+	cobra.CheckErr(revoke.MarkFlagRequired("dir"))
+	return revoke
 }

@@ -14,6 +14,9 @@ import (
 // right on table. A nil table is the cluster as a whole, on which clients have
 // no grants. RIGHT_NONE requires only a valid certificate.
 func Authorize(identity transport.Identity, right pb.Right, table *pb.Table) error {
+	if isRevoked(identity) {
+		return rpc.Errorf(rpc.CodePermissionDenied, "this certificate of %q has been revoked", identity.Name)
+	}
 	switch identity.Role {
 	case transport.RoleNode, transport.RoleAdmin, transport.RolePlaintext:
 		return nil

@@ -20,10 +20,15 @@ const NodeServerName = "regiondb-node"
 // Files are the paths of the PEM files in a certificate directory.
 type Files struct {
 	Authority, Certificate, Key string
+	// Revoked is optional, and lists the certificates that a node refuses.
+	Revoked string
 }
 
 func locateFiles(directory string) Files {
-	return Files{filepath.Join(directory, "ca.crt"), filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key")}
+	return Files{
+		Authority: filepath.Join(directory, "ca.crt"), Certificate: filepath.Join(directory, "tls.crt"),
+		Key: filepath.Join(directory, "tls.key"), Revoked: filepath.Join(directory, "revoked.crt"),
+	}
 }
 
 // Credentials are a certificate, its key and its authority. A nil *Credentials
@@ -58,6 +63,9 @@ func Load(directory string) (*Credentials, error) {
 	c.authorityPEM = authority
 	certificate, err := c.loadCertificate()
 	if err != nil {
+		return nil, err
+	}
+	if err := loadRevokedKeys(c.files.Revoked); err != nil {
 		return nil, err
 	}
 	c.current.Store(certificate)

@@ -61,6 +61,9 @@ func (c *Credentials) FollowFiles(ctx context.Context, signals <-chan os.Signal,
 		if err != nil {
 			logProblem(slog.LevelError, "the certificate files are not in use", "error", err)
 		}
+		if err := loadRevokedKeys(c.files.Revoked); err != nil {
+			logProblem(slog.LevelError, "some revocations are not in effect", "error", err)
+		}
 		if err := c.CheckExpiry(); err != nil {
 			logProblem(slog.LevelError, "the certificate has expired", "error", err)
 		} else if time.Until(c.GetExpiry()) < RenewalWindow {

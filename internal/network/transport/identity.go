@@ -28,7 +28,12 @@ func (r Role) String() string {
 type Identity struct {
 	Name string
 	Role Role
+	// PublicKey is the key of the certificate in DER, or empty without one.
+	PublicKey string
 }
+
+// String leaves out the key.
+func (i Identity) String() string { return "{" + i.Name + " " + i.Role.String() + "}" }
 
 // GetIdentity returns the peer of conn, which must have transferred data.
 func GetIdentity(conn net.Conn) Identity {
@@ -54,7 +59,7 @@ func GetTLSIdentity(state *tls.ConnectionState) Identity {
 
 // GetCertificateIdentity returns the subject of certificate, without verifying it.
 func GetCertificateIdentity(certificate *x509.Certificate) Identity {
-	identity := Identity{Name: certificate.Subject.CommonName}
+	identity := Identity{Name: certificate.Subject.CommonName, PublicKey: string(certificate.RawSubjectPublicKeyInfo)}
 	for _, role := range []Role{RoleClient, RoleAdmin, RoleNode} {
 		if units := certificate.Subject.OrganizationalUnit; len(units) == 1 && units[0] == role.String() {
 			identity.Role = role
