@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,6 +63,6 @@ func TestRerouteIsCountedByItsCause(t *testing.T) {
 	require.Equal(t, driver.Reroutes{Merge: 1, Split: 1}, c.reroutes)
 	c.countReroute(failed, failed, notServing)
 	require.Equal(t, driver.Reroutes{Merge: 1, Split: 1, Move: 1}, c.reroutes)
-	c.countReroute(failed, failed, errRPCTimeout)
+	c.countReroute(failed, failed, io.EOF)
 	require.Equal(t, driver.Reroutes{Merge: 1, Split: 1, Move: 1, Failure: 1}, c.reroutes)
 }

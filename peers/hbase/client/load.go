@@ -20,26 +20,26 @@ func (s *Store) Ingest(ctx context.Context, opened driver.Client, mutations iter
 	var actions []*action
 	for mutation := range mutations {
 		mutation.Key = bytes.Clone(mutation.Key)
-		actions = append(actions, newMutationAction(mutation))
+		unlogged := newMutationAction(mutation)
+		unlogged.mutation.Durability = new(int32(durabilitySkipLog))
+		actions = append(actions, unlogged)
 		if len(actions) < ingestBatchSize {
 			continue
 		}
-		if err := c.executeWithDurability(ctx, actions, durabilitySkipLog); err != nil {
+		if err := c.executeBatch(ctx, actions); err != nil {
 			return err
 		}
 		actions = actions[:0]
 	}
-	return c.executeWithDurability(ctx, actions, durabilitySkipLog)
+	return c.executeBatch(ctx, actions)
 }
 
-// WriteUnsynced implements driver.UnsyncedWriter.
+// WriteUnsynced implements driver.UnsyncedWriter. It syncs only the first mutation,
+// because a server checks whether to roll its log only after a sync.
 func (c *client) WriteUnsynced(ctx context.Context, mutations []driver.Mutation) error {
-	return c.executeWithDurability(ctx, newMutationActions(mutations), durabilityAsyncLog)
-}
-
-func (c *client) executeWithDurability(ctx context.Context, actions []*action, durability int32) error {
-	for _, a := range actions {
-		a.mutation.Durability = &durability
+	actions := newMutationActions(mutations)
+	for _, unsynced := range actions[1:] {
+		unsynced.mutation.Durability = new(int32(durabilityAsyncLog))
 	}
 	return c.executeBatch(ctx, actions)
 }

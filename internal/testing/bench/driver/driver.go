@@ -86,7 +86,7 @@ type CallbackClient interface {
 // UnsyncedWriter is an optional part of a Client, for a store that would sync once
 // per region of a batch. Only the preload and the aging use it.
 type UnsyncedWriter interface {
-	// WriteUnsynced logs mutations as Write does, but does not wait for the sync.
+	// WriteUnsynced logs one or more mutations as Write does, but need not sync them.
 	WriteUnsynced(ctx context.Context, mutations []Mutation) error
 }
 
