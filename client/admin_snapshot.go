@@ -14,13 +14,15 @@ import (
 type SnapshotInfo struct {
 	Name  string `json:"name"`
 	Table string `json:"table"`
-	// State is "creating", "ready" or "deleting".
+	// State is "creating", "importing", "ready" or "deleting".
 	State string    `json:"state"`
 	Time  time.Time `json:"time"`
 	// IsDroppedTable marks the snapshot that [Table.Drop] took. It is deleted at ExpiryTime.
 	IsDroppedTable bool      `json:"dropped_table"`
 	ExpiryTime     time.Time `json:"expiry_time,omitzero"`
 	RegionCount    uint64    `json:"region_count"`
+	// IsTemporary marks the snapshot of a backup or a restore, which ends with that command.
+	IsTemporary bool `json:"temporary"`
 	// SizeBytes counts one copy of each file. PinnedBytes counts all copies that no table
 	// needs, and ExclusiveBytes those of them that dropping this snapshot frees.
 	SizeBytes      uint64 `json:"size_bytes"`
@@ -72,7 +74,7 @@ func (c *Client) ListSnapshots(ctx context.Context) ([]SnapshotInfo, error) {
 		snapshots[index] = SnapshotInfo{
 			Name: snapshot.GetName(), Table: snapshot.GetTable().GetName(), State: formatEnum(snapshot.GetState(), "STATE_"),
 			Time: time.UnixMicro(snapshot.GetUnixMicroseconds()), IsDroppedTable: snapshot.GetId() == snapshot.GetTable().GetId(),
-			RegionCount: status.PartCount, LostFileCount: status.LostFileCount,
+			RegionCount: status.PartCount, LostFileCount: status.LostFileCount, IsTemporary: snapshot.GetIsTemporary(),
 			SizeBytes: status.SizeBytes, PinnedBytes: status.PinnedBytes, ExclusiveBytes: status.ExclusiveBytes,
 		}
 		if status.ExpiryMicroseconds != 0 {
@@ -87,8 +89,8 @@ func (t *Table) Undrop(ctx context.Context) error {
 	return t.applyChange(ctx, "undrop", &pb.AdminRequest{Operation: &pb.AdminRequest_UndropTable{UndropTable: &pb.Empty{}}})
 }
 
-// Purge deletes the table with its rows for good. If no table has the name, it frees the
-// dropped tables that had it. Snapshots of the table stay.
+// Purge deletes the live table with its rows for good. Its snapshots stay, and so do the
+// dropped tables that had its name; [Client.DropSnapshot] frees those.
 func (t *Table) Purge(ctx context.Context) error {
 	return t.applyDrop(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_PurgeTable{PurgeTable: &pb.Empty{}}})
 }

@@ -27,13 +27,14 @@ type admin struct {
 	*term
 	recovery *recovery
 	balancer *balancer
-	// creationTimes holds, by table id, when a creation last made progress.
-	creationTimes map[uint64]time.Time
+	// progressTimes holds, by id, when a table's creation last made progress, or a temporary
+	// snapshot was last renewed.
+	progressTimes map[uint64]time.Time
 	retention     retentionCache
 }
 
 func newAdmin(t *term, recovery *recovery, balancer *balancer) *admin {
-	return &admin{term: t, recovery: recovery, balancer: balancer, creationTimes: map[uint64]time.Time{}}
+	return &admin{term: t, recovery: recovery, balancer: balancer, progressTimes: map[uint64]time.Time{}}
 }
 
 // executeAdmin returns when the operation of request is complete. A repeated
@@ -64,6 +65,14 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		err = a.dropSnapshot(ctx, request, operation.DropSnapshot)
 	case *pb.AdminRequest_RestoreSnapshot:
 		err = a.restoreSnapshot(ctx, request, operation.RestoreSnapshot)
+	case *pb.AdminRequest_BeginBackup:
+		err = a.createSnapshot(ctx, request, operation.BeginBackup)
+	case *pb.AdminRequest_BeginRestore:
+		err = a.beginRestore(ctx, request, operation.BeginRestore)
+	case *pb.AdminRequest_FinishImport:
+		err = a.finishImport(ctx, operation.FinishImport)
+	case *pb.AdminRequest_RenewSnapshot:
+		response.TemporarySnapshot, err = a.renewSnapshot(operation.RenewSnapshot)
 	case *pb.AdminRequest_ListSnapshots:
 		response.Snapshots = a.buildRetentionReport().snapshots
 	case *pb.AdminRequest_SetGrant:
@@ -132,6 +141,7 @@ func hasMarker(request *pb.AdminRequest) bool {
 	case *pb.AdminRequest_CreateTable, *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
 		*pb.AdminRequest_PurgeTable, *pb.AdminRequest_UndropTable,
 		*pb.AdminRequest_CreateSnapshot, *pb.AdminRequest_DropSnapshot, *pb.AdminRequest_RestoreSnapshot,
+		*pb.AdminRequest_BeginBackup, *pb.AdminRequest_BeginRestore,
 		*pb.AdminRequest_SetSettings, *pb.AdminRequest_SetServerState, *pb.AdminRequest_DeclareGone, *pb.AdminRequest_AcceptDataLoss:
 		return true
 	default:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,46 +31,33 @@ func getExpiryTime(snapshot metastore.Snapshot) (unixMicroseconds int64) {
 	return snapshot.UnixMicroseconds + droppedTableRetention.Microseconds()
 }
 
-// listDroppedTables returns the ids of the retained tables with name, oldest first.
-func (a *admin) listDroppedTables(name string) (tableIDs []uint64) {
-	a.tracker.viewCluster(func(c clusterView) {
-		for id, snapshot := range c.Snapshots {
-			if snapshot.IsDroppedTable() && snapshot.Table.Name == name && snapshot.State == pb.Snapshot_STATE_READY {
-				tableIDs = append(tableIDs, id)
-			}
-		}
-		if table := c.catalog.GetTableByName(name); table.GetState() == pb.Table_STATE_RETAINING {
-			tableIDs = append(tableIDs, table.Id)
-		}
-	})
-	slices.Sort(tableIDs)
-	return slices.Compact(tableIDs)
-}
-
 // resolveDroppedTable sets SnapshotId to the table with name that was dropped last.
 func (a *admin) resolveDroppedTable(name string) (*pb.SnapshotResolution, error) {
-	tableIDs := a.listDroppedTables(name)
-	if len(tableIDs) == 0 {
+	tableID := queryCluster(a.tracker, func(c clusterView) (lastID uint64) {
+		if table := c.catalog.GetTableByName(name); table.GetState() == pb.Table_STATE_RETAINING {
+			return table.Id
+		}
+		for id, snapshot := range c.Snapshots {
+			if snapshot.IsDroppedTable() && snapshot.Table.Name == name && snapshot.State == pb.Snapshot_STATE_READY {
+				lastID = max(lastID, id)
+			}
+		}
+		return lastID
+	})
+	if tableID == 0 {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "no dropped table %.200q is retained", name)
 	}
-	return &pb.SnapshotResolution{SnapshotId: slices.Max(tableIDs)}, nil
+	return &pb.SnapshotResolution{SnapshotId: tableID}, nil
 }
 
-// dropTable gives the table state, and returns when deleteTable has finished. A purge of
-// a name without a table frees the dropped tables that had it.
+// dropTable gives the table state, and returns when deleteTable has finished.
 func (a *admin) dropTable(ctx context.Context, request *pb.AdminRequest, state pb.Table_State) error {
 	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
 		table, err := a.findTable(request.Table)
-		if dropped, _ := a.resolveDroppedTable(request.Table); err != nil && dropped != nil && state == pb.Table_STATE_DROPPING {
-			return dropped, nil
-		}
 		return &pb.SnapshotResolution{TableId: table.GetId()}, err
 	})
 	if err != nil {
 		return err
-	}
-	if resolved.TableId == 0 {
-		return a.purgeDroppedTables(ctx, request, resolved.SnapshotId)
 	}
 	return a.markDropped(ctx, a.getRequestStore(request), resolved.TableId, state)
 }
@@ -93,17 +79,6 @@ func (a *admin) markDropped(ctx context.Context, store *metastore.Store, tableID
 		return nil // An earlier attempt was refused, which settleOutcome reports.
 	}
 	return a.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[tableID].Table == nil })
-}
-
-// purgeDroppedTables frees the dropped tables with the request's name and ids up to lastID.
-func (a *admin) purgeDroppedTables(ctx context.Context, request *pb.AdminRequest, lastID uint64) error {
-	isSettled, err := a.isRequestSettled(ctx, request)
-	for _, tableID := range a.listDroppedTables(request.Table) {
-		if !isSettled && err == nil && tableID <= lastID {
-			err = a.purgeDroppedTable(ctx, tableID)
-		}
-	}
-	return err
 }
 
 func (a *admin) purgeDroppedTable(ctx context.Context, tableID uint64) error {

@@ -32,6 +32,11 @@ func (c clusterView) listParts(snapshotID uint64) (parts []metastore.SnapshotPar
 	return parts
 }
 
+func sortParts(parts []metastore.SnapshotPart) []metastore.SnapshotPart {
+	slices.SortFunc(parts, func(a, b metastore.SnapshotPart) int { return bytes.Compare(a.StartKey, b.StartKey) })
+	return parts
+}
+
 func (a *admin) findSnapshot(name string) (metastore.Snapshot, error) {
 	snapshot := queryCluster(a.tracker, func(c clusterView) metastore.Snapshot { return c.getSnapshotByName(name) })
 	if snapshot.Snapshot == nil {
@@ -60,7 +65,9 @@ func (a *admin) awaitSnapshot(ctx context.Context, snapshotID uint64) (snapshot 
 	switch {
 	case err != nil:
 	case snapshot.GetState() == pb.Snapshot_STATE_READY:
-		slices.SortFunc(parts, func(a, b metastore.SnapshotPart) int { return bytes.Compare(a.StartKey, b.StartKey) })
+		sortParts(parts)
+	case snapshot.GetState() == pb.Snapshot_STATE_IMPORTING:
+		err = rpc.Errorf(rpc.CodeInvalid, "snapshot %q belongs to a restore that is still copying its files", snapshot.Name)
 	case lastError != "":
 		err = rpc.Errorf(rpc.CodeNotFound, "the snapshot was discarded before it was complete; its last attempt failed: %s", lastError)
 	default:
@@ -71,42 +78,53 @@ func (a *admin) awaitSnapshot(ctx context.Context, snapshotID uint64) (snapshot 
 
 // createSnapshot stores the record, and returns when completeSnapshots has made it ready.
 func (a *admin) createSnapshot(ctx context.Context, request *pb.AdminRequest, name string) error {
-	if !tableNamePattern.MatchString(name) {
-		return rpc.Errorf(rpc.CodeInvalid, "snapshot name %.200q must have 1 to 128 letters, digits, '_', '-' or '.', and not start with '-' or '.'", name)
-	}
 	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
 		table, err := a.findTable(request.Table)
 		if err != nil {
 			return nil, err
 		}
-		if queryCluster(a.tracker, func(c clusterView) bool { return !c.hasRoomForSnapshot(table.Id) }) {
-			return nil, rpc.Errorf(rpc.CodeInvalid, "snapshot %q would exceed the limit of %d snapshots, or of %d regions in snapshots and dropped tables; drop one first",
-				name, maxSnapshotCount, maxPartCount)
-		}
-		snapshotID, err := a.store.AllocateID(ctx)
+		snapshotID, err := a.allocateSnapshotID(ctx, name, queryCluster(a.tracker, func(c clusterView) int { return len(c.regionsByTable[table.Id]) }))
 		return &pb.SnapshotResolution{SnapshotId: snapshotID, TableId: table.Id}, err
 	})
 	if err != nil {
 		return err
 	}
-	snapshot := &pb.Snapshot{Id: resolved.SnapshotId, Name: name, Table: &pb.Table{Id: resolved.TableId, Name: request.Table}}
-	if err := a.getRequestStore(request).CreateSnapshot(ctx, snapshot); errors.Is(err, metastore.ErrAlreadyExists) {
-		return rpc.Errorf(rpc.CodeAlreadyExists, "%w", err)
-	} else if err != nil {
+	snapshot := &pb.Snapshot{Id: resolved.SnapshotId, Name: name, Table: &pb.Table{Id: resolved.TableId, Name: request.Table}, IsTemporary: request.GetBeginBackup() != ""}
+	if err := a.storeSnapshot(ctx, request, snapshot); err != nil {
 		return err
 	}
 	_, _, err = a.awaitSnapshot(ctx, snapshot.Id)
 	return err
 }
 
-func (c clusterView) hasRoomForSnapshot(tableID uint64) bool {
+// allocateSnapshotID checks the name and the limits for a new snapshot.
+func (a *admin) allocateSnapshotID(ctx context.Context, name string, partCount int) (uint64, error) {
+	if !tableNamePattern.MatchString(name) {
+		return 0, rpc.Errorf(rpc.CodeInvalid, "snapshot name %.200q must have 1 to 128 letters, digits, '_', '-' or '.', and not start with '-' or '.'", name)
+	}
+	if queryCluster(a.tracker, func(c clusterView) bool { return !c.hasRoomForSnapshot(partCount) }) {
+		return 0, rpc.Errorf(rpc.CodeInvalid, "snapshot %q would exceed the limit of %d snapshots, or of %d regions in snapshots and dropped tables; drop one first",
+			name, maxSnapshotCount, maxPartCount)
+	}
+	return a.store.AllocateID(ctx)
+}
+
+func (a *admin) storeSnapshot(ctx context.Context, request *pb.AdminRequest, snapshot *pb.Snapshot) error {
+	err := a.getRequestStore(request).CreateSnapshot(ctx, snapshot)
+	if errors.Is(err, metastore.ErrAlreadyExists) {
+		return rpc.Errorf(rpc.CodeAlreadyExists, "%w", err)
+	}
+	return err
+}
+
+func (c clusterView) hasRoomForSnapshot(partCount int) bool {
 	snapshotCount := 0
 	for _, snapshot := range c.Snapshots {
 		if !snapshot.IsDroppedTable() {
 			snapshotCount++
 		}
 	}
-	return snapshotCount < maxSnapshotCount && len(c.Parts)+len(c.regionsByTable[tableID]) <= maxPartCount
+	return snapshotCount < maxSnapshotCount && len(c.Parts)+partCount <= maxPartCount
 }
 
 func (a *admin) dropSnapshot(ctx context.Context, request *pb.AdminRequest, name string) error {

@@ -139,7 +139,7 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 	}
 	// One batch at a time leaves the metastore free for fences and flushes.
 	for _, batch := range divideIntoBatches(regions) {
-		a.runLocked(func() { a.creationTimes[table.Id] = time.Now() })
+		a.recordProgress(table.Id)
 		replacement := metastore.Replacement{New: regions[batch.start:batch.end], Conditions: []*metastore.Condition{metastore.RequireTable(table)}}
 		if parts != nil {
 			replacement.Conditions = append(replacement.Conditions, sourceConditions[batch.start:batch.end]...)
@@ -151,21 +151,32 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 	return nil
 }
 
+func (a *admin) recordProgress(id uint64) { a.runLocked(func() { a.progressTimes[id] = time.Now() }) }
+
+// awaitStall returns true once id has had no recordProgress for timeout, and false
+// once isPending or ctx has ended.
+func (a *admin) awaitStall(ctx context.Context, id uint64, timeout time.Duration, isPending func(clusterView) bool) bool {
+	defer a.runLocked(func() { delete(a.progressTimes, id) })
+	for lastProgress := time.Now(); time.Since(lastProgress) < timeout; {
+		if !clock.Sleep(ctx, reconcileInterval) || !queryCluster(a.tracker, isPending) {
+			return false
+		}
+		a.runLocked(func() {
+			if a.progressTimes[id].After(lastProgress) {
+				lastProgress = a.progressTimes[id]
+			}
+		})
+	}
+	return true
+}
+
 // expireCreation drops a table whose creation stopped making progress.
 func (a *admin) expireCreation(ctx context.Context, tableID uint64) error {
-	defer a.runLocked(func() { delete(a.creationTimes, tableID) })
 	isCreating := func(c clusterView) bool {
 		return c.Tables[tableID].Table != nil && c.Tables[tableID].State == pb.Table_STATE_CREATING
 	}
-	for lastProgress := time.Now(); time.Since(lastProgress) < creationTimeout; {
-		if !clock.Sleep(ctx, reconcileInterval) || !queryCluster(a.tracker, isCreating) {
-			return nil
-		}
-		a.runLocked(func() {
-			if a.creationTimes[tableID].After(lastProgress) {
-				lastProgress = a.creationTimes[tableID]
-			}
-		})
+	if !a.awaitStall(ctx, tableID, creationTimeout, isCreating) {
+		return nil
 	}
 	_, err := a.store.UpdateTable(ctx, tableID, func(table *pb.Table) error {
 		if table.State == pb.Table_STATE_CREATING {

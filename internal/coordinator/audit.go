@@ -29,7 +29,8 @@ const (
 // executes the request, so that no change lacks one, and then adds the outcome.
 func (a *admin) executeAudited(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 	switch operation := request.Operation.(type) {
-	case nil, *pb.AdminRequest_GetStatus, *pb.AdminRequest_ListRegions, *pb.AdminRequest_ListSnapshots, *pb.AdminRequest_RecordRangeDeletion:
+	case nil, *pb.AdminRequest_GetStatus, *pb.AdminRequest_ListRegions, *pb.AdminRequest_ListSnapshots, *pb.AdminRequest_RecordRangeDeletion,
+		*pb.AdminRequest_RenewSnapshot, *pb.AdminRequest_FinishImport:
 		return a.executeAdmin(ctx, request)
 	case *pb.AdminRequest_ListAuditRecords:
 		records, err := a.listAuditRecords(ctx)

@@ -98,6 +98,8 @@ func (l *leader) startSnapshotTasks(c clusterView, clusterTime int64, isExpiryHe
 			l.startTask("complete snapshots", snapshot.Table.Id, l.admin.completeSnapshots)
 		case snapshot.State == pb.Snapshot_STATE_DELETING, expiryTime != 0 && expiryTime < clusterTime && !isExpiryHeld && c.Tables[id].Table == nil:
 			l.startTask("delete snapshot", id, l.admin.deleteSnapshot)
+		case snapshot.IsTemporary:
+			l.startTask("expire temporary snapshot", id, l.admin.expireTemporarySnapshot)
 		}
 	}
 }

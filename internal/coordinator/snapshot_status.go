@@ -130,7 +130,7 @@ func (a *admin) addRetentionStatus(status *pb.ClusterStatus, samples map[uint64]
 		case listed.LostFileCount > 0:
 			addWarning("snapshot %s has lost %d of its files", snapshot.Name, listed.LostFileCount)
 		case snapshot.LastError != "" && snapshot.IsDroppedTable():
-			addWarning("the drop of table %s is incomplete (%s); to discard its rows, run: regiondb table drop %[1]s --purge", snapshot.Table.Name, snapshot.LastError)
+			addWarning("the drop of table %s is incomplete (%s); to discard its rows, run: regiondb table drop %[1]s --purge --dropped", snapshot.Table.Name, snapshot.LastError)
 		case snapshot.LastError != "":
 			addWarning("snapshot %s is incomplete (%s)", snapshot.Name, snapshot.LastError)
 		}

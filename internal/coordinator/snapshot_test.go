@@ -243,7 +243,10 @@ func TestDroppedTablesShareTheirNameWithANewTable(t *testing.T) {
 		f.Disks["server-1"].SetCapacity(1)
 		f.waitUntil("the status names the full disk", func() bool { return len(f.getStatus().Retention.Warnings) > 0 })
 		require.Contains(t, f.getStatus().Retention.Warnings[0], "on server-1")
-		require.NoError(t, f.table.Purge(t.Context()))
+		require.ErrorIs(t, f.table.Purge(t.Context()), client.ErrNotFound)
+		for _, dropped := range f.listSnapshots() {
+			require.NoError(t, f.client.DropSnapshot(t.Context(), dropped.Name))
+		}
 		require.Empty(t, f.listSnapshots())
 	})
 }

@@ -43,26 +43,29 @@ type stepBuffer [admission.MaxSmallBytes]byte
 
 var stepBufferPool = sync.Pool{New: func() any { return new(stepBuffer) }}
 
-// serveIngestion registers rpc.MethodIngest. Its cleanup must run before that of port,
-// which waits for the uploads.
+// acquireStepBuffer returns nil for a small payload, which is not charged for a large buffer.
+func acquireStepBuffer(payloadBytes int) (*stepBuffer, []byte) {
+	if payloadBytes <= len(stepBuffer{})*3/4 || payloadBytes > len(stepBuffer{}) {
+		return nil, nil
+	}
+	pooled := stepBufferPool.Get().(*stepBuffer)
+	return pooled, pooled[:]
+}
+
+// serveIngestion registers the methods that move whole files. Its cleanup must run before
+// that of port, which waits for the uploads.
 func (s *Server) serveIngestion(port *rpc.Server) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	s.addCleanup(endLifetime)
 	service := &ingestService{server: s, lifetime: lifetime}
 	port.Handle(rpc.MethodIngest, service.handleStep)
+	s.serveTransfers(port)
 }
 
 func (s *ingestService) handleStep(call *rpc.Call) {
-	step := &uploadStep{}
-	var buffer []byte
-	// A request is charged for its payload, so a small one gets no large buffer.
-	if size := len(call.Payload); size > len(step.buffer)*3/4 && size <= len(step.buffer) {
-		step.buffer = stepBufferPool.Get().(*stepBuffer)
-		buffer = step.buffer[:]
-	}
+	pooled, buffer := acquireStepBuffer(len(call.Payload))
 	s.server.enqueueCallInto(buffer, call, func(from caller, payload []byte, responder rpc.Responder) {
-		step.responder = responder
-		s.serveStep(from, payload, step)
+		s.serveStep(from, payload, &uploadStep{responder: responder, buffer: pooled})
 	})
 }
 

@@ -87,6 +87,15 @@ func (s *Store) CreateSnapshot(ctx context.Context, snapshot *pb.Snapshot) error
 	}
 }
 
+// GetSnapshot returns ErrNotFound if no snapshot has snapshotID.
+func (s *Store) GetSnapshot(ctx context.Context, snapshotID uint64) (Snapshot, error) {
+	snapshot, revision, err := getRecord[pb.Snapshot](ctx, s.kv, FormatKey(snapshotPrefix, snapshotID))
+	if err == nil && snapshot == nil {
+		err = fmt.Errorf("snapshot %d: %w", snapshotID, ErrNotFound)
+	}
+	return Snapshot{snapshot, revision}, err
+}
+
 // UpdateSnapshot applies update, possibly more than once, to the snapshot with
 // snapshotID. update must keep the id and the name.
 func (s *Store) UpdateSnapshot(ctx context.Context, snapshotID uint64, update func(*pb.Snapshot) error) (Snapshot, error) {
@@ -112,8 +121,7 @@ func (s *Store) DeleteSnapshot(ctx context.Context, snapshotID uint64) error {
 // from firstID. It returns ErrConflict if snapshot or a manifest has changed, or an owner
 // is fenced.
 func (s *Store) CreateParts(ctx context.Context, snapshot Snapshot, regions []Region, firstID uint64) error {
-	firstKey := FormatKey(snapshotPartPrefix, firstID)
-	txn := &Txn{Conditions: []*Condition{RequireSnapshot(snapshot), RequireRevision(firstKey, 0)}, Background: true}
+	txn := &Txn{}
 	for _, owner := range listOwners(regions) {
 		txn.Conditions = append(txn.Conditions, RequireLive(owner))
 	}
@@ -124,9 +132,24 @@ func (s *Store) CreateParts(ctx context.Context, snapshot Snapshot, regions []Re
 		txn.Conditions = append(txn.Conditions, RequireRevision(FormatKey(manifestPrefix, region.Route.RegionId), region.ManifestRevision))
 		txn.Puts = append(txn.Puts, NewPut(FormatKey(snapshotPartPrefix, manifest.RegionId), part))
 	}
+	return s.commitParts(ctx, snapshot, txn)
+}
+
+// ImportPart stores part, whose files incarnation wrote, unless a part has its id. It
+// returns ErrConflict if snapshot has changed or incarnation is fenced.
+func (s *Store) ImportPart(ctx context.Context, incarnation uint64, snapshot Snapshot, part *pb.SnapshotPart) error {
+	part.SnapshotId = snapshot.Id
+	put := NewPut(FormatKey(snapshotPartPrefix, part.Manifest.RegionId), part)
+	return s.commitParts(ctx, snapshot, &Txn{Conditions: []*Condition{RequireLive(incarnation)}, Puts: []*Entry{put}})
+}
+
+// commitParts also succeeds if the first part of txn exists.
+func (s *Store) commitParts(ctx context.Context, snapshot Snapshot, txn *Txn) error {
+	firstKey := txn.Puts[0].Key
+	txn.Conditions, txn.Background = append(txn.Conditions, RequireSnapshot(snapshot), RequireRevision(firstKey, 0)), true
 	result, err := s.commitOrRead(ctx, txn, []string{firstKey})
 	if err == nil && !result.Committed && result.Entries[0].Revision == 0 {
-		return fmt.Errorf("store %d parts of snapshot %d: %w", len(regions), snapshot.Id, ErrConflict)
+		return fmt.Errorf("store %d parts of snapshot %d: %w", len(txn.Puts), snapshot.Id, ErrConflict)
 	}
 	return err
 }

@@ -7,11 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,9 +37,6 @@ func TestOnLocalCluster(t *testing.T) {
 	runCheck("wide rows", checkWideRows)
 	runCheck("wide row under writes", checkWideRowIsAtomic)
 	runCheck("bad line", checkBadLine)
-	runCheck("damaged backups", checkDamagedBackups)
-	runCheck("interruptions", checkInterruptions)
-	runCheck("live backup", checkLiveBackup)
 	runCheck("duplicates during a failover", checkLastLineWins)
 }
 
@@ -84,19 +77,6 @@ func (f fixture) copyThroughExport(source *client.Table, name string, options Ex
 	return target
 }
 
-func (f fixture) createBackup(source *client.Table) string {
-	directory := filepath.Join(f.TempDir(), "backup")
-	_, err := Backup(f.Context(), source, directory, &Progress{})
-	require.NoError(f, err)
-	return directory
-}
-
-func (f fixture) restoreTable(name, directory string) *client.Table {
-	_, err := Restore(f.Context(), f.client, name, directory, RestoreOptions{})
-	require.NoError(f, err)
-	return f.client.Table(name)
-}
-
 func checkRoundTrips(f fixture) {
 	source := f.createTable("source", "=", "k")
 	require.Empty(f, f.listRows(f.copyThroughExport(source, "empty", ExportOptions{Format: FormatCSV}), nil))
@@ -118,22 +98,6 @@ func checkRoundTrips(f fixture) {
 			require.Equal(f, formatRow(newestRows[index]), formatRow(actualRows[index]))
 		}
 	}
-
-	require.NoError(f, source.Alter(f.Context(), client.TableChange{
-		SetFamilies: []client.Family{{Name: "t", MaxVersions: 3, TTL: time.Hour}}, SetAttributes: map[string][]byte{"owner": {0xff}},
-	}))
-	restored := f.restoreTable("restored", f.createBackup(source))
-	require.Equal(f, expectedRows, f.listRows(restored, nil))
-	expectedInfo, err := source.Describe(f.Context())
-	require.NoError(f, err)
-	info, err := restored.Describe(f.Context())
-	require.NoError(f, err)
-	expectedInfo.ID, expectedInfo.Name = info.ID, info.Name
-	require.Equal(f, expectedInfo, info)
-	regions, err := restored.ListRegions(f.Context())
-	require.NoError(f, err)
-	require.Len(f, regions, 3)
-	require.Equal(f, "k", string(regions[2].StartKey))
 }
 
 // checkWideRows has a column that exceeds one reply, and a row that exceeds the
@@ -167,7 +131,7 @@ func checkWideRows(f fixture) {
 	setCell("e", "m", "q", 1, "after")
 
 	digest := sha256.New()
-	scanner := tableScanner{table: f.restoreTable("wide-restored", f.createBackup(source)), families: []client.Family{{Name: "m", MaxVersions: 1}, {Name: "v"}}}
+	scanner := tableScanner{table: source, families: []client.Family{{Name: "m", MaxVersions: 1}, {Name: "v"}}}
 	scanner.visitRow = func(next client.Row) error {
 		for _, cell := range next.Cells {
 			fmt.Fprintf(digest, cellFormat, next.Key, cell.Family, cell.Qualifier, cell.Timestamp, cell.Value)
@@ -188,41 +152,6 @@ func checkBadLine(f fixture) {
 	require.Empty(f, f.listRows(table, nil))
 }
 
-func checkDamagedBackups(f fixture) {
-	source := f.createTable("intact", "b")
-	f.setCell(source, "a", "m", "q", 1, "1")
-	f.setCell(source, "b", "m", "q", 1, "2")
-	directory := f.createBackup(source)
-	_, err := Backup(f.Context(), source, directory, &Progress{})
-	require.ErrorContains(f, err, "new or empty directory")
-	_, err = Restore(f.Context(), f.client, "intact", directory, RestoreOptions{})
-	require.ErrorIs(f, err, client.ErrAlreadyExists)
-
-	partPath, manifestPath := getPartPath(directory, 0), filepath.Join(directory, manifestFileName)
-	readFile := func(path string) string {
-		content, err := os.ReadFile(path)
-		require.NoError(f, err)
-		return string(content)
-	}
-	part, manifest := readFile(partPath), readFile(manifestPath)
-	for _, testCase := range []struct{ path, content, expectedMessage string }{
-		{partPath, strings.Replace(part, "q", "r", 1), "block at offset 0"},
-		{partPath, part[:len(part)-1], "block at offset 0"},
-		{partPath, "", "checksum mismatch"},
-		{partPath, readFile(getPartPath(directory, 1)), "checksum mismatch"},
-		{manifestPath, strings.Replace(manifest, `"max_versions": 1`, `"max_versions": 2`, 1), "does not match its checksum"},
-		{manifestPath, strings.Replace(manifest, `"format_version": 1`, `"format_version": 2`, 1), "format_version 2, expected 1"},
-	} {
-		original := readFile(testCase.path)
-		require.NoError(f, os.WriteFile(testCase.path, []byte(testCase.content), 0o600))
-		_, err := Restore(f.Context(), f.client, "damaged", directory, RestoreOptions{})
-		require.ErrorContains(f, err, testCase.expectedMessage)
-		require.NoError(f, os.WriteFile(testCase.path, []byte(original), 0o600))
-	}
-	_, err = f.client.Table("damaged").Describe(f.Context())
-	require.ErrorIs(f, err, client.ErrTableNotFound)
-}
-
 // cancelOnProgress returns a context that ends once progress counts a row.
 func (f fixture) cancelOnProgress(progress *Progress) context.Context {
 	ctx, cancel := context.WithCancel(f.Context())
@@ -233,64 +162,6 @@ func (f fixture) cancelOnProgress(progress *Progress) context.Context {
 		}
 	}()
 	return ctx
-}
-
-func checkInterruptions(f fixture) {
-	source, input := f.createTable("interrupted"), bytes.NewBufferString("key,m:x\n")
-	for index := range 200_000 {
-		fmt.Fprintf(input, "%d,%0100d\n", index, index)
-	}
-	_, err := f.importRows(source, input)
-	require.NoError(f, err)
-
-	directory, progress := f.TempDir(), &Progress{}
-	_, err = Backup(f.cancelOnProgress(progress), source, directory, progress)
-	require.ErrorIs(f, err, context.Canceled)
-	_, err = Restore(f.Context(), f.client, "partial", directory, RestoreOptions{})
-	require.ErrorContains(f, err, "not a complete backup")
-
-	directory, progress = f.createBackup(source), &Progress{}
-	_, err = Restore(f.cancelOnProgress(progress), f.client, "partial", directory, RestoreOptions{Progress: progress})
-	require.ErrorIs(f, err, context.Canceled)
-	_, err = Restore(f.Context(), f.client, "partial", directory, RestoreOptions{})
-	require.ErrorContains(f, err, "incomplete restore")
-	_, err = Backup(f.Context(), f.client.Table("partial"), f.TempDir(), &Progress{})
-	require.ErrorContains(f, err, "incomplete restore")
-}
-
-// checkLiveBackup takes backups while rows are added and regions split and move.
-func checkLiveBackup(f fixture) {
-	table := f.createTable("live")
-	var acknowledgedCount atomic.Int64
-	var isDone atomic.Bool
-	var writer, changer errgroup.Group
-	writer.Go(func() (err error) {
-		for index := int64(0); err == nil && !isDone.Load(); index++ {
-			acknowledgedCount.Store(index)
-			_, err = table.Mutate(f.Context(), client.NewMutation(strconv.AppendInt(nil, index, 10)).Set("m", "q", nil))
-		}
-		return err
-	})
-	for _, key := range []string{"2", "5", "7"} {
-		changer.Go(func() error {
-			if err := table.SplitRegion(f.Context(), []byte(key)); err != nil {
-				return err
-			}
-			return table.MoveRegion(f.Context(), []byte(key), "")
-		})
-		expectedCount := acknowledgedCount.Load()
-		isRestored := map[string]bool{}
-		for _, next := range f.listRows(f.restoreTable("live-"+key, f.createBackup(table)), nil) {
-			isRestored[string(next.Key)] = true
-		}
-		for index := range expectedCount {
-			require.True(f, isRestored[strconv.FormatInt(index, 10)], "row %d of %d", index, expectedCount)
-		}
-		require.NoError(f, changer.Wait())
-	}
-	isDone.Store(true)
-	require.NoError(f, writer.Wait())
-	require.Positive(f, acknowledgedCount.Load())
 }
 
 // checkLastLineWins repeats every key within and across runs, and kills a

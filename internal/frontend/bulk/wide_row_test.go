@@ -15,7 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
-// checkWideRowIsAtomic backs up a row of 60 MiB while each write gives its first
+// checkWideRowIsAtomic reads a row of 60 MiB while each write gives its first
 // and its last column the same value, and while its region moves.
 func checkWideRowIsAtomic(f fixture) {
 	table, key := f.createTable("changing"), []byte("r")
@@ -38,13 +38,21 @@ func checkWideRowIsAtomic(f fixture) {
 		return err
 	})
 	group.Go(func() error { return table.MoveRegion(f.Context(), key, "") })
-	directory := f.createBackup(table)
+	var counters []string
+	scanner := tableScanner{table: table, families: []client.Family{{Name: "m", MaxVersions: 1}, {Name: "v"}}}
+	scanner.visitRow = func(next client.Row) error {
+		for _, cell := range next.Cells {
+			if qualifier := string(cell.Qualifier); qualifier == "a" || qualifier == "z" {
+				counters = append(counters, string(cell.Value))
+			}
+		}
+		return nil
+	}
+	require.NoError(f, scanner.scanRange(f.Context(), client.Range{}))
 	stopWrites()
 	require.NoError(f, group.Wait())
-	selection := &client.Selection{Families: [][]byte{[]byte("v")}, Columns: []client.Column{{Family: []byte("m"), Qualifier: []byte("a")}}}
-	restored := f.listRows(f.restoreTable("changing-restored", directory), selection)
-	require.Len(f, restored[0].Cells, 2)
-	require.Equal(f, string(restored[0].GetValue("m", "a")), string(restored[0].GetValue("v", "z")))
+	require.Len(f, counters, 2)
+	require.Equal(f, counters[0], counters[1])
 }
 
 func TestPinnedRowKeepsOneStateUntilThePinEnds(t *testing.T) {

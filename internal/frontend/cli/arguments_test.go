@@ -92,7 +92,7 @@ func TestInvalidCommandLinesFailBeforeConnecting(t *testing.T) {
 		"import t file --key=":                  "--key is empty",
 		"delete-range t":                        "expected either --all",
 		"server --data-dir d --coordinators c1": `--coordinators entry is "c1", expected HOST:PORT`,
-		"backup t s3://bucket/x":                "is a URL",
+		"backup t s3:/bucket/x":                 "is a URL",
 		"restore t gs://bucket/x":               "is a URL",
 		"import t s3://bucket/x.csv":            "is a URL",
 		"export t s3://bucket/x.csv":            "is a URL",

@@ -1,83 +1,160 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// runWithBackup displays an operation that writes or reads a backup, and its summary.
-func runWithBackup(command *cobra.Command, action, outcome string, operate func(*bulk.Progress) (*bulk.Manifest, error)) (*bulk.Manifest, error) {
-	progress := &bulk.Progress{}
-	display := startRowDisplay(command, action, progress)
-	manifest, err := operate(progress)
-	display.stopDisplay()
-	if err != nil {
-		return nil, err
+const locationHelp = "LOCATION is a directory of this machine, or s3://BUCKET[/PREFIX]. S3 needs --s3-endpoint, and\n" +
+	"AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment."
+
+// locationFlags complete an argument that names where backups are.
+type locationFlags struct{ endpoint, region string }
+
+func addLocationFlags(command *cobra.Command) *locationFlags {
+	flags := &locationFlags{}
+	command.Long = cmp.Or(command.Long, command.Short+".") + "\n\n" + locationHelp
+	command.Flags().StringVar(&flags.endpoint, "s3-endpoint", "", "`URL` of the S3 service (default $AWS_ENDPOINT_URL_S3 or $AWS_ENDPOINT_URL)")
+	command.Flags().StringVar(&flags.region, "s3-region", "", "`NAME` of the bucket's region (default $AWS_REGION or us-east-1)")
+	return flags
+}
+
+func (f *locationFlags) openStore(location string) (objectstore.Store, error) {
+	path, isBucket := strings.CutPrefix(location, "s3://")
+	switch {
+	case location == "":
+		return nil, errors.New("LOCATION is empty")
+	case !isBucket && (urlPattern.MatchString(location) || strings.HasPrefix(location, "s3:")):
+		return nil, fmt.Errorf("%q is a URL, but only a directory or s3://BUCKET/PREFIX is supported", location)
+	case !isBucket && f.endpoint+f.region != "":
+		return nil, fmt.Errorf("%q is a directory, but --s3-endpoint and --s3-region need s3://BUCKET/PREFIX", location)
+	case !isBucket:
+		return objectstore.Directory(location), nil
 	}
-	rowCount, byteCount := manifest.SumParts()
-	display.printMessage(fmt.Sprintf("%s %s; backup of %q from %s, %s", outcome, display.describeRate(rowCount),
-		manifest.Table, manifest.StartTime.Format(time.RFC3339), humanize.IBytes(uint64(byteCount))))
-	return manifest, nil
+	bucket := &pb.Bucket{
+		EndpointUrl: cmp.Or(f.endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")),
+		Region:      cmp.Or(f.region, os.Getenv("AWS_REGION"), "us-east-1"),
+		AccessKeyId: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	}
+	bucket.Name, bucket.Prefix, _ = strings.Cut(strings.TrimRight(path, "/")+"/", "/")
+	switch {
+	case bucket.EndpointUrl == "":
+		return nil, errors.New("S3 needs the URL of the service in --s3-endpoint or AWS_ENDPOINT_URL")
+	case bucket.AccessKeyId == "" || bucket.SecretAccessKey == "" || strings.ContainsAny(bucket.Name, ":@"):
+		return nil, errors.New("S3 credentials must be in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY; no other source is read")
+	}
+	return objectstore.OpenBucket(bucket)
+}
+
+// transferFlags are those of a command that copies files.
+type transferFlags struct {
+	*locationFlags
+	command *cobra.Command
+	rate    *string
+}
+
+func addTransferFlags(command *cobra.Command) transferFlags {
+	return transferFlags{addLocationFlags(command), command, command.Flags().String("rate", "", "copy at most `SIZE` a second, for example 200MiB")}
+}
+
+// runTransfer displays the progress of operate, which returns the summary.
+func (f transferFlags) runTransfer(action, location string, operate func(objectstore.Store, backup.Options, *progressDisplay) (string, error)) error {
+	store, err := f.openStore(location)
+	if err != nil {
+		return err
+	}
+	bytesPerSecond, err := humanize.ParseBytes(strings.TrimSuffix(*f.rate, "/s"))
+	if *f.rate != "" && (err != nil || bytesPerSecond < backup.MinBytesPerSecond || bytesPerSecond > math.MaxInt64) {
+		return fmt.Errorf("--rate is %q, expected a size of at least %s", *f.rate, humanize.IBytes(backup.MinBytesPerSecond))
+	}
+	progress := &backup.Progress{}
+	display := startProgressDisplay(f.command.ErrOrStderr(), action, &progress.CopiedBytes, &progress.TotalBytes, progressbar.OptionShowBytes(true))
+	summary, err := operate(store, backup.Options{BytesPerSecond: int64(bytesPerSecond), Progress: progress}, display)
+	display.stopDisplay()
+	if err == nil {
+		display.printMessage(summary)
+	}
+	return err
+}
+
+func describeFiles(fileCount int, sizeBytes int64) string {
+	return fmt.Sprintf("%s (%s)", english.Plural(fileCount, "file", ""), humanize.IBytes(uint64(sizeBytes)))
 }
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "backup TABLE DIRECTORY", Short: "Copy a live table into a new or empty directory", Args: requireArguments(2, 2),
-		Example: "  regiondb backup readings /backups/readings-2027-01-06",
+		Use: "backup TABLE LOCATION", Short: "Copy a table, as it is at one instant, to a directory or to S3", Args: requireArguments(2, 2),
+		Long: "Take a snapshot of TABLE, and copy those of its files that LOCATION lacks. So the same command\n" +
+			"continues an interrupted backup. `regiondb backups` lists and prunes the results.",
+		Example: "  regiondb backup readings /backups/readings\n  regiondb backup readings s3://grid/backups --s3-endpoint https://s3.example.com",
 	}
-	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
-		if err := checkPathsAreLocal(arguments[1]); err != nil {
-			return err
-		}
-		_, err := runWithBackup(command, "backing up", "backed up", func(progress *bulk.Progress) (*bulk.Manifest, error) {
-			return bulk.Backup(run.ctx, run.client.Table(arguments[0]), arguments[1], progress)
+	flags := addTransferFlags(command)
+	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
+		return flags.runTransfer("backing up", arguments[1], func(store objectstore.Store, options backup.Options, display *progressDisplay) (string, error) {
+			created, err := backup.Create(run.ctx, run.client, arguments[0], store, options)
+			if errors.Is(err, client.ErrTableNotFound) && (arguments[0] == "list" || arguments[0] == "prune") {
+				err = fmt.Errorf("%w; did you mean `regiondb backups %s`?", err, arguments[0])
+			}
+			return fmt.Sprintf("backed up %s as %s; copied %s in %.2fs", describeFiles(created.FileCount, created.SizeBytes), created.ID,
+				describeFiles(created.CopiedFileCount, created.CopiedBytes), time.Since(display.startTime).Seconds()), err
 		})
-		return err
 	})
 }
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "restore TABLE DIRECTORY", Short: "Verify a backup and create a table from it", Args: requireArguments(2, 2),
-		Example: "  regiondb restore readings /backups/readings-2027-01-06",
+		Use: "restore TABLE LOCATION", Short: "Verify a backup, and create a table from it or replace a key range", Args: requireArguments(2, 2),
+		Long: "Create TABLE from the newest backup in LOCATION. With a key range or --all, TABLE may exist: its\n" +
+			"rows in the range are replaced, and those that the backup lacks are deleted.",
+		Example: "  regiondb restore readings_copy /backups/readings\n  regiondb restore readings /backups/readings --prefix meter-7/",
 	}
-	isDryRun := command.Flags().Bool("dry-run", false, "verify the backup and write nothing")
-	shouldRemoveTTL := command.Flags().Bool("no-ttl", false, "create the families without their TTLs, so that no cell is expired")
+	var options backup.RestoreOptions
+	flags, keys := addTransferFlags(command), addRestoredRangeFlags(command)
+	command.Flags().StringVar(&options.ID, "backup", "", "`ID` of the backup (default the newest)")
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "verify the backup and write nothing")
+	command.Flags().BoolVar(&options.ShouldRemoveTTL, "no-ttl", false, "restore the families without their TTLs, so that no cell of the backup is expired")
 	shouldGrant := command.Flags().Bool("grants", false, "also give clients the rights that they had on the original table")
-	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
-		if err := checkPathsAreLocal(arguments[1]); err != nil {
+	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
+		if options.Keys, options.MayReplaceRows, err = keys.parseRestoredRange(); err != nil {
 			return err
 		}
-		action, outcome := "restoring", "restored"
-		if *isDryRun {
-			action, outcome = "verifying", "verified"
-		}
-		var backup bulk.VerifiedBackup
-		manifest, err := runWithBackup(command, action, outcome, func(progress *bulk.Progress) (_ *bulk.Manifest, err error) {
-			if *isDryRun {
-				backup, err = bulk.VerifyBackup(run.ctx, arguments[1], progress)
-			} else {
-				backup, err = bulk.Restore(run.ctx, run.client, arguments[0], arguments[1], bulk.RestoreOptions{ShouldRemoveTTL: *shouldRemoveTTL, Progress: progress})
+		var restored backup.Restored
+		err = flags.runTransfer("reading", arguments[1], func(store objectstore.Store, common backup.Options, display *progressDisplay) (_ string, err error) {
+			options.Options = common
+			restored, err = backup.Restore(run.ctx, run.client, arguments[0], store, options)
+			outcome := "restored " + display.describeRate(restored.RowCount) + " from"
+			if options.IsDryRun {
+				outcome = "verified"
 			}
-			return backup.Manifest, err
+			return fmt.Sprintf("%s %s; backup of %q from %s", outcome, describeFiles(restored.FileCount, restored.SizeBytes), restored.Table, restored.Time.Format(time.RFC3339)), err
 		})
-		if err == nil && backup.ExpiredCellCount > 0 && !*shouldRemoveTTL {
-			fmt.Fprintf(command.ErrOrStderr(), "warning: %s of the backup's %s cells are expired under their family's TTL, so no read returns them; restore with --no-ttl to keep them\n",
-				humanize.Comma(backup.ExpiredCellCount), humanize.Comma(backup.CellCount))
+		if err == nil && restored.ExpiredCellCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: %s of the backup's cells are expired under their family's TTL, so no read returns them; restore with --no-ttl to keep them\n",
+				humanize.Comma(restored.ExpiredCellCount))
 		}
-		if err != nil || *isDryRun {
+		if err != nil || options.IsDryRun {
 			return err
 		}
-		for _, name := range slices.Sorted(maps.Keys(manifest.Grants)) {
-			if right := manifest.Grants[name]; !*shouldGrant {
+		for _, name := range slices.Sorted(maps.Keys(restored.Grants)) {
+			if right := restored.Grants[name]; !*shouldGrant {
 				fmt.Fprintf(command.ErrOrStderr(), "not granted without --grants: regiondb table grant %s %q %s\n", arguments[0], name, right)
 			} else if err := run.client.Table(arguments[0]).Grant(run.ctx, name, right); err != nil {
 				return err
@@ -85,4 +162,58 @@ func newRestoreCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+func newBackupsCommand() *cobra.Command {
+	list := &cobra.Command{Use: "list LOCATION", Short: "List the backups in a directory or in S3"}
+	isJSON := addJSONFlag(list)
+	prune := &cobra.Command{Use: "prune LOCATION --keep N", Short: "Delete old backups, and the files that only they need"}
+	keptCount := prune.Flags().Int("keep", 0, "keep the newest `N` backups of each table")
+	isDryRun := prune.Flags().Bool("dry-run", false, "say what would be deleted, and delete nothing")
+	cobra.CheckErr(prune.MarkFlagRequired("keep"))
+	return newCommandGroup("backups", "List and prune backups",
+		newStoreCommand(list, func(store objectstore.Store, output printer) error {
+			backups, err := backup.List(list.Context(), store)
+			if err != nil {
+				return err
+			} else if *isJSON {
+				return output.printJSON(backups)
+			}
+			var rows [][]any
+			for _, info := range backups {
+				rows = append(rows, []any{cmp.Or(info.ID, "-"), info.Table, info.Time.Format(time.RFC3339), info.RegionCount, info.FileCount, humanize.IBytes(uint64(info.SizeBytes)), info.State})
+			}
+			output.printTable("BACKUP\tTABLE\tTIME\tREGIONS\tFILES\tSIZE\tSTATE", rows)
+			return nil
+		}),
+		newStoreCommand(prune, func(store objectstore.Store, _ printer) error {
+			pruned, err := backup.Prune(prune.Context(), store, *keptCount, *isDryRun)
+			if err != nil {
+				return err
+			}
+			outcome := "deleted"
+			if *isDryRun {
+				outcome = "would delete"
+			}
+			for _, deleted := range append(pruned.BackupIDs, describeFiles(pruned.FileCount, pruned.SizeBytes)) {
+				fmt.Fprintln(prune.OutOrStdout(), outcome, deleted)
+			}
+			return nil
+		}),
+	)
+}
+
+// newStoreCommand completes a command whose only argument is a LOCATION, and that needs no cluster.
+func newStoreCommand(command *cobra.Command, run func(objectstore.Store, printer) error) *cobra.Command {
+	flags := addLocationFlags(command)
+	command.Args = requireArguments(1, 1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		store, err := flags.openStore(arguments[0])
+		if err != nil {
+			return err
+		}
+		output := bufio.NewWriter(command.OutOrStdout())
+		return cmp.Or(run(store, printer{output}), output.Flush())
+	}
+	return command
 }

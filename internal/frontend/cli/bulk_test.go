@@ -44,6 +44,13 @@ func checkBulkCommands(t *testing.T) {
 	requireSuccess(t, "restore restored --grants "+backup)
 	require.Equal(t, expectedLines, requireSuccess(t, "scan restored --json"))
 	require.Regexp(t, "restored .* billing=read", requireSuccess(t, "table list"))
+	requireSuccess(t, "put restored later m:x=1")
+	requireFailure(t, "restore restored "+backup, "already exists")
+	require.Contains(t, requireSummary(t, "backup readings --rate 1MiB "+backup), "copied 0 files")
+	requireSuccess(t, "backups prune --keep 1 "+backup)
+	require.Len(t, decodeOutput[[]any](t, "backups list --json "+backup), 1)
+	require.Contains(t, requireSummary(t, "restore restored --all "+backup), "restored 1 row")
+	require.Equal(t, expectedLines, requireSuccess(t, "scan restored --json"))
 
 	importCommand = "import imported " + writeTemporaryFile(t, "key,x\nr,1\n") + " " + writeTemporaryFile(t, "key,y\nr,2\n") + " --timestamp 2024-03-15"
 	require.Regexp(t, "^imported 1 row .* from 2 lines", requireSummary(t, importCommand))

@@ -51,7 +51,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	addHelpGroup(root, "Rows:", newPutCommand(), newGetCommand(), newScanCommand(), newCountCommand(), newAggregateCommand(),
 		newDeleteCommand(), newDeleteRangeCommand())
-	addHelpGroup(root, "Bulk data:", newImportCommand(), newExportCommand(), newSnapshotCommand(), newBackupCommand(), newRestoreCommand())
+	addHelpGroup(root, "Bulk data:", newImportCommand(), newExportCommand(), newSnapshotCommand(), newBackupCommand(), newBackupsCommand(), newRestoreCommand())
 	addHelpGroup(root, "Administration:", newStatusCommand(), newAuditCommand(), newSettingsCommand(), newTableCommand(), newRegionCommand(), newNodeCommand(), newClockCommand())
 	addHelpGroup(root, "Deployment:", newClusterCommand(), newServerCommand(), newCoordinatorCommand(), newGatewayCommand(), newCertificatesCommand())
 	addHelpGroup(root, "Load and fault tests:", newDemoCommand(), newBenchCommand(), newVerifyCommand())

@@ -34,19 +34,13 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			"instead: its rows in the range that the snapshot lacks are deleted.",
 		Example: "  regiondb snapshot restore monday readings_copy\n  regiondb snapshot restore monday readings --prefix meter-7/",
 	}
-	notation, bounds := addNotationFlag(command), addRangeFlags(command)
-	shouldReplaceAll := command.Flags().Bool("all", false, "replace every row of an existing table")
+	flags := addRestoredRangeFlags(command)
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
 		name, table := arguments[0], run.client.Table(arguments[1])
-		keys, err := bounds.parseRange(notation)
-		switch {
-		case err != nil:
+		keys, replacesRows, err := flags.parseRestoredRange()
+		if err != nil {
 			return err
-		case keys.IsEmpty():
-			return errors.New("no key satisfies --start, --end and --prefix together")
-		case *shouldReplaceAll && !keys.IsUnbounded():
-			return errors.New("--all excludes --start, --end and --prefix")
-		case *shouldReplaceAll || !keys.IsUnbounded():
+		} else if replacesRows {
 			return table.RestoreRange(run.ctx, name, keys)
 		}
 		err = table.RestoreSnapshot(run.ctx, name)
@@ -55,6 +49,28 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+// restoredRangeFlags select the rows of an existing table that a restore replaces.
+type restoredRangeFlags struct {
+	notation         *byteNotation
+	bounds           *rangeFlags
+	shouldReplaceAll *bool
+}
+
+func addRestoredRangeFlags(command *cobra.Command) restoredRangeFlags {
+	return restoredRangeFlags{addNotationFlag(command), addRangeFlags(command), command.Flags().Bool("all", false, "replace every row of an existing table")}
+}
+
+func (f restoredRangeFlags) parseRestoredRange() (keys client.Range, replacesRows bool, err error) {
+	switch keys, err = f.bounds.parseRange(f.notation); {
+	case err != nil:
+	case keys.IsEmpty():
+		err = errors.New("no key satisfies --start, --end and --prefix together")
+	case *f.shouldReplaceAll && !keys.IsUnbounded():
+		err = errors.New("--all excludes --start, --end and --prefix")
+	}
+	return keys, *f.shouldReplaceAll || !keys.IsUnbounded(), err
 }
 
 func newSnapshotListCommand() *cobra.Command {
@@ -90,6 +106,8 @@ func describeSnapshot(snapshot client.SnapshotInfo) string {
 	switch {
 	case snapshot.LostFileCount > 0:
 		return fmt.Sprintf("lost files: %d", snapshot.LostFileCount)
+	case snapshot.IsTemporary:
+		return snapshot.State + ", temporary"
 	case !snapshot.ExpiryTime.IsZero():
 		return "dropped table, kept until " + snapshot.ExpiryTime.UTC().Format(time.RFC3339)
 	default:
@@ -101,15 +119,52 @@ func newTableDropCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "drop TABLE", Short: "Delete a table, which can be undone for a day", Args: requireArguments(1, 1),
 		Long: "Delete a table. Its name is free at once, and `table undrop` restores it for a day.\n" +
-			"--purge deletes the table for good; if no table has the name, it frees the dropped tables that had it.",
+			"--purge deletes the live table for good, or else frees the dropped tables that had the name.\n" +
+			"If the name has both, it also needs --live or --dropped.",
 	}
 	shouldPurge := command.Flags().Bool("purge", false, "free the space at once; this cannot be undone")
+	isLive := command.Flags().Bool("live", false, "with --purge: only the live table")
+	isDropped := command.Flags().Bool("dropped", false, "with --purge: only the dropped tables of that name, never a live one")
+	command.MarkFlagsMutuallyExclusive("live", "dropped")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) error {
-		if *shouldPurge {
-			return run.client.Table(arguments[0]).Purge(run.ctx)
+		switch table := run.client.Table(arguments[0]); {
+		case !*shouldPurge && (*isLive || *isDropped):
+			return errors.New("--live and --dropped need --purge")
+		case !*shouldPurge:
+			return table.Drop(run.ctx)
+		case *isLive:
+			return table.Purge(run.ctx)
+		default:
+			return purgeByName(run, arguments[0], *isDropped)
 		}
-		return run.client.Table(arguments[0]).Drop(run.ctx)
 	})
+}
+
+// purgeByName purges the live table only if the name can mean nothing else.
+func purgeByName(run *invocation, name string, isDropped bool) error {
+	dropped, err := run.client.ListSnapshots(run.ctx)
+	if errors.Is(err, client.ErrPermissionDenied) && !isDropped {
+		return fmt.Errorf("%w; to purge the live table whether or not a dropped one has its name, add --live", err)
+	} else if err != nil {
+		return err
+	}
+	dropped = slices.DeleteFunc(dropped, func(snapshot client.SnapshotInfo) bool { return !snapshot.IsDroppedTable || snapshot.Table != name })
+	switch _, err := run.client.Table(name).Describe(run.ctx); {
+	case err != nil && !errors.Is(err, client.ErrTableNotFound):
+		return err
+	case len(dropped) == 0 && isDropped:
+		return fmt.Errorf("no dropped table %q is retained", name)
+	case len(dropped) == 0:
+		return run.client.Table(name).Purge(run.ctx)
+	case err == nil && !isDropped:
+		return fmt.Errorf("%q names a live table and a dropped one, so nothing was deleted; add --dropped to free only the dropped tables, or --live to delete the live one", name)
+	}
+	for _, snapshot := range dropped {
+		if err := run.client.DropSnapshot(run.ctx, snapshot.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newTableUndropCommand() *cobra.Command {

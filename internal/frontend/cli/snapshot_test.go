@@ -32,6 +32,17 @@ func checkSnapshotCommands(t *testing.T) {
 	requireSuccess(t, "snapshot restore monday undone --all")
 	requireKeys("undone", "a1\nb1\n")
 
+	requireSuccess(t, "table drop undone")
+	requireSuccess(t, "snapshot restore monday undone")
+	requireFailure(t, "table drop undone --purge", "a live table and a dropped one")
+	requireFailure(t, "table drop undone --dropped", "need --purge")
+	requireSuccess(t, "table drop undone --purge --live")
+	requireFailure(t, "table drop undone --purge --live", "does not exist")
+	requireSuccess(t, "snapshot restore monday undone")
+	requireSuccess(t, "table drop undone --purge --dropped")
+	requireFailure(t, "table drop undone --purge --dropped", "no dropped table")
+	requireKeys("undone", "a1\nb1\n")
+
 	for _, commandLine := range []string{"table drop undone", "table drop undone --purge", "table drop undone_copy --purge", "snapshot drop monday"} {
 		requireSuccess(t, commandLine)
 	}

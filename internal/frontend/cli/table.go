@@ -18,7 +18,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -230,12 +230,12 @@ func newTableListCommand() *cobra.Command {
 				grants = append(grants, name+"="+string(table.Grants[name]))
 			}
 			isProtected := len(table.Attributes[row.ProtectionAttribute]) > 0
-			encoded = append(encoded, jsonTable{table.Name, families, table.Grants, bulk.IsRestoreIncomplete(table), isProtected})
+			encoded = append(encoded, jsonTable{table.Name, families, table.Grants, backup.IsRestoreIncomplete(table), isProtected})
 			label := table.Name
 			if isProtected {
 				label += " (deletion protection)"
 			}
-			if bulk.IsRestoreIncomplete(table) {
+			if backup.IsRestoreIncomplete(table) {
 				label += " (incomplete restore)"
 			}
 			rows = append(rows, []any{label, strings.Join(descriptions, ", "), strings.Join(grants, ", ")})

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
 )
@@ -51,7 +52,7 @@ func TestSamplesOfEveryReleaseAreReadable(t *testing.T) {
 			require.NoError(t, f.table.Compact(t.Context()))
 			requireSampleTable(t, f.table)
 
-			_, err = bulk.Restore(t.Context(), f.client, "restored", filepath.Join(sample, "backup"), bulk.RestoreOptions{})
+			_, err = backup.Restore(t.Context(), f.client, "restored", objectstore.Directory(filepath.Join(sample, "backup")), backup.RestoreOptions{})
 			require.NoError(t, err)
 			requireSampleTable(t, f.client.Table("restored"))
 		})
@@ -66,7 +67,7 @@ func TestWriteSample(t *testing.T) {
 	f := startSampleCluster(t, t.TempDir())
 	writeSampleTable(f)
 	requireSampleTable(t, f.table)
-	_, err := bulk.Backup(t.Context(), f.table, filepath.Join(*sampleOutputDirectory, "backup"), &bulk.Progress{})
+	_, err := backup.Create(t.Context(), f.client, tableName, objectstore.Directory(filepath.Join(*sampleOutputDirectory, "backup")), backup.Options{})
 	require.NoError(t, err)
 	regions, err := f.table.ListRegions(t.Context())
 	require.NoError(t, err)

@@ -12,7 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
+	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -34,7 +35,7 @@ func writeGeneration(ctx context.Context, table *client.Table, generation int64)
 
 func TestBackupUnderFaultsHoldsWholeRowsAndEveryEarlierWrite(t *testing.T) {
 	// Each row of a backup has a generation from minGeneration to maxGeneration.
-	type backup struct {
+	type takenBackup struct {
 		directory                    string
 		minGeneration, maxGeneration int64
 	}
@@ -51,11 +52,11 @@ func TestBackupUnderFaultsHoldsWholeRowsAndEveryEarlierWrite(t *testing.T) {
 				time.Sleep(s.timeScale * 30 * time.Millisecond)
 			}
 		})
-		var backups []backup
+		var backups []takenBackup
 		s.repeatDuringRounds(time.Second, func(ctx context.Context, _ fault.Random) error {
 			directory, minGeneration := t.TempDir(), acknowledgedGeneration.Load()
-			_, err := bulk.Backup(ctx, table, directory, &bulk.Progress{})
-			backups = append(backups, backup{directory, minGeneration, acknowledgedGeneration.Load() + 1})
+			_, err := backup.Create(ctx, s.client, scriptTableName, objectstore.Directory(directory), backup.Options{})
+			backups = append(backups, takenBackup{directory, minGeneration, acknowledgedGeneration.Load() + 1})
 			return err
 		})
 		isFinished.Store(true)
@@ -65,7 +66,7 @@ func TestBackupUnderFaultsHoldsWholeRowsAndEveryEarlierWrite(t *testing.T) {
 		secondCluster := memcluster.Start(t, memcluster.Options{ServerCount: 3}).OpenClient()
 		for index, taken := range backups {
 			name := fmt.Sprint("restored", index)
-			_, err := bulk.Restore(ctx, secondCluster, name, taken.directory, bulk.RestoreOptions{})
+			_, err := backup.Restore(ctx, secondCluster, name, objectstore.Directory(taken.directory), backup.RestoreOptions{})
 			require.NoError(t, err)
 			rows, err := scanValues(ctx, secondCluster.Table(name))
 			require.NoError(t, err)

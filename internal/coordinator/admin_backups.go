@@ -1,0 +1,123 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// A backup copies a temporary snapshot out of the cluster. A restore has the servers store
+// the parts of one, and then restores it like any other.
+
+const (
+	// temporarySnapshotTimeout is how long a leader keeps a temporary snapshot without a renewal.
+	temporarySnapshotTimeout = time.Minute
+	maxPartPageBytes         = 1 << 20
+)
+
+// beginRestore creates a snapshot without parts.
+func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begin *pb.BeginRestore) error {
+	source := begin.GetTable()
+	table, _, err := defineTable(source.GetName(), 0, &pb.CreateTable{Families: source.GetSchema().GetFamilies(), Attributes: source.GetAttributes()})
+	if err != nil {
+		return err
+	}
+	if _, _, err := defineTable(request.Table, 0, nil); err != nil {
+		return err
+	}
+	snapshot := &pb.Snapshot{
+		Name: begin.GetSnapshotName(), Table: table, State: pb.Snapshot_STATE_IMPORTING, IsTemporary: true,
+		UnixMicroseconds: a.timeKeeper.ReadClock().ClusterMicroseconds,
+	}
+	if target, err := a.findTable(request.Table); err == nil {
+		if err := checkRestorable(metastore.Snapshot{Snapshot: snapshot}, target); err != nil {
+			return err
+		}
+	}
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
+		snapshotID, err := a.allocateSnapshotID(ctx, snapshot.Name, int(begin.PartCount))
+		return &pb.SnapshotResolution{SnapshotId: snapshotID}, err
+	})
+	if err != nil {
+		return err
+	}
+	snapshot.Id = resolved.SnapshotId
+	if snapshot.FirstPartId, err = a.store.AllocateRegionIDs(ctx, int(begin.PartCount)); err != nil {
+		return err
+	}
+	return a.storeSnapshot(ctx, request, snapshot)
+}
+
+// finishImport makes a snapshot ready if its parts cover the key space exactly once.
+func (a *admin) finishImport(ctx context.Context, name string) error {
+	return retryOperation(ctx, func() error {
+		if err := a.tracker.mirror.Sync(ctx); err != nil {
+			return err
+		}
+		snapshot, err := a.findSnapshot(name)
+		if err != nil || snapshot.State != pb.Snapshot_STATE_IMPORTING {
+			return err
+		}
+		parts := queryCluster(a.tracker, func(c clusterView) []metastore.SnapshotPart { return c.listParts(snapshot.Id) })
+		if !coversKeySpace(sortParts(parts)) {
+			return rpc.Errorf(rpc.CodeInvalid, "the %d parts of snapshot %q do not cover the key space exactly once", len(parts), name)
+		}
+		snapshot.Snapshot = proto.CloneOf(snapshot.Snapshot)
+		snapshot.State = pb.Snapshot_STATE_READY
+		_, err = a.store.SwapSnapshot(ctx, snapshot)
+		return err
+	})
+}
+
+func coversKeySpace(sortedParts []metastore.SnapshotPart) bool {
+	var nextKey []byte
+	for index, part := range sortedParts {
+		if !bytes.Equal(part.StartKey, nextKey) || part.GetKeys().IsEmpty() || (len(part.EndKey) == 0) != (index == len(sortedParts)-1) {
+			return false
+		}
+		nextKey = part.EndKey
+	}
+	return len(sortedParts) > 0
+}
+
+func (a *admin) renewSnapshot(renewal *pb.RenewSnapshot) (*pb.TemporarySnapshot, error) {
+	snapshot, err := a.findSnapshot(renewal.GetName())
+	if err != nil || !snapshot.IsTemporary {
+		return nil, rpc.Errorf(rpc.CodeNotFound, "temporary snapshot %.200q was dropped, or was not renewed for %v", renewal.GetName(), temporarySnapshotTimeout)
+	}
+	a.recordProgress(snapshot.Id)
+	response := &pb.TemporarySnapshot{}
+	for _, server := range a.GetCatalog().ListServers() {
+		if server.Live {
+			response.Servers = append(response.Servers, server)
+		}
+	}
+	var parts []metastore.SnapshotPart
+	a.tracker.viewCluster(func(c clusterView) {
+		// The state tells whether the parts are complete, so both come from one view.
+		response.Snapshot = c.Snapshots[snapshot.Id].Snapshot
+		if renewal.FirstPartIndex != nil {
+			parts = c.listParts(snapshot.Id)
+		}
+	})
+	sortParts(parts)
+	for index, byteCount := int(renewal.GetFirstPartIndex()), 0; index < len(parts) && byteCount < maxPartPageBytes; index++ {
+		response.Parts = append(response.Parts, parts[index].SnapshotPart)
+		byteCount += proto.Size(parts[index].SnapshotPart)
+	}
+	return response, nil
+}
+
+// expireTemporarySnapshot deletes the snapshot of a command that has vanished.
+func (a *admin) expireTemporarySnapshot(ctx context.Context, snapshotID uint64) error {
+	if !a.awaitStall(ctx, snapshotID, temporarySnapshotTimeout, func(c clusterView) bool { return c.Snapshots[snapshotID].Snapshot != nil }) {
+		return nil
+	}
+	return a.deleteSnapshot(ctx, snapshotID)
+}

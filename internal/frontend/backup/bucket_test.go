@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"bufio"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
+)
+
+// startS3Server runs `rclone serve s3` on loopback, with one empty bucket.
+func startS3Server(t *testing.T) *pb.Bucket {
+	if exec.CommandContext(t.Context(), "rclone", "serve", "s3", "--auth-key=", "--help").Run() != nil {
+		t.Skip("this test needs rclone 1.65 or later")
+	}
+	root, location := t.TempDir(), &pb.Bucket{Region: "us-east-1", Name: "grid", Prefix: "daily backups/", AccessKeyId: "operator", SecretAccessKey: "secret-of-the-test"}
+	require.NoError(t, os.Mkdir(filepath.Join(root, location.Name), 0o700))
+	server := exec.CommandContext(t.Context(), "rclone", "serve", "s3", root, "--config=", "--addr=127.0.0.1:0", "--auth-key="+location.AccessKeyId+","+location.SecretAccessKey)
+	log, err := server.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // The end of the test kills it.
+	for lines := bufio.NewScanner(log); location.EndpointUrl == "" && lines.Scan(); {
+		location.EndpointUrl = regexp.MustCompile(`http://127\.0\.0\.1:\d+`).FindString(lines.Text())
+	}
+	go func() { _, _ = io.Copy(io.Discard, log) }()
+	return location
+}
+
+func TestBackupToS3(t *testing.T) {
+	location, directory := startS3Server(t), t.TempDir()
+	store, err := objectstore.OpenBucket(location)
+	require.NoError(t, err)
+	connection, err := localclustertest.StartCluster(t, localcluster.Options{Directory: directory, ServerCount: 3, CoordinatorCount: 1}).OpenClient()
+	require.NoError(t, err)
+	defer connection.Close()
+	f := fixture{T: t, client: connection, table: connection.Table(sourceName), store: store}
+	f.createSource()
+	checkIncrementalBackups(f)
+
+	object := f.listObjects(backupfile.Directory)[0]
+	require.NoError(t, putBytes(t.Context(), store, object.Name, make([]byte, object.SizeBytes)))
+	f.requireRestoreFailure("damaged", RestoreOptions{}, object.Name+" does not match its checksum")
+
+	logPaths, err := fs.Glob(os.DirFS(directory), "*/*.log")
+	require.NoError(t, err)
+	require.NotEmpty(t, logPaths)
+	for _, path := range logPaths {
+		content, err := os.ReadFile(filepath.Join(directory, path))
+		require.NoError(t, err)
+		require.NotContains(t, string(content), location.SecretAccessKey)
+	}
+	location.SecretAccessKey = "another"
+	f.store, err = objectstore.OpenBucket(location)
+	require.NoError(t, err)
+	f.requireRestoreFailure("refused", RestoreOptions{}, "signature")
+}

@@ -1,0 +1,200 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	formatVersion = 2
+	// These hold manifests by id: those of complete backups, and the claims of the others.
+	completeDirectory, runningDirectory = "backups/", "running/"
+)
+
+// idPattern matches TIME-SOURCE, where SOURCE is CLUSTER-TABLE. Ids sort by time.
+var idPattern = regexp.MustCompile(`^\d{8}T\d{6}\.\d{6}Z-([0-9a-f]{8}-(.+))$`)
+
+func formatID(manifest *pb.BackupManifest) string {
+	return fmt.Sprintf("%s-%08x-%s", time.UnixMicro(manifest.UnixMicroseconds).UTC().Format("20060102T150405.000000Z"), uint32(manifest.ClusterId), manifest.Table.GetName())
+}
+
+// Info describes a backup.
+type Info struct {
+	// ID is empty for a backup of format version 1.
+	ID    string    `json:"id"`
+	Table string    `json:"table"`
+	Time  time.Time `json:"time,omitzero"`
+	// State is "complete", "incomplete", or "unreadable: " and the cause.
+	State       string `json:"state"`
+	RegionCount int    `json:"region_count"`
+	FileCount   int    `json:"file_count"`
+	// SizeBytes includes the files that other backups share.
+	SizeBytes int64                   `json:"size_bytes"`
+	Grants    map[string]client.Right `json:"-"`
+}
+
+func describeBackup(manifest *pb.BackupManifest) Info {
+	files := listFiles(manifest)
+	info := Info{
+		ID: formatID(manifest), Table: manifest.Table.GetName(), Time: time.UnixMicro(manifest.UnixMicroseconds).UTC(), State: "complete",
+		RegionCount: len(manifest.Parts), FileCount: len(files), SizeBytes: sumObjectSizes(files), Grants: map[string]client.Right{},
+	}
+	for name, right := range manifest.Table.GetGrants() {
+		info.Grants[name] = client.Right(strings.ToLower(strings.TrimPrefix(right.String(), "RIGHT_")))
+	}
+	return info
+}
+
+func listFiles(manifest *pb.BackupManifest) []backupfile.File {
+	return backupfile.ListFiles(manifest.ClusterId, manifest.Parts...)
+}
+
+func sumObjectSizes(files []backupfile.File) (byteCount int64) {
+	for _, file := range files {
+		byteCount += file.GetObjectSize()
+	}
+	return byteCount
+}
+
+// listMissingFiles returns the files of manifest that have no object of the expected size.
+func listMissingFiles(ctx context.Context, store objectstore.Store, manifest *pb.BackupManifest) ([]backupfile.File, error) {
+	objects, err := store.ListObjects(ctx, backupfile.Directory)
+	sizes := map[string]int64{}
+	for _, object := range objects {
+		sizes[object.Name] = object.SizeBytes
+	}
+	return slices.DeleteFunc(listFiles(manifest), func(file backupfile.File) bool { return sizes[file.ObjectName] == file.GetObjectSize() }), err
+}
+
+func putBytes(ctx context.Context, store objectstore.Store, name string, content []byte) error {
+	return store.PutObject(ctx, name, bytes.NewReader(content), int64(len(content)))
+}
+
+func writeManifest(ctx context.Context, store objectstore.Store, directory string, manifest *pb.BackupManifest) error {
+	content, err := proto.Marshal(manifest)
+	if err != nil {
+		return err
+	}
+	name := directory + formatID(manifest)
+	return putBytes(ctx, store, name, backupfile.AppendDigest(content, name))
+}
+
+// readObject copies the content of an object to output, and verifies its checksum.
+func readObject(ctx context.Context, store objectstore.Store, name string, objectBytes int64, output io.Writer) error {
+	object, err := store.OpenObject(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	return backupfile.DecodeObject(output, object, name, objectBytes)
+}
+
+// storedManifest is the object of a manifest, with what its name says.
+type storedManifest struct {
+	objectstore.Object
+	id, source, table string
+}
+
+// listManifests returns the manifests in directory, oldest first.
+func listManifests(ctx context.Context, store objectstore.Store, directory string) (manifests []storedManifest, _ error) {
+	objects, err := store.ListObjects(ctx, directory)
+	for _, object := range objects {
+		if match := idPattern.FindStringSubmatch(path.Base(object.Name)); match != nil {
+			manifests = append(manifests, storedManifest{object, match[0], match[1], match[2]})
+		}
+	}
+	slices.SortFunc(manifests, func(a, b storedManifest) int { return strings.Compare(a.id, b.id) })
+	return manifests, err
+}
+
+func readManifest(ctx context.Context, store objectstore.Store, stored storedManifest) (*pb.BackupManifest, error) {
+	var content bytes.Buffer
+	if err := readObject(ctx, store, stored.Name, stored.SizeBytes, &content); err != nil {
+		return nil, err
+	}
+	manifest := &pb.BackupManifest{}
+	if err := proto.Unmarshal(content.Bytes(), manifest); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", stored.Name, err)
+	}
+	if manifest.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d, expected %d", stored.Name, manifest.FormatVersion, formatVersion)
+	}
+	if manifest.Table.GetSchema() == nil || slices.ContainsFunc(manifest.Parts, func(part *pb.SnapshotPart) bool { return part.Manifest == nil }) {
+		return nil, fmt.Errorf("%s lacks the schema or the files of a region", stored.Name)
+	}
+	return manifest, nil
+}
+
+// selectBackup returns the backup with id. Without one, it returns the newest backup of
+// tableName, or else of the only table in store.
+func selectBackup(ctx context.Context, store objectstore.Store, id, tableName string) (*pb.BackupManifest, error) {
+	manifests, err := listManifests(ctx, store, completeDirectory)
+	if err != nil {
+		return nil, err
+	}
+	hasTable := slices.ContainsFunc(manifests, func(stored storedManifest) bool { return stored.table == tableName })
+	var selected storedManifest
+	newestIDs := map[string]string{}
+	for _, stored := range manifests {
+		if stored.id == id || id == "" && (stored.table == tableName || !hasTable) {
+			selected, newestIDs[stored.source] = stored, stored.id
+		}
+	}
+	switch {
+	case len(newestIDs) > 1:
+		return nil, fmt.Errorf("%v has backups of several tables or clusters; choose one with --backup, for example of: %s", store, strings.Join(slices.Sorted(maps.Values(newestIDs)), " "))
+	case len(newestIDs) == 1:
+		return readManifest(ctx, store, selected)
+	case id != "":
+		return nil, fmt.Errorf("%v has no complete backup with id %q", store, id)
+	default:
+		return nil, fmt.Errorf("%v has no complete backup", store)
+	}
+}
+
+// List returns the complete backups in store, oldest first, and then the incomplete ones.
+func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
+	if old, err := openVersion1(store); err != nil {
+		return nil, err
+	} else if old != nil {
+		return []Info{old.describeBackup()}, nil
+	}
+	var backups []Info
+	for _, directory := range []string{completeDirectory, runningDirectory} {
+		manifests, err := listManifests(ctx, store, directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, stored := range manifests {
+			manifest, err := readManifest(ctx, store, stored)
+			if err == nil {
+				backups = append(backups, describeBackup(manifest))
+				if directory == runningDirectory {
+					backups[len(backups)-1].State = "incomplete"
+				}
+			} else if rpc.GetCode(err) != rpc.CodeNotFound {
+				backups = append(backups, Info{ID: stored.id, Table: stored.table, State: "unreadable: " + err.Error()})
+			}
+		}
+	}
+	if len(backups) == 0 {
+		return nil, fmt.Errorf("%v has no backup", store)
+	}
+	return backups, nil
+}

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
+)
+
+// observedStore calls afterCall after each write and each listing.
+type observedStore struct {
+	objectstore.Store
+	afterCall func(operation, name string)
+}
+
+func (s observedStore) PutObject(ctx context.Context, name string, content io.Reader, sizeBytes int64) error {
+	defer s.afterCall("put", name)
+	return s.Store.PutObject(ctx, name, content, sizeBytes)
+}
+
+func (s observedStore) ListObjects(ctx context.Context, directory string) ([]objectstore.Object, error) {
+	defer s.afterCall("list", directory)
+	return s.Store.ListObjects(ctx, directory)
+}
+
+// ageClaims makes them look as if their commands had vanished.
+func (f fixture) ageClaims() {
+	for _, object := range f.listObjects(runningDirectory) {
+		assert.NoError(f, os.Chtimes(filepath.Join(f.store.String(), object.Name), time.Time{}, object.ModificationTime.Add(-claimTimeout)))
+	}
+}
+
+func TestPruneDuringABackup(t *testing.T) {
+	for _, hasClaimLapsed := range []bool{false, true} {
+		runWithTable(t, func(f fixture) {
+			f.createBackup()
+			f.writeRows(0, 1, 10)
+			var pruned Pruned
+			pruneOnce := sync.OnceValue(func() (err error) {
+				if hasClaimLapsed {
+					f.ageClaims()
+				}
+				pruned, err = Prune(f.Context(), f.store, 1, false)
+				return err
+			})
+			observed := f
+			observed.store = observedStore{f.store, func(operation, name string) {
+				if operation == "put" && strings.HasPrefix(name, backupfile.Directory) {
+					assert.NoError(f, pruneOnce())
+				}
+			}}
+			observed.createBackup()
+			require.Equal(f, hasClaimLapsed, pruned.FileCount == 1)
+			require.Equal(f, f.scanRows(sourceName), f.restoreRows("copy", RestoreOptions{}))
+		})
+	}
+}
+
+func TestBackupDoesNotReuseAFileThatAPruneWillDelete(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		f.createBackup()
+		f.writeRows(0, 1, 10)
+		require.NoError(f, f.store.DeleteObject(f.Context(), completeDirectory+f.createBackup().ID))
+		for _, name := range []string{"files/notes.txt", "files/.1-2-3-4-5.sst678"} {
+			require.NoError(f, putBytes(f.Context(), f.store, name, nil))
+		}
+		var command sync.WaitGroup
+		pruned, err := Prune(f.Context(), observedStore{f.store, func(operation, name string) {
+			if operation == "list" && name == backupfile.Directory {
+				command.Go(func() {
+					_, err := Create(f.Context(), f.client, sourceName, f.store, Options{})
+					assert.NoError(f, err)
+				})
+				time.Sleep(3 * time.Second)
+			}
+		}}, 1, false)
+		require.NoError(f, err)
+		require.Equal(f, 2, pruned.FileCount, "the unreferenced file and the interrupted write")
+		command.Wait()
+		require.Equal(f, f.scanRows(sourceName), f.restoreRows("copy", RestoreOptions{}))
+	})
+}

@@ -1,0 +1,210 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// localConcurrency is the number of files that this process verifies or decodes at once.
+const localConcurrency = 8
+
+// RestoreOptions configure Restore.
+type RestoreOptions struct {
+	Options
+	// ID selects a backup. The default is the newest one.
+	ID string
+	// Keys selects the rows.
+	Keys client.Range
+	// MayReplaceRows lets the table exist. Its rows in Keys are then replaced.
+	MayReplaceRows bool
+	// ShouldRemoveTTL restores every family without its TTL.
+	ShouldRemoveTTL bool
+	// IsDryRun verifies the checksums in this process, and needs no cluster.
+	IsDryRun bool
+}
+
+// Restored describes the selected part of a backup. A dry run of the current format counts nothing.
+type Restored struct {
+	Info
+	// ExpiredCellCount cells of the RowCount rows have expired since the backup.
+	RowCount, ExpiredCellCount int64
+}
+
+// Restore verifies a backup, and then creates tableName from it or replaces rows of it.
+// It does not apply the backup's grants.
+func Restore(ctx context.Context, cluster *client.Client, tableName string, store objectstore.Store, options RestoreOptions) (Restored, error) {
+	options.Progress = cmp.Or(options.Progress, &Progress{})
+	if old, err := openVersion1(store); err != nil {
+		return Restored{}, err
+	} else if old != nil && options.ID == "" {
+		return old.restoreTable(ctx, cluster, tableName, options)
+	}
+	manifest, err := selectBackup(ctx, store, options.ID, tableName)
+	if err != nil {
+		return Restored{}, err
+	}
+	selectRange(manifest, options.Keys)
+	restored := Restored{Info: describeBackup(manifest)}
+	options.Progress.TotalBytes.Store(restored.SizeBytes)
+	if missing, err := listMissingFiles(ctx, store, manifest); err != nil {
+		return restored, err
+	} else if len(missing) > 0 {
+		return restored, fmt.Errorf("backup %s is damaged: %d of its files are missing or have another size, such as %s; no table was changed", restored.ID, len(missing), missing[0].ObjectName)
+	}
+	if options.IsDryRun {
+		return restored, verifyFiles(ctx, store, listFiles(manifest), options.Progress)
+	}
+	job := restoreJob{session: newSession(cluster, store, "restore", options.Options), manifest: manifest, keys: options.Keys}
+	err = job.restoreTable(ctx, tableName, options)
+	restored.RowCount, restored.ExpiredCellCount = job.rowCount.Load(), job.expiredCellCount.Load()
+	return restored, err
+}
+
+// selectRange removes the parts and the files that have no row in keys. The remaining
+// parts still cover the key space.
+func selectRange(manifest *pb.BackupManifest, keys row.Range) {
+	isOutside := func(start, end []byte) bool { return keys.Intersect(row.Range{Start: start, End: end}).IsEmpty() }
+	manifest.Parts = slices.DeleteFunc(manifest.Parts, func(part *pb.SnapshotPart) bool { return isOutside(part.StartKey, part.EndKey) })
+	for _, part := range manifest.Parts {
+		part.Manifest.Files = slices.DeleteFunc(part.Manifest.Files, func(file *pb.FileReference) bool { return isOutside(file.StartKey, file.EndKey) })
+	}
+	if parts := manifest.Parts; len(parts) > 0 {
+		parts[0].StartKey, parts[len(parts)-1].EndKey = nil, nil
+	}
+}
+
+// verifyFiles reports every file that is damaged or unreadable.
+func verifyFiles(ctx context.Context, store objectstore.Store, files []backupfile.File, progress *Progress) error {
+	failures := make([]error, len(files))
+	var verifiedCount atomic.Int64
+	err := visitConcurrently(ctx, localConcurrency, files, func(ctx context.Context, file backupfile.File) error {
+		failures[verifiedCount.Add(1)-1] = readObject(ctx, store, file.ObjectName, file.GetObjectSize(), io.Discard)
+		progress.CopiedBytes.Add(file.GetObjectSize())
+		return nil
+	})
+	return cmp.Or(err, errors.Join(failures...))
+}
+
+// checkTarget reports whether the table exists, which is an error unless mayExist.
+func checkTarget(ctx context.Context, table *client.Table, mayExist bool) (bool, error) {
+	switch info, err := table.Describe(ctx); {
+	case errors.Is(err, client.ErrTableNotFound):
+		return false, nil
+	case err == nil && IsRestoreIncomplete(info):
+		return true, fmt.Errorf("table %q %w as an incomplete restore; drop it or choose another name", info.Name, client.ErrAlreadyExists)
+	case err == nil && !mayExist:
+		return true, fmt.Errorf("table %q %w; drop it or choose another name (--start, --end, --prefix or --all replace its rows from a backup of release 0.3.0 or later)", info.Name, client.ErrAlreadyExists)
+	default:
+		return true, err
+	}
+}
+
+type restoreJob struct {
+	*session
+	manifest                   *pb.BackupManifest
+	keys                       row.Range
+	rowCount, expiredCellCount atomic.Int64
+}
+
+// restoreTable imports the backup as a temporary snapshot, and restores that.
+func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options RestoreOptions) error {
+	table, definition := j.connector.Client.Table(tableName), j.manifest.Table
+	exists, err := checkTarget(ctx, table, options.MayReplaceRows)
+	if err != nil {
+		return err
+	}
+	if options.ShouldRemoveTTL {
+		for _, family := range definition.Schema.Families {
+			family.TtlMicroseconds, family.MinVersions = 0, 0
+		}
+	}
+	begin := &pb.BeginRestore{SnapshotName: j.snapshotName, Table: definition, PartCount: uint32(len(j.manifest.Parts))}
+	request := &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_BeginRestore{BeginRestore: begin}}
+	return j.holdSnapshot(ctx, request, func(ctx context.Context, snapshot *pb.Snapshot) error {
+		if err := j.importSnapshot(ctx, snapshot); err != nil {
+			return fmt.Errorf("backup %s: %w; no table was changed", formatID(j.manifest), err)
+		}
+		if exists {
+			return table.RestoreRange(ctx, snapshot.Name, j.keys)
+		}
+		protection := definition.Attributes[row.ProtectionAttribute]
+		if err := table.RestoreSnapshot(ctx, snapshot.Name); err != nil || protection == nil {
+			return err
+		}
+		return table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: protection}})
+	})
+}
+
+func (j *restoreJob) importSnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
+	for index, part := range j.manifest.Parts {
+		part.SnapshotId, part.Manifest.RegionId = snapshot.Id, snapshot.FirstPartId+uint64(index)
+	}
+	if err := visitConcurrently(ctx, j.getConcurrency(), groupParts(j.manifest), j.importParts); err != nil {
+		return err
+	}
+	_, err := j.connector.CallAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_FinishImport{FinishImport: snapshot.Name}})
+	return err
+}
+
+// groupParts returns the shortest runs of parts that share no file with another run. So
+// the file of a region that was just split is copied once.
+func groupParts(manifest *pb.BackupManifest) (groups [][]*pb.SnapshotPart) {
+	lastIndexes := map[string]int{}
+	for index, part := range manifest.Parts {
+		for _, file := range backupfile.ListFiles(manifest.ClusterId, part) {
+			lastIndexes[file.ObjectName] = index
+		}
+	}
+	start, last := 0, 0
+	for index, part := range manifest.Parts {
+		for _, file := range backupfile.ListFiles(manifest.ClusterId, part) {
+			last = max(last, lastIndexes[file.ObjectName])
+		}
+		if last <= index {
+			groups, start = append(groups, manifest.Parts[start:index+1]), index+1
+		}
+	}
+	return groups
+}
+
+func (j *restoreJob) importParts(ctx context.Context, parts []*pb.SnapshotPart) error {
+	request := &pb.TransferRequest{
+		SourceClusterId: j.manifest.ClusterId,
+		Operation:       &pb.TransferRequest_ImportParts{ImportParts: &pb.ImportParts{Parts: parts, StartKey: j.keys.Start, EndKey: j.keys.End}},
+	}
+	isActive := func(server *pb.Server) bool { return server.State == pb.Server_STATE_ACTIVE }
+	reply, err := j.runTransfer(ctx, request, isActive, func(t *transfer) error {
+		for _, file := range backupfile.ListFiles(j.manifest.ClusterId, parts...) {
+			if err := j.sendObject(t, file); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	j.rowCount.Add(int64(reply.GetRowCount()))
+	j.expiredCellCount.Add(int64(reply.GetExpiredCellCount()))
+	return err
+}
+
+func (j *restoreJob) sendObject(t *transfer, file backupfile.File) error {
+	object, err := j.store.OpenObject(t.ctx, file.ObjectName)
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	for end := t.copiedBytes + file.GetObjectSize(); err == nil && t.copiedBytes < end && !t.isComplete(); {
+		err = t.sendStep(object)
+	}
+	return err
+}

@@ -1,0 +1,275 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// MinBytesPerSecond is the rate at which one transfer stays clear of the servers' timeout.
+	MinBytesPerSecond  = 64 << 10
+	maxBurstBytes      = 256 << 10
+	transfersPerServer = 6
+	renewalInterval    = 2 * time.Second
+	cleanupTimeout     = 5 * time.Second
+	// The attempts of one transfer span over a minute.
+	maxAttemptCount              = 20
+	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 5 * time.Second
+)
+
+// Progress counts the bytes of a running operation.
+type Progress struct{ CopiedBytes, TotalBytes atomic.Int64 }
+
+// Options configure a backup or a restore.
+type Options struct {
+	// BytesPerSecond limits all servers together. It is zero, or at least MinBytesPerSecond.
+	BytesPerSecond int64
+	// Progress may be nil.
+	Progress *Progress
+}
+
+// session holds a temporary snapshot, and runs transfers of its files on the servers.
+type session struct {
+	connector    client.Connector
+	store        objectstore.Store
+	options      Options
+	limiter      *rate.Limiter
+	snapshotName string
+	clusterID    uint64
+
+	mutex   sync.Mutex
+	servers []*pb.Server
+	// These count transfers by server id.
+	runningCounts, totalCounts map[uint64]int
+}
+
+func newSession(cluster *client.Client, store objectstore.Store, purpose string, options Options) *session {
+	options.Progress = cmp.Or(options.Progress, &Progress{})
+	return &session{
+		connector: client.Connector{Client: cluster}, store: store, options: options,
+		limiter:      rate.NewLimiter(cmp.Or(rate.Limit(options.BytesPerSecond), rate.Inf), maxBurstBytes),
+		snapshotName: fmt.Sprintf("%s-%016x", purpose, rand.Uint64()), runningCounts: map[uint64]int{}, totalCounts: map[uint64]int{},
+	}
+}
+
+// holdSnapshot creates the snapshot with begin, and renews it until use returns.
+func (s *session) holdSnapshot(ctx context.Context, begin *pb.AdminRequest, use func(context.Context, *pb.Snapshot) error) (err error) {
+	// This also tells the client of all servers, in case its seeds fail.
+	if s.clusterID, err = s.connector.Client.Table(clientrpc.SystemTableName).GetClusterID(ctx); err != nil {
+		return err
+	}
+	defer runCleanup(ctx, func(ctx context.Context) error { return s.connector.Client.DropSnapshot(ctx, s.snapshotName) })
+	if _, err := s.connector.CallAdmin(ctx, begin); err != nil {
+		return err
+	}
+	renewed, err := s.renewSnapshot(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer startRepeating(ctx, renewalInterval, func(ctx context.Context) {
+		_, _ = s.renewSnapshot(ctx, nil) // If the snapshot expires, its next use fails.
+	})()
+	return use(ctx, renewed.Snapshot)
+}
+
+// runCleanup runs even if ctx has ended. It ignores a failure, since what it removes also expires.
+func runCleanup(ctx context.Context, remove func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	_ = remove(ctx)
+}
+
+// startRepeating runs action after each interval. The result stops it, and waits for it.
+func startRepeating(ctx context.Context, interval time.Duration, action func(context.Context)) (stopRepeating func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var repeater sync.WaitGroup
+	repeater.Go(func() {
+		for clock.Sleep(ctx, interval) {
+			action(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		repeater.Wait()
+	}
+}
+
+func (s *session) renewSnapshot(ctx context.Context, firstPartIndex *uint32) (*pb.TemporarySnapshot, error) {
+	renewal := &pb.RenewSnapshot{Name: s.snapshotName, FirstPartIndex: firstPartIndex}
+	response, err := s.connector.CallAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_RenewSnapshot{RenewSnapshot: renewal}})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if servers := response.GetTemporarySnapshot().GetServers(); len(servers) > 0 {
+		s.servers = servers
+	} else if err == nil && s.servers == nil {
+		err = errors.New("the cluster has no live server")
+	}
+	return response.GetTemporarySnapshot(), err
+}
+
+func (s *session) getConcurrency() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	concurrency := transfersPerServer * len(s.servers)
+	if s.options.BytesPerSecond != 0 {
+		concurrency = min(concurrency, max(int(s.options.BytesPerSecond/maxBurstBytes), 1))
+	}
+	return concurrency
+}
+
+// visitConcurrently stops at the first error.
+func visitConcurrently[Item any](ctx context.Context, concurrency int, items []Item, visit func(context.Context, Item) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, item := range items {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return visit(ctx, item)
+		})
+	}
+	return group.Wait()
+}
+
+// runTransfer repeats request on other servers until one completes it, and returns the last
+// reply. relay moves the objects, unless the servers reach the store themselves.
+func (s *session) runTransfer(ctx context.Context, request *pb.TransferRequest, isPreferred func(*pb.Server) bool, relay func(*transfer) error) (*pb.TransferReply, error) {
+	if bucket, isBucket := s.store.(*objectstore.Bucket); isBucket {
+		request.Bucket, relay = bucket.Location, (*transfer).grantSteps
+	}
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	failureCounts := map[uint64]int{}
+	for attemptCount := 1; ; {
+		server, attempt := s.acquireServer(isPreferred, failureCounts), &transfer{session: s}
+		err := s.connector.CallServer(ctx, server.ClientAddress, func(ctx context.Context, connection *rpc.Client) error {
+			attempt.ctx, attempt.connection = ctx, connection
+			if err := attempt.callServer(rpc.MethodBeginTransfer, payload); err != nil {
+				return err
+			}
+			return relay(attempt)
+		})
+		s.releaseServer(server)
+		switch rpc.GetCode(err) {
+		case rpc.CodeUnavailable, rpc.CodeOutcomeUnknown:
+			attemptCount++
+		case rpc.CodeOverloaded:
+			attemptCount = min(attemptCount+1, maxAttemptCount) // Other commands may hold the server for long.
+		default:
+			return &attempt.reply, err
+		}
+		s.options.Progress.CopiedBytes.Add(-attempt.copiedBytes)
+		failureCounts[server.Id]++
+		if attemptCount > maxAttemptCount {
+			return nil, fmt.Errorf("%d attempts failed, the last on %s: %w", maxAttemptCount, server.Name, err)
+		}
+		if !clock.Sleep(ctx, min(minRetryDelay<<attemptCount/4, maxRetryDelay)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *session) acquireServer(isPreferred func(*pb.Server) bool, failureCounts map[uint64]int) *pb.Server {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	getRank := func(server *pb.Server) []int {
+		penalty := 2 * failureCounts[server.Id]
+		if !isPreferred(server) || server.Slowness != "" {
+			penalty++
+		}
+		return []int{penalty, s.runningCounts[server.Id], s.totalCounts[server.Id]}
+	}
+	server := slices.MinFunc(s.servers, func(a, b *pb.Server) int { return slices.Compare(getRank(a), getRank(b)) })
+	s.runningCounts[server.Id]++
+	s.totalCounts[server.Id]++
+	return server
+}
+
+func (s *session) releaseServer(server *pb.Server) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runningCounts[server.Id]--
+}
+
+// transfer is one attempt on one server.
+type transfer struct {
+	session     *session
+	ctx         context.Context
+	connection  *rpc.Client
+	reply       pb.TransferReply
+	step        []byte
+	copiedBytes int64
+}
+
+func (t *transfer) isComplete() bool { return t.reply.TransferId == 0 }
+
+func (t *transfer) callServer(method rpc.Method, payload []byte) error {
+	encoded, err := t.connection.Call(t.ctx, method, payload)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(encoded, &t.reply)
+}
+
+// sendStep lets the server take the step that it announced. input is nil, or has its data.
+func (t *transfer) sendStep(input io.Reader) error {
+	byteCount := int(t.reply.StepBytes)
+	if err := t.session.limiter.WaitN(t.ctx, byteCount); err != nil {
+		return err
+	}
+	t.step = binary.BigEndian.AppendUint64(t.step[:0], t.reply.TransferId)
+	if input != nil {
+		t.step = slices.Grow(t.step, byteCount)[:len(t.step)+byteCount]
+		if _, err := io.ReadFull(input, t.step[len(t.step)-byteCount:]); err != nil {
+			return err
+		}
+	}
+	t.copiedBytes += int64(byteCount)
+	t.session.options.Progress.CopiedBytes.Add(int64(byteCount))
+	return t.callServer(rpc.MethodContinueTransfer, t.step)
+}
+
+func (t *transfer) grantSteps() (err error) {
+	for err == nil && !t.isComplete() {
+		err = t.sendStep(nil)
+	}
+	return err
+}
+
+// Read returns the data of the replies.
+func (t *transfer) Read(buffer []byte) (int, error) {
+	for len(t.reply.Data) == 0 {
+		if t.isComplete() {
+			return 0, io.EOF
+		}
+		if err := t.sendStep(nil); err != nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(buffer, t.reply.Data)
+	t.reply.Data = t.reply.Data[byteCount:]
+	return byteCount, nil
+}

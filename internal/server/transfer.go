@@ -1,0 +1,194 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/network/security"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// maxTransferCount bounds the memory of transfers, which hold about 3 MiB each.
+	maxTransferCount     = 16
+	maxTransferStepBytes = 224 << 10
+	transferIDBytes      = 8
+	// transferStepTimeout ends a transfer whose client or bucket has stalled.
+	transferStepTimeout = time.Minute
+	// pacedTransferBytesPerSecond limits all transfers of a server while it has reads.
+	// See journal/backups.md.
+	pacedTransferBytesPerSecond = 32 << 20
+)
+
+// transferService copies the files of backups. A transfer advances by one step for each
+// call of its client, which so limits its rate and sees its progress.
+type transferService struct {
+	server  *Server
+	slots   *semaphore.Weighted
+	limiter *rate.Limiter
+	// transfers maps a transferKey to its *transfer.
+	transfers sync.Map
+}
+
+// transferKey confines a transfer to the connection that was authorized to begin it.
+type transferKey struct {
+	connection context.Context
+	id         uint64
+}
+
+type transferStep struct {
+	data      []byte
+	buffer    *stepBuffer
+	responder rpc.Responder
+}
+
+// transfer runs on the goroutine of its first call, and ends with that call's connection.
+type transfer struct {
+	service *transferService
+	owner   *incarnation
+	ctx     context.Context
+	id      uint64
+	// bucket is nil if the objects pass through the client.
+	bucket   *objectstore.Bucket
+	watchdog *time.Timer
+	steps    chan *transferStep
+	// current is nil, or the unanswered call.
+	current      *transferStep
+	encodedReply []byte
+}
+
+func (s *Server) serveTransfers(port *rpc.Server) {
+	service := &transferService{server: s, slots: semaphore.NewWeighted(maxTransferCount), limiter: rate.NewLimiter(pacedTransferBytesPerSecond, maxTransferStepBytes)}
+	port.Handle(rpc.MethodBeginTransfer, func(call *rpc.Call) { s.enqueueCall(call, service.serveTransfer) })
+	port.Handle(rpc.MethodContinueTransfer, service.handleStep)
+}
+
+func (s *transferService) serveTransfer(from caller, payload []byte, responder rpc.Responder) {
+	t := &transfer{service: s, owner: s.server.current.Load(), id: rand.Uint64() | 1, steps: make(chan *transferStep), current: &transferStep{responder: responder}}
+	reply, err := s.runTransfer(from, payload, t)
+	if t.current == nil {
+		return
+	}
+	if err == nil {
+		err = t.sendReply(reply)
+	}
+	if err != nil {
+		t.current.responder.ReplyError(err)
+	}
+}
+
+func (s *transferService) runTransfer(from caller, payload []byte, t *transfer) (*pb.TransferReply, error) {
+	if err := security.Authorize(from.identity, pb.Right_RIGHT_ADMIN, nil); err != nil {
+		return nil, err
+	}
+	if !s.slots.TryAcquire(1) {
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "the server has %d transfers in progress", maxTransferCount)
+	}
+	defer s.slots.Release(1)
+	request := &pb.TransferRequest{}
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "decode the transfer request: %w", err)
+	}
+	ctx, cancel := syncutil.MergeContexts(from.ctx, t.owner.ctx)
+	defer cancel()
+	t.ctx, t.watchdog = ctx, time.AfterFunc(transferStepTimeout, cancel)
+	defer t.watchdog.Stop()
+	key := transferKey{from.ctx, t.id}
+	s.transfers.Store(key, t)
+	defer s.transfers.Delete(key)
+	return t.executeRequest(request)
+}
+
+func (s *transferService) handleStep(call *rpc.Call) {
+	if len(call.Payload) < transferIDBytes {
+		call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "transfer step has %d bytes, expected at least %d", len(call.Payload), transferIDBytes))
+		return
+	}
+	pooled, buffer := acquireStepBuffer(len(call.Payload))
+	s.server.enqueueCallInto(buffer, call, func(from caller, payload []byte, responder rpc.Responder) {
+		if found, exists := s.transfers.Load(transferKey{from.ctx, binary.BigEndian.Uint64(payload)}); exists {
+			select {
+			case found.(*transfer).steps <- &transferStep{payload[transferIDBytes:], pooled, responder}:
+				return
+			case <-found.(*transfer).ctx.Done():
+			}
+		}
+		responder.ReplyError(rpc.Errorf(rpc.CodeUnavailable, "the transfer has ended"))
+	})
+}
+
+func (t *transfer) sendReply(reply *pb.TransferReply) (err error) {
+	if t.encodedReply, err = (proto.MarshalOptions{}).MarshalAppend(t.encodedReply[:0], reply); err != nil {
+		return err
+	}
+	t.current.responder.Reply(t.encodedReply)
+	if t.current.buffer != nil {
+		stepBufferPool.Put(t.current.buffer)
+	}
+	t.current = nil
+	return nil
+}
+
+// awaitStep announces a step of byteCount with data, and returns the data of the next call.
+func (t *transfer) awaitStep(byteCount int, data []byte) ([]byte, error) {
+	if t.owner.server.engine.HasReads() {
+		if err := t.service.limiter.WaitN(t.ctx, byteCount); err != nil {
+			return nil, err
+		}
+	}
+	if err := t.sendReply(&pb.TransferReply{TransferId: t.id, StepBytes: uint32(byteCount), Data: data}); err != nil {
+		return nil, err
+	}
+	select {
+	case t.current = <-t.steps:
+		t.watchdog.Reset(transferStepTimeout)
+		return t.current.data, nil
+	case <-t.ctx.Done():
+		return nil, t.ctx.Err()
+	}
+}
+
+// stepReader reads up to unannouncedBytes from source, or from the client if that is nil.
+type stepReader struct {
+	transfer         *transfer
+	source           io.Reader
+	unannouncedBytes int64
+	// unreadBytes remain of the current step. They are in data if the client sent them.
+	unreadBytes int
+	data        []byte
+}
+
+func (r *stepReader) Read(buffer []byte) (byteCount int, err error) {
+	if r.unreadBytes == 0 {
+		if r.unannouncedBytes <= 0 {
+			return 0, io.EOF
+		}
+		r.unreadBytes = int(min(r.unannouncedBytes, maxTransferStepBytes))
+		r.unannouncedBytes -= int64(r.unreadBytes)
+		if r.data, err = r.transfer.awaitStep(r.unreadBytes, nil); err != nil {
+			return 0, err
+		}
+	}
+	switch {
+	case r.source != nil:
+		byteCount, err = r.source.Read(buffer[:min(len(buffer), r.unreadBytes)])
+	case len(r.data) != r.unreadBytes:
+		err = rpc.Errorf(rpc.CodeInvalid, "transfer step has %d bytes of data, expected %d", len(r.data), r.unreadBytes)
+	default:
+		byteCount = copy(buffer, r.data)
+		r.data = r.data[byteCount:]
+	}
+	r.unreadBytes -= byteCount
+	return byteCount, err
+}

@@ -1,0 +1,187 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
+)
+
+func (t *transfer) executeRequest(request *pb.TransferRequest) (_ *pb.TransferReply, err error) {
+	if request.Bucket != nil {
+		if t.bucket, err = objectstore.OpenBucket(request.Bucket); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case request.GetExportFile() != nil:
+		return &pb.TransferReply{}, t.exportFile(request.GetExportFile())
+	case len(request.GetImportParts().GetParts()) > 0:
+		job := partImport{transfer: t, request: request.GetImportParts(), sourceClusterID: request.SourceClusterId}
+		defer job.releaseFiles()
+		return job.importParts()
+	default:
+		return nil, rpc.Errorf(rpc.CodeInvalid, "transfer request has no known operation")
+	}
+}
+
+// exportFile reads the file's replicas from its part, since repair changes them.
+func (t *transfer) exportFile(request *pb.ExportFile) error {
+	s := t.owner.server
+	parts, err := s.metastore.GetParts(t.ctx, []uint64{request.PartId})
+	if err != nil {
+		return translateError(err)
+	} else if len(parts) == 0 {
+		return errTemporarySnapshotDropped
+	}
+	files := backupfile.ListFiles(s.clusterID, parts[0].SnapshotPart)
+	index := slices.IndexFunc(files, func(file backupfile.File) bool { return file.ObjectName == request.ObjectName })
+	if index < 0 {
+		return rpc.Errorf(rpc.CodeNotFound, "snapshot part %d has no file %.200q", request.PartId, request.ObjectName)
+	}
+	file := files[index]
+	if t.bucket == nil {
+		return t.visitChunks(file, func(chunk []byte) error {
+			_, err := t.awaitStep(len(chunk), chunk)
+			return err
+		})
+	}
+	// The pipe keeps the steps on this goroutine; an HTTP client reads a body on another.
+	content, output := io.Pipe()
+	var upload errgroup.Group
+	upload.Go(func() error {
+		err := t.bucket.PutObject(t.ctx, file.ObjectName, file.EncodeObject(content), file.GetObjectSize())
+		content.CloseWithError(err)
+		return err
+	})
+	err = t.visitChunks(file, func(chunk []byte) error {
+		_, err := t.awaitStep(len(chunk), nil)
+		if err == nil {
+			_, err = output.Write(chunk)
+		}
+		return err
+	})
+	output.CloseWithError(err)
+	return cmp.Or(err, upload.Wait())
+}
+
+// visitChunks leaves the verification to backupfile.File.EncodeObject.
+func (t *transfer) visitChunks(file backupfile.File, visit func(chunk []byte) error) error {
+	reader, buffer := t.owner.server.files.OpenFile(file.StoredFile), stepBufferPool.Get().(*stepBuffer)
+	defer reader.Close()
+	defer stepBufferPool.Put(buffer)
+	for offset := uint64(0); offset < file.SizeBytes; offset += maxTransferStepBytes {
+		chunk := buffer[:min(file.SizeBytes-offset, maxTransferStepBytes)]
+		if err := reader.ReadVerified(chunk, int64(offset), func([]byte) error { return nil }); err != nil {
+			return err
+		}
+		if err := visit(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errTemporarySnapshotDropped = rpc.Errorf(rpc.CodeNotFound, "the temporary snapshot was dropped")
+
+// partImport writes the files of a backup as new files of this server's incarnation.
+type partImport struct {
+	*transfer
+	request         *pb.ImportParts
+	sourceClusterID uint64
+	writers         []storedfile.Writer
+}
+
+// releaseFiles keeps the files if a commit may have been abandoned. They are then
+// collected once the incarnation is fenced.
+func (i *partImport) releaseFiles() {
+	for _, writer := range i.writers {
+		if writer != nil && i.owner.ctx.Err() == nil {
+			writer.Release()
+		}
+	}
+}
+
+func (i *partImport) importParts() (*pb.TransferReply, error) {
+	s, reply := i.owner.server, &pb.TransferReply{}
+	snapshot, err := s.metastore.GetSnapshot(i.ctx, i.request.Parts[0].SnapshotId)
+	if errors.Is(err, metastore.ErrNotFound) || err == nil && snapshot.State != pb.Snapshot_STATE_IMPORTING {
+		return nil, errTemporarySnapshotDropped
+	} else if err != nil {
+		return nil, translateError(err)
+	}
+	if slices.ContainsFunc(i.request.Parts, func(part *pb.SnapshotPart) bool { return part.Manifest.GetRegionId() < snapshot.FirstPartId }) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "a part has an id below firstPartID=%d", snapshot.FirstPartId)
+	}
+	if err := i.importFiles(); err != nil {
+		return nil, err
+	}
+	i.watchdog.Stop() // The rest needs neither the client nor the bucket.
+	for _, part := range i.request.Parts {
+		keys := row.Range{Start: i.request.StartKey, End: i.request.EndKey}.Intersect(row.Range{Start: part.StartKey, End: part.EndKey})
+		adopted, err := s.engine.AdoptManifest(i.ctx, part.Manifest, keys, snapshot.Table.Schema)
+		if errors.Is(err, sstable.ErrCorrupt) {
+			return nil, rpc.Errorf(rpc.CodeCorrupt, "%w", err)
+		} else if err != nil {
+			return nil, translateError(err)
+		}
+		part.Manifest, i.writers = adopted.Manifest, append(i.writers, adopted.Writer)
+		if err := s.metastore.ImportPart(i.owner.ctx, i.owner.id, snapshot, part); err != nil {
+			return nil, translateError(err)
+		}
+		reply.RowCount += adopted.RowCount
+		reply.ExpiredCellCount += adopted.ExpiredCellCount
+	}
+	return reply, nil
+}
+
+// importFiles points the parts of the request at new copies of their files.
+func (i *partImport) importFiles() (err error) {
+	s, copies := i.owner.server, map[string]*pb.StoredFile{}
+	replicaIDs := placement.SelectReplicas(s.directory.ListServers(), s.serverID, nil, nil, i.id>>1)
+	for _, file := range backupfile.ListFiles(i.sourceClusterID, i.request.Parts...) {
+		if copies[file.ObjectName], err = i.importFile(file, replicaIDs); err != nil {
+			return err
+		}
+	}
+	for _, part := range i.request.Parts {
+		part.Manifest.ReplicaServerIds = replicaIDs
+		for _, reference := range part.Manifest.Files {
+			reference.File = copies[backupfile.FormatObjectName(i.sourceClusterID, reference)]
+		}
+	}
+	return nil
+}
+
+func (i *partImport) importFile(file backupfile.File, replicaIDs []uint64) (*pb.StoredFile, error) {
+	object := &stepReader{transfer: i.transfer, unannouncedBytes: file.GetObjectSize()}
+	if i.bucket != nil {
+		download, err := i.bucket.OpenObject(i.ctx, file.ObjectName)
+		if err != nil {
+			return nil, err
+		}
+		defer download.Close()
+		object.source = download
+	}
+	writer, err := i.owner.server.files.CreateFile(i.ctx, replicaIDs)
+	if err != nil {
+		return nil, err
+	}
+	i.writers = append(i.writers, writer)
+	if err := backupfile.DecodeObject(writer, object, file.ObjectName, file.GetObjectSize()); err != nil {
+		return nil, err
+	}
+	return writer.Finish(i.ctx)
+}
