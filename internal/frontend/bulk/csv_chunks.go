@@ -2,20 +2,12 @@ package bulk
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"slices"
-	"sync"
 )
 
-const csvChunkBytes = 256 << 10
-
-// chunkedInput divides a CSV file at line ends, so that chunks are parsed in parallel.
-//
-// That parse is speculative: it assumes that the chunk starts at a record, and that the
-// lines before it leave the reader's state unchanged. Its rows count only if both turn
-// out true, and if it met no error, no warning and no change of that state. Otherwise
-// the file's own reader parses the chunk again. So the result is always the sequential one.
+// chunkedInput divides a CSV file at line ends, which may be inside quotes. So the
+// speculation of a chunk counts only if the file's own reader ends a record at its start.
 type chunkedInput struct {
 	source io.Reader
 	// err ends the input after queue. incompleteLine follows the last chunk.
@@ -32,13 +24,7 @@ type chunkedInput struct {
 type csvChunk struct {
 	text                          []byte
 	precedingLineCount, lineCount int
-
-	// The other fields belong to parser while it runs.
-	parser sync.WaitGroup
-	staged fileStager
-	// isClean is set if staged has the chunk's rows under the state with changeCount.
-	isClean     bool
-	changeCount int
+	speculation
 }
 
 // Read supplies the file's own reader, never beyond the end of a chunk.
@@ -63,62 +49,39 @@ func (c *chunkedInput) readChunk() *csvChunk {
 	if last := len(c.idle) - 1; last >= 0 {
 		chunk, c.idle = c.idle[last], c.idle[:last]
 	}
-	text := append(slices.Grow(chunk.text[:0], csvChunkBytes), c.incompleteLine...)
-	for count := 0; len(text) < csvChunkBytes && c.err == nil; text = text[:len(text)+count] {
-		count, c.err = c.source.Read(text[len(text):csvChunkBytes])
+	text := append(slices.Grow(chunk.text[:0], chunkBytes), c.incompleteLine...)
+	for count := 0; len(text) < chunkBytes && c.err == nil; text = text[:len(text)+count] {
+		count, c.err = c.source.Read(text[len(text):chunkBytes])
 	}
 	end := bytes.LastIndexByte(text, '\n') + 1
 	if end == 0 || c.err != nil {
 		end = len(text)
 	}
 	chunk.text, c.incompleteLine = text[:end], append(c.incompleteLine[:0], text[end:]...)
-	chunk.precedingLineCount, chunk.lineCount, chunk.isClean = c.lineCount, bytes.Count(chunk.text, []byte("\n")), false
+	chunk.precedingLineCount, chunk.lineCount = c.lineCount, bytes.Count(chunk.text, []byte("\n"))
 	c.lineCount, c.queue = c.lineCount+chunk.lineCount, append(c.queue, chunk)
 	return chunk
 }
 
-// stageChunks takes the rows of speculative parses until reader must continue itself.
+// takeCSVChunks takes the rows of speculative parses until reader must continue itself.
 // reader must have returned a record.
-func (f *fileStager) stageChunks(reader *csvReader) error {
+func (f *fileStager) takeCSVChunks(reader *csvReader) error {
 	input := reader.chunks
 	for len(input.unread) == 0 && reader.parser.InputOffset() == input.suppliedBytes && !reader.input.usesCarriageReturn && f.ctx.Err() == nil {
-		for len(input.queue) < 2*getWorkerCount() && input.err == nil {
+		for len(input.queue) < getMaxQueuedChunkCount() && input.err == nil {
 			if chunk := input.readChunk(); bytes.HasSuffix(chunk.text, []byte("\n")) {
-				chunk.startParser(f, reader)
+				chunk.startParser(f, func(mapper *recordMapper) rowReader { return reader.cloneForChunk(chunk, mapper) })
 			}
 		}
 		if len(input.queue) == 0 {
 			break
 		}
 		chunk := input.queue[0]
-		chunk.parser.Wait()
-		if !chunk.isClean || chunk.changeCount != reader.getChangeCount() {
-			break
-		}
-		f.result.addResult(chunk.staged.result)
-		if err := errors.Join(f.rows.takeRecords(&chunk.staged.rows), f.resolver.lines.takeRecords(&chunk.staged.resolver.lines)); err != nil {
+		if isTaken, err := f.takeRows(&chunk.speculation); !isTaken || err != nil {
 			return err
 		}
 		reader.skippedLineCount, reader.line = reader.skippedLineCount+chunk.lineCount, chunk.precedingLineCount+chunk.lineCount
 		input.queue, input.idle = input.queue[1:], append(input.idle, chunk)
 	}
 	return nil
-}
-
-func (c *csvChunk) startParser(file *fileStager, reader *csvReader) {
-	staged, hasWarning := &c.staged, false
-	if staged.stager == nil {
-		staged.stager = &stager{info: file.info, startTime: file.startTime}
-	}
-	speculative := reader.cloneForChunk(c, func(string) { hasWarning = true })
-	staged.result, staged.fileIndex, staged.hasMilliseconds = ImportResult{}, file.fileIndex, file.hasMilliseconds
-	staged.reader, staged.mapper, c.changeCount = speculative, speculative.mapper, reader.getChangeCount()
-	c.parser.Go(func() {
-		var err error
-		// Long column names can make the rows of a chunk far larger than its text.
-		for err == nil && len(staged.rows.pending.data)+len(staged.resolver.lines.pending.data) < spoolRunBytes/2 {
-			err = staged.stageLine()
-		}
-		c.isClean = errors.Is(err, io.EOF) && !hasWarning && speculative.getChangeCount() == c.changeCount
-	})
 }

@@ -13,8 +13,8 @@ import (
 // A file with carriage returns is parsed sequentially, so it gives the expected result.
 func TestParallelParseMatchesSequentialParse(t *testing.T) {
 	rareLines := []string{
-		"%d;2024-01-01 00:00;1;\"a\n" + strings.Repeat("7;2024-01-01 00:00;1;inside quotes\n", csvChunkBytes/16) + "\"",
-		"%d;2024-01-01 00:00;1;" + strings.Repeat("x", 2*csvChunkBytes),
+		"%d;2024-01-01 00:00;1;\"a\n" + strings.Repeat("7;2024-01-01 00:00;1;inside quotes\n", chunkBytes/16) + "\"",
+		"%d;2024-01-01 00:00;1;" + strings.Repeat("x", 2*chunkBytes),
 		"%[1]d;2024-10-27 01:00;1;a\n%[1]d;2024-10-27 02:00;1;b\n%[1]d;2024-10-27 02:00;1;c",
 		"%d;2024-10-27 02:30;1;undecidable",
 		"%d;13/01/2024;1;day first", "%d;01/13/2024;1;month first",
@@ -38,4 +38,21 @@ func TestParallelParseMatchesSequentialParse(t *testing.T) {
 		require.Equal(t, expectedWarnings, warnings, "seed=%d", seed)
 		require.True(t, slices.Equal(expectedRows, rows), "seed=%d", seed)
 	}
+}
+
+func TestJSONChunksFollowStateAndReportLinesInOrder(t *testing.T) {
+	const lineCount = 30_000
+	lines := make([]string, lineCount)
+	for index := range lines {
+		lines[index] = fmt.Sprintf(`{"id":%d,"t":"2024-01-01","x":"%0100[1]d"}`, index)
+	}
+	lines[9_999], lines[14_999], lines[19_999] = "bad", `{"id":"a","t":"13/01/2024","x":1}`, "{}"
+	options := ImportOptions{TimestampColumn: "t", TimeZone: "UTC", ShouldSkipBadLines: true}
+	rows, warnings, err := parseInput(strings.Join(lines, "\n"), options)
+	require.NoError(t, err)
+	require.Len(t, rows, lineCount-2)
+	require.Regexp(t, `^skipped line 10000: .*\nskipped line 20000: .*$`, strings.Join(warnings, "\n"))
+	lines[24_999] = `{"id":"b","t":"01/13/2024","x":1}`
+	_, _, err = parseInput(strings.Join(lines, "\n"), options)
+	require.ErrorContains(t, err, `line 25000: t "01/13/2024" has the order mdy`)
 }

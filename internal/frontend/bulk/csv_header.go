@@ -51,7 +51,8 @@ func findHeader(sample []byte, template keyTemplate) (best csvHeader, _ error) {
 }
 
 // findHeaderWithDelimiter returns the first record with the template's columns.
-// Without a template, it is the first with two names, because a title has one.
+// Without a template, it is the first with two names, because a title has one, unless a
+// later one has more names and declares a key.
 func findHeaderWithDelimiter(sample []byte, delimiter rune, template keyTemplate) (first csvHeader) {
 	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), delimiter)
 	hasPreamble := false
@@ -66,14 +67,15 @@ func findHeaderWithDelimiter(sample []byte, delimiter rune, template keyTemplate
 			line, _ := parser.FieldPos(0)
 			header := csvHeader{delimiter, line, names, len(record), false, hasPreamble}
 			if template == nil {
-				header.hasKey = findDefaultKeyColumn(names) >= 0
+				header.hasKey = findDefaultKeyColumn(names) >= 0 && nameCount > countNames(first.names)
+			} else {
+				_, err := template.findColumns(names)
+				header.hasKey = err == nil
+			}
+			if header.hasKey {
 				return header
 			}
-			if _, err := template.findColumns(names); err == nil {
-				header.hasKey = true
-				return header
-			}
-			if nameCount > countNames(first.names) {
+			if first.line == 0 || (template != nil && nameCount > countNames(first.names)) {
 				first = header
 			}
 		}

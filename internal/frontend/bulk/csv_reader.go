@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/csv"
@@ -24,16 +23,16 @@ type csvReader struct {
 	// chunks is nil in the reader of one chunk.
 	chunks  *chunkedInput
 	input   *recordInput
-	parser  *csv.Reader
+	parser  *fieldParser
 	header  csvHeader
 	mapper  *recordMapper
 	options *ImportOptions
 
 	// skippedLineCount is the number of earlier lines that parser has not read.
-	line, skippedLineCount int
-	fields                 []field
-	hasWarnedOfComma       bool
-	numbers                *decimalCommaConverter
+	line, skippedLineCount             int
+	fields                             []field
+	hasWarnedOfComma, hasWarnedOfTotal bool
+	numbers                            *decimalCommaConverter
 	// needsNameWarning is set for a renamed column until its first value.
 	needsNameWarning []bool
 }
@@ -57,7 +56,7 @@ func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options
 	}
 	chunks := &chunkedInput{source: source}
 	input := newRecordInput(chunks, sample)
-	parser := newCSVParser(bufio.NewReaderSize(input, bufferBytes), header.delimiter)
+	parser := newFieldParser(input, header.delimiter)
 	reader := &csvReader{
 		chunks: chunks, input: input, parser: parser, header: header, mapper: mapper, options: options, numbers: newDecimalCommaConverter(len(mapper.names)),
 	}
@@ -68,19 +67,15 @@ func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options
 }
 
 // cloneForChunk returns a reader of chunk that starts with a copy of r's state.
-func (r *csvReader) cloneForChunk(chunk *csvChunk, reportWarning func(string)) *csvReader {
-	options, numbers := *r.options, *r.numbers
-	options.ReportWarning, numbers.columns = reportWarning, slices.Clone(numbers.columns)
+func (r *csvReader) cloneForChunk(chunk *csvChunk, mapper *recordMapper) *csvReader {
+	numbers := *r.numbers
+	numbers.columns = slices.Clone(numbers.columns)
 	input := &recordInput{source: bytes.NewReader(chunk.text)}
 	return &csvReader{
-		input: input, parser: newCSVParser(input, r.header.delimiter), header: r.header, mapper: r.mapper.cloneMapper(reportWarning), options: &options,
-		skippedLineCount: chunk.precedingLineCount, hasWarnedOfComma: r.hasWarnedOfComma, numbers: &numbers, needsNameWarning: slices.Clone(r.needsNameWarning),
+		input: input, parser: newFieldParser(input, r.header.delimiter), header: r.header, mapper: mapper, options: r.options,
+		skippedLineCount: chunk.precedingLineCount, hasWarnedOfComma: r.hasWarnedOfComma, hasWarnedOfTotal: r.hasWarnedOfTotal,
+		numbers: &numbers, needsNameWarning: slices.Clone(r.needsNameWarning),
 	}
-}
-
-// getChangeCount increases whenever a line changes how later ones are read.
-func (r *csvReader) getChangeCount() int {
-	return r.numbers.getChangeCount() + r.mapper.times.changeCount
 }
 
 func (r *csvReader) readRow() (client.Row, int, error) {
@@ -102,7 +97,20 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 		if err != nil {
 			return result, r.line, &lineError{r.line, err}
 		}
+		if name := r.mapper.names[0]; r.mapper.columns[0].Family == nil && name != keyColumnName && !r.hasWarnedOfTotal && isTotalLabel(record[0]) {
+			r.hasWarnedOfTotal = true
+			r.mapper.reportWarning(fmt.Sprintf("line %d: %.64q is %q, so the line may hold totals; it is imported as row %.64q", r.line, name, record[0], result.Key))
+		}
 		return result, r.line, nil
+	}
+}
+
+func isTotalLabel(text string) bool {
+	switch strings.TrimSuffix(text, ":") {
+	case "Total", "TOTAL", "Totals", "Grand Total", "Sum", "Summe", "Gesamt", "Totaal", "Totale":
+		return true
+	default:
+		return false
 	}
 }
 
@@ -110,15 +118,14 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 func (r *csvReader) readRecord() ([]string, error) {
 	for {
 		r.input.recordBytes = 0
-		record, err := r.parser.Read()
+		record, line, err := r.parser.readFields()
 		parseErr, isParseError := errors.AsType[*csv.ParseError](err)
 		if isParseError {
 			parseErr.StartLine, parseErr.Line = r.skippedLineCount+parseErr.StartLine, r.skippedLineCount+parseErr.Line
 		}
 		switch {
 		case err == nil:
-			r.line, _ = r.parser.FieldPos(0)
-			r.line += r.skippedLineCount
+			r.line = r.skippedLineCount + line
 		case err == io.EOF:
 			return nil, err
 		case !isParseError:
@@ -144,24 +151,30 @@ func (r *csvReader) parseFields(record []string) error {
 	}
 	r.fields = append(r.fields[:0], make([]field, len(r.mapper.names))...)
 	for index, text := range record[:fieldCount] {
-		text = strings.TrimSpace(text)
+		trimmed := strings.TrimSpace(text)
+		if r.options.ShouldTrimQuoted {
+			text = trimmed
+		}
 		if !utf8.ValidString(text) {
 			return errNotUTF8
 		}
 		if r.needsNameWarning[index] && text != "" {
 			r.needsNameWarning[index] = false
-			r.options.ReportWarning(fmt.Sprintf("column %d has an empty or repeated name, and is imported as %.64q", index+1, r.mapper.names[index]))
+			r.mapper.reportWarning(fmt.Sprintf("column %d has an empty or repeated name, and is imported as %.64q", index+1, r.mapper.names[index]))
 		}
 		switch {
-		case r.mapper.columns[index].Family == nil || slices.Contains(r.options.NullTexts, text):
+		case r.mapper.columns[index].Family == nil:
+		case slices.Contains(r.options.NullTexts, trimmed):
+			text = trimmed
 		case r.options.HasDecimalComma:
-			var err error
-			if text, err = r.numbers.convertNumber(text, index, r.line); err != nil {
+			if converted, err := r.numbers.convertNumber(trimmed, index, r.line); err != nil {
 				return err
+			} else if converted != trimmed {
+				text = converted
 			}
-		case !r.hasWarnedOfComma && strings.Contains(text, ",") && groupedNumberPattern.MatchString(text):
+		case !r.hasWarnedOfComma && strings.Contains(text, ",") && groupedNumberPattern.MatchString(trimmed):
 			r.hasWarnedOfComma = true
-			r.options.ReportWarning(fmt.Sprintf(
+			r.mapper.reportWarning(fmt.Sprintf(
 				"line %d: numbers such as %.64q are stored as written; --decimal-comma converts a decimal comma to a point", r.line, text))
 		}
 		r.fields[index] = field{unescapeField(text), text != ""}

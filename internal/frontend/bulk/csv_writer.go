@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/csv"
 	"fmt"
@@ -53,53 +52,66 @@ func listColumns(ctx context.Context, scanner tableScanner, keys client.Range) (
 	return slices.Sorted(maps.Keys(names)), nil
 }
 
-// csvWriter collects the parts of a row into one record.
-type csvWriter struct {
-	output   *csv.Writer
-	indexes  map[string]int
-	progress *Progress
+// exportCSV writes one record per row, with the newest version of each column.
+func (e *exporter) exportCSV(output io.Writer) error {
+	if versionCount := e.Selection.MaxVersions; versionCount > 1 {
+		return fmt.Errorf("--versions is %d, but CSV holds one version of a column; export JSON Lines", versionCount)
+	}
+	e.scanner.selection.MaxVersions = 1
+	names, err := listColumns(e.ctx, e.scanner, e.Keys)
+	if err != nil {
+		return err
+	}
+	indexes, header := map[string]int{}, []string{keyColumnName}
+	for _, name := range names {
+		indexes[name], header = len(header), append(header, EscapeField(name))
+	}
+	newEncoder := func() *csvEncoder {
+		encoder := &csvEncoder{output: output, indexes: indexes, record: make([]string, len(header))}
+		encoder.writer = csv.NewWriter(&encoder.text)
+		if e.Format == FormatTSV {
+			encoder.writer.Comma = '\t'
+		}
+		return encoder
+	}
+	headerEncoder := newEncoder()
+	copy(headerEncoder.record, header)
+	if err := headerEncoder.writeBatch(); err != nil {
+		return err
+	}
+	return e.encodeBatches(getWorkerCount(), chunkBytes, func() batchEncoder { return newEncoder() })
+}
+
+// csvEncoder collects the parts of a row into one record.
+type csvEncoder struct {
+	output  io.Writer
+	indexes map[string]int
+	writer  *csv.Writer
+	text    bytes.Buffer
 
 	key, name   []byte
 	record      []string
 	recordBytes int
 }
 
-// exportCSV writes one record per row, with the newest version of each column.
-func exportCSV(ctx context.Context, scanner tableScanner, output io.Writer, options *ExportOptions) error {
-	if scanner.selection.MaxVersions > 1 {
-		return fmt.Errorf("--versions is %d, but CSV holds one version of a column; export JSON Lines", scanner.selection.MaxVersions)
+func (w *csvEncoder) finishRecord() {
+	if w.record[0] != "" {
+		_ = w.writer.Write(w.record) // A buffer takes every write.
+		clear(w.record)
 	}
-	scanner.selection.MaxVersions = 1
-	names, err := listColumns(ctx, scanner, options.Keys)
-	if err != nil {
-		return err
-	}
-	writer := csvWriter{output: csv.NewWriter(output), indexes: map[string]int{}, progress: options.Progress, record: []string{keyColumnName}}
-	if options.Format == FormatTSV {
-		writer.output.Comma = '\t'
-	}
-	for _, name := range names {
-		writer.indexes[name] = len(writer.record)
-		writer.record = append(writer.record, EscapeField(name))
-	}
-	scanner.visitRow = writer.addCells
-	if err := scanner.scanRange(ctx, options.Keys); err != nil {
-		return err
-	}
-	err = writer.output.Write(writer.record)
-	writer.output.Flush()
-	return cmp.Or(err, writer.output.Error())
 }
 
-// addCells writes the pending record, at first the header, when a new key begins.
-func (w *csvWriter) addCells(part client.Row) error {
+func (w *csvEncoder) writeBatch() error {
+	w.finishRecord()
+	w.writer.Flush()
+	_, err := w.text.WriteTo(w.output)
+	return err
+}
+
+func (w *csvEncoder) encodeRow(part client.Row) error {
 	if !bytes.Equal(part.Key, w.key) {
-		if err := w.output.Write(w.record); err != nil {
-			return err
-		}
-		clear(w.record)
+		w.finishRecord()
 		w.key, w.record[0], w.recordBytes = append(w.key[:0], part.Key...), EscapeField(string(part.Key)), 0
-		w.progress.RowCount.Add(1)
 	}
 	for cellIndex := range part.Cells {
 		cell := &part.Cells[cellIndex]

@@ -1,20 +1,20 @@
 package bulk
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"io"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/pgzip"
 
 	"github.com/kobalt-grid/regiondb/client"
 )
+
+// compressionBlockBytes bounds the memory of each goroutine that compresses.
+const compressionBlockBytes = 512 << 10
 
 // ExportOptions configure Export.
 type ExportOptions struct {
@@ -32,50 +32,53 @@ func Export(ctx context.Context, table *client.Table, destination io.Writer, opt
 	if err != nil {
 		return err
 	}
-	closeOutput := func() error { return nil }
+	e := exporter{ExportOptions: options, ctx: ctx, scanner: tableScanner{table: table, families: info.Families, selection: options.Selection}}
+	var compressor io.WriteCloser
 	switch options.Compression {
 	case CompressionZstd:
-		compressor, err := zstd.NewWriter(destination, zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
-		if err != nil {
-			return err
-		}
-		destination, closeOutput = compressor, compressor.Close
+		compressor, err = zstd.NewWriter(destination, zstd.WithEncoderConcurrency(getWorkerCount()), zstd.WithConcurrentBlocks(true),
+			zstd.WithWindowSize(compressionBlockBytes), zstd.WithZeroFrames(true))
 	case CompressionGzip:
-		compressor := gzip.NewWriter(destination)
-		destination, closeOutput = compressor, compressor.Close
-	}
-	output := bufio.NewWriterSize(destination, bufferBytes)
-	scanner := tableScanner{table: table, families: info.Families, selection: options.Selection}
-	if options.Format == FormatCSV || options.Format == FormatTSV {
-		err = exportCSV(ctx, scanner, output, &options)
-	} else {
-		err = exportJSONLines(ctx, scanner, output, &options)
+		parallel := pgzip.NewWriter(destination)
+		compressor, err = parallel, parallel.SetConcurrency(compressionBlockBytes, getWorkerCount())
+	default:
+		return e.exportRows(destination)
 	}
 	if err != nil {
 		return err
 	}
-	return cmp.Or(output.Flush(), closeOutput())
+	// After an error the stream gets no trailer, so its reader sees that it is incomplete.
+	if err := e.exportRows(compressor); err != nil {
+		return err
+	}
+	return compressor.Close()
 }
 
-// exportJSONLines gives a row that exceeds one mutation several lines.
-func exportJSONLines(ctx context.Context, scanner tableScanner, output io.Writer, options *ExportOptions) error {
-	var line, lastKey []byte
-	scanner.visitRow = func(next client.Row) (err error) {
-		if !bytes.Equal(next.Key, lastKey) {
-			lastKey = append(lastKey[:0], next.Key...)
-			options.Progress.RowCount.Add(1)
-		}
-		for cells := range splitCells(next.Cells) {
-			if line, err = AppendJSONRow(line[:0], next.Key, cells); err != nil {
-				return err
-			}
-			if _, err = output.Write(line); err != nil {
-				return err
-			}
-		}
-		return nil
+func (e *exporter) exportRows(output io.Writer) error {
+	switch {
+	case e.Format == FormatParquet:
+		return e.exportParquet(output)
+	case e.Format.isDelimited():
+		return e.exportCSV(output)
+	default:
+		return e.encodeBatches(getWorkerCount(), chunkBytes, func() batchEncoder { return &jsonEncoder{output: output} })
 	}
-	return scanner.scanRange(ctx, options.Keys)
+}
+
+type jsonEncoder struct {
+	output io.Writer
+	lines  []byte
+}
+
+func (e *jsonEncoder) encodeRow(part client.Row) (err error) {
+	e.lines, err = AppendJSONRow(e.lines, part.Key, part.Cells)
+	return err
+}
+
+func (e *jsonEncoder) writeBatch() error {
+	_, err := e.output.Write(e.lines)
+	e.lines = e.lines[:0]
+	return err
 }
 
 // AppendJSONRow appends the line that Import reads as a jsonRow, without reflection.

@@ -22,7 +22,7 @@ type ImportOptions struct {
 	KeyTemplate string
 	// Family receives the columns whose names have no family.
 	Family string
-	// TimeZone is the IANA zone of times without an offset. The default is UTC.
+	// TimeZone is the IANA zone of times without an offset. The default is UTC, with a warning.
 	TimeZone string
 	// DateOrder is "dmy" or "mdy". If it is empty, an ambiguous date is an error.
 	DateOrder string
@@ -39,6 +39,8 @@ type ImportOptions struct {
 	OnDuplicate string
 	// HasDecimalComma converts CSV values such as 1.234,5 to 1234.5.
 	HasDecimalComma bool
+	// ShouldTrimQuoted removes the spaces around a CSV value also inside quotes.
+	ShouldTrimQuoted bool
 	// ShouldSkipBadLines turns the error of a line into a warning.
 	ShouldSkipBadLines bool
 	// IsBulk ingests the rows as files, and records its progress in CheckpointDirectory.
@@ -52,6 +54,11 @@ type ImportOptions struct {
 	ReportWarning func(message string)
 	// ReportWriteStart is called between the check and the first write.
 	ReportWriteStart func(*Progress)
+}
+
+// hasKeyOrTimestampColumn reports whether even an input in the form of an export is read as columns.
+func (o *ImportOptions) hasKeyOrTimestampColumn() bool {
+	return o.KeyTemplate != "" || o.TimestampColumn != ""
 }
 
 // ImportResult describes an import.
@@ -75,7 +82,7 @@ func (r *ImportResult) addResult(later ImportResult) {
 	}
 }
 
-// Import checks all CSV and JSON Lines sources, and then writes their rows.
+// Import checks all sources, and then writes their rows.
 func Import(ctx context.Context, table *client.Table, sources []Source, options ImportOptions) (ImportResult, error) {
 	info, err := table.Describe(ctx)
 	if err != nil {

@@ -119,6 +119,8 @@ func TestFileVariantsGiveSameRows(t *testing.T) {
 func TestKeyTemplatesAndDefaults(t *testing.T) {
 	for _, testCase := range []struct{ template, input, expectedRow string }{
 		{"", "Sites,,\nname,city\na,'s-Hertogenbosch", "a m:city='s-Hertogenbosch"},
+		{"", "Details,,Values\nid,name,kwh\na,b,1", "a m:name=b m:kwh=1"},
+		{"", "name,value\nid,1", "id m:value=1"},
 		{"", "m:x;ID\n1;a", "a m:x=1"},
 		{"", `{"name":"a","tags":[1, 2],"note":""}`, "a m:tags=[1, 2] m:note="},
 		{"", `{"cells": [{"value": "MQ==", "qualifier": "eA==", "family": "m"}], "key": "YQ=="}`, "a m:x=1"},
@@ -200,6 +202,12 @@ func TestEverySkippedLineIsReported(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"a m:x=1", "d m:x=1,5"}, rows)
 	require.Regexp(t, `^the header is line 2.*\nskipped line 4: .*\nskipped line 5: .*\nline 6: .*--decimal-comma.*$`, strings.Join(warnings, "\n"))
+}
+
+func TestRowOfTotalsIsReported(t *testing.T) {
+	_, warnings, err := parseInput("id,x\na,1\nTotal,1", ImportOptions{})
+	require.NoError(t, err)
+	require.Regexp(t, "^line 3: .* may hold totals", strings.Join(warnings, "\n"))
 }
 
 func TestEscapedFieldIsReversibleAndNoFormula(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -23,9 +22,8 @@ const (
 
 var errRecordTooLong = fmt.Errorf("record is longer than %d MiB", maxRecordBytes>>20)
 
-// openText returns source decompressed, and decoded from its byte-order mark's
-// encoding or the named one. Without either, the bytes are unchanged.
-func openText(source io.Reader, encodingName string) (io.Reader, error) {
+// openDecompressed returns the content of source, which may be gzip or zstd.
+func openDecompressed(source io.Reader) (*bufio.Reader, error) {
 	buffered := bufio.NewReaderSize(source, bufferBytes)
 	source = buffered
 	magic, err := buffered.Peek(4)
@@ -38,11 +36,14 @@ func openText(source io.Reader, encodingName string) (io.Reader, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	text := bufio.NewReaderSize(source, bufferBytes)
+	return bufio.NewReaderSize(source, bufferBytes), nil
+}
+
+// openText returns text decoded from its byte-order mark's encoding or the named one.
+// Without either, the bytes are unchanged.
+func openText(text *bufio.Reader, encodingName string) (io.Reader, error) {
 	// Every byte-order mark starts with 0xef or above.
-	if first, err := text.Peek(1); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	} else if encodingName == "" && err == nil && first[0] < 0xef {
+	if first, err := text.Peek(1); encodingName == "" && err == nil && first[0] < 0xef {
 		return text, nil
 	}
 	decoder := transform.Transformer(transform.Nop)
@@ -60,8 +61,6 @@ func openText(source io.Reader, encodingName string) (io.Reader, error) {
 func checkIsText(sample []byte) error {
 	hasMagic := func(magic string) bool { return bytes.HasPrefix(sample, []byte(magic)) }
 	switch firstLine, _, _ := bytes.Cut(sample, []byte("\n")); {
-	case hasMagic("PAR1") && (!utf8.Valid(firstLine) || bytes.ContainsAny(sample, "\x00\x15")):
-		return errors.New("the input is Parquet, which is not supported; convert it to CSV or JSON Lines")
 	case hasMagic("\xd0\xcf\x11\xe0"):
 		return errSpreadsheet
 	case hasMagic(zipMagic), hasMagic("BZh9"), hasMagic("\xfd7zXZ"), hasMagic("7z\xbc\xaf"), hasMagic("Rar!\x1a"):

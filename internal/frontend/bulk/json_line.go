@@ -25,12 +25,10 @@ type jsonCell struct {
 	Value     []byte `json:"value"`
 }
 
-// jsonLine is a line and, once parsed, its error, its record or its row.
+// jsonLine is a line and, once parsed, its record or its row.
 type jsonLine struct {
-	number int
-	text   []byte
+	text []byte
 
-	err    error
 	names  []string
 	fields []field
 	row    client.Row

@@ -7,97 +7,74 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-const (
-	jsonParserCount = 8
-	jsonChunkBytes  = 1 << 20
-)
-
-// jsonReader reads one object per line. It parses a chunk of lines in parallel,
-// and returns them in order.
-type jsonReader struct {
-	input    *recordInput
-	buffered *bufio.Reader
-	mapper   *recordMapper
-	parsers  [jsonParserCount]jsonParser
-
-	lineCount int
-	readErr   error
-	lines     []jsonLine
-	nextIndex int
+// jsonSource divides JSON Lines into chunks.
+type jsonSource struct {
+	input          *recordInput
+	buffered       *bufio.Reader
+	hasKeyTemplate bool
+	lineCount      int
 }
 
-func newJSONReader(input *recordInput, mapper *recordMapper) *jsonReader {
-	reader := &jsonReader{input: input, buffered: bufio.NewReaderSize(input, bufferBytes), mapper: mapper}
-	for index := range reader.parsers {
-		reader.parsers[index].hasKeyTemplate = mapper.template != nil || mapper.timestampTemplate != nil
+func newJSONSource(input *recordInput, hasKeyTemplate bool) *jsonSource {
+	return &jsonSource{input: input, buffered: bufio.NewReaderSize(input, bufferBytes), hasKeyTemplate: hasKeyTemplate}
+}
+
+func (s *jsonSource) readChunk() (_ chunkOpener, sizeBytes int, err error) {
+	text, precedingLineCount := make([]byte, 0, chunkBytes*9/8), s.lineCount
+	for sizeBytes < chunkBytes && err == nil {
+		var part []byte
+		part, err = s.buffered.ReadSlice('\n')
+		text = append(text, part...)
+		switch {
+		case errors.Is(err, bufio.ErrBufferFull):
+			err = nil
+		case err == nil || errors.Is(err, io.EOF):
+			sizeBytes, s.lineCount, s.input.recordBytes = len(text), s.lineCount+1, 0
+		default:
+			err = fmt.Errorf("read the record after line %d: %w", s.lineCount, err)
+		}
 	}
-	return reader
+	return func(mapper *recordMapper) rowReader {
+		return &jsonReader{text: text[:sizeBytes], mapper: mapper, lineNumber: precedingLineCount, parser: jsonParser{hasKeyTemplate: s.hasKeyTemplate}}
+	}, sizeBytes, err
+}
+
+// jsonReader reads one object per line of a chunk.
+type jsonReader struct {
+	text       []byte
+	lineNumber int
+	parser     jsonParser
+	mapper     *recordMapper
 }
 
 func (r *jsonReader) readRow() (client.Row, int, error) {
-	if r.nextIndex == len(r.lines) {
-		r.parseChunk()
-	}
-	if len(r.lines) == 0 {
-		if !errors.Is(r.readErr, io.EOF) {
-			return client.Row{}, r.lineCount, fmt.Errorf("read the record after line %d: %w", r.lineCount, r.readErr)
+	var line []byte
+	for ; len(line) == 0; line = bytes.TrimSpace(line) {
+		if len(r.text) == 0 {
+			return client.Row{}, r.lineNumber, io.EOF
 		}
-		return client.Row{}, r.lineCount, io.EOF
+		line, r.text, _ = bytes.Cut(r.text, []byte("\n"))
+		r.lineNumber++
 	}
-	line := &r.lines[r.nextIndex]
-	r.nextIndex++
-	result, err := r.convertLine(line)
+	result, err := r.convertLine(&jsonLine{text: line})
 	if err != nil {
-		return result, line.number, &lineError{line.number, err}
+		err = &lineError{r.lineNumber, err}
 	}
-	return result, line.number, nil
-}
-
-// parseChunk replaces lines with the next non-blank ones.
-func (r *jsonReader) parseChunk() {
-	clear(r.lines)
-	r.lines, r.nextIndex = r.lines[:0], 0
-	for byteCount := 0; byteCount < jsonChunkBytes && r.readErr == nil; {
-		var text []byte
-		text, r.readErr = r.buffered.ReadBytes('\n')
-		if r.readErr != nil && !errors.Is(r.readErr, io.EOF) {
-			break
-		}
-		r.lineCount, r.input.recordBytes = r.lineCount+1, 0
-		if trimmed := bytes.TrimSpace(text); len(trimmed) > 0 {
-			r.lines, byteCount = append(r.lines, jsonLine{number: r.lineCount, text: trimmed}), byteCount+len(text)
-		}
-	}
-	var group sync.WaitGroup
-	for index := range r.parsers {
-		lines := r.lines[len(r.lines)*index/jsonParserCount : len(r.lines)*(index+1)/jsonParserCount]
-		group.Go(func() {
-			for lineIndex := range lines {
-				lines[lineIndex].err = r.parsers[index].parseLine(&lines[lineIndex])
-			}
-		})
-	}
-	group.Wait()
+	return result, r.lineNumber, err
 }
 
 func (r *jsonReader) convertLine(line *jsonLine) (client.Row, error) {
-	if line.err != nil {
-		return client.Row{}, line.err
+	if err := r.parser.parseLine(line); err != nil {
+		return client.Row{}, err
 	}
 	if line.names == nil {
 		for index := range line.row.Cells {
-			cell := &line.row.Cells[index]
-			if err := r.mapper.checkFamily(string(cell.Family)); err != nil {
+			if err := r.mapper.completeCell(&line.row.Cells[index]); err != nil {
 				return client.Row{}, err
-			}
-			if cell.Timestamp == row.ServerTimestamp {
-				cell.Timestamp = r.mapper.timestamp
 			}
 		}
 		return line.row, nil
@@ -107,5 +84,5 @@ func (r *jsonReader) convertLine(line *jsonLine) (client.Row, error) {
 			return client.Row{}, err
 		}
 	}
-	return r.mapper.buildRow(line.fields, line.number)
+	return r.mapper.buildRow(line.fields, r.lineNumber)
 }

@@ -98,8 +98,9 @@ func formatNames(names []string) string {
 type partValue struct {
 	text string
 	// A part that is a time sets time, and any other sets formatted.
-	time      parsedTime
-	formatted []byte
+	time          parsedTime
+	formatted     []byte
+	isZoneChecked bool
 }
 
 func (v *partValue) getInstant(isLater bool) time.Time {
@@ -117,6 +118,9 @@ func (t keyTemplate) readValues(values []partValue, fields []field, indexes []in
 		var text string
 		for columnIndex, column := range part.columns {
 			fieldText := fields[indexes[columnIndex]].text
+			if part.width > 0 || part.timeUnit > 0 {
+				fieldText = strings.TrimSpace(fieldText)
+			}
 			if fieldText == "" {
 				return fmt.Errorf("column %q is empty", column)
 			}
@@ -143,6 +147,10 @@ func (p *keyPart) parseValue(value *partValue, text string, times *timeParser) (
 		value.formatted, err = p.appendValue(value.formatted[:0], text)
 	} else {
 		value.time, err = p.parseTime(text, times)
+	}
+	if err == nil && value.time.isZoneAssumed && !value.isZoneChecked {
+		err = times.checkAssumedZone(strings.Join(p.columns, "+"), text)
+		value.isZoneChecked = err == nil
 	}
 	return err
 }

@@ -66,14 +66,14 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 	if mapper.timestamp, err = parseTimestampOption(options); err != nil {
 		return nil, err
 	}
-	mapper.times, err = newTimeParser(options.TimeZone, options.DateOrder, options.TimeFormat)
+	mapper.times, err = newTimeParser(options, options.TimeFormat)
 	return mapper, err
 }
 
 // cloneMapper returns a mapper with the same names, for another goroutine.
 func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
 	cloned, times := *m, *m.times
-	times.sharesLayouts, m.times.sharesLayouts = true, true
+	times.sharesLayouts, m.times.sharesLayouts, times.reportWarning = true, true, reportWarning
 	cloned.times, cloned.reportWarning, cloned.partValues = &times, reportWarning, make([]partValue, len(m.partValues))
 	cloned.result, cloned.values, cloned.transition = client.Row{}, nil, transitionLine{}
 	return &cloned
@@ -86,19 +86,20 @@ func parseTimestampOption(options *ImportOptions) (int64, error) {
 	if options.TimestampColumn != "" {
 		return 0, errors.New("expected only one of --timestamp and --timestamp-column")
 	}
-	times, err := newTimeParser(options.TimeZone, options.DateOrder, "")
+	times, err := newTimeParser(options, "")
 	if err != nil {
 		return 0, err
 	}
 	part := keyPart{columns: []string{"--timestamp"}, timeUnit: time.Microsecond}
-	parsed, err := part.parseTime(options.Timestamp, times)
-	if err == nil && parsed.isRepeated() {
+	var parsed partValue
+	err = part.parseValue(&parsed, options.Timestamp, times)
+	if err == nil && parsed.time.isRepeated() {
 		err = fmt.Errorf("occurs twice in %s; add its UTC offset", options.TimeZone)
 	}
 	if err != nil {
 		return 0, part.wrapError(options.Timestamp, err)
 	}
-	return parsed.earlier.UnixMicro(), nil
+	return parsed.time.earlier.UnixMicro(), nil
 }
 
 func (m *recordMapper) checkFamily(family string) error {
@@ -106,6 +107,14 @@ func (m *recordMapper) checkFamily(family string) error {
 		return fmt.Errorf("family %.64q is not among the table's families %s", family, formatNames(m.families))
 	}
 	return nil
+}
+
+// completeCell checks a cell in the form of an export, and gives it the default timestamp.
+func (m *recordMapper) completeCell(cell *client.Cell) error {
+	if cell.Timestamp == row.ServerTimestamp {
+		cell.Timestamp = m.timestamp
+	}
+	return m.checkFamily(string(cell.Family))
 }
 
 // findDefaultKeyColumn returns the index of the name that declares a key, or -1.

@@ -59,15 +59,17 @@ func splitCells(cells []client.Cell) iter.Seq[[]client.Cell] {
 	}
 }
 
-// sortCells puts cells in the order of a row, which a server encodes fastest, and keeps
-// the last of equal ones. row.ServerTimestamp counts as the newest.
-func sortCells(cells []client.Cell) []client.Cell {
-	compareCells := func(a, b client.Cell) int {
-		if order := a.GetColumn().Compare(b.GetColumn()); order != 0 {
-			return order
-		}
-		return cmp.Compare(uint64(b.Timestamp), uint64(a.Timestamp))
+// compareCells gives the order of a row. row.ServerTimestamp counts as the newest.
+func compareCells(a, b client.Cell) int {
+	if order := a.GetColumn().Compare(b.GetColumn()); order != 0 {
+		return order
 	}
+	return cmp.Compare(uint64(b.Timestamp), uint64(a.Timestamp))
+}
+
+// sortCells puts cells in the order of a row, which a server encodes fastest, and keeps
+// the last of equal ones.
+func sortCells(cells []client.Cell) []client.Cell {
 	for index := 1; index < len(cells); index++ {
 		if compareCells(cells[index-1], cells[index]) >= 0 {
 			slices.Reverse(cells)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ const zipMagic = "PK\x03\x04"
 
 var errSpreadsheet = errors.New("the input is a spreadsheet or another office document; save it as CSV")
 
-// Source is one input of an import: text, compressed text or a zip archive of them.
+// Source is one input of an import: a file, a compressed file or a zip archive of them.
 type Source struct {
 	// Name appears in messages, and its extension selects the format.
 	Name string
@@ -36,16 +37,11 @@ func (s Source) visitFiles(reportWarning func(string), visit func(name string, f
 		format, _, _ := parseFileName(s.Name)
 		return visit(s.Name, format, content)
 	}
-	// An archive's directory is at its end, and the input may be a pipe.
-	file, err := createTemporaryFile()
+	file, byteCount, err := copyToTemporaryFile(content)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	byteCount, err := io.Copy(file, content)
-	if err != nil {
-		return err
-	}
 	members, err := listDataMembers(file, byteCount, func(message string) { reportWarning(s.Name + ": " + message) })
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.Name, err)
@@ -64,6 +60,18 @@ func (s Source) visitFiles(reportWarning func(string), visit func(name string, f
 	return nil
 }
 
+// copyToTemporaryFile serves a format whose directory is at its end, as content may be a pipe.
+func copyToTemporaryFile(content io.Reader) (_ *os.File, sizeBytes int64, _ error) {
+	file, err := createTemporaryFile()
+	if err != nil {
+		return nil, 0, err
+	}
+	if sizeBytes, err = io.Copy(file, content); err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, sizeBytes, nil
+}
+
 func listDataMembers(file io.ReaderAt, byteCount int64, reportWarning func(string)) (members []*zip.File, _ error) {
 	archive, err := zip.NewReader(file, byteCount)
 	if err != nil {
@@ -76,7 +84,7 @@ func listDataMembers(file io.ReaderAt, byteCount int64, reportWarning func(strin
 		switch format, _, extension := parseFileName(member.Name); {
 		case member.FileInfo().IsDir() || strings.HasPrefix(member.Name, "__MACOSX/") || path.Base(member.Name) == ".DS_Store":
 		case format == "" && extension != ".txt" && len(archive.File) > 1:
-			reportWarning(fmt.Sprintf("member %q is not imported, because its extension is none of .csv, .tsv, .txt and .jsonl", member.Name))
+			reportWarning(fmt.Sprintf("member %q is not imported, because its extension is none of .csv, .tsv, .txt, .jsonl and .parquet", member.Name))
 		case member.Flags&1 != 0:
 			return nil, fmt.Errorf("member %q is encrypted; extract it first", member.Name)
 		default:
@@ -84,7 +92,7 @@ func listDataMembers(file io.ReaderAt, byteCount int64, reportWarning func(strin
 		}
 	}
 	if len(members) == 0 {
-		return nil, errors.New("the archive has no CSV or JSON Lines file")
+		return nil, errors.New("the archive has no CSV, JSON Lines or Parquet file")
 	}
 	return members, nil
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -49,64 +50,87 @@ type fileStager struct {
 	resolver        repeatedHourResolver
 }
 
-func openReader(content io.Reader, mapper *recordMapper, options *ImportOptions) (rowReader, error) {
+func (s *stager) stageFile(ctx context.Context, content io.Reader, options *ImportOptions) error {
+	mapper, err := newRecordMapper(s.info, options)
+	if err != nil {
+		return err
+	}
+	file := fileStager{
+		stager: s, ctx: ctx, fileIndex: len(s.fileNames) - 1, mapper: mapper,
+		hasMilliseconds: len(s.info.Attributes[row.MillisecondsAttribute]) > 0,
+	}
+	defer file.resolver.lines.releaseFile()
+	buffered, err := openDecompressed(content)
+	if err != nil {
+		return err
+	}
+	magic, err := buffered.Peek(len(parquetMagic))
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+	case options.Format == FormatParquet || string(magic) == parquetMagic:
+		err = file.stageParquet(buffered, options)
+	default:
+		err = file.stageText(buffered, options)
+	}
+	if err != nil {
+		return err
+	}
+	return file.resolver.resolveLines(s.acceptRow, file.rejectLine)
+}
+
+func (f *fileStager) stageText(content *bufio.Reader, options *ImportOptions) error {
 	text, err := openText(content, options.Encoding)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	sample, err := io.ReadAll(io.LimitReader(text, sampleBytes))
 	if err := cmp.Or(err, checkIsText(sample)); err != nil {
-		return nil, err
+		return err
 	}
 	source, trimmed := io.MultiReader(bytes.NewReader(sample), text), bytes.TrimSpace(sample)
 	if len(trimmed) == 0 {
 		options.ReportWarning("the input is empty")
 	}
 	if len(trimmed) == 0 || options.Format == FormatJSONLines || (options.Format == "" && trimmed[0] == '{') {
-		return newJSONReader(newRecordInput(source, sample), mapper), nil
+		return f.stageChunks(newJSONSource(newRecordInput(source, sample), options.hasKeyOrTimestampColumn()))
 	}
-	return newCSVReader(source, sample, mapper, options)
+	reader, err := newCSVReader(source, sample, f.mapper, options)
+	if err != nil {
+		return err
+	}
+	return f.stageLines(reader)
 }
 
-func (s *stager) stageFile(ctx context.Context, content io.Reader, options *ImportOptions) error {
-	mapper, err := newRecordMapper(s.info, options)
-	if err != nil {
-		return err
-	}
-	reader, err := openReader(content, mapper, options)
-	if err != nil {
-		return err
-	}
-	rejectLine := func(err error) error {
-		_, isLineError := errors.AsType[*lineError](err)
-		if _, isContradiction := errors.AsType[contradictionError](err); isContradiction || !isLineError || !options.ShouldSkipBadLines {
-			return err
-		}
-		s.result.SkippedCount++
-		options.ReportWarning("skipped " + err.Error())
-		return nil
-	}
-	file := fileStager{
-		stager: s, ctx: ctx, fileIndex: len(s.fileNames) - 1, reader: reader, mapper: mapper,
-		hasMilliseconds: len(s.info.Attributes[row.MillisecondsAttribute]) > 0,
-	}
-	defer file.resolver.lines.releaseFile()
+// stageLines parses the rest of reader in order.
+func (f *fileStager) stageLines(reader rowReader) error {
+	f.reader = reader
 	csvInput, isCSV := reader.(*csvReader)
-	for ctx.Err() == nil {
-		err := file.stageLine()
+	for f.ctx.Err() == nil {
+		err := f.stageLine()
 		if errors.Is(err, io.EOF) {
-			return file.resolver.resolveLines(s.acceptRow, rejectLine)
+			return nil
 		} else if err != nil {
-			err = rejectLine(err)
+			err = f.rejectLine(err)
 		}
 		if err == nil && isCSV {
-			err = file.stageChunks(csvInput)
+			err = f.takeCSVChunks(csvInput)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+	return f.ctx.Err()
+}
+
+// rejectLine returns nil if the line of err is skipped.
+func (f *fileStager) rejectLine(err error) error {
+	_, isLineError := errors.AsType[*lineError](err)
+	if _, isContradiction := errors.AsType[contradictionError](err); isContradiction || !isLineError || !f.options.ShouldSkipBadLines {
+		return err
+	}
+	f.result.SkippedCount++
+	f.mapper.reportWarning("skipped " + err.Error())
+	return nil
 }
 
 // stageLine accepts the next row now, or leaves it to resolver if its time occurs twice.

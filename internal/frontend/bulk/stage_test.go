@@ -31,6 +31,9 @@ func TestTimeSpellings(t *testing.T) {
 		{"2024-03-15 09:30-05:00", "", "1710513000"},
 		{"2024-03-15 14:30-14:45", "%Y-%m-%d %H:%M", "1710509400"},
 		{"2024-03-15 04:30-05:00", "%Y-%m-%d %H:%M%:z", "1710495000"},
+		{"3/15/2024 2:30\u202fPM", "", "1710509400"},
+		{"2024-03-15 14:30:00\u00a0to 2024-03-15 14:45:00", "", "1710509400"},
+		{"2024-03-15 15:30 GMT+02:00", "", "1710509400"},
 		{"2024031514", "%Y%m%d%H", "1710507600"},
 		{"2024031514", "unix", "2024031514"},
 		{"15/03/24", "%d/%m/%y", "1710457200"},
@@ -67,12 +70,33 @@ func TestColumnsNullsAndTimestamps(t *testing.T) {
 		{"key,x,y\na,Null,1\nb,?,\n?,2,3", ImportOptions{NullTexts: []string{"Null", "?"}}, []string{"a m:y=1", "? m:x=2 m:y=3"}},
 		{"key,x\na,\nb,1", ImportOptions{NullTexts: []string{""}}, []string{"b m:x=1"}},
 		{"key;x;firmware\na;4.216;2.1\nb;0,4;2.1", ImportOptions{HasDecimalComma: true}, []string{"a m:x=4216 m:firmware=2.1", "b m:x=0.4 m:firmware=2.1"}},
+		{"key,x,y,z\r\n\r\n\" a\", \" 1\r\n\", 2 ,\" \"", ImportOptions{}, []string{" a m:x= 1\n m:y=2 m:z= "}},
+		{"key,x\n\" a\",\" 1 \"", ImportOptions{ShouldTrimQuoted: true}, []string{"a m:x=1"}},
+		{"n\tx\ty\n\" 7 \"\t\" 1,5 \"\t 2 ", ImportOptions{KeyTemplate: "{n:2}", HasDecimalComma: true}, []string{"07 m:x=1.5 m:y=2"}},
+		{"key;x;y\n=\"0042\";=\"7\";\" a\"", ImportOptions{}, []string{"0042 m:x=7 m:y= a"}},
 		{"key,x\na,1", ImportOptions{Timestamp: "1970-01-02"}, []string{"a m:x=1 @86400000000"}},
 		{"key,t,x\na,1970-01-02,1\na,1970-01-01,2", ImportOptions{TimestampColumn: "t"}, []string{"a m:x=1 @86400000000", "a m:x=2 @0"}},
 	} {
 		rows, _, err := parseInput(testCase.input, testCase.options)
 		require.NoError(t, err, testCase.input)
 		require.Equal(t, testCase.expectedRows, rows)
+	}
+}
+
+func TestAssumedZoneIsReported(t *testing.T) {
+	for _, testCase := range []struct{ name, suffix, zone, expectedPattern string }{
+		{"time", "", "", `^time "2024-03-15 14:30" has no zone and is read as UTC[^\n]*\n<nil>$`},
+		{"time", "Z", "", "^<nil>$"},
+		{"time", "", "UTC", "^<nil>$"},
+		{"HourUTC", "", "", "^<nil>$"},
+		{"start_local", "", "", "line 2: .* local time; pass --time-zone"},
+		{"Zeit (MEZ)", "", "", "local time"},
+		{"Time (UTC-5)", "", "", "local time"},
+		{"Zeit (MEZ)", "", "Europe/Berlin", "^<nil>$"},
+	} {
+		_, warnings, err := parseInput(fmt.Sprintf("key,%s,x\na,2024-03-15 14:30%s,1\nb,2024-03-15 14:45%[2]s,1", testCase.name, testCase.suffix),
+			ImportOptions{TimestampColumn: testCase.name, TimeZone: testCase.zone})
+		require.Regexp(t, testCase.expectedPattern, strings.Join(append(warnings, fmt.Sprint(err)), "\n"), testCase)
 	}
 }
 

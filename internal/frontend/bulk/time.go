@@ -47,6 +47,9 @@ type timeLayout struct {
 type timeParser struct {
 	location          *time.Location
 	dateOrder, format string
+	// isZoneAssumed is set if location is UTC by default.
+	isZoneAssumed, hasWarnedOfZone bool
+	reportWarning                  func(message string)
 	// layouts has the most recently matched layout first.
 	layouts []timeLayout
 	// sharesLayouts is set while a copy of the parser may read layouts.
@@ -60,15 +63,16 @@ type timeParser struct {
 	suffixLocation *time.Location
 }
 
-func newTimeParser(zoneName, dateOrder, format string) (*timeParser, error) {
+func newTimeParser(options *ImportOptions, format string) (*timeParser, error) {
+	dateOrder := options.DateOrder
 	if dateOrder != "" && dateOrder != dayFirst && dateOrder != monthFirst {
 		return nil, fmt.Errorf("--date-order is %q, expected %s or %s", dateOrder, dayFirst, monthFirst)
 	}
-	location, err := time.LoadLocation(zoneName)
+	location, err := time.LoadLocation(options.TimeZone)
 	if err != nil {
 		return nil, fmt.Errorf("--time-zone: %w", err)
 	}
-	parser := &timeParser{location: location, dateOrder: dateOrder, format: format}
+	parser := &timeParser{location: location, dateOrder: dateOrder, format: format, isZoneAssumed: options.TimeZone == "", reportWarning: options.ReportWarning}
 	switch format {
 	case "":
 		parser.layouts = listTimeLayouts()
@@ -90,7 +94,7 @@ func newTimeParser(zoneName, dateOrder, format string) (*timeParser, error) {
 
 func listTimeLayouts() (layouts []timeLayout) {
 	addLayouts := func(dateAndClock string) {
-		for _, zone := range []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"} {
+		for _, zone := range []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT", " UTC-07:00", " GMT-07:00", " GMT-0700"} {
 			layouts = append(layouts, timeLayout{dateAndClock + zone, zone != ""})
 		}
 	}
@@ -114,6 +118,9 @@ func listTimeLayouts() (layouts []timeLayout) {
 func (p *timeParser) parseTime(text string) (parsedTime, error) {
 	if p.layouts == nil || (p.format == "" && countLeadingDigits(text) == len(text)) {
 		return p.parseDigits(text)
+	}
+	if strings.IndexByte(text, 0xa0) >= 0 || strings.IndexByte(text, 0xaf) >= 0 { // U+00A0 and U+202F end so.
+		text = strings.Join(strings.Fields(text), " ")
 	}
 	if rest, zoneName, found := strings.Cut(text, "["); found && strings.HasSuffix(zoneName, "]") {
 		return p.parseZonedTime(rest, strings.TrimSuffix(zoneName, "]"))
@@ -225,7 +232,7 @@ func (p *timeParser) parseDate(text string, location *time.Location) (_ parsedTi
 		if parsed, err := time.ParseInLocation(candidate.layout, text, time.UTC); err == nil {
 			p.promoteLayout(index)
 			if candidate.hasZone || (location == time.UTC && abbreviation == "") {
-				return newExactTime(parsed.Add(dayLength)), nil
+				return parsedTime{earlier: parsed.Add(dayLength), later: parsed.Add(dayLength), isZoneAssumed: p.isZoneAssumed && !candidate.hasZone}, nil
 			}
 			return resolveLocalTime(parsed.Add(dayLength), location, abbreviation)
 		}

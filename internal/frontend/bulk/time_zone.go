@@ -1,9 +1,17 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
+)
+
+// These match the names of columns, with spaces for underscores.
+var (
+	localNamePattern = regexp.MustCompile(`\b((?i:local|lokal|ortszeit)|([CEMW]ES?[TZ]|[CEMP][DS]T|BST|AE[DS]T)\b|(UTC|GMT) ?[-+]0?[1-9])`)
+	utcNamePattern   = regexp.MustCompile(`(?i)(utc|gmt)\b`)
 )
 
 // parsedTime is the meaning of a time's text.
@@ -12,6 +20,8 @@ type parsedTime struct {
 	earlier, later time.Time
 	// wallClock is zero unless the text is a local time. It then shows that time in UTC.
 	wallClock time.Time
+	// isZoneAssumed is set if neither the text nor the user has named a zone.
+	isZoneAssumed bool
 }
 
 func newExactTime(instant time.Time) parsedTime { return parsedTime{earlier: instant, later: instant} }
@@ -81,9 +91,22 @@ func (p *timeParser) parseZonedTime(text, zoneName string) (parsedTime, error) {
 		p.suffixLocation = location
 	}
 	parsed, err := p.parseDate(text, p.suffixLocation)
+	parsed.isZoneAssumed = false
 	_, offset := parsed.earlier.Zone()
 	if _, zoneOffset := parsed.earlier.In(p.suffixLocation).Zone(); err == nil && offset != zoneOffset && !strings.HasSuffix(text, "Z") {
 		err = fmt.Errorf("has an offset that %s does not have at that time", zoneName)
 	}
 	return parsed, err
+}
+
+// checkAssumedZone refuses UTC for text if the name of its column contradicts that.
+func (p *timeParser) checkAssumedZone(columnName, text string) error {
+	switch words := strings.ReplaceAll(columnName, "_", " "); {
+	case localNamePattern.MatchString(words):
+		return contradictionError{errors.New("has no UTC offset, and the column's name says that it is a local time; pass --time-zone")}
+	case !p.hasWarnedOfZone && !utcNamePattern.MatchString(words):
+		p.hasWarnedOfZone = true
+		p.reportWarning(fmt.Sprintf("%s %.64q has no zone and is read as UTC; pass --time-zone, such as Europe/Berlin or UTC", columnName, text))
+	}
+	return nil
 }

@@ -52,7 +52,7 @@ func checkBulkCommands(t *testing.T) {
 	require.Contains(t, requireSummary(t, "restore restored --all "+backup), "restored 1 row")
 	require.Equal(t, expectedLines, requireSuccess(t, "scan restored --json"))
 
-	importCommand = "import imported " + writeTemporaryFile(t, "key,x\nr,1\n") + " " + writeTemporaryFile(t, "key,y\nr,2\n") + " --timestamp 2024-03-15"
+	importCommand = "import imported " + writeTemporaryFile(t, "key,x\nr,1\n") + " " + writeTemporaryFile(t, "key,y\nr,2\n") + " --timestamp 2024-03-15T00:00Z"
 	require.Regexp(t, "^imported 1 row .* from 2 lines", requireSummary(t, importCommand))
 	requireSuccess(t, "put imported r m:x=corrected")
 	requireSuccess(t, importCommand)

@@ -16,8 +16,8 @@ import (
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export TABLE [FILE]", Short: "Write rows as JSON Lines or CSV", Args: requireArguments(1, 2),
-		Long: "Write rows in key order to FILE or to standard output. JSON Lines keeps every version and timestamp.\n" +
+		Use: "export TABLE [FILE]", Short: "Write rows as JSON Lines, CSV or Parquet", Args: requireArguments(1, 2),
+		Long: "Write rows in key order to FILE or to standard output. JSON Lines and Parquet keep every version and timestamp.\n" +
 			"CSV has the newest value of each column.",
 		Example: "  regiondb export readings readings.jsonl.gz\n  regiondb export readings meter42.csv --prefix '0000000042#'",
 	}

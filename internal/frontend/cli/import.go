@@ -28,7 +28,7 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.Var(&options.Format, "format", "format of the input (default by file name, else by content)")
 	flags.StringSliceVar(&options.ColumnNames, "columns", nil, "column `NAMES` of a CSV file that has no header")
 	flags.StringVar(&options.Encoding, "encoding", "", "`NAME` of the text encoding, such as windows-1252 (default UTF-8)")
-	flags.StringVar(&options.TimeZone, "time-zone", "UTC", "`ZONE` of times without an offset, such as Europe/Berlin")
+	flags.StringVar(&options.TimeZone, "time-zone", "", "`ZONE` of times without an offset, such as Europe/Berlin (default UTC, with a warning)")
 	flags.StringVar(&options.DateOrder, "date-order", "", "`ORDER` of dates such as 01/02/2024: dmy or mdy")
 	flags.StringVar(&options.TimeFormat, "time-format", "", "`FORMAT` of times: unix, unixms or a strftime pattern such as %Y%m%d%H (default detected)")
 	flags.StringVar(&options.Timestamp, "timestamp", "", "`TIME` of the cells, so that importing again keeps later writes (default the server's time)")
@@ -36,6 +36,7 @@ func addImportFlags(command *cobra.Command) *bulk.ImportOptions {
 	flags.StringArrayVar(&options.NullTexts, "null", nil, "`TEXT` that stands for a missing value and writes no cell; repeatable")
 	flags.StringVar(&options.OnDuplicate, "on-duplicate", bulk.OnDuplicateError, "`POLICY` for lines that give one cell different values: error or last")
 	flags.BoolVar(&options.HasDecimalComma, "decimal-comma", false, "store CSV values such as 1.234,5 as 1234.5")
+	flags.BoolVar(&options.ShouldTrimQuoted, "trim-quoted", false, "remove the spaces around CSV values also inside quotes")
 	flags.BoolVar(&options.ShouldSkipBadLines, "skip-bad-lines", false, "report each bad line and continue; the exit status is still 1")
 	flags.BoolVar(&options.IsBulk, "bulk", false, "ingest the sorted rows as files, splitting regions as needed; an interrupted run resumes")
 	flags.StringVar(&options.CheckpointDirectory, "checkpoint-dir", "", "`DIRECTORY` that records the progress of --bulk (default regiondb in the user's cache directory)")
@@ -84,17 +85,17 @@ func listActiveServers(run *invocation) (names []string) {
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "import TABLE FILE...", Short: "Write the rows of CSV or JSON Lines files", Args: requireArguments(2, -1),
-		Long: `Write the rows of CSV or JSON Lines files, which may be gzip, zstd or zip. FILE - is standard input.
-Each column outside the key becomes a cell. All input is checked before the first write,
-with temporary files in $TMPDIR. For millions of rows, pass --bulk.
+		Use: "import TABLE FILE...", Short: "Write the rows of CSV, JSON Lines or Parquet files", Args: requireArguments(2, -1),
+		Long: `Write the rows of CSV, JSON Lines or Parquet files, which may be gzip, zstd or zip.
+FILE - is standard input. Each column outside the key becomes a cell. All input is checked
+before the first write, with temporary files in $TMPDIR. For millions of rows, pass --bulk.
 
 The --key template is text with placeholders:
   {COLUMN}         the value as written
   {COLUMN:10}      an integer, padded with zeros to that many digits
   {COLUMN:unix}    a date and time as 10 digits of Unix seconds; unixms gives milliseconds
   {DAY+TIME:unix}  the same, from two columns`,
-		Example: "  regiondb import readings march.csv --key '{meter_id:10}#{time:unix}'\n  regiondb export readings | regiondb import copy -",
+		Example: "  regiondb import readings march.csv --key '{meter_id:10}#{time:unix}' --time-zone Europe/Berlin\n  regiondb export readings | regiondb import copy -",
 	}
 	options := addImportFlags(command)
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {

@@ -1,0 +1,242 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+const (
+	// parquetMagic includes the first byte of a page header or a footer, which no text has.
+	parquetMagic = "PAR1\x15"
+	// valueBytes is the memory of a parquet.Value.
+	valueBytes = 24
+	// readRowCount rows are decoded at once.
+	readRowCount = 8
+)
+
+// parquetSource divides a Parquet file into chunks. A row counts as a line. It holds one
+// page and one dictionary of each column, whatever the size of a row group.
+type parquetSource struct {
+	file       *parquet.File
+	names      []string
+	formatters []valueFormatter
+	// timestampUnit is 0 unless each row is one cell, as in an export.
+	timestampUnit time.Duration
+
+	// rows is nil, or reads the group before groups, which ends at groupEndLine.
+	rows                    parquet.Rows
+	groups                  []parquet.RowGroup
+	lineCount, groupEndLine int
+}
+
+func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) error {
+	if len(options.ColumnNames) > 0 || options.HasDecimalComma {
+		return errors.New("the input is Parquet, but --columns and --decimal-comma apply only to CSV")
+	}
+	copied, sizeBytes, err := copyToTemporaryFile(content)
+	if err != nil {
+		return err
+	}
+	defer copied.Close()
+	var source parquetSource
+	if err := callParquet(func() (err error) {
+		source.file, err = parquet.OpenFile(copied, sizeBytes, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := source.readSchema(!options.hasKeyOrTimestampColumn()); err != nil {
+		return err
+	}
+	if source.timestampUnit == 0 {
+		if err := f.mapper.setNames(source.names); err != nil {
+			return err
+		}
+	}
+	return f.stageChunks(&source)
+}
+
+// callParquet also returns a panic of the library, which some damaged files cause. The
+// error does not wrap its cause, so that an early io.EOF is not taken for the end.
+func callParquet(call func() error) (err error) {
+	defer func() {
+		if cause := cmp.Or(recover(), any(err)); cause != nil {
+			err = fmt.Errorf("the input is not Parquet, or is damaged, incomplete or encrypted: %.300q", fmt.Sprint(cause))
+		}
+	}()
+	return call()
+}
+
+func (s *parquetSource) readSchema(mayBeExport bool) error {
+	columns := s.file.Root().Columns()
+	if len(columns) == 0 {
+		return errors.New("the Parquet file has no columns")
+	}
+	for index, column := range columns {
+		if !column.Leaf() || column.Repeated() {
+			return fmt.Errorf("column %.64q is a list, a map or a struct; remove it, flatten it or convert it to JSON text", column.Name())
+		}
+		// The library drops an annotation that it does not know, such as FLOAT16.
+		formatter, annotation := selectFormatter(column.Type()), &s.file.Metadata().Schema[index+1].LogicalType
+		if formatter == nil || (annotation.Value != nil && column.Type().LogicalType() == nil) {
+			return fmt.Errorf("column %.64q has the unsupported type %s; remove it or convert it to text", column.Name(), cmp.Or(annotation.String(), column.Type().String()))
+		}
+		s.names, s.formatters = append(s.names, column.Name()), append(s.formatters, formatter)
+	}
+	s.groups = s.file.RowGroups()
+	if !mayBeExport || !slices.Equal(s.names, slices.Concat(parquetCellSchema.Columns()...)) {
+		return nil
+	}
+	timestampType := columns[timestampIndex].Type()
+	logical, isTimestamp := cmp.Or(timestampType.LogicalType(), &format.LogicalType{}).Value.(*format.TimestampType)
+	if !isTimestamp || !logical.IsAdjustedToUTC {
+		return fmt.Errorf("the columns are those of an export, but timestamp has the type %s, expected a TIMESTAMP in UTC", timestampType)
+	}
+	s.timestampUnit = logical.Unit.Value.Duration()
+	return nil
+}
+
+func (s *parquetSource) readChunk() (chunkOpener, int, error) {
+	chunk := parquetReader{source: s, lineNumber: s.lineCount, values: make([]parquet.Value, 0, chunkBytes/valueBytes+readRowCount*len(s.names))}
+	sizeBytes, data := 0, []byte(nil)
+	err := callParquet(func() error {
+		for rows := make([]parquet.Row, readRowCount); sizeBytes < chunkBytes; {
+			rowCount, err := s.readRows(rows)
+			if rowCount == 0 || err != nil {
+				return err
+			}
+			for _, values := range rows[:rowCount] {
+				if len(values) != len(s.names) {
+					return fmt.Errorf("a row has %d values, expected %d", len(values), len(s.names))
+				}
+				for _, value := range values {
+					if kind := value.Kind(); kind == parquet.ByteArray || kind == parquet.FixedLenByteArray { // It aliases a page.
+						data = append(data, value.ByteArray()...)
+						value = parquet.ByteArrayValue(data[len(data)-len(value.ByteArray()):])
+					}
+					chunk.values = append(chunk.values, value)
+				}
+			}
+			sizeBytes = len(data) + valueBytes*len(chunk.values)
+		}
+		return nil
+	})
+	if err == nil && sizeBytes < chunkBytes {
+		err = io.EOF
+	}
+	return func(mapper *recordMapper) rowReader {
+		reader := chunk
+		reader.mapper = mapper
+		return &reader
+	}, sizeBytes, err
+}
+
+// readRows returns 0 at the end of the file.
+func (s *parquetSource) readRows(rows []parquet.Row) (int, error) {
+	for s.lineCount >= s.groupEndLine {
+		if len(s.groups) == 0 && int64(s.lineCount) != s.file.NumRows() {
+			return 0, fmt.Errorf("the file has %d rows, expected %d", s.lineCount, s.file.NumRows())
+		} else if len(s.groups) == 0 {
+			return 0, nil
+		}
+		if s.rows != nil {
+			_ = s.rows.Close() // It only releases buffers.
+		}
+		s.rows, s.groupEndLine, s.groups = s.groups[0].Rows(), s.lineCount+int(s.groups[0].NumRows()), s.groups[1:]
+	}
+	rowCount, err := s.rows.ReadRows(rows)
+	if rowCount == 0 {
+		return 0, cmp.Or(err, io.ErrNoProgress)
+	}
+	s.lineCount += rowCount
+	return rowCount, nil
+}
+
+// parquetReader reads the rows of one chunk.
+type parquetReader struct {
+	source     *parquetSource
+	mapper     *recordMapper
+	values     []parquet.Value
+	lineNumber int
+
+	text   []byte
+	fields []field
+	cells  []client.Cell
+}
+
+func (r *parquetReader) readRow() (result client.Row, line int, err error) {
+	if len(r.values) == 0 {
+		return result, r.lineNumber, io.EOF
+	}
+	r.text, line = r.text[:0], r.lineNumber+1
+	if r.source.timestampUnit == 0 {
+		r.fields = r.fields[:0]
+		for index := range r.source.names {
+			r.fields = append(r.fields, field{string(r.formatValue(index)), !r.values[index].IsNull()})
+		}
+		r.skipLine()
+		result, err = r.mapper.buildRow(r.fields, line)
+	} else {
+		result, err = r.readCells()
+	}
+	if err != nil {
+		err = &lineError{line, err}
+	}
+	return result, line, err
+}
+
+func (r *parquetReader) skipLine() {
+	r.values, r.lineNumber = r.values[len(r.source.names):], r.lineNumber+1
+}
+
+// formatValue returns a value of the current line, valid until the next readRow.
+func (r *parquetReader) formatValue(index int) []byte {
+	start := len(r.text)
+	if !r.values[index].IsNull() {
+		r.text = r.source.formatters[index](r.text, r.values[index])
+	}
+	return r.text[start:]
+}
+
+// readCells joins the next lines while their cells are in the order of one row, and so distinct.
+func (r *parquetReader) readCells() (client.Row, error) {
+	key, cell, err := r.parseCell()
+	r.cells = append(r.cells[:0], cell)
+	for r.skipLine(); err == nil && len(r.values) > 0; r.skipLine() {
+		nextKey, next, nextErr := r.parseCell()
+		if nextErr != nil || !bytes.Equal(nextKey, key) || compareCells(r.cells[len(r.cells)-1], next) >= 0 {
+			break
+		}
+		r.cells = append(r.cells, next)
+	}
+	return client.Row{Key: key, Cells: r.cells}, err
+}
+
+func (r *parquetReader) parseCell() (key []byte, cell client.Cell, _ error) {
+	cell = client.Cell{Family: r.formatValue(familyIndex), Qualifier: r.formatValue(qualifierIndex), Timestamp: row.ServerTimestamp, Value: r.formatValue(valueIndex)}
+	if r.values[qualifierIndex].IsNull() || r.values[valueIndex].IsNull() {
+		return nil, cell, errors.New("the qualifier or the value is null")
+	}
+	if timestamp := r.values[timestampIndex]; !timestamp.IsNull() {
+		count, unit := timestamp.Int64(), r.source.timestampUnit
+		factor, divisor := int64(max(unit/time.Microsecond, 1)), int64(max(time.Microsecond/unit, 1))
+		if count < 0 || count%divisor != 0 || count > math.MaxInt64/factor {
+			return nil, cell, fmt.Errorf("timestamp %s is out of range, or more precise than microseconds", r.formatValue(timestampIndex))
+		}
+		cell.Timestamp = count / divisor * factor
+	}
+	err := r.mapper.completeCell(&cell)
+	return r.formatValue(keyIndex), cell, err
+}
