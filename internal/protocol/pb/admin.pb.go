@@ -1650,6 +1650,51 @@ func (x *Event) GetMessage() string {
 	return ""
 }
 
+// The value of the metastore key "events".
+type EventLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventLog) Reset() {
+	*x = EventLog{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventLog) ProtoMessage() {}
+
+func (x *EventLog) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventLog.ProtoReflect.Descriptor instead.
+func (*EventLog) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *EventLog) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type ClusterStatus struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Leader                 string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -1683,7 +1728,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1740,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1753,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1847,7 +1892,7 @@ type TrafficSample struct {
 
 func (x *TrafficSample) Reset() {
 	*x = TrafficSample{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1904,7 @@ func (x *TrafficSample) String() string {
 func (*TrafficSample) ProtoMessage() {}
 
 func (x *TrafficSample) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1917,7 @@ func (x *TrafficSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSample.ProtoReflect.Descriptor instead.
 func (*TrafficSample) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrafficSample) GetOperations() []*OperationTraffic {
@@ -1895,7 +1940,7 @@ type OperationTraffic struct {
 
 func (x *OperationTraffic) Reset() {
 	*x = OperationTraffic{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1952,7 @@ func (x *OperationTraffic) String() string {
 func (*OperationTraffic) ProtoMessage() {}
 
 func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1965,7 @@ func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationTraffic.ProtoReflect.Descriptor instead.
 func (*OperationTraffic) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OperationTraffic) GetOperation() string {
@@ -1961,7 +2006,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2018,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2031,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -2133,7 +2178,9 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xbd\x06\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"6\n" +
+	"\bEventLog\x12*\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.regiondb.v1.EventR\x06events\"\xbd\x06\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12B\n" +
 	"\fcoordinators\x18\x02 \x03(\v2\x1e.regiondb.v1.CoordinatorStatusR\fcoordinators\x123\n" +
@@ -2182,7 +2229,7 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),      // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),     // 1: regiondb.v1.AdminResponse
@@ -2202,89 +2249,91 @@ var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*ServerStatus)(nil),      // 15: regiondb.v1.ServerStatus
 	(*CoordinatorStatus)(nil), // 16: regiondb.v1.CoordinatorStatus
 	(*Event)(nil),             // 17: regiondb.v1.Event
-	(*ClusterStatus)(nil),     // 18: regiondb.v1.ClusterStatus
-	(*TrafficSample)(nil),     // 19: regiondb.v1.TrafficSample
-	(*OperationTraffic)(nil),  // 20: regiondb.v1.OperationTraffic
-	(*ServerCounters)(nil),    // 21: regiondb.v1.ServerCounters
-	nil,                       // 22: regiondb.v1.CreateTable.AttributesEntry
-	nil,                       // 23: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                       // 24: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	nil,                       // 25: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),             // 26: regiondb.v1.Empty
-	(*Settings)(nil),          // 27: regiondb.v1.Settings
-	(*RestoreSnapshot)(nil),   // 28: regiondb.v1.RestoreSnapshot
-	(*SetSnapshotExpiry)(nil), // 29: regiondb.v1.SetSnapshotExpiry
-	(*BeginRestore)(nil),      // 30: regiondb.v1.BeginRestore
-	(*RenewSnapshot)(nil),     // 31: regiondb.v1.RenewSnapshot
-	(*DeletionSummary)(nil),   // 32: regiondb.v1.DeletionSummary
-	(*SnapshotStatus)(nil),    // 33: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),       // 34: regiondb.v1.AuditRecord
-	(*TemporarySnapshot)(nil), // 35: regiondb.v1.TemporarySnapshot
-	(*Family)(nil),            // 36: regiondb.v1.Family
-	(Server_State)(0),         // 37: regiondb.v1.Server.State
-	(Right)(0),                // 38: regiondb.v1.Right
-	(*Route)(nil),             // 39: regiondb.v1.Route
-	(*RegionReport)(nil),      // 40: regiondb.v1.RegionReport
-	(*Server)(nil),            // 41: regiondb.v1.Server
-	(*RetentionStatus)(nil),   // 42: regiondb.v1.RetentionStatus
+	(*EventLog)(nil),          // 18: regiondb.v1.EventLog
+	(*ClusterStatus)(nil),     // 19: regiondb.v1.ClusterStatus
+	(*TrafficSample)(nil),     // 20: regiondb.v1.TrafficSample
+	(*OperationTraffic)(nil),  // 21: regiondb.v1.OperationTraffic
+	(*ServerCounters)(nil),    // 22: regiondb.v1.ServerCounters
+	nil,                       // 23: regiondb.v1.CreateTable.AttributesEntry
+	nil,                       // 24: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                       // 25: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	nil,                       // 26: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),             // 27: regiondb.v1.Empty
+	(*Settings)(nil),          // 28: regiondb.v1.Settings
+	(*RestoreSnapshot)(nil),   // 29: regiondb.v1.RestoreSnapshot
+	(*SetSnapshotExpiry)(nil), // 30: regiondb.v1.SetSnapshotExpiry
+	(*BeginRestore)(nil),      // 31: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),     // 32: regiondb.v1.RenewSnapshot
+	(*DeletionSummary)(nil),   // 33: regiondb.v1.DeletionSummary
+	(*SnapshotStatus)(nil),    // 34: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),       // 35: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil), // 36: regiondb.v1.TemporarySnapshot
+	(*Family)(nil),            // 37: regiondb.v1.Family
+	(Server_State)(0),         // 38: regiondb.v1.Server.State
+	(Right)(0),                // 39: regiondb.v1.Right
+	(*Route)(nil),             // 40: regiondb.v1.Route
+	(*RegionReport)(nil),      // 41: regiondb.v1.RegionReport
+	(*Server)(nil),            // 42: regiondb.v1.Server
+	(*RetentionStatus)(nil),   // 43: regiondb.v1.RetentionStatus
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
 	5,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	26, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	26, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	27, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	27, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
 	7,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
 	6,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
 	6,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
 	8,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	26, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	27, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	27, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	28, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
 	9,  // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
 	10, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
 	13, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	26, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	27, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
 	3,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
-	26, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
-	26, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
-	26, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
-	28, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	29, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
-	30, // 20: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
-	31, // 21: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
-	26, // 22: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
-	32, // 23: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
-	26, // 24: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	27, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
+	27, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
+	27, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
+	29, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
+	30, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
+	31, // 20: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
+	32, // 21: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
+	27, // 22: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	33, // 23: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	27, // 24: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
 	11, // 25: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
 	14, // 26: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	18, // 27: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	33, // 28: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	34, // 29: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	35, // 30: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	36, // 31: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	22, // 32: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	36, // 33: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	23, // 34: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	24, // 35: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	37, // 36: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	19, // 27: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	34, // 28: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	35, // 29: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	36, // 30: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	37, // 31: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	23, // 32: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	37, // 33: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	24, // 34: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	25, // 35: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	38, // 36: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
 	11, // 37: regiondb.v1.Remedy.declaration:type_name -> regiondb.v1.DeclareGone
-	38, // 38: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	39, // 39: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	40, // 40: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	41, // 41: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	16, // 42: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	15, // 43: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	17, // 44: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	27, // 45: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	12, // 46: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
-	42, // 47: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	19, // 48: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	20, // 49: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	25, // 50: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	39, // 38: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	40, // 39: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	41, // 40: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	42, // 41: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	17, // 42: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
+	16, // 43: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	15, // 44: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	17, // 45: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	28, // 46: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	12, // 47: regiondb.v1.ClusterStatus.remedy:type_name -> regiondb.v1.Remedy
+	43, // 48: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	20, // 49: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	21, // 50: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	26, // 51: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -2336,7 +2385,7 @@ func file_regiondb_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
