@@ -19,3 +19,7 @@ None was timed; the choice follows from failure behavior.
 | Record it before and after (chosen) | Two more transactions for each action. The request id is the key, so a retry adds no record. |
 
 Actions and deletions have separate limits, since a retention job that deletes ranges all day would otherwise displace the record of a dropped table.
+
+## The leader's own events
+
+Fences, reassignments and moves are not requests, so they have no audit record. The leader stores them all as one value, at most once a second, and its successor loads it. A transaction for each event would have competed with the failover that causes them. A crash loses the last second's events, which stay in that coordinator's log.

@@ -17,3 +17,13 @@ In 0.2.0 all nodes shared one certificate that expired without a sign, and repla
 The expiry that a node reports is the earliest in its chain, since an expired intermediate stops connections just the same.
 
 The plaintext console compares the `Host` header exactly. Accepting any name whose first label is the machine's was considered and dropped: anyone can register such a name.
+
+## Revocation
+
+A node refuses the public keys of the certificates in `revoked.crt`, at each request.
+
+| Option | Outcome |
+| --- | --- |
+| An X.509 revocation list | Not built. Authorities from 0.2.0 may not sign one, and a serial number would miss the certificate's earlier renewals, which have the same key. |
+| A list in the metastore | Not built. The holder of the leaked admin key could change it, or revoke the replacement first. |
+| A check in the TLS handshake | Not built. An open connection would keep its rights for as long as it lasts. |

@@ -16,3 +16,7 @@ The console showed counts and left the diagnosis to the operator. A write outage
 - **A key is literal text** unless another notation is chosen. With implicit escapes, `a\tb` was ambiguous.
 - **Table metrics are summed from the regions' counters at each scrape**, so the request path is unchanged. Latency by table would need a histogram for each table and operation, and was not built. A region that leaves takes its counts since the last scrape with it.
 - **etcd's warnings are selected by message.** It logs each routine stop of a peer as a warning or an error, so only those about its disk, processor and quota are promoted.
+
+## A diagnosis that alternated
+
+With two of three coordinators down, 24 local clusters showed "the coordinators are probably down" in about 60% of page loads, although one was running. A server without a lease cancels the query of the leader after 1 s, which is also when the query of the coordinators starts. Its canceled calls counted as unreachable coordinators. A canceled query now fails and is repeated: 48 of 48 loads named the lost majority. The browser test had passed whenever one refresh in 30 s was right.

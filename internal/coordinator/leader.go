@@ -36,6 +36,7 @@ func (l *leader) runTerm() {
 	l.goroutines.Go(l.balancer.runPasses)
 	l.goroutines.Go(l.admin.expireRequests)
 	l.goroutines.Go(l.recordTraffic)
+	l.goroutines.Go(l.persistEvents)
 	l.goroutines.Go(l.admin.trimAuditLog)
 	for l.ctx.Err() == nil {
 		membershipChanged := l.tracker.membershipChanged.WatchNext()

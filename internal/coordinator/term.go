@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,8 +12,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
-
-const maxEventCount = 200
 
 // term is one term of leadership, and what the leader's components share. Its
 // memory holds only caches and progress; the next leader starts without it.
@@ -76,17 +73,6 @@ func (t *term) runLocked(change func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	change()
-}
-
-// recordEvent logs a decision and keeps it for the status.
-func (t *term) recordEvent(kind, serverName, format string, arguments ...any) {
-	reading := t.timeKeeper.ReadClock()
-	event := &pb.Event{
-		UnixMicroseconds: cmp.Or(reading.ClusterMicroseconds, reading.WallMicroseconds),
-		Kind:             kind, Server: serverName, Message: fmt.Sprintf(format, arguments...),
-	}
-	t.config.Logger.Info(event.Message, "event", kind, "server", serverName)
-	t.runLocked(func() { t.events = append(t.events[max(0, len(t.events)+1-maxEventCount):], event) })
 }
 
 // getServerName returns the name of serverID, also for a removed server.

@@ -9,9 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 )
 
-// printedEventCount bounds the events in the text form of the status.
+// printedEventCount bounds the events of each class in the text form of the status.
 const printedEventCount = 10
 
 func newStatusCommand() *cobra.Command {
@@ -83,7 +84,7 @@ func printStatus(output printer, status *client.Status) {
 			server.Name, server.Address, server.MachineID, server.RegionCount, int(server.RequestRate), diskFree, describeServer(server),
 		})
 	}
-	for _, event := range status.Events[max(len(status.Events)-printedEventCount, 0):] {
+	for _, event := range health.SelectRecentEvents(status.Events, printedEventCount, func(event client.Event) string { return event.Kind }) {
 		events = append(events, []any{event.Time.UTC().Format(time.RFC3339), event.Kind, event.Server, event.Message})
 	}
 	output.printLine("")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -48,7 +49,7 @@ func buildOverview(request pageRequest) (any, error) {
 	})
 	for _, event := range slices.Backward(status.Events) {
 		events := &content.RecentEvents
-		if event.Kind == "move" || event.Kind == "split" || event.Kind == "merge" {
+		if health.IsRegionEvent(event.Kind) {
 			events = &content.RegionEvents
 		}
 		if len(*events) < maxEventCount {

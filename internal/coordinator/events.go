@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/health"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+const (
+	// eventsKey holds a pb.EventLog.
+	eventsKey     = "events"
+	maxEventCount = 200
+	// eventStoreInterval keeps the writing of events off the path of a failover.
+	eventStoreInterval = time.Second
+)
+
+// recordEvent logs a decision and keeps it for the status.
+func (t *term) recordEvent(kind, serverName, format string, arguments ...any) {
+	reading := t.timeKeeper.ReadClock()
+	event := &pb.Event{
+		UnixMicroseconds: cmp.Or(reading.ClusterMicroseconds, reading.WallMicroseconds),
+		Kind:             kind, Server: serverName, Message: fmt.Sprintf(format, arguments...),
+	}
+	t.config.Logger.Info(event.Message, "event", kind, "server", serverName)
+	t.runLocked(func() { t.events = trimEvents(append(t.events, event)) })
+}
+
+func trimEvents(events []*pb.Event) []*pb.Event {
+	return health.SelectRecentEvents(events, maxEventCount, (*pb.Event).GetKind)
+}
+
+// persistEvents loads the events of earlier leaders, and then stores new ones
+// until the term ends.
+func (t *term) persistEvents() {
+	var revision int64
+	var storedEvents []*pb.Event
+	for clock.Sleep(t.ctx, eventStoreInterval) {
+		log := &pb.EventLog{}
+		t.runLocked(func() { log.Events = slices.Clone(t.events) })
+		if slices.Equal(log.Events, storedEvents) {
+			continue
+		}
+		result, err := metastore.CommitTxn(t.ctx, t.config.Metastore, &metastore.Txn{
+			Conditions: []*metastore.Condition{metastore.RequireRevision(eventsKey, revision)},
+			Puts:       []*metastore.Entry{metastore.NewPut(eventsKey, log)},
+			Reads:      []string{eventsKey},
+			Background: true,
+		})
+		if err != nil {
+			continue
+		}
+		revision, storedEvents = result.Entries[0].Revision, log.Events
+		if !result.Committed {
+			storedEvents = nil
+			t.prependEvents(result.Entries[0])
+		}
+	}
+}
+
+// prependEvents adds the events in entry that this term lacks.
+func (t *term) prependEvents(entry *metastore.Entry) {
+	log := &pb.EventLog{}
+	if err := metastore.DecodeValue(entry, log); err != nil {
+		t.config.Logger.Warn("the events of earlier leaders are unreadable", "error", err)
+	}
+	t.runLocked(func() {
+		missing := slices.DeleteFunc(log.Events, func(stored *pb.Event) bool {
+			return slices.ContainsFunc(t.events, func(event *pb.Event) bool {
+				return event.UnixMicroseconds == stored.UnixMicroseconds && proto.Equal(event, stored)
+			})
+		})
+		t.events = trimEvents(append(missing, t.events...))
+	})
+}
