@@ -56,7 +56,7 @@ func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metast
 	prepared.opened = opened
 	close(prepared.loaded)
 	if err == nil {
-		_ = opened.Warm(n.ctx) // Reads load what is missing.
+		opened.WarmPartly(n.ctx)
 		clock.Sleep(n.ctx, preparedLifetime)
 	}
 	n.mutex.Lock()

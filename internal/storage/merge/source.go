@@ -35,6 +35,8 @@ type Request struct {
 	filterMask filterMask
 	// RefusesWideRow permits Get to return ErrWideRow.
 	RefusesWideRow bool
+	// BypassesIndexCache keeps Get from caching the index and the filter that it reads.
+	BypassesIndexCache bool
 	// Keys and Reverse are set for GetOutline and NewIterator.
 	Keys    row.Range
 	Reverse bool
@@ -45,6 +47,14 @@ type Request struct {
 	// Memory may be nil. It is charged before each allocation that grows with a
 	// row's size, and an error from it ends the read.
 	Memory *admission.Reservation
+}
+
+// GetIndexAccess returns the Access for the index and the filter of a Get.
+func (r *Request) GetIndexAccess() Access {
+	if r.BypassesIndexCache {
+		return AccessBulk
+	}
+	return r.Access
 }
 
 // Source is a sorted set of row deltas and range tombstones. The bytes that a

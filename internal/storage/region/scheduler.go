@@ -16,7 +16,7 @@ const (
 	// waits for syncs and for its commit.
 	maxFlushCount      = 4
 	maxCompactionCount = 4
-	maxWarmCount       = 4
+	maxWarmCount       = 2
 	// coresPerCompaction leaves most cores to requests.
 	coresPerCompaction   = 4
 	maxFlushRetryDelay   = 4 * time.Second
@@ -51,7 +51,7 @@ type jobKind int
 const (
 	flushJob jobKind = iota
 	compactionJob
-	// A warmJob loads the indexes and filters of a region that has started.
+	// A warmJob loads the indexes and filters of the files that a region has opened.
 	warmJob
 	// A measurementJob estimates what unflushed deletions hide.
 	measurementJob
@@ -60,7 +60,7 @@ const (
 
 type regionSchedule struct {
 	jobs              [jobKindCount]jobSchedule
-	isWarmed          bool
+	warmManifest      *pb.Manifest
 	writes, deletions idleTimer
 	// These are from the start of the last measurementJob.
 	measurementTime       time.Time
@@ -200,12 +200,13 @@ func (s *scheduler) startCompactions(regions []*Region) {
 	}
 }
 
-// startWarming saves each get of a cold region a read per file for its filter, and
-// one for the index.
+// startWarming saves each get a read per cold file for its index and filter.
 func (s *scheduler) startWarming(regions []*Region) {
 	for _, r := range regions {
-		if s.runningCounts[warmJob] < maxWarmCount && !r.schedule.isWarmed && r.getBufferState().isWritable {
-			r.schedule.isWarmed = true
+		set := r.sources.Load()
+		if set != nil && set.manifest != r.schedule.warmManifest && s.runningCounts[warmJob] < maxWarmCount &&
+			!r.schedule.jobs[warmJob].isRunning && r.getBufferState().isWritable {
+			r.schedule.warmManifest = set.manifest
 			s.startJob(r, warmJob, func() error { return r.Warm(r.lifetime) })
 		}
 	}

@@ -128,6 +128,20 @@ func (r *Region) chargeAsMemtables() {
 	}
 }
 
+// WarmPartly is Warm without the indexes and filters of large files. In standbys they would
+// double a server's, and in a takeover they would delay it. The scheduler loads them after
+// Start, and reads load what is missing.
+func (r *Region) WarmPartly(ctx context.Context) {
+	set, _ := r.acquireSources()
+	if set == nil {
+		return
+	}
+	defer set.releaseReference()
+	for _, listed := range set.files {
+		_ = listed.reader.WarmPartly(ctx)
+	}
+}
+
 // warmKeys loads the blocks of the files that hold keys. It reads no memtable, so it may
 // run beside an update.
 func (r *Region) warmKeys(keys [][]byte) {
@@ -136,7 +150,7 @@ func (r *Region) warmKeys(keys [][]byte) {
 		return
 	}
 	defer set.releaseReference()
-	request := merge.Request{Selection: &row.Selection{}, Access: merge.AccessPoint, MayBlock: true, RefusesWideRow: true}
+	request := merge.Request{Selection: &row.Selection{}, Access: merge.AccessPoint, MayBlock: true, RefusesWideRow: true, BypassesIndexCache: true}
 	for _, key := range keys {
 		request.SetKey(key)
 		for _, listed := range slices.Backward(set.files) {

@@ -153,7 +153,7 @@ func (s *Standbys) RunMaintenance(ctx context.Context) {
 			s.expireRequests(entry)
 			r, keys := entry.region, entry.hotKeys
 			if entry.warmManifest != r.manifest {
-				warmings = append(warmings, func() { _ = r.Warm(ctx) }) // Reads load what is missing.
+				warmings = append(warmings, func() { r.WarmPartly(ctx) })
 			}
 			if len(keys) > 0 {
 				warmings = append(warmings, func() { r.warmKeys(keys) })

@@ -43,7 +43,7 @@ func TestLargeFileCostsOneReadPerUncachedGet(t *testing.T) {
 	source := file.Open(row.Range{}, blocks)
 	require.Zero(t, file.ReadCount)
 	require.NoError(t, source.Warm(t.Context()))
-	require.InDelta(t, 1<<20, blocks.GetCounters().ReservedBytes, 8<<10)
+	require.InDelta(t, 7<<17, blocks.GetCounters().ReservedBytes, 1<<17)
 
 	var reader merge.Reader
 	query := newQuery(source)

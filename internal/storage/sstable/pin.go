@@ -5,31 +5,52 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
-// pinnedBlocks are the partitions of a file. The Reader holds those that gets use until it is
-// closed, as far as the cache grants the memory, which saves a lookup in the cache.
+// groupBlockCount partitions are pinned as one allocation. A server has over 100,000
+// partitions, and each garbage collection visits every allocation.
+const groupBlockCount = 32
+
+// blockGroup holds consecutive payloads. Those outside the Reader's bounds are empty.
+type blockGroup struct {
+	payloads []byte
+	offsets  [groupBlockCount + 1]uint32
+}
+
+// pinnedBlocks are the partitions of a file. After Warm, the Reader holds them until it is
+// closed, as far as the cache grants the memory. The others are cached like data blocks.
 type pinnedBlocks struct {
-	payloads    []atomic.Pointer[[]byte]
+	count       int
+	groups      []atomic.Pointer[blockGroup]
 	locateBlock func(position int) handle
-	// preparePayload, if set, validates a payload and returns its form in memory.
+	// preparePayload validates a payload and returns its form in memory.
 	preparePayload func(payload []byte) ([]byte, error)
+}
+
+func newPinnedBlocks(count int, locateBlock func(int) handle, preparePayload func([]byte) ([]byte, error)) pinnedBlocks {
+	return pinnedBlocks{count, make([]atomic.Pointer[blockGroup], (count+groupBlockCount-1)/groupBlockCount), locateBlock, preparePayload}
+}
+
+// getPayload returns an empty payload if the block at position is not pinned.
+func (p *pinnedBlocks) getPayload(position int) []byte {
+	group, index := p.groups[position/groupBlockCount].Load(), position%groupBlockCount
+	if group == nil {
+		return nil
+	}
+	return group.payloads[group.offsets[index]:group.offsets[index+1]]
 }
 
 // listPartitions initializes the pinnedBlocks of a file of the given format version.
 func (m *metadata) listPartitions(version uint32) {
-	m.partitions = pinnedBlocks{
-		payloads: make([]atomic.Pointer[[]byte], m.topIndex.count), locateBlock: m.topIndex.getHandle,
-		preparePayload: func(payload []byte) ([]byte, error) { return payload, validatePartition(payload) },
-	}
+	preparePartition := func(payload []byte) ([]byte, error) { return payload, validatePartition(payload) }
 	if version <= 2 {
-		m.partitions.preparePayload = convertIndexPartition
+		preparePartition = convertIndexPartition
 	}
+	m.partitions = newPinnedBlocks(m.topIndex.count, m.topIndex.getHandle, preparePartition)
 	if len(m.filter) == 0 {
-		count := (m.filterBytes + bloomPartitionBytes - 1) / bloomPartitionBytes
-		m.bloomPartitions = pinnedBlocks{payloads: make([]atomic.Pointer[[]byte], count), locateBlock: m.locateBloomPartition}
+		count := int((m.filterBytes + bloomPartitionBytes - 1) / bloomPartitionBytes)
+		m.bloomPartitions = newPinnedBlocks(count, m.locateBloomPartition, func(payload []byte) ([]byte, error) { return payload, nil })
 	}
 }
 
@@ -43,96 +64,101 @@ func (r *Reader) loadPartition(file *metadata, position int, access merge.Access
 }
 
 func (r *Reader) loadPinnedBlock(pinned *pinnedBlocks, position int, access merge.Access, mayBlock bool) ([]byte, error) {
-	if payload := pinned.payloads[position].Load(); payload != nil {
-		return *payload, nil
+	if payload := pinned.getPayload(position); len(payload) > 0 {
+		return payload, nil
 	}
 	location := pinned.locateBlock(position)
 	if payload := r.getCachedBlock(location, access); payload != nil {
-		if access == merge.AccessPoint {
-			r.pinBlock(pinned, position, payload)
-		}
 		return payload, nil
 	}
 	payload, err := r.loadBlock(location, merge.AccessBulk, mayBlock, nil)
-	if err == nil {
-		payload, err = r.preparePayload(pinned, payload)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || access == merge.AccessBulk || access == merge.AccessPoint && r.pinBlock(pinned, position, payload) {
-		return payload, err
+	payload, err = pinned.preparePayload(payload)
+	if err != nil || access == merge.AccessBulk {
+		return payload, r.wrapError(err)
 	}
 	return r.cache.Put(r.getCacheKey(location), payload, getPriority(access)), nil
 }
 
-func (r *Reader) preparePayload(pinned *pinnedBlocks, payload []byte) (_ []byte, err error) {
-	if pinned.preparePayload != nil {
-		payload, err = pinned.preparePayload(payload)
-	}
-	return payload, r.wrapError(err)
-}
-
-// pinBlock holds a copy of payload, unless the cache refuses the memory.
-func (r *Reader) pinBlock(pinned *pinnedBlocks, position int, payload []byte) (isPinned bool) {
-	size := int64(len(payload))
-	if !r.cache.Pin(size) {
-		return false
-	}
-	if pinned.payloads[position].CompareAndSwap(nil, new(slices.Clone(payload))) {
-		r.pinnedBytes.Add(size)
-	} else {
-		r.cache.Unpin(size)
-	}
-	return true
-}
-
-// Warm loads the metadata, and the index and the filters within the bounds. What it cannot pin
-// is cached like the blocks of a scan.
+// Warm loads the metadata, and pins the index and the filters within the bounds until the
+// cache refuses the memory.
 func (r *Reader) Warm(ctx context.Context) error {
 	file, err := r.getMetadata(true)
 	if err != nil {
 		return err
 	}
-	if err := r.warmBlocks(ctx, &file.bloomPartitions, 0, len(file.bloomPartitions.payloads)); err != nil {
+	if err := r.pinBlocks(ctx, &file.bloomPartitions, 0, file.bloomPartitions.count); err != nil {
 		return err
 	}
 	end := file.topIndex.count
 	if len(r.bounds.End) > 0 {
 		end = min(end, file.topIndex.findLowerBound(r.bounds.End)+1)
 	}
-	return r.warmBlocks(ctx, &file.partitions, file.topIndex.findLowerBound(r.bounds.Start), end)
+	return r.pinBlocks(ctx, &file.partitions, file.topIndex.findLowerBound(r.bounds.Start), end)
 }
 
-// warmBlocks loads the blocks at the positions [start, end), adjacent ones with one I/O.
-func (r *Reader) warmBlocks(ctx context.Context, pinned *pinnedBlocks, start, end int) (err error) {
+// WarmPartly is Warm for a small file. Of a large one it loads only the metadata, which
+// is a hundredth of the memory. A get then reads a partition before its block.
+func (r *Reader) WarmPartly(ctx context.Context) error {
+	if file, err := r.getMetadata(true); err != nil || len(file.filter) == 0 {
+		return err
+	}
+	return r.Warm(ctx)
+}
+
+// pinBlocks pins the blocks at the positions [start, end).
+func (r *Reader) pinBlocks(ctx context.Context, pinned *pinnedBlocks, start, end int) error {
 	var buffers loadBuffers
-	var locations []handle
-	for position := start; position < end && ctx.Err() == nil; position++ {
-		location := pinned.locateBlock(position)
-		if pinned.payloads[position].Load() != nil {
+	var scratch []byte
+	for index := start / groupBlockCount; index*groupBlockCount < end && ctx.Err() == nil; index++ {
+		if pinned.groups[index].Load() != nil {
 			continue
 		}
-		if payload := r.getCachedBlock(location, merge.AccessScan); payload != nil {
-			r.pinBlock(pinned, position, payload)
-			continue
-		}
-		if !slices.Contains(locations, location) {
-			locations = pinned.listAdjacentBlocks(position, end)
-			buffers.stored, err = r.readStoredBlocks(buffers.stored, locations...)
-			if err != nil {
-				return err
-			}
-		}
-		payload, err := r.decodePayload(&buffers.payload, buffers.stored[location.offset-locations[0].offset:][:location.length], location, nil)
-		if err == nil {
-			payload, err = r.preparePayload(pinned, payload)
-		}
-		if err != nil {
+		group := &blockGroup{payloads: scratch[:0]}
+		if err := r.fillGroup(group, &buffers, pinned, max(start, index*groupBlockCount), min(end, (index+1)*groupBlockCount)); err != nil {
 			return err
 		}
-		if !r.pinBlock(pinned, position, payload) {
-			r.cache.Put(r.getCacheKey(location), payload, blockcache.Low)
+		scratch, group.payloads = group.payloads, slices.Clone(group.payloads)
+		sizeBytes := int64(len(group.payloads))
+		if isGranted := r.cache.Pin(sizeBytes); !isGranted {
+			break
+		}
+		if isStored := pinned.groups[index].CompareAndSwap(nil, group); isStored {
+			r.pinnedBytes.Add(sizeBytes)
+		} else {
+			r.cache.Unpin(sizeBytes)
 		}
 	}
 	return ctx.Err()
+}
+
+// fillGroup loads the blocks at the positions [start, end), adjacent ones with one I/O.
+func (r *Reader) fillGroup(group *blockGroup, buffers *loadBuffers, pinned *pinnedBlocks, start, end int) (err error) {
+	for position := start; position < end; {
+		locations := pinned.listAdjacentBlocks(position, end)
+		buffers.stored, err = r.readStoredBlocks(buffers.stored, locations...)
+		if err != nil {
+			return err
+		}
+		for _, location := range locations {
+			payload, err := r.decodePayload(&buffers.payload, buffers.stored[location.offset-locations[0].offset:][:location.length], location, nil)
+			if err != nil {
+				return err
+			}
+			payload, err = pinned.preparePayload(payload)
+			if err != nil {
+				return r.wrapError(err)
+			}
+			group.payloads = append(group.payloads, payload...)
+			for index := position % groupBlockCount; index < groupBlockCount; index++ {
+				group.offsets[index+1] = uint32(len(group.payloads))
+			}
+			position++
+		}
+	}
+	return nil
 }
 
 // listAdjacentBlocks returns the block at start, and those before end that fit into the same I/O.

@@ -54,10 +54,11 @@ func (r *Reader) MayContain(request *merge.Request) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return r.probeFilter(file, request)
+	return r.probeFilter(file, request, &partition{})
 }
 
-func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, error) {
+// probeFilter sets blocks if the filter is in the key's partition.
+func (r *Reader) probeFilter(file *metadata, request *merge.Request, blocks *partition) (bool, error) {
 	switch key := request.Key; {
 	case file.isClipped && !r.bounds.Contains(key):
 		return false, nil
@@ -68,8 +69,7 @@ func (r *Reader) probeFilter(file *metadata, request *merge.Request) (bool, erro
 	case file.filterBytes > 0:
 		return r.probeBloomPartition(file, request)
 	}
-	var blocks partition
-	err := r.findPartition(file, request.Key, request.Access, request.MayBlock, &blocks)
+	err := r.findPartition(file, request.Key, request.GetIndexAccess(), request.MayBlock, blocks)
 	return blocks.count > 0 && (len(blocks.filter) == 0 || blocks.filter.mayContainHash(request.KeyHash)), err
 }
 
@@ -79,9 +79,13 @@ func (r *Reader) Get(request *merge.Request, deltas []row.Delta) ([]row.Delta, e
 	if err != nil {
 		return deltas, err
 	}
-	mayContain, err := r.probeFilter(file, request)
-	if mayContain {
-		deltas, err = r.appendStoredDeltas(file, request, deltas)
+	var blocks partition
+	mayContain, err := r.probeFilter(file, request, &blocks)
+	if mayContain && blocks.count == 0 {
+		err = r.findPartition(file, request.Key, request.GetIndexAccess(), request.MayBlock, &blocks)
+	}
+	if mayContain && blocks.count > 0 {
+		deltas, err = r.appendStoredDeltas(blocks.getHandle(blocks.findBlock(request.Key)), request, deltas)
 	}
 	if _, isCovered := merge.SearchRanges(file.rangeTombstones, request.Key); isCovered {
 		deltas = append(deltas, row.Delta{Row: row.Row{Key: request.Key}, Flags: row.Complete})
@@ -108,11 +112,7 @@ func (r *Reader) locateBlock(file *metadata, key []byte, access merge.Access, ma
 	return blocks.getHandle(blocks.findBlock(key)), nil
 }
 
-func (r *Reader) appendStoredDeltas(file *metadata, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
-	location, err := r.locateBlock(file, request.Key, request.Access, request.MayBlock)
-	if location.length == 0 {
-		return deltas, err
-	}
+func (r *Reader) appendStoredDeltas(location handle, request *merge.Request, deltas []row.Delta) ([]row.Delta, error) {
 	payload, err := r.loadBlock(location, request.Access, request.MayBlock, validateBlock)
 	if err != nil {
 		return deltas, err

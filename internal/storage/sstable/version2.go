@@ -42,7 +42,7 @@ func (m *metadata) locateBloomPartition(position int) handle {
 
 func (r *Reader) probeBloomPartition(file *metadata, request *merge.Request) (bool, error) {
 	lineOffset := merge.GetFilterLineOffset(request.KeyHash, file.filterBytes)
-	filter, err := r.loadPinnedBlock(&file.bloomPartitions, int(lineOffset/bloomPartitionBytes), request.Access, request.MayBlock)
+	filter, err := r.loadPinnedBlock(&file.bloomPartitions, int(lineOffset/bloomPartitionBytes), request.GetIndexAccess(), request.MayBlock)
 	if err != nil {
 		return false, err
 	}
