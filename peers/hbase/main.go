@@ -42,8 +42,8 @@ func (b *backend) OpenCluster(ctx context.Context, w *workload.Workload) (driver
 	b.options.MemoryMiB = cmp.Or(b.options.MemoryMiB, w.Cluster.MemoryMiBPerServer, defaultMemoryMiB)
 	flags := b.command.Flags()
 	switch {
-	case flags.Changed("echo"):
-		return nil, errors.New("--echo is unsupported: HBase has no echo request")
+	case flags.Changed("echo") || flags.Changed("echo-fraction"):
+		return nil, errors.New("--echo and --echo-fraction are unsupported: HBase has no echo request")
 	case b.options.ServerCount < minServerCount:
 		return nil, fmt.Errorf("cluster.servers=%d, expected at least %d", b.options.ServerCount, minServerCount)
 	case b.options.MemoryMiB < minMemoryMiB:

@@ -44,6 +44,8 @@ type Options struct {
 	FirstWarmup time.Duration
 	// IsEcho replaces each request by an echo of the same size.
 	IsEcho bool
+	// EchoFraction adds that many echoes per single-row read.
+	EchoFraction float64
 	// A positive ReadP99Limit searches for the highest rate that holds it.
 	ReadP99Limit time.Duration
 	// A positive SearchDuration is the duration of each trial of that search, after

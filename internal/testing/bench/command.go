@@ -77,6 +77,7 @@ func NewCommand(backend Backend) *cobra.Command {
 	flags.DurationVar(&f.FirstWarmup, "first-warmup", 0, "warm up for at least this long before the first trial of a search")
 	flags.BoolVar(&f.skipFaults, "no-faults", false, "leave out the workload's faults")
 	flags.BoolVar(&f.IsEcho, "echo", false, "send echoes of the same rates and sizes, without faults, to measure the network's floor")
+	flags.Float64Var(&f.EchoFraction, "echo-fraction", 0, "add `X` echoes per single-row read, on the same connections, and compare their latencies")
 	flags.DurationVar(&f.ReadP99Limit, "find-max-rate", 0, "search, without faults, for the highest rate whose single-row read p99 is within `LIMIT`")
 	flags.DurationVar(&f.SearchDuration, "search-duration", 0, "measure each trial of --find-max-rate for this long, and then run the workload with its faults")
 	flags.StringVar(&f.faultTimes, "fault-times", "workload", "`SOURCE` of the times of faults injected from outside: workload or events")
@@ -89,6 +90,7 @@ func NewCommand(backend Backend) *cobra.Command {
 	flags.Lookup("child").Hidden = true
 	command.MarkFlagsOneRequired("workload", "leader")
 	command.MarkFlagsMutuallyExclusive("workload", "leader")
+	command.MarkFlagsMutuallyExclusive("echo", "echo-fraction")
 	return command
 }
 
@@ -168,6 +170,8 @@ func (f *commandFlags) completeOptions(command *cobra.Command) error {
 	switch {
 	case !(f.RateScale > 0) || math.IsInf(f.RateScale, 0):
 		return fmt.Errorf("--rate-scale=%v, expected a positive number", f.RateScale)
+	case !(f.EchoFraction >= 0 && f.EchoFraction <= 1):
+		return fmt.Errorf("--echo-fraction=%v, expected 0 to 1", f.EchoFraction)
 	case f.duration < 0 || f.warmup < 0 || f.ReadP99Limit < 0:
 		return errors.New("--duration, --warmup and --find-max-rate must not be negative")
 	case f.SearchDuration < 0 || f.SearchDuration > 0 && f.ReadP99Limit == 0:

@@ -21,6 +21,7 @@ const trialStartDelay = 300 * time.Millisecond
 // runTrial runs one warm-up and measurement.
 func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rateScale float64) (*report.Report, error) {
 	w := unscaled.ScaleRates(rateScale)
+	w.AddEchoes(l.EchoFraction)
 	if l.trialCount == 0 {
 		w.WarmupSeconds = max(w.WarmupSeconds, workload.Seconds(l.FirstWarmup.Seconds()))
 	}
@@ -45,11 +46,14 @@ func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rate
 	if isExternal {
 		fault.MatchExternalFailures(measured.Faults, failovers, l.UseFailoverTimes, regions)
 	}
-	var windows []measure.Window
-	for _, record := range measured.Faults {
-		windows = append(windows, record.GetMeasureWindow(l.dataset))
+	var grouping measure.Grouping
+	for index, meters := range l.dataset.GetMeterRanges(regions) {
+		grouping.Owners = append(grouping.Owners, measure.Owner{Server: regions[index].Server, EndMeter: meters.End})
 	}
-	if measured.Summary, err = l.fleet.SummarizeTrial(ctx, windows); err != nil {
+	for _, record := range measured.Faults {
+		grouping.Windows = append(grouping.Windows, record.GetMeasureWindow(l.dataset))
+	}
+	if measured.Summary, err = l.fleet.SummarizeTrial(ctx, grouping); err != nil {
 		return nil, err
 	}
 	l.violations.Merge(measured.Summary.Violations)

@@ -81,8 +81,8 @@ func (f *Fleet) TakeProgress(ctx context.Context) (measure.Progress, error) {
 }
 
 // SummarizeTrial returns the results of the latest trial.
-func (f *Fleet) SummarizeTrial(ctx context.Context, windows []measure.Window) (measure.Summary, error) {
-	return callAll(ctx, f, "SummarizeTrial", windows, (*measure.Summary).Merge)
+func (f *Fleet) SummarizeTrial(ctx context.Context, grouping measure.Grouping) (measure.Summary, error) {
+	return callAll(ctx, f, "SummarizeTrial", grouping, (*measure.Summary).Merge)
 }
 
 // SendAgingWrites returns when all writes of step are acknowledged.

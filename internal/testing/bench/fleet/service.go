@@ -132,9 +132,9 @@ func (s *service) TakeProgress(_ Empty, progress *measure.Progress) error {
 	})
 }
 
-func (s *service) SummarizeTrial(windows []measure.Window, summary *measure.Summary) error {
+func (s *service) SummarizeTrial(grouping measure.Grouping, summary *measure.Summary) error {
 	return s.runPhase(func(g *generator.Generator) error {
-		*summary = g.SummarizeTrial(windows)
+		*summary = g.SummarizeTrial(grouping)
 		return nil
 	})
 }

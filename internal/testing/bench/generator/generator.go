@@ -64,8 +64,8 @@ func (g *Generator) TakeProgress() measure.Progress {
 }
 
 // SummarizeTrial returns the results of the latest trial.
-func (g *Generator) SummarizeTrial(windows []measure.Window) measure.Summary {
-	return g.recorder.Load().Summarize(windows)
+func (g *Generator) SummarizeTrial(grouping measure.Grouping) measure.Summary {
+	return g.recorder.Load().Summarize(grouping)
 }
 
 func (g *Generator) getAllColumns() oracle.Columns {

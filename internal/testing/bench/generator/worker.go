@@ -58,6 +58,8 @@ func (w *worker) assignTask(next task) {
 	w.task, w.client, w.outcome = next, clients[w.random.IntN(len(clients))], measure.Outcome{}
 }
 
+func (w *worker) isEcho() bool { return w.config.IsEcho || w.sampler.Operation.IsEcho }
+
 // startWithCallback sends a request of one row, if the client can do that
 // without blocking, and reports whether it did.
 func (w *worker) startWithCallback(ctx context.Context) bool {
@@ -67,7 +69,7 @@ func (w *worker) startWithCallback(ctx context.Context) bool {
 		return false
 	}
 	switch {
-	case w.config.IsEcho:
+	case w.isEcho():
 		requestBytes, replyBytes := w.divideEchoBytes(w.prepareEcho())
 		if replyBytes > math.MaxUint16 {
 			return false
@@ -90,7 +92,7 @@ func (w *worker) startWithCallback(ctx context.Context) bool {
 // sendBlocking sends any request and waits for its reply.
 func (w *worker) sendBlocking(ctx context.Context) error {
 	switch operationType := w.sampler.Operation.Type; {
-	case w.config.IsEcho:
+	case w.isEcho():
 		return w.sendEcho(ctx)
 	case operationType.IsWrite():
 		return w.sendWrite(ctx)
@@ -107,7 +109,7 @@ func (w *worker) sendBlocking(ctx context.Context) error {
 func (w *worker) finishRequest(err error) {
 	w.outcome.Failure = err
 	switch operationType := w.sampler.Operation.Type; {
-	case err != nil || w.config.IsEcho:
+	case err != nil || w.isEcho():
 	case operationType.IsWrite():
 		w.outcome.RowCount = w.write.RowCount
 		if w.write.RowCount > 0 {

@@ -185,7 +185,7 @@ func (r *Recorder) TakeProgress() Progress {
 	for _, log := range logs {
 		count := int64(log.sampleCount - log.reportedCount)
 		switch {
-		case log.operation.Type.IsSingleRowRead():
+		case log.operation.IsSingleRowRead():
 			progress.ReadCount += count
 			for _, latency := range log.iterateSamples(log.reportedCount) {
 				readLatency.recordLatency(latency, 1)

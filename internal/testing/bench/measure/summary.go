@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/dataset"
-	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
 )
 
 // Window is the time that the report attributes to one fault.
@@ -25,10 +24,22 @@ func (w *Window) isAffected(meter int) bool {
 	return index < len(w.Affected) && w.Affected[index].Start <= meter
 }
 
+// Grouping defines the subsets of requests that a Summary describes.
+type Grouping struct {
+	Windows []Window
+	// Owners covers all meters, in ascending order.
+	Owners []Owner
+}
+
+func isCalm(windows []Window, at time.Duration) bool {
+	return at >= 0 && !slices.ContainsFunc(windows, func(w Window) bool { return w.IsDisruption && w.Start <= at && at < w.End })
+}
+
 // Summary is the result of one trial, for one generator or merged over all.
 type Summary struct {
 	Operations []OperationSummary
 	Windows    []WindowSummary
+	Servers    map[string]*ServerSummary
 	// Lag is the delay from the scheduled to the actual send time.
 	Lag Histogram
 	// Failures and Violations include the warm-up.
@@ -59,10 +70,12 @@ type WindowSummary struct {
 }
 
 // Summarize returns the results of the trial.
-func (r *Recorder) Summarize(windows []Window) Summary {
+func (r *Recorder) Summarize(grouping Grouping) Summary {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	windows := grouping.Windows
 	summary := Summary{Windows: make([]WindowSummary, len(windows)), Lag: r.lag.exportHistogram(), Failures: r.failures, Violations: r.violations}
+	summary.Servers = r.summarizeServers(grouping)
 	for index := range r.logs {
 		log := &r.logs[index]
 		summary.Operations = append(summary.Operations, log.summarizeSamples(r.duration, windows))
@@ -96,7 +109,7 @@ func (l *operationLog) summarizeSamples(duration time.Duration, windows []Window
 			summary.SlowCount++
 		}
 		seconds[at/time.Second].recordLatency(latency, 1)
-		if !slices.ContainsFunc(windows, func(w Window) bool { return w.IsDisruption && w.Start <= at && at < w.End }) {
+		if isCalm(windows, at) {
 			calm.recordLatency(latency, 1)
 		}
 	}
@@ -109,8 +122,7 @@ func (l *operationLog) summarizeSamples(duration time.Duration, windows []Window
 }
 
 func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
-	isRead := l.operation.Type.IsSingleRowRead()
-	isWrite := l.operation.Type.IsWrite() && l.operation.Type != workload.DeleteRange && l.operation.Rows.Max == 1
+	isRead, isWrite := l.operation.IsSingleRowRead(), l.operation.IsSingleRowWrite()
 	if !isRead && !isWrite {
 		return WindowSummary{}
 	}
@@ -147,6 +159,9 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	for index := range s.Windows {
 		s.Windows[index].mergeSummary(other.Windows[index])
+	}
+	for name, server := range s.Servers {
+		server.Merge(other.Servers[name])
 	}
 	s.Lag.Merge(other.Lag)
 	s.Failures.Merge(other.Failures)

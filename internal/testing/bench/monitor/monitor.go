@@ -24,9 +24,9 @@ const (
 // Sample is the state of the cluster at one time.
 type Sample struct {
 	At time.Duration
-	// Increases sums, over all nodes, what each cumulative counter has gained
-	// since that node's previous answer.
-	Increases                driver.Counters
+	// Increases holds, by node, what each cumulative counter has gained since
+	// that node's previous answer.
+	Increases                map[string]driver.Counters
 	MaxRSSBytes, StoredBytes float64
 	// Nodes holds the state of each node that answered.
 	Nodes map[string]NodeState
@@ -40,8 +40,10 @@ type NodeState struct{ RSSBytes, UnflushedLogBytes float64 }
 // addCounters fills in the sample from the nodes' answers, and stores those in
 // previous.
 func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
-	s.Increases, s.Nodes = driver.Counters{}, map[string]NodeState{}
+	s.Increases, s.Nodes = map[string]driver.Counters{}, map[string]NodeState{}
 	for name, counters := range answers {
+		increases := driver.Counters{}
+		s.Increases[name] = increases
 		if counters[driver.RSSBytes] > 0 {
 			s.Nodes[name] = NodeState{counters[driver.RSSBytes], counters[driver.UnflushedLogBytes]}
 		}
@@ -58,11 +60,11 @@ func (s *Sample) addCounters(answers, previous map[string]driver.Counters) {
 			case counter == driver.StoredBytes:
 				s.StoredBytes += value
 			case value < base && isRestarted:
-				s.Increases[counter] += value
+				increases[counter] = value
 			case value < base:
 				continue // two overlapping samples were answered in reverse order
 			case isKnown:
-				s.Increases[counter] += value - base
+				increases[counter] = value - base
 			}
 			previous[name][counter] = value
 		}
@@ -116,14 +118,16 @@ func Run(ctx context.Context, cluster driver.Cluster, w *workload.Workload, cloc
 	return history
 }
 
-// GetIncreases sums the increases over the sampling intervals that overlap the
-// window from start to end.
-func (h History) GetIncreases(start, end time.Duration) driver.Counters {
+// GetIncreases sums the increases of the nodes with names, or else of all nodes, over the
+// sampling intervals that overlap the window from start to end.
+func (h History) GetIncreases(start, end time.Duration, names ...string) driver.Counters {
 	total := driver.Counters{}
 	for index := 1; index < len(h); index++ {
-		if h[index].At > start && h[index-1].At < end {
-			for counter, increase := range h[index].Increases {
-				total[counter] += increase
+		for name, increases := range h[index].Increases {
+			if h[index].At > start && h[index-1].At < end && (names == nil || slices.Contains(names, name)) {
+				for counter, increase := range increases {
+					total[counter] += increase
+				}
 			}
 		}
 	}

@@ -64,6 +64,7 @@ func Build(trial *Trial) *Report {
 	}
 	r.addOperations(trial)
 	r.addFaults(trial)
+	r.addServers(trial)
 	r.assessGenerator(trial.Usage.DroppedCount)
 	if stolenCores := r.StolenCPUSeconds / r.DurationSeconds; stolenCores > maxStolenCores {
 		r.AddNote("The hypervisor withheld %.1f cores from this machine, and the latencies include those stalls.", stolenCores)
@@ -95,7 +96,7 @@ func (r *Report) addOperations(trial *Trial) {
 			Latency:        Latency{summary.All.GetPercentiles(), summary.Calm.GetPercentiles()},
 		}
 		r.FailedCount += summary.FailedCount
-		if operation.Type.IsSingleRowRead() {
+		if operation.IsSingleRowRead() {
 			r.ReadCount += summary.ScheduledCount
 			r.SlowReadCount += summary.SlowCount
 			allReads.Merge(summary.All)

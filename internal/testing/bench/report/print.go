@@ -16,6 +16,7 @@ func (r *Report) Print(output io.Writer) {
 	fmt.Fprintf(output, "\n%s: %g s at rate scale %.3g\n\n", r.Workload, r.DurationSeconds, r.RateScale)
 	r.printOperations(output)
 	r.printSearch(output)
+	r.printEchoComparison(output)
 	for _, fault := range r.Faults {
 		subject := strings.Join(fault.Nodes, ", ")
 		if subject == "" {

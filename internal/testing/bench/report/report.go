@@ -32,6 +32,10 @@ type Report struct {
 	Reads      Latency               `json:"reads"`
 	Operations map[string]*Operation `json:"operations"`
 	Faults     []Fault               `json:"faults"`
+	// Calm merges the requests of all Servers.
+	Calm CalmRequests `json:"calm"`
+	// Servers is in descending order of ExcessSlowReadCount.
+	Servers []Server `json:"servers"`
 
 	CoordinatorClientRequestCount int64           `json:"coordinator_client_request_count"`
 	FalseFailoverCount            int             `json:"false_failover_count"`

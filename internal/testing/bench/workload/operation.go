@@ -22,7 +22,7 @@ const (
 	DeleteRange OperationType = "delete_range"
 )
 
-// IsSingleRowRead reports whether the type counts toward read_count.
+// IsSingleRowRead reports whether the type returns at most one row.
 func (t OperationType) IsSingleRowRead() bool {
 	return t == Get || t == GetStatus || t == GetLatest
 }
@@ -57,6 +57,16 @@ type Operation struct {
 	Rows                 *Rows         `json:"rows"`
 	Reverse              bool          `json:"reverse"`
 	RowDelayMicroseconds float64       `json:"row_delay_microseconds"`
+	// IsEcho replaces each request by an echo of its size; see Workload.AddEchoes.
+	IsEcho bool `json:"-"`
+}
+
+// IsSingleRowRead reports whether the operation counts toward read_count.
+func (o *Operation) IsSingleRowRead() bool { return o.Type.IsSingleRowRead() && !o.IsEcho }
+
+// IsSingleRowWrite reports whether each request of the operation changes one row.
+func (o *Operation) IsSingleRowWrite() bool {
+	return o.Type.IsWrite() && o.Type != DeleteRange && o.Rows.Max == 1
 }
 
 // Burst multiplies the rate at the start of each period.

@@ -142,6 +142,17 @@ func (w *Workload) ScaleRates(factor float64) *Workload {
 	return &scaled
 }
 
+// AddEchoes adds, for each single-row read operation, echoes with its meters and
+// sizes at fraction times its rate.
+func (w *Workload) AddEchoes(fraction float64) {
+	for _, operation := range w.Operations {
+		if operation.IsSingleRowRead() && fraction > 0 {
+			operation.Name, operation.Rate, operation.IsEcho = operation.Name+" (echo)", fraction*operation.Rate, true
+			w.Operations = append(w.Operations, operation)
+		}
+	}
+}
+
 // GetTotalRate returns the mean number of operations per second.
 func (w *Workload) GetTotalRate() float64 {
 	var rate float64
