@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -69,6 +70,8 @@ func (c *duplicateChecker) assignCells(record []byte, from origin) error {
 	if _, err := decodeRecord(record, &c.decoded); err != nil {
 		return err
 	}
+	var conflicts []*client.Cell
+	var conflictOrigin origin
 	for index := range c.decoded.Cells {
 		cell := &c.decoded.Cells[index]
 		c.cellName = binary.AppendVarint(row.AppendBytes(row.AppendBytes(c.cellName[:0], cell.Family), cell.Qualifier), cell.Timestamp)
@@ -76,14 +79,29 @@ func (c *duplicateChecker) assignCells(record []byte, from origin) error {
 		if first, found := c.assignments[nameHash]; !found {
 			c.assignments[nameHash] = cellAssignment{valueHash, from}
 		} else if first.valueHash != valueHash {
-			firstLine := fmt.Sprintf("line %d", first.origin.getLine())
-			if first.origin.getFileIndex() != from.getFileIndex() {
-				firstLine += " of " + c.fileNames[first.origin.getFileIndex()]
-			}
-			return fmt.Errorf("%s: line %d: column %.64q of row %.64q is %.64q, but has another value in %s; "+
-				"add the column that distinguishes these lines to --key, or pass --on-duplicate %s",
-				c.fileNames[from.getFileIndex()], from.getLine(), appendColumnName(nil, cell), c.key, cell.Value, firstLine, OnDuplicateLast)
+			conflictOrigin, conflicts = cmp.Or(conflictOrigin, first.origin), append(conflicts, cell)
 		}
 	}
+	if len(conflicts) > 0 {
+		return c.describeConflicts(conflicts, from, conflictOrigin)
+	}
 	return nil
+}
+
+// describeConflicts names every column, because one of them is usually missing from the key.
+func (c *duplicateChecker) describeConflicts(cells []*client.Cell, from, earlier origin) error {
+	detail := fmt.Sprintf("line %d", earlier.getLine())
+	if earlier.getFileIndex() != from.getFileIndex() {
+		detail += " of " + c.fileNames[earlier.getFileIndex()]
+	}
+	var names []string
+	for _, cell := range cells {
+		names = append(names, string(appendColumnName(nil, cell)))
+	}
+	if len(names) > 1 {
+		detail += "; also different: " + formatNames(names[1:])
+	}
+	return fmt.Errorf("%s: line %d: column %.64q of row %.64q is %.64q, but has another value in %s; "+
+		"add the column that distinguishes these lines to --key, or pass --on-duplicate %s",
+		c.fileNames[from.getFileIndex()], from.getLine(), names[0], c.key, cells[0].Value, detail, OnDuplicateLast)
 }

@@ -119,10 +119,10 @@ func TestFileVariantsGiveSameRows(t *testing.T) {
 func TestKeyTemplatesAndDefaults(t *testing.T) {
 	for _, testCase := range []struct{ template, input, expectedRow string }{
 		{"", "Sites,,\nname,city\na,'s-Hertogenbosch", "a m:city='s-Hertogenbosch"},
-		{"", "Details,,Values\nid,name,kwh\na,b,1", "a m:name=b m:kwh=1"},
+		{"", "Details,,Values\nid,name,kwh\na,b,1", "a m:kwh=1 m:name=b"},
 		{"", "name,value\nid,1", "id m:value=1"},
 		{"", "m:x;ID\n1;a", "a m:x=1"},
-		{"", `{"name":"a","tags":[1, 2],"note":""}`, "a m:tags=[1, 2] m:note="},
+		{"", `{"name":"a","tags":[1, 2],"note":""}`, "a m:note= m:tags=[1, 2]"},
 		{"", `{"cells": [{"value": "MQ==", "qualifier": "eA==", "family": "m"}], "key": "YQ=="}`, "a m:x=1"},
 		{"b", "a,b\n1,2", "2 m:a=1"},
 		{"r/{day+clock:unixms}/end", "day,clock,x\n1970-01-01,00:00:01.5,1", "r/0000000001500/end m:x=1"},
@@ -155,7 +155,7 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{meterKey, "meter,time,kwh\n", `line 1: key column "meter_id" is not among ["meter" "time" "kwh"]`},
 		{"{a:x}", header, `format "x"`},
 		{"{a", header, "unmatched brace"},
-		{"", header + "1,2024-01-01,5\n1,2024-01-02,6", `line 3: column "m:time" of row "1" is "2024-01-02", but has another value in line 2`},
+		{"", header + "1,2024-01-01,5\n1,2024-01-02,6", `line 3: column "m:kwh" of row "1" is "6", but has another value in line 2; also different: ["m:time"]`},
 		{"", "1,2024-01-01,5\n", "line 1: the header"},
 		{"", "key,x,m:x\n", `column "m:x" occurs twice`},
 		{"", "key,other:x\n", "none of the table's families"},

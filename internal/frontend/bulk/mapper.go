@@ -36,6 +36,8 @@ type recordMapper struct {
 	keyIndexes, timestampIndexes []int
 	// columns has a nil Family for the fields of the key and the timestamp, and for unnamed ones.
 	columns []client.Column
+	// cellOrder has the indexes of columns in the order of a row, which saves sorting each row.
+	cellOrder []int
 
 	// partValues has the values of template, and then that of timestampTemplate.
 	partValues []partValue
@@ -145,9 +147,10 @@ func (m *recordMapper) setNames(names []string) (err error) {
 		return fmt.Errorf("timestamp %w", err)
 	}
 	m.partValues = make([]partValue, len(m.template)+len(m.timestampTemplate))
-	m.columns = make([]client.Column, len(names))
+	m.columns, m.cellOrder = make([]client.Column, len(names)), make([]int, len(names))
 	isUsed := map[string]bool{}
 	for index, name := range names {
+		m.cellOrder[index] = index
 		if name == "" {
 			continue
 		}
@@ -162,6 +165,7 @@ func (m *recordMapper) setNames(names []string) (err error) {
 		}
 		isUsed[name], isUsed[fullName] = true, m.columns[index].Family != nil
 	}
+	slices.SortStableFunc(m.cellOrder, func(a, b int) int { return m.columns[a].Compare(m.columns[b]) })
 	m.names = slices.Clone(names)
 	return nil
 }
@@ -195,8 +199,8 @@ func (m *recordMapper) buildRow(fields []field, line int) (client.Row, error) {
 	}
 	result, hasNull := &m.result, false
 	result.Cells, m.values = result.Cells[:0], m.values[:0]
-	for index, value := range fields {
-		switch column := &m.columns[index]; {
+	for _, index := range m.cellOrder {
+		switch column, value := &m.columns[index], &fields[index]; {
 		case value.isPresent && m.names[index] == "":
 			return client.Row{}, fmt.Errorf("column %d has the value %.64q but no name", index+1, value.text)
 		case column.Family == nil:

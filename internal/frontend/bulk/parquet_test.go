@@ -40,11 +40,11 @@ func TestParquetTypesBecomeText(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, warnings)
 	require.Equal(t, []string{
-		"1 m:text= a  m:bytes=\xff m:flag=true m:int8=-128 m:uint32=4294967295 m:uint64=18446744073709551615 m:float=0.1 m:double=1234567.25 " +
-			"m:decimal=-0.005 m:wide=-12345678901234567890123456789012.25 m:date=2024-03-15 m:clock=14:30:00 " +
-			"m:instant=2024-03-15T14:30:00.000000001Z m:wall=2024-03-15T14:30:00 m:uuid=00000000-0000-0000-0000-000000000001",
-		"2 m:text= m:bytes=\x00 m:flag=false m:int8=127 m:uint32=0 m:uint64=0 m:float=-1e-9 m:double=42 m:decimal=17.500 m:wide=0.00 " +
-			"m:date=1969-12-31 m:clock=00:00:00.005 m:instant=1969-12-31T23:59:59.999999999Z m:wall=2024-03-15T14:30:00.25",
+		"1 m:bytes=\xff m:clock=14:30:00 m:date=2024-03-15 m:decimal=-0.005 m:double=1234567.25 m:flag=true m:float=0.1 " +
+			"m:instant=2024-03-15T14:30:00.000000001Z m:int8=-128 m:text= a  m:uint32=4294967295 m:uint64=18446744073709551615 " +
+			"m:uuid=00000000-0000-0000-0000-000000000001 m:wall=2024-03-15T14:30:00 m:wide=-12345678901234567890123456789012.25",
+		"2 m:bytes=\x00 m:clock=00:00:00.005 m:date=1969-12-31 m:decimal=17.500 m:double=42 m:flag=false m:float=-1e-9 " +
+			"m:instant=1969-12-31T23:59:59.999999999Z m:int8=127 m:text= m:uint32=0 m:uint64=0 m:wall=2024-03-15T14:30:00.25 m:wide=0.00",
 		"3 m:text=c",
 	}, rows)
 	readings := readParquetSample(t, "int96")

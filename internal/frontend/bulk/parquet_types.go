@@ -69,6 +69,9 @@ func selectFormatter(columnType parquet.Type) valueFormatter {
 }
 
 func newTimeFormatter(layout string, unit format.TimeUnit) valueFormatter {
+	if unit.Value == nil {
+		return nil
+	}
 	duration := int64(unit.Value.Duration())
 	perSecond := int64(time.Second) / duration
 	return func(buffer []byte, value parquet.Value) []byte {

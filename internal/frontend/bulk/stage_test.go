@@ -65,11 +65,11 @@ func TestColumnsNullsAndTimestamps(t *testing.T) {
 		expectedRows []string
 	}{
 		{"key,x,x_2,x\na,1,2,3", ImportOptions{}, []string{"a m:x=1 m:x_2=2 m:x_3=3"}},
-		{"key;x;;\na;1\nb;2;estimated;", ImportOptions{}, []string{"a m:x=1", "b m:x=2 m:column_3=estimated"}},
+		{"key;x;;\na;1\nb;2;estimated;", ImportOptions{}, []string{"a m:x=1", "b m:column_3=estimated m:x=2"}},
 		{"key,x,y\na,1,\na,1,2", ImportOptions{}, []string{"a m:x=1", "a m:x=1 m:y=2"}},
 		{"key,x,y\na,Null,1\nb,?,\n?,2,3", ImportOptions{NullTexts: []string{"Null", "?"}}, []string{"a m:y=1", "? m:x=2 m:y=3"}},
 		{"key,x\na,\nb,1", ImportOptions{NullTexts: []string{""}}, []string{"b m:x=1"}},
-		{"key;x;firmware\na;4.216;2.1\nb;0,4;2.1", ImportOptions{HasDecimalComma: true}, []string{"a m:x=4216 m:firmware=2.1", "b m:x=0.4 m:firmware=2.1"}},
+		{"key;x;firmware\na;4.216;2.1\nb;0,4;2.1", ImportOptions{HasDecimalComma: true}, []string{"a m:firmware=2.1 m:x=4216", "b m:firmware=2.1 m:x=0.4"}},
 		{"key,x,y,z\r\n\r\n\" a\", \" 1\r\n\", 2 ,\" \"", ImportOptions{}, []string{" a m:x= 1\n m:y=2 m:z= "}},
 		{"key,x\n\" a\",\" 1 \"", ImportOptions{ShouldTrimQuoted: true}, []string{"a m:x=1"}},
 		{"n\tx\ty\n\" 7 \"\t\" 1,5 \"\t 2 ", ImportOptions{KeyTemplate: "{n:2}", HasDecimalComma: true}, []string{"07 m:x=1.5 m:y=2"}},

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -35,15 +36,16 @@ func writeReadings(b *testing.B, firstReading, stride int) (path string) {
 	require.NoError(b, err)
 	output, times, values := bufio.NewWriter(file), make([]string, importedReadingCount), make([]string, 1<<16)
 	for index := range times {
-		times[index] = getReadingTime(firstReading + index).Format(time.DateTime)
+		times[index] = "," + getReadingTime(firstReading+index).Format(time.DateTime)
 	}
 	for index := range values {
-		values[index] = fmt.Sprintf("%.3f,%.1f,%.2f,0", 20*rand.Float64(), 225+10*rand.Float64(), 30*rand.Float64())
+		values[index] = fmt.Sprintf(",%.3f,%.1f,%.2f,0\n", 20*rand.Float64(), 225+10*rand.Float64(), 30*rand.Float64())
 	}
 	fmt.Fprintln(output, "meter_id,time,kwh,voltage,current,flag")
 	for line := range importedMeterCount * importedReadingCount {
 		index := line * stride % (importedMeterCount * importedReadingCount)
-		fmt.Fprintf(output, "%d,%s,%s\n", index/importedReadingCount, times[index%importedReadingCount], values[rand.IntN(len(values))])
+		text := strconv.AppendInt(output.AvailableBuffer(), int64(index/importedReadingCount), 10)
+		_, _ = output.Write(append(append(text, times[index%importedReadingCount]...), values[rand.IntN(len(values))]...)) // Flush reports an error.
 	}
 	require.NoError(b, output.Flush())
 	require.NoError(b, file.Close())
@@ -71,39 +73,49 @@ func measureGets(ctx context.Context, b *testing.B, table *client.Table) float64
 }
 
 // BenchmarkBulkImport imports sorted and shuffled readings into new tables, and then
-// later readings into a table that serves gets. Run it with -benchtime 1x.
+// later readings into a table that serves gets. It also exports a tenth of a table. Run it with -benchtime 1x.
 func BenchmarkBulkImport(b *testing.B) {
 	executable := localclustertest.BuildExecutable(b)
 	cluster := localclustertest.StartCluster(b, localcluster.Options{ServerCount: 6, Executable: executable})
 	connection, err := cluster.OpenClient()
 	require.NoError(b, err)
 	defer connection.Close()
-	importFile := func(name, tableName, path string) {
+	runCommand := func(name string, rowCount float64, arguments ...string) {
 		start := time.Now()
-		// The importer's priority stands for a machine of its own.
-		output, err := exec.Command("nice", "-n", "19", executable, "import", tableName, path, "--bulk", "--key", "{meter_id:10}#{time:unix}",
-			"--checkpoint-dir", filepath.Dir(path), "--cluster", strings.Join(cluster.GetSeeds(), ",")).CombinedOutput()
-		b.ReportMetric(importedMeterCount*importedReadingCount/time.Since(start).Seconds(), name+"-rows/s")
+		// The command's priority stands for a machine of its own.
+		prefix := []string{"-n", "19", executable, arguments[0], "--cluster", strings.Join(cluster.GetSeeds(), ",")}
+		output, err := exec.Command("nice", append(prefix, arguments[1:]...)...).CombinedOutput()
+		b.ReportMetric(rowCount/time.Since(start).Seconds(), name+"-rows/s")
 		assert.NoError(b, err, "%s", output)
-		assert.NoError(b, os.Remove(path))
+	}
+	// startImport returns at the first checkpoint. It marks the end of the check, during which the servers do nothing.
+	startImport := func(name, tableName, path string) context.Context {
+		start, checkpointDirectory := time.Now(), b.TempDir()
+		importCtx, endImport := context.WithCancel(b.Context())
+		go func() {
+			defer endImport()
+			runCommand(name, importedMeterCount*importedReadingCount,
+				"import", tableName, path, "--bulk", "--key", "{meter_id:10}#{time:unix}", "--checkpoint-dir", checkpointDirectory)
+			assert.NoError(b, os.Remove(path))
+		}()
+		for entries := []os.DirEntry(nil); len(entries) == 0 && clock.Sleep(importCtx, 10*time.Millisecond); {
+			entries, err = os.ReadDir(checkpointDirectory)
+			require.NoError(b, err)
+		}
+		b.ReportMetric(time.Since(start).Seconds(), name+"-check-s")
+		return importCtx
 	}
 	for index, name := range []string{"sorted", "shuffled"} {
 		require.NoError(b, connection.CreateTable(b.Context(), client.TableSpec{Name: name, Families: []client.Family{{Name: "m", MaxVersions: 1}}}))
-		importFile(name, name, writeReadings(b, 0, []int{1, 7_368_787}[index]))
+		<-startImport(name, name, writeReadings(b, 0, []int{1, 7_368_787}[index])).Done()
 	}
 	table, path := connection.Table("sorted"), writeReadings(b, importedReadingCount, 1)
 	calmCtx, endCalm := context.WithTimeout(b.Context(), 4*time.Second)
 	defer endCalm()
 	b.ReportMetric(measureGets(calmCtx, b, table), "calm-p99-µs")
-	importCtx, endImport := context.WithCancel(b.Context())
-	go func() {
-		defer endImport()
-		importFile("live", "sorted", path)
-	}()
-	// The first checkpoint marks the end of the check, during which the servers do nothing.
-	for entries := []os.DirEntry(nil); len(entries) < 2 && clock.Sleep(importCtx, 10*time.Millisecond); {
-		entries, err = os.ReadDir(filepath.Dir(path))
-		require.NoError(b, err)
+	b.ReportMetric(measureGets(startImport("live", "sorted", path), b, table), "live-p99-µs")
+	for _, extension := range []string{"csv", "jsonl.gz"} {
+		runCommand("export-"+extension, importedMeterCount*importedReadingCount/10,
+			"export", "shuffled", filepath.Join(b.TempDir(), "rows."+extension), "--end", fmt.Sprintf("%010d", importedMeterCount/10))
 	}
-	b.ReportMetric(measureGets(importCtx, b, table), "live-p99-µs")
 }
