@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -112,6 +113,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 		begin.responder.ReplyError(translateError(err))
 		return
 	}
+	processors.RequestUpdate()
 	key := uploadKey{owned, ingestion.UploadID}
 	started := &upload{ingestion: ingestion, steps: make(chan *uploadStep), ended: make(chan struct{})}
 	s.uploads.Store(key, started)

@@ -11,8 +11,8 @@ import (
 
 func (f osFile) Sync() error {
 	for {
-		err := unix.Fdatasync(int(f.Fd()))
-		if err == nil {
+		err := syncDescriptor(f.Fd())
+		if err == 0 {
 			return nil
 		}
 		if !errors.Is(err, unix.EINTR) {

@@ -25,3 +25,14 @@ func readDescriptor(descriptor uintptr, buffer []byte, offset int64) (int, sysca
 	exitSyscall()
 	return int(byteCount), errno
 }
+
+// syncDescriptor is fdatasync that releases its processor at once.
+//
+//go:nosplit
+//go:norace
+func syncDescriptor(descriptor uintptr) syscall.Errno {
+	enterBlockingSyscall()
+	_, _, errno := syscall.RawSyscall6(syscall.SYS_FDATASYNC, descriptor, 0, 0, 0, 0, 0)
+	exitSyscall()
+	return errno
+}

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -20,8 +19,8 @@ const (
 // block. It must call exactly one of Reply, ReplyError, Detach and RunAsync.
 type Handler func(call *Call)
 
-// AsyncHandler serves a request on its own goroutine and owns payload. ctx
-// ends with the caller's deadline or connection.
+// AsyncHandler serves a request on its own goroutine and must not retain
+// payload. ctx ends with the caller's deadline or connection.
 type AsyncHandler func(ctx context.Context, payload []byte) ([]byte, error)
 
 // Call is a request. It and its Payload are valid until the Handler returns.
@@ -92,7 +91,13 @@ func (c *Call) RunAsync(handler AsyncHandler) {
 		return
 	}
 	server.asyncCallCount.Add(1)
-	responder, payload := c.Detach(), slices.Clone(c.Payload)
+	responder, payload := c.Detach(), &buffer{}
+	// A small payload, such as that of a long poll, holds no pooled buffer.
+	isPooled := len(c.Payload) > readBytes
+	if isPooled {
+		payload = acquireBuffer(len(c.Payload))
+	}
+	payload.data = append(payload.data, c.Payload...)
 	ctx, cancel := c.GetConnectionContext(), func() {}
 	if c.Timeout > 0 {
 		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
@@ -100,7 +105,10 @@ func (c *Call) RunAsync(handler AsyncHandler) {
 	server.goroutines.Go(func() {
 		defer server.asyncCallCount.Add(-1)
 		defer cancel()
-		if reply, err := handler(ctx, payload); err != nil {
+		if isPooled {
+			defer payload.returnToPool()
+		}
+		if reply, err := handler(ctx, payload.data); err != nil {
 			responder.ReplyError(err)
 		} else {
 			responder.Reply(reply)

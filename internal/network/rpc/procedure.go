@@ -3,13 +3,19 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // Procedure is a method whose payloads are protobuf messages.
 type Procedure[Request, Response proto.Message] struct {
 	Method Method
+	// BorrowedField, if set, names a bytes field of Request that the handler must not retain.
+	// It then refers to the payload, so a stream of large requests causes no garbage collections.
+	BorrowedField protoreflect.Name
 }
 
 // Call invokes the procedure on the peer of client.
@@ -30,7 +36,7 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 // Handle serves the procedure. Each call runs as an AsyncHandler.
 func (p Procedure[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
 	server.HandleAsync(p.Method, func(ctx context.Context, payload []byte) ([]byte, error) {
-		request, err := decodeMessage[Request](payload)
+		request, err := p.decodeRequest(payload)
 		if err != nil {
 			return nil, Errorf(CodeInvalid, "method %d: %w", p.Method, err)
 		}
@@ -40,6 +46,27 @@ func (p Procedure[Request, Response]) Handle(server *Server, handler func(contex
 		}
 		return proto.Marshal(response)
 	})
+}
+
+func (p Procedure[Request, Response]) decodeRequest(payload []byte) (request Request, err error) {
+	borrowed := request.ProtoReflect().Descriptor().Fields().ByName(p.BorrowedField)
+	for start := 0; borrowed != nil; {
+		number, wireType, length := protowire.ConsumeField(payload[start:])
+		if length < 0 {
+			break
+		}
+		if number == borrowed.Number() && wireType == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(payload[start:])
+			value, _ := protowire.ConsumeBytes(payload[start+tagLength:])
+			request, err = decodeMessage[Request](slices.Concat(payload[:start], payload[start+length:]))
+			if err == nil {
+				request.ProtoReflect().Set(borrowed, protoreflect.ValueOfBytes(value))
+			}
+			return request, err
+		}
+		start += length
+	}
+	return decodeMessage[Request](payload)
 }
 
 func decodeMessage[Message proto.Message](payload []byte) (message Message, err error) {

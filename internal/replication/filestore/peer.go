@@ -40,7 +40,7 @@ type procedure[Request addressedRequest, Response proto.Message] struct {
 func newProcedure[Request addressedRequest, Response proto.Message](
 	method rpc.Method, serve func(*Store, context.Context, Request) (Response, error),
 ) procedure[Request, Response] {
-	return procedure[Request, Response]{rpc.Procedure[Request, Response]{Method: method}, serve}
+	return procedure[Request, Response]{rpc.Procedure[Request, Response]{Method: method, BorrowedField: "data"}, serve}
 }
 
 func (p procedure[Request, Response]) registerHandler(s *Store, server *rpc.Server) {

@@ -50,6 +50,9 @@ func (p *pacer) noteRead() {
 // HasReads reports whether a region has answered a read within about a second.
 func (e *Engine) HasReads() bool { return e.pacer.remainingTickCount.Load() > 0 }
 
+// HasIngestions reports whether an Ingestion is open.
+func (e *Engine) HasIngestions() bool { return e.ingestionBytes.Load() > 0 }
+
 func (p *pacer) advanceTick() {
 	p.limiter.SetLimit(getPacedRate()) // the number of processors follows the load
 	if count := p.remainingTickCount.Load(); count > 0 {
