@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,13 @@ const (
 	waitTimeout = 90 * time.Second
 )
 
-func TestMain(m *testing.M) { localclustertest.RunTests(m) }
+func TestMain(m *testing.M) {
+	if seeds := os.Getenv(probeSeedVariable); seeds != "" {
+		runLatencyProbe(seeds)
+		return
+	}
+	localclustertest.RunTests(m)
+}
 
 // fixture is a cluster with one table, split so that each writer has a region.
 type fixture struct {
