@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -28,6 +29,8 @@ type mutationBatch struct {
 	pending sync.WaitGroup
 	writes  []batchWrite
 	group   *writeGroup
+	// resultBytes sums the large results of writes.
+	resultBytes atomic.Int64
 	// bulkWindow is nil unless the batch is a bulk write.
 	bulkWindow *semaphore.Weighted
 }
@@ -78,7 +81,9 @@ func (b *mutationBatch) serveBatch(from caller, payload []byte, responder rpc.Re
 		b.addEntry(index, entry)
 	}
 	b.submitGroup()
-	writeGroupPool.Put(b.group)
+	if len(payload) <= bulkWindowBytes { // A pooled group keeps the payload alive.
+		writeGroupPool.Put(b.group)
+	}
 	b.pending.Wait()
 	var reply []byte
 	for index := range b.writes {
@@ -126,7 +131,7 @@ func (b *mutationBatch) addEntry(index int, entry []byte) {
 	group.rowWrites[group.size] = region.RowWrite{
 		ID: request.ID, Key: request.Target.Key, Mutation: &request.Mutation,
 		Done: func(result row.Result, err error) {
-			w.result, w.err = result.Append(nil), w.region.checkWriteOutcome(err)
+			b.recordOutcome(w, result.Append(nil), w.region.checkWriteOutcome(err))
 			if w.windowBytes > 0 {
 				b.bulkWindow.Release(w.windowBytes)
 			}
@@ -134,6 +139,18 @@ func (b *mutationBatch) addEntry(index int, entry []byte) {
 		},
 	}
 	group.size, group.requestIndex = group.size+1, (group.requestIndex+1)%len(group.requests)
+}
+
+// recordOutcome drops a large result that the memory budget does not permit in the reply.
+// The client then sends that entry again, as after checkResultFits.
+func (b *mutationBatch) recordOutcome(w *batchWrite, result []byte, err error) {
+	w.result, w.err = result, err
+	if len(result) > maxRetainedBytes {
+		resultBytes := b.resultBytes.Add(int64(len(result)))
+		if err := b.server.config.Budget.CheckSize("the reply", int(resultBytes)); err != nil {
+			w.result, w.err = nil, rpc.Errorf(rpc.CodeOutcomeUnknown, "%w", err)
+		}
+	}
 }
 
 func (b *mutationBatch) submitGroup() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
@@ -57,7 +58,7 @@ func (s *Server) enqueueCallInto(buffer []byte, call *rpc.Call, handler queuedHa
 		return
 	}
 	from := caller{identity: call.GetIdentity(), ctx: call.GetConnectionContext(), holdDeadline: time.Now().Add(holdTimeout)}
-	payload, responder := append(buffer[:0], call.Payload...), call.Detach()
+	payload, responder := bytesutil.Append(buffer[:0], call.Payload), call.Detach()
 	s.queue.queuedCount.Add(1)
 	s.queue.goroutines.StartTask(func() {
 		defer s.queue.queuedCount.Add(-1)

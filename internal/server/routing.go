@@ -147,6 +147,7 @@ func translateError(err error) error {
 		{region.ErrClosed, rpc.CodeUnavailable},
 		{region.ErrUnknownFamily, rpc.CodeNotFound},
 		{row.ErrInvalid, rpc.CodeInvalid},
+		{admission.ErrTooLarge, rpc.CodeInvalid},
 	} {
 		if errors.Is(err, mapping.sentinel) {
 			return rpc.Errorf(mapping.code, "%w", err)

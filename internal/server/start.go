@@ -168,7 +168,7 @@ func (s *Server) openStorage(peerServer *rpc.Server) (err error) {
 	s.logReader = wal.NewReader(s.logEnvironment, s.replayGate)
 	s.segments, err = logstore.Open(logstore.Config{
 		FS: s.config.FS, WakeupMode: s.config.WakeupMode, Directory: filepath.Join(s.config.DataDirectory, "log"),
-		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes,
+		ServerID: s.serverID, ProcessID: s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes, CacheBytes: s.config.EngineBytes / 2,
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -44,7 +45,9 @@ func (s *Server) serveQueuedMutate(from caller, payload []byte, responder rpc.Re
 // region calls sendReply, for an applied mutation once it is durable on three machines.
 func (s *Server) submitMutation(from caller, payload []byte, detachCall func() rpc.Responder) error {
 	request := mutateRequestPool.Get().(*clientrpc.MutateRequest)
-	defer mutateRequestPool.Put(request)
+	if len(payload) <= admission.MaxSmallBytes { // A pooled request keeps its payload alive.
+		defer mutateRequestPool.Put(request)
+	}
 	if err := request.Decode(payload); err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ var ErrExhausted = errors.New("the memory budget for requests is exhausted")
 
 // Budget is the memory that a process gives to requests.
 type Budget struct {
+	*Process
 	// Requests is for payloads and goroutines, from their arrival to the reply.
 	Requests Pool
 	// Work is for working memory, and for replies until they are written.
@@ -39,17 +40,21 @@ type Budget struct {
 	MaxWaiterCount int
 }
 
+// NewBudget returns the only budget of a zero Process.
+func NewBudget(capacityBytes int64) *Budget { return new(Process).NewBudget(capacityBytes) }
+
 // NewBudget divides capacityBytes equally among the size classes of both pools.
-func NewBudget(capacityBytes int64) *Budget {
+func (p *Process) NewBudget(capacityBytes int64) *Budget {
 	classBytes := int(capacityBytes / (2 * classCount))
 	b := &Budget{
+		Process:            p,
 		CapacityBytes:      capacityBytes,
 		MaxConnectionCount: max(int(capacityBytes/bytesPerConnection), minConnectionCount),
 		MaxWaiterCount:     classBytes / bytesPerWaiter,
 	}
 	for _, pool := range []*Pool{&b.Requests, &b.Work} {
 		for index := range pool.classes {
-			pool.classes[index].capacityBytes = classBytes
+			pool.classes[index] = sizeClass{process: p, capacityBytes: classBytes}
 		}
 	}
 	return b
@@ -62,8 +67,7 @@ type Pool struct {
 }
 
 // Counters describes a Pool. PeakBytes is the sum of its size classes' peaks.
-// OverdrawnBytes is the part of ReservedBytes above the capacity of its class.
-type Counters struct{ ReservedBytes, OverdrawnBytes, PeakBytes, WaiterCount, RefusalCount uint64 }
+type Counters struct{ ReservedBytes, PeakBytes, WaiterCount, RefusalCount uint64 }
 
 // GetCounters returns the pool's current counters.
 func (p *Pool) GetCounters() Counters {
@@ -72,7 +76,6 @@ func (p *Pool) GetCounters() Counters {
 		class := &p.classes[index]
 		class.mutex.Lock()
 		counters.ReservedBytes += uint64(class.reservedBytes)
-		counters.OverdrawnBytes += uint64(max(class.reservedBytes-class.capacityBytes, 0))
 		counters.PeakBytes += uint64(class.peakBytes)
 		counters.WaiterCount += uint64(class.waiters.Len())
 		class.mutex.Unlock()
@@ -100,6 +103,7 @@ func (p *Pool) refuseBytes(byteCount int) error {
 // sizeClass is a weighted semaphore. Unlike semaphore.Weighted, it can be
 // overdrawn, and a holder can grow ahead of the waiters.
 type sizeClass struct {
+	process       *Process
 	capacityBytes int
 
 	mutex                    sync.Mutex
@@ -119,6 +123,9 @@ func (c *sizeClass) hasRoom(heldBytes, byteCount int) bool {
 }
 
 func (c *sizeClass) addBytesLocked(byteCount int) {
+	if growth := max(c.reservedBytes+byteCount, c.capacityBytes) - max(c.reservedBytes, c.capacityBytes); growth != 0 {
+		c.process.addOverdrawnBytes(growth)
+	}
 	c.reservedBytes += byteCount
 	c.peakBytes = max(c.peakBytes, c.reservedBytes)
 }

@@ -144,6 +144,14 @@ func (r *Reservation) growToCharged(lastChargeBytes int) error {
 	return r.CheckCanceled()
 }
 
+// CheckSize is Process.CheckSize. A reservation that is nil or has no pool accepts every size.
+func (r *Reservation) CheckSize(subject string, byteCount int) error {
+	if byteCount <= MaxSmallBytes || r == nil || r.pool == nil {
+		return nil
+	}
+	return r.pool.getClass(byteCount).process.CheckSize(subject, byteCount)
+}
+
 // Refund reverses a successful Charge, so that later charges reuse its memory.
 func (r *Reservation) Refund(byteCount int) {
 	if r != nil {

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	minMemoryMiB = 128
-	// baseMemoryBytes is the part of the budget for code, stacks and buffers.
-	baseMemoryBytes = 64 << 20
+	minMemoryMiB    = 128
+	baseMemoryBytes = admission.BaseBytes
 
 	memoryFlagUsage = "memory budget of the process (default: half of the machine's or container's memory, at most GOMEMLIMIT)"
 )
@@ -23,17 +22,16 @@ type memoryBudget int64
 
 func (b memoryBudget) getEngineBytes() int64 { return int64(b-baseMemoryBytes) * 2 / 3 }
 
-// newNativeBudget returns the share of a server's native requests.
-func (b memoryBudget) newNativeBudget() *admission.Budget {
-	return admission.NewBudget(int64(min(b/4, baseMemoryBytes+b/8)))
+// newServerBudgets returns the shares of a server's native port and of its Bigtable port.
+func (b memoryBudget) newServerBudgets() (native, adapter *admission.Budget) {
+	process := &admission.Process{MemoryBytes: int64(b)}
+	return process.NewBudget(int64(min(b/4, baseMemoryBytes+b/8))), process.NewBudget(int64(b / 8))
 }
-
-// newAdapterBudget returns the share of a server's Bigtable port.
-func (b memoryBudget) newAdapterBudget() *admission.Budget { return admission.NewBudget(int64(b / 8)) }
 
 // newGatewayBudget returns the share of a gateway's calls.
 func (b memoryBudget) newGatewayBudget() *admission.Budget {
-	return admission.NewBudget(int64(b-baseMemoryBytes) * 3 / 4)
+	process := &admission.Process{MemoryBytes: int64(b)}
+	return process.NewBudget(int64(b-baseMemoryBytes) * 3 / 4)
 }
 
 // applyMemoryBudget chooses the budget and limits the Go heap to it.

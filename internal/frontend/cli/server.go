@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
@@ -81,6 +82,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		return err
 	}
 	defer httpServer.Close()
+	nativeBudget, adapterBudget := budget.newServerBudgets()
 	node, err := server.Start(ctx, server.Config{
 		Record: &pb.Server{
 			Name: f.name, MachineId: f.machineID, Rack: f.rack,
@@ -90,7 +92,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 			BigtableAddress: process.getAdvertisedAddress(f.bigtableListen),
 		},
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
-		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: budget.newNativeBudget(), BypassPageCache: f.bypassPageCache,
+		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: nativeBudget, BypassPageCache: f.bypassPageCache,
 		GetCPUTime:    processors.GetCPUTime,
 		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
@@ -102,7 +104,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		return err
 	}
 	go processors.FollowLoad(ctx, node.GetMinProcessorCount, node.ListGates()...)
-	return errors.Join(f.serveAdapters(ctx, process, node, budget, bigtableListener, httpServer), node.Close())
+	return errors.Join(f.serveAdapters(ctx, process, node, adapterBudget, bigtableListener, httpServer), node.Close())
 }
 
 func (f *serverFlags) getClientAddress(process *nodeProcess) string {
@@ -111,10 +113,10 @@ func (f *serverFlags) getClientAddress(process *nodeProcess) string {
 
 // serveAdapters serves the ports that sit on top of the node until it stops.
 func (f *serverFlags) serveAdapters(
-	ctx context.Context, process *nodeProcess, node *server.Server, budget memoryBudget, bigtableListener net.Listener, httpServer *httpServer,
+	ctx context.Context, process *nodeProcess, node *server.Server, budget *admission.Budget, bigtableListener net.Listener, httpServer *httpServer,
 ) error {
 	adapter, err := bigtable.Start(bigtableListener, bigtable.Config{
-		Node: node, TLS: process.credentials.NewListenConfig(), Budget: budget.newAdapterBudget(), Logger: process.logger,
+		Node: node, TLS: process.credentials.NewListenConfig(), Budget: budget, Logger: process.logger,
 		Client: client.Config{Seeds: []string{f.getClientAddress(process)}, TLS: process.credentials.NewDialConfig(), Clock: process.clock},
 	})
 	if err != nil {

@@ -112,13 +112,23 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 }
 
 func (c *serverConn) admitFrame(h header) bool {
-	err := c.memory.Acquire(c.ctx, c.server.copyCount*int(h.payloadBytes), admissionTimeout)
+	err := c.reserveFrame(int(h.payloadBytes))
 	if err != nil {
 		c.call.id = h.callID
-		c.call.ReplyError(Errorf(CodeOverloaded, "receive a request of %d bytes: %w", h.payloadBytes, err))
+		c.call.ReplyError(err)
 		c.finishBatch()
 	}
 	return err == nil
+}
+
+func (c *serverConn) reserveFrame(payloadBytes int) error {
+	if err := c.memory.CheckSize("the request", payloadBytes); err != nil {
+		return Errorf(CodeInvalid, "%w", err)
+	}
+	if err := c.memory.Acquire(c.ctx, c.server.copyCount*payloadBytes, admissionTimeout); err != nil {
+		return Errorf(CodeOverloaded, "receive a request of %d bytes: %w", payloadBytes, err)
+	}
+	return nil
 }
 
 func (c *serverConn) handleOversizedFrame(h header, err error) {

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 )
 
 // Builder encodes one delta at a time and reuses its buffers. The zero Builder
@@ -76,8 +77,8 @@ func (b *Builder) spillCells() {
 	}
 	for index := range b.cells {
 		cell := &b.cells[index]
-		b.spilled = binary.AppendUvarint(b.spilled, cell.getHeader())
-		b.spilled = append(binary.AppendVarint(b.spilled, cell.timestamp-b.lastSpilledTimestamp), cell.value...)
+		b.spilled = binary.AppendUvarint(bytesutil.Grow(b.spilled, 2*binary.MaxVarintLen64+len(cell.value)), cell.getHeader())
+		b.spilled = bytesutil.Append(binary.AppendVarint(b.spilled, cell.timestamp-b.lastSpilledTimestamp), cell.value)
 		b.lastSpilledTimestamp, b.minSpilledTimestamp = cell.timestamp, min(b.minSpilledTimestamp, cell.timestamp)
 	}
 	clear(b.cells)
@@ -117,7 +118,7 @@ func (c *pendingCell) appendEncoding(data []byte, minTimestamp int64, flags *Fla
 		data = binary.AppendUvarint(data, c.getHeader()|cellHasTimestamp)
 		data = binary.AppendUvarint(data, uint64(c.timestamp-minTimestamp))
 	}
-	return append(data, c.value...)
+	return bytesutil.Append(data, c.value)
 }
 
 func appendFirstColumn(layout, family, qualifier []byte) []byte {
@@ -209,7 +210,7 @@ func (b *Builder) Build(key []byte, delta *Delta) {
 		}
 	}
 	var flags Flags
-	data := slices.Grow(b.data[:0], b.dataBytes)
+	data := bytesutil.Grow(b.data[:0], b.dataBytes)
 	if len(b.spilled) > 0 {
 		minTimestamp = min(minTimestamp, b.minSpilledTimestamp)
 		data = b.appendSpilledCells(data, minTimestamp, &flags)

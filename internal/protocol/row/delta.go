@@ -2,6 +2,8 @@ package row
 
 import (
 	"encoding/binary"
+
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 )
 
 // Flags describe a Delta.
@@ -47,7 +49,7 @@ func (d *Delta) HasCells() bool { return len(d.Data) > 0 || d.Fragments != nil }
 
 // Append appends a self-contained encoding of a delta without Fragments.
 func (d *Delta) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(d.AppendRecord(buffer), uint64(d.Flags))
+	buffer = binary.AppendUvarint(d.AppendRecord(bytesutil.Grow(buffer, d.GetSize())), uint64(d.Flags))
 	return AppendBytes(AppendBytes(buffer, d.Layout), d.Tombstones)
 }
 

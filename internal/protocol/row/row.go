@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 )
 
 // Column names one column of a row.
@@ -83,7 +85,7 @@ func (r *Row) GetDigest() []byte {
 func (r *Row) AppendRecord(buffer []byte) []byte {
 	buffer = AppendBytes(buffer, r.Key)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.MinTimestamp))
-	return AppendBytes(buffer, r.Data)
+	return bytesutil.Append(binary.AppendUvarint(buffer, uint64(len(r.Data))), r.Data)
 }
 
 // DecodeRecord sets every field but Layout from the record at the start of

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -59,7 +60,8 @@ func (c *chunk) selectRecords(filter *pb.RecordFilter) []byte {
 
 // chunkCache holds recently loaded chunks. It is empty outside recoveries.
 type chunkCache struct {
-	loadSlots chan struct{}
+	loadSlots     chan struct{}
+	capacityBytes int
 
 	mutex       sync.Mutex
 	chunks      map[chunkKey]*chunk // loading or loaded
@@ -67,8 +69,9 @@ type chunkCache struct {
 	loadedBytes int
 }
 
-func newChunkCache() *chunkCache {
-	return &chunkCache{loadSlots: make(chan struct{}, maxConcurrentLoads), chunks: map[chunkKey]*chunk{}}
+func newChunkCache(capacityBytes int64) *chunkCache {
+	capacityBytes = min(cmp.Or(capacityBytes, maxCachedBytes), maxCachedBytes)
+	return &chunkCache{capacityBytes: int(capacityBytes), loadSlots: make(chan struct{}, maxConcurrentLoads), chunks: map[chunkKey]*chunk{}}
 }
 
 // getChunk returns the chunk for key. Concurrent callers share one call of read.
@@ -105,7 +108,7 @@ func (c *chunkCache) loadChunk(added *chunk, read func() ([]byte, error)) {
 		return
 	}
 	c.loaded = append(c.loaded, added)
-	for c.loadedBytes += cap(added.records); c.loadedBytes > maxCachedBytes; {
+	for c.loadedBytes += cap(added.records); c.loadedBytes > c.capacityBytes; {
 		c.evictChunk(c.loaded[0].key)
 	}
 	key := added.key // the timer must not keep the records alive

@@ -21,7 +21,9 @@ type Config struct {
 	ProcessID uint64
 	Logger    *slog.Logger
 	// FileBytes is the size after which the journal starts another file. Zero selects 16 MiB.
-	FileBytes  int64
+	FileBytes int64
+	// CacheBytes, if not zero, lowers the bound on the records that are cached during a recovery.
+	CacheBytes int64
 	WakeupMode wakeup.Mode
 }
 
@@ -63,7 +65,7 @@ func Open(config Config) (*Store, error) {
 	config.FileBytes = cmp.Or(config.FileBytes, defaultFileBytes)
 	s := &Store{
 		config:                config,
-		chunks:                newChunkCache(),
+		chunks:                newChunkCache(config.CacheBytes),
 		grown:                 make(chan struct{}, 1),
 		stopped:               make(chan struct{}),
 		logs:                  map[uint64]logIndex{},

@@ -18,39 +18,28 @@ const (
 	maxQueuedFragments = 4
 )
 
-// splitRecord copies record into fragments.
-func splitRecord(record logstore.Record) (parts []logstore.Record) {
-	payload := record.Payload
-	record.IsFragment = true
-	for offset := 0; offset < len(payload); offset += fragmentBytes {
-		header := binary.LittleEndian.AppendUint32(nil, uint32(offset))
-		header = binary.LittleEndian.AppendUint32(header, uint32(len(payload)))
-		record.Payload = append(header, payload[offset:min(offset+fragmentBytes, len(payload))]...)
-		parts = append(parts, record)
-	}
-	return parts
-}
-
 // deferredRecord is a large record, or one that follows a large one of its region.
 type deferredRecord struct {
-	regionID uint64
+	logstore.Record
 	// minPosition is what Append returned.
 	minPosition uint64
-	// parts are not yet in the log.
-	parts     []logstore.Record
-	onDurable func(error)
+	// queuedBytes of the payload are in the log.
+	queuedBytes int
+	onDurable   func(error)
 }
 
 // deferredRecords holds the records that enter the log later than their Append. They
 // wait only while the writer's queue holds fragments.
 type deferredRecords struct {
-	// waiting holds the records that have parts left, in the order of Append.
+	// waiting holds the records that are not wholly in the log, in the order of Append.
 	waiting       []*deferredRecord
 	waitingCounts map[uint64]int // by region
 	waitingBytes  int
 	// unacknowledged holds, for the other records, the range from minPosition to their end.
 	unacknowledged      []logstore.Range
 	queuedFragmentCount int
+	// fragment is scratch space.
+	fragment []byte
 }
 
 // limitPosition returns durablePosition, or the lowest minPosition of a record that is
@@ -65,13 +54,12 @@ func (d *deferredRecords) limitPosition(durablePosition uint64) uint64 {
 	return durablePosition
 }
 
-func (w *Writer) deferRecord(parts []logstore.Record, onDurable func(error)) {
-	d, regionID := &w.deferred, parts[0].RegionID
-	d.waiting = append(d.waiting, &deferredRecord{regionID, w.nextPosition, parts, onDurable})
-	d.waitingCounts[regionID]++
-	for _, part := range parts {
-		d.waitingBytes += part.GetSize()
-	}
+// deferRecord retains the payload of record.
+func (w *Writer) deferRecord(record logstore.Record, onDurable func(error)) {
+	d := &w.deferred
+	d.waiting = append(d.waiting, &deferredRecord{Record: record, minPosition: w.nextPosition, onDurable: onDurable})
+	d.waitingCounts[record.RegionID]++
+	d.waitingBytes += record.GetSize()
 	if d.queuedFragmentCount < maxQueuedFragments {
 		w.queueDeferredRecords()
 	}
@@ -93,36 +81,40 @@ func (w *Writer) queueDeferredRecords() {
 	clear(d.waitingCounts)
 	var waiting []*deferredRecord
 	for _, record := range d.waiting {
-		if d.waitingCounts[record.regionID] == 0 {
-			w.queueParts(record)
-		}
-		if len(record.parts) > 0 {
+		isQueued := d.waitingCounts[record.RegionID] == 0 && w.queueParts(record)
+		if !isQueued {
 			waiting = append(waiting, record)
-			d.waitingCounts[record.regionID]++
+			d.waitingCounts[record.RegionID]++
 		}
 	}
 	d.waiting = waiting
 }
 
-func (w *Writer) queueParts(record *deferredRecord) {
-	d := &w.deferred
-	for len(record.parts) > 0 {
-		part := record.parts[0]
-		if part.IsFragment {
-			if d.queuedFragmentCount == maxQueuedFragments {
-				return
-			}
-			d.queuedFragmentCount++
+// queueParts reports whether the whole record is now in the log.
+func (w *Writer) queueParts(record *deferredRecord) bool {
+	d, payload := &w.deferred, record.Payload
+	if len(payload) <= maxWholeBytes {
+		w.queueRecord(record.Record, record.onDurable)
+		record.queuedBytes = len(payload)
+	}
+	for part := record.Record; record.queuedBytes < len(payload); d.queuedFragmentCount++ {
+		if d.queuedFragmentCount == maxQueuedFragments {
+			return false
 		}
-		record.parts = slices.Delete(record.parts, 0, 1)
-		d.waitingBytes -= part.GetSize()
-		if len(record.parts) > 0 {
+		offset := record.queuedBytes
+		record.queuedBytes = min(offset+fragmentBytes, len(payload))
+		d.fragment = binary.LittleEndian.AppendUint32(d.fragment[:0], uint32(offset))
+		d.fragment = append(binary.LittleEndian.AppendUint32(d.fragment, uint32(len(payload))), payload[offset:record.queuedBytes]...)
+		part.Payload, part.IsFragment = d.fragment, true
+		if record.queuedBytes < len(payload) {
 			w.queueRecord(part, func(error) {})
 		} else {
 			w.queueRecord(part, record.onDurable)
 		}
 	}
+	d.waitingBytes -= record.GetSize()
 	d.unacknowledged = append(d.unacknowledged, logstore.Range{Start: record.minPosition, End: w.nextPosition})
+	return true
 }
 
 // abandonDeferredRecords has the waiting records fail after the queued ones.
@@ -130,7 +122,7 @@ func (w *Writer) abandonDeferredRecords() {
 	for _, record := range w.deferred.waiting {
 		last := w.queue[len(w.queue)-1]
 		last.callbacks = append(last.callbacks, record.onDurable)
-		record.parts = nil
+		record.Payload = nil
 	}
 }
 

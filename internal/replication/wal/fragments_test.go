@@ -43,7 +43,9 @@ func (h *regionHistory) appendRecord(payloadBytes int) error {
 			h.acknowledgedCount++
 		}
 	})
-	clear(borrowed)
+	if payloadBytes <= maxWholeBytes {
+		clear(borrowed)
+	}
 	if err == nil {
 		h.payloads, h.positions = append(h.payloads, payload), append(h.positions, position)
 	}

@@ -128,7 +128,8 @@ func NewWriter(config Config) *Writer {
 
 // Append copies a record to the log without blocking, and returns a lower bound of
 // its position. An error is an *rpc.Error, and means that nothing was appended. The
-// calls for one region must not overlap.
+// calls for one region must not overlap. A payload above 2 MiB is retained instead of
+// copied, and must not change until onDurable runs.
 //
 // Otherwise onDurable runs once, in the region's append order and never inside Append.
 // It must not block. Its error means that the writer is fenced or closed, and that
@@ -138,22 +139,18 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 		return 0, rpc.Errorf(rpc.CodeInvalid, "append to log %d: payload has %d bytes, limit is %d", w.config.Incarnation, len(payload), MaxPayloadBytes)
 	}
 	record := logstore.Record{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: payload}
-	var parts []logstore.Record
-	if len(payload) > maxWholeBytes {
-		parts = splitRecord(record)
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if parts == nil && w.deferred.waitingCounts[regionID] > 0 {
-		parts = []logstore.Record{{RegionID: regionID, Epoch: epoch, Sequence: sequence, Payload: slices.Clone(payload)}}
+	isDeferred := len(payload) > maxWholeBytes
+	if !isDeferred && w.deferred.waitingCounts[regionID] > 0 {
+		isDeferred, record.Payload = true, slices.Clone(payload)
 	}
-	isDeferred := parts != nil
 	if err := w.checkAppend(isDeferred); err != nil {
 		return 0, err
 	}
 	position = w.nextPosition
 	if isDeferred {
-		w.deferRecord(parts, onDurable)
+		w.deferRecord(record, onDurable)
 	} else {
 		w.queueRecord(record, onDurable)
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -13,8 +14,10 @@ const (
 	// MaxBytes is a size at which the arena can still address any further write.
 	MaxBytes = 1 << 30
 	// foldBytes is the size up to which a version is always folded into the next.
-	foldBytes    = 512
-	versionBytes = int(unsafe.Sizeof(version{}))
+	foldBytes = 512
+	// maxFoldedBytes bounds what a fold allocates, which no request has reserved.
+	maxFoldedBytes = 2 << 20
+	versionBytes   = int(unsafe.Sizeof(version{}))
 )
 
 // version is the header of one delta. In the arena it is followed by the
@@ -82,7 +85,7 @@ func (m *Memtable) Put(delta *row.Delta, timestamp int64, retention merge.Retent
 		var older row.Delta
 		baseVersion := m.getVersion(base)
 		m.decodeVersion(baseVersion, delta.Key, &older)
-		if older.GetSize() > max(foldBytes, 2*size) {
+		if older.GetSize() > max(foldBytes, 2*size) || size+older.GetSize() > maxFoldedBytes {
 			break
 		}
 		inputs, size, base = append(inputs, older), size+older.GetSize(), baseVersion.base
@@ -109,7 +112,7 @@ func (m *Memtable) addVersion(delta *row.Delta, timestamp int64, previous, base 
 		timestamp: timestamp, minTimestamp: delta.MinTimestamp, previous: previous, base: base, layout: layout,
 		dataLength: uint32(len(delta.Data)), tombstonesLength: uint32(len(delta.Tombstones)), flags: delta.Flags,
 	}
-	copy(memory[versionBytes:], delta.Data)
+	bytesutil.Append(memory[:versionBytes], delta.Data)
 	copy(memory[versionBytes+len(delta.Data):], delta.Tombstones)
 	return location
 }

@@ -41,7 +41,40 @@ type itemCursor struct {
 	cells      row.CellReader
 	fragments  row.FragmentReader
 	// versionCount counts the cells of the current column in the current fragment.
-	versionCount uint32
+	versionCount   uint32
+	isValueDropped bool
+}
+
+// maxRetainedValueBytes is the size above which only one cursor of a queue keeps its value.
+const maxRetainedValueBytes = 256 << 10
+
+// FragmentReloader is a row.FragmentReader that can read its current fragment again.
+type FragmentReloader interface {
+	// DropFragment ends the reader's reference to the current fragment.
+	DropFragment()
+	ReloadFragment() (*row.Row, error)
+}
+
+// dropValue frees the current fragment if it can be reloaded and has no further cell.
+func (c *itemCursor) dropValue() {
+	reloader, canReload := c.fragments.(FragmentReloader)
+	if rest := c.cells; canReload && !rest.Next() {
+		c.Family, c.Qualifier, c.Value = bytes.Clone(c.Family), bytes.Clone(c.Qualifier), nil
+		c.cells, c.isValueDropped = row.CellReader{}, true
+		reloader.DropFragment()
+	}
+}
+
+func (c *itemCursor) reloadValue() error {
+	fragment, err := c.fragments.(FragmentReloader).ReloadFragment()
+	if err != nil {
+		return err
+	}
+	var cells row.CellReader
+	for cells.Reset(fragment); cells.Next(); {
+		c.Value = cells.Cell.Value
+	}
+	return nil
 }
 
 func (c *itemCursor) advanceItem(selection *row.Selection) (hasItem bool, err error) {
@@ -58,7 +91,7 @@ func (c *itemCursor) advanceItem(selection *row.Selection) (hasItem bool, err er
 		}
 		c.cells.Reset(fragment)
 	}
-	c.Cell = c.cells.Cell
+	c.Cell, c.isValueDropped = c.cells.Cell, false
 	return true, nil
 }
 
@@ -91,7 +124,7 @@ func (c *itemCursor) advanceCell(selection *row.Selection) bool {
 }
 
 // cellQueue yields the items of one row's deltas in order. It holds one item and
-// one fragment per delta, however wide the row is.
+// one fragment per delta, however wide the row is, and one large value, however many files have one.
 type cellQueue struct {
 	selection *row.Selection
 	cursors   []itemCursor
@@ -128,15 +161,23 @@ func (q *cellQueue) closeDeltas() {
 
 func (q *cellQueue) isEmpty() bool { return len(q.order) == 0 }
 
-// peekItem returns the first item, which is valid until popItem.
-func (q *cellQueue) peekItem() *item { return &q.order[len(q.order)-1].item }
+// peekCursor returns the cursor of the first item, which is valid until popItem.
+func (q *cellQueue) peekCursor() *itemCursor { return q.order[len(q.order)-1] }
+
+func (c *itemCursor) hasLargeValue() bool { return len(c.Value) > maxRetainedValueBytes }
 
 func (q *cellQueue) popItem() error {
 	index := len(q.order) - 1
 	moved := q.order[index]
 	if hasItem, err := moved.advanceItem(q.selection); !hasItem {
+		if moved.hasLargeValue() {
+			*moved = itemCursor{}
+		}
 		q.order = q.order[:index]
 		return err
+	}
+	if moved.hasLargeValue() && slices.ContainsFunc(q.order[:index], (*itemCursor).hasLargeValue) {
+		moved.dropValue()
 	}
 	for ; index > 0 && compareItems(&q.order[index-1].item, &moved.item) < 0; index-- {
 		q.order[index] = q.order[index-1]

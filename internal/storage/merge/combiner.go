@@ -65,7 +65,9 @@ func (c *Combiner) BuildDelta(key []byte, operations []row.Operation, serverTime
 	slices.SortFunc(items, func(left, right item) int { return compareItems(&left, &right) })
 	c.startRow(isComplete)
 	for index := range items {
-		c.applyItem(&items[index])
+		if c.admitItem(&items[index]) {
+			c.addCell(&items[index].Cell)
+		}
 	}
 	clear(items)
 	c.operationItems = items
@@ -147,7 +149,14 @@ func (c *Combiner) startRow(isComplete bool) {
 // applyItems empties the queue, or stops when the builder has maxBytes.
 func (c *Combiner) applyItems(maxBytes int) error {
 	for !c.queue.isEmpty() && c.builder.GetSize() < maxBytes {
-		c.applyItem(c.queue.peekItem())
+		if first := c.queue.peekCursor(); c.admitItem(&first.item) {
+			if first.isValueDropped && !c.selection.OmitValues {
+				if err := first.reloadValue(); err != nil {
+					return err
+				}
+			}
+			c.addCell(&first.Cell)
+		}
 		if limit := c.selection.MaxCells; limit > 0 && c.state.cellCount == limit {
 			c.queue.closeDeltas()
 		} else if err := c.queue.popItem(); err != nil {
@@ -157,8 +166,9 @@ func (c *Combiner) applyItems(maxBytes int) error {
 	return nil
 }
 
-// applyItem adds the next item to the builder if it survives.
-func (c *Combiner) applyItem(current *item) {
+// admitItem reports whether the next item is a cell that survives. It adds a surviving
+// tombstone to the builder.
+func (c *Combiner) admitItem(current *item) bool {
 	state, column := &c.state, &c.state.column
 	isNewFamily := string(current.Family) != string(state.previous.Family)
 	if isNewFamily {
@@ -170,9 +180,7 @@ func (c *Combiner) applyItem(current *item) {
 	switch {
 	case current.age > column.tombstoneAge || state.rule.maxVersions == 0:
 	case current.kind == cellItem:
-		if c.admitCell(current.Timestamp, state.rule, column) {
-			c.addCell(&current.Cell)
-		}
+		return c.admitCell(current.Timestamp, state.rule, column)
 	default:
 		isFamily := current.kind == familyTombstoneItem
 		if column.tombstoneAge == noTombstoneAge && !state.isComplete {
@@ -183,6 +191,7 @@ func (c *Combiner) applyItem(current *item) {
 			state.familyTombstoneAge = current.age
 		}
 	}
+	return false
 }
 
 func (c *Combiner) addCell(cell *row.Cell) {
@@ -205,7 +214,7 @@ func (c *Combiner) finishRow(key []byte) *row.Delta {
 // ReleaseLargeBuffers frees what a wide row has left, before the Combiner is idle.
 func (c *Combiner) ReleaseLargeBuffers() {
 	const maxIdleBytes, maxIdleItemCount = 1 << 20, 1 << 12
-	if c.builder.GetCapacity()+cap(c.projectedData) > maxIdleBytes || cap(c.operationItems) > maxIdleItemCount {
+	if c.builder.GetCapacity()+c.builder.GetSize()+cap(c.projectedData) > maxIdleBytes || cap(c.operationItems) > maxIdleItemCount {
 		*c = Combiner{}
 	}
 }

@@ -182,14 +182,22 @@ func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 // ReleaseLargeBuffers frees what a wide row has left, before the Reader is idle.
 func (r *Reader) ReleaseLargeBuffers() { r.combiner.ReleaseLargeBuffers() }
 
-func newRowSizeError(key []byte) error {
-	return fmt.Errorf("row %q has over %d selected bytes; select fewer columns or versions: %w", key, row.MaxRowBytes, row.ErrInvalid)
+func checkRowSize(key []byte, byteCount int, memory *admission.Reservation) error {
+	if byteCount > row.MaxRowBytes {
+		return fmt.Errorf("row %q has over %d selected bytes; select fewer columns or versions: %w", key, row.MaxRowBytes, row.ErrInvalid)
+	}
+	if err := memory.CheckSize("the selection of columns and versions", byteCount); err != nil {
+		return fmt.Errorf("row %q: %w: %w", key, err, row.ErrInvalid)
+	}
+	return nil
 }
 
 func (r *Reader) appendRow(page *row.PageBuilder, result *row.Row) error {
 	size := len(result.Layout) + len(result.Data)
-	if size > row.MaxRowBytes {
-		return newRowSizeError(result.Key)
+	if size > fragmentBytes {
+		if err := checkRowSize(result.Key, size, r.request.Memory); err != nil {
+			return err
+		}
 	}
 	if err := r.request.Memory.Charge(pageCopyCount * (len(result.Key) + size)); err != nil {
 		return err

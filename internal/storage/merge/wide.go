@@ -53,8 +53,8 @@ func (r *fragmentReader) ReadFragment() (*row.Row, error) {
 func (c *Combiner) finishWideRow(key []byte, memory *admission.Reservation) (*row.Delta, error) {
 	for chargedBytes := 0; ; {
 		size := c.builder.GetSize()
-		if size > row.MaxRowBytes {
-			return nil, newRowSizeError(key)
+		if err := checkRowSize(key, size, memory); err != nil {
+			return nil, err
 		}
 		if err := cmp.Or(memory.CheckCanceled(), memory.Charge(builderOverhead*(size-chargedBytes))); err != nil {
 			return nil, err

@@ -28,7 +28,12 @@ func (r *Region) deferWrite(original *write) error {
 	if len(r.deferred) >= maxDeferredCount || r.deferredBytes >= maxDeferredBytes {
 		return fmt.Errorf("write to region %d: %d writes are waiting for a file read: %w", r.id, len(r.deferred), ErrOverloaded)
 	}
-	copied := &write{id: original.id, key: bytes.Clone(original.key), keys: original.keys, done: original.done}
+	copied := &write{id: original.id, key: bytes.Clone(original.key), keys: original.keys, memory: new(r.engine.config.Budget.Work.NewReservation())}
+	done := original.done
+	copied.done = func(result row.Result, err error) {
+		done(result, err)
+		copied.memory.Release()
+	}
 	if original.mutation != nil {
 		encoded := original.mutation.Append(nil)
 		copied.mutation, copied.sizeBytes = &row.Mutation{}, len(copied.key)+len(encoded)
@@ -60,6 +65,7 @@ func (r *Region) executeDeferredWrites() {
 		r.deferred, r.deferredBytes = r.deferred[1:], r.deferredBytes-next.sizeBytes
 		isLast = len(r.deferred) == 0
 		r.recordOutcome(next, reply, err)
+		next.mutation, next.resolution = nil, nil
 		r.mutex.Unlock()
 		next.sendImmediateReply()
 	}
@@ -92,12 +98,11 @@ func (r *Region) resolveWithoutMutex(deferred *write) error {
 	now, previousTimestamp := r.getWriteTime(), r.timestamp
 	r.mutex.Unlock()
 	var resolved *resolution
-	memory := r.engine.config.Budget.Work.NewReservation()
-	err := memory.Run(r.lifetime, deferredMemoryTimeout, func() (err error) {
-		resolved, err = r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, &memory, true)
+	deferred.memory.Release()
+	err := deferred.memory.Run(r.lifetime, deferredMemoryTimeout, func() (err error) {
+		resolved, err = r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, deferred.memory, true)
 		return err
 	})
-	memory.Release()
 	r.mutex.Lock()
 	if r.manifest.Schema.Version == set.manifest.Schema.Version && r.timestamp == previousTimestamp {
 		deferred.resolution = resolved

@@ -101,6 +101,7 @@ func NewEngine(config Config) *Engine {
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	e.readScratches.New = func() any { return &readScratch{} }
 	e.writeScratches.New = func() any { return &writeScratch{} }
+	config.Budget.WatchOverdrafts(func() { syncutil.SendSignal(e.wakeups) })
 	e.workers.Go(newScheduler(e).scheduleJobs)
 	return e
 }
@@ -212,7 +213,4 @@ func (e *Engine) releaseBuffer(buffer *writeBuffer) {
 }
 
 // getOverdrawnBytes returns what very large requests hold beyond Config.Budget.
-func (e *Engine) getOverdrawnBytes() int64 {
-	budget := e.config.Budget
-	return int64(budget.Requests.GetCounters().OverdrawnBytes + budget.Work.GetCounters().OverdrawnBytes)
-}
+func (e *Engine) getOverdrawnBytes() int64 { return e.config.Budget.GetOverdrawnBytes() }

@@ -107,6 +107,9 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 				return err
 			}
 		}
+		if err := r.engine.config.Budget.CheckSize("the result of the appends", len(resolved.result)); err != nil {
+			return err
+		}
 		operations, built.result, now = resolved.operations, resolved.result, resolved.time
 		built.timestamp, built.expiryLimit = now.timestamp, now.expiryLimit
 	}
@@ -121,6 +124,9 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 // queues a reply with the record's timestamp before it unlocks.
 func (r *Region) appendRecord(scratch *writeScratch) error {
 	scratch.payload = scratch.record.appendEncoding(scratch.payload[:0])
+	if len(scratch.payload) > maxReusedBytes {
+		defer func() { scratch.payload = nil }() // The log may retain it.
+	}
 	if len(scratch.payload) > maxRecordBytes {
 		return fmt.Errorf("mutation and its result need a log record of %d bytes, limit %d: %w", len(scratch.payload), maxRecordBytes, ErrInvalid)
 	}

@@ -19,7 +19,8 @@ const minInheritedFlushDelay = 3 * time.Second
 
 // Log is the owner's replicated log.
 type Log interface {
-	// Append copies payload and never blocks. After an error nothing was
+	// Append never blocks. It copies a payload of up to maxReusedBytes, and may
+	// retain a larger one. After an error nothing was
 	// appended. Otherwise onDurable runs later, in append order and never inside
 	// Append; its error means that the outcome is unknown and the log has ended.
 	Append(regionID, epoch, sequence uint64, payload []byte, onDurable func(error)) (position uint64, err error)

@@ -18,6 +18,8 @@ type write struct {
 	done     func(row.Result, error)
 	// resolution is set once a mutation that reads its row has been evaluated.
 	resolution *resolution
+	// memory is what a deferred write holds from its resolution to its reply.
+	memory *admission.Reservation
 	// delta is nil, or the effect of mutation; see prebuildDelta.
 	delta     *row.Delta
 	scratch   *writeScratch
@@ -131,10 +133,13 @@ func (r *Region) submitWrites(writes []write) {
 	}
 }
 
+// maxReusedBytes is the largest buffer of a writeScratch that another write uses.
+const maxReusedBytes = 1 << 20
+
 // releaseWriteScratch drops a scratch that a large mutation has grown.
 func (e *Engine) releaseWriteScratch(scratch *writeScratch) {
-	const maxPooledBytes = 1 << 20
-	if max(cap(scratch.payload), scratch.prebuilder.GetCapacity()) <= maxPooledBytes {
+	if max(scratch.record.delta.GetSize(), scratch.prebuilder.GetCapacity()) <= maxReusedBytes {
+		scratch.builder.ReleaseLargeBuffers()
 		e.writeScratches.Put(scratch)
 	}
 }

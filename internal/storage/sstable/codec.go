@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 )
 
 // A codec is a set of these flags. Version 1 has no codecTransposed.
@@ -20,6 +23,8 @@ const (
 	trailerBytes = 5
 	// maxDecodedBytes bounds the allocation that a block's header can cause.
 	maxDecodedBytes = 1 << 30
+	// maxWholeBlockBytes bounds one call of the encoder, which cannot be preempted.
+	maxWholeBlockBytes = 1 << 20
 	// One of codecSampleInterval data blocks is encoded with and without
 	// transposition, and decides for the others.
 	codecSampleInterval = 32
@@ -35,11 +40,29 @@ type blockEncoder struct {
 
 // compressBlock returns payload itself unless S2 saves an eighth.
 func (e *blockEncoder) compressBlock(payload []byte) (content []byte, codec byte) {
+	if len(payload) > maxWholeBlockBytes {
+		return e.compressInSteps(payload)
+	}
 	e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], payload)
 	if len(e.compressed) < len(payload)-len(payload)/8 {
 		return e.compressed, codecS2
 	}
 	return payload, 0
+}
+
+// compressInSteps concatenates the encodings of the parts of payload, which is one S2 block.
+// It gives up at the first part after which less than an eighth is saved.
+func (e *blockEncoder) compressInSteps(payload []byte) (content []byte, codec byte) {
+	content, inputBytes := binary.AppendUvarint(nil, uint64(len(payload))), 0
+	for part := range slices.Chunk(payload, maxWholeBlockBytes) {
+		e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], part)
+		_, headerBytes := binary.Uvarint(e.compressed)
+		content, inputBytes = bytesutil.Append(content, e.compressed[headerBytes:]), inputBytes+len(part)
+		if len(content) >= inputBytes-inputBytes/8 {
+			return payload, 0
+		}
+	}
+	return content, codecS2
 }
 
 // compressDataBlock transposes if that saved a quarter in the last sample. It does

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
@@ -110,6 +111,9 @@ func (r *Reader) loadChargedBlock(request *merge.Request, location handle) ([]by
 	if err := chargeBlock(request, max(payloadBytes-storedBytes, 0)); err != nil {
 		return nil, err
 	}
+	if storedBytes > 0 && buffers.stored[storedBytes-trailerBytes] == 0 { // It has no codec, and its buffer is not pooled.
+		return buffers.stored[:payloadBytes], nil
+	}
 	return r.decodePayload(new([]byte), buffers.stored, location, nil)
 }
 
@@ -133,7 +137,7 @@ func (r *Reader) readStoredBlocks(buffer []byte, locations ...handle) ([]byte, e
 				location.offset, location.length, r.size, ErrCorrupt))
 		}
 	}
-	buffer = slices.Grow(buffer[:0], int(end-start))[:end-start]
+	buffer = bytesutil.Grow(buffer[:0], int(end-start))[:end-start]
 	return buffer, r.wrapError(r.file.ReadVerified(buffer, int64(start), func(stored []byte) error {
 		for _, location := range locations {
 			if err := verifyStoredBlock(stored[location.offset-start:location.getEnd()-start], location.offset); err != nil {

@@ -18,6 +18,7 @@ type fragmentReader struct {
 	// path holds the unread spans of each directory from the root down.
 	path          []openDirectory
 	fragment      row.Row
+	fragmentBlock handle
 	fragmentCount int
 }
 
@@ -102,8 +103,19 @@ func (r *fragmentReader) loadFragment(location handle) error {
 	}
 	var fragment row.Delta
 	_, err = fragment.Decode(payload)
-	r.fragment = fragment.Row
+	r.fragment, r.fragmentBlock = fragment.Row, location
 	return r.file.wrapError(markCorrupt(err))
+}
+
+// DropFragment implements merge.FragmentReloader.
+func (r *fragmentReader) DropFragment() {
+	r.request.Memory.Refund(len(r.fragment.Data))
+	r.fragment = row.Row{}
+}
+
+// ReloadFragment implements merge.FragmentReloader.
+func (r *fragmentReader) ReloadFragment() (*row.Row, error) {
+	return &r.fragment, r.loadFragment(r.fragmentBlock)
 }
 
 // loadWideBlock overlaps the processor cache misses of a directory or fragment, which

@@ -87,6 +87,9 @@ func (w *wideRowWriter) finishFragment() {
 	var fragment row.Delta
 	w.builder.Build(nil, &fragment)
 	w.file.payload = fragment.Append(w.file.payload[:0])
+	if w.size > writeBufferBytes {
+		w.builder = row.Builder{}
+	}
 	w.fragment.block = w.file.writeBlock(w.file.payload)
 	w.addSpan(0, w.fragment)
 	w.builder.Reset()
