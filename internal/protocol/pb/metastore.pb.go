@@ -606,9 +606,11 @@ type GateRequest struct {
 	SeedTerm uint64   `protobuf:"varint,6,opt,name=seed_term,json=seedTerm,proto3" json:"seed_term,omitempty"`
 	StopIds  []uint64 `protobuf:"fixed64,7,rep,packed,name=stop_ids,json=stopIds,proto3" json:"stop_ids,omitempty"`
 	// Version of the gate's rules. A member refuses any other than its own.
-	Version       uint32 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint32 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	// Report: the caller's process is ending, and was this voter.
+	DepartedMemberId uint64 `protobuf:"fixed64,9,opt,name=departed_member_id,json=departedMemberId,proto3" json:"departed_member_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GateRequest) Reset() {
@@ -697,6 +699,13 @@ func (x *GateRequest) GetVersion() uint32 {
 	return 0
 }
 
+func (x *GateRequest) GetDepartedMemberId() uint64 {
+	if x != nil {
+		return x.DepartedMemberId
+	}
+	return 0
+}
+
 // GateReport is one coordinator's state in the start gate.
 type GateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -727,8 +736,10 @@ type GateReport struct {
 	// bare majority.
 	BlockedSlots []uint32 `protobuf:"varint,16,rep,packed,name=blocked_slots,json=blockedSlots,proto3" json:"blocked_slots,omitempty"`
 	// Slots that an operator declared gone.
-	GoneSlots     []uint32 `protobuf:"varint,17,rep,packed,name=gone_slots,json=goneSlots,proto3" json:"gone_slots,omitempty"`
-	Version       uint32   `protobuf:"varint,18,opt,name=version,proto3" json:"version,omitempty"`
+	GoneSlots []uint32 `protobuf:"varint,17,rep,packed,name=gone_slots,json=goneSlots,proto3" json:"gone_slots,omitempty"`
+	Version   uint32   `protobuf:"varint,18,opt,name=version,proto3" json:"version,omitempty"`
+	// Slots whose voter in the member's group has announced the end of its process.
+	DepartedSlots []uint32 `protobuf:"varint,19,rep,packed,name=departed_slots,json=departedSlots,proto3" json:"departed_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +898,13 @@ func (x *GateReport) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *GateReport) GetDepartedSlots() []uint32 {
+	if x != nil {
+		return x.DepartedSlots
+	}
+	return nil
 }
 
 // Exclusion records that a slot has no vote in the Raft group.
@@ -1182,7 +1200,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x04 \x01(\tR\tmachineId\"O\n" +
 	"\x0fCoordinatorList\x12<\n" +
-	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\x85\x02\n" +
+	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\xb3\x02\n" +
 	"\vGateRequest\x12<\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
@@ -1191,7 +1209,8 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1b\n" +
 	"\tseed_term\x18\x06 \x01(\x04R\bseedTerm\x12\x19\n" +
 	"\bstop_ids\x18\a \x03(\x06R\astopIds\x12\x18\n" +
-	"\aversion\x18\b \x01(\rR\aversion\"\xcc\x04\n" +
+	"\aversion\x18\b \x01(\rR\aversion\x12,\n" +
+	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\"\xf3\x04\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
@@ -1218,7 +1237,8 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\rblocked_slots\x18\x10 \x03(\rR\fblockedSlots\x12\x1d\n" +
 	"\n" +
 	"gone_slots\x18\x11 \x03(\rR\tgoneSlots\x12\x18\n" +
-	"\aversion\x18\x12 \x01(\rR\aversion\"P\n" +
+	"\aversion\x18\x12 \x01(\rR\aversion\x12%\n" +
+	"\x0edeparted_slots\x18\x13 \x03(\rR\rdepartedSlots\"P\n" +
 	"\tExclusion\x12\x17\n" +
 	"\x04slot\x18\x01 \x01(\rH\x00R\x04slot\x88\x01\x01\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanentB\a\n" +

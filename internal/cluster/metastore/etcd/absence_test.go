@@ -118,6 +118,19 @@ func TestCleanStopNoticesAFailureThatBeginsWithIt(t *testing.T) {
 	c.waitUntilServing(0, 1)
 }
 
+func TestExcludedSlotReplacesOneThatStoppedCleanly(t *testing.T) {
+	c := startProcessCluster(t, 3, defaultExclusionLease)
+	c.requireNoLostWrite(func() {
+		c.killProcesses(2)
+		c.waitForExclusion(0, 1)
+		c.stopProcess(1)
+		c.startProcess(2)
+		c.waitUntilServing(0, 2)
+		c.startProcess(1)
+		c.waitUntilAllServe()
+	})
+}
+
 func TestFourOfFiveRestartAfterAPowerLoss(t *testing.T) {
 	c := startCluster(t, 5)
 	oldDirectory := c.copyDisk(1)

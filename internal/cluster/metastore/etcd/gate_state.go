@@ -43,6 +43,11 @@ func (m *Member) buildReport() *pb.GateReport {
 		if voter := m.gate.lastVoter; voter != nil {
 			report.IsIntact, report.Proof = true, voter.getProof(m.hasExclusionLease())
 			report.BlockedSlots = voter.listBlockedSlots(len(m.config.Coordinators))
+			for slot, coordinator := range m.config.Coordinators {
+				if id, isMember := voter.memberIDs[coordinator.Name]; isMember && id == m.departedMemberIDs[slot].Load() {
+					report.DepartedSlots = append(report.DepartedSlots, uint32(slot))
+				}
+			}
 		}
 	} else if voter := m.voter.Load(); voter != nil {
 		report.RaftClusterId = uint64(voter.server.Cluster().ID())

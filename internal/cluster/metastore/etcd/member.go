@@ -40,6 +40,8 @@ type Member struct {
 	logTime time.Time
 	// callerAddresses holds the peer address that each slot last called from.
 	callerAddresses []atomic.Pointer[string]
+	// departedMemberIDs holds, by slot, the last voter whose process has announced its end.
+	departedMemberIDs []atomic.Uint64
 }
 
 // NewMember validates config and returns a member, which works while Run runs.
@@ -59,6 +61,7 @@ func NewMember(config Config) (*Member, error) {
 		coordinatorDirectory: metastore.NewCoordinatorDirectory(nil),
 		pool:                 rpc.NewPool(config.Network),
 		membershipLock:       make(chan struct{}, 1),
+		departedMemberIDs:    make([]atomic.Uint64, len(config.Coordinators)),
 		callerAddresses:      make([]atomic.Pointer[string], len(config.Coordinators)),
 	}
 	m.logTime = time.Now()

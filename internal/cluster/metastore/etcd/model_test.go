@@ -43,6 +43,8 @@ type modelSlot struct {
 	isGrowing bool
 	// hasLease stands for both the slot's own lease and its block of other slots.
 	hasLease bool
+	// departedSlots is a bit set.
+	departedSlots uint8
 }
 
 type modelState struct {
@@ -63,6 +65,7 @@ const (
 	forgetsPromise       modelDefect = "a promise is not stored"
 	joinsWithoutPromise  modelDefect = "any slot joins a group that does not serve yet"
 	keepsProofOnPromises modelDefect = "a proof outlasts a promise"
+	keepsDepartures      modelDefect = "a departure outlasts the next admission"
 )
 
 type model struct {
@@ -141,6 +144,10 @@ func (m *model) sortSlots(state modelState) modelState {
 	for index, slot := range order {
 		sorted.slots[index] = state.slots[slot]
 		renumberExclusion(&sorted.slots[index].log)
+		sorted.slots[index].departedSlots = 0
+		for _, departed := range listBits(state.slots[slot].departedSlots) {
+			sorted.slots[index].departedSlots |= 1 << slices.Index(order, departed)
+		}
 	}
 	return sorted
 }
@@ -160,6 +167,7 @@ func (m *model) expandState() {
 	m.restartSlot(0, modelDisk{}, "restart empty")
 	for slot := range m.slotCount {
 		m.restartSlot(slot, m.current.slots[slot].modelDisk, "restart")
+		m.restartSlotCleanly(slot)
 		m.joinNewGroup(slot)
 	}
 	for set := range uint8(1) << m.slotCount {
@@ -175,6 +183,18 @@ func (m *model) restartSlot(slot int, disk modelDisk, action string) {
 	next := m.current
 	next.slots[slot] = modelSlot{modelDisk: disk, isIntact: m.defect == trustsRestartedDisk}
 	m.addState(next, action, 1<<slot)
+}
+
+// restartSlotCleanly lets a voter announce its departure to all of its group.
+func (m *model) restartSlotCleanly(slot int) {
+	next, departed := m.current, m.current.slots[slot]
+	for index, other := range next.slots {
+		if departed.isVoter && other.isIntact && other.log.term == departed.log.term {
+			next.slots[index].departedSlots |= 1 << slot
+		}
+	}
+	next.slots[slot] = modelSlot{modelDisk: departed.modelDisk}
+	m.addState(next, "restart cleanly", 1<<slot)
 }
 
 // expireLeases returns the state after the slots in set have been stopped for one lease.
@@ -211,6 +231,11 @@ func (m *model) commitEntry(quorum uint8) {
 		cleared := log.withoutExclusion(slot)
 		next := m.current.withCommit(quorum, cleared)
 		next.slots[slot].becomeVoter(cleared)
+		for _, voter := range listBits(quorum) {
+			if m.defect != keepsDepartures {
+				next.slots[voter].departedSlots &^= 1 << slot
+			}
+		}
 		m.addState(next, "admit", 1<<slot)
 	}
 }
@@ -232,6 +257,7 @@ func (l modelLog) withoutExclusion(slot int) modelLog {
 
 func (s *modelSlot) becomeVoter(log modelLog) {
 	s.log, s.isVoter, s.isIntact, s.isProofDropped, s.isGrowing = log, true, true, false, false
+	s.departedSlots = 0
 }
 
 // joinNewGroup adds slot to each group that does not have a majority yet.
@@ -251,6 +277,7 @@ func (m *model) joinNewGroup(slot int) {
 		}
 		for _, member := range members {
 			member.log, member.isGrowing = member.log.withoutExclusion(slot), len(members) <= m.slotCount/2
+			member.departedSlots &^= 1 << slot
 		}
 		m.addState(next, "join", 1<<slot)
 	}
@@ -301,6 +328,9 @@ func (m *model) buildReport(slot modelSlot) *pb.GateReport {
 		voter.blockExpiry = 1 << 62
 	}
 	report.Proof = voter.getProof(slot.hasLease || m.defect == keepsLeaseForever)
+	for _, departed := range listBits(slot.departedSlots) {
+		report.DepartedSlots = append(report.DepartedSlots, uint32(departed))
+	}
 	if m.defect != ignoresBlocks {
 		report.BlockedSlots = voter.listBlockedSlots(m.slotCount)
 	}
@@ -319,7 +349,7 @@ func TestModelLosesNoWrite(t *testing.T) {
 func TestModelLosesAWriteWithoutEachRule(t *testing.T) {
 	t.Parallel()
 	for _, defect := range []modelDefect{
-		trustsRestartedDisk, keepsLeaseForever, ignoresBlocks, forgetsPromise, joinsWithoutPromise, keepsProofOnPromises,
+		trustsRestartedDisk, keepsLeaseForever, ignoresBlocks, forgetsPromise, joinsWithoutPromise, keepsProofOnPromises, keepsDepartures,
 	} {
 		trace, _ := findLoss(3, 8, defect)
 		require.NotEmpty(t, trace, defect)

@@ -31,7 +31,10 @@ type answer struct {
 type pollResult []answer
 
 func (m *Member) newRequest() *pb.GateRequest {
-	return &pb.GateRequest{Version: gateVersion, Coordinators: m.config.Coordinators, Slot: uint32(m.slot), Replace: m.config.Replace}
+	return &pb.GateRequest{
+		Version: gateVersion, Coordinators: m.config.Coordinators, Slot: uint32(m.slot), Replace: m.config.Replace,
+		DepartedMemberId: m.departedMemberIDs[m.slot].Load(),
+	}
 }
 
 func (m *Member) checkRequest(request *pb.GateRequest) error {
@@ -51,6 +54,9 @@ func (m *Member) handleReport(_ context.Context, request *pb.GateRequest) (*pb.G
 		return nil, err
 	}
 	m.callerAddresses[request.Slot].Store(&request.Coordinators[request.Slot].PeerAddress)
+	if request.DepartedMemberId != 0 {
+		m.departedMemberIDs[request.Slot].Store(request.DepartedMemberId)
+	}
 	return m.getReport(), nil
 }
 

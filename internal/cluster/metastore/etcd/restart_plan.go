@@ -41,7 +41,7 @@ func (p pollResult) planRestart() restartPlan {
 	case p.isBareMajority() && !p.isUnblockedIntactMajority():
 		plan.missingSlots = silent
 	}
-	if witnesses := p.listWitnesses(); len(plan.missingSlots) > 0 && p.hasQuorumOfVoters(witnesses) {
+	if witnesses := p.listWitnesses(); len(plan.missingSlots) > 0 && (p.hasQuorumOfVoters(witnesses) || p.hasDepartedVoter(witnesses)) {
 		candidates, plan.missingSlots = witnesses, nil
 	}
 	if p.countSlots(isRunning) == 0 && !slices.ContainsFunc(plan.missingSlots, p.isAwaited) {
@@ -85,6 +85,14 @@ func (p pollResult) listWitnesses() []int {
 // a second group.
 func (p pollResult) hasQuorumOfVoters(witnesses []int) bool {
 	return len(witnesses) > 0 && (!p.isBareMajority() || !p.hasAnswered(p[witnesses[0]].report.Proof.Slot))
+}
+
+// hasDepartedVoter reports whether the silent slots are too few to seed a second group,
+// because one of them is no witness. One of witnesses would have seen it vote again.
+func (p pollResult) hasDepartedVoter(witnesses []int) bool {
+	return len(witnesses) > 0 && slices.ContainsFunc(p.listSlots(isSilent), func(silentSlot int) bool {
+		return !slices.ContainsFunc(witnesses, func(slot int) bool { return !slices.Contains(p[slot].report.DepartedSlots, uint32(silentSlot)) })
+	})
 }
 
 func (p pollResult) hasAnswered(slot uint32) bool {

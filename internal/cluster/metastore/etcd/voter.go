@@ -29,6 +29,9 @@ func (m *Member) runVoter(ctx context.Context, voter *instance) error {
 	m.serving.Store(nil)
 	m.voter.Store(nil)
 	voter.stopServer()
+	if ctx.Err() != nil {
+		m.announceDeparture(context.WithoutCancel(ctx), voter)
+	}
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -38,6 +41,12 @@ func (m *Member) runVoter(ctx context.Context, voter *instance) error {
 	}
 	m.gate.setLastVoter(stopped)
 	return nil
+}
+
+// announceDeparture tells the other slots that voter, which has stopped, will never be a witness.
+func (m *Member) announceDeparture(ctx context.Context, voter *instance) {
+	m.departedMemberIDs[m.slot].Store(uint64(voter.server.MemberID()))
+	m.pollAllSlots(ctx)
 }
 
 // superviseVoter lets voter serve once its group is large enough. It returns

@@ -30,6 +30,8 @@ type stoppedVoter struct {
 	// exclusions holds the applied record, and then those in the rest of the log.
 	exclusions     []*pb.Exclusion
 	isProofDropped bool
+	// memberIDs is keyed by name. It is empty if the log has an unapplied change of the members.
+	memberIDs map[string]uint64
 }
 
 // renewExclusionLease records that a majority of the slots voted after startUptime.
@@ -86,7 +88,15 @@ func (d disk) readStoppedVoter(voter *instance, exclusionLease time.Duration) (*
 	}
 	stopped := &stoppedVoter{
 		raftClusterID: uint64(voter.server.Cluster().ID()), lastTerm: log.lastTerm, lastIndex: log.lastIndex,
-		blockExpiry: clock.GetUptime() + exclusionLease,
+		blockExpiry: clock.GetUptime() + exclusionLease, memberIDs: map[string]uint64{},
+	}
+	isUnappliedChange := func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() > voter.server.AppliedIndex() && entry.GetType() != raftpb.EntryNormal
+	}
+	if !slices.ContainsFunc(log.entries, isUnappliedChange) {
+		for _, member := range voter.server.Cluster().Members() {
+			stopped.memberIDs[member.Name] = uint64(member.ID)
+		}
 	}
 	for _, value := range append([][]byte{appliedValue}, listExclusionPuts(selectWrites(log.entries, appliedIndex))...) {
 		exclusion := &pb.Exclusion{}
