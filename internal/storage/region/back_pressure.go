@@ -14,8 +14,19 @@ type writeLoad struct {
 	isLight atomic.Bool
 }
 
+// addWriteLoad counts a logged record.
+func (r *Region) addWriteLoad(recordBytes int64) {
+	r.writeLoad.recentBytes.Add(recordBytes)
+	if largest := &r.engine.largestRecordBytes; recordBytes > largeCellsBytes && recordBytes > largest.Load() {
+		largest.Store(recordBytes)
+	}
+}
+
 // classifyTables updates the writeLoad of regions.
 func (e *Engine) classifyTables(regions []*Region) {
+	if e.memtableBytes.Load() < e.getBudget(flushPercent) {
+		e.largestRecordBytes.Store(0)
+	}
 	bytesByTable, heaviestBytes := map[uint64]int64{}, int64(0)
 	for _, r := range regions {
 		bytesByTable[r.tableID] += r.writeLoad.recentBytes.Load()
@@ -30,12 +41,14 @@ func (e *Engine) classifyTables(regions []*Region) {
 }
 
 // shouldRefuseWrite applies back-pressure, at random so that it rises smoothly. It
-// reaches a light table only when every write of the heavy ones is refused.
+// reaches a light table only when every write of the heavy ones is refused, and not
+// because their last one was large.
 func (r *Region) shouldRefuseWrite() bool {
 	e := r.engine
 	startBytes, endBytes := e.getBudget(refusalPercent), e.getBudget(memtablePercent)
 	if r.writeLoad.isLight.Load() {
-		startBytes, endBytes = endBytes, e.getBudget(lightTablePercent)
+		overshootBytes := e.largestRecordBytes.Load()
+		startBytes, endBytes = endBytes+overshootBytes, e.getBudget(lightTablePercent)+overshootBytes
 	}
 	usedBytes := e.memtableBytes.Load() + max(e.requestBytes.Load()-e.getBudget(requestPercent), 0)
 	return usedBytes > startBytes && rand.Int64N(endBytes-startBytes+1) < usedBytes-startBytes

@@ -15,6 +15,11 @@ import (
 )
 
 func TestBackPressureSparesALightTable(t *testing.T) {
+	t.Run("small rows", func(t *testing.T) { checkBackPressure(t, 0) })
+	t.Run("a row that passes every threshold", func(t *testing.T) { checkBackPressure(t, 8<<20) })
+}
+
+func checkBackPressure(t *testing.T, firstRowBytes int) {
 	const memoryBytes = 16 << 20
 	runWithRegion(t, region.Config{MemoryBytes: memoryBytes}, &pb.Family{MaxVersions: 1}, func(h *harness) {
 		heavy := h.region
@@ -34,14 +39,16 @@ func TestBackPressureSparesALightTable(t *testing.T) {
 		}
 
 		h.region = heavy
+		h.putRows(0, 1, strings.Repeat("v", firstRowBytes))
+		h.advanceTime(10 * time.Millisecond)
 		for countRefusals(20) < 10 {
 			h.advanceTime(10 * time.Millisecond)
 		}
 		h.region = light
 		require.Zero(h.t, countRefusals(20))
 
-		require.Positive(h.t, countRefusals(2000))
-		require.Less(h.t, h.Engine.GetCounters().MemtableBytes, uint64(memoryBytes/2))
+		require.Positive(h.t, countRefusals(3000))
+		require.Less(h.t, h.Engine.GetCounters().MemtableBytes, uint64(memoryBytes/2+firstRowBytes))
 	})
 }
 

@@ -75,12 +75,14 @@ type Engine struct {
 	ingestionBytes              atomic.Int64
 	// jobBytes sums every jobMemory, and retiredBytes the memtables that only views hold.
 	jobBytes, retiredBytes atomic.Int64
-	largeCellsMemory       *semaphore.Weighted
-	logExtent              atomic.Pointer[logExtent]
-	flushPosition          atomic.Uint64
-	isCompactionPaused     atomic.Bool
-	impairment             atomic.Pointer[string]
-	counters               engineCounters
+	// largestRecordBytes covers the time since the memtables were last below flushPercent.
+	largestRecordBytes atomic.Int64
+	largeCellsMemory   *semaphore.Weighted
+	logExtent          atomic.Pointer[logExtent]
+	flushPosition      atomic.Uint64
+	isCompactionPaused atomic.Bool
+	impairment         atomic.Pointer[string]
+	counters           engineCounters
 
 	mutex sync.Mutex
 	// regions is replaced, never modified.

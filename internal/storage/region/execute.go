@@ -135,7 +135,7 @@ func (r *Region) appendRecord(scratch *writeScratch) error {
 		return fmt.Errorf("append to the log of region %d: %w: %w", r.id, ErrUnavailable, err)
 	}
 	active := r.sources.Load().active
-	r.writeLoad.recentBytes.Add(int64(len(scratch.payload)))
+	r.addWriteLoad(int64(len(scratch.payload)))
 	active.firstPosition = min(active.firstPosition, position)
 	if r.feed != nil {
 		r.feed.addRecord(position, r.sequence+1, scratch.payload)

@@ -116,7 +116,9 @@ func (f *costlyFixture) getPeakBytes() (peakBytes uint64) {
 		output, readErr := os.ReadFile(f.GetLogPath(name))
 		require.NoError(f.t, errors.Join(err, readErr))
 		require.NotContains(f.t, string(output), "ending incarnation")
-		peakBytes = max(peakBytes, usage.PeakRSSBytes)
+		if f.IsNodeRunning(name) { // The peak of an ended process includes that of its parent.
+			peakBytes = max(peakBytes, usage.PeakRSSBytes)
+		}
 	}
 	return peakBytes
 }
