@@ -126,6 +126,11 @@ func (r *Region) appendRecord(scratch *writeScratch) error {
 	scratch.payload = scratch.record.appendEncoding(scratch.payload[:0])
 	if len(scratch.payload) > maxReusedBytes {
 		defer func() { scratch.payload = nil }() // The log may retain it.
+		// The record then aliases the payload, and the builders' copy is freed before the memtable's is made.
+		if err := scratch.record.decodePayload(scratch.payload); err != nil {
+			return err
+		}
+		scratch.builder, scratch.prebuilder, scratch.prebuilt = merge.Combiner{}, row.Builder{}, row.Delta{}
 	}
 	if len(scratch.payload) > maxRecordBytes {
 		return fmt.Errorf("mutation and its result need a log record of %d bytes, limit %d: %w", len(scratch.payload), maxRecordBytes, ErrInvalid)
