@@ -157,6 +157,7 @@ func TestRunningMemberStopsForTheComparisonOfLogs(t *testing.T) {
 	c := startCluster(t, 3)
 	c.writeKeys(0, 5)
 	c.stopNodes(1, 2)
+	c.nodes[0].departedMemberIDs[2].Store(0) // as after a crash
 	c.waitUntilAwaiting(0, "coordinator-1")
 	c.emptyDisk(1)
 	c.startNodes(1)
