@@ -214,7 +214,7 @@ func (s *dataService) ReadModifyWriteRow(ctx context.Context, request *bigtablep
 			return nil, newInvalidError("rule %d has neither append_value nor increment_amount", index)
 		}
 	}
-	result, err := table.Mutate(ctx, mutation)
+	result, err := table.Mutate(ctx, mutation.RoundToMilliseconds()) // as Google's clients round their clocks
 	return &bigtablepb.ReadModifyWriteRowResponse{Row: convertWrittenCells(request.RowKey, result.Cells)}, err
 }
 

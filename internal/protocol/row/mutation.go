@@ -30,12 +30,17 @@ const (
 	AddToCell
 )
 
+// roundsTimestampFlag is added to the encoded kind.
+const roundsTimestampFlag = 0x40
+
 // Operation is one step of a mutation.
 type Operation struct {
-	Kind      OperationKind
-	Family    []byte
-	Qualifier []byte
-	Value     []byte
+	Kind OperationKind
+	// RoundsTimestamp gives an Increment or Append a whole millisecond if that is the newest version.
+	RoundsTimestamp bool
+	Family          []byte
+	Qualifier       []byte
+	Value           []byte
 	// Timestamp is in microseconds, or ServerTimestamp.
 	Timestamp int64
 	TimeRange TimeRange
@@ -176,6 +181,9 @@ func appendOperations(buffer []byte, operations []Operation) []byte {
 	for index := range operations {
 		operation := &operations[index]
 		buffer = append(buffer, byte(operation.Kind))
+		if operation.RoundsTimestamp {
+			buffer[len(buffer)-1] |= roundsTimestampFlag
+		}
 		buffer = AppendBytes(AppendBytes(buffer, operation.Family), operation.Qualifier)
 		switch operation.Kind {
 		case SetCell:
@@ -221,7 +229,8 @@ func (d *Decoder) readOperations(operations []Operation) ([]Operation, error) {
 		return operations, err
 	}
 	for range count {
-		operation := Operation{Kind: OperationKind(d.ReadUvarint()), Family: d.ReadBytes(), Qualifier: d.ReadBytes()}
+		kind := OperationKind(d.ReadUvarint())
+		operation := Operation{Kind: kind &^ roundsTimestampFlag, RoundsTimestamp: kind&roundsTimestampFlag != 0, Family: d.ReadBytes(), Qualifier: d.ReadBytes()}
 		switch operation.Kind {
 		case SetCell:
 			operation.Timestamp, operation.Value = d.ReadInt64()+ServerTimestamp, d.ReadBytes()

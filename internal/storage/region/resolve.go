@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -230,7 +231,11 @@ func (r *resolver) modifyCell(operation *row.Operation) error {
 	} else if operation.Kind == row.Increment {
 		cell.Value = make([]byte, 8)
 	}
-	cell.Timestamp = max(roundUp(cell.Timestamp, r.now.granularity), r.now.cellTimestamp)
+	timestamp := r.now.cellTimestamp
+	if rounded := roundDown(timestamp, time.Millisecond.Microseconds()); operation.RoundsTimestamp && rounded >= cell.Timestamp {
+		timestamp = rounded
+	}
+	cell.Timestamp = max(roundUp(cell.Timestamp, r.now.granularity), timestamp)
 	switch length := len(cell.Value); {
 	case operation.Kind == row.Increment && length != 8:
 		return fmt.Errorf("increment column %s:%q: its value has %d bytes, expected 8", cell.Family, cell.Qualifier, length)
