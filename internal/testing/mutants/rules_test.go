@@ -283,7 +283,12 @@ var mutants = []mutant{
 	},
 	{
 		"start gate: the excluded slot completes no majority of witnesses",
-		"cluster/metastore/etcd/restart_plan.go", "&& p.hasQuorumOfVoters(witnesses)", "&& len(witnesses) > 0",
+		"cluster/metastore/etcd/restart_plan.go", "(p.hasQuorumOfVoters(witnesses)", "(len(witnesses) > 0",
+		"cluster/metastore/etcd", "ModelLosesNoWrite",
+	},
+	{
+		"start gate: a silent voter may be a witness unless it has announced its departure",
+		"cluster/metastore/etcd/restart_plan.go", "!slices.Contains(p[slot].report.DepartedSlots, uint32(silentSlot))", "false",
 		"cluster/metastore/etcd", "ModelLosesNoWrite",
 	},
 	{
