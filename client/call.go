@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
 
@@ -29,7 +30,7 @@ func newCall() *call {
 	created := &call{done: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
 	created.timer.Stop()
 	created.onReply = func(payload []byte, err error) {
-		created.reply, created.err = append(created.reply[:0], payload...), err
+		created.reply, created.err = bytesutil.Append(created.reply[:0], payload), err
 		created.done <- struct{}{}
 	}
 	return created

@@ -70,6 +70,21 @@ func TestLargeWriteWaitsForMemoryAndSmallOnePasses(t *testing.T) {
 	})
 }
 
+func TestSizesAboveTheLimitOfTheBudgetAreRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.putRows(1, largeValueBytes)
+		f.adapter.budget.MemoryBytes = 80 << 20
+		request := parseMessage[bigtablepb.MutateRowRequest](`table_name: %q row_key: "k1" mutations %s`, tableName, formatSetCell(""))
+		request.Mutations[0].GetSetCell().Value = make([]byte, largeValueBytes)
+		for _, compression := range []string{"identity", gzip.Name} {
+			_, err := f.data.MutateRow(t.Context(), request, grpc.UseCompressor(compression))
+			requireStatus(t, codes.InvalidArgument, "raise --memory-mib", err)
+		}
+		_, err := f.readCells(t.Context(), &bigtablepb.ReadRowsRequest{TableName: tableName})
+		requireStatus(t, codes.InvalidArgument, "raise --memory-mib", err)
+	})
+}
+
 func TestRequestWithTooManyElementsIsNotDecoded(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		mutations := slices.Repeat([]*bigtablepb.Mutation{{}}, maxElementCount+1)

@@ -68,6 +68,9 @@ func admitDecodedRows(table *client.Table, budget *admission.Budget, reserveByte
 				"the read selects %d cells of one row, but the memory budget permits %d; select fewer columns or versions, or raise --memory-mib",
 				cellCount, maxCellCount)
 		}
+		if err := budget.CheckSize("the selected part of a row", encodedBytes); err != nil {
+			return err
+		}
 		return reserveBytes(copyCount * (encodedBytes + cellCount*cellOverheadBytes))
 	})
 }

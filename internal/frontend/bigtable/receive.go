@@ -64,7 +64,7 @@ func (s *admittedStream) RecvMsg(request any) error {
 		return newReceiveError(err)
 	}
 	isCompressed, length := header[0] != 0, int(binary.BigEndian.Uint32(header[1:]))
-	if err := checkRequestLength(length); err != nil {
+	if err := s.checkRequestLength(length); err != nil {
 		return err
 	}
 	assumedBytes := estimateRequestBytes(length, min(length/assumedElementSpacing, maxAssumedElementCount))
@@ -110,11 +110,11 @@ func estimateRequestBytes(length, elementCount int) int {
 	return callOverheadBytes + copyCount*length + elementBytes*elementCount
 }
 
-func checkRequestLength(length int) error {
+func (s *admittedStream) checkRequestLength(length int) error {
 	if length > row.MaxFrameBytes {
 		return status.Errorf(codes.ResourceExhausted, "request has at least %d bytes, the limit is %d", length, row.MaxFrameBytes)
 	}
-	return nil
+	return s.memory.CheckSize("the request", length)
 }
 
 func newReceiveError(err error) error {
@@ -158,7 +158,7 @@ func (s *admittedStream) decompressBody(frames mem.BufferSlice, compressorName s
 			return body, nil
 		}
 		body, length = append(body, mem.SliceBuffer(part)), length+len(part)
-		if err := checkRequestLength(length); err != nil {
+		if err := s.checkRequestLength(length); err != nil {
 			return nil, err
 		}
 		if err := s.resizeMemory(estimateRequestBytes(length, 0)); err != nil {

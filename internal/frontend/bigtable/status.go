@@ -42,7 +42,7 @@ func classifyError(err error) codes.Code {
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return codes.Unknown
-	case errors.Is(err, client.ErrInvalid):
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, admission.ErrTooLarge):
 		return codes.InvalidArgument
 	case errors.Is(err, client.ErrNotFound):
 		return codes.NotFound

@@ -72,6 +72,8 @@ func (b *Builder) AddCell(cell *Cell) {
 }
 
 func (b *Builder) spillCells() {
+	// This keeps the appends of short qualifiers from moving a large layout in one step.
+	b.layout = bytesutil.Grow(b.layout, 32*maxPendingCellCount)
 	if len(b.spilled) == 0 {
 		b.lastSpilledTimestamp, b.minSpilledTimestamp = 0, math.MaxInt64
 	}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"runtime"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -63,6 +64,7 @@ func (c *Combiner) finishWideRow(key []byte, memory *admission.Reservation) (*ro
 			return c.finishRow(key), nil
 		}
 		chargedBytes = size
+		runtime.Gosched()
 		if err := c.applyItems(size + fragmentBytes); err != nil {
 			return nil, err
 		}

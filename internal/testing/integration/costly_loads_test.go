@@ -51,6 +51,13 @@ var costlyLoads = []struct {
 	{"delete_versions", func(f *costlyFixture) { f.storeVersions(100e3) }, func(f *costlyFixture) {
 		f.storeCells(10e3, func(m *client.Mutation, index int) { m.DeleteVersions(family, "q", int64(10*index), int64(10*index+1)) })
 	}},
+	{"many_operations", nil, func(f *costlyFixture) {
+		mutation := client.NewMutation([]byte("deleted"))
+		for index := range 100_000 {
+			mutation.DeleteColumn(family, fmt.Sprint(index%10))
+		}
+		f.runCalls(100, 100, func(int) error { _, err := f.openClient().Table(costlyTableName).Mutate(f.ctx, mutation); return err })
+	}},
 	{"bulk_writers", nil, func(f *costlyFixture) { f.writeBulkRows("bulk", 30e3, 16) }},
 	{"stalled_frames", nil, func(f *costlyFixture) { f.runCalls(30, 30, f.stallInsideFrame) }},
 	{"failover", func(f *costlyFixture) { f.putValue(formatKey(0, 0), "retains the log") }, func(f *costlyFixture) {
