@@ -23,6 +23,9 @@ const (
 	minBusyCoreCount          = 0.5
 	minBusyRequestsPerSecond  = 1000
 	minBusyDiskBytesPerSecond = 16 << 20
+	// A server that writes files at bulkWriteBytesPerSecond is busy whatever its peers do,
+	// because a bulk load saturates all servers, each at other moments.
+	bulkWriteBytesPerSecond = 8 << 20
 
 	// On a saturated machine, the network stack and the hypervisor take up to two thirds of the
 	// processor time. So saturatedUtilization is busy too, if it is over minSaturatedCoreCount.
@@ -67,7 +70,7 @@ func (s *symptom) getThreshold(peerLatency time.Duration, factor int) time.Durat
 type measurement struct {
 	latency time.Duration
 	// The rates of its work during the round.
-	utilization, coreCount, requestsPerSecond, diskBytesPerSecond float64
+	utilization, coreCount, requestsPerSecond, diskBytesPerSecond, writtenBytesPerSecond float64
 }
 
 func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse) measurement {
@@ -79,6 +82,7 @@ func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse) 
 	return measurement{
 		latency: latency, utilization: coreCount / float64(last.ProcessorCount), coreCount: coreCount,
 		requestsPerSecond: getRate(first.RequestCount, last.RequestCount), diskBytesPerSecond: getRate(first.DiskBytes, last.DiskBytes),
+		writtenBytesPerSecond: getRate(first.WrittenBytes, last.WrittenBytes),
 	}
 }
 
@@ -100,6 +104,7 @@ func combinePeers(peers []measurement) measurement {
 // would only pass that work on.
 func (m measurement) isBusy(peers measurement) bool {
 	return m.utilization > busyUtilization || m.utilization > saturatedUtilization && m.coreCount > minSaturatedCoreCount ||
+		m.writtenBytesPerSecond > bulkWriteBytesPerSecond ||
 		m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
 		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) ||
 		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)

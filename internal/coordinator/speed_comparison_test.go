@@ -29,3 +29,13 @@ func TestSaturatedMachineIsBusy(t *testing.T) {
 		require.Equal(t, testCase.isBusy, own.isBusy(measurement{coreCount: testCase.coreCount}), testCase.name)
 	}
 }
+
+func TestServerInABulkLoadIsBusyAmongEquallyLoadedPeers(t *testing.T) {
+	const diskBytes = 25 << 20
+	for writtenBytes, isBusy := range map[uint64]bool{diskBytes: true, 2 << 20: false} {
+		own := newMeasurement(time.Second, &pb.ProbeServerResponse{}, &pb.ProbeServerResponse{
+			UptimeNanoseconds: int64(time.Second), CpuMicroseconds: 900_000, ProcessorCount: 2, DiskBytes: diskBytes, WrittenBytes: writtenBytes,
+		})
+		require.Equal(t, isBusy, own.isBusy(own), "writtenBytes=%d", writtenBytes)
+	}
+}

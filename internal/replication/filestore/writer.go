@@ -17,10 +17,13 @@ import (
 )
 
 // A replica is dropped when it trails the fastest one by minLag plus lagFactor
-// times that one's latency, provided that a substitute exists.
+// times that one's latency, provided that a substitute exists. That copies the
+// whole file twice, to the substitute and back. So a writer also waits as long
+// in all as it has made progress, up to maxExtraLag for one chunk.
 const (
-	minLag    = time.Second
-	lagFactor = 4
+	minLag      = time.Second
+	lagFactor   = 4
+	maxExtraLag = 10 * time.Second
 )
 
 // writer streams chunks to all replicas in parallel, one chunk while the
@@ -43,11 +46,13 @@ type writer struct {
 	activeIDs []uint64 // have every chunk so far
 	failedIDs []uint64
 	failures  error
+	// progressStart is the creation time plus twice the extra lag that was waited for.
+	progressStart time.Time
 }
 
 // CreateFile implements storedfile.Store.
 func (s *Store) CreateFile(ctx context.Context, replicaServerIDs []uint64) (storedfile.Writer, error) {
-	w := &writer{store: s, uploadID: rand.Uint64(), preferredIDs: slices.Clone(replicaServerIDs)}
+	w := &writer{store: s, uploadID: rand.Uint64(), preferredIDs: slices.Clone(replicaServerIDs), progressStart: time.Now()}
 	w.activeIDs = w.selectReplicas(nil)
 	if len(w.activeIDs) < placement.ReplicaCount {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "create file: %d live machines, need %d", len(w.activeIDs), placement.ReplicaCount)
@@ -157,6 +162,7 @@ func (w *writer) replicateChunk(newRequest func(serverID uint64) *pb.WriteChunkR
 		}()
 	}
 	var lagExpired <-chan time.Time
+	var extraLagStart time.Time
 	for pendingIDs := slices.Clone(w.activeIDs); len(pendingIDs) > 0; {
 		select {
 		case result := <-results:
@@ -164,13 +170,17 @@ func (w *writer) replicateChunk(newRequest func(serverID uint64) *pb.WriteChunkR
 			if result.err != nil {
 				w.dropReplica(result.serverID, result.err)
 			} else if lagExpired == nil {
-				lagExpired = time.After(minLag + lagFactor*time.Since(start))
+				extraLagStart = time.Now().Add(minLag + lagFactor*time.Since(start))
+				lagExpired = time.After(time.Until(extraLagStart) + min(max(start.Sub(w.progressStart), 0), maxExtraLag))
 			}
 		case <-lagExpired:
 			if w.hasSubstitutes(pendingIDs) {
 				cancel(errTimeout)
 			}
 		}
+	}
+	if lagExpired != nil {
+		w.progressStart = w.progressStart.Add(2 * max(time.Since(extraLagStart), 0))
 	}
 }
 
