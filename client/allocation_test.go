@@ -56,9 +56,9 @@ func startConstantServer(t testing.TB) string {
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
 	catalog.NewService(catalog.ServiceConfig{Replica: replica}).Register(server)
 	for method, reply := range map[rpc.Method][]byte{
-		rpc.MethodGet:    buildPage(1),
-		rpc.MethodMutate: new(Result).Append(nil),
-		rpc.MethodScan:   clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true}),
+		rpc.MethodGet:         buildPage(1),
+		rpc.MethodMutate:      new(Result).Append(nil),
+		rpc.MethodCompactScan: clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true}),
 	} {
 		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
 	}

@@ -87,7 +87,7 @@ func (c *fakeCluster) startServer(serverID uint64) {
 	}
 	catalog.NewService(config).Register(server)
 	server.Handle(rpc.MethodEcho, clientrpc.HandleEcho)
-	for _, method := range []rpc.Method{rpc.MethodGet, rpc.MethodScan, rpc.MethodMutate, rpc.MethodDeleteRange} {
+	for _, method := range []rpc.Method{rpc.MethodGet, rpc.MethodScan, rpc.MethodCompactScan, rpc.MethodMutate, rpc.MethodDeleteRange} {
 		server.HandleAsync(method, func(_ context.Context, payload []byte) ([]byte, error) {
 			return c.handleRequest(serverID, method, payload)
 		})
@@ -243,7 +243,7 @@ func (c *fakeCluster) handleRequest(serverID uint64, method rpc.Method, payload 
 		switch method {
 		case rpc.MethodGet:
 			return c.serveGet(serverID, payload)
-		case rpc.MethodScan:
+		case rpc.MethodScan, rpc.MethodCompactScan:
 			return c.serveScan(serverID, payload)
 		case rpc.MethodMutate:
 			return c.serveMutate(serverID, payload)

@@ -16,7 +16,8 @@ import (
 
 // By default, pages double in size between these bounds: a caller that stops
 // early wastes little, and a long scan needs few round trips. A scan with a
-// limit has said how much it needs, and starts at the largest size.
+// limit has said how much it needs, and starts at the largest size. Compact pages
+// double once more.
 const (
 	firstPageBytes   = 128 << 10
 	largestPageBytes = 512 << 10
@@ -26,6 +27,7 @@ const (
 type pageBuffer struct {
 	Buffer
 	unpacker row.Unpacker
+	codec    row.PageCodec
 }
 
 // pageBuffers is shared by all clients, so that an idle one holds no page.
@@ -123,6 +125,8 @@ type scanPage struct {
 	rows    []byte // aliases buffer
 	trailer clientrpc.ScanTrailer
 	target  clientrpc.Target
+	// isCompact is set if rows had at most half of their size on the wire.
+	isCompact bool
 	// maxRowCount cuts a page that was requested before the scan neared its limit.
 	maxRowCount int
 	onEmptyPage func(boundary []byte) error
@@ -213,10 +217,21 @@ func (c *scanCursor) acceptPage(page *scanPage, request *clientrpc.ScanRequest) 
 		}
 		c.countReroute(&page.trailer)
 		page.isLast, page.err = c.advancePast(&page.trailer)
+		c.adaptPageSize(page)
 		c.adaptDepth(page, request.MaxRows)
 	}
 	if page.err != nil {
 		page.isLast, page.err = true, c.table.wrapError("scan from", request.Target.Key, page.err)
+	}
+}
+
+func (c *scanCursor) adaptPageSize(previous *scanPage) {
+	switch {
+	case c.options.PageBytes > 0:
+	case previous.isCompact:
+		c.pageBytes = min(2*c.pageBytes, 2*largestPageBytes)
+	default:
+		c.pageBytes = min(2*c.pageBytes, largestPageBytes)
 	}
 }
 
@@ -238,7 +253,7 @@ func (t *Table) requestPage(ctx context.Context, request clientrpc.ScanRequest) 
 		return page
 	}
 	var destination route
-	page.buffer.reply, destination, page.err = t.sendRouted(ctx, rpc.MethodScan, request.Target, nil, page.buffer.reply,
+	page.buffer.reply, destination, page.err = t.sendRouted(ctx, rpc.MethodCompactScan, request.Target, nil, page.buffer.reply,
 		func(payload []byte, target clientrpc.Target) []byte {
 			request.Target = target
 			return request.Append(payload)
@@ -247,7 +262,19 @@ func (t *Table) requestPage(ctx context.Context, request clientrpc.ScanRequest) 
 	if page.err == nil {
 		page.rows, page.trailer, page.err = clientrpc.DecodeScanReply(page.buffer.reply)
 	}
+	page.isCompact = page.err == nil && row.IsCompactPage(page.rows)
+	if page.isCompact {
+		page.expandRows()
+	}
 	return page
+}
+
+// expandRows moves a compact page to another buffer, in its plain form.
+func (p *scanPage) expandRows() {
+	defer pageBuffers.Put(p.buffer)
+	p.buffer, p.trailer.ResumeKey = pageBuffers.Get().(*pageBuffer), bytes.Clone(p.trailer.ResumeKey)
+	p.rows, p.err = p.buffer.codec.ExpandPage(p.buffer.reply, p.rows, clientrpc.MaxPageBytes)
+	p.buffer.reply = p.rows
 }
 
 // advancePast moves the cursor to the trailer's resume key, and reports whether
@@ -257,9 +284,6 @@ func (c *scanCursor) advancePast(trailer *clientrpc.ScanTrailer) (isComplete boo
 	c.rowCount += trailer.RowCount
 	if trailer.IsEnd || (c.options.Limit > 0 && c.rowCount >= c.options.Limit) {
 		return true, nil
-	}
-	if c.options.PageBytes == 0 {
-		c.pageBytes = min(2*c.pageBytes, largestPageBytes)
 	}
 	resumeKey := bytes.Clone(trailer.ResumeKey)
 	switch {

@@ -96,7 +96,7 @@ func TestScanIsCompleteWhenRedirectIsLost(t *testing.T) {
 		require.Equal(t, keys, scanKeys(t, table, Range{}, ScanOptions{PageRows: 5}, func(rowCount int) {
 			if rowCount == 1 {
 				cluster.assignRange("", "", 2, pb.RouteCause_ROUTE_CAUSE_MOVE)
-				cluster.dropNextReply(rpc.MethodScan, func() {})
+				cluster.dropNextReply(rpc.MethodCompactScan, func() {})
 			}
 		}))
 		require.EqualValues(t, 2, table.client.GetCounters().RetryCount)
@@ -121,7 +121,7 @@ func TestExhaustedScanSendsNoFurtherRequest(t *testing.T) {
 						cluster.fabric.ResetConnections("client", "server-1")
 					}
 				}), 10)
-				require.Equal(t, 2, cluster.getRequestCount(rpc.MethodScan))
+				require.Equal(t, 2, cluster.getRequestCount(rpc.MethodCompactScan))
 			})
 		})
 	}
@@ -136,7 +136,7 @@ func TestScanFetchesOnePageAheadAndStopsWithConsumer(t *testing.T) {
 			break
 		}
 		time.Sleep(time.Second)
-		require.Equal(t, 2, cluster.getRequestCount(rpc.MethodScan))
+		require.Equal(t, 2, cluster.getRequestCount(rpc.MethodCompactScan))
 	})
 }
 
@@ -149,7 +149,7 @@ func TestInterruptedScanEndsWithError(t *testing.T) {
 		"no new owner":    {func(cluster *fakeCluster, _ func()) { cluster.fabric.CrashHost("server-1") }, ErrUnavailable},
 		"table recreated": {func(cluster *fakeCluster, _ func()) { cluster.createTable(nil) }, ErrTableNotFound},
 		"corrupt file": {func(cluster *fakeCluster, _ func()) {
-			cluster.interceptOnce(rpc.MethodScan, func(uint64, func() ([]byte, error)) ([]byte, error) {
+			cluster.interceptOnce(rpc.MethodCompactScan, func(uint64, func() ([]byte, error)) ([]byte, error) {
 				return nil, rpc.Errorf(rpc.CodeCorrupt, "checksum mismatch")
 			})
 		}, ErrCorrupt},
@@ -187,7 +187,7 @@ func TestScanReadsSmallRegionsConcurrently(t *testing.T) {
 			start := time.Now()
 			require.Equal(t, expected, scanKeys(t, table, Range{}, ScanOptions{Reverse: reverse}, nil))
 			require.Less(t, time.Since(start), 25*roundTripTime, "virtual time")
-			require.Equal(t, len(splitKeys)+1, cluster.getRequestCount(rpc.MethodScan))
+			require.Equal(t, len(splitKeys)+1, cluster.getRequestCount(rpc.MethodCompactScan))
 
 			for limit := 1; limit < 200; limit += 7 {
 				require.Equal(t, expected[:limit], scanKeys(t, table, Range{}, ScanOptions{Reverse: reverse, Limit: limit}, nil))

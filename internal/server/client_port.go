@@ -39,6 +39,7 @@ func (s *Server) serveClients() {
 	port.Handle(rpc.MethodGet, s.handleGet)
 	port.Handle(rpc.MethodMultiGet, s.handleMultiGet)
 	port.Handle(rpc.MethodScan, s.handleScan)
+	port.Handle(rpc.MethodCompactScan, s.handleCompactScan)
 	port.Handle(rpc.MethodMultiScan, s.handleMultiScan)
 	port.Handle(rpc.MethodAggregate, s.handleAggregate)
 	port.Handle(rpc.MethodExplainGet, s.handleExplainGet)

@@ -74,7 +74,8 @@ func TestEveryDamagedRequestGetsAReply(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 0))
 		for method, payload := range [][]byte{
 			rpc.MethodGet: get, rpc.MethodExplainGet: get, rpc.MethodMultiGet: encodeBatch(get, 2), rpc.MethodScan: encodeScan(target, 10),
-			rpc.MethodMutate: put, rpc.MethodMutateBatch: encodeBatch(append(clientrpc.AppendPredecessorDistance(nil, 0), put...), 2), rpc.MethodDeleteRange: encodeDeleteRange(target, row.Range{}),
+			rpc.MethodCompactScan: encodeScan(target, 10),
+			rpc.MethodMutate:      put, rpc.MethodMutateBatch: encodeBatch(append(clientrpc.AppendPredecessorDistance(nil, 0), put...), 2), rpc.MethodDeleteRange: encodeDeleteRange(target, row.Range{}),
 		} {
 			for index := range 8 * len(payload) {
 				damaged := slices.Clone(payload)

@@ -27,6 +27,7 @@ type reader struct {
 	get    clientrpc.GetRequest
 	scan   clientrpc.ScanRequest
 	page   row.PageBuilder
+	codec  row.PageCodec
 	trace  *region.Trace
 	memory admission.Reservation
 	// entries and buffer are scratch space for a batch and a queued reply.

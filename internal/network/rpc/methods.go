@@ -26,6 +26,7 @@ const (
 	MethodListTables  Method = 18
 	MethodAdmin       Method = 20
 	MethodGetCounters Method = 21
+	MethodCompactScan Method = 30
 )
 
 // Transfers of backup files, also on the client port.

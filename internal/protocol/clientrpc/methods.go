@@ -14,6 +14,7 @@ import (
 //	rpc.MethodGet          GetRequest; a page of at most one row
 //	rpc.MethodMultiGet     a batch of GetRequest; outcomes
 //	rpc.MethodScan         ScanRequest; a page and a ScanTrailer
+//	rpc.MethodCompactScan  ScanRequest; a plain or compact page and a ScanTrailer
 //	rpc.MethodMultiScan    a batch of ScanRequest; outcomes
 //	rpc.MethodAggregate    AggregateRequest; groups and a ScanTrailer
 //	rpc.MethodMutate       MutateRequest; a row.Result
