@@ -6,9 +6,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
@@ -34,9 +34,9 @@ const (
 // transferService copies the files of backups. A transfer advances by one step for each
 // call of its client, which so limits its rate and sees its progress.
 type transferService struct {
-	server  *Server
-	slots   *semaphore.Weighted
-	limiter *rate.Limiter
+	server       *Server
+	runningCount atomic.Int32
+	limiter      *rate.Limiter
 	// transfers maps a transferKey to its *transfer.
 	transfers sync.Map
 }
@@ -69,7 +69,7 @@ type transfer struct {
 }
 
 func (s *Server) serveTransfers(port *rpc.Server) {
-	service := &transferService{server: s, slots: semaphore.NewWeighted(maxTransferCount), limiter: rate.NewLimiter(pacedTransferBytesPerSecond, maxTransferStepBytes)}
+	service := &transferService{server: s, limiter: rate.NewLimiter(pacedTransferBytesPerSecond, maxTransferStepBytes)}
 	port.Handle(rpc.MethodBeginTransfer, func(call *rpc.Call) { s.enqueueCall(call, service.serveTransfer) })
 	port.Handle(rpc.MethodContinueTransfer, service.handleStep)
 }
@@ -92,10 +92,11 @@ func (s *transferService) runTransfer(from caller, payload []byte, t *transfer) 
 	if err := security.Authorize(from.identity, pb.Right_RIGHT_ADMIN, nil); err != nil {
 		return nil, err
 	}
-	if !s.slots.TryAcquire(1) {
+	runningCount := s.runningCount.Add(1)
+	defer s.runningCount.Add(-1)
+	if runningCount > maxTransferCount {
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "the server has %d transfers in progress", maxTransferCount)
 	}
-	defer s.slots.Release(1)
 	request := &pb.TransferRequest{}
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "decode the transfer request: %w", err)

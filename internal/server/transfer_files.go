@@ -19,6 +19,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
 
+// checkConcurrency is shared by the imports of a server, to decode their rows.
+const checkConcurrency = 8
+
 func (t *transfer) executeRequest(request *pb.TransferRequest) (_ *pb.TransferReply, err error) {
 	if request.Bucket != nil {
 		if t.bucket, err = objectstore.OpenBucket(request.Bucket); err != nil {
@@ -131,7 +134,7 @@ func (i *partImport) importParts() (*pb.TransferReply, error) {
 	i.watchdog.Stop() // The rest needs neither the client nor the bucket.
 	for _, part := range i.request.Parts {
 		keys := row.Range{Start: i.request.StartKey, End: i.request.EndKey}.Intersect(row.Range{Start: part.StartKey, End: part.EndKey})
-		adopted, err := s.engine.AdoptManifest(i.ctx, part.Manifest, keys, snapshot.Table.Schema)
+		adopted, err := s.engine.AdoptManifest(i.ctx, part.Manifest, keys, snapshot.Table.Schema, checkConcurrency/int(i.service.runningCount.Load()))
 		if errors.Is(err, sstable.ErrCorrupt) {
 			return nil, rpc.Errorf(rpc.CodeCorrupt, "%w", err)
 		} else if err != nil {

@@ -184,7 +184,7 @@ func (s *session) runTransfer(ctx context.Context, request *pb.TransferRequest, 
 		s.options.Progress.CopiedBytes.Add(-attempt.copiedBytes)
 		failureCounts[server.Id]++
 		if attemptCount > maxAttemptCount {
-			return nil, fmt.Errorf("%d attempts failed, the last on %s: %w", maxAttemptCount, server.Name, err)
+			return nil, fmt.Errorf("%w: %d attempts failed, the last on %s: %w", client.ErrUnavailable, maxAttemptCount, server.Name, err)
 		}
 		if !clock.Sleep(ctx, min(minRetryDelay<<attemptCount/4, maxRetryDelay)) {
 			return nil, ctx.Err()

@@ -2,9 +2,12 @@ package region
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -12,20 +15,25 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
+// minDividedBytes is the least size whose check is worth two goroutines.
+const minDividedBytes = 1 << 20
+
 // Adoption is a manifest of this cluster for files that another one may have written.
 type Adoption struct {
 	Manifest *pb.Manifest
 	// Writer is nil, or holds a rewritten file until the caller releases it.
 	Writer storedfile.Writer
-	// RowCount is that at the source's TTL clock. ExpiredCellCount cells have expired since.
-	RowCount, ExpiredCellCount uint64
+	AdoptedCounts
 }
+
+// AdoptedCounts has the rows at the source's TTL clock, and the cells that have expired since.
+type AdoptedCounts struct{ RowCount, ExpiredCellCount uint64 }
 
 // AdoptManifest decodes every row in keys of source, whose files are in this cluster's
 // store, and returns a manifest for them under schema. That manifest has none of the
 // source's sequence numbers and request ids. Its clock is the later of the source's and
 // cluster time, so no expired cell returns and no new write is older than a stored one.
-func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys row.Range, schema *pb.Schema) (Adoption, error) {
+func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys row.Range, schema *pb.Schema, concurrency int) (Adoption, error) {
 	precedingCount := selectPrecedingFiles(source).end
 	if source.Schema == nil || precedingCount > 0 && source.SchemaChange.GetPreviousSchema() == nil ||
 		slices.ContainsFunc(source.Files[precedingCount:], (*pb.FileReference).GetPrecedesSchemaChange) {
@@ -48,7 +56,9 @@ func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys ro
 	}
 	// A region that is never opened provides the bounds and the engine of the jobs.
 	r := &Region{engine: e, keys: keys, manifest: source}
-	if err := r.checkRows(ctx, source, &adopted); err != nil || isExtension(source.Schema, schema) {
+	var err error
+	adopted.AdoptedCounts, err = r.checkRows(ctx, source, adopted.Manifest, concurrency)
+	if err != nil || isExtension(source.Schema, schema) {
 		return adopted, err
 	}
 	// Under other limits, the files would show cells that were already gone.
@@ -61,22 +71,44 @@ func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys ro
 	return adopted, err
 }
 
-// checkRows sets the counts of adopted.
-func (r *Region) checkRows(ctx context.Context, source *pb.Manifest, adopted *Adoption) error {
+func (r *Region) checkRows(ctx context.Context, source, adopted *pb.Manifest, concurrency int) (AdoptedCounts, error) {
 	set := r.engine.newSourceSet(source, nil, nil, nil)
 	defer set.releaseReference()
-	checker := &rowChecker{rowSink: r.newRowSink(ctx, source, true), adopted: adopted}
-	defer checker.abortFile()
-	if getShortestTTL(adopted.Manifest.Schema) > 0 {
-		checker.expiryTime = getFlushedExpiryTime(adopted.Manifest)
+	if concurrency > 1 && sumReferencedBytes(source.Files) >= minDividedBytes {
+		largest := slices.MaxFunc(set.files, func(a, b *file) int { return cmp.Compare(a.reference.ReferencedBytes, b.reference.ReferencedBytes) })
+		if key, err := largest.reader.FindMiddleKey(); err != nil {
+			return AdoptedCounts{}, err
+		} else if key != nil {
+			return r.checkHalves(ctx, source, adopted, key, concurrency/2)
+		}
 	}
-	return merge.Compact(ctx, set.fileSources, nil, merge.Retention{Schema: set.schema, Now: getFlushedExpiryTime(source)}, checker)
+	checker := &rowChecker{rowSink: r.newRowSink(ctx, source, true), schema: adopted.Schema}
+	defer checker.abortFile()
+	if getShortestTTL(adopted.Schema) > 0 {
+		checker.expiryTime = getFlushedExpiryTime(adopted)
+	}
+	err := merge.Compact(ctx, set.fileSources, nil, merge.Retention{Schema: set.schema, Now: getFlushedExpiryTime(source)}, checker)
+	return checker.counts, err
+}
+
+func (r *Region) checkHalves(ctx context.Context, source, adopted *pb.Manifest, key []byte, concurrency int) (AdoptedCounts, error) {
+	var left, right AdoptedCounts
+	var group errgroup.Group
+	leftSource, rightSource := SplitManifest(source, key)
+	group.Go(func() (err error) {
+		left, err = r.checkRows(ctx, leftSource, adopted, concurrency)
+		return err
+	})
+	right, err := r.checkRows(ctx, rightSource, adopted, concurrency)
+	err = cmp.Or(group.Wait(), err)
+	return AdoptedCounts{left.RowCount + right.RowCount, left.ExpiredCellCount + right.ExpiredCellCount}, err
 }
 
 // rowChecker is a rowSink that is paced like one, but writes nothing.
 type rowChecker struct {
 	*rowSink
-	adopted *Adoption
+	schema *pb.Schema
+	counts AdoptedCounts
 	// expiryTime is zero if no family has a TTL.
 	expiryTime int64
 	lastKey    []byte
@@ -89,7 +121,7 @@ func (c *rowChecker) Add(delta *row.Delta) error {
 		return fmt.Errorf("row %.64q follows row %.64q: %w", delta.Key, c.lastKey, ErrInvalid)
 	}
 	c.lastKey = append(c.lastKey[:0], delta.Key...)
-	c.adopted.RowCount++
+	c.counts.RowCount++
 	if delta.Fragments == nil {
 		return c.checkCells(&delta.Row)
 	}
@@ -107,8 +139,8 @@ func (c *rowChecker) Add(delta *row.Delta) error {
 func (c *rowChecker) checkCells(cells *row.Row) error {
 	c.paceBytes(len(cells.Key) + len(cells.Layout) + len(cells.Data))
 	for c.cells.Reset(cells); c.cells.Next(); {
-		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(findFamily(c.adopted.Manifest.Schema, cell.Family), cell.Timestamp, c.newerCount) < c.expiryTime {
-			c.adopted.ExpiredCellCount++
+		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(findFamily(c.schema, cell.Family), cell.Timestamp, c.newerCount) < c.expiryTime {
+			c.counts.ExpiredCellCount++
 		}
 		c.newerCount++
 		if !c.cells.HasOlderVersion {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
 )
 
@@ -29,11 +32,9 @@ const (
 // violation unless the cluster was unavailable. The tables and the snapshot of a check
 // have names that begin with the name of the load's table.
 func (l *Load) runSnapshotChecks(ctx context.Context, random *rand.Rand) {
-	for index := random.IntN(2); clock.Sleep(ctx, drawPause(random, snapshotPeriod*l.options.ThinkTime)); index++ {
-		name, action, check := fmt.Sprintf("%s-%d-", l.options.Table, index), "snapshot", l.recordSnapshot
-		if index%2 == 1 {
-			action, check = "restore", l.checkChain
-		}
+	actions, checks := []string{"snapshot", "restore", "backup"}, []func(context.Context, string) error{l.recordSnapshot, l.checkChain, l.recordBackup}
+	for index := random.IntN(len(checks)); clock.Sleep(ctx, drawPause(random, snapshotPeriod*l.options.ThinkTime)); index++ {
+		name, action, check := fmt.Sprintf("%s-%d-", l.options.Table, index), actions[index%len(checks)], checks[index%len(checks)]
 		checkCtx, cancel := context.WithTimeout(ctx, snapshotCheckTimeout)
 		err := check(checkCtx, name)
 		if err == nil {
@@ -71,15 +72,36 @@ func PurgeByPrefix(ctx context.Context, administrator *client.Client, prefix str
 	return err
 }
 
-// recordSnapshot records the rows of a snapshot of the load's table as a scan that ran
-// while the snapshot was created.
 func (l *Load) recordSnapshot(ctx context.Context, name string) error {
-	scan := history.Operation{Kind: history.KindScan, Client: "snapshot", Call: l.recorder.getTime(), Outcome: history.OutcomeOK}
-	if err := l.administrator.Table(l.options.Table).CreateSnapshot(ctx, name); err != nil {
+	return l.recordCopy(ctx, "snapshot", name,
+		func() error { return l.administrator.Table(l.options.Table).CreateSnapshot(ctx, name) },
+		func() error { return l.administrator.Table(name).RestoreSnapshot(ctx, name) })
+}
+
+func (l *Load) recordBackup(ctx context.Context, name string) error {
+	directory, err := os.MkdirTemp("", "regiondb-verify-backup-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	return l.recordCopy(ctx, "backup", name, func() error {
+		_, err := backup.Create(ctx, l.administrator, l.options.Table, objectstore.Directory(directory), backup.Options{})
+		return err
+	}, func() error {
+		_, err := backup.Restore(ctx, l.administrator, name, objectstore.Directory(directory), backup.RestoreOptions{})
+		return err
+	})
+}
+
+// recordCopy saves the load's table and restores it as the table name. It records those
+// rows as a scan that ran during save.
+func (l *Load) recordCopy(ctx context.Context, clientName, name string, save, restore func() error) error {
+	scan := history.Operation{Kind: history.KindScan, Client: clientName, Call: l.recorder.getTime(), Outcome: history.OutcomeOK}
+	if err := save(); err != nil {
 		return err
 	}
 	scan.Return = l.recorder.getTime()
-	if err := l.administrator.Table(name).RestoreSnapshot(ctx, name); err != nil {
+	if err := restore(); err != nil {
 		return err
 	}
 	restored, err := openNativeStore(l.options.Client, name, "")
