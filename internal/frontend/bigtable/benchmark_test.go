@@ -19,83 +19,92 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
 )
 
-// The benchmark's rows have eight cells of eight bytes.
-const benchmarkRowCount, benchmarkBatchSize, benchmarkScanSize = 90_000, 500, 5000
-
 var benchmarkQualifiers = []string{"amps", "flags", "hertz", "kvarh", "kw", "kwh", "phase", "volts"}
+
+// benchmarkShape describes a table whose rows have eight cells, and its calls.
+type benchmarkShape struct{ valueBytes, rowCount, scanSize, batchSize int }
 
 // costBenchmark is a cluster of processes, reached through both APIs.
 type costBenchmark struct {
+	benchmarkShape
 	cluster *localcluster.Cluster
+	opened  *client.Client
 	native  *client.Table
-	servers []stubs
+	gateway stubs
 }
 
-// BenchmarkCPU reports the servers' CPU time per row. The cost of a forwarding
-// hop is the caller's CPU time in native-echo, and that of a gRPC echo the
-// servers' in ping.
-func BenchmarkCPU(b *testing.B) {
-	c := costBenchmark{cluster: localclustertest.StartCluster(b, localcluster.Options{ServerCount: 3})}
-	for _, node := range c.cluster.ListNodes() {
-		if node.Role == localcluster.RoleServer {
-			c.servers = append(c.servers, dialStubs(b, node.BigtableAddress))
-		}
-	}
-	c.servers[0].createTable(b)
-	opened, err := c.cluster.OpenClient()
+func startCostBenchmark(b *testing.B, serverCount int) *costBenchmark {
+	cluster := localclustertest.StartCluster(b, localcluster.Options{ServerCount: serverCount, Gateway: true})
+	opened, err := cluster.OpenClient()
 	require.NoError(b, err)
-	defer opened.Close()
-	c.native = opened.Table(tableID)
-	require.NoError(b, c.native.Alter(b.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "a", MaxVersions: 1}}}))
-	for first := 0; first < benchmarkRowCount; first += benchmarkBatchSize {
-		require.NoError(b, c.writeNative(b.Context(), stubs{}, first))
+	b.Cleanup(func() { opened.Close() })
+	return &costBenchmark{cluster: cluster, opened: opened, native: opened.Table(tableID), gateway: dialStubs(b, cluster.GetGatewayAddress())}
+}
+
+// BenchmarkCPU reports the CPU time per row of the servers, the gateway and the caller.
+// The cost of a forwarding hop is the caller's time in native-echo, and that of a gRPC
+// echo the gateway's in ping.
+func BenchmarkCPU(b *testing.B) {
+	for _, shape := range []benchmarkShape{{8, 90_000, 5000, 500}, {8 << 10, 900, 100, 20}} {
+		b.Run(fmt.Sprint("value-bytes=", shape.valueBytes), func(b *testing.B) {
+			c := startCostBenchmark(b, 3)
+			c.benchmarkShape = shape
+			require.NoError(b, c.opened.CreateTable(b.Context(), client.TableSpec{
+				Name: tableID, Families: []client.Family{{Name: "a", MaxVersions: 1}},
+				SplitKeys: [][]byte{formatBenchmarkKey(c.rowCount / 3), formatBenchmarkKey(c.rowCount * 2 / 3)},
+			}))
+			for first := 0; first < c.rowCount; first += c.batchSize {
+				require.NoError(b, c.writeNative(b.Context(), first))
+			}
+			require.NoError(b, c.native.Flush(b.Context()))
+			for _, callerCount := range []int{1, 48} {
+				c.measureCost(b, "native-echo", callerCount, 1, c.echoNative)
+				c.measureCost(b, "native-get", callerCount, 1, c.getNative)
+				c.measureCost(b, "ping", callerCount, 1, c.pingGateway)
+				c.measureCost(b, "get", callerCount, 1, c.getThroughGateway)
+			}
+			c.measureCost(b, "native-scan", 4, c.scanSize, c.scanNative)
+			c.measureCost(b, "scan", 4, c.scanSize, c.scanThroughGateway)
+			c.measureCost(b, "native-write", 4, c.batchSize, c.writeNative)
+			c.measureCost(b, "write", 4, c.batchSize, c.writeThroughGateway)
+		})
 	}
-	require.NoError(b, c.native.Flush(b.Context()))
-	for _, callerCount := range []int{1, 48} {
-		c.measureCost(b, "native-echo", callerCount, 1, c.echoNative)
-		c.measureCost(b, "native-get", callerCount, 1, c.getNative)
-		c.measureCost(b, "ping", callerCount, 1, pingAdapter)
-		c.measureCost(b, "get", callerCount, 1, getThroughAdapter)
-	}
-	c.measureCost(b, "native-scan", 4, benchmarkScanSize, c.scanNative)
-	c.measureCost(b, "scan", 4, benchmarkScanSize, scanThroughAdapter)
-	c.measureCost(b, "native-write", 4, benchmarkBatchSize, c.writeNative)
-	c.measureCost(b, "write", 4, benchmarkBatchSize, writeThroughAdapter)
 }
 
 // measureCost runs call, which handles rowCount rows from the row with index first.
-func (c *costBenchmark) measureCost(b *testing.B, name string, callerCount, rowCount int, call func(ctx context.Context, server stubs, first int) error) {
+func (c *costBenchmark) measureCost(b *testing.B, name string, callerCount, rowCount int, call func(ctx context.Context, first int) error) {
 	b.Run(fmt.Sprintf("%s/callers=%d", name, callerCount), func(b *testing.B) {
-		serverStart, callerStart := c.getCPUTimes(b)
+		startSeconds := c.getCPUSeconds(b)
 		var callCount atomic.Int64
 		var callers errgroup.Group
 		for range callerCount {
 			callers.Go(func() (err error) {
 				for err == nil && callCount.Add(1) <= int64(b.N) {
-					err = call(b.Context(), c.servers[rand.IntN(len(c.servers))], rand.IntN(max(benchmarkRowCount-rowCount, 1)))
+					err = call(b.Context(), rand.IntN(max(c.rowCount-rowCount, 1)))
 				}
 				return err
 			})
 		}
 		require.NoError(b, callers.Wait())
-		serverEnd, callerEnd := c.getCPUTimes(b)
-		b.ReportMetric(float64(serverEnd-serverStart)/float64(b.N*rowCount), "server-ns/row")
-		b.ReportMetric(float64(callerEnd-callerStart)/float64(b.N*rowCount), "caller-ns/row")
+		for role, seconds := range c.getCPUSeconds(b) {
+			b.ReportMetric(1e9*(seconds-startSeconds[role])/float64(b.N*rowCount), role+"-ns/row")
+		}
 		b.ReportMetric(float64(b.N*rowCount)/b.Elapsed().Seconds(), "rows/s")
 	})
 }
 
-func (c *costBenchmark) getCPUTimes(b *testing.B) (servers, caller time.Duration) {
-	for _, node := range c.cluster.ListNodes() {
-		if node.Role == localcluster.RoleServer {
+func (c *costBenchmark) getCPUSeconds(b *testing.B) (byRole map[string]float64) {
+	var own syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &own))
+	byRole = map[string]float64{"caller": time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds()}
+	for _, node := range append(c.cluster.ListNodes(), localcluster.Node{Name: localcluster.GatewayName, Role: localcluster.RoleGateway}) {
+		if node.Role != localcluster.RoleCoordinator {
 			usage, err := c.cluster.GetUsage(node.Name)
 			require.NoError(b, err)
-			servers += time.Duration(usage.CPUSeconds * float64(time.Second))
+			byRole[node.Role] += usage.CPUSeconds
 		}
 	}
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return servers, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return byRole
 }
 
 func formatBenchmarkKey(index int) []byte { return fmt.Appendf(nil, "k%05d#1767225600", index) }
@@ -107,28 +116,28 @@ func checkCount(subject string, count, expectedCount int, err error) error {
 	return err
 }
 
-func (c *costBenchmark) echoNative(ctx context.Context, _ stubs, index int) error {
+func (c *costBenchmark) echoNative(ctx context.Context, index int) error {
 	return c.native.Echo(ctx, formatBenchmarkKey(index), 32, 160, new(client.Buffer))
 }
 
-func (c *costBenchmark) getNative(ctx context.Context, _ stubs, index int) error {
+func (c *costBenchmark) getNative(ctx context.Context, index int) error {
 	stored, err := c.native.Get(ctx, formatBenchmarkKey(index), nil)
 	return checkCount("cells", len(stored.Cells), len(benchmarkQualifiers), err)
 }
 
-func (c *costBenchmark) scanNative(ctx context.Context, _ stubs, first int) error {
+func (c *costBenchmark) scanNative(ctx context.Context, first int) error {
 	rowCount := 0
-	for _, err := range c.native.Scan(ctx, client.Range{Start: formatBenchmarkKey(first)}, client.ScanOptions{Limit: benchmarkScanSize}) {
+	for _, err := range c.native.Scan(ctx, client.Range{Start: formatBenchmarkKey(first)}, client.ScanOptions{Limit: c.scanSize}) {
 		rowCount++
 		if err != nil {
 			return err
 		}
 	}
-	return checkCount("rows", rowCount, benchmarkScanSize, nil)
+	return checkCount("rows", rowCount, c.scanSize, nil)
 }
 
-func (c *costBenchmark) writeNative(ctx context.Context, _ stubs, first int) error {
-	mutations, value := make([]*client.Mutation, benchmarkBatchSize), fmt.Appendf(nil, "%08d", first)
+func (c *costBenchmark) writeNative(ctx context.Context, first int) error {
+	mutations, value := make([]*client.Mutation, c.batchSize), fmt.Appendf(nil, "%0*d", c.valueBytes, first)
 	for index := range mutations {
 		mutations[index] = client.NewMutation(formatBenchmarkKey(first + index))
 		for _, qualifier := range benchmarkQualifiers {
@@ -139,13 +148,13 @@ func (c *costBenchmark) writeNative(ctx context.Context, _ stubs, first int) err
 	return err
 }
 
-func pingAdapter(ctx context.Context, server stubs, _ int) error {
-	_, err := server.data.PingAndWarm(ctx, &bigtablepb.PingAndWarmRequest{Name: instanceName})
+func (c *costBenchmark) pingGateway(ctx context.Context, _ int) error {
+	_, err := c.gateway.data.PingAndWarm(ctx, &bigtablepb.PingAndWarmRequest{Name: instanceName})
 	return err
 }
 
-func readThroughAdapter(ctx context.Context, server stubs, rows *bigtablepb.RowSet, rowCount int) error {
-	responses, err := receiveAll(server.data.ReadRows(ctx, &bigtablepb.ReadRowsRequest{TableName: tableName, Rows: rows, RowsLimit: int64(rowCount)}))
+func (c *costBenchmark) readThroughGateway(ctx context.Context, rows *bigtablepb.RowSet, rowCount int) error {
+	responses, err := receiveAll(c.gateway.data.ReadRows(ctx, &bigtablepb.ReadRowsRequest{TableName: tableName, Rows: rows, RowsLimit: int64(rowCount)}))
 	chunkCount := 0
 	for _, response := range responses {
 		chunkCount += len(response.Chunks)
@@ -153,27 +162,27 @@ func readThroughAdapter(ctx context.Context, server stubs, rows *bigtablepb.RowS
 	return checkCount("cells", chunkCount, rowCount*len(benchmarkQualifiers), err)
 }
 
-func getThroughAdapter(ctx context.Context, server stubs, index int) error {
-	return readThroughAdapter(ctx, server, &bigtablepb.RowSet{RowKeys: [][]byte{formatBenchmarkKey(index)}}, 1)
+func (c *costBenchmark) getThroughGateway(ctx context.Context, index int) error {
+	return c.readThroughGateway(ctx, &bigtablepb.RowSet{RowKeys: [][]byte{formatBenchmarkKey(index)}}, 1)
 }
 
-func scanThroughAdapter(ctx context.Context, server stubs, first int) error {
+func (c *costBenchmark) scanThroughGateway(ctx context.Context, first int) error {
 	keys := &bigtablepb.RowRange{StartKey: &bigtablepb.RowRange_StartKeyClosed{StartKeyClosed: formatBenchmarkKey(first)}}
-	return readThroughAdapter(ctx, server, &bigtablepb.RowSet{RowRanges: []*bigtablepb.RowRange{keys}}, benchmarkScanSize)
+	return c.readThroughGateway(ctx, &bigtablepb.RowSet{RowRanges: []*bigtablepb.RowRange{keys}}, c.scanSize)
 }
 
-func writeThroughAdapter(ctx context.Context, server stubs, first int) error {
+func (c *costBenchmark) writeThroughGateway(ctx context.Context, first int) error {
 	var operations []*bigtablepb.Mutation
 	for _, qualifier := range benchmarkQualifiers {
 		operations = append(operations, &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: &bigtablepb.Mutation_SetCell{
-			FamilyName: "a", ColumnQualifier: []byte(qualifier), TimestampMicros: serverTimestamp, Value: fmt.Appendf(nil, "%08d", first),
+			FamilyName: "a", ColumnQualifier: []byte(qualifier), TimestampMicros: serverTimestamp, Value: fmt.Appendf(nil, "%0*d", c.valueBytes, first),
 		}}})
 	}
 	request := &bigtablepb.MutateRowsRequest{TableName: tableName}
-	for index := range benchmarkBatchSize {
+	for index := range c.batchSize {
 		request.Entries = append(request.Entries, &bigtablepb.MutateRowsRequest_Entry{RowKey: formatBenchmarkKey(first + index), Mutations: operations})
 	}
-	responses, err := receiveAll(server.data.MutateRows(ctx, request))
+	responses, err := receiveAll(c.gateway.data.MutateRows(ctx, request))
 	successCount := 0
 	for _, response := range responses {
 		for _, entry := range response.Entries {
@@ -182,7 +191,7 @@ func writeThroughAdapter(ctx context.Context, server stubs, first int) error {
 			}
 		}
 	}
-	return checkCount("successes", successCount, benchmarkBatchSize, err)
+	return checkCount("successes", successCount, c.batchSize, err)
 }
 
 type discardingStream struct {

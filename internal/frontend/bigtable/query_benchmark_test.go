@@ -13,8 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
 )
 
 const queryGroupCount, rowsPerGroup, queryRegionCount, queryRangeCount = 20_000, 100, 40, 5000
@@ -24,18 +22,12 @@ func formatGroupKey(groupIndex, rowIndex int) []byte {
 }
 
 func startQueryBenchmark(b *testing.B) *costBenchmark {
-	c := &costBenchmark{cluster: localclustertest.StartCluster(b, localcluster.Options{ServerCount: 5})}
-	nodes := c.cluster.ListNodes()
-	c.servers = []stubs{dialStubs(b, nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Role == localcluster.RoleServer })].BigtableAddress)}
-	opened, err := c.cluster.OpenClient()
-	require.NoError(b, err)
-	b.Cleanup(func() { opened.Close() })
+	c := startCostBenchmark(b, 5)
 	spec := client.TableSpec{Name: tableID, Families: []client.Family{{Name: "a", MaxVersions: 1}}}
 	for index := 1; index < queryRegionCount; index++ {
 		spec.SplitKeys = append(spec.SplitKeys, formatGroupKey(index*queryGroupCount/queryRegionCount, 0))
 	}
-	require.NoError(b, opened.CreateTable(b.Context(), spec))
-	c.native = opened.Table(tableID)
+	require.NoError(b, c.opened.CreateTable(b.Context(), spec))
 	var mutations []*client.Mutation
 	for index := range queryGroupCount * rowsPerGroup {
 		mutation := client.NewMutation(formatGroupKey(index%queryGroupCount, index/queryGroupCount))
@@ -58,7 +50,7 @@ func startQueryBenchmark(b *testing.B) *costBenchmark {
 // with two million compacted rows of eight cells.
 func BenchmarkQueries(b *testing.B) {
 	c := startQueryBenchmark(b)
-	c.measureCost(b, "count", 1, queryGroupCount*rowsPerGroup, func(ctx context.Context, _ stubs, _ int) error {
+	c.measureCost(b, "count", 1, queryGroupCount*rowsPerGroup, func(ctx context.Context, _ int) error {
 		rowCount, err := c.native.Count(ctx, client.Range{})
 		return checkCount("rows", int(rowCount), queryGroupCount*rowsPerGroup, err)
 	})
@@ -72,7 +64,7 @@ func BenchmarkQueries(b *testing.B) {
 		byKey.RowKeys = append(byKey.RowKeys, newestKey)
 		byRange.RowRanges = append(byRange.RowRanges, newRangeSet([][]byte{newestKey, end}, 2).RowRanges...)
 	}
-	c.measureCost(b, "multi-scan", 1, queryRangeCount, func(ctx context.Context, _ stubs, _ int) (err error) {
+	c.measureCost(b, "multi-scan", 1, queryRangeCount, func(ctx context.Context, _ int) (err error) {
 		rowCount := 0
 		for _, err = range c.native.MultiScan(ctx, ranges, client.ScanOptions{Reverse: true, Limit: 1}) {
 			rowCount++
@@ -80,8 +72,8 @@ func BenchmarkQueries(b *testing.B) {
 		return checkCount("rows", rowCount, queryRangeCount, err)
 	})
 	for name, rows := range map[string]*bigtablepb.RowSet{"row-keys": &byKey, "row-ranges": &byRange} {
-		c.measureCost(b, name, 1, queryRangeCount, func(ctx context.Context, server stubs, _ int) error {
-			return readThroughAdapter(ctx, server, rows, queryRangeCount)
+		c.measureCost(b, name, 1, queryRangeCount, func(ctx context.Context, _ int) error {
+			return c.readThroughGateway(ctx, rows, queryRangeCount)
 		})
 	}
 
@@ -94,7 +86,7 @@ func BenchmarkQueries(b *testing.B) {
 	other := costBenchmark{native: otherClient.Table(tableID)}
 	background.Go(func() (err error) {
 		for err == nil {
-			err = other.aggregateNative(ctx, stubs{}, 0)
+			err = other.aggregateNative(ctx, 0)
 		}
 		return err
 	})
@@ -103,7 +95,7 @@ func BenchmarkQueries(b *testing.B) {
 	require.ErrorIs(b, background.Wait(), context.Canceled)
 }
 
-func (c *costBenchmark) aggregateNative(ctx context.Context, _ stubs, _ int) error {
+func (c *costBenchmark) aggregateNative(ctx context.Context, _ int) error {
 	groupCount := 0
 	for group, err := range c.native.Aggregate(ctx, client.Range{}, client.AggregateOptions{Family: "a", Qualifier: "kwh", GroupPrefixLength: 10}) {
 		if err := checkCount("rows", int(group.Count), rowsPerGroup, err); err != nil {
