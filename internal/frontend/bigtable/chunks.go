@@ -25,6 +25,8 @@ const (
 	// maxChunkOverheadBytes bounds the tags, lengths and numbers of a chunk.
 	maxChunkOverheadBytes = 48
 	maxOneByteVarint      = 127
+	// windowBytes holds a timestampField at any one-byte offset, which spares the bounds checks.
+	windowBytes = 1<<8 + len(timestampField{})
 )
 
 // The tags of ReadRowsResponse.chunks and of the fields of a CellChunk. Encoding
@@ -48,9 +50,13 @@ type chunkWriter struct {
 	// chunks is the encoding of the next message.
 	chunks []byte
 	// timestampField encodes timestamp, which most cells of a row share.
-	timestamp      int64
-	timestampField []byte
+	timestamp       int64
+	timestampField  timestampField
+	timestampLength byte
 }
+
+// timestampField has a fixed size, so that copying it takes no call.
+type timestampField [16]byte
 
 // measureChunks bounds the size of the chunks of a row.
 func measureChunks(key []byte, cells []filter.Cell) int {
@@ -74,10 +80,45 @@ func (w *chunkWriter) writeRow(key []byte, cells []filter.Cell, rowBytes int) er
 		return w.writeLargeRow(key, cells)
 	}
 	w.growChunks(rowBytes)
-	for index := range cells {
+	for index := 0; index < len(cells); index += 1 + w.appendShortChunks(cells[index:]) {
 		w.appendChunk(key, cells, index, 0, len(cells[index].Value))
 	}
 	return nil
+}
+
+// appendShortChunks is appendChunk for the usual cells after cells[0], which is encoded:
+// short ones without a label, each in a new column of its family. It returns their number.
+func (w *chunkWriter) appendShortChunks(cells []filter.Cell) (count int) {
+	buffer, length := w.chunks[:cap(w.chunks)], len(w.chunks)
+	for ; count+1 < len(cells); count++ {
+		previous, cell := &cells[count], &cells[count+1]
+		if len(cell.Qualifier)+len(cell.Value) > maxOneByteVarint-maxChunkOverheadBytes || len(buffer)-length < windowBytes ||
+			cell.Label != "" || string(cell.Family) != string(previous.Family) || string(cell.Qualifier) == string(previous.Qualifier) {
+			break
+		}
+		w.setTimestamp(cell.Timestamp)
+		chunk, qualifierLength := (*[windowBytes]byte)(buffer[length:]), byte(len(cell.Qualifier))
+		chunk[2], chunk[3], chunk[4], chunk[5] = qualifierTag, 2+qualifierLength, wrappedTag, qualifierLength
+		end := byte(6 + copy(chunk[6:], cell.Qualifier))
+		*(*timestampField)(chunk[end:]) = w.timestampField
+		end += w.timestampLength
+		chunk[end], chunk[end+1] = valueTag, byte(len(cell.Value))
+		end += byte(2 + copy(chunk[end+2:], cell.Value))
+		if count+2 == len(cells) {
+			chunk[end], chunk[end+1], end = commitTag, 1, end+2
+		}
+		chunk[0], chunk[1] = chunkTag, end-2
+		length += int(end)
+	}
+	w.chunks = w.chunks[:length]
+	return count
+}
+
+func (w *chunkWriter) setTimestamp(timestamp int64) {
+	if timestamp != w.timestamp { // A field that is absent means zero.
+		w.timestamp, w.timestampField[0] = timestamp, timestampTag
+		w.timestampLength = byte(1 + binary.PutUvarint(w.timestampField[1:], uint64(timestamp)))
+	}
 }
 
 func (w *chunkWriter) growChunks(byteCount int) {
@@ -128,8 +169,8 @@ func chooseChunkLength(value []byte) int {
 // appendChunk encodes the bytes [start, end) of the value of cells[index]. It
 // omits the key, family and qualifier that the previous chunk implies.
 func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start, end int) {
-	cell, chunks := &cells[index], append(w.chunks, chunkTag, 0)
-	bodyOffset := len(chunks)
+	cell, chunks := &cells[index], binary.AppendUvarint(append(w.chunks, chunkTag), uint64(end-start))
+	lengthOffset, bodyOffset := len(w.chunks)+1, len(chunks)
 	if start == 0 {
 		if index == 0 {
 			chunks = appendField(chunks, rowKeyTag, key)
@@ -141,10 +182,8 @@ func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start,
 		if isNewFamily || string(cell.Qualifier) != string(cells[index-1].Qualifier) {
 			chunks = appendWrapped(chunks, qualifierTag, cell.Qualifier)
 		}
-		if cell.Timestamp != w.timestamp { // A field that is absent means zero.
-			w.timestamp, w.timestampField = cell.Timestamp, protowire.AppendVarint(append(w.timestampField[:0], timestampTag), uint64(cell.Timestamp))
-		}
-		chunks = append(chunks, w.timestampField...)
+		w.setTimestamp(cell.Timestamp)
+		chunks = append(chunks, w.timestampField[:w.timestampLength]...)
 		if cell.Label != "" {
 			chunks = protowire.AppendString(append(chunks, labelTag), cell.Label)
 		}
@@ -155,12 +194,12 @@ func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start,
 	} else if index == len(cells)-1 {
 		chunks = append(chunks, commitTag, 1)
 	}
-	// One byte is reserved for the length. A longer one moves the body.
+	// The body's length replaces that of the value, and moves the body if it takes more bytes.
 	bodyLength := uint64(len(chunks) - bodyOffset)
-	if bodyLength > maxOneByteVarint {
-		chunks = slices.Insert(chunks, bodyOffset, make([]byte, protowire.SizeVarint(bodyLength)-1)...)
+	if missingBytes := lengthOffset + protowire.SizeVarint(bodyLength) - bodyOffset; missingBytes > 0 {
+		chunks = slices.Insert(chunks, bodyOffset, make([]byte, missingBytes)...)
 	}
-	binary.PutUvarint(chunks[bodyOffset-1:], bodyLength)
+	binary.PutUvarint(chunks[lengthOffset:], bodyLength)
 	w.chunks = chunks
 }
 
