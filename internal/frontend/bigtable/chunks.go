@@ -122,8 +122,8 @@ func (w *chunkWriter) setTimestamp(timestamp int64) {
 }
 
 func (w *chunkWriter) growChunks(byteCount int) {
-	if w.chunks == nil && byteCount <= messageBytes {
-		w.chunks = messageBuffers.Get().(*[messageBytes]byte)[:0]
+	if w.chunks == nil {
+		w.chunks = getMessageBuffer(byteCount)
 	}
 	w.chunks = slices.Grow(w.chunks, byteCount)
 }

@@ -2,6 +2,7 @@ package bigtable
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -14,7 +15,21 @@ import (
 // also the least that a peer accepts without reading.
 const sendQuotaBytes = 1<<16 - 1
 
-var messageBuffers = sync.Pool{New: func() any { return new([messageBytes]byte) }}
+// messageBuffers holds, at each index, buffers with a capacity of messageBytes<<index.
+var messageBuffers [4]sync.Pool
+
+func findSizeClass(byteCount int) int { return bits.Len(uint(max(byteCount-1, 0) / messageBytes)) }
+
+// getMessageBuffer returns an empty buffer for at least byteCount bytes.
+func getMessageBuffer(byteCount int) []byte {
+	if class := findSizeClass(byteCount); class < len(messageBuffers) {
+		if buffer, isPooled := messageBuffers[class].Get().(*[]byte); isPooled {
+			return (*buffer)[:0]
+		}
+		byteCount = messageBytes << class
+	}
+	return make([]byte, 0, byteCount)
+}
 
 // passthroughCodec sends a mem.Buffer as it is.
 type passthroughCodec struct{ encoding.CodecV2 }
@@ -50,8 +65,8 @@ func (q *sendQueue) sendEncoded(message []byte) error {
 // Put implements mem.BufferPool.
 func (q *sendQueue) Put(message *[]byte) {
 	q.queuedBytes.Add(-int64(cap(*message)))
-	if cap(*message) == messageBytes {
-		messageBuffers.Put((*[messageBytes]byte)((*message)[:messageBytes]))
+	if class := findSizeClass(cap(*message)); class < len(messageBuffers) && cap(*message) == messageBytes<<class {
+		messageBuffers[class].Put(message)
 	}
 	select {
 	case q.written <- struct{}{}:
