@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -17,6 +18,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
+
+// gatewayGCPercent suits a live heap of a few megabytes, which decoded requests would
+// otherwise double many times a second. The memory budget still limits the heap.
+const gatewayGCPercent = 400
 
 type gatewayFlags struct {
 	connectionFlags
@@ -67,6 +72,9 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 	budget, err := applyMemoryBudget(f.memoryMiB)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gatewayGCPercent)
 	}
 	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
