@@ -17,10 +17,11 @@ type SnapshotInfo struct {
 	// State is "creating", "importing", "ready" or "deleting".
 	State string    `json:"state"`
 	Time  time.Time `json:"time"`
-	// IsDroppedTable marks the snapshot that [Table.Drop] took. It is deleted at ExpiryTime.
-	IsDroppedTable bool      `json:"dropped_table"`
-	ExpiryTime     time.Time `json:"expiry_time,omitzero"`
-	RegionCount    uint64    `json:"region_count"`
+	// IsDroppedTable marks the snapshot that [Table.Drop] took.
+	IsDroppedTable bool `json:"dropped_table"`
+	// ExpiryTime is the cluster time at which the snapshot is deleted, or zero for never.
+	ExpiryTime  time.Time `json:"expiry_time,omitzero"`
+	RegionCount uint64    `json:"region_count"`
 	// IsTemporary marks the snapshot of a backup or a restore, which ends with that command.
 	IsTemporary bool `json:"temporary"`
 	// SizeBytes counts one copy of each file. PinnedBytes counts all copies that no table
@@ -58,6 +59,18 @@ func (t *Table) RestoreRange(ctx context.Context, name string, keys Range) error
 func (c *Client) DropSnapshot(ctx context.Context, name string) error {
 	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_DropSnapshot{DropSnapshot: name}}); err != nil {
 		return fmt.Errorf("drop snapshot %q: %w", name, err)
+	}
+	return nil
+}
+
+// SetSnapshotExpiry makes the cluster delete a snapshot at expiryTime. The zero time keeps it.
+func (c *Client) SetSnapshotExpiry(ctx context.Context, name string, expiryTime time.Time) error {
+	expiry := &pb.SetSnapshotExpiry{Name: name}
+	if !expiryTime.IsZero() {
+		expiry.ExpiryMicroseconds = expiryTime.UnixMicro()
+	}
+	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_SetSnapshotExpiry{SetSnapshotExpiry: expiry}}); err != nil {
+		return fmt.Errorf("set the expiry of snapshot %q: %w", name, err)
 	}
 	return nil
 }

@@ -73,6 +73,8 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		err = a.finishImport(ctx, operation.FinishImport)
 	case *pb.AdminRequest_RenewSnapshot:
 		response.TemporarySnapshot, err = a.renewSnapshot(operation.RenewSnapshot)
+	case *pb.AdminRequest_SetSnapshotExpiry:
+		err = a.setSnapshotExpiry(ctx, request, operation.SetSnapshotExpiry)
 	case *pb.AdminRequest_ListSnapshots:
 		response.Snapshots = a.buildRetentionReport().snapshots
 	case *pb.AdminRequest_SetGrant:
@@ -139,7 +141,7 @@ func (a *admin) isRequestSettled(ctx context.Context, request *pb.AdminRequest) 
 func hasMarker(request *pb.AdminRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.AdminRequest_CreateTable, *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
-		*pb.AdminRequest_PurgeTable, *pb.AdminRequest_UndropTable,
+		*pb.AdminRequest_PurgeTable, *pb.AdminRequest_UndropTable, *pb.AdminRequest_SetSnapshotExpiry,
 		*pb.AdminRequest_CreateSnapshot, *pb.AdminRequest_DropSnapshot, *pb.AdminRequest_RestoreSnapshot,
 		*pb.AdminRequest_BeginBackup, *pb.AdminRequest_BeginRestore,
 		*pb.AdminRequest_SetSettings, *pb.AdminRequest_SetServerState, *pb.AdminRequest_DeclareGone, *pb.AdminRequest_AcceptDataLoss:

@@ -23,14 +23,6 @@ func isDropped(table *pb.Table) bool {
 	return table.State == pb.Table_STATE_RETAINING || table.State == pb.Table_STATE_DROPPING
 }
 
-// getExpiryTime returns the cluster time at which snapshot is deleted, or zero for never.
-func getExpiryTime(snapshot metastore.Snapshot) (unixMicroseconds int64) {
-	if !snapshot.IsDroppedTable() || snapshot.State != pb.Snapshot_STATE_READY {
-		return 0
-	}
-	return snapshot.UnixMicroseconds + droppedTableRetention.Microseconds()
-}
-
 // resolveDroppedTable sets SnapshotId to the table with name that was dropped last.
 func (a *admin) resolveDroppedTable(name string) (*pb.SnapshotResolution, error) {
 	tableID := queryCluster(a.tracker, func(c clusterView) (lastID uint64) {

@@ -97,8 +97,10 @@ func (l *leader) startSnapshotTasks(c clusterView, clusterTime int64, isExpiryHe
 		switch expiryTime := getExpiryTime(snapshot); {
 		case snapshot.State == pb.Snapshot_STATE_CREATING:
 			l.startTask("complete snapshots", snapshot.Table.Id, l.admin.completeSnapshots)
-		case snapshot.State == pb.Snapshot_STATE_DELETING, expiryTime != 0 && expiryTime < clusterTime && !isExpiryHeld && c.Tables[id].Table == nil:
+		case snapshot.State == pb.Snapshot_STATE_DELETING:
 			l.startTask("delete snapshot", id, l.admin.deleteSnapshot)
+		case expiryTime != 0 && expiryTime < clusterTime && !isExpiryHeld && c.Tables[id].Table == nil:
+			l.startTask("delete snapshot", id, func(ctx context.Context, id uint64) error { return l.admin.expireSnapshot(ctx, id, expiryTime) })
 		case snapshot.IsTemporary:
 			l.startTask("expire temporary snapshot", id, l.admin.expireTemporarySnapshot)
 		}

@@ -46,7 +46,6 @@ func checkEveryMethod(t *testing.T, getNode func(*fixture) Node) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		address, config := f.startSecureAdapter(getNode(f))
 		meter, ctx := f.dialAdapter(address, withTLS(config)), t.Context()
-		getError := func(_ any, err error) error { return err }
 		rights := []client.Right{client.RightNone, client.RightRead, client.RightWrite, client.RightAdmin}
 		for _, level := range []int{0, 1, 2, 1, 0, 3} {
 			right := rights[level]
@@ -110,3 +109,5 @@ func TestIsolatedNodeLearnsOfRevocation(t *testing.T) {
 		require.Equal(t, []string{"1"}, meter.readValues(t, ""))
 	})
 }
+
+func getError(_ any, err error) error { return err }

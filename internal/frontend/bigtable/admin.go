@@ -2,11 +2,13 @@ package bigtable
 
 import (
 	"context"
+	"errors"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"cloud.google.com/go/longrunning/autogen/longrunningpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -96,14 +98,26 @@ func (s *adminService) UpdateTable(ctx context.Context, request *adminpb.UpdateT
 		return nil, err
 	}
 	definition.DeletionProtection = request.Table.DeletionProtection
-	response, err := anypb.New(definition)
+	operation, err := newFinishedOperation(definition, &adminpb.UpdateTableMetadata{Name: definition.Name})
 	if err != nil {
 		return nil, err
 	}
-	operation := &longrunningpb.Operation{
-		Name: definition.Name + "/operations/update", Done: true, Result: &longrunningpb.Operation_Response{Response: response},
-	}
 	return operation, table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: encodeFlag(definition.DeletionProtection)}})
+}
+
+// namedResource is a table or a backup.
+type namedResource interface {
+	proto.Message
+	GetName() string
+}
+
+// newFinishedOperation returns an operation that its caller need not poll.
+func newFinishedOperation(result namedResource, metadata proto.Message) (*longrunningpb.Operation, error) {
+	response := new(anypb.Any)
+	operation := &longrunningpb.Operation{
+		Name: result.GetName() + "/operations/finished", Done: true, Metadata: new(anypb.Any), Result: &longrunningpb.Operation_Response{Response: response},
+	}
+	return operation, errors.Join(response.MarshalFrom(result), operation.Metadata.MarshalFrom(metadata))
 }
 
 // DeleteTable drops a table.

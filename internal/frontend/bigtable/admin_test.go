@@ -163,7 +163,7 @@ func TestTableLifecycle(t *testing.T) {
 
 		f.createTable(t)
 		require.NoError(t, f.mutateRow(ctx, "k1", "mutations "+formatSetCell("2")))
-		_, err = f.admin.CreateBackup(ctx, &adminpb.CreateBackupRequest{})
-		requireStatus(t, codes.Unimplemented, "CreateBackup", err)
+		_, err = f.admin.CopyBackup(ctx, &adminpb.CopyBackupRequest{})
+		requireStatus(t, codes.Unimplemented, "CopyBackup", err)
 	})
 }

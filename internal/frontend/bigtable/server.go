@@ -81,7 +81,7 @@ type Server struct {
 	callDurations *prometheus.HistogramVec
 }
 
-// dataService and adminService answer each method that they do not define with
+// The services answer each method that they do not define with
 // codes.Unimplemented and its name.
 type (
 	dataService struct {
@@ -91,6 +91,9 @@ type (
 	adminService struct {
 		adminpb.UnimplementedBigtableTableAdminServer
 		*Server
+	}
+	instanceService struct {
+		adminpb.UnimplementedBigtableInstanceAdminServer
 	}
 )
 
@@ -111,6 +114,7 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 	s.rpcServer = grpc.NewServer(options...)
 	s.registerService(bigtablepb.Bigtable_ServiceDesc, &dataService{Server: s})
 	s.registerService(adminpb.BigtableTableAdmin_ServiceDesc, &adminService{Server: s})
+	s.registerService(adminpb.BigtableInstanceAdmin_ServiceDesc, &instanceService{})
 	healthpb.RegisterHealthServer(s.rpcServer, s.health)
 	s.serving.Go(func() {
 		if err := s.rpcServer.Serve(listener); err != nil {

@@ -108,6 +108,8 @@ func describeSnapshot(snapshot client.SnapshotInfo) string {
 		return fmt.Sprintf("lost files: %d", snapshot.LostFileCount)
 	case snapshot.IsTemporary:
 		return snapshot.State + ", temporary"
+	case !snapshot.ExpiryTime.IsZero() && !snapshot.IsDroppedTable:
+		return "kept until " + snapshot.ExpiryTime.UTC().Format(time.RFC3339)
 	case !snapshot.ExpiryTime.IsZero():
 		return "dropped table, kept until " + snapshot.ExpiryTime.UTC().Format(time.RFC3339)
 	default:

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// getExpiryTime returns the cluster time at which snapshot is deleted, or zero for never.
+func getExpiryTime(snapshot metastore.Snapshot) (unixMicroseconds int64) {
+	switch {
+	case snapshot.State != pb.Snapshot_STATE_READY:
+		return 0
+	case snapshot.IsDroppedTable():
+		return snapshot.UnixMicroseconds + droppedTableRetention.Microseconds()
+	default:
+		return snapshot.ExpiryMicroseconds
+	}
+}
+
+func (a *admin) setSnapshotExpiry(ctx context.Context, request *pb.AdminRequest, expiry *pb.SetSnapshotExpiry) error {
+	found, err := a.findSnapshot(expiry.GetName())
+	if err != nil {
+		return err
+	}
+	_, err = a.getRequestStore(request).UpdateSnapshot(ctx, found.Id, func(snapshot *pb.Snapshot) error {
+		if snapshot.State != pb.Snapshot_STATE_READY || snapshot.IsTemporary || found.IsDroppedTable() {
+			return rpc.Errorf(rpc.CodeInvalid, "snapshot %q is not ready, is temporary, or holds a dropped table", snapshot.Name)
+		}
+		snapshot.ExpiryMicroseconds = expiry.ExpiryMicroseconds
+		return nil
+	})
+	if errors.Is(err, metastore.ErrNotFound) {
+		return rpc.Errorf(rpc.CodeNotFound, "snapshot %q was dropped", found.Name)
+	}
+	return err
+}
+
+// expireSnapshot deletes a snapshot, unless its expiry is no longer expiryTime.
+func (a *admin) expireSnapshot(ctx context.Context, snapshotID uint64, expiryTime int64) error {
+	snapshot, err := a.store.UpdateSnapshot(ctx, snapshotID, func(snapshot *pb.Snapshot) error {
+		if getExpiryTime(metastore.Snapshot{Snapshot: snapshot}) == expiryTime {
+			snapshot.State = pb.Snapshot_STATE_DELETING
+		}
+		return nil
+	})
+	if err != nil || snapshot.State != pb.Snapshot_STATE_DELETING {
+		return err
+	}
+	a.recordEvent("snapshot", "", "snapshot %s expired", snapshot.Name)
+	return a.deleteSnapshot(ctx, snapshotID)
+}
