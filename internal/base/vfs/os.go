@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,6 +28,28 @@ func (OS) OpenFile(path string) (File, error) {
 // RemoveFile implements FS.
 func (OS) RemoveFile(path string) error {
 	return os.Remove(path)
+}
+
+// RemoveLargeFile implements FS. A file system that discards freed blocks can stall the
+// device for 20 ms per 100 MB, so they are freed in steps, for a quarter of the time.
+func (OS) RemoveLargeFile(path string) error {
+	const stepBytes, pauseFactor = 1 << 20, 3
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return os.Remove(path) // That needs no descriptor.
+	}
+	defer file.Close()
+	var status unix.Stat_t
+	// Another link to the file, such as an operator's copy, must keep its contents.
+	if err := errors.Join(os.Remove(path), unix.Fstat(int(file.Fd()), &status)); err != nil || status.Nlink > 0 {
+		return err
+	}
+	for sizeBytes := status.Size - stepBytes; sizeBytes > 0 && err == nil; sizeBytes -= stepBytes {
+		startTime := time.Now()
+		err = file.Truncate(sizeBytes)
+		time.Sleep(pauseFactor * time.Since(startTime))
+	}
+	return err
 }
 
 // RenameFile implements FS.

@@ -25,6 +25,9 @@ type FS interface {
 	OpenUncachedFile(path string) (Reader, error)
 	// RemoveFile unlinks path. Open handles stay usable.
 	RemoveFile(path string) error
+	// RemoveLargeFile is RemoveFile for a file that no handle will read again. It takes longer,
+	// and delays other I/O less.
+	RemoveLargeFile(path string) error
 	// RenameFile atomically replaces newPath.
 	RenameFile(oldPath, newPath string) error
 	// CreateDirectory durably creates path and its missing parents.

@@ -155,3 +155,13 @@ func TestUncachedReadsNeedNoAlignment(t *testing.T) {
 		}
 	}
 }
+
+func TestRemoveLargeFileKeepsOtherLinksWhole(t *testing.T) {
+	disk, path, data := vfs.OS{}, filepath.Join(t.TempDir(), "file"), bytes.Repeat([]byte{1}, 3<<20)
+	require.NoError(t, writeFile(t, disk, path, data).Close())
+	require.NoError(t, syscall.Link(path, path+".link"))
+	require.NoError(t, disk.RemoveLargeFile(path))
+	require.Equal(t, data, readFile(t, disk, path+".link"))
+	require.NoError(t, disk.RemoveLargeFile(path+".link"))
+	require.ErrorIs(t, disk.RemoveLargeFile(path+".link"), fs.ErrNotExist)
+}

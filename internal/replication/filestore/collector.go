@@ -59,6 +59,9 @@ func (s *Store) collectGarbage(ctx context.Context) error {
 	s.runLocked(func() { s.references = files })
 	isReferenced := indexFiles(files)
 	for _, c := range candidates {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		err = errors.Join(err, s.collectEntry(ctx, c, isReferenced[c.id]))
 	}
 	return err

@@ -192,7 +192,7 @@ func (d *disk) syncDirectory() error {
 
 // removeFile succeeds if the file is absent afterwards.
 func (d *disk) removeFile(name string) error {
-	if err := d.fs.RemoveFile(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+	if err := d.fs.RemoveLargeFile(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -190,6 +190,9 @@ func (m *FS) OpenFile(path string) (file vfs.File, err error) {
 // OpenUncachedFile implements vfs.FS.
 func (m *FS) OpenUncachedFile(path string) (vfs.Reader, error) { return m.OpenFile(path) }
 
+// RemoveLargeFile implements vfs.FS.
+func (m *FS) RemoveLargeFile(path string) error { return m.RemoveFile(path) }
+
 // RemoveFile implements vfs.FS.
 func (m *FS) RemoveFile(path string) error {
 	return m.runOperation(OperationModify, path, func(path string) error {
