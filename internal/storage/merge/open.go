@@ -81,7 +81,7 @@ func (m *merger) closeSources() {
 	m.cursors = m.cursors[:0]
 }
 
-// isBacklogScan reports whether the merge opens its sources concurrently. In sequence,
+// isBacklogScan reports whether the merge opens all its sources at once. One by one,
 // a page over dozens of uncached files would mostly wait for their first blocks.
 func (m *merger) isBacklogScan() bool {
 	return m.request.Access == AccessScan && m.request.MayBlock && m.stats.SourceCount >= backlogSourceCount
@@ -121,7 +121,7 @@ func (m *merger) openCursors() error {
 		}
 	}
 	seekCursors := m.seekInSequence
-	if m.isBacklogScan() {
+	if len(m.opening) > 2 && m.request.Access == AccessScan && m.request.MayBlock {
 		seekCursors = m.seekConcurrently
 	}
 	if err := seekCursors(m.opening); err != nil {
@@ -140,7 +140,7 @@ func (m *merger) seekInSequence(cursors []*cursor) error {
 	return nil
 }
 
-// seekConcurrently first tries each seek without I/O, and starts a goroutine only for
+// seekConcurrently first tries each seek without I/O, and starts goroutines only for
 // those that fail.
 func (m *merger) seekConcurrently(cursors []*cursor) error {
 	m.request.MayBlock = false
@@ -150,9 +150,8 @@ func (m *merger) seekConcurrently(cursors []*cursor) error {
 		return m.seekInSequence(cursors)
 	}
 	var seeks errgroup.Group
-	seeks.SetLimit(maxConcurrentSeekCount)
-	for _, current := range cursors {
-		seeks.Go(func() error { return m.seekStart(current) })
+	for part := range slices.Chunk(cursors, (len(cursors)-1)/maxConcurrentSeekCount+1) {
+		seeks.Go(func() error { return m.seekInSequence(part) })
 	}
 	return seeks.Wait()
 }

@@ -39,7 +39,7 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	limits.Bytes = min(cmp.Or(limits.Bytes, defaultPageBytes), maxPageBytes)
 	limits.DeltaCount = cmp.Or(limits.DeltaCount, defaultDeltaCount)
 	r.setQuery(query)
-	r.request.Keys, r.request.Reverse = keys, reverse
+	r.request.Keys, r.request.Reverse, r.request.Limits = keys, reverse, limits
 	if limits.RowCount > maxShortScanRowCount {
 		r.request.Access = AccessScan
 	}

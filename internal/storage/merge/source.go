@@ -40,6 +40,8 @@ type Request struct {
 	// Keys and Reverse are set for GetOutline and NewIterator.
 	Keys    row.Range
 	Reverse bool
+	// Limits are set for a scan, which reads about that much of its sources together.
+	Limits Limits
 	// Selection is never nil. A source may omit cells that it does not select.
 	Selection *row.Selection
 	MayBlock  bool

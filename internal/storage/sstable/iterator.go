@@ -111,10 +111,7 @@ func (i *iterator) Seek(key []byte) (*row.Delta, error) {
 	} else if i.file.isClipped {
 		key = row.Range{Start: key}.Intersect(i.reader.bounds).Start
 	}
-	i.readAheadCount = scanReadAheadCount
-	if i.request.Access == merge.AccessPoint {
-		i.readAheadCount = 1
-	}
+	i.readAheadCount = 0
 	i.partitionPosition = top.findLowerBound(key)
 	if reverse && (len(key) == 0 || i.partitionPosition == top.count) {
 		i.partitionPosition = top.count
@@ -279,6 +276,39 @@ func (i *iterator) decodeMissedBlock(stored []byte, location handle) ([]byte, er
 	return reader.decodePayload(buffer, stored, location, validateBlock)
 }
 
+// selectReadAheadCount returns the number of blocks for the next read. A large file
+// probably supplies most of a long scan's page, and reads that at once. Other reads start
+// short, and grow.
+func (i *iterator) selectReadAheadCount() int {
+	if i.request.Access == merge.AccessScan && i.file.RowCount > maxBloomKeyCount {
+		limits, rowBytes := &i.request.Limits, int(i.file.DataBytes/i.file.RowCount)
+		// An eighth allows for the blocks' headers, and the first and the last block are used in part.
+		pageBlockCount := min(limits.Bytes, limits.RowCount*rowBytes)*9/8/defaultBlockBytes + 2
+		if remainingCount := pageBlockCount - i.loadedCount; remainingCount > scanReadAheadCount {
+			return remainingCount
+		}
+	}
+	minCount := scanReadAheadCount
+	if i.request.Access == merge.AccessPoint {
+		minCount = 1
+	}
+	i.readAheadCount = min(max(readAheadGrowth*i.readAheadCount, minCount), maxPartitionBlockCount)
+	return i.readAheadCount
+}
+
+// countRequestedBlocks returns the number of blocks of the partition from the current one to
+// the first that is beyond the request's keys.
+func (i *iterator) countRequestedBlocks() int {
+	boundary := i.request.Keys.End
+	if i.step < 0 {
+		boundary = i.request.Keys.Start
+	}
+	if len(boundary) == 0 {
+		return i.partition.count
+	}
+	return (i.partition.findBlock(boundary)-i.blockPosition)*i.step + 2
+}
+
 // readAhead fills the window with the current block and some that follow it.
 func (i *iterator) readAhead() error {
 	if !i.request.MayBlock {
@@ -286,7 +316,8 @@ func (i *iterator) readAhead() error {
 	}
 	current := i.partition.getHandle(i.blockPosition)
 	i.locations = append(i.locations[:0], current)
-	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(i.locations) < i.readAheadCount; position += i.step {
+	blockCount := min(i.selectReadAheadCount(), i.countRequestedBlocks())
+	for position := i.blockPosition + i.step; uint(position) < uint(i.partition.count) && len(i.locations) < blockCount; position += i.step {
 		next := i.partition.getHandle(position)
 		if max(next.getEnd(), current.getEnd())-min(next.offset, current.offset) > maxReadAheadBytes {
 			break
@@ -296,7 +327,6 @@ func (i *iterator) readAhead() error {
 	if i.step < 0 {
 		slices.Reverse(i.locations)
 	}
-	i.readAheadCount = min(readAheadGrowth*i.readAheadCount, maxPartitionBlockCount)
 	var err error
 	i.window, err = i.reader.readStoredBlocks(i.window, i.locations...)
 	if err != nil {

@@ -53,3 +53,18 @@ func TestPagesThatUseFewRowsOfAFileShareOneRead(t *testing.T) {
 		require.Equal(t, readCount, file.ReadCount)
 	}
 }
+
+func TestPageOfALargeFileTakesOneReadPerPartition(t *testing.T) {
+	file, _ := writeReadings(t, 140_000)
+	for _, reverse := range []bool{false, true} {
+		source := file.Open(row.Range{}, blockcache.New(8<<20))
+		require.NoError(t, source.Warm(t.Context()))
+		file.ReadCount = 0
+		var page row.PageBuilder
+		keys := row.Range{Start: formatReadingKey(3000), End: formatReadingKey(100_000)}
+		_, _, err := new(merge.Reader).Scan(newQuery(source), keys, reverse, merge.Limits{}, &page)
+		require.NoError(t, err)
+		require.Greater(t, page.GetRowCount(), 2000)
+		require.LessOrEqual(t, file.ReadCount, 2)
+	}
+}
