@@ -26,6 +26,13 @@ const (
 	maxExtraLag = 10 * time.Second
 )
 
+// A chunk ends after maxChunkAge if it has minChunkBytes. A paced compaction then puts
+// shorter writes in the devices' queues, and a fast writer needs no more syncs.
+const (
+	minChunkBytes = 128 << 10
+	maxChunkAge   = 100 * time.Millisecond
+)
+
 // writer streams chunks to all replicas in parallel, one chunk while the
 // caller fills the next. A replica that fails is dropped, and Finish copies
 // the file from a survivor to a substitute.
@@ -40,6 +47,7 @@ type writer struct {
 	buffer, sentBuffer []byte
 	sentBytes          uint64
 	checksum           uint32
+	chunkStartTime     time.Time
 	chunkDone          chan struct{} // closed when the chunk in flight has ended; nil before the first
 
 	// These fields belong to the chunk in flight.
@@ -52,7 +60,7 @@ type writer struct {
 
 // CreateFile implements storedfile.Store.
 func (s *Store) CreateFile(ctx context.Context, replicaServerIDs []uint64) (storedfile.Writer, error) {
-	w := &writer{store: s, uploadID: rand.Uint64(), preferredIDs: slices.Clone(replicaServerIDs), progressStart: time.Now()}
+	w := &writer{store: s, uploadID: rand.Uint64(), chunkStartTime: time.Now(), preferredIDs: slices.Clone(replicaServerIDs), progressStart: time.Now()}
 	w.activeIDs = w.selectReplicas(nil)
 	if len(w.activeIDs) < placement.ReplicaCount {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "create file: %d live machines, need %d", len(w.activeIDs), placement.ReplicaCount)
@@ -100,7 +108,7 @@ func (w *writer) selectReplicas(keptIDs []uint64) []uint64 {
 // Write implements io.Writer.
 func (w *writer) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
-		if len(w.buffer) == chunkBytes {
+		if len(w.buffer) == chunkBytes || len(w.buffer) >= minChunkBytes && time.Since(w.chunkStartTime) >= maxChunkAge {
 			if err := w.startChunk(false); err != nil {
 				return len(data) - len(rest), err
 			}
@@ -125,6 +133,7 @@ func (w *writer) startChunk(isLast bool) error {
 	}
 	w.buffer, w.sentBuffer = w.sentBuffer[:0], data
 	w.sentBytes, w.checksum, w.chunkDone = offset+uint64(len(data)), checksum, done
+	w.chunkStartTime = time.Now()
 	go func() {
 		defer close(done)
 		w.replicateChunk(func(serverID uint64) *pb.WriteChunkRequest {
