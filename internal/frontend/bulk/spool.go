@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,12 +41,14 @@ type recordVisitor func(record []byte, from origin) error
 // runs in memory and the others in a temporary file. The zero spool is empty. It takes
 // no record after its first visit. Visits may be concurrent.
 type spool struct {
-	pending run
-	record  []byte
+	pending             run
+	record, idleEncoded []byte
 	// spills are unfinished, oldest first.
 	spills []*spill
 
 	file      *os.File
+	fileBytes atomic.Int64
+	// sizeBytes is that of sections before compression.
 	sizeBytes int64
 	sections  []*section
 
@@ -55,14 +57,16 @@ type spool struct {
 }
 
 type spill struct {
-	run    run
-	writer errgroup.Group
+	run     run
+	encoded []byte
+	writer  errgroup.Group
 }
 
 // section is an encoded, sorted run.
 type section struct {
-	content *io.SectionReader
-	// index has the offsets of the first record, the last, and one per indexIntervalBytes.
+	content   *io.SectionReader
+	sizeBytes int64
+	// index has the offsets of frames that start with the first record, the last, and one per indexIntervalBytes.
 	index []uint32
 }
 
@@ -108,10 +112,13 @@ func (s *spool) spillFullRun() (err error) {
 			return wrapSpillError(err)
 		}
 	}
-	started, output := &spill{run: s.pending}, io.NewOffsetWriter(s.file, s.sizeBytes)
-	added := s.addSection(s.file, s.sizeBytes)
-	started.writer.Go(func() (err error) {
-		added.index, err = writeSortedRun(output, &started.run)
+	started, added := &spill{run: s.pending, encoded: s.idleEncoded}, s.addSection()
+	started.writer.Go(func() error {
+		started.encoded, added.index = appendSortedRun(started.encoded[:0], &started.run)
+		byteCount := int64(len(started.encoded))
+		offset := s.fileBytes.Add(byteCount) - byteCount
+		added.content = io.NewSectionReader(s.file, offset, byteCount)
+		_, err := s.file.WriteAt(started.encoded, offset)
 		return wrapSpillError(err)
 	})
 	s.spills = append(s.spills, started)
@@ -121,7 +128,7 @@ func (s *spool) spillFullRun() (err error) {
 	}
 	oldest := s.spills[0]
 	err = oldest.writer.Wait()
-	s.pending, s.spills = oldest.run, slices.Delete(s.spills, 0, 1)
+	s.pending, s.idleEncoded, s.spills = oldest.run, oldest.encoded, slices.Delete(s.spills, 0, 1)
 	s.pending.resetRun()
 	return err
 }
@@ -133,33 +140,28 @@ func wrapSpillError(err error) error {
 	return fmt.Errorf("%w; TMPDIR selects the directory of temporary files", err)
 }
 
-// addSection declares where the pending run is encoded.
-func (s *spool) addSection(storage io.ReaderAt, offset int64) *section {
-	byteCount := int64(len(s.pending.data) + entryHeaderBytes*len(s.pending.records))
-	added := &section{content: io.NewSectionReader(storage, offset, byteCount)}
-	s.sections, s.sizeBytes = append(s.sections, added), s.sizeBytes+byteCount
+// addSection returns the section that the pending run becomes.
+func (s *spool) addSection() *section {
+	added := &section{sizeBytes: int64(len(s.pending.data) + entryHeaderBytes*len(s.pending.records))}
+	s.sections, s.sizeBytes = append(s.sections, added), s.sizeBytes+added.sizeBytes
 	return added
 }
 
-func writeSortedRun(destination io.Writer, source *run) (index []uint32, _ error) {
+func appendSortedRun(encoded []byte, source *run) (_ []byte, index []uint32) {
 	source.sortRecords()
-	output := bufio.NewWriterSize(destination, bufferBytes)
-	var header []byte
-	var offset uint32
+	var entries []byte
+	var lengthField [binary.MaxVarintLen64]byte
 	for position, span := range source.records {
-		if position == 0 || position == len(source.records)-1 || offset >= index[len(index)-1]+indexIntervalBytes {
-			index = append(index, offset)
+		if position == 0 || position == len(source.records)-1 || len(entries) >= indexIntervalBytes {
+			encoded = appendFrames(encoded, entries)
+			index, entries = append(index, uint32(len(encoded))), entries[:0]
 		}
 		record, keyLength := source.getRecord(span), len(source.getKey(span))
-		keyFieldLength := len(binary.AppendUvarint(header[:0], uint64(keyLength))) + keyLength
-		header = binary.LittleEndian.AppendUint32(header[:0], uint32(len(record)))
-		header = binary.LittleEndian.AppendUint32(header, uint32(keyFieldLength))
-		header = binary.LittleEndian.AppendUint64(header, uint64(span.origin))
-		_, _ = output.Write(header) // Flush reports the first error.
-		_, _ = output.Write(record)
-		offset += uint32(len(header) + len(record))
+		entries = binary.LittleEndian.AppendUint32(entries, uint32(len(record)))
+		entries = binary.LittleEndian.AppendUint32(entries, uint32(binary.PutUvarint(lengthField[:], uint64(keyLength))+keyLength))
+		entries = append(binary.LittleEndian.AppendUint64(entries, uint64(span.origin)), record...)
 	}
-	return index, output.Flush()
+	return appendFrames(encoded, entries), index
 }
 
 // finishRuns precedes every use of sections.
@@ -171,9 +173,9 @@ func (s *spool) finishRuns() error {
 // encodeLastRun turns the pending run into a section in memory, and waits for the others.
 func (s *spool) encodeLastRun() error {
 	if len(s.pending.records) > 0 {
-		encoded := bytes.NewBuffer(make([]byte, 0, len(s.pending.data)+entryHeaderBytes*len(s.pending.records)))
-		index, _ := writeSortedRun(encoded, &s.pending) // A buffer takes every write.
-		s.addSection(bytes.NewReader(encoded.Bytes()), 0).index = index
+		encoded, index := appendSortedRun(nil, &s.pending)
+		added := s.addSection()
+		added.content, added.index = io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))), index
 	}
 	for s.pending = (run{}); len(s.spills) > 0; s.spills = slices.Delete(s.spills, 0, 1) {
 		if err := s.spills[0].writer.Wait(); err != nil {

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"container/heap"
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// mergeBufferBytes is divided among the runs of a merge.
-	mergeBufferBytes = 8 << 20
 	// sampledKeyCount keys determine the boundaries of a spool's parts.
 	sampledKeyCount = 1 << 13
 )
@@ -70,13 +67,12 @@ func (s *spool) divideKeys(partCount int) ([]client.Range, error) {
 // getMeanSectionBytes ignores the last section, unless that is the only one.
 func (s *spool) getMeanSectionBytes() int64 {
 	last := len(s.sections) - 1
-	return cmp.Or((s.sizeBytes-s.sections[last].content.Size())/int64(max(last, 1)), s.sizeBytes)
+	return cmp.Or((s.sizeBytes-s.sections[last].sizeBytes)/int64(max(last, 1)), s.sizeBytes)
 }
 
 // openAt returns the records from the one at position of the index.
 func (s *section) openAt(position int) io.Reader {
-	offset := int64(s.index[position])
-	return io.NewSectionReader(s.content, offset, s.content.Size()-offset)
+	return &frameReader{content: s.content, offset: int64(s.index[position])}
 }
 
 func (s *section) readIndexedKey(position int) ([]byte, error) {
@@ -86,7 +82,7 @@ func (s *section) readIndexedKey(position int) ([]byte, error) {
 }
 
 // seekKey returns a cursor at the first record that is not below key, or io.EOF.
-func (s *section) seekKey(key []byte, readBytes int) (_ *runCursor, err error) {
+func (s *section) seekKey(key []byte) (_ *runCursor, err error) {
 	position := sort.Search(len(s.index), func(position int) bool {
 		indexedKey, readErr := s.readIndexedKey(position)
 		err = cmp.Or(err, readErr)
@@ -95,7 +91,7 @@ func (s *section) seekKey(key []byte, readBytes int) (_ *runCursor, err error) {
 	if err != nil || position == len(s.index) {
 		return nil, cmp.Or(err, io.EOF)
 	}
-	cursor := &runCursor{input: bufio.NewReaderSize(s.openAt(max(position-1, 0)), readBytes)}
+	cursor := &runCursor{input: s.openAt(max(position-1, 0))}
 	for skipped := []byte(nil); err == nil; skipped, err = cursor.readRecord(skipped) {
 		if err := cursor.readKey(); err != nil || bytes.Compare(cursor.key, key) >= 0 {
 			return cursor, err
@@ -107,7 +103,7 @@ func (s *section) seekKey(key []byte, readBytes int) (_ *runCursor, err error) {
 func mergeRuns(sections []*section, keys client.Range, visit recordVisitor) error {
 	var cursors cursorHeap
 	for index, section := range sections {
-		if cursor, err := section.seekKey(keys.Start, min(indexIntervalBytes, mergeBufferBytes/len(sections))); err == nil {
+		if cursor, err := section.seekKey(keys.Start); err == nil {
 			cursor.runIndex = index
 			heap.Push(&cursors, cursor)
 		} else if !errors.Is(err, io.EOF) {
