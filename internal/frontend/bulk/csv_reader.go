@@ -126,7 +126,7 @@ func (r *csvReader) readRecord() ([]string, error) {
 		switch {
 		case err == nil:
 			r.line = r.skippedLineCount + line
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return nil, err
 		case !isParseError:
 			return nil, fmt.Errorf("read the record after line %d: %w", r.line, err)

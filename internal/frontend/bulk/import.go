@@ -1,14 +1,11 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/client"
 )
-
-const importSenderCount = 8
 
 // ImportOptions configure Import. Only ReportWarning is required.
 type ImportOptions struct {
@@ -109,13 +106,4 @@ func Import(ctx context.Context, table *client.Table, sources []Source, options 
 		return ImportResult{}, fmt.Errorf("%w; the import is incomplete, run it again", err)
 	}
 	return staged.result, nil
-}
-
-func (s *stager) writeBatches(ctx context.Context, table *client.Table, progress *Progress) error {
-	writer := startRowWriter(ctx, table, importSenderCount)
-	err := s.rows.visitRunByRun(func(record []byte, _ origin) error {
-		progress.RowCount.Add(1)
-		return writer.writeRecord(record)
-	})
-	return cmp.Or(writer.finishWrites(), err)
 }

@@ -52,7 +52,7 @@ func parseSources(options ImportOptions, sources ...Source) (rows, warnings []st
 		return nil, warnings, err
 	}
 	rowsByOrigin := map[origin]string{}
-	err := staged.rows.visitRunByRun(func(record []byte, from origin) error {
+	err := staged.rows.visitRange(client.Range{}, func(record []byte, from origin) error {
 		var decoded client.Row
 		_, err := decodeRecord(record, &decoded)
 		rowsByOrigin[from] = formatRow(decoded)

@@ -112,7 +112,7 @@ func (a *rowAssembler) yieldRow() error {
 		return nil
 	}
 	for cells := range splitCells(sortCells(a.current.Cells)) {
-		setCells(a.mutation.Reset(a.current.Key), cells, row.ServerTimestamp)
+		setCells(a.mutation.Reset(a.current.Key), cells)
 		if !a.yield(a.mutation, nil) {
 			return errStopped
 		}

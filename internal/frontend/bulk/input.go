@@ -66,7 +66,7 @@ func checkIsText(sample []byte) error {
 	case hasMagic(zipMagic), hasMagic("BZh9"), hasMagic("\xfd7zXZ"), hasMagic("7z\xbc\xaf"), hasMagic("Rar!\x1a"):
 		return errors.New("the input is a nested archive, or compressed with another method than gzip, zstd or zip; extract it first")
 	case bytes.IndexByte(firstLine, 0) >= 0:
-		return errors.New("the input is binary, expected CSV or JSON Lines; UTF-16 without a byte-order mark needs --encoding utf-16le")
+		return errors.New("the input is binary, expected CSV, JSON Lines or Parquet; UTF-16 without a byte-order mark needs --encoding utf-16le")
 	default:
 		return nil
 	}

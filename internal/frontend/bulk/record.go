@@ -11,7 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// appendRecord appends the encoding that backups and the writer's runs share.
+// appendRecord appends the encoding of a row in a spool or a batch.
 // cells is one result of splitCells. A timestamp is stored plus one, which makes
 // row.ServerTimestamp one byte.
 func appendRecord(buffer, key []byte, cells []client.Cell) []byte {
@@ -80,13 +80,9 @@ func sortCells(cells []client.Cell) []client.Cell {
 	return cells
 }
 
-// setCells adds cells to mutation. defaultTimestamp replaces row.ServerTimestamp.
-func setCells(mutation *client.Mutation, cells []client.Cell, defaultTimestamp int64) {
+func setCells(mutation *client.Mutation, cells []client.Cell) {
 	for index := range cells {
-		cell, timestamp := &cells[index], cells[index].Timestamp
-		if timestamp == row.ServerTimestamp {
-			timestamp = defaultTimestamp
-		}
-		mutation.SetAt(string(cell.Family), string(cell.Qualifier), timestamp, cell.Value)
+		cell := &cells[index]
+		mutation.SetAt(string(cell.Family), string(cell.Qualifier), cell.Timestamp, cell.Value)
 	}
 }

@@ -20,16 +20,6 @@ const (
 	sampledKeyCount = 1 << 13
 )
 
-// visitRunByRun visits each sorted run in turn, which spreads writes over the
-// key space. The records of one key keep the order in which they were added.
-func (s *spool) visitRunByRun(visit recordVisitor) error {
-	err := s.finishRuns()
-	for index := 0; index < len(s.sections) && err == nil; index++ {
-		err = mergeRuns(s.sections[index:index+1], client.Range{}, visit)
-	}
-	return err
-}
-
 // visitRange visits the records of keys by key, and then in the order in which they were added.
 func (s *spool) visitRange(keys client.Range, visit recordVisitor) error {
 	if err := s.finishRuns(); err != nil {

@@ -49,7 +49,7 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 		return err
 	}
 	var part client.Row
-	return reader.parts.visitRunByRun(func(record []byte, _ origin) error {
+	return reader.parts.visitRange(client.Range{}, func(record []byte, _ origin) error {
 		if _, err := decodeRecord(record, &part); err != nil {
 			return err
 		}

@@ -8,95 +8,37 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
-	runBytesPerSender = 2 << 20
-	maxBatchRowCount  = 1000
+	senderCount      = 8
+	maxBatchRowCount = 1000
 	// maxBatchBytes is small enough that the records of a batch fit one mutation.
 	maxBatchBytes = 256 << 10
 	// maxReusedCellCount bounds the mutations whose memory a sender keeps.
 	maxReusedCellCount = 64
-	// runCount has one run for each stage: filling, sorting and sending.
-	runCount = 3
 )
 
-// rowWriter writes rows in sorted runs. The writes of a key stay in order,
-// because a run begins after the previous one is acknowledged, and within a run
-// one sender has all records of a key.
-type rowWriter struct {
-	ctx      context.Context
-	group    *errgroup.Group
-	runBytes int
-	pending  *run
-	record   []byte
-	// The runs circulate through these channels, which can each hold all of them.
-	filledRuns, sortedRuns, emptyRuns chan *run
-}
-
-// startRowWriter returns a writer that the caller must close.
-func startRowWriter(ctx context.Context, table *client.Table, senderCount int) *rowWriter {
-	w := &rowWriter{
-		runBytes: senderCount * runBytesPerSender, pending: &run{},
-		filledRuns: make(chan *run, runCount), sortedRuns: make(chan *run, runCount), emptyRuns: make(chan *run, runCount),
-	}
-	for range runCount - 1 {
-		w.emptyRuns <- &run{}
-	}
-	w.group, w.ctx = errgroup.WithContext(ctx)
-	w.group.Go(func() error {
-		defer close(w.sortedRuns)
-		for next := range w.filledRuns {
-			next.sortRecords()
-			w.sortedRuns <- next
-		}
-		return nil
-	})
-	w.group.Go(func() error {
-		senders := make([]batchSender, senderCount)
-		for next := range w.sortedRuns {
-			if err := sendRun(w.ctx, table, next, senders); err != nil {
-				return err
-			}
-			next.resetRun()
-			w.emptyRuns <- next
-		}
-		return nil
-	})
-	return w
-}
-
-// writeRow copies source into a run. It fails some time after a write has failed.
-func (w *rowWriter) writeRow(source client.Row) error {
-	for cells := range splitCells(source.Cells) {
-		w.record = appendRecord(w.record[:0], source.Key, cells)
-		if err := w.writeRecord(w.record); err != nil {
+// writeBatches writes one sorted run after another, which spreads the writes over the key
+// space. The writes of a key stay in order, because a run begins after the previous one is
+// acknowledged, and within a run one sender has all records of a key.
+func (s *stager) writeBatches(ctx context.Context, table *client.Table, progress *Progress) error {
+	var loaded run
+	senders := make([]batchSender, senderCount)
+	for sections := range slices.Chunk(s.rows.sections, 1) {
+		loaded.resetRun()
+		if err := mergeRuns(sections, client.Range{}, func(record []byte, from origin) error {
+			loaded.addRecord(record, from)
+			return nil
+		}); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (w *rowWriter) writeRecord(record []byte) error {
-	if len(w.pending.data) >= w.runBytes {
-		select {
-		case next := <-w.emptyRuns:
-			w.filledRuns <- w.pending
-			w.pending = next
-		case <-w.ctx.Done():
-			return context.Cause(w.ctx)
+		if err := sendRun(ctx, table, &loaded, senders); err != nil {
+			return err
 		}
+		progress.RowCount.Add(int64(len(loaded.records)))
 	}
-	w.pending.addRecord(record, 0)
 	return nil
-}
-
-// finishWrites returns nil if every row that writeRow accepted is acknowledged.
-func (w *rowWriter) finishWrites() error {
-	w.filledRuns <- w.pending
-	close(w.filledRuns)
-	return w.group.Wait()
 }
 
 // sendRun gives each sender one key range of a sorted run.
@@ -150,7 +92,7 @@ func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpa
 		}
 		cellCount += len(s.decoded.Cells)
 		s.hasLargeMutation = s.hasLargeMutation || cellCount > maxReusedCellCount
-		setCells(mutation, sortCells(s.decoded.Cells), row.ServerTimestamp)
+		setCells(mutation, sortCells(s.decoded.Cells))
 	}
 	return records, nil
 }
