@@ -152,6 +152,22 @@ func TestThreeOfFiveCommitOnThreeDisks(t *testing.T) {
 	require.Equal(t, 4, c.nodes[2].serving.Load().countVoters())
 }
 
+func TestNewGroupKeepsTheExclusionThatItInherited(t *testing.T) {
+	c := startCluster(t, 5)
+	c.stopNodes(3, 4, 2)
+	c.startNodes(2)
+	c.waitUntilReady(0, 1, 2)
+	c.waitUntil("the leader has examined the silent slots", func() bool {
+		return slices.ContainsFunc([]int{0, 1, 2}, func(slot int) bool {
+			_, err := c.nodes[slot].handleExclude(t.Context(), c.nodes[slot].newRequest())
+			return err == nil
+		})
+	})
+	entry, err := metastore.GetEntry(c.getContext(), c.nodes[2], exclusionKey)
+	require.NoError(t, err)
+	require.Equal(t, metastore.EncodeValue(&pb.Exclusion{Slot: new(uint32(3)), IsPermanent: true}), entry.Value)
+}
+
 // Slots 0 and 1 both hold a proof that slot 2 is excluded. Slots 1 and 2 go on
 // without slot 0, whose proof must have lapsed by then.
 func TestIntactMajorityRestartsAfterTheLeaseOfASilentWitness(t *testing.T) {

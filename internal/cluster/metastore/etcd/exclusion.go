@@ -122,8 +122,15 @@ func (m *Member) excludeSilentSlot(ctx context.Context, answers pollResult, isPe
 	silent := answers.listSlots(isSilent)
 	slot := silent[max(0, slices.IndexFunc(silent, func(slot int) bool { return !serving.isVoter(m.config.Coordinators[slot].Name) }))]
 	stored, revision, err := serving.getExclusion(ctx)
-	if err != nil || excludesSlot(stored, slot) && (stored.IsPermanent || !isPermanent) {
+	if err != nil {
 		return err
+	}
+	// A placeholder may have the excluded slot's name. While the slot changed, no voter would be a witness.
+	if stored.Slot != nil && slices.Contains(silent, int(*stored.Slot)) {
+		slot = int(*stored.Slot)
+	}
+	if excludesSlot(stored, slot) && (stored.IsPermanent || !isPermanent) {
+		return nil
 	}
 	if err := m.confirmSilence(ctx, answers, slot); err != nil {
 		return err
