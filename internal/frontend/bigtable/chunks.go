@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 )
 
@@ -125,7 +126,7 @@ func (w *chunkWriter) growChunks(byteCount int) {
 	if w.chunks == nil {
 		w.chunks = getMessageBuffer(byteCount)
 	}
-	w.chunks = slices.Grow(w.chunks, byteCount)
+	w.chunks = bytesutil.Grow(w.chunks, byteCount)
 }
 
 func (w *chunkWriter) isGoClient() bool {
@@ -188,7 +189,7 @@ func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start,
 			chunks = protowire.AppendString(append(chunks, labelTag), cell.Label)
 		}
 	}
-	chunks = appendField(chunks, valueTag, cell.Value[start:end])
+	chunks = bytesutil.Append(binary.AppendUvarint(append(chunks, valueTag), uint64(end-start)), cell.Value[start:end])
 	if end < len(cell.Value) {
 		chunks = protowire.AppendVarint(append(chunks, valueSizeTag), uint64(len(cell.Value)))
 	} else if index == len(cells)-1 {
