@@ -100,7 +100,15 @@ func (b *mutationBatch) addEntry(index int, entry []byte) {
 	if err != nil {
 		return
 	}
-	w.err = request.Decode(payload)
+	memory, err := b.server.decodeMutation(&b.from, payload, request)
+	if memory.GetSize() > 0 {
+		defer func() {
+			b.submitGroup()
+			*request = clientrpc.MutateRequest{}
+			memory.Release()
+		}()
+	}
+	w.err = err
 	if w.err != nil {
 		return
 	}

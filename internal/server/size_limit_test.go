@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,6 +59,35 @@ func TestBatchReturnsResultsThatTogetherExceedTheLimit(t *testing.T) {
 		for _, result := range results {
 			require.Equal(t, maxSizeBytes/2+1, len(result.Cells[0].Value))
 		}
+	})
+}
+
+func TestMutationWithManyOperationsWaitsForMemory(t *testing.T) {
+	runWithSizeLimit(t, func(t *testing.T, f *fixture, budget *admission.Budget) {
+		mutation := client.NewMutation([]byte("row"))
+		for range 10_000 {
+			mutation.DeleteRow()
+		}
+		mutation.Set(family, qualifier, []byte("last"))
+		for _, sendMutation := range []func() (any, error){
+			func() (any, error) { return f.table.Mutate(t.Context(), mutation) },
+			func() (any, error) {
+				return f.table.MutateBatch(t.Context(), []*client.Mutation{newPut("row", "first"), mutation})
+			},
+		} {
+			const holdDuration = 3 * time.Second
+			holder, startTime := budget.Work.NewReservation(), time.Now()
+			holder.Resize(requestBudgetBytes / 6)
+			time.AfterFunc(holdDuration, holder.Release)
+			f.mutateRow(newPut("row", "small"))
+			require.Less(t, time.Since(startTime), holdDuration)
+			_, err := sendMutation()
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, time.Since(startTime), holdDuration)
+			require.Equal(t, "last", f.getValue("row"))
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, budget.Work.GetCounters().ReservedBytes)
 	})
 }
 

@@ -23,7 +23,7 @@ var (
 )
 
 // handleMutate hands a mutation to its region on the connection's goroutine. One that
-// must wait for the region or the lease starts again from the queue.
+// must wait for the region, the lease or memory starts again from the queue.
 func (s *Server) handleMutate(call *rpc.Call) {
 	err := s.submitMutation(caller{identity: call.GetIdentity()}, call.Payload, call.Detach)
 	switch {
@@ -45,10 +45,12 @@ func (s *Server) serveQueuedMutate(from caller, payload []byte, responder rpc.Re
 // region calls sendReply, for an applied mutation once it is durable on three machines.
 func (s *Server) submitMutation(from caller, payload []byte, detachCall func() rpc.Responder) error {
 	request := mutateRequestPool.Get().(*clientrpc.MutateRequest)
-	if len(payload) <= admission.MaxSmallBytes { // A pooled request keeps its payload alive.
+	memory, err := s.decodeMutation(&from, payload, request)
+	defer memory.Release()
+	if len(payload) <= admission.MaxSmallBytes && memory.GetSize() == 0 { // A pooled request keeps its payload and operations alive.
 		defer mutateRequestPool.Put(request)
 	}
-	if err := request.Decode(payload); err != nil {
+	if err != nil {
 		return err
 	}
 	owned, err := s.admitWrite(&from, &request.Target)
@@ -57,6 +59,22 @@ func (s *Server) submitMutation(from caller, payload []byte, detachCall func() r
 	}
 	owned.Mutate(request.ID, request.Target.Key, &request.Mutation, newPendingWrite(owned, detachCall()).onDone)
 	return nil
+}
+
+// decodeMutation reserves memory if the mutation has many operations. The caller releases it.
+func (s *Server) decodeMutation(from *caller, payload []byte, request *clientrpc.MutateRequest) (admission.Reservation, error) {
+	allowance, memory := admission.NewAllowance(inlineMemoryBytes), s.config.Budget.Work.NewReservation()
+	if err := request.DecodeCharged(payload, &allowance); err == nil || !errors.Is(err, admission.ErrExhausted) {
+		return memory, err
+	}
+	if !from.mayBlock() {
+		return memory, region.ErrWouldBlock
+	}
+	err := memory.Run(from.ctx, memoryTimeout, func() error { return request.DecodeCharged(payload, &memory) })
+	if errors.Is(err, admission.ErrExhausted) {
+		err = rpc.Errorf(rpc.CodeOverloaded, "decode a mutation: %w", err)
+	}
+	return memory, err
 }
 
 func (s *Server) admitWrite(from *caller, target *clientrpc.Target) (*ownedRegion, error) {

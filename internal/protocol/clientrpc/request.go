@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -131,11 +132,15 @@ func (r *MutateRequest) Append(buffer []byte) []byte {
 }
 
 // Decode sets the request from payload.
-func (r *MutateRequest) Decode(payload []byte) error {
+func (r *MutateRequest) Decode(payload []byte) error { return r.DecodeCharged(payload, nil) }
+
+// DecodeCharged is Decode that charges memory for the operations.
+func (r *MutateRequest) DecodeCharged(payload []byte, memory *admission.Reservation) error {
 	decoder := r.Target.decodeHeader(payload)
 	r.Target.Key = decoder.ReadBytes()
 	copy(r.ID[:], decoder.ReadFixed(row.RequestIDBytes))
-	if err := decodeLastField(&decoder, "mutate request", r.Mutation.Decode); err != nil {
+	decodeMutation := func(input []byte) ([]byte, error) { return r.Mutation.DecodeCharged(input, memory) }
+	if err := decodeLastField(&decoder, "mutate request", decodeMutation); err != nil {
 		return err
 	}
 	return r.Validate()

@@ -3,6 +3,9 @@ package row
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
 
 // ServerTimestamp as an operation's Timestamp lets the region assign it.
@@ -204,7 +207,14 @@ func appendOperations(buffer []byte, operations []Operation) []byte {
 
 // Decode reads a mutation from the start of input and returns the rest. It
 // reuses the capacity of the operation slices. It does not call Validate.
-func (m *Mutation) Decode(input []byte) ([]byte, error) {
+func (m *Mutation) Decode(input []byte) ([]byte, error) { return m.DecodeCharged(input, nil) }
+
+// OperationBytes is the memory of an operation that is decoded and sorted. Its
+// encoding may have three bytes.
+const OperationBytes = 256
+
+// DecodeCharged is Decode that first charges memory for each list of operations.
+func (m *Mutation) DecodeCharged(input []byte, memory *admission.Reservation) ([]byte, error) {
 	decoder := NewDecoder(input)
 	m.Condition = Condition{Kind: ConditionKind(decoder.ReadUvarint())}
 	if m.Condition.Kind != ConditionNone {
@@ -212,22 +222,26 @@ func (m *Mutation) Decode(input []byte) ([]byte, error) {
 		m.Condition.Value = decoder.ReadBytes()
 	}
 	var err error
-	m.Operations, err = decoder.readOperations(m.Operations[:0])
+	m.Operations, err = decoder.readOperations(m.Operations[:0], memory)
 	if err != nil {
 		return nil, err
 	}
-	m.ElseOperations, err = decoder.readOperations(m.ElseOperations[:0])
+	m.ElseOperations, err = decoder.readOperations(m.ElseOperations[:0], memory)
 	if err != nil {
 		return nil, err
 	}
 	return decoder.GetRest("mutation")
 }
 
-func (d *Decoder) readOperations(operations []Operation) ([]Operation, error) {
+func (d *Decoder) readOperations(operations []Operation, memory *admission.Reservation) ([]Operation, error) {
 	count := d.ReadCount()
 	if err := validateSize("operation count", count, 0, MaxOperationCount); err != nil {
 		return operations, err
 	}
+	if err := memory.Charge(count * OperationBytes); err != nil {
+		return operations, err
+	}
+	operations = slices.Grow(operations, count)
 	for range count {
 		kind := OperationKind(d.ReadUvarint())
 		operation := Operation{Kind: kind &^ roundsTimestampFlag, RoundsTimestamp: kind&roundsTimestampFlag != 0, Family: d.ReadBytes(), Qualifier: d.ReadBytes()}

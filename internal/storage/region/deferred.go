@@ -37,6 +37,7 @@ func (r *Region) deferWrite(original *write) error {
 	if original.mutation != nil {
 		encoded := original.mutation.Append(nil)
 		copied.mutation, copied.sizeBytes = &row.Mutation{}, len(copied.key)+len(encoded)
+		copied.sizeBytes += row.OperationBytes * (len(original.mutation.Operations) + len(original.mutation.ElseOperations))
 		if _, err := copied.mutation.Decode(encoded); err != nil {
 			return err
 		}

@@ -13,8 +13,6 @@ const (
 	chargedRowCount = 1 << 12
 	// Decoding and validating a row takes decodingCostFactor times as long as writing it.
 	decodingCostFactor = 4
-	// operationBytes is the memory of an operation that is decoded and sorted.
-	operationBytes = 256
 )
 
 // MutationReader yields the mutations of an ingestion in key order. Mutations with
@@ -96,7 +94,7 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 	}
 	retention := merge.Retention{Schema: i.schema, Now: limitExpiry(i.beginTime.timestamp, i.beginTime.expiryLimit)}
 	delta := i.combiner.BuildDelta(i.lastKey, mutation.Operations, i.beginTime.cellTimestamp, retention)
-	if scratchBytes := int64(operationBytes*len(mutation.Operations) + 2*delta.GetSize()); scratchBytes > i.scratchBytes {
+	if scratchBytes := int64(row.OperationBytes*len(mutation.Operations) + 2*delta.GetSize()); scratchBytes > i.scratchBytes {
 		i.chargeMemory(scratchBytes - i.scratchBytes)
 		i.scratchBytes = scratchBytes
 	}
