@@ -6,7 +6,9 @@ import (
 	"context"
 	"iter"
 
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
 // AggregateOptions configure [Table.Aggregate].
@@ -68,13 +70,24 @@ func (t *Table) Aggregate(ctx context.Context, keys Range, options AggregateOpti
 	}
 }
 
+type aggregation struct {
+	table     *Table
+	query     aggregate.Query
+	selection Selection
+}
+
+func (a *aggregation) appendRequest(scan *clientrpc.ScanRequest, payload []byte) []byte {
+	return (&clientrpc.AggregateRequest{Query: a.query, Scan: *scan}).Append(payload)
+}
+
 // yieldGroups merges the partial groups of adjacent pages, and yields the complete ones.
 func (a *aggregation) yieldGroups(ctx context.Context, keys Range, yield func(*aggregate.Group) bool) error {
 	if err := cmp.Or(a.query.Validate(), a.selection.Validate(), keys.Validate()); err != nil || keys.IsEmpty() {
 		return err
 	}
 	var group, next aggregate.Group
-	for encoded, err := range a.fetchChunks(ctx, keys) {
+	read := partitionedRead{table: a.table, selection: a.selection, method: rpc.MethodAggregate, appendRequest: a.appendRequest}
+	for encoded, err := range read.fetchChunks(ctx, keys) {
 		if err != nil {
 			return err
 		}

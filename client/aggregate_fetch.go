@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
@@ -22,13 +21,15 @@ const (
 	groupChunkBytes = 256 << 10
 )
 
-// aggregation divides a key range into partitions at the cached region boundaries, and
+// partitionedRead divides a key range into partitions at the cached region boundaries, and
 // reads each as a scan does. The partitions are disjoint and cover the range whatever
 // the regions are by then, so a stale boundary cannot skip or repeat a row.
-type aggregation struct {
+type partitionedRead struct {
 	table     *Table
-	query     aggregate.Query
 	selection Selection
+	// method answers the payload of appendRequest with groups, which summarize a page.
+	method        rpc.Method
+	appendRequest func(scan *clientrpc.ScanRequest, payload []byte) []byte
 }
 
 // groupChunk is the encoded groups of consecutive pages, or the error that ends a partition.
@@ -54,7 +55,7 @@ func (s serverSlot) runRequest(sendRequest func()) {
 }
 
 // fetchChunks yields the encoded groups of the pages of keys, in key order.
-func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]byte, error] {
+func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		var workers sync.WaitGroup
 		defer workers.Wait()
@@ -65,7 +66,7 @@ func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]b
 		var queue []chan groupChunk
 		for hasRest := true; hasRest || len(queue) > 0; queue = queue[1:] {
 			for hasRest && len(queue) < maxConcurrentPartitionCount {
-				serverID, err := a.findOwner(ctx, keys.Start)
+				serverID, err := p.findOwner(ctx, keys.Start)
 				if err != nil {
 					yield(nil, err)
 					return
@@ -73,13 +74,13 @@ func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]b
 				if slots[serverID] == nil {
 					slots[serverID] = make(serverSlot, 1)
 				}
-				cursor := scanCursor{table: a.table, options: ScanOptions{Selection: &a.selection}, keys: keys}
-				keys, hasRest = a.table.skipRegion(keys, false)
+				cursor := scanCursor{table: p.table, options: ScanOptions{Selection: &p.selection}, keys: keys}
+				keys, hasRest = p.table.skipRegion(keys, false)
 				if hasRest {
 					cursor.keys.End = keys.Start
 				}
 				chunks, slot := make(chan groupChunk), slots[serverID]
-				workers.Go(func() { a.readPartition(ctx, &cursor, slot, chunks) })
+				workers.Go(func() { p.readPartition(ctx, &cursor, slot, chunks) })
 				queue = append(queue, chunks)
 			}
 			for chunk := range queue[0] {
@@ -97,20 +98,20 @@ func (a *aggregation) fetchChunks(ctx context.Context, keys Range) iter.Seq2[[]b
 }
 
 // findOwner caches the region of key, and returns its server.
-func (a *aggregation) findOwner(ctx context.Context, key []byte) (serverID uint64, _ error) {
-	lookup := operation{table: a.table, ctx: ctx}
+func (p *partitionedRead) findOwner(ctx context.Context, key []byte) (serverID uint64, _ error) {
+	lookup := operation{table: p.table, ctx: ctx}
 	defer lookup.releaseContext()
 	destination, err := lookup.findRoute(clientrpc.Target{Key: key})
 	return destination.location.ServerID, err
 }
 
 // readPartition sends the groups of cursor's keys to chunks, and closes it.
-func (a *aggregation) readPartition(ctx context.Context, cursor *scanCursor, slot serverSlot, chunks chan<- groupChunk) {
+func (p *partitionedRead) readPartition(ctx context.Context, cursor *scanCursor, slot serverSlot, chunks chan<- groupChunk) {
 	defer close(chunks)
 	for isLast := false; !isLast; {
 		var chunk groupChunk
 		for !isLast && len(chunk.encoded) < groupChunkBytes {
-			slot.runRequest(func() { chunk.encoded, isLast, chunk.err = a.appendPage(ctx, cursor, chunk.encoded) })
+			slot.runRequest(func() { chunk.encoded, isLast, chunk.err = p.appendPage(ctx, cursor, chunk.encoded) })
 		}
 		chunk.identity = cursor.identity
 		select {
@@ -122,12 +123,12 @@ func (a *aggregation) readPartition(ctx context.Context, cursor *scanCursor, slo
 }
 
 // appendPage appends the groups of the next page, and advances cursor past it.
-func (a *aggregation) appendPage(ctx context.Context, cursor *scanCursor, encoded []byte) (extended []byte, isLast bool, err error) {
-	request := clientrpc.AggregateRequest{Query: a.query, Scan: cursor.newRequest(cursor.keys, aggregatePageBytes)}
-	reply, destination, err := a.table.sendRouted(ctx, rpc.MethodAggregate, request.Scan.Target, nil, nil,
+func (p *partitionedRead) appendPage(ctx context.Context, cursor *scanCursor, encoded []byte) (extended []byte, isLast bool, err error) {
+	request := cursor.newRequest(cursor.keys, aggregatePageBytes)
+	reply, destination, err := p.table.sendRouted(ctx, p.method, request.Target, nil, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
-			request.Scan.Target = target
-			return request.Append(payload)
+			request.Target = target
+			return p.appendRequest(&request, payload)
 		})
 	if err != nil {
 		return nil, true, err

@@ -42,6 +42,7 @@ func (s *Server) serveClients() {
 	port.Handle(rpc.MethodCompactScan, s.handleCompactScan)
 	port.Handle(rpc.MethodMultiScan, s.handleMultiScan)
 	port.Handle(rpc.MethodAggregate, s.handleAggregate)
+	port.Handle(rpc.MethodSampleKeys, s.handleSampleKeys)
 	port.Handle(rpc.MethodExplainGet, s.handleExplainGet)
 	port.Handle(rpc.MethodMutate, s.handleMutate)
 	port.Handle(rpc.MethodMutateBatch, s.newBatchHandler())

@@ -278,7 +278,8 @@ func (r *rowReader) sendBoundary(ctx context.Context, boundary []byte) error {
 	return r.writer.sendAlone(&bigtablepb.ReadRowsResponse{LastScannedRowKey: scannedKey})
 }
 
-// SampleRowKeys streams the end of each region, with the stored bytes before it.
+// SampleRowKeys streams the end of each region and keys inside it, with the uncompressed
+// bytes before each.
 func (s *dataService) SampleRowKeys(request *bigtablepb.SampleRowKeysRequest, stream bigtablepb.Bigtable_SampleRowKeysServer) error {
 	table, err := s.openTarget(stream.Context(), request, pb.Right_RIGHT_READ)
 	if err != nil {
@@ -288,18 +289,14 @@ func (s *dataService) SampleRowKeys(request *bigtablepb.SampleRowKeysRequest, st
 	if err != nil {
 		return err
 	}
-	regions, err := table.ListRegions(stream.Context())
+	samples, err := table.SampleKeys(stream.Context(), keys)
 	if err != nil {
 		return err
 	}
 	var offsetBytes int64
-	for _, region := range regions {
-		part := keys.Intersect(client.Range{Start: region.StartKey, End: region.EndKey})
-		if part.IsEmpty() {
-			continue
-		}
-		offsetBytes += int64(region.FileBytes + region.MemtableBytes)
-		if err := stream.Send(&bigtablepb.SampleRowKeysResponse{RowKey: part.End, OffsetBytes: offsetBytes}); err != nil {
+	for _, sample := range samples {
+		offsetBytes += int64(sample.Bytes)
+		if err := stream.Send(&bigtablepb.SampleRowKeysResponse{RowKey: sample.EndKey, OffsetBytes: offsetBytes}); err != nil {
 			return err
 		}
 	}

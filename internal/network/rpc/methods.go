@@ -26,6 +26,7 @@ const (
 	MethodListTables  Method = 18
 	MethodAdmin       Method = 20
 	MethodGetCounters Method = 21
+	MethodSampleKeys  Method = 29
 	MethodCompactScan Method = 30
 )
 
@@ -33,7 +34,6 @@ const (
 const (
 	MethodBeginTransfer    Method = 32
 	MethodContinueTransfer Method = 33
-	MethodSampleKeys       Method = 30
 )
 
 // Calls to a coordinator, in package noderpc.

@@ -169,18 +169,23 @@ func (s *skiplist) linkNode(location address, predecessors []address) {
 	}
 }
 
-// findMiddleKey returns the median of the highest level that is a fair sample.
-// It returns nil if there are fewer than two keys.
-func (s *skiplist) findMiddleKey() []byte {
-	const minSampleCount = 64
+// sampleNodes returns the highest level with minSampleCount nodes, or else all nodes,
+// and the expected number of keys per returned node.
+func (s *skiplist) sampleNodes(minSampleCount int) (sample []*node, keysPerNode uint64) {
 	head := s.getNode(address(s.head.Load()))
-	var sample []*node
 	for level := int(s.height.Load()) - 1; head != nil && level >= 0 && len(sample) < minSampleCount; level-- {
-		sample = sample[:0]
+		sample, keysPerNode = sample[:0], 1<<(2*level)
 		for current := s.getNext(head, level); current != nil; current = s.getNext(current, level) {
 			sample = append(sample, current)
 		}
 	}
+	return sample, keysPerNode
+}
+
+// findMiddleKey returns nil if there are fewer than two keys.
+func (s *skiplist) findMiddleKey() []byte {
+	const minSampleCount = 64
+	sample, _ := s.sampleNodes(minSampleCount)
 	if len(sample) < 2 {
 		return nil
 	}

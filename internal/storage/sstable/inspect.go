@@ -63,11 +63,12 @@ func (r *Reader) FindMiddleKey() ([]byte, error) {
 	if err != nil || start == end {
 		return nil, err
 	}
-	middle, err := r.locateOffset(file, start+(end-start)/2)
+	var blocks partition
+	_, position, err := r.locateOffset(file, start+(end-start)/2, &blocks)
 	if err != nil {
 		return nil, err
 	}
-	payload, err := r.loadBlock(middle, merge.AccessScan, true, validateBlock)
+	payload, err := r.loadBlock(blocks.getHandle(position), merge.AccessScan, true, validateBlock)
 	if err != nil {
 		return nil, err
 	}
@@ -99,15 +100,15 @@ func (r *Reader) findInnerKey(limit []byte) ([]byte, error) {
 	return bytes.Clone(delta.Key), nil
 }
 
-// locateOffset returns the first data block that ends after offset, or the last one.
-func (r *Reader) locateOffset(file *metadata, offset uint64) (_ handle, err error) {
-	var blocks partition
-	position := sort.Search(file.topIndex.count-1, func(position int) bool {
-		err = cmp.Or(err, r.loadPartition(file, position, merge.AccessScan, true, &blocks))
+// locateOffset finds the first data block that ends after offset, or the last one, and
+// loads its partition into blocks.
+func (r *Reader) locateOffset(file *metadata, offset uint64, blocks *partition) (partitionPosition, blockPosition int, err error) {
+	partitionPosition = sort.Search(file.topIndex.count-1, func(position int) bool {
+		err = cmp.Or(err, r.loadPartition(file, position, merge.AccessScan, true, blocks))
 		return err != nil || blocks.getHandle(blocks.count-1).getEnd() > offset
 	})
-	if err := cmp.Or(err, r.loadPartition(file, position, merge.AccessScan, true, &blocks)); err != nil {
-		return handle{}, err
+	if err := cmp.Or(err, r.loadPartition(file, partitionPosition, merge.AccessScan, true, blocks)); err != nil {
+		return 0, 0, err
 	}
-	return blocks.getHandle(sort.Search(blocks.count-1, func(position int) bool { return blocks.getHandle(position).getEnd() > offset })), nil
+	return partitionPosition, sort.Search(blocks.count-1, func(position int) bool { return blocks.getHandle(position).getEnd() > offset }), nil
 }
