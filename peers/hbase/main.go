@@ -78,7 +78,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&b.options.Directory, "dir", "", "keep the cluster's data and logs in this new `DIRECTORY` (default: a temporary one)")
 	flags.IntVar(&b.options.MemoryMiB, "memory-mib", 0, fmt.Sprintf("memory of a RegionServer plus its DataNode (default: the workload's, or %d)", defaultMemoryMiB))
 	flags.StringArrayVar(&b.options.Settings, "set", nil, "override a setting of cluster/settings.properties with `NAME=VALUE`; repeatable")
-	flags.StringSliceVar(&b.options.CollectorFlags, "collector", []string{"-XX:+UseZGC"}, "JVM `FLAGS` that select the RegionServers' garbage collector")
+	flags.StringSliceVar(&b.options.CollectorFlags, "collector", []string{"-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"}, "JVM `FLAGS` that select the RegionServers' garbage collector")
 	flags.StringArrayVar(&b.options.ServerFlags, "server-flag", nil, "pass `FLAG` to each RegionServer's JVM; repeatable")
 	flags.BoolVar(&b.isCrossCheck, "cross-check", false, "afterwards, send uniform gets at the same rate with HBase's Java client")
 	flags.StringVar(&b.masterAddress, "master", "", "the Master's `HOST:PORT`, for a generator")
