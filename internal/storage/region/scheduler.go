@@ -119,6 +119,10 @@ func (s *scheduler) scheduleJobs() {
 			s.advanceTime()
 		case result := <-s.results:
 			s.finishJob(result)
+			if result.kind == measurementJob { // These are frequent, and their results can wait for a tick.
+				s.startMeasurement(s.engine.listRegions())
+				continue
+			}
 		case <-s.engine.wakeups:
 		}
 		regions := s.engine.listRegions()
