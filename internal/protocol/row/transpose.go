@@ -22,6 +22,7 @@ const minGroupSize = 4
 type Transposer struct {
 	// elements is sorted by length, then by start.
 	elements []element
+	scratch  []element
 }
 
 // element has a length in its high half, and an offset in the payload in its low half.
@@ -30,11 +31,35 @@ type element uint32
 func (e element) getStart() int  { return int(uint16(e)) }
 func (e element) getLength() int { return int(e >> 16) }
 
+// sortElements sorts elements whose starts ascend. A comparison sort would mispredict
+// most of its branches, so the lengths below maxCountedLength get a counting sort.
+func (t *Transposer) sortElements() {
+	const maxCountedLength = 255
+	if slices.IsSorted(t.elements) {
+		return
+	}
+	var indexes [maxCountedLength + 1]uint32
+	for _, current := range t.elements {
+		indexes[min(current.getLength(), maxCountedLength)]++
+	}
+	var shorterCount uint32
+	for length, count := range &indexes {
+		indexes[length], shorterCount = shorterCount, shorterCount+count
+	}
+	t.scratch = append(t.scratch[:0], t.elements...)
+	for _, current := range t.scratch {
+		index := &indexes[min(current.getLength(), maxCountedLength)]
+		t.elements[*index] = current
+		*index++
+	}
+	slices.Sort(t.elements[indexes[maxCountedLength-1]:])
+}
+
 // iterateGroups yields the groups in their stored order. An element whose length is
 // rare is a group by itself, and has no mask.
 func (t *Transposer) iterateGroups() iter.Seq[[]element] {
 	return func(yield func([]element) bool) {
-		slices.Sort(t.elements)
+		t.sortElements()
 		for rest := t.elements; len(rest) > 0; {
 			size := 1
 			for size < len(rest) && rest[size].getLength() == rest[0].getLength() {
@@ -68,7 +93,7 @@ func iterateOffsets(mask []byte) iter.Seq[int] {
 func (t *Transposer) Reset() { t.elements = t.elements[:0] }
 
 // AddElement adds the element at offset start of the payload. Both arguments are below
-// 65536, and their sum is at least 8.
+// 65536, and their sum is at least 8. Elements are added in the order of their starts.
 func (t *Transposer) AddElement(start, length int) {
 	t.elements = append(t.elements, element(length<<16|start))
 }
