@@ -118,6 +118,8 @@ type Server struct {
 	diskFreeBytes  atomic.Int64
 	// Scans may wait for a file while they hold a slot, so replays have their own gate.
 	scanGate, replayGate *processors.Gate
+	// burstCount counts the running transfers and cuts.
+	burstCount atomic.Int32
 	// takeoverTime is when the server last prepared a failed server's regions, or nil.
 	takeoverTime atomic.Pointer[time.Time]
 
@@ -183,10 +185,18 @@ func (s *Server) GetMinProcessorCount() int {
 	// One processor of calmCount polls the network while a gate is full. Paced uploads wake
 	// at the same timer tick, and would occupy all of calmCount.
 	const calmCount, busyCount, takeoverDuration = 2, 8, 2 * time.Second
-	if start := s.takeoverTime.Load(); start != nil && time.Since(*start) < takeoverDuration || s.engine.HasIngestions() {
+	if start := s.takeoverTime.Load(); start != nil && time.Since(*start) < takeoverDuration || s.engine.HasIngestions() || s.burstCount.Load() > 0 {
 		return busyCount
 	}
 	return calmCount
+}
+
+// beginBurst raises GetMinProcessorCount until endBurst is called.
+func (s *Server) beginBurst() (endBurst func()) {
+	if s.burstCount.Add(1) == 1 {
+		processors.RequestUpdate()
+	}
+	return func() { s.burstCount.Add(-1) }
 }
 
 // GetCatalog returns the server's catalog replica.

@@ -28,7 +28,7 @@ const (
 	transferStepTimeout = time.Minute
 	// pacedTransferBytesPerSecond limits all transfers of a server while it has reads.
 	// See journal/backups.md.
-	pacedTransferBytesPerSecond = 32 << 20
+	pacedTransferBytesPerSecond = 64 << 20
 )
 
 // transferService copies the files of backups. A transfer advances by one step for each
@@ -97,6 +97,7 @@ func (s *transferService) runTransfer(from caller, payload []byte, t *transfer) 
 	if runningCount > maxTransferCount {
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "the server has %d transfers in progress", maxTransferCount)
 	}
+	defer s.server.beginBurst()()
 	request := &pb.TransferRequest{}
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "decode the transfer request: %w", err)

@@ -39,6 +39,13 @@ type disk struct {
 	bypassPageCache          bool
 	handles                  handleCache
 	readSlots, bulkReadSlots chan struct{}
+	// entrySlot admits one creation or rename. The kernel serializes them too, but its
+	// waiters spin on the directory's lock. See journal/snapshots.md.
+	entrySlot chan struct{}
+	// syncSlot admits one sync of the directory, and guards syncedRequestCount.
+	syncSlot           chan struct{}
+	syncRequestCount   atomic.Uint64
+	syncedRequestCount uint64
 
 	readCount, readBytes, writtenBytes atomic.Uint64
 	reads                              readTracker
@@ -76,6 +83,7 @@ func (r *readTracker) checkProgress() {
 func newDisk(config Config) *disk {
 	d := &disk{fs: config.FS, directory: config.Directory, bypassPageCache: config.BypassPageCache, writeStarts: map[*time.Time]struct{}{}}
 	d.readSlots, d.bulkReadSlots = make(chan struct{}, maxConcurrentReadCount), make(chan struct{}, maxBulkReadCount)
+	d.entrySlot, d.syncSlot = make(chan struct{}, 1), make(chan struct{}, 1)
 	d.handles.capacity = cmp.Or(config.MaxOpenFiles, defaultMaxOpenFiles)
 	d.handles.handles = map[fileID]*handle{}
 	d.handles.open = d.openCopy
@@ -158,7 +166,7 @@ func (d *disk) writeFile(name string, data []byte, offset int64) error {
 	return d.trackWrite(func() error {
 		open := d.fs.OpenFile
 		if offset == 0 {
-			open = d.fs.CreateFile
+			open = d.createFile
 		}
 		file, err := open(d.getPath(name))
 		if err != nil {
@@ -176,9 +184,19 @@ func (d *disk) writeFile(name string, data []byte, offset int64) error {
 	})
 }
 
+func (d *disk) createFile(path string) (vfs.File, error) {
+	d.entrySlot <- struct{}{}
+	defer func() { <-d.entrySlot }()
+	return d.fs.CreateFile(path)
+}
+
 // installCopy durably makes a synced upload the copy of id.
 func (d *disk) installCopy(uploadName string, id fileID) error {
-	err := d.trackWrite(func() error { return d.fs.RenameFile(d.getPath(uploadName), d.getPath(id.formatCopyName())) })
+	err := d.trackWrite(func() error {
+		d.entrySlot <- struct{}{}
+		defer func() { <-d.entrySlot }()
+		return d.fs.RenameFile(d.getPath(uploadName), d.getPath(id.formatCopyName()))
+	})
 	if err != nil {
 		return err
 	}
@@ -186,8 +204,22 @@ func (d *disk) installCopy(uploadName string, id fileID) error {
 	return d.syncDirectory()
 }
 
+// syncDirectory returns after a sync that began after the call. Concurrent callers share one.
 func (d *disk) syncDirectory() error {
-	return d.trackWrite(func() error { return d.fs.SyncDirectory(d.directory) })
+	requestNumber := d.syncRequestCount.Add(1)
+	return d.trackWrite(func() error {
+		d.syncSlot <- struct{}{}
+		defer func() { <-d.syncSlot }()
+		if requestNumber <= d.syncedRequestCount {
+			return nil
+		}
+		requestCount := d.syncRequestCount.Load()
+		err := d.fs.SyncDirectory(d.directory)
+		if err == nil {
+			d.syncedRequestCount = requestCount
+		}
+		return err
+	})
 }
 
 // removeFile succeeds if the file is absent afterwards.

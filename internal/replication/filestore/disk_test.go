@@ -94,3 +94,23 @@ func BenchmarkPointReadBesideBulkReads(b *testing.B) {
 		})
 	}
 }
+
+func TestCallersDuringADirectorySyncShareTheNextOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, syncCount := memfs.New(), 0
+		require.NoError(t, fs.CreateDirectory("/files"))
+		d := newDisk(Config{FS: fs, Directory: "/files"})
+		fs.SetFault(func(memfs.Operation, string) error {
+			syncCount++
+			time.Sleep(time.Second)
+			return nil
+		})
+		var callers sync.WaitGroup
+		for range 5 {
+			callers.Go(func() { assert.NoError(t, d.syncDirectory()) })
+			synctest.Wait()
+		}
+		callers.Wait()
+		require.Equal(t, 2, syncCount)
+	})
+}

@@ -33,4 +33,9 @@ var backupMutants = []mutant{
 		"frontend/backup/prune.go", "err != nil || !isPruning", "true || isPruning",
 		"frontend/backup", "BackupDoesNotReuseAFile",
 	},
+	{
+		"a shared directory sync began after each of its callers",
+		"replication/filestore/disk.go", "d.syncedRequestCount = requestCount", "d.syncedRequestCount = max(requestCount, d.syncRequestCount.Load())",
+		"replication/filestore", "CallersDuringADirectorySync",
+	},
 }
