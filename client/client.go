@@ -33,7 +33,8 @@ type Clock interface {
 type Config struct {
 	// Seeds are the host:port addresses of one or more servers.
 	Seeds []string
-	// TLS secures every connection. Nil selects plaintext.
+	// TLS secures every connection. Nil selects plaintext. For 10 s after a full handshake,
+	// connections resume its session, unless SessionTicketsDisabled is set.
 	TLS *tls.Config
 	// Timeout bounds an operation, or one page of a scan, whose context has no
 	// deadline. The default is DefaultTimeout.
@@ -69,7 +70,7 @@ func Open(config Config) (*Client, error) {
 	}
 	network := cmp.Or[Network](config.Network, transport.TCP{})
 	if config.TLS != nil {
-		network = transport.TLS{Base: network, DialConfig: config.TLS}
+		network = &transport.ResumingTLS{TLS: transport.TLS{Base: network, DialConfig: config.TLS}}
 	}
 	return &Client{
 		timeout:    cmp.Or(config.Timeout, DefaultTimeout),

@@ -1,6 +1,8 @@
 package security
 
 import (
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -45,6 +47,8 @@ type verifiedCertificate struct {
 	tls.Certificate
 	// expiry is the earliest end of validity in the certificate's chain.
 	expiry time.Time
+	// tickets holds only the key of session tickets.
+	tickets *tls.Config
 }
 
 // Load reads and verifies a certificate directory. An empty directory name returns nil.
@@ -96,7 +100,28 @@ func (c *Credentials) loadCertificate() (*verifiedCertificate, error) {
 			c.files.Certificate, pair.Leaf.Subject.OrganizationalUnit)
 	}
 	firstToExpire := slices.MinFunc(chains[0], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
-	return &verifiedCertificate{pair, firstToExpire.NotAfter}, nil
+	tickets, err := newTicketConfig(pair)
+	if err != nil {
+		return nil, fmt.Errorf("derive the session ticket key from %s: %w", c.files.Key, err)
+	}
+	return &verifiedCertificate{pair, firstToExpire.NotAfter, tickets}, nil
+}
+
+// newTicketConfig derives the key of session tickets from the private key of pair, so
+// that servers with one certificate resume each other's sessions. A forged ticket thus
+// needs a node's key, which has every right.
+func newTicketConfig(pair tls.Certificate) (*tls.Config, error) {
+	secret, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	key, err := hkdf.Key(sha256.New, secret, nil, "regiondb session ticket 1", sha256.Size)
+	if err != nil {
+		return nil, err
+	}
+	config := new(tls.Config)
+	config.SetSessionTicketKeys([][32]byte{[32]byte(key)})
+	return config, nil
 }
 
 // GetIdentity returns the identity that peers see.
@@ -130,14 +155,22 @@ func (c *Credentials) NewClientNetwork(base transport.Network) transport.Network
 	if c == nil {
 		return base
 	}
-	return transport.TLS{Base: base, DialConfig: c.NewDialConfig(), ListenConfig: c.NewListenConfig()}
+	listenConfig := c.NewListenConfig()
+	listenConfig.SessionTicketsDisabled = false
+	listenConfig.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		return c.current.Load().tickets.EncryptTicket(state, session)
+	}
+	listenConfig.UnwrapSession = func(ticket []byte, state tls.ConnectionState) (*tls.SessionState, error) {
+		return c.current.Load().tickets.DecryptTicket(ticket, state)
+	}
+	return transport.TLS{Base: base, DialConfig: c.NewDialConfig(), ListenConfig: listenConfig}
 }
 
 // NewDialConfig returns the configuration for calling a node, or nil.
 func (c *Credentials) NewDialConfig() *tls.Config {
 	config := c.newConfig(tls.NoClientCert)
 	if config != nil {
-		config.ServerName, config.VerifyConnection = NodeServerName, requireNode
+		config.ServerName, config.VerifyConnection, config.SessionTicketsDisabled = NodeServerName, requireNode, false
 	}
 	return config
 }
