@@ -89,10 +89,7 @@ func (r *router) loadRoute(ctx context.Context, tableName string, target clientr
 			Table: tableName, Key: bytes.Clone(target.Key), Before: target.Before,
 			MinVersion: cache.tables[tableName].version, ClusterId: cache.clusterID,
 		}
-		err := r.callAnyServer(ctx, lookupAttemptTimeout, func(ctx context.Context, connection *rpc.Client) error {
-			return r.loadBatch(ctx, connection, request)
-		})
-		if err != nil {
+		if err := r.loadBatch(ctx, request); err != nil {
 			return route{}, err
 		}
 		if r.cache.Load().tables[tableName].id != cache.tables[tableName].id {
@@ -101,12 +98,38 @@ func (r *router) loadRoute(ctx context.Context, tableName string, target clientr
 	}
 }
 
-func (r *router) loadBatch(ctx context.Context, connection *rpc.Client, request *pb.LoadRoutesRequest) error {
-	r.requestCount.Add(1)
-	update, err := clientrpc.LoadRoutes.Call(ctx, connection, request)
-	if err != nil {
-		return r.absorbClusterIDError(request.ClusterId, err)
-	}
+// loadBatch lets an attempt continue after its timeout, beside the next one. In a
+// cold start every new connection is slow, and the oldest attempt is the nearest to its end.
+func (r *router) loadBatch(ctx context.Context, request *pb.LoadRoutesRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	updates := make(chan *pb.RouteUpdate)
+	return r.callAnyServer(ctx, lookupAttemptTimeout, func(attemptContext context.Context, connection *rpc.Client) error {
+		failure := make(chan error, 1)
+		r.requestCount.Add(1)
+		go func() {
+			update, err := clientrpc.LoadRoutes.Call(ctx, connection, request)
+			if err != nil {
+				failure <- err
+				return
+			}
+			select {
+			case updates <- update:
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case update := <-updates:
+			return r.applyBatch(request, update)
+		case err := <-failure:
+			return r.absorbClusterIDError(request.ClusterId, err)
+		case <-attemptContext.Done():
+			return &rpc.TransportError{Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Err: attemptContext.Err()}
+		}
+	})
+}
+
+func (r *router) applyBatch(request *pb.LoadRoutesRequest, update *pb.RouteUpdate) error {
 	return r.updateCache(func(next *locationCache) error {
 		if next.clusterID != request.ClusterId {
 			return nil
