@@ -135,6 +135,7 @@ func requireKillMeasured(t *testing.T, result *report.Report) {
 	fault := result.Faults[0]
 	require.Len(t, fault.Nodes, 1)
 	require.InEpsilon(t, 2000, fault.ReadUnavailableMilliseconds, 0.1)
+	require.Equal(t, fault.ReadUnavailableMilliseconds, fault.AffectedReadMaxMilliseconds)
 	require.InEpsilon(t, 2000, fault.WriteUnavailableMilliseconds, 0.1)
 	require.Zero(t, fault.UnaffectedReadP99Milliseconds)
 	require.InEpsilon(t, 400/8, fault.AffectedReadRate, 0.25)

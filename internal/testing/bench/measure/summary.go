@@ -65,6 +65,7 @@ type SecondSummary struct {
 // WindowSummary covers the single-row requests scheduled in one Window.
 type WindowSummary struct {
 	MaxReadLatency, MaxWriteLatency          time.Duration
+	MaxAffectedReadLatency                   time.Duration
 	UnaffectedReads                          Histogram
 	AffectedReadCount, AffectedSlowReadCount int64
 }
@@ -126,7 +127,7 @@ func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
 	if !isRead && !isWrite {
 		return WindowSummary{}
 	}
-	var maxLatency time.Duration
+	var maxLatency, maxAffectedLatency time.Duration
 	var affectedCount, affectedSlowCount int64
 	unaffected := newDenseHistogram()
 	for sample, latency := range l.iterateSamples(0) {
@@ -138,6 +139,7 @@ func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
 			maxLatency = max(maxLatency, latency)
 			if window.isAffected(int(sample.meter)) {
 				affectedCount++
+				maxAffectedLatency = max(maxAffectedLatency, latency)
 			} else {
 				unaffected.recordLatency(latency, 1)
 			}
@@ -147,7 +149,7 @@ func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
 		return WindowSummary{MaxWriteLatency: maxLatency}
 	}
 	return WindowSummary{
-		MaxReadLatency: maxLatency, UnaffectedReads: unaffected.exportHistogram(),
+		MaxReadLatency: maxLatency, MaxAffectedReadLatency: maxAffectedLatency, UnaffectedReads: unaffected.exportHistogram(),
 		AffectedReadCount: affectedCount, AffectedSlowReadCount: affectedSlowCount,
 	}
 }
@@ -184,6 +186,7 @@ func (s *OperationSummary) mergeSummary(other *OperationSummary) {
 
 func (s *WindowSummary) mergeSummary(other WindowSummary) {
 	s.MaxReadLatency = max(s.MaxReadLatency, other.MaxReadLatency)
+	s.MaxAffectedReadLatency = max(s.MaxAffectedReadLatency, other.MaxAffectedReadLatency)
 	s.MaxWriteLatency = max(s.MaxWriteLatency, other.MaxWriteLatency)
 	s.UnaffectedReads.Merge(other.UnaffectedReads)
 	s.AffectedSlowReadCount += other.AffectedSlowReadCount

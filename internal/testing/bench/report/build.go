@@ -129,6 +129,7 @@ func (r *Report) addFaults(trial *Trial) {
 			ReadUnavailableMilliseconds:   toMilliseconds(window.MaxReadLatency),
 			WriteUnavailableMilliseconds:  toMilliseconds(window.MaxWriteLatency),
 			UnaffectedReadP99Milliseconds: window.UnaffectedReads.GetPercentiles().P99Milliseconds,
+			AffectedReadMaxMilliseconds:   toMilliseconds(window.MaxAffectedReadLatency),
 			AffectedReadRate:              float64(window.AffectedReadCount) / max(measuredSeconds, 1e-3),
 			CatalogRequestCount:           int64(trial.History.GetFaultIncreases(start, end)[driver.CatalogRequestCount]),
 		})

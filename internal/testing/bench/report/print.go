@@ -26,8 +26,8 @@ func (r *Report) Print(output io.Writer) {
 			fault.Action, subject, fault.AtSeconds, fault.ReadUnavailableMilliseconds, fault.WriteUnavailableMilliseconds,
 			fault.UnaffectedReadP99Milliseconds, fault.CatalogRequestCount)
 		if fault.ResidentMiB > 0 {
-			fmt.Fprintf(output, "  %d slow reads of its regions; it had %.0f MiB resident and %.0f MiB of unflushed log\n",
-				fault.AffectedSlowReadCount, fault.ResidentMiB, fault.UnflushedLogMiB)
+			fmt.Fprintf(output, "  %d slow reads of its regions, the longest %.0f ms; it had %.0f MiB resident and %.0f MiB of unflushed log\n",
+				fault.AffectedSlowReadCount, fault.AffectedReadMaxMilliseconds, fault.ResidentMiB, fault.UnflushedLogMiB)
 		}
 	}
 	if counts := r.ReroutedScanCounts; counts != (driver.Reroutes{}) {

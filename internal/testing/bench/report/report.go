@@ -113,6 +113,8 @@ type Fault struct {
 	ReadUnavailableMilliseconds   float64 `json:"read_unavailable_ms"`
 	WriteUnavailableMilliseconds  float64 `json:"write_unavailable_ms"`
 	UnaffectedReadP99Milliseconds float64 `json:"unaffected_read_p99_ms"`
+	// AffectedReadMaxMilliseconds leaves the stalls of other servers out of ReadUnavailableMilliseconds.
+	AffectedReadMaxMilliseconds float64 `json:"affected_read_max_ms"`
 	// AffectedReadRate is the rate of single-row reads on the faulted nodes.
 	AffectedReadRate    float64 `json:"affected_read_rate"`
 	CatalogRequestCount int64   `json:"catalog_request_count"`
