@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// cutBatchSize regions flush at once, and store their parts in one transaction.
-	cutBatchSize = 4
+	// cutFlushConcurrency regions flush at once. More delay reads and writes.
+	cutFlushConcurrency = 6
+	// cutBatchSize regions store their parts in one transaction.
+	cutBatchSize = 16
 	// cutBatchConcurrency overlaps the flushes of one batch with the transaction of another.
 	cutBatchConcurrency = 2
 	// maxPartAttemptCount bounds the conflicts with compactions and repairs.
@@ -27,10 +29,11 @@ const (
 // tableCut is one owner's share of an attempt to cut a table. One goroutine runs all its
 // steps, so a hold has either timed out or still holds when the memtables freeze.
 type tableCut struct {
-	owner   *incarnation
-	request *pb.CutRegionsRequest
-	abort   context.CancelFunc
-	cuts    []region.Cut
+	owner      *incarnation
+	request    *pb.CutRegionsRequest
+	abort      context.CancelFunc
+	cuts       []region.Cut
+	flushSlots chan struct{}
 	// steps carries each step after the first, and completions the success of each but the last.
 	steps       chan pb.CutRegionsRequest_Step
 	completions chan struct{}
@@ -70,7 +73,8 @@ func (n *incarnation) findOrStartCut(request *pb.CutRegionsRequest) *tableCut {
 	ctx, cancel := context.WithTimeout(n.ctx, noderpc.CutStoreTimeout)
 	cut := &tableCut{
 		owner: n, request: request, abort: cancel, cuts: make([]region.Cut, len(request.Regions)),
-		steps: make(chan pb.CutRegionsRequest_Step), completions: make(chan struct{}), ended: make(chan struct{}),
+		flushSlots: make(chan struct{}, cutFlushConcurrency),
+		steps:      make(chan pb.CutRegionsRequest_Step), completions: make(chan struct{}), ended: make(chan struct{}),
 	}
 	n.cuts[request.SnapshotRevision] = cut
 	n.tasks.Go(func() {
@@ -92,6 +96,7 @@ func visitCuts(cuts []region.Cut, visit func(*region.Cut)) {
 }
 
 func (c *tableCut) runSteps(ctx context.Context) error {
+	defer c.owner.server.beginBurst()()
 	isDropped, err := c.prepareRegions(ctx)
 	if err != nil {
 		return err
@@ -168,7 +173,11 @@ func (c *tableCut) storeBatch(ctx context.Context, start, end int) error {
 	defer visitCuts(c.cuts[start:end], (*region.Cut).Release)
 	var flushes errgroup.Group
 	visitCuts(c.cuts[start:end], func(cut *region.Cut) {
-		flushes.Go(func() error { return cut.FlushMemtable(ctx) })
+		c.flushSlots <- struct{}{}
+		flushes.Go(func() error {
+			defer func() { <-c.flushSlots }()
+			return cut.FlushMemtable(ctx)
+		})
 	})
 	if err := flushes.Wait(); err != nil {
 		return err
