@@ -11,7 +11,7 @@ import (
 )
 
 // Flush returns when every earlier write is in a committed file.
-func (r *Region) Flush(ctx context.Context) error { return r.flushMemtables(ctx, false) }
+func (r *Region) Flush(ctx context.Context) error { return r.flushMemtables(ctx, true) }
 
 func (r *Region) flushMemtables(ctx context.Context, isPaced bool) error {
 	if err := r.acquireLock(ctx, r.flushLock); err != nil {
