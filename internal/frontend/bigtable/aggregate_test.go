@@ -116,5 +116,9 @@ func TestAddToCellAppliesOnce(t *testing.T) {
 			require.NoError(t, f.mutateRow(ctx, "k1", write+`idempotency { token: "12345678" }`))
 		}
 		require.Equal(t, []int64{2}, f.readIntegers())
+
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", deleteText+write))
+		require.NoError(t, f.mutateRow(ctx, "k1", deleteText))
+		requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(withAttempt(ctx, 1), "k1", deleteText+write))
 	})
 }

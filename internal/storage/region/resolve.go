@@ -67,6 +67,10 @@ func (e *Engine) resolveMutation(
 	}
 	state := resolver{schema: set.schema, now: now, expiryTime: expiryTime, columns: newColumnSet()}
 	for _, selection := range selectDependencies(mutation) {
+		// A read of a time range visits every version, but most inputs are for the newest.
+		if !selection.TimeRange.IsUnbounded() && !state.columns.hasVersionAfter(selection.Columns, selection.TimeRange.Start) {
+			continue
+		}
 		state.columns.addColumns(selection.Columns)
 		if len(selection.Columns) > row.MaxSelectorCount {
 			selection.Columns = nil
@@ -109,8 +113,8 @@ func computeConditionDigest(condition *row.Condition, readRow func(*row.Selectio
 	return selected.GetDigest(), err
 }
 
-// selectDependencies returns the reads of the versions that the resolver needs: all of
-// a column with a deleted time range, those that AddToCell names, or else the newest.
+// selectDependencies returns the reads of the versions that the resolver needs, in this
+// order: the newest, all of a column with a deleted time range, and those that AddToCell names.
 func selectDependencies(mutation *row.Mutation) []*row.Selection {
 	newest, all := &row.Selection{MaxVersions: 1}, &row.Selection{}
 	aggregated := &row.Selection{TimeRange: row.TimeRange{Start: math.MaxInt64}}
@@ -126,7 +130,7 @@ func selectDependencies(mutation *row.Mutation) []*row.Selection {
 			case operation.Kind == row.DeleteColumn:
 				all.Columns = append(all.Columns, operation.GetColumn())
 			case operation.Kind == row.AddToCell:
-				aggregated.Columns = append(aggregated.Columns, operation.GetColumn())
+				newest.Columns, aggregated.Columns = append(newest.Columns, operation.GetColumn()), append(aggregated.Columns, operation.GetColumn())
 				aggregated.TimeRange.Start, maxTimestamp = min(aggregated.TimeRange.Start, operation.Timestamp), max(maxTimestamp, operation.Timestamp)
 			default:
 				newest.Columns = append(newest.Columns, operation.GetColumn())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/google/btree"
 
@@ -75,6 +76,13 @@ func (s *columnSet) loadRow(current *row.Row) error {
 // findColumn returns nil if the mutation does not depend on column.
 func (s *columnSet) findColumn(column row.Column) *columnVersions {
 	return s.byName[[2]string{string(column.Family), string(column.Qualifier)}]
+}
+
+func (s *columnSet) hasVersionAfter(columns []row.Column, timestamp int64) bool {
+	return slices.ContainsFunc(columns, func(column row.Column) bool {
+		newest, _ := s.findColumn(column).versions.Max()
+		return newest.timestamp > timestamp
+	})
 }
 
 func (s *columnSet) insertVersion(column *columnVersions, version cellVersion) {
