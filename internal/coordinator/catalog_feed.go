@@ -2,8 +2,8 @@ package coordinator
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,12 +42,14 @@ func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, e
 	return f.getEncoder(request.SinceVersion)()
 }
 
-// delayUnlessUrgent holds a delta for a random time that grows with the cluster, so that the
+// delayUnlessUrgent holds a delta for a time that grows with the cluster, so that the
 // replies to all servers do not delay a recovery. It returns early once client requests may be
 // waiting for the delta: after a failover, or a change of the caller's regions.
 func (f *catalogFeed) delayUnlessUrgent(ctx context.Context, request *pb.PollCatalogRequest) {
 	maxDelay := f.tracker.directory.ScaleInterval(noderpc.DeltaSpacing, noderpc.DeltaSpacing)
-	ctx, cancel := context.WithTimeout(ctx, maxDelay-rand.N(maxDelay/2))
+	// The id spreads the callers over the second half of maxDelay, and keeps a simulation repeatable.
+	const slotCount = 61
+	ctx, cancel := context.WithTimeout(ctx, maxDelay-maxDelay/2*time.Duration(request.ServerId%slotCount)/slotCount)
 	defer cancel()
 	isUrgent := func(c clusterView) bool {
 		caller := c.lifetimes[c.catalog.GetServer(request.ServerId).GetIncarnation()]

@@ -117,6 +117,9 @@ func Start(t *testing.T, options Options) *Cluster {
 		c.StartCoordinator(slot.Name)
 	}
 	for number := 1; number <= options.ServerCount; number++ {
+		// A server's id is a metastore revision, and selects its copysets. The commits of the
+		// earlier nodes end first, so that every run has the same ids.
+		time.Sleep(20 * time.Millisecond)
 		c.StartServer(fmt.Sprint("server-", number))
 	}
 	return c
