@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
-	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -113,7 +112,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 		begin.responder.ReplyError(translateError(err))
 		return
 	}
-	processors.RequestUpdate()
+	defer s.server.beginBurst()() // Paced uploads wake at one timer tick, and would occupy both calm processors.
 	key := uploadKey{owned, ingestion.UploadID}
 	started := &upload{ingestion: ingestion, steps: make(chan *uploadStep), ended: make(chan struct{})}
 	s.uploads.Store(key, started)

@@ -182,10 +182,9 @@ func (s *Server) ListGates() []*processors.Gate {
 // After a takeover, the requests that waited for it arrive together and miss the
 // cache, which is over before a measurement of the load could react.
 func (s *Server) GetMinProcessorCount() int {
-	// One processor of calmCount polls the network while a gate is full. Paced uploads wake
-	// at the same timer tick, and would occupy all of calmCount.
+	// One processor of calmCount polls the network while a gate is full.
 	const calmCount, busyCount, takeoverDuration = 2, 8, 2 * time.Second
-	if start := s.takeoverTime.Load(); start != nil && time.Since(*start) < takeoverDuration || s.engine.HasIngestions() || s.burstCount.Load() > 0 {
+	if start := s.takeoverTime.Load(); start != nil && time.Since(*start) < takeoverDuration || s.burstCount.Load() > 0 {
 		return busyCount
 	}
 	return calmCount

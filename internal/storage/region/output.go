@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -58,7 +60,10 @@ func (o *outputFile) releaseFile() {
 func (r *Region) writeFile(ctx context.Context, job *fileJob) (*outputFile, error) {
 	sink := r.newRowSink(ctx, job.set.manifest, job.isPaced)
 	defer sink.abortFile()
-	sink.rewriter, sink.isCompaction, sink.chargesBuffers = job.rewriter, job.isCompaction, true
+	sink.rewriter, sink.chargesBuffers = job.rewriter, true
+	if job.isCompaction {
+		sink.kindLimiter = sink.pacer.compactionLimiter
+	}
 	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), r.getRetention(job), sink); err != nil {
 		return nil, err
 	}
@@ -136,12 +141,13 @@ type rowSink struct {
 	expiries    *expirySampler
 	memory      jobMemory
 	// chargesBuffers is false for an ingestion, which charges its own.
-	chargesBuffers        bool
-	isPaced, isCompaction bool
-	sliceStartTime        time.Time
-	slicedBytes           int
-	hasRows               bool
-	rangeTombstones       []row.Range
+	chargesBuffers  bool
+	isPaced         bool
+	kindLimiter     *rate.Limiter
+	sliceStartTime  time.Time
+	slicedBytes     int
+	hasRows         bool
+	rangeTombstones []row.Range
 }
 
 func (r *Region) newRowSink(ctx context.Context, manifest *pb.Manifest, isPaced bool) *rowSink {
@@ -205,7 +211,7 @@ func (s *rowSink) paceBytes(byteCount int) {
 		s.memory.setBufferBytes(jobBufferBytes + s.GetIndexMemoryBytes())
 	}
 	if s.isPaced {
-		s.sliceStartTime = s.pacer.finishSlice(s.sliceStartTime, s.isCompaction)
+		s.sliceStartTime = s.pacer.finishSlice(s.sliceStartTime, s.kindLimiter)
 	}
 }
 

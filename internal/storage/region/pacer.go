@@ -21,6 +21,8 @@ const (
 	minCompactionTime = time.Second / 16
 	debtBytesPerCore  = 16 << 30
 	urgentFileCount   = 14
+	// Ingestions together get ingestionTime of each second; see journal/ingestion.md.
+	ingestionTime = time.Second / 2
 	// pacedTickCount is the number of ticks after a read for which jobs are paced.
 	pacedTickCount = 2
 )
@@ -29,12 +31,15 @@ const (
 // reads. The Go scheduler polls the network promptly only when a thread has
 // nothing to run, so the jobs must all sleep at times; yielding is not enough.
 type pacer struct {
-	limiter, compactionLimiter *rate.Limiter
-	remainingTickCount         atomic.Int32
+	limiter, compactionLimiter, ingestionLimiter *rate.Limiter
+	remainingTickCount                           atomic.Int32
 }
 
 func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(getPacedRate(), int(maxSliceTime)), compactionLimiter: rate.NewLimiter(rate.Limit(minCompactionTime), int(maxSliceTime))}
+	newLimiter := func(limit rate.Limit) *rate.Limiter { return rate.NewLimiter(limit, int(maxSliceTime)) }
+	return &pacer{
+		limiter: newLimiter(getPacedRate()), compactionLimiter: newLimiter(rate.Limit(minCompactionTime)), ingestionLimiter: newLimiter(rate.Limit(ingestionTime)),
+	}
 }
 
 func getPacedRate() rate.Limit {
@@ -49,9 +54,6 @@ func (p *pacer) noteRead() {
 
 // HasReads reports whether a region has answered a read within about a second.
 func (e *Engine) HasReads() bool { return e.pacer.remainingTickCount.Load() > 0 }
-
-// HasIngestions reports whether an Ingestion is open.
-func (e *Engine) HasIngestions() bool { return e.ingestionBytes.Load() > 0 }
 
 func (p *pacer) advanceTick() {
 	p.limiter.SetLimit(getPacedRate()) // the number of processors follows the load
@@ -75,13 +77,13 @@ func (p *pacer) followDebt(regions []*Region) {
 }
 
 // finishSlice charges the slice that began at startTime, sleeps until the next
-// one may begin, and returns that time.
-func (p *pacer) finishSlice(startTime time.Time, isCompaction bool) time.Time {
+// one may begin, and returns that time. kindLimiter is nil, or that of the job's kind.
+func (p *pacer) finishSlice(startTime time.Time, kindLimiter *rate.Limiter) time.Time {
 	if now := time.Now(); p.remainingTickCount.Load() > 0 {
 		cost := int(min(now.Sub(startTime), maxSliceTime))
 		delay := p.limiter.ReserveN(now, cost).DelayFrom(now)
-		if isCompaction {
-			delay = max(delay, p.compactionLimiter.ReserveN(now, cost).DelayFrom(now))
+		if kindLimiter != nil {
+			delay = max(delay, kindLimiter.ReserveN(now, cost).DelayFrom(now))
 		}
 		time.Sleep(delay)
 	}
