@@ -64,11 +64,23 @@ The 23 s are the price of the exclusion: without one, Raft would elect a leader 
 
 A clean restart of one of the two during that wait removed their proof, and the cluster needed an operator; `verify` found it. The stop now waits, for at most 25 s, until they have started the new group. Storing the proof instead would not work, because the disk that holds it may be an old one.
 
+## A voter that stopped cleanly
+
+With C excluded and B stopped by SIGTERM, the return of C needed an operator. A held every write, but B might have been a witness behind a cut, which could later seed a second group with A on an old disk. A stopping voter now announces its Raft member id after etcd has stopped (512453b). If every witness has heard that, and has no change of the members since, the silent slots are too few for case 3, and the excluded slot completes the majority at once.
+
+With that step the model finds no loss in 4.6 million states of three slots and nine steps, or in 5.3 million of five slots and six steps. If the announcement outlasts the slot's next admission, it finds one in seven steps.
+
+After a crash there is no announcement, and no rule can replace it. A cannot tell "B has crashed" from "B is cut off", and in the second case B must be able to go on when A returns from a reboot of any length. Only one of the two can recover unaided.
+
+## A needless change of the exclusion
+
+The test with two of five slots absent failed about once in 40 runs on a busy machine, as an outage that needed an operator. A new group gave its placeholder the name of the excluded slot, so the leader excluded the other absent slot, and a crash during that change left no witness. The leader now keeps an exclusion while its slot is silent (015dbf0). All 150 further runs passed.
+
 ## What still waits
 
 - Two crashes so close together that no exclusion was committed. The survivor cannot tell that from having been cut off while the others wrote.
 - A silent coordinator, and a crash of another that lasts longer than the lease.
-- The excluded slot returns while a voter that is bound permanently is absent. The status then says that nothing is lost.
+- The excluded slot returns while a voter that is bound permanently has crashed or is cut off. The status then says that nothing is lost.
 - A power loss with a server absent. Its logs could be decided from two copies under the assumption above, but the servers promise more: they survive two damaged disks.
 
 `status` exits with status 1 when there is no leader, although it answers. Its counts are then zeros that mean "unknown", and a script that waits for zero unavailable regions must not go on.

@@ -2,7 +2,7 @@
 
 ## Decision
 
-Package `admission` charges frames, working memory and unsent replies to one budget, divided by size class. The engine charges a read as it goes; a read that cannot grow releases everything, waits in order and starts again. A small cached get touches no shared state: it runs against a fixed allowance. [docs/memory.md](../docs/memory.md) has the rules and the current figures.
+Package `admission` charges frames, working memory and unsent replies to one budget, divided by size class. The engine charges a read as it goes; a read that cannot grow releases everything, waits in order and starts again. A small cached get touches no shared state: it runs against a fixed allowance. A request or row above an eighth of the budget less 64 MiB is refused. [docs/memory.md](../docs/memory.md) has the rules and the current figures.
 
 ## Problem
 
@@ -57,9 +57,41 @@ With a full cache; no server was fenced in any.
 
 On a server with an empty cache, 30 connections stalled inside a 64 MiB frame added 65 MiB and were closed within 7 s. Of 19,000 idle plaintext connections it accepted 16,384, which added 117 MiB.
 
+## Small budgets
+
+A request above its class's capacity ran alone, at any size. Below 512 MiB the cache had too little to give up for that. These copies were removed (17bf58e):
+
+| Where | Before | Now |
+| --- | --- | --- |
+| Write | Frame, delta, record, fragments and memtable | The log reads its fragments from the record, and the delta is freed first: three |
+| Read of an uncompressed value | The stored block and its payload | One buffer |
+| Flush or compaction | An output buffer for S2 of the value's size | It gives up after 1 MiB without a gain |
+| Merge of a cell that many files have | One value per file | One value; the others keep their names, and are read again if they survive |
+| Overwrite in the memtable | A fold of all versions | No fold above 2 MiB |
+| Recovery | Up to 256 MiB of cached log | At most half of the engine's share |
+
+An append now holds its reservation until its reply, the Bigtable port's overdrafts shrink the cache too, and the cache shrinks at once instead of at the next tick. Decoded operations are charged (6436ca3): 100 mutations of 100,000 operations took 309 MiB of 256 before, and 248 after.
+
+A write, a read and a background job can still overlap, with about three copies each. One lock for all three would permit twice the size, but a client that reads slowly would then hold up flushes, and so every write. Hence the limit of an eighth. A put of 16 MB alone would probably fit into 128 MiB; together with its reads and compactions it does not.
+
+Peak resident MiB in `BenchmarkCostlyLoad` for budgets of 128, 256 and 512 MiB, one run each on a shared machine:
+
+| Load | 2295c7a | 6436ca3 |
+| --- | --- | --- |
+| `put_16MB` | 231 / 263 / 509 | 108 refused / 254 / 507 |
+| `put_largest` | 135 / 297 / 522 | 127 / 255 / 503 |
+| `overwrite_largest` | 182 / 327 / 505 | 128 / 252 / 505 |
+| `get_48MB` | 201 / 289 / 535 | 129 refused / 251 refused / 507 |
+| `all_largest` | 181 / 350 / 537 | 144 / 301 / 514 |
+| `append_1MB` | 239 / 247 / 502 | 133 refused / 263 / 505 |
+| `stalled_frames` | 148 / 231 / 461 | 112 / 234 / 456 |
+
+The other 19 loads reached at most 132, 268 and 509 MiB. Before the delta was freed early, `all_largest` once reached 149 and 322. In its heap profile, 223 MiB of 256 were live: three memtable rows, and the copies of one write, one read and one flush.
+
 ## Limits
 
 - Requests in the largest class run one at a time on a small server, even when cores are idle.
-- Flushes and compactions are estimated, not charged. With 128 MiB, puts of 16 MB reached 377 MiB, because the cache has too little to give up.
+- Flushes and compactions are estimated, not charged.
+- A refused frame of a batch fails its small entries with the large one.
 - A connection's own memory, and about 256 KiB of its unread inline replies, are bounded only by the connection limit and the stall timeout.
 - A record of many megabytes delayed the records behind it, until the log interleaved [fragments](large-records.md).

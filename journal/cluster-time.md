@@ -33,6 +33,15 @@ The first adapter kept microsecond server timestamps in `MILLIS` tables, because
 
 A finer explicit timestamp is refused, since truncation would silently fold versions. That broke the restore of older backups, which hold such cells, so a restore sets the granularity last.
 
+In a `MICROS` table, an increment still hid a following `Set(bigtable.Now())` 26 times in 1,000. The adapter's increments and appends now round down (75b494f), unless the column has a later version, which they would otherwise replace. Two wider rules were rejected by reasoning, because each loses a version that such a table keeps today:
+
+| Rule | What it loses |
+| --- | --- |
+| Round every server timestamp | The first of two writes in one millisecond |
+| Let a whole-millisecond write supersede the rest of its millisecond | A newer cell of a caller with a microsecond clock, one of whose 1,000 timestamps looks rounded |
+
+So `Set` with a server timestamp can still hide a `Set(bigtable.Now())` of the same millisecond there.
+
 ## Leases during a suspend
 
 Go's monotonic clock stops in a suspend, and Go has no vDSO access to `CLOCK_BOOTTIME`. A suspend changes the difference between the wall clock and the monotonic one, and `time.Now` returns both. So the suspended time is cached, and measured again only when that difference moves by a millisecond.

@@ -1,6 +1,6 @@
 # Large records in a shared log
 
-**Decision.** A payload above 2 MiB enters the log in fragments of 512 KiB, of which four may be unacknowledged. Other regions' records pass between them. The same region's later records wait behind the last one.
+**Decision.** A payload above 2 MiB enters the log in fragments of 512 KiB, of which four may be unacknowledged. Other regions' records pass between them. The same region's later records wait behind the last one. Large values are copied in steps of 256 KiB (`bytesutil`), so that they stop no other goroutine.
 
 ## Problem
 
@@ -19,7 +19,7 @@ A standby takes the records below a position from its feed and the rest from the
 
 ## Figures
 
-`go test ./internal/testing/integration -run '^$' -bench LargePut -benchtime 10x`: three servers on one disk, one caller of 32 MB puts, and up to 500 small puts a second to another table. Two alternating runs on a shared machine with a load average of 118:
+`BenchmarkLargePut`, which `BenchmarkCostlyLoad` has replaced: three servers on one disk, one caller of 32 MB puts, and up to 500 small puts a second to another table. Two alternating runs on a shared machine with a load average of 118:
 
 | | Small put p50, ms | Small put p99, ms | Large puts, MB/s |
 | --- | --- | --- | --- |
@@ -33,4 +33,22 @@ Three alternating runs of 12 puts at 22e6c48, on an idle virtual machine with 32
 | Whole records | 17–20 | 125–175 | 127–138 |
 | Fragments | 4.5–5.2 | 104–120 | 137–163 |
 
-**The limit of 50 ms is still missed.** The cause was not isolated. The candidates are the flushes of these rows, which share the one disk with three journals, and the copies of a whole payload outside the log.
+## What delayed other tables
+
+The limit of 50 ms was still missed, and the log or the disk was suspected. But the other table's gets were as late as its puts. The runtime cannot preempt one copy of 32 MB into fresh pages. That occupies one of an idle server's two processors, and a garbage collection, which such an allocation tends to start, stops the rest until the copy ends.
+
+The other table's put p99 in ms, from `BenchmarkCostlyLoad/512`. Two alternating runs each, on 12 reserved cores of a shared machine, and on 6 for the versions:
+
+| Build | 12 puts of 32 MB | 32 gets of 48 MB | Writing and compacting 10 million versions |
+| --- | --- | --- | --- |
+| 2295c7a, on disk | 52, 119 | 56, 156 | 74, 84 |
+| 6436ca3, on disk | 36, 23 | 20, 16 | 18, 22 |
+| 6436ca3 with whole copies, files in memory | 160, 82 | 258, 107 | |
+| 6436ca3, files in memory | 12, 23 | 14, 13 | |
+
+The last two rows isolate the steps. Two further causes were not measured by themselves:
+
+- The memtable folded a row's versions into ever larger deltas under the region's mutex. A fold now ends at 2 MiB. The versions took 46 s instead of 28 to 32: in one instrumented pair the region reached 10 files instead of 14, and so its compaction stayed paced.
+- One large record carried the memtables past the threshold of the light tables too, whose writes then backed off. With 128 MiB and puts of 8 MB their p99 was 721 ms before 22077cf and 23 after, in single runs on the busy cores.
+
+Decoding a compressed value of 16 MB is still one call.
