@@ -73,6 +73,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Import: sorted runs instead of hash shards](bulk-import.md)
 - [Import checks everything before it writes](import-checks.md)
 - [Import parses speculatively, and checks and ingests by key range](parallel-import.md)
+- [Export scans on one goroutine and encodes on many](export.md)
 - [Ingestion: the owner writes the file from a stream of mutations](ingestion.md)
 - [Snapshots are manifests without an owner, cut under a short hold of writes](snapshots.md)
 - [Reading a row above one reply atomically](pinned-rows.md)

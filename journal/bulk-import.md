@@ -1,5 +1,7 @@
 # Import: sorted runs instead of hash shards
 
+A plain import writes one sorted run of 16 MiB after another, each with eight senders on disjoint key ranges.
+
 ## Problem
 
 Import should reach 300,000 rows/s, also into a new table with one region. The lines of one key must apply in order,
@@ -30,10 +32,14 @@ One region remains the limit. It builds the delta and inserts it under its mutex
 2 µs of the 3 µs that the owner spends on a row. Building deltas outside the mutex, and taking it once per batch, are
 untried.
 
+The writer had its own pipeline of filling, sorting and sending. The runs now arrive sorted, so it only loads one and sends it: 3.96 s for a
+million rows against 3.82 s (single runs), in 70 fewer lines.
+
 ## JSON Lines
 
-One goroutine spent 3.4 s of a 4.9 s import of a million exported rows in `json.Unmarshal`. Chunks of 1 MiB are now
-parsed by eight goroutines and consumed in order.
+One goroutine spent 3.4 s of a 4.9 s import of a million exported rows in `json.Unmarshal`. Eight goroutines then parsed
+chunks of 1 MiB, and one converted them. JSON Lines now shares the [speculative chunks](parallel-import.md#parsing) of CSV: a bulk import of
+3 million exported rows took 3.3 s instead of 7.4 s (single runs, 12 cores of a shared machine).
 
 `bufio.Scanner` searches a line again from its start after every read. The text decoder returns 4 KiB at a time, so a
 400 MB line had not been refused after nine minutes. `bufio.Reader.ReadBytes` is linear.

@@ -38,3 +38,12 @@ The obvious rule, that a meter's first 01:00 is the earlier one, is silently wro
 - Ten digits that are a valid `YYYYMMDDhh` or `YYMMDDhhmm` are refused only from 1970000000, which is 2032 as Unix seconds. Below that, about one real Unix time in a few hundred would be refused.
 - `04:00-05:00` is both an interval and a time with an offset. It is refused if it is plausible as an interval and no earlier line had an offset.
 - `--decimal-comma` does not refuse every number with a point, because a column of firmware versions has them. It refuses one in a column that it converts, or in a file without any decimal comma.
+- **Spaces inside quotes** are kept. Trimming changed values and could join two keys. `encoding/csv` does not say whether a field was quoted, so the reader keeps each record's text and looks at the position of a padded field. The same text lets it read `="5414..."`, with which Belgian exports protect an 18-digit id from spreadsheets.
+- **A time without a zone** is still UTC, but no longer silently. Refusing it would break the quick start of 0.2.0 and every job whose times are UTC, with no gain for those users. The machine's zone would make keys depend on where the import runs. The values do not show their zone, except that a repeated hour is already a conflict. So the import refuses only where the column's name contradicts UTC, and otherwise warns before it writes.
+- **A row labelled `Total`** under a text key gets a warning, not an error: it may be data, and no flag could say so.
+
+## Parquet
+
+Values become text, so a Parquet file and its CSV give the same table: DuckDB's conversion of 3 million readings did, byte for byte. INT96 counts as a time without a zone, because Spark writes UTC and Impala local time. `parquet-go` reads page by page; a file with one row group of 1 GB was checked in 487 MB, as a CSV file is. With it the executable grew from 54 to 61 MB. `arrow-go` was not tried.
+
+Of 10,557 files with one changed byte, one crashed the first version, by a time type without a unit. None now loses a row without an error. 1,049 gave other values or names, as Parquet has no checksum for its footer, and only optional ones for pages.

@@ -1,6 +1,6 @@
 # Import parses speculatively, and checks and ingests by key range
 
-Chunks of a CSV file are parsed in parallel under a copy of the reader's state, and parsed again in order if anything unusual happens in them. The staged rows are divided into 16 key ranges, which are checked and, with `--bulk`, ingested at once. A local checkpoint lets a bulk import resume.
+Chunks of a file are parsed in parallel under a copy of the reader's state, and parsed again in order if anything unusual happens in them. The staged rows are divided into 16 key ranges, which are checked and, with `--bulk`, ingested at once. A local checkpoint lets a bulk import resume.
 
 ## Problem
 
@@ -14,13 +14,15 @@ A line's meaning depends on earlier lines: the inferred date order, the last tim
 
 Six runs are sorted at once. On 10 million shuffled rows, key comparisons were a quarter of the importer's CPU, mostly cache misses. Comparing the 16 bytes after the run's common prefix, together with a reused request buffer, took it from 50-54 to 38 CPU seconds (a loaded machine). A run's index has only offsets, 4 bytes per 32 KiB, and a seek reads keys from the file: an index of keys would grow with the input.
 
-Emitting cells in column order from the parser would save up to 9%. It was tried and dropped: the error for a repeated key then named the alphabetically first column, not the time column that the key lacks.
+The parser emits cells in column order, because sorting each row took a tenth of the importer's CPU. That was dropped once, as the error for a repeated key then named the alphabetically first column, not the time that the key lacks. It now names all that differ.
+
+The temporary file is compressed with S2, in frames of 4 KiB. For 10 million rows it has 330 MB sorted and 353 MB shuffled, instead of 905 MB, for 2 to 3 more seconds of user time. A merge holds one frame of each run, so the 16 merges of a billion shuffled rows need about 400 MB.
 
 ## Splits and resuming
 
 Without a target, the coordinator moves a region to a holder of its files, so eight new regions landed on three of six servers. The importer now names the targets.
 
-A checkpoint cannot be atomic with a commit. So it records each file's timestamp before the file is sent, and a resumed range uses that timestamp: a repeated file adds no version and hides no later put. Recording the commit's request id instead would work only within the retry window. Inferring the commit from a stored cell with that timestamp could mistake another write for it, and skip rows. A repeated file still undoes a deletion, so after a signal or an error the import waits up to 5 s for the commits in flight, and records each at once. The checkpoint's name has the cluster, the table and a digest of the staged rows, so pipes resume too.
+A checkpoint cannot be atomic with a commit. So it records each upload before its commit, and the next run asks the region for its [receipt](ingestion.md#order-and-retries). The first design repeated such a file with its original timestamp. That hid no later put, but undid a deletion, and needed a grace period after signals; 92a3a6c replaced it. The commit's request id would work only within the retry window. Inferring the commit from a stored cell could mistake another write for it, and skip rows. Starting over when the first written row of each range was gone also undid later writes; now all written ranges must be empty. The checkpoint's name has the cluster, the table and a digest of the staged rows, so pipes resume too.
 
 ## Measurements
 
