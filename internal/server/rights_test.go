@@ -112,6 +112,7 @@ func TestEveryMethodNeedsItsRightOnTheTable(t *testing.T) {
 		for name := range f.Servers {
 			connection := rpc.NewClient(network, name+memcluster.ClientPort)
 			require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, rpc.MethodGet, encodeGet(f.newTarget("a")))))
+			require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(f.callMethod(connection, rpc.MethodBeginTransfer, nil)))
 			connection.Close()
 		}
 	})

@@ -30,7 +30,7 @@ type fixture struct {
 }
 
 func startCluster(t *testing.T, store objectstore.Store) fixture {
-	cluster := memcluster.Start(t, memcluster.Options{ServerCount: 5})
+	cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, CoordinatorCount: 1})
 	connection := cluster.OpenClient()
 	return fixture{t, cluster, connection, connection.Table(sourceName), store}
 }

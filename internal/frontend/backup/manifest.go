@@ -168,7 +168,8 @@ func selectBackup(ctx context.Context, store objectstore.Store, id, tableName st
 	}
 }
 
-// List returns the complete backups in store, oldest first, and then the incomplete ones.
+// List returns the complete backups in store, oldest first, and then the incomplete ones
+// that no later backup has superseded.
 func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
 	if old, err := openVersion1(store); err != nil {
 		return nil, err
@@ -176,12 +177,17 @@ func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
 		return []Info{old.describeBackup()}, nil
 	}
 	var backups []Info
+	newestIDs := map[string]string{}
 	for _, directory := range []string{completeDirectory, runningDirectory} {
 		manifests, err := listManifests(ctx, store, directory)
 		if err != nil {
 			return nil, err
 		}
 		for _, stored := range manifests {
+			if stored.id <= newestIDs[stored.source] {
+				continue
+			}
+			newestIDs[stored.source] = stored.id
 			manifest, err := readManifest(ctx, store, stored)
 			if err == nil {
 				backups = append(backups, describeBackup(manifest))

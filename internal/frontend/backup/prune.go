@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"regexp"
@@ -80,9 +81,9 @@ type pruner struct {
 	markerName string
 	// markerTime has no monotonic reading, so that it counts a suspension of the machine.
 	markerTime time.Time
-	// keptFiles maps the object name of each needed file to whether a running backup claims it.
-	keptFiles                map[string]bool
-	manifestNames, fileNames []string
+	// These map the name of each needed file to that of a manifest that lists it.
+	claimedFiles, completeFiles map[string]string
+	manifestNames, fileNames    []string
 }
 
 // Prune deletes all but the newest keptCount backups of each table of each cluster, and
@@ -96,7 +97,10 @@ func Prune(ctx context.Context, store objectstore.Store, keptCount int, isDryRun
 	} else if len(manifests) == 0 {
 		return Pruned{}, fmt.Errorf("%v has no complete backup of release 0.3.0 or later", store)
 	}
-	p := &pruner{store: store, markerName: fmt.Sprintf("%s%016x", markerPrefix, rand.Uint64()), markerTime: time.Now().Round(0), keptFiles: map[string]bool{}}
+	p := &pruner{
+		store: store, markerName: fmt.Sprintf("%s%016x", markerPrefix, rand.Uint64()), markerTime: time.Now().Round(0),
+		claimedFiles: map[string]string{}, completeFiles: map[string]string{},
+	}
 	defer runCleanup(ctx, func(ctx context.Context) error { return store.DeleteObject(ctx, p.markerName) })
 	// A backup that completes meanwhile has its claim read first, or its manifest later.
 	if err := p.readClaims(ctx); err != nil {
@@ -136,7 +140,7 @@ func (p *pruner) readClaims(ctx context.Context) error {
 				p.manifestNames = append(p.manifestNames, object.Name)
 			}
 		} else if idPattern.MatchString(path.Base(object.Name)) {
-			if err := p.keepFiles(ctx, storedManifest{Object: object}, true); err != nil {
+			if err := p.keepFiles(ctx, storedManifest{Object: object}, p.claimedFiles); err != nil && rpc.GetCode(err) != rpc.CodeNotFound {
 				return err
 			}
 		}
@@ -151,37 +155,37 @@ func (p *pruner) selectBackups(ctx context.Context, keptCount int) error {
 		countsBySource[stored.source]++
 		if countsBySource[stored.source] > keptCount {
 			p.BackupIDs, p.manifestNames = append(p.BackupIDs, stored.id), append(p.manifestNames, stored.Name)
-		} else if err := p.keepFiles(ctx, stored, false); err != nil {
+		} else if err := p.keepFiles(ctx, stored, p.completeFiles); err != nil {
 			return err
 		}
 	}
 	return err
 }
 
-func (p *pruner) keepFiles(ctx context.Context, stored storedManifest, isClaim bool) error {
+func (p *pruner) keepFiles(ctx context.Context, stored storedManifest, keptFiles map[string]string) error {
 	manifest, err := readManifest(ctx, p.store, stored)
-	if isClaim && rpc.GetCode(err) == rpc.CodeNotFound {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return fmt.Errorf("%w; nothing was deleted, because the files of that backup are unknown", err)
 	}
 	for _, file := range listFiles(manifest) {
-		p.keptFiles[file.ObjectName] = p.keptFiles[file.ObjectName] || isClaim
+		keptFiles[file.ObjectName] = stored.Name
 	}
 	return p.renewMarker(ctx)
 }
 
 func (p *pruner) selectFiles(ctx context.Context) error {
 	objects, err := p.store.ListObjects(ctx, backupfile.Directory)
+	missingFiles := maps.Clone(p.completeFiles)
 	for _, object := range objects {
+		delete(missingFiles, object.Name)
 		match := fileNamePattern.FindStringSubmatch(path.Base(object.Name))
-		if match == nil {
-			continue
-		}
-		if _, isKept := p.keptFiles[object.Name]; !isKept && !p.keptFiles[backupfile.Directory+match[1]] {
+		if match != nil && p.completeFiles[object.Name] == "" && p.claimedFiles[backupfile.Directory+match[1]] == "" {
 			p.fileNames = append(p.fileNames, object.Name)
 			p.FileCount, p.SizeBytes = p.FileCount+1, p.SizeBytes+object.SizeBytes
 		}
+	}
+	if err == nil && len(missingFiles) > 0 {
+		return fmt.Errorf("nothing was deleted, because files of %s are missing; delete that object to give up its backup", slices.Max(slices.Collect(maps.Values(missingFiles))))
 	}
 	return err
 }

@@ -90,3 +90,17 @@ func TestBackupDoesNotReuseAFileThatAPruneWillDelete(t *testing.T) {
 		require.Equal(f, f.scanRows(sourceName), f.restoreRows("copy", RestoreOptions{}))
 	})
 }
+
+func TestPruneKeepsAnOlderBackupIfTheNewestIsDamaged(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		f.createBackup()
+		newest := f.createBackup()
+		require.NoError(f, f.store.DeleteObject(f.Context(), f.listObjects(backupfile.Directory)[0].Name))
+		_, err := Prune(f.Context(), f.store, 1, false)
+		require.ErrorContains(f, err, newest.ID+" are missing")
+		require.NoError(f, putBytes(f.Context(), f.store, completeDirectory+newest.ID, nil))
+		_, err = Prune(f.Context(), f.store, 1, false)
+		require.ErrorContains(f, err, newest.ID+" does not match its checksum")
+		require.Len(f, f.listObjects(completeDirectory), 2)
+	})
+}

@@ -32,6 +32,8 @@ const (
 	transfersPerServer = 6
 	renewalInterval    = 2 * time.Second
 	cleanupTimeout     = 5 * time.Second
+	// A low rate runs fewer transfers, so that an interruption leaves few files unfinished.
+	minTransferBytesPerSecond = 4 << 20
 	// The attempts of one transfer span over a minute.
 	maxAttemptCount              = 20
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 5 * time.Second
@@ -132,7 +134,7 @@ func (s *session) getConcurrency() int {
 	defer s.mutex.Unlock()
 	concurrency := transfersPerServer * len(s.servers)
 	if s.options.BytesPerSecond != 0 {
-		concurrency = min(concurrency, max(int(s.options.BytesPerSecond/maxBurstBytes), 1))
+		concurrency = min(concurrency, max(int(s.options.BytesPerSecond/minTransferBytesPerSecond), 1))
 	}
 	return concurrency
 }
