@@ -1,6 +1,10 @@
 package merge
 
-import "github.com/kobalt-grid/regiondb/internal/protocol/row"
+import (
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
 
 // group presents adjacent sources as one, folded under their own retention.
 type group struct {
@@ -24,7 +28,9 @@ func (g *group) foldDeltas(combiner *Combiner, deltas []row.Delta) (result row.D
 		return result, err
 	}
 	if folded.Fragments != nil {
-		return *folded, nil
+		result = *folded
+		result.Key = slices.Clone(folded.Key) // The merge may use it after a Seek.
+		return result, nil
 	}
 	_, err = result.Decode(folded.Append(nil))
 	return result, err

@@ -44,7 +44,8 @@ func (q *cursorQueue) buildTree() {
 	for index := 0; index < len(q.cursors) && sampleKey == nil; index++ {
 		sampleKey = q.cursors[index].getKey()
 	}
-	q.format = newSortKeyFormat(len(q.cursors), q.isReverse(), sampleKey)
+	// The prefix is a copy, because it outlives the block of sampleKey.
+	q.format = newSortKeyFormat(len(q.cursors), q.isReverse(), append(q.format.prefix[:0], sampleKey...))
 	for index := range q.cursors {
 		q.format.shrinkPrefix(q.cursors[index].getKey())
 		q.format.shrinkPrefix(q.cursors[index].getLastKey())

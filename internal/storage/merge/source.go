@@ -59,9 +59,13 @@ func (r *Request) GetIndexAccess() Access {
 	return r.Access
 }
 
-// Source is a sorted set of row deltas and range tombstones. The bytes that a
-// source returns never change afterwards, even when its iterator moves. Only the
-// bytes from an iterator with AccessScan may be reused, after its Close.
+// BulkMoveCount exceeds the moves of an iterator while a merge uses one of its deltas: one
+// past that row, and one more within a group.
+const BulkMoveCount = 3
+
+// Source is a sorted set of row deltas and range tombstones. The bytes that a source
+// returns never change afterwards, with two exceptions. An iterator with AccessScan or
+// AccessBulk may reuse them after its Close, and the latter also after BulkMoveCount moves.
 type Source interface {
 	// Get appends the deltas of request.Key, newest first and none Indirect. If
 	// one of the source's range tombstones covers the key, the last is Complete.

@@ -21,6 +21,8 @@ const (
 	maxSparseBlockCount, keptBlockCount = 2, 4
 	// maxBorrowedCount exceeds the blocks of a page, unless it skips many large rows.
 	maxBorrowedCount = 256
+	// A compaction decodes into bulkBufferCount buffers in turn. A move enters at most two blocks.
+	bulkBufferCount = 2*merge.BulkMoveCount + 1
 )
 
 // iterator walks top index, partition and block in one direction.
@@ -263,10 +265,13 @@ func (i *iterator) loadBlock() error {
 	return nil
 }
 
-// decodeMissedBlock returns a payload that is valid at least until Close.
+// decodeMissedBlock returns a payload that is valid for as long as merge.Source promises.
 func (i *iterator) decodeMissedBlock(stored []byte, location handle) ([]byte, error) {
 	reader, access := i.reader, i.request.Access
-	if access != merge.AccessScan || reader.cache.AdmitScanBlock(reader.getCacheKey(location)) {
+	if access == merge.AccessBulk && len(i.borrowed) == bulkBufferCount {
+		return reader.decodePayload(i.borrowed[(i.loadedCount-1)%len(i.borrowed)], stored, location, validateBlock)
+	}
+	if access == merge.AccessPoint || access == merge.AccessScan && reader.cache.AdmitScanBlock(reader.getCacheKey(location)) {
 		return reader.decodeBlock(&i.scratch, stored, location, access, validateBlock)
 	}
 	buffer := payloadPool.Get().(*[]byte)

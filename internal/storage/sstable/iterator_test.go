@@ -68,3 +68,21 @@ func TestPageOfALargeFileTakesOneReadPerPartition(t *testing.T) {
 		require.LessOrEqual(t, file.ReadCount, 2)
 	}
 }
+
+func TestCompactionReusesItsInputBuffers(t *testing.T) {
+	const rowCount = 5000
+	request := &merge.Request{Selection: &row.Selection{}, MayBlock: true, Access: merge.AccessBulk}
+	iterator := writeFile(t, rowCount, 1, nil).Open(row.Range{}, blockcache.New(0)).NewIterator(request)
+	defer iterator.Close()
+	var keys [][]byte
+	addresses := map[*byte]bool{}
+	delta, err := iterator.Seek(nil)
+	for ; delta != nil; delta, err = iterator.Next() {
+		keys, addresses[&delta.Key[0]] = append(keys, delta.Key), true
+		oldestIndex := max(len(keys)-1-merge.BulkMoveCount, 0)
+		require.Equal(t, formatKey(2*oldestIndex), keys[oldestIndex])
+	}
+	require.NoError(t, err)
+	require.Len(t, keys, rowCount)
+	require.Less(t, len(addresses), 50)
+}

@@ -9,6 +9,11 @@ var fileMutants = []mutant{
 		"storage/sstable", "PartitionFindsTheBlockOfEveryKey",
 	},
 	{
+		"a merge keeps no bytes of a block that a compaction reuses",
+		"storage/merge/queue.go", "append(q.format.prefix[:0], sampleKey...)", "sampleKey",
+		"storage/merge", "CompactionOrdersLongKeys",
+	},
+	{
 		"the partitions of version 2 are converted",
 		"storage/sstable/pin.go", "version <= 2", "version <= 1",
 		"storage/sstable", "PartitionsOfVersion2AreRead",
