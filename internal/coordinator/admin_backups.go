@@ -35,6 +35,9 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 		Name: begin.GetSnapshotName(), Table: table, State: pb.Snapshot_STATE_IMPORTING, IsTemporary: true,
 		UnixMicroseconds: a.timeKeeper.ReadClock().ClusterMicroseconds,
 	}
+	if snapshot.UnixMicroseconds == 0 {
+		return rpc.Errorf(rpc.CodeUnavailable, "%w", errTimeUnknown)
+	}
 	if target, err := a.findTable(request.Table); err == nil {
 		if err := checkRestorable(metastore.Snapshot{Snapshot: snapshot}, target); err != nil {
 			return err

@@ -236,6 +236,7 @@ func TestWriteAfterARestoreFromALaterClockIsTheNewestVersion(t *testing.T) {
 		require.Greater(f, other.restoreRows(sourceName, RestoreOptions{})[0].Cells[0].Timestamp, time.Now().Add(time.Minute).UnixMicro())
 		other.writeRows(0, 1, 3)
 		require.Len(f, other.scanRows(sourceName)[0].GetValue("m", "q"), 3)
+		other.requireRestoreFailure(sourceName, RestoreOptions{MayReplaceRows: true}, "ahead of cluster time")
 	})
 }
 
@@ -282,6 +283,7 @@ func TestDamageIsReportedBeforeAnyChange(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	runWithTable(t, func(f fixture) {
 		f.requireRestoreFailure("copy", RestoreOptions{}, "has no complete backup")
+		f.writeRows(0, 1, 1<<20)
 		f.createBackup()
 		f.requireRestoreFailure(sourceName, RestoreOptions{}, "already exists")
 		f.requireRestoreFailure("a b", RestoreOptions{}, "table name")
@@ -289,6 +291,17 @@ func TestRefusals(t *testing.T) {
 		f.requireRestoreFailure(sourceName, RestoreOptions{MayReplaceRows: true}, "max_versions=2")
 		_, err := Create(f.Context(), f.client, sourceName, objectstore.Directory(filepath.Join(f.store.String(), backupfile.Directory)), Options{})
 		require.ErrorContains(f, err, "new or empty directory")
+
+		time.Sleep(20 * time.Second) // The files that precede the change of limits are collected.
+		for _, disk := range f.cluster.Disks {
+			const capacityBytes = 1 << 40
+			disk.SetCapacity(capacityBytes)
+			freeBytes, err := disk.GetFreeBytes(memcluster.DataDirectory)
+			require.NoError(f, err)
+			disk.SetCapacity(capacityBytes - freeBytes + 100<<10)
+		}
+		time.Sleep(15 * time.Second)
+		f.requireRestoreFailure("copy", RestoreOptions{}, "the restore needs")
 	})
 }
 

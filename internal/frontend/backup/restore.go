@@ -8,6 +8,9 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
@@ -18,6 +21,9 @@ import (
 
 // localConcurrency is the number of files that this process verifies or decodes at once.
 const localConcurrency = 8
+
+// maxClockLead is how far ahead of cluster time an existing region follows a restored clock.
+const maxClockLead = 10 * time.Second
 
 // RestoreOptions configure Restore.
 type RestoreOptions struct {
@@ -124,6 +130,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 	if err != nil {
 		return err
 	}
+	if err := j.checkFreeSpace(ctx); err != nil {
+		return err
+	}
 	if options.ShouldRemoveTTL {
 		for _, family := range definition.Schema.Families {
 			family.TtlMicroseconds, family.MinVersions = 0, 0
@@ -132,6 +141,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 	begin := &pb.BeginRestore{SnapshotName: j.snapshotName, Table: definition, PartCount: uint32(len(j.manifest.Parts))}
 	request := &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_BeginRestore{BeginRestore: begin}}
 	return j.holdSnapshot(ctx, request, func(ctx context.Context, snapshot *pb.Snapshot) error {
+		if lead := j.getClockLead(snapshot.UnixMicroseconds); exists && lead > maxClockLead {
+			return fmt.Errorf("the backup's clock is %v ahead of cluster time, so its cells would hide later writes; restore it to a new table", lead.Round(time.Second))
+		}
 		if err := j.importSnapshot(ctx, snapshot); err != nil {
 			return fmt.Errorf("backup %s: %w; no table was changed", formatID(j.manifest), err)
 		}
@@ -144,6 +156,30 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 		}
 		return table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: protection}})
 	})
+}
+
+// checkFreeSpace refuses a restore that would certainly fill the disks of the live tables.
+func (j *restoreJob) checkFreeSpace(ctx context.Context) error {
+	const copyCount = 3
+	status, err := j.connector.Client.GetStatus(ctx)
+	neededBytes, freeBytes := copyCount*uint64(sumObjectSizes(listFiles(j.manifest))), uint64(0)
+	for _, server := range status.Servers {
+		if server.Live && server.DiskFreeBytes == 0 {
+			return nil // It may not have reported yet.
+		}
+		freeBytes += server.DiskFreeBytes
+	}
+	if freeBytes > 0 && neededBytes > freeBytes {
+		return fmt.Errorf("the restore needs %s, but the servers have %s free", humanize.IBytes(neededBytes), humanize.IBytes(freeBytes))
+	}
+	return err
+}
+
+func (j *restoreJob) getClockLead(clusterTime int64) (lead time.Duration) {
+	for _, part := range j.manifest.Parts {
+		lead = max(lead, time.UnixMicro(part.Manifest.TimestampMark).Sub(time.UnixMicro(clusterTime)))
+	}
+	return lead
 }
 
 func (j *restoreJob) importSnapshot(ctx context.Context, snapshot *pb.Snapshot) error {
