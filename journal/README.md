@@ -68,6 +68,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [The client's share of a scan](client-scans.md)
 - [Client calls that the workloads do not stress](client-paths.md)
 - [The Bigtable adapter](bigtable-adapter.md)
+- [Aggregate families](aggregate-families.md)
 - [The gateway and resends](gateway.md)
 - [Memory of Bigtable calls](bigtable-memory.md)
 - [Import: sorted runs instead of hash shards](bulk-import.md)

@@ -39,7 +39,7 @@ The page size was chosen with an ungrouped aggregate from a second client, in tw
 | 10 million rows a second per server core | **Missed**: 7.1–8.2 million counted, 5.2–6.0 million aggregated. |
 | Get p99 within twice its calm value | **Missed** for a grouped aggregate: about 2.6 times from another process, and about 10 times in the process that consumes the groups. The cause of that difference was not isolated. |
 | The newest row of 5,000 prefixes in 15 ms | **Missed** in the last nine runs, at 19–24 ms. Three earlier runs of the same read path took 14.8–15.6 ms for the same CPU time: 6 µs a range in the servers, half of it the seek, and 3 µs in the client, which does not overlap its rounds. |
-| Bigtable ranges within twice the cost of keys | 1.1–1.5 times, in latency and in server CPU, for 5,000 ranges of one row. |
+| Bigtable ranges within twice the cost of keys | 1.1–1.5 times, in latency and in server CPU, for 5,000 ranges of one row. Through a gateway they took 77–87 ms, and the keys 71–75 ms. |
 
 In the first version's profile, copying the selected column into the page took 41% of an aggregate, reducing the page 34%, and entering blocks 11%.
 
