@@ -1,7 +1,8 @@
 # Indexes and filters: one partition per key range
 
 **Decision.** In version 3 of the sorted file, a partition holds shortened, prefix-compressed separators for 128 blocks
-and a Ribbon filter of their keys. A file of up to 131,072 keys keeps its one Bloom filter (7055b94).
+and a Ribbon filter of their keys. A file of up to 131,072 keys keeps its one Bloom filter (7055b94). A standby
+loads no partition of a larger file (51dae79).
 
 ## Problem
 
@@ -60,3 +61,16 @@ alternating local runs on a heavily loaded machine.
 The costs are a slower write, of which building the filter is 54 ns a key, about 0.1 µs per probe, and 0.4% false
 positives instead of 0.13%. Old files get the smaller index when they are loaded, and the smaller filter when they are
 compacted. `TestLargeFileCostsOneReadPerUncachedGet` counts the reads.
+
+## Standbys
+
+With the standbys' copies, a server needed as much as in 0.2.0. But one read of a partition now gives a get both its filter
+and its index, and a row newer than the file needs neither. So a standby keeps only a large file's metadata, and the sampled
+keys cache their data blocks alone. After a takeover, two regions at a time load the rest.
+
+Heap profiles of a server with 16 regions of `kobalt-deep.json` show 230 MiB of partitions before, with 18 standbys, and
+109 MiB after, with 19. Version 2 without standbys needed 224. A region's files of up to 131,072 rows are still loaded
+twice, at 2.3 bytes a row; that server had none. In one kill on a shared machine, the longest read took 45 ms.
+
+Each pinned partition was also two heap objects, 64,000 on that server, which every collection marked. They are now pinned
+32 at a time. The gain in collection time was not separable from the shared machine's noise.

@@ -222,7 +222,7 @@ These came from repeating the known faults of 0.2.0 by commands and small progra
 
 A cluster of 0.2.0 was killed with unflushed writes, range deletes, a split, a merge and a dropped family. Its export of 113,178 rows was identical after the upgrade, after a second crash and after a compaction. The 0.2.0 commands worked against the new nodes, and each release restored a backup of 0.2.0.
 
-With compaction paused, a region reached 531 files in an early run, and 3,223 to 8,421 in four later runs that also restored ranges from recent snapshots. Each restore probably adds a reference to every file of the snapshot that covers the range; that was not confirmed. The answers were right.
+With compaction paused, a region reached 531 files in an early run, and 3,223 to 8,421 in four later runs that also restored ranges from recent snapshots. The answers were right. Each restore listed every file of its snapshot, so ten restores made 3,070 files in `TestRepeatedRestoresDoNotMultiplyFiles`. A restore that would leave over 64 files now merges those of the snapshot into one.
 
 ### The reductions in the checker of `verify`
 

@@ -2,7 +2,7 @@
 
 ## Decision
 
-Obsolete data is compacted when it is a large share of its region, or when it has stopped growing. Regions that lost their rows merge. [The manual](../docs/background-work.md#disk-space) has the thresholds.
+Obsolete data is compacted when it is a large share of its region, or when it has stopped growing: in its region for a share of 1/128, and otherwise in all of the table's regions on the server. Regions that lost their rows merge. [The manual](../docs/background-work.md#disk-space) has the thresholds.
 
 ## Problem
 
@@ -17,9 +17,29 @@ The first three were rejected by arithmetic, not by a run.
 | Rewrite any file that has held obsolete data for some minutes | The main job deletes a row of each region every 16 s, so every 500 MB region is rewritten continuously. So is every table with a TTL. |
 | Rewrite when share × age reaches 15 s | A file that spans a year of a TTL is rewritten every 8.5 hours, to free a thousandth. |
 | Rewrite after a fixed 2 minutes without a deletion | A region with a deletion every 30 s has such a pause every half hour. |
-| The pause grows with the region: 30 s plus 1 s per 2 MiB (chosen) | 4.5 minutes at 500 MB. A token bucket bounds the cost when many regions pause together, as after a nightly job. |
+| The pause grows with the region: 30 s plus 1 s per 2 MiB (kept, but [not enough](#scattered-deletions)) | 4.5 minutes at 500 MB of files. A token bucket bounds the cost when many regions pause together, as after a nightly job. |
 
 Range tombstones are measured against the files' indexes before a flush is spent on them. Otherwise a workload of small range deletions would flush every region every few seconds.
+
+## Scattered deletions
+
+A soak showed each of 800 small regions being rewritten every two minutes. I had judged the pause by a region's mean interval between deletions, but random deletions leave long pauses too. And a 500 MB region is stored in 105 MB, so its pause is only 80 s. By arithmetic, the main job would have used the whole bucket of 2 MiB/s for ever: 60 times the bytes that a server flushes.
+
+| Option | Assessment |
+| --- | --- |
+| A lower rate alone | Not built. The stream takes all tokens, and a bulk deletion then waits. |
+| A pause that doubles after each needless rewrite | Not built. Each move or failover would learn it again. |
+| The pause of the whole table on the server, unless 1/128 of the region is hidden (5bfb196, chosen) | The main job has eight deletions a second per server, so it never pauses. |
+
+| | Before | After |
+| --- | --- | --- |
+| `kobalt-tenth.json` at a fifth of its rate for 200 s, one run each: flushes | 1,282 | 15 |
+| Compactions; their MB | 1,272; 381 | 4; 1.2 |
+| Compactions during the 50 deletions of `TestScatteredDeletionsArePurgedOnlyWhenTheyEnd` | 50 | 0 |
+
+A server now rewrites at most 128 times the deleted bytes, plus 4 GiB a day for tables whose deletions are rare enough to pause. The main job deletes one row per 144 that it appends, which adds at most 0.9 to a write amplification of 5.2.
+
+The price: amid continuous deletions, a deleted row stays on disk until its region has 1/128 of them or a compaction reaches it. For the main job that is about a week. Removing such rows within minutes would mean rewriting all 4 TB that often.
 
 ## Expiry
 

@@ -35,7 +35,7 @@ From one server of the aged run above with 216 MiB of log, on a shared machine, 
 
 | Resource | Cost |
 | --- | --- |
-| Memory | 321 MiB for 133 standbys, against 320 MiB for its own memtables and request ids. The indexes and filters double too. The block cache gives up all of it. With 500 MB regions in 1 GiB, that is an estimated 180 MB of 640. |
+| Memory | 321 MiB for 133 standbys, against 320 MiB for its own memtables and request ids. The block cache gives up all of it. The indexes and filters of large files [are left on disk](index-memory.md#standbys); the runs above still loaded them. |
 | CPU | 6.8% of a 20 s profile, or 0.027 cores: applying 4.2, sending 1.2, retaining 0.8, expiry and warming 0.6. Two thirds of applying is the skiplist search, which misses the processor cache. |
 | Network | By construction, a third remote copy of each record and four calls a second per successor. No sync. |
 | Flushes | 272 after one kill: its 134 regions, and those whose standby it had. |
