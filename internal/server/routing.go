@@ -102,6 +102,7 @@ func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	}
 	ctx, cancel := context.WithDeadline(from.ctx, from.holdDeadline)
 	defer cancel()
+	defer s.clientServer.WaitForTurn()
 	if owned != nil && !owned.isRetired.Load() {
 		if owned.owner.holder.WaitUntilValid(ctx) != nil {
 			return errLeaseLapsed

@@ -33,9 +33,9 @@ type frameHandler interface {
 // frameReader splits a stream into frames.
 type frameReader struct {
 	handler frameHandler
-	// If yieldTurn is not nil, a read is limited to turnBytes beyond the incomplete
-	// frame, and yieldTurn follows each full read that completed a frame.
-	yieldTurn func()
+	// If waitForTurn is not nil, a read is limited to turnBytes beyond the incomplete frame.
+	// It follows each readiness event, and with hasBacklog each full read that completed a frame.
+	waitForTurn func(hasBacklog bool) (hasWaited bool)
 	// setDeadline is nil, or sets the read deadline that enforces stallTimeout.
 	setDeadline func(time.Time) error
 
@@ -44,6 +44,8 @@ type frameReader struct {
 	skippedBytes int     // the unread part of a refused frame
 	// dueBytes are expected before the read deadline. Zero means that there is none.
 	dueBytes int
+	// hasWaited is the result of a waitForTurn that no read has followed yet.
+	hasWaited bool
 }
 
 // readFrames passes frames to the handler until conn or the handler fails.
@@ -57,10 +59,14 @@ func (r *frameReader) readFrames(conn net.Conn) error {
 	}
 	if nonBlocking, ok := conn.(transport.NonBlockingReader); ok {
 		read = nonBlocking.TryRead
-		if r.yieldTurn == nil {
+		if r.waitForTurn == nil {
 			capacityBytes = readBytes
+			return nonBlocking.WatchReadable(readAvailable)
 		}
-		return nonBlocking.WatchReadable(readAvailable)
+		return nonBlocking.WatchReadable(func() error {
+			r.hasWaited = r.waitForTurn(false)
+			return readAvailable()
+		})
 	}
 	for {
 		if err := readAvailable(); err != nil {
@@ -84,10 +90,14 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 	switch {
 	case cap(b.data) > capacityBytes: // It was admitted for one frame.
 		space = space[:r.missingBytes]
-	case r.yieldTurn != nil:
+	case r.waitForTurn != nil:
 		space = space[:min(len(space), r.missingBytes+turnBytes)]
 	}
 	byteCount, err := read(space)
+	if r.hasWaited && byteCount == 0 {
+		r.handler.finishBatch()
+	}
+	r.hasWaited = false
 	if byteCount > 0 {
 		b.data = b.data[:len(b.data)+byteCount]
 		isFullRead, bufferedBytes := byteCount == len(space), len(b.data)
@@ -98,8 +108,9 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 			return false, parseErr
 		}
 		hasHandledFrame := len(b.data) < bufferedBytes
-		if r.yieldTurn != nil && isFullRead && hasHandledFrame {
-			r.yieldTurn()
+		if r.waitForTurn != nil && isFullRead && hasHandledFrame {
+			r.waitForTurn(true)
+			r.handler.finishBatch() // What follows may block.
 		}
 		r.growForFrame(b)
 		r.updateDeadline(byteCount, hasHandledFrame, len(b.data)+r.skippedBytes > 0)

@@ -15,9 +15,6 @@ import (
 
 const (
 	acceptRetryDelay = 50 * time.Millisecond
-	// maxYieldingCount keeps the run queue short. A goroutine that is preempted
-	// with a mutex locked would otherwise wait behind every busy connection.
-	maxYieldingCount = 4
 	// defaultBudgetBytes gives the incomplete frames of a port 32 MiB per size class.
 	defaultBudgetBytes = 192 << 20
 	// clientCopyCount is how often a client's request is in memory until its reply: in
@@ -35,8 +32,7 @@ type Server struct {
 	handlers        [256]atomic.Pointer[Handler]
 	connectionCount atomic.Int64
 	isStarting      atomic.Bool
-	// turnSlots is nil, or a semaphore for the connections in the run queue.
-	turnSlots chan struct{}
+	turns           *turnQueue // nil unless the server is fair
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -55,12 +51,12 @@ func newServer(logger *slog.Logger, budget *admission.Budget, copyCount int) *Se
 	return &Server{logger: logger, budget: budget, copyCount: copyCount, ctx: ctx, cancel: cancel}
 }
 
-// NewFairServer returns a server whose connections yield after a few pipelined
+// NewFairServer returns a server whose connections take turns of a few pipelined
 // requests. Their backlog then cannot starve the process's other connections,
 // such as those of replication and leases; see journal/overload.md.
 func NewFairServer(logger *slog.Logger, budget *admission.Budget) *Server {
 	s := newServer(logger, budget, clientCopyCount)
-	s.turnSlots = make(chan struct{}, maxYieldingCount)
+	s.turns = newTurnQueue()
 	return s
 }
 

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -68,13 +67,17 @@ func (s *Server) serveConnection(conn net.Conn) {
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
 		c.call.conn = c
 		c.writer.attachConnection(conn, func(error) { cancel() })
-		reader := frameReader{handler: c, setDeadline: conn.SetReadDeadline}
-		if s.turnSlots != nil {
-			reader.yieldTurn = c.yieldTurn
-		}
-		err = reader.readFrames(conn)
+		err = c.newReader(conn.SetReadDeadline).readFrames(conn)
 	}
 	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
+}
+
+func (c *serverConn) newReader(setDeadline func(time.Time) error) *frameReader {
+	reader := &frameReader{handler: c, setDeadline: setDeadline}
+	if c.server.turns != nil {
+		reader.waitForTurn = c.waitForTurn
+	}
+	return reader
 }
 
 func (c *serverConn) handleFrame(h header, payload []byte) error {
@@ -156,13 +159,14 @@ func (c *serverConn) flushOutsideBatch() {
 	}
 }
 
-// yieldTurn lets the other runnable goroutines run, and then flushes the detached
-// replies that arrived meanwhile. The log delivers all of those on one goroutine,
-// which a system call for each would overload.
-func (c *serverConn) yieldTurn() {
+// waitForTurn reports whether it has waited, and then the caller must call finishBatch.
+// That flushes the detached replies that arrived meanwhile. The log delivers all of those
+// on one goroutine, which a system call for each would overload.
+func (c *serverConn) waitForTurn(hasBacklog bool) (hasWaited bool) {
+	if !hasBacklog && !c.server.turns.shouldYield() {
+		return false
+	}
 	c.isInBatch.Store(true)
-	c.server.turnSlots <- struct{}{}
-	runtime.Gosched()
-	<-c.server.turnSlots
-	c.finishBatch()
+	c.server.turns.waitForTurn()
+	return true
 }

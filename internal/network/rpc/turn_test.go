@@ -4,9 +4,11 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,4 +46,49 @@ func TestBacklogOfAFairServerLetsOtherGoroutinesRun(t *testing.T) {
 	require.LessOrEqual(t, <-observedCounts, int64(3*turnBytes/(headerBytes+payloadBytes)))
 	_, err = io.ReadFull(conn, make([]byte, requestCount*headerBytes))
 	require.NoError(t, err, "every detached reply must be flushed")
+}
+
+// resumedConn is a connection with one request, which arrives when resume is closed.
+type resumedConn struct {
+	net.Conn
+	resume <-chan struct{}
+}
+
+func (c resumedConn) WatchReadable(onReadable func() error) error {
+	<-c.resume
+	return onReadable()
+}
+
+func (resumedConn) TryRead(buffer []byte) (int, error) {
+	return len(appendFrame(buffer[:0], header{kind: uint8(methodCustom)}, nil)), nil
+}
+
+func (resumedConn) TryWrite(data []byte) (byteCount int, done bool) { return len(data), true }
+
+func TestManyConnectionsWithOneRequestEachLetOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount, hopCount = 5000, 20
+		server := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(defaultBudgetBytes))
+		var handledCount atomic.Int64
+		server.Handle(methodCustom, func(call *Call) {
+			handledCount.Add(1)
+			call.Reply(nil)
+		})
+		resume := make(chan struct{})
+		for range connectionCount {
+			conn, served := resumedConn{resume: resume}, &serverConn{server: server}
+			served.call.conn = served
+			served.writer.attachConnection(conn, nil)
+			go func() { _ = served.newReader(nil).readFrames(conn) }()
+		}
+		synctest.Wait()
+		close(resume)
+		for range hopCount { // As the messages of a replicated write do.
+			runtime.Gosched()
+		}
+		require.Less(t, handledCount.Load(), int64(connectionCount/2))
+		synctest.Wait()
+		require.EqualValues(t, connectionCount, handledCount.Load())
+	})
 }
