@@ -31,6 +31,10 @@ const (
 	// processor time. So saturatedUtilization is busy too, if it is over minSaturatedCoreCount.
 	saturatedUtilization  = 1.0 / 3
 	minSaturatedCoreCount = 1.2
+
+	// A server is busy if busyWaitingThreadCount of its threads wait for a core on average,
+	// and half as many on its peers. A machine that alone lacks cores is slow.
+	busyWaitingThreadCount = 0.5
 )
 
 // symptom is one way in which a machine can be slow.
@@ -71,6 +75,8 @@ type measurement struct {
 	latency time.Duration
 	// The rates of its work during the round.
 	utilization, coreCount, requestsPerSecond, diskBytesPerSecond, writtenBytesPerSecond float64
+	// waitingThreadCount is the mean number of its threads in the kernel's run queue.
+	waitingThreadCount float64
 }
 
 func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse) measurement {
@@ -83,19 +89,21 @@ func newMeasurement(latency time.Duration, first, last *pb.ProbeServerResponse) 
 		latency: latency, utilization: coreCount / float64(last.ProcessorCount), coreCount: coreCount,
 		requestsPerSecond: getRate(first.RequestCount, last.RequestCount), diskBytesPerSecond: getRate(first.DiskBytes, last.DiskBytes),
 		writtenBytesPerSecond: getRate(first.WrittenBytes, last.WrittenBytes),
+		waitingThreadCount:    getRate(first.RunDelayMicroseconds, last.RunDelayMicroseconds) / 1e6,
 	}
 }
 
 // combinePeers returns the median of each field, so that one other slow peer hides nothing.
 func combinePeers(peers []measurement) measurement {
 	var latencies []time.Duration
-	var coreCounts, requestRates, diskRates []float64
+	var coreCounts, requestRates, diskRates, waitingThreadCounts []float64
 	for _, peer := range peers {
 		latencies, coreCounts = append(latencies, peer.latency), append(coreCounts, peer.coreCount)
 		requestRates, diskRates = append(requestRates, peer.requestsPerSecond), append(diskRates, peer.diskBytesPerSecond)
+		waitingThreadCounts = append(waitingThreadCounts, peer.waitingThreadCount)
 	}
 	return measurement{
-		latency: findMedian(latencies), coreCount: findMedian(coreCounts),
+		latency: findMedian(latencies), coreCount: findMedian(coreCounts), waitingThreadCount: findMedian(waitingThreadCounts),
 		requestsPerSecond: findMedian(requestRates), diskBytesPerSecond: findMedian(diskRates),
 	}
 }
@@ -105,6 +113,7 @@ func combinePeers(peers []measurement) measurement {
 func (m measurement) isBusy(peers measurement) bool {
 	return m.utilization > busyUtilization || m.utilization > saturatedUtilization && m.coreCount > minSaturatedCoreCount ||
 		m.writtenBytesPerSecond > bulkWriteBytesPerSecond ||
+		m.waitingThreadCount > busyWaitingThreadCount && peers.waitingThreadCount > busyWaitingThreadCount/2 ||
 		m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
 		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) ||
 		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)

@@ -39,3 +39,24 @@ func TestServerInABulkLoadIsBusyAmongEquallyLoadedPeers(t *testing.T) {
 		require.Equal(t, isBusy, own.isBusy(own), "writtenBytes=%d", writtenBytes)
 	}
 }
+
+func TestServerThatWaitsForCoresIsBusyOnlyIfItsPeersWaitToo(t *testing.T) {
+	measureWaiting := func(threadCount float64) measurement {
+		return newMeasurement(time.Second, &pb.ProbeServerResponse{}, &pb.ProbeServerResponse{
+			UptimeNanoseconds: int64(time.Second), CpuMicroseconds: 125_000, ProcessorCount: 1, RunDelayMicroseconds: uint64(threadCount * 1e6),
+		})
+	}
+	testCases := []struct {
+		name                            string
+		ownThreadCount, peerThreadCount float64
+		isBusy                          bool
+	}{
+		{"all servers share one core", 2.5, 0.8, true},
+		{"another program starves one machine", 2.5, 0.02, false},
+		{"a server with spare cores beside overloaded peers", 0.1, 2, false},
+	}
+	for _, testCase := range testCases {
+		peers := combinePeers([]measurement{measureWaiting(testCase.peerThreadCount)})
+		require.Equal(t, testCase.isBusy, measureWaiting(testCase.ownThreadCount).isBusy(peers), testCase.name)
+	}
+}

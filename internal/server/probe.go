@@ -30,6 +30,9 @@ func (s *Server) answerProbe(ctx context.Context, request *pb.ProbeServerRequest
 	if s.config.GetCPUTime != nil {
 		response.CpuMicroseconds = uint64(s.config.GetCPUTime().Microseconds())
 	}
+	if s.config.GetRunDelay != nil {
+		response.RunDelayMicroseconds = uint64(s.config.GetRunDelay().Microseconds())
+	}
 	engine, files := s.engine.GetCounters(), s.files.GetCounters()
 	response.RequestCount, response.DiskBytes = engine.ReadCount+engine.WriteCount, files.DiskReadBytes+files.DiskWrittenBytes
 	response.WrittenBytes = files.DiskWrittenBytes

@@ -63,8 +63,9 @@ type Config struct {
 	JournalFileBytes int64
 	BypassPageCache  bool
 
-	// GetCPUTime, unless nil, returns the CPU time of the process.
-	GetCPUTime func() time.Duration
+	// GetCPUTime and GetRunDelay, unless nil, return how long the threads of the process
+	// have run, and have waited for a core.
+	GetCPUTime, GetRunDelay func() time.Duration
 	// OnJoining, unless nil, receives the server before Start waits for the
 	// coordinators. Until Start returns, only GetCatalog and CallAdmin may be called.
 	OnJoining func(*Server)

@@ -94,6 +94,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		Coordinators: f.coordinators, ClientListenAddress: f.listen, PeerListenAddress: f.peerListen,
 		DataDirectory: f.dataDirectory, EngineBytes: budget.getEngineBytes(), Budget: nativeBudget, BypassPageCache: f.bypassPageCache,
 		GetCPUTime:    processors.GetCPUTime,
+		GetRunDelay:   processors.GetRunDelay,
 		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
 		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
