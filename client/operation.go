@@ -21,6 +21,8 @@ const (
 	// firstReplyTimeout is the silence after which a connection is replaced. It
 	// doubles each time, so that a large request on a slow link completes.
 	firstReplyTimeout = 5 * time.Second
+	// minBacklogBackoff is half of the least backlog at which a request is not sent.
+	minBacklogBackoff = 500 * time.Millisecond
 )
 
 var (
@@ -215,6 +217,8 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 		return retryPlan{computeBackoff(stallDuration, maxLookupBackoff), true}, nil
 	case failure != rpc.FailureNone:
 		return retryPlan{redialInterval, true}, nil
+	case errors.Is(attemptErr, rpc.ErrBacklog):
+		return retryPlan{computeBackoff(minBacklogBackoff+stallDuration, maxRefusalBackoff), false}, nil
 	case rpc.GetCode(attemptErr) == rpc.CodeOverloaded:
 		return retryPlan{computeBackoff(stallDuration, maxRefusalBackoff), false}, nil
 	default:

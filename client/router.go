@@ -34,7 +34,7 @@ type router struct {
 
 func newRouter(network Network, seeds []string) *router {
 	r := &router{
-		pool: rpc.NewPool(network), seeds: append([]string(nil), seeds...),
+		pool: rpc.NewLimitedPool(network), seeds: append([]string(nil), seeds...),
 		loadSlot: make(chan struct{}, 1), failureTimes: map[*rpc.Client]time.Time{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())

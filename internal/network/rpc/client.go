@@ -20,6 +20,8 @@ const maxPendingCalls = 1 << 16
 type Client struct {
 	network transport.Network
 	address string
+	// limitsBacklog enables the backlogLimit of each connection.
+	limitsBacklog bool
 
 	mutex     sync.Mutex // also guards the fields of clientConn that say so
 	current   *clientConn
@@ -83,32 +85,38 @@ func (c *Client) Send(method Method, payload []byte, onReply func(payload []byte
 }
 
 func (c *Client) sendRequest(request header, payload []byte, onReply func([]byte, error)) PendingCall {
-	pending, established, err := c.enqueueRequest(request, payload, onReply)
+	pending, writer, err := c.enqueueRequest(request, payload, onReply)
 	if err != nil {
 		go onReply(nil, err)
-	} else if established {
-		pending.conn.writer.flushQueue()
+	}
+	if writer != nil {
+		writer.flushQueue()
 	}
 	return pending
 }
 
-func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]byte, error)) (pending PendingCall, established bool, err error) {
+// enqueueRequest returns the writer to flush if the connection is established.
+func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]byte, error)) (_ PendingCall, writer *frameWriter, _ error) {
 	if err := checkPayloadSize(len(payload)); err != nil {
-		return PendingCall{}, false, err
+		return PendingCall{}, nil, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	conn, err := c.getConnLocked()
 	if err != nil {
-		return PendingCall{}, false, err
+		return PendingCall{}, nil, err
 	}
-	request.callID = conn.allocateCallID()
-	if len(conn.pending) >= maxPendingCalls || !conn.writer.enqueueFrame(request, payload) {
-		return PendingCall{}, false, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
+	if conn.established {
+		writer = &conn.writer
+	}
+	if !conn.admitCallLocked() {
+		return PendingCall{}, writer, ErrBacklog
+	}
+	if !conn.enqueueCallLocked(request, payload, onReply) {
+		return PendingCall{}, writer, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
 			c.address, len(conn.pending), conn.writer.unwrittenBytes.Load())
 	}
-	conn.pending[request.callID] = onReply
-	return PendingCall{conn, request.callID}, conn.established, nil
+	return PendingCall{conn, conn.lastCallID}, writer, nil
 }
 
 func (c *Client) getConnLocked() (*clientConn, error) {

@@ -25,12 +25,15 @@ type clientConn struct {
 	ready    chan struct{} // closed after the handshake
 	writer   frameWriter
 	isDialed atomic.Bool
+	// batchReplyCount belongs to the reader.
+	batchReplyCount int
 
 	// client.mutex guards these fields.
 	established bool
 	isWatched   bool // by a caller of Connect
 	lastCallID  uint32
 	pending     map[uint32]func([]byte, error)
+	backlog     backlogLimit
 }
 
 func startClientConn(client *Client) *clientConn {
@@ -73,7 +76,7 @@ func (c *clientConn) markEstablished() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.writer.retainFrames(func(h header) bool { return c.pending[h.callID] != nil })
-	c.established = true
+	c.established, c.backlog.unansweredCount = true, len(c.pending)
 	close(c.ready)
 }
 
@@ -85,6 +88,17 @@ func (c *clientConn) allocateCallID() uint32 {
 	return c.lastCallID
 }
 
+// enqueueCallLocked gives the call lastCallID. It reports false if the queue is full.
+func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply func([]byte, error)) bool {
+	request.callID = c.allocateCallID()
+	if len(c.pending) >= maxPendingCalls || !c.writer.enqueueFrame(request, payload) {
+		return false
+	}
+	c.pending[request.callID] = onReply
+	c.backlog.unansweredCount++
+	return true
+}
+
 func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), established bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
@@ -94,6 +108,7 @@ func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), est
 }
 
 func (c *clientConn) handleFrame(h header, payload []byte) error {
+	c.batchReplyCount++
 	switch onReply, _ := c.removeCall(h.callID); {
 	case onReply == nil: // canceled
 	case Code(h.kind) == CodeOK:
@@ -112,6 +127,8 @@ func (c *clientConn) finishBatch() (needsEnd bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.client.readCount++
+	c.backlog.unansweredCount -= c.batchReplyCount
+	c.batchReplyCount = 0
 	return len(c.pending) > 0 || c.isWatched
 }
 
