@@ -32,8 +32,8 @@ const (
 	saturatedUtilization  = 1.0 / 3
 	minSaturatedCoreCount = 1.2
 
-	// A server is busy if busyWaitingThreadCount of its threads wait for a core on average,
-	// and half as many on its peers. A machine that alone lacks cores is slow.
+	// A server is busy if busyWaitingThreadCount of its threads wait for a core on average, and
+	// either half as many wait on its peers, or it runs more than they do. Otherwise its machine is slow.
 	busyWaitingThreadCount = 0.5
 )
 
@@ -113,7 +113,7 @@ func combinePeers(peers []measurement) measurement {
 func (m measurement) isBusy(peers measurement) bool {
 	return m.utilization > busyUtilization || m.utilization > saturatedUtilization && m.coreCount > minSaturatedCoreCount ||
 		m.writtenBytesPerSecond > bulkWriteBytesPerSecond ||
-		m.waitingThreadCount > busyWaitingThreadCount && peers.waitingThreadCount > busyWaitingThreadCount/2 ||
+		m.waitingThreadCount > busyWaitingThreadCount && (peers.waitingThreadCount > busyWaitingThreadCount/2 || m.coreCount > peers.coreCount) ||
 		m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
 		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) ||
 		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)

@@ -40,23 +40,24 @@ func TestServerInABulkLoadIsBusyAmongEquallyLoadedPeers(t *testing.T) {
 	}
 }
 
-func TestServerThatWaitsForCoresIsBusyOnlyIfItsPeersWaitToo(t *testing.T) {
-	measureWaiting := func(threadCount float64) measurement {
+func TestServerThatWaitsForCoresIsBusyUnlessOnlyItsMachineIsStarved(t *testing.T) {
+	measureWaiting := func(threadCount, coreCount float64) measurement {
 		return newMeasurement(time.Second, &pb.ProbeServerResponse{}, &pb.ProbeServerResponse{
-			UptimeNanoseconds: int64(time.Second), CpuMicroseconds: 125_000, ProcessorCount: 1, RunDelayMicroseconds: uint64(threadCount * 1e6),
+			UptimeNanoseconds: int64(time.Second), CpuMicroseconds: uint64(coreCount * 1e6), ProcessorCount: 2, RunDelayMicroseconds: uint64(threadCount * 1e6),
 		})
 	}
 	testCases := []struct {
-		name                            string
-		ownThreadCount, peerThreadCount float64
-		isBusy                          bool
+		name                                          string
+		ownThreadCount, peerThreadCount, ownCoreCount float64
+		isBusy                                        bool
 	}{
-		{"all servers share one core", 2.5, 0.8, true},
-		{"another program starves one machine", 2.5, 0.02, false},
-		{"a server with spare cores beside overloaded peers", 0.1, 2, false},
+		{"all servers share too few cores", 2.5, 0.8, 0.3, true},
+		{"handshakes saturate a small machine", 1.2, 0.1, 0.9, true},
+		{"another program starves one machine", 2.5, 0.02, 0.3, false},
+		{"a server with spare cores beside overloaded peers", 0.1, 2, 0.6, false},
 	}
 	for _, testCase := range testCases {
-		peers := combinePeers([]measurement{measureWaiting(testCase.peerThreadCount)})
-		require.Equal(t, testCase.isBusy, measureWaiting(testCase.ownThreadCount).isBusy(peers), testCase.name)
+		peers := combinePeers([]measurement{measureWaiting(testCase.peerThreadCount, 0.5)})
+		require.Equal(t, testCase.isBusy, measureWaiting(testCase.ownThreadCount, testCase.ownCoreCount).isBusy(peers), testCase.name)
 	}
 }
