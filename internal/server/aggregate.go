@@ -1,8 +1,12 @@
 package server
 
 import (
+	"bytes"
+
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/aggregate"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -15,18 +19,31 @@ func (r *reader) appendAggregate(reply, payload []byte) ([]byte, error) {
 	if err := request.Decode(payload); err != nil {
 		return reply, err
 	}
+	reducer := &aggregate.Reducer{Query: request.Query}
+	r.reducer = reducer
+	defer func() { r.reducer = nil }()
 	return r.appendScanPage(reply, &request.Scan, func(scanReply []byte) ([]byte, error) {
-		page, _, err := clientrpc.DecodeScanReply(scanReply)
+		groups, trailer, err := clientrpc.DecodeScanReply(scanReply)
 		if err != nil {
 			return scanReply, err
 		}
-		extended, err := request.Query.AppendGroups(scanReply, page)
-		if err != nil {
-			return extended, rpc.Errorf(rpc.CodeInvalid, "%w", err)
+		if request.Scan.Target.TableID == clientrpc.SystemTableID {
+			groups = reducePage(reducer, groups)
 		}
-		extended = append(extended, scanReply[len(page):]...)
-		replyBytes := copy(extended, extended[len(scanReply):])
-		// The scan has charged for a copy of its page in a frame, which is not made.
-		return extended[:replyBytes], r.memory.Charge(max(2*replyBytes-len(page), 0))
+		trailer.ResumeKey = bytes.Clone(trailer.ResumeKey) // The last group overwrites it.
+		groups, err = reducer.FinishPage(groups)
+		if err != nil {
+			return groups, rpc.Errorf(rpc.CodeInvalid, "%w", err)
+		}
+		return clientrpc.AppendScanTrailer(groups, trailer), nil
 	})
+}
+
+// reducePage returns the complete groups of a page of the catalog, which no merge produces.
+func reducePage(reducer row.Reducer, page []byte) (groups []byte) {
+	var rows row.PageReader
+	for rows.Reset(page); rows.Next(); {
+		groups = reducer.ReduceRow(groups, rows.Row.Key, rows.Row.GetValueAt(0))
+	}
+	return groups
 }

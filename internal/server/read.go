@@ -30,6 +30,8 @@ type reader struct {
 	codec  row.PageCodec
 	trace  *region.Trace
 	memory admission.Reservation
+	// reducer is set during an aggregate.
+	reducer row.Reducer
 	// entries and buffer are scratch space for a batch and a queued reply.
 	entries [][]byte
 	buffer  []byte
@@ -151,7 +153,7 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 		}
 	}
 	start := time.Now()
-	r.page.Reset(reply)
+	r.page.ResetWithReducer(reply, r.reducer)
 	limits := region.ScanLimits{RowCount: request.MaxRows, Bytes: request.MaxBytes}
 	resumeKey, isEnd, err := view.Scan(request.Range, request.Reverse, limits, &request.Selection, &r.page, r.from.mayBlock())
 	if err != nil {

@@ -1,10 +1,13 @@
 package bigtable
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
 )
 
 const queryGroupCount, rowsPerGroup, queryRegionCount, queryRangeCount = 20_000, 100, 40, 5000
@@ -21,7 +25,8 @@ func formatGroupKey(groupIndex, rowIndex int) []byte {
 	return fmt.Appendf(nil, "%010d#%010d", groupIndex, rowIndex)
 }
 
-func startQueryBenchmark(b *testing.B) *costBenchmark {
+// startQueryBenchmark writes the rows in time order, and flushes each region flushCount times.
+func startQueryBenchmark(b *testing.B, flushCount int) *costBenchmark {
 	c := startCostBenchmark(b, 5)
 	spec := client.TableSpec{Name: tableID, Families: []client.Family{{Name: "a", MaxVersions: 1}}}
 	for index := 1; index < queryRegionCount; index++ {
@@ -40,16 +45,24 @@ func startQueryBenchmark(b *testing.B) *costBenchmark {
 			require.NoError(b, err)
 			mutations = nil
 		}
+		if (index+1)%(queryGroupCount*rowsPerGroup/flushCount) == 0 {
+			require.NoError(b, c.native.Flush(b.Context()))
+		}
 	}
-	require.NoError(b, c.native.Flush(b.Context()))
-	require.NoError(b, c.native.Compact(b.Context()))
+	if flushCount == 1 {
+		require.NoError(b, c.native.Compact(b.Context()))
+	}
 	return c
 }
 
 // BenchmarkQueries times aggregates and reads of many ranges on five server processes,
-// with two million compacted rows of eight cells.
+// with two million rows of eight cells.
 func BenchmarkQueries(b *testing.B) {
-	c := startQueryBenchmark(b)
+	b.Run("compacted", func(b *testing.B) { startQueryBenchmark(b, 1).measureQueries(b) })
+	b.Run("four-flushes", func(b *testing.B) { startQueryBenchmark(b, 4).measureQueries(b) })
+}
+
+func (c *costBenchmark) measureQueries(b *testing.B) {
 	c.measureCost(b, "count", 1, queryGroupCount*rowsPerGroup, func(ctx context.Context, _ int) error {
 		rowCount, err := c.native.Count(ctx, client.Range{})
 		return checkCount("rows", int(rowCount), queryGroupCount*rowsPerGroup, err)
@@ -77,22 +90,26 @@ func BenchmarkQueries(b *testing.B) {
 		})
 	}
 
+	executable := localclustertest.BuildExecutable(b)
+	aggregateWithCLI := func(ctx context.Context, _ int) error {
+		output, err := exec.CommandContext(ctx, executable, "aggregate", tableID, "--cluster", c.cluster.GetSeeds()[0],
+			"--column", "a:kwh", "--group-by-prefix", "10", "--csv").Output()
+		return checkCount("groups", bytes.Count(output, []byte("\n"))-1, queryGroupCount, err)
+	}
+	c.measureCost(b, "cli-aggregate", 1, queryGroupCount*rowsPerGroup, aggregateWithCLI)
+
 	b.Run("get-alone", c.measureGetLatency)
-	ctx, cancel := context.WithCancel(b.Context())
-	otherClient, err := c.cluster.OpenClient()
-	require.NoError(b, err)
-	defer otherClient.Close()
+	var isStopped atomic.Bool
 	var background errgroup.Group
-	other := costBenchmark{native: otherClient.Table(tableID)}
 	background.Go(func() (err error) {
-		for err == nil {
-			err = other.aggregateNative(ctx, 0)
+		for err == nil && !isStopped.Load() {
+			err = aggregateWithCLI(b.Context(), 0)
 		}
 		return err
 	})
 	b.Run("get-during-aggregate", c.measureGetLatency)
-	cancel()
-	require.ErrorIs(b, background.Wait(), context.Canceled)
+	isStopped.Store(true)
+	require.NoError(b, background.Wait())
 }
 
 func (c *costBenchmark) aggregateNative(ctx context.Context, _ int) error {

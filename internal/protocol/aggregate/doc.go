@@ -1,4 +1,4 @@
-// Package aggregate reduces a page of rows to the count, sum, minimum and maximum of
+// Package aggregate reduces the rows of a scan to the count, sum, minimum and maximum of
 // each key prefix, and encodes those groups.
 //
 // Invariants:

@@ -124,7 +124,7 @@ func compareNumbers(a, b Number) int {
 // String returns decimal text without an exponent. It keeps trailing zeros.
 func (n Number) String() string {
 	scale := max(n.scale, 0)
-	digits, isNegative := strings.CutPrefix(n.rescaleLarge(scale).String(), "-")
+	digits, isNegative := strings.CutPrefix(n.formatCoefficient(scale), "-")
 	if scale > 0 {
 		digits = strings.Repeat("0", max(scale+1-len(digits), 0)) + digits
 		digits = digits[:len(digits)-scale] + "." + digits[len(digits)-scale:]
@@ -133,6 +133,13 @@ func (n Number) String() string {
 		return "-" + digits
 	}
 	return digits
+}
+
+func (n Number) formatCoefficient(scale int) string {
+	if coefficient, fits := n.rescaleSmall(scale); fits {
+		return strconv.FormatInt(coefficient, 10)
+	}
+	return n.rescaleLarge(scale).String()
 }
 
 func (n Number) appendEncoding(buffer []byte) []byte {

@@ -39,30 +39,41 @@ func (q Query) Validate() error {
 	return nil
 }
 
-// AppendGroups appends the encoded groups of the rows of page, in their order.
-func (q Query) AppendGroups(buffer, page []byte) ([]byte, error) {
-	var reader row.PageReader
-	var group Group
-	for reader.Reset(page); reader.Next(); {
-		key, value := reader.Row.Key, reader.Row.GetFirstValue()
-		number, isValid := q.Encoding.parseValue(value)
-		if !isValid {
-			return buffer, q.Encoding.newValueError(key, value)
-		}
-		prefix := key[:min(len(key), q.PrefixLength)]
-		if group.Count > 0 && bytes.Equal(prefix, group.Prefix) {
-			group.addValue(number)
-			continue
-		}
-		if group.Count > 0 {
-			buffer = group.appendEncoding(buffer)
-		}
-		group = Group{prefix, 1, number, number, number}
+// Reducer is the row.Reducer of one page. Its summaries are encoded groups.
+type Reducer struct {
+	Query Query
+	// group is the last one, which later rows may extend. It owns its Prefix.
+	group Group
+	err   error
+}
+
+// ReduceRow implements row.Reducer.
+func (r *Reducer) ReduceRow(buffer, key, value []byte) []byte {
+	group, prefix := &r.group, key[:min(len(key), r.Query.PrefixLength)]
+	number, isValid := r.Query.Encoding.parseValue(value)
+	if !isValid && r.err == nil {
+		r.err = r.Query.Encoding.newValueError(key, value)
 	}
-	if group.Count > 0 {
+	switch {
+	case r.err != nil:
+		return buffer
+	case group.Count == 0:
+	case bytes.Equal(prefix, group.Prefix):
+		group.addValue(number)
+		return buffer
+	default:
 		buffer = group.appendEncoding(buffer)
 	}
-	return buffer, reader.Err()
+	*group = Group{append(group.Prefix[:0], prefix...), 1, number, number, number}
+	return buffer
+}
+
+// FinishPage appends the last group. Its error names the first row whose value is not a number.
+func (r *Reducer) FinishPage(buffer []byte) ([]byte, error) {
+	if r.group.Count > 0 {
+		buffer = r.group.appendEncoding(buffer)
+	}
+	return buffer, r.err
 }
 
 func (e Encoding) parseValue(value []byte) (number Number, isValid bool) {

@@ -22,6 +22,16 @@ type PageBuilder struct {
 	layouts     [recentLayoutCount]layoutLocation
 	layoutCount int
 	resumeKey   []byte
+	reducer     Reducer
+	// reducedBytes is about the size that the reducer's rows would have in the page.
+	reducedBytes int
+}
+
+// Reducer summarizes the rows of a page, which then holds the summaries in their place.
+type Reducer interface {
+	// ReduceRow takes a row's key and the value of its first cell, without retaining
+	// them. It appends any summary that is complete to buffer.
+	ReduceRow(buffer, key, value []byte) []byte
 }
 
 // layoutLocation holds offsets in the buffer: of the layout's length prefix,
@@ -29,8 +39,24 @@ type PageBuilder struct {
 type layoutLocation struct{ prefix, start, end int }
 
 // Reset starts a page at the end of buffer.
-func (p *PageBuilder) Reset(buffer []byte) {
+func (p *PageBuilder) Reset(buffer []byte) { p.ResetWithReducer(buffer, nil) }
+
+// ResetWithReducer is Reset for a page whose rows go to reducer, unless that is nil. Only
+// AppendRow and ReduceRow may add to such a page.
+func (p *PageBuilder) ResetWithReducer(buffer []byte, reducer Reducer) {
 	p.buffer, p.start, p.rowCount, p.layoutCount = buffer, len(buffer), 0, 0
+	p.reducer, p.reducedBytes = reducer, 0
+}
+
+// HasReducer reports whether the page holds summaries instead of rows.
+func (p *PageBuilder) HasReducer() bool { return p.reducer != nil }
+
+// ReduceRow passes a row's key and the value of its first cell to the page's Reducer.
+func (p *PageBuilder) ReduceRow(key, value []byte) {
+	const recordHeaderBytes = 10
+	p.buffer = p.reducer.ReduceRow(p.buffer, key, value)
+	p.reducedBytes += recordHeaderBytes + len(key) + len(value)
+	p.rowCount++
 }
 
 // GetBuffer returns the buffer given to Reset, followed by the page.
@@ -39,8 +65,9 @@ func (p *PageBuilder) GetBuffer() []byte { return p.buffer }
 // GetPage returns the page alone.
 func (p *PageBuilder) GetPage() []byte { return p.buffer[p.start:] }
 
-// GetSize returns the length of the page in bytes.
-func (p *PageBuilder) GetSize() int { return len(p.buffer) - p.start }
+// GetSize returns the length of the page in bytes. Reduced rows count too, so that a
+// limit on the size still bounds the work.
+func (p *PageBuilder) GetSize() int { return len(p.buffer) - p.start + p.reducedBytes }
 
 // GetRowCount returns the number of rows in the page.
 func (p *PageBuilder) GetRowCount() int { return p.rowCount }
@@ -54,6 +81,10 @@ func (p *PageBuilder) CopyResumeKey(key []byte) []byte {
 
 // AppendRow appends one row.
 func (p *PageBuilder) AppendRow(source *Row) {
+	if p.HasReducer() {
+		p.ReduceRow(source.Key, source.GetValueAt(0))
+		return
+	}
 	p.SetLayout(source.Layout)
 	p.AppendRecord(source)
 }

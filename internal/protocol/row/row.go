@@ -61,12 +61,20 @@ func (r *Row) AppendCells(cells []Cell) ([]Cell, error) {
 	return cells, reader.Err()
 }
 
-// GetFirstValue returns the value of the row's first cell, or nil if it has none.
-func (r *Row) GetFirstValue() []byte {
-	var decoder Decoder
-	decoder.resetInput(r.Data)
-	_, _, value := decoder.readCell()
-	return value
+// GetValueAt returns the value of the cell at index. It is empty if there is no such cell.
+func (r *Row) GetValueAt(index int) []byte {
+	data, start, end := r.Data, 0, 0
+	for ; index >= 0; index-- {
+		// Most headers take one byte, and this path keeps the offset in a register.
+		if end < len(data) && data[end]&(0x80|cellHasTimestamp) == 0 {
+			start, end = end+1, end+1+int(data[end]>>cellFlagBits)
+		} else {
+			decoder := Decoder{input: data, offset: min(end, len(data))}
+			_, _, value := decoder.readCell()
+			start, end = decoder.offset-len(value), decoder.offset
+		}
+	}
+	return data[start:min(end, len(data))]
 }
 
 // GetDigest hashes the row's cells, for ConditionDigestEquals. An absent row

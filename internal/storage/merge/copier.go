@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -32,6 +33,7 @@ type rowCopier struct {
 	pageLayout        []byte
 	hasPageLayout     bool
 	keepsWholeRecords bool
+	firstKeptIndex    int
 
 	// generation counts the changes of layout.
 	generation    int
@@ -49,7 +51,8 @@ func (c *rowCopier) setLayout(layout []byte) {
 	if c.combiner.selection.KeysOnly {
 		c.pageLayout = nil
 	}
-	c.keepsWholeRecords = c.plan.keepsAllColumns() && !c.combiner.selection.KeysOnly
+	c.keepsWholeRecords = c.plan.keepsAllColumns() && !c.combiner.selection.KeysOnly && !c.page.HasReducer()
+	c.firstKeptIndex = slices.Index(c.plan.isKept, true)
 }
 
 // resetLayout must follow each other use of the combiner or the page.
@@ -173,6 +176,10 @@ func (c *rowCopier) copyRun(rowCount int) error {
 
 // appendRecord appends the selected part of a record that has c.layout.
 func (c *rowCopier) appendRecord(record []byte) {
+	if c.page.HasReducer() {
+		c.reduceRecord(record)
+		return
+	}
 	c.setPageLayout()
 	switch {
 	case c.keepsWholeRecords:
@@ -186,6 +193,17 @@ func (c *rowCopier) appendRecord(record []byte) {
 		projected.Data = c.projectedData
 		c.page.AppendRecord(&projected)
 	}
+}
+
+// reduceRecord passes a record that has c.layout to the page's reducer, without a copy.
+func (c *rowCopier) reduceRecord(record []byte) {
+	if c.combiner.selection.KeysOnly {
+		c.page.ReduceRow(row.GetRecordKey(record), nil)
+		return
+	}
+	var stored row.Row
+	stored.DecodeRecord(record)
+	c.page.ReduceRow(stored.Key, stored.GetValueAt(c.firstKeptIndex))
 }
 
 func (c *rowCopier) setPageLayout() {

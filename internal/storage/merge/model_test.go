@@ -1,8 +1,10 @@
 package merge_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -187,6 +189,7 @@ func compareRandomReads(t *testing.T, g *generator, files *store, expected *mode
 	}
 	keys, reverse := g.drawRange(), g.IntN(2) == 0
 	limits := merge.Limits{RowCount: selectOne(g, 0, 0, 1, 7), Bytes: selectOne(g, 0, 0, 1, 300), DeltaCount: selectOne(g, 0, 1, 5)}
+	files.checkReducedRows(expected, keys, cmp.Or(limits.RowCount, math.MaxInt32), selection)
 	expectedRows := getExpectedRows(keys)
 	if reverse {
 		slices.Reverse(expectedRows)

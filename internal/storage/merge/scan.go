@@ -40,7 +40,8 @@ func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits,
 	limits.DeltaCount = cmp.Or(limits.DeltaCount, defaultDeltaCount)
 	r.setQuery(query)
 	r.request.Keys, r.request.Reverse, r.request.Limits = keys, reverse, limits
-	if limits.RowCount > maxShortScanRowCount {
+	// A short scan may merge its page twice, and a reducer cannot discard rows.
+	if limits.RowCount > maxShortScanRowCount || page.HasReducer() {
 		r.request.Access = AccessScan
 	}
 

@@ -9,6 +9,11 @@ var queryMutants = []mutant{
 		"server", "AggregateReadsTheMergedRows",
 	},
 	{
+		"aggregate: a page is merged once",
+		"storage/merge/scan.go", " || page.HasReducer() {", " {",
+		"storage/merge", "MergeMatchesModel",
+	},
+	{
 		"bigtable: a paused read of many ranges repeats no row",
 		"frontend/bigtable/read_ranges.go", "ranges[index] = r.removeReadKeys(ranges[index])", "",
 		"frontend/bigtable", "PausedReadOfManyRanges",
