@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -17,6 +18,11 @@ const (
 	recordBytes = 4000
 	// sealBytes is the plaintext that is encrypted for one system call.
 	sealBytes = 32 * recordBytes
+	// A listener accepts no connection while maxHandshakeCount are in their handshake. Thousands
+	// of runnable handshakes would starve heartbeats and replication. One counts for at most
+	// handshakeSlotDuration, so that slow or silent peers cannot block the others.
+	maxHandshakeCount     = 24
+	handshakeSlotDuration = 50 * time.Millisecond
 )
 
 // ciphertextPool holds *[]byte, borrowed while a connection has unwritten records.
@@ -35,7 +41,7 @@ func (n TLS) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, n.ListenConfig}, nil
+	return tlsListener{listener, n.ListenConfig, make(chan struct{}, maxHandshakeCount)}, nil
 }
 
 // Dial implements Network. Without a ServerName, it verifies the host of address.
@@ -53,12 +59,13 @@ func (n TLS) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, config, tls.Client), nil
+	return newTLSConn(conn, config, tls.Client, func() {}), nil
 }
 
 type tlsListener struct {
 	net.Listener
-	config *tls.Config
+	config         *tls.Config
+	handshakeSlots chan struct{}
 }
 
 func (l tlsListener) Accept() (net.Conn, error) {
@@ -66,7 +73,10 @@ func (l tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTLSConn(conn, l.config, tls.Server), nil
+	l.handshakeSlots <- struct{}{}
+	releaseSlot := sync.OnceFunc(func() { <-l.handshakeSlots })
+	time.AfterFunc(handshakeSlotDuration, releaseSlot)
+	return newTLSConn(conn, l.config, tls.Server, releaseSlot), nil
 }
 
 // tlsConn encrypts into memory and writes the records itself, because
@@ -75,6 +85,8 @@ type tlsConn struct {
 	net.Conn // the base connection
 	session  *tls.Conn
 	records  recordConn
+	// noteHandshake is called by every Write, once the handshake has ended.
+	noteHandshake func()
 }
 
 // recordConn is the connection that crypto/tls sees.
@@ -91,8 +103,8 @@ type recordConn struct {
 	unwritten *[]byte
 }
 
-func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tls.Config) *tls.Conn) net.Conn {
-	c := &tlsConn{Conn: base, records: recordConn{Conn: base}}
+func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tls.Config) *tls.Conn, noteHandshake func()) net.Conn {
+	c := &tlsConn{Conn: base, records: recordConn{Conn: base}, noteHandshake: noteHandshake}
 	c.session = newSession(&c.records, config)
 	if reader, ok := base.(NonBlockingReader); ok {
 		return nonBlockingTLSConn{c, reader}
@@ -105,7 +117,9 @@ func (c *tlsConn) ConnectionState() tls.ConnectionState { return c.session.Conne
 func (c *tlsConn) Read(buffer []byte) (int, error) { return c.session.Read(buffer) }
 
 func (c *tlsConn) Write(data []byte) (int, error) {
-	if err := c.session.Handshake(); err != nil {
+	err := c.session.Handshake()
+	c.noteHandshake()
+	if err != nil {
 		if headerError, ok := errors.AsType[tls.RecordHeaderError](err); ok && headerError.Conn != nil {
 			// A plaintext peer would take a silent close for a dead process.
 			_, _ = io.WriteString(c.Conn, "TLS is required\n")
