@@ -28,7 +28,7 @@ func buildPage(rowCount int) []byte {
 		var builder row.Builder
 		var delta row.Delta
 		for column := range 8 {
-			builder.AddCell(&Cell{Family: []byte("m"), Qualifier: fmt.Append(nil, "c", column), Value: make([]byte, 16)})
+			builder.AddCell(&row.Cell{Family: []byte("m"), Qualifier: fmt.Append(nil, "c", column), Value: make([]byte, 16)})
 		}
 		builder.Build(fmt.Appendf(nil, "%021d", index), &delta)
 		page.AppendRow(&delta.Row)
@@ -57,12 +57,12 @@ func startConstantServer(t testing.TB) string {
 	catalog.NewService(catalog.ServiceConfig{Replica: replica}).Register(server)
 	for method, reply := range map[rpc.Method][]byte{
 		rpc.MethodGet:         buildPage(1),
-		rpc.MethodMutate:      new(Result).Append(nil),
+		rpc.MethodMutate:      new(row.Result).Append(nil),
 		rpc.MethodCompactScan: clientrpc.AppendScanTrailer(buildPage(constantPageRowCount), clientrpc.ScanTrailer{IsEnd: true}),
 	} {
 		server.Handle(method, func(call *rpc.Call) { call.Reply(reply) })
 	}
-	for method, outcome := range map[rpc.Method][]byte{rpc.MethodMultiGet: buildPage(1), rpc.MethodMutateBatch: new(Result).Append(nil)} {
+	for method, outcome := range map[rpc.Method][]byte{rpc.MethodMultiGet: buildPage(1), rpc.MethodMutateBatch: new(row.Result).Append(nil)} {
 		var reply []byte
 		for range constantBatchSize {
 			extended, mark := clientrpc.BeginOutcome(reply)

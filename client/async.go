@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // StartGet is [Table.Get] with a callback, which saves a goroutine and its
@@ -17,7 +18,7 @@ import (
 //   - The end of ctx may be noticed up to 200 ms late.
 func (t *Table) StartGet(ctx context.Context, key []byte, selection *Selection, onDone func(Row, error)) {
 	a := t.acquireAsyncCall(ctx, rpc.MethodGet, clientrpc.Target{Key: key})
-	a.get, a.onRow = clientrpc.GetRequest{Target: a.target, Selection: getSelection(selection)}, onDone
+	a.get, a.onRow = clientrpc.GetRequest{Target: a.target, Selection: convertSelection(selection)}, onDone
 	a.startRequest(a.get.Validate())
 }
 
@@ -28,9 +29,9 @@ func (t *Table) StartGetFirst(ctx context.Context, keys Range, reverse bool, sel
 		go onDone(Row{}, nil)
 		return
 	}
-	a := t.acquireAsyncCall(ctx, rpc.MethodScan, clientrpc.NewRangeTarget(keys, reverse))
-	a.scan = clientrpc.ScanRequest{Range: keys, Reverse: reverse, MaxRows: 1, MaxBytes: firstPageBytes, Selection: getSelection(selection)}
-	a.onRow = onDone
+	a := t.acquireAsyncCall(ctx, rpc.MethodScan, clientrpc.NewRangeTarget(row.Range(keys), reverse))
+	a.scan = clientrpc.ScanRequest{Range: row.Range(keys), Reverse: reverse, MaxRows: 1, MaxBytes: firstPageBytes, Selection: convertSelection(selection)}
+	a.selection, a.onRow = selection, onDone
 	a.startRequest(a.scan.Validate())
 }
 
@@ -43,9 +44,7 @@ func (t *Table) StartMutate(ctx context.Context, mutation *Mutation, onDone func
 	a.startRequest(a.mutate.Validate())
 }
 
-// StartEcho is [Table.Echo] with a callback, which receives an absent row. See
-// [Table.StartGet] for the rules.
-func (t *Table) StartEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(Row, error)) {
+func (t *Table) startEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(Row, error)) {
 	a := t.acquireAsyncCall(ctx, rpc.MethodEcho, clientrpc.Target{Key: key})
 	a.echo, a.onRow = echoRequest{requestBytes, replyBytes}, onDone
 	a.startRequest(nil)
@@ -79,6 +78,8 @@ type asyncRequest struct {
 	scan   clientrpc.ScanRequest
 	mutate clientrpc.MutateRequest
 	echo   echoRequest
+	// selection is the caller's form of scan.Selection.
+	selection *Selection
 
 	onRow    func(Row, error)
 	onResult func(Result, error)
@@ -211,8 +212,8 @@ func (a *asyncCall) deliverRow(operationName string, page []byte, err error) {
 // scanFirstRow serves a StartGetFirst whose row is beyond the first page.
 func (a *asyncCall) scanFirstRow() {
 	defer a.releaseAsyncCall()
-	options := ScanOptions{Reverse: a.scan.Reverse, Limit: 1, Selection: &a.scan.Selection}
-	for result, err := range a.table.Scan(a.ctx, a.scan.Range, options) {
+	options := ScanOptions{Reverse: a.scan.Reverse, Limit: 1, Selection: a.selection}
+	for result, err := range a.table.Scan(a.ctx, Range(a.scan.Range), options) {
 		a.onRow(result, err)
 		return
 	}

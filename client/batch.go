@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
@@ -115,7 +116,7 @@ func (b *batch) failEntry(entry *batchEntry, err error) {
 func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 	frames := map[*rpc.Client]*batchFrame{}
 	latestWrites := map[string]framePosition{}
-	var id RequestID
+	var id row.RequestID
 	for index := first; index < min(first+batchWindowSize, len(b.entries)); index++ {
 		entry := &b.entries[index]
 		if entry.isDone {

@@ -17,11 +17,12 @@ import (
 // DefaultTimeout is the default of [Config.Timeout].
 const DefaultTimeout = time.Minute
 
-// Network opens connections. It has the methods
-//
-//	Dial(ctx context.Context, address string) (net.Conn, error)
-//	Listen(address string) (net.Listener, error) // not used by a Client
-type Network = transport.Network
+// Network opens connections.
+type Network interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	// Listen is not used by a Client.
+	Listen(address string) (net.Listener, error)
+}
 
 // Clock supplies the wall time of request ids. It need not be accurate.
 type Clock interface {
@@ -98,7 +99,7 @@ type Table struct {
 	client *Client
 	name   string
 	// admitRow may be nil.
-	admitRow RowAdmission
+	admitRow rowAdmission
 }
 
 // Table returns a handle without checking that the table exists.

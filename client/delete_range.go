@@ -42,9 +42,7 @@ func (t *Table) DeleteRange(ctx context.Context, keys Range) error {
 	return parts.Wait()
 }
 
-// RecordRangeDeletion adds a completed [Table.DeleteRange] to the cluster's events.
-// It is a separate call because, unlike a write, it needs a coordinator leader.
-func (t *Table) RecordRangeDeletion(ctx context.Context, keys Range) error {
+func (t *Table) recordRangeDeletion(ctx context.Context, keys Range) error {
 	deletion := &pb.RangeDeletion{StartKey: keys.Start, EndKey: keys.End}
 	return t.applyChange(ctx, "record a deletion from", &pb.AdminRequest{Operation: &pb.AdminRequest_RecordRangeDeletion{RecordRangeDeletion: deletion}})
 }
@@ -55,7 +53,7 @@ func (t *Table) deleteInFirstRegion(ctx context.Context, keys Range, isPartlyDel
 	var write writeState
 	deletedEnd, _, err := t.sendRouted(ctx, rpc.MethodDeleteRange, clientrpc.Target{Key: keys.Start}, &write, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
-			request := clientrpc.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: keys}
+			request := clientrpc.DeleteRangeRequest{Target: target, ID: write.getID(&t.client.requestIDs), Range: row.Range(keys)}
 			return request.Append(payload)
 		})
 	if err == nil && len(deletedEnd) > 0 && bytes.Compare(deletedEnd, keys.Start) <= 0 {
@@ -98,8 +96,8 @@ func (t *Table) divideAtRegions(ctx context.Context, keys Range) (parts []Range)
 // starts at key.
 func (t *Table) isRegionStart(ctx context.Context, key []byte) bool {
 	page := t.requestPage(ctx, clientrpc.ScanRequest{
-		Target: clientrpc.Target{Key: key}, Range: Range{Start: key, End: row.AppendSuccessor(nil, key)},
-		Selection: Selection{KeysOnly: true}, MaxRows: 1, MaxBytes: firstPageBytes,
+		Target: clientrpc.Target{Key: key}, Range: row.Range{Start: key, End: row.AppendSuccessor(nil, key)},
+		Selection: row.Selection{KeysOnly: true}, MaxRows: 1, MaxBytes: firstPageBytes,
 	})
 	defer pageBuffers.Put(page.buffer)
 	region, found := t.findCachedRegion(clientrpc.Target{Key: key})

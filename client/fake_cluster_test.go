@@ -41,7 +41,7 @@ type fakeCluster struct {
 	mutex    sync.Mutex
 	tableID  uint64
 	values   map[string][]byte
-	results  map[RequestID][]byte
+	results  map[row.RequestID][]byte
 	idFloor  int64
 	requests map[rpc.Method]int
 	// intercept may replace the handling of a row request, which serve performs.
@@ -54,7 +54,7 @@ func runWithCluster(t *testing.T, splitKeys []string, test func(t *testing.T, cl
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &fakeCluster{
 			t: t, fabric: memnet.New(1), replica: catalog.NewReplica(), clusterID: 1,
-			results: map[RequestID][]byte{}, requests: map[rpc.Method]int{},
+			results: map[row.RequestID][]byte{}, requests: map[rpc.Method]int{},
 		}
 		cluster.fabric.SetDelay(100*time.Microsecond, 200*time.Microsecond)
 		for serverID := uint64(1); serverID <= testServerCount; serverID++ {
@@ -219,7 +219,7 @@ func (c *fakeCluster) setIntercept(intercept func(uint64, rpc.Method, func() ([]
 func (c *fakeCluster) setIDFloor(floor time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.idFloor, c.results = floor.UnixMicro(), map[RequestID][]byte{}
+	c.idFloor, c.results = floor.UnixMicro(), map[row.RequestID][]byte{}
 }
 
 func (c *fakeCluster) putRows(keys ...string) {
@@ -281,7 +281,7 @@ func (c *fakeCluster) findOwnedRoute(serverID uint64, request interface{ Decode(
 func (c *fakeCluster) appendRow(page *row.PageBuilder, key string) {
 	var builder row.Builder
 	var delta row.Delta
-	builder.AddCell(&Cell{Family: []byte("f"), Qualifier: []byte("q"), Value: c.values[key]})
+	builder.AddCell(&row.Cell{Family: []byte("f"), Qualifier: []byte("q"), Value: c.values[key]})
 	builder.Build([]byte(key), &delta)
 	page.AppendRow(&delta.Row)
 }
@@ -308,7 +308,7 @@ func (c *fakeCluster) serveScan(serverID uint64, payload []byte) ([]byte, error)
 	} else if route == nil {
 		return c.replica.GetSnapshot().AppendSystemScan(nil, &request), nil
 	}
-	clipped := request.Range.Intersect(Range{Start: route.StartKey, End: route.EndKey})
+	clipped := request.Range.Intersect(row.Range{Start: route.StartKey, End: route.EndKey})
 	keys := slices.Sorted(maps.Keys(c.values))
 	trailer := clientrpc.ScanTrailer{ResumeKey: clipped.End, IsEnd: bytes.Equal(clipped.End, request.Range.End)}
 	if request.Reverse {
@@ -334,7 +334,7 @@ func (c *fakeCluster) serveScan(serverID uint64, payload []byte) ([]byte, error)
 	return clientrpc.AppendScanTrailer(page.GetBuffer(), trailer), nil
 }
 
-func (c *fakeCluster) applyOnce(id RequestID, apply func() []byte) ([]byte, error) {
+func (c *fakeCluster) applyOnce(id row.RequestID, apply func() []byte) ([]byte, error) {
 	if id.GetIssueTime() < c.idFloor {
 		return nil, clientrpc.NewRequestIDError(c.idFloor)
 	}
@@ -362,7 +362,7 @@ func (c *fakeCluster) serveMutate(serverID uint64, payload []byte) ([]byte, erro
 			value = binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(append(old, make([]byte, 8)...))+uint64(operation.Amount))
 		}
 		c.values[key] = value
-		return (&Result{Cells: []Cell{{Value: value}}}).Append(nil)
+		return (&row.Result{Cells: []row.Cell{{Value: value}}}).Append(nil)
 	})
 }
 
@@ -373,7 +373,7 @@ func (c *fakeCluster) serveDeleteRange(serverID uint64, payload []byte) ([]byte,
 		return nil, err
 	}
 	return c.applyOnce(request.ID, func() []byte {
-		clipped := request.Range.Intersect(Range{Start: route.StartKey, End: route.EndKey})
+		clipped := request.Range.Intersect(row.Range{Start: route.StartKey, End: route.EndKey})
 		maps.DeleteFunc(c.values, func(key string, _ []byte) bool { return clipped.Contains([]byte(key)) })
 		return bytes.Clone(clipped.End)
 	})

@@ -23,7 +23,7 @@ func (t *Table) GetInto(ctx context.Context, key []byte, selection *Selection, b
 }
 
 func (t *Table) sendGet(ctx context.Context, method rpc.Method, key []byte, selection *Selection, buffer *Buffer) (destination route, err error) {
-	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: key}, Selection: getSelection(selection)}
+	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: key}, Selection: convertSelection(selection)}
 	if err := request.Validate(); err != nil {
 		return destination, err
 	}
@@ -44,7 +44,7 @@ func (t *Table) MultiGet(ctx context.Context, keys [][]byte, selection *Selectio
 // MultiGetUpTo is MultiGet that sends no more requests once it has received over
 // maxBytes. It then returns the rows of only the first keys, possibly of none.
 func (t *Table) MultiGetUpTo(ctx context.Context, keys [][]byte, selection *Selection, maxBytes int) ([]Row, error) {
-	request := clientrpc.GetRequest{Selection: getSelection(selection)}
+	request := clientrpc.GetRequest{Selection: convertSelection(selection)}
 	entries := make([]batchEntry, len(keys))
 	for index, key := range keys {
 		request.Target.Key = key
@@ -114,9 +114,7 @@ func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection
 	return result, explanation, t.wrapError("explain row", key, err)
 }
 
-// Echo exchanges about requestBytes for replyBytes with the cached owner of key,
-// which reads nothing. It measures the least latency that a Get can have.
-func (t *Table) Echo(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) (err error) {
+func (t *Table) sendEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) (err error) {
 	buffer.reply, _, err = t.sendRouted(ctx, rpc.MethodEcho, clientrpc.Target{Key: key}, nil, buffer.reply,
 		echoRequest{requestBytes, replyBytes}.encodeRequest)
 	return t.wrapError("echo to the owner of", key, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // stepBytes is the size of the rows at which a step is sent. It keeps the request in
@@ -98,7 +99,7 @@ func (u *upload) sendCommit(deletedRanges []Range) error {
 	if err := u.inFlight.Wait(); err != nil {
 		return err
 	}
-	return u.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestCommit, Rows: u.rows, DeletedRanges: deletedRanges}, &writeState{})
+	return u.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestCommit, Rows: u.rows, DeletedRanges: castSlice[row.Range](deletedRanges)}, &writeState{})
 }
 
 // abortUpload frees the server's memory before the upload's idle timeout would.

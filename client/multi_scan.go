@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
@@ -21,9 +22,8 @@ type RangeRow struct {
 	Row
 	// RangeIndex is the index of the range that has the row.
 	RangeIndex int
-	// BufferedBytes is the size of the fetched pages of later ranges. It lets a proxy
-	// account for its memory.
-	BufferedBytes int
+	// bufferedBytes is the size of the fetched pages of later ranges.
+	bufferedBytes int
 }
 
 // MultiScan yields what [Table.Scan] yields for each of ranges in turn, but reads the
@@ -74,8 +74,8 @@ func (s *multiScan) prepareEntries() error {
 	cursor := s.newCursor(Range{})
 	s.request, s.entries = cursor.newRequest(cursor.keys, cursor.pageBytes), make([]batchEntry, len(s.ranges))
 	for index, keys := range s.ranges {
-		s.request.Range = keys
-		target, entry := clientrpc.NewRangeTarget(keys, s.options.Reverse), &s.entries[index]
+		s.request.Range = row.Range(keys)
+		target, entry := clientrpc.NewRangeTarget(s.request.Range, s.options.Reverse), &s.entries[index]
 		entry.key, entry.isBeforeKey, entry.isDone = target.Key, target.Before, keys.IsEmpty()
 		if err := s.request.Validate(); err != nil && !entry.isDone {
 			return s.table.wrapError("scan from", entry.key, kindError{err, ErrInvalid})
@@ -90,7 +90,7 @@ func (s *multiScan) yieldRange(ctx context.Context, index int, yield func(Row, e
 	if !entry.isDone {
 		s.bufferedBytes += s.table.sendBatch(ctx, rpc.MethodMultiScan, s.entries[index:], maxMultiScanBytes-s.bufferedBytes,
 			func(payload []byte, offset int, target clientrpc.Target) []byte {
-				s.request.Range, s.request.Target = s.ranges[index+offset], target
+				s.request.Range, s.request.Target = row.Range(s.ranges[index+offset]), target
 				return s.request.Append(payload)
 			})
 	}

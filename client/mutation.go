@@ -7,7 +7,7 @@ import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 // It refers to the key and values without copying them.
 type Mutation struct {
 	key         []byte
-	id          RequestID
+	id          row.RequestID
 	fingerprint uint32
 	mutation    row.Mutation
 	isInElse    bool
@@ -41,7 +41,7 @@ func (m *Mutation) DeleteColumn(family, qualifier string) *Mutation {
 // DeleteVersions deletes a column's versions in [startTimestamp, endTimestamp).
 // A zero endTimestamp is unbounded.
 func (m *Mutation) DeleteVersions(family, qualifier string, startTimestamp, endTimestamp int64) *Mutation {
-	timeRange := TimeRange{Start: startTimestamp, End: endTimestamp}
+	timeRange := row.TimeRange{Start: startTimestamp, End: endTimestamp}
 	return m.addOperation(family, qualifier, row.Operation{Kind: row.DeleteColumn, TimeRange: timeRange})
 }
 
@@ -66,10 +66,7 @@ func (m *Mutation) Append(family, qualifier string, suffix []byte) *Mutation {
 	return m.addOperation(family, qualifier, row.Operation{Kind: row.Append, Value: suffix})
 }
 
-// RoundToMilliseconds makes the increments and appends added so far round their timestamps
-// down to a millisecond, unless the column has a later version. They then hide no later
-// write of a caller whose clock has that resolution.
-func (m *Mutation) RoundToMilliseconds() *Mutation {
+func (m *Mutation) roundToMilliseconds() *Mutation {
 	for _, operations := range [][]row.Operation{m.mutation.Operations, m.mutation.ElseOperations} {
 		for index := range operations {
 			operations[index].RoundsTimestamp = true
@@ -101,14 +98,7 @@ func (m *Mutation) Else() *Mutation {
 // row with the same id apply once, also when different clients send them. An id
 // that is older than the region's retry window gives [ErrOutcomeUnknown].
 func (m *Mutation) WithRequestID(id RequestID) *Mutation {
-	m.id = id
-	return m
-}
-
-// WithFingerprint makes a nonzero hash of the caller's choice part of the request
-// id, for [FingerprintIsNew]. It has no effect together with WithRequestID.
-func (m *Mutation) WithFingerprint(fingerprint uint32) *Mutation {
-	m.fingerprint = fingerprint
+	m.id = row.RequestID(id)
 	return m
 }
 
@@ -137,13 +127,6 @@ func ColumnEquals(family, qualifier string, value []byte) Condition {
 	return Condition{row.Condition{Kind: row.ConditionValueEquals, Family: []byte(family), Qualifier: []byte(qualifier), Value: value}}
 }
 
-// FingerprintIsNew holds unless the region has seen another mutation with this one's
-// fingerprint within its retry window. It is for adapters whose callers resend writes
-// without an id, and it permits no Else.
-func FingerprintIsNew() Condition {
-	return Condition{row.Condition{Kind: row.ConditionNewFingerprint}}
-}
-
 // RowEquals holds if the row has exactly the cells of expected, which is the
 // result of a Get without a selection. It makes any read-modify-write atomic.
 func RowEquals(expected Row) Condition { return SelectionEquals(nil, expected) }
@@ -152,10 +135,10 @@ func RowEquals(expected Row) Condition { return SelectionEquals(nil, expected) }
 func SelectionEquals(selection *Selection, expected Row) Condition {
 	var builder row.Builder
 	for index := range expected.Cells {
-		builder.AddCell(&expected.Cells[index])
+		builder.AddCell((*row.Cell)(&expected.Cells[index]))
 	}
 	var delta row.Delta
 	builder.Build(expected.Key, &delta)
-	selected := getSelection(selection)
+	selected := convertSelection(selection)
 	return Condition{row.Condition{Kind: row.ConditionDigestEquals, Qualifier: selected.Append(nil), Value: delta.GetDigest()}}
 }

@@ -47,7 +47,7 @@ func (p *PinnedRow) Unpin(ctx context.Context) error {
 }
 
 func (p *PinnedRow) sendRequest(ctx context.Context, method rpc.Method, prefix []byte, selection *Selection) ([]byte, error) {
-	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: p.key}, Selection: getSelection(selection)}
+	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: p.key}, Selection: convertSelection(selection)}
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}

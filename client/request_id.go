@@ -14,7 +14,7 @@ import (
 )
 
 // RequestID identifies a write, so that a region applies it at most once.
-type RequestID = row.RequestID
+type RequestID [16]byte
 
 // NewRequestID derives an id from a caller's idempotency token and the time of
 // the token's first use. Equal arguments give equal ids. If that time is unknown,
@@ -22,7 +22,7 @@ type RequestID = row.RequestID
 func NewRequestID(issueTime time.Time, token []byte) RequestID {
 	id, digest := row.NewRequestID(issueTime), sha256.Sum256(token)
 	copy(id[8:], digest[:])
-	return id
+	return RequestID(id)
 }
 
 // requestIDSource issues ids by the client's clock plus an offset, which changes
@@ -32,7 +32,7 @@ type requestIDSource struct {
 	offsetMicroseconds atomic.Int64
 }
 
-func (s *requestIDSource) issueID() RequestID {
+func (s *requestIDSource) issueID() row.RequestID {
 	return row.NewRequestID(time.UnixMicro(s.clock.GetMicroseconds() + s.offsetMicroseconds.Load()))
 }
 
@@ -42,7 +42,7 @@ func (s *requestIDSource) setTime(microseconds int64) {
 
 // getNextID returns the successor of id. Regions store consecutive ids as one
 // bitmap.
-func getNextID(id RequestID) RequestID {
+func getNextID(id row.RequestID) row.RequestID {
 	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])+1)
 	return id
 }
@@ -53,7 +53,7 @@ var errTableReplaced = errors.New("an attempt was sent to a table that was dropp
 
 // writeState follows one write across its attempts.
 type writeState struct {
-	id RequestID
+	id row.RequestID
 	// fingerprint is that of each id that the client issues.
 	fingerprint uint32
 	// isCallerID is set if the caller chose id, and may have used it before.
@@ -75,7 +75,7 @@ func (w *writeState) checkTarget(target clientrpc.Target) error {
 }
 
 // getID returns the id of the next attempt, and issues one if there is none.
-func (w *writeState) getID(ids *requestIDSource) RequestID {
+func (w *writeState) getID(ids *requestIDSource) row.RequestID {
 	if w.id.IsZero() {
 		w.id = ids.issueID().WithFingerprint(w.fingerprint)
 	}
@@ -85,7 +85,7 @@ func (w *writeState) getID(ids *requestIDSource) RequestID {
 // discardUnusedID lets the next attempt have a current id, if that is safe.
 func (w *writeState) discardUnusedID() {
 	if !w.mayHaveApplied && !w.isCallerID {
-		w.id = RequestID{}
+		w.id = row.RequestID{}
 	}
 }
 
@@ -103,7 +103,7 @@ func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requ
 		if w.mayHaveApplied {
 			return false
 		}
-		w.id = RequestID{}
+		w.id = row.RequestID{}
 		return true
 	}
 	switch rpc.GetCode(err) {

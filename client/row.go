@@ -2,52 +2,34 @@ package client
 
 import (
 	"bytes"
+	"unsafe"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// Cell is one version of a column:
-//
-//	struct {
-//		Family, Qualifier []byte
-//		Timestamp         int64 // Unix microseconds
-//		Value             []byte
-//	}
-type Cell = row.Cell
+// Cell is one version of a column.
+type Cell struct {
+	Family, Qualifier []byte
+	// Timestamp is in Unix microseconds.
+	Timestamp int64
+	Value     []byte
+}
 
-// Column names a column:
-//
-//	struct{ Family, Qualifier []byte }
-type Column = row.Column
+// GetColumn returns the cell's column.
+func (c *Cell) GetColumn() Column { return Column{c.Family, c.Qualifier} }
 
-// Range is the keys or qualifiers in [Start, End). An empty End is unbounded, so
-// the zero Range contains everything:
-//
-//	struct{ Start, End []byte }
-type Range = row.Range
+// Column names a column.
+type Column struct{ Family, Qualifier []byte }
 
-// TimeRange is the timestamps in [Start, End). A zero End is unbounded:
-//
-//	struct{ Start, End int64 }
-type TimeRange = row.TimeRange
+// Compare orders columns by family, then qualifier.
+func (c Column) Compare(other Column) int { return row.Column(c).Compare(row.Column(other)) }
 
-// Selection chooses the cells that a read returns. A row without a selected cell
-// is absent. A nil or zero Selection chooses every cell:
-//
-//	struct {
-//		Families    [][]byte  // these whole families
-//		Columns     []Column  // and these columns; all if both are empty
-//		Qualifiers  Range     // only qualifiers in this range
-//		TimeRange   TimeRange // only timestamps in this range
-//		MaxVersions uint32    // only the newest versions of each column
-//		KeysOnly    bool      // rows without their cells
-//		MaxCells    uint32    // only the first remaining cells of each row
-//		OmitValues  bool      // cells with empty values
-//	}
-type Selection = row.Selection
-
-// NewPrefixRange returns the range of the keys that begin with prefix.
-func NewPrefixRange(prefix []byte) Range { return row.NewPrefixRange(prefix) }
+// castSlice converts between slices of a public type and of its counterpart in package row,
+// without a copy. The conversions below compile only while each pair has the same fields.
+func castSlice[To, From Cell | row.Cell | Column | row.Column | Range | row.Range](elements []From) []To {
+	_, _, _ = row.Cell(Cell{}), row.Column(Column{}), row.Range(Range{})
+	return *(*[]To)(unsafe.Pointer(&elements))
+}
 
 // Row is a key and its selected cells, ordered by family, qualifier and
 // descending timestamp. The zero Row is an absent row.
@@ -85,18 +67,18 @@ func (r Row) Clone() Row {
 // use. It is not safe for concurrent use.
 type Buffer struct {
 	reply []byte
-	cells []Cell
+	cells []row.Cell
 }
 
 // decodeFirstRow returns the row of a get's page, which may be empty.
-func (b *Buffer) decodeFirstRow(page []byte, admitRow RowAdmission) (Row, error) {
+func (b *Buffer) decodeFirstRow(page []byte, admitRow rowAdmission) (Row, error) {
 	var reader row.PageReader
 	reader.Reset(page)
 	if !reader.Next() {
 		return Row{}, reader.Err()
 	}
 	if b.cells == nil {
-		b.cells = make([]Cell, 0, 8)
+		b.cells = make([]row.Cell, 0, 8)
 	}
 	var err error
 	if admitRow != nil {
@@ -105,12 +87,5 @@ func (b *Buffer) decodeFirstRow(page []byte, admitRow RowAdmission) (Row, error)
 		}
 	}
 	b.cells, err = reader.Row.AppendCells(b.cells[:0])
-	return Row{Key: reader.Row.Key, Cells: b.cells}, err
-}
-
-func getSelection(selection *Selection) Selection {
-	if selection == nil {
-		return Selection{}
-	}
-	return *selection
+	return Row{Key: reader.Row.Key, Cells: castSlice[Cell](b.cells)}, err
 }

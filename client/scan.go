@@ -135,7 +135,7 @@ type scanPage struct {
 }
 
 // yieldRows consumes the page and reports whether the scan may continue.
-func (p *scanPage) yieldRows(admitRow RowAdmission, yield func(Row, error) bool) bool {
+func (p *scanPage) yieldRows(admitRow rowAdmission, yield func(Row, error) bool) bool {
 	defer pageBuffers.Put(p.buffer)
 	var reader row.PageReader
 	buffer, err := p.buffer, p.err
@@ -147,7 +147,7 @@ func (p *scanPage) yieldRows(admitRow RowAdmission, yield func(Row, error) bool)
 			}
 		}
 		buffer.cells, err = buffer.unpacker.UnpackCells(&reader.Row, buffer.cells)
-		if err == nil && !yield(Row{Key: reader.Row.Key, Cells: buffer.cells}, nil) {
+		if err == nil && !yield(Row{Key: reader.Row.Key, Cells: castSlice[Cell](buffer.cells)}, nil) {
 			return false
 		}
 	}
@@ -237,8 +237,8 @@ func (c *scanCursor) adaptPageSize(previous *scanPage) {
 
 func (c *scanCursor) newRequest(keys Range, pageBytes int) clientrpc.ScanRequest {
 	request := clientrpc.ScanRequest{
-		Target: clientrpc.NewRangeTarget(keys, c.options.Reverse), Range: keys, Reverse: c.options.Reverse,
-		Selection: getSelection(c.options.Selection), MaxRows: cmp.Or(c.options.PageRows, clientrpc.MaxPageRows), MaxBytes: pageBytes,
+		Target: clientrpc.NewRangeTarget(row.Range(keys), c.options.Reverse), Range: row.Range(keys), Reverse: c.options.Reverse,
+		Selection: convertSelection(c.options.Selection), MaxRows: cmp.Or(c.options.PageRows, clientrpc.MaxPageRows), MaxBytes: pageBytes,
 	}
 	if c.options.Limit > 0 {
 		request.MaxRows = min(request.MaxRows, c.options.Limit-c.rowCount)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
@@ -63,7 +64,7 @@ func (c *scanCursor) fillPrefetchQueue(ctx context.Context) {
 
 // skipRegion returns keys without the cached region in which their scan begins.
 func (t *Table) skipRegion(keys Range, reverse bool) (rest Range, found bool) {
-	region, found := t.findCachedRegion(clientrpc.NewRangeTarget(keys, reverse))
+	region, found := t.findCachedRegion(clientrpc.NewRangeTarget(row.Range(keys), reverse))
 	boundary := region.End
 	if reverse {
 		boundary, keys.End = region.Start, region.Start

@@ -11,13 +11,13 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// Result is the outcome of a mutation:
-//
-//	struct {
-//		Matched bool   // the mutation had a condition, and it held
-//		Cells   []Cell // what each Increment and Append wrote, in order
-//	}
-type Result = row.Result
+// Result is the outcome of a mutation.
+type Result struct {
+	// Matched is set if the mutation had a condition and it held.
+	Matched bool
+	// Cells has the cell that each Increment and Append wrote, in order.
+	Cells []Cell
+}
 
 // Mutate applies mutation at most once. It returns nil when the change is
 // durable on three machines.
@@ -41,13 +41,13 @@ func (m *Mutation) newWriteState() writeState {
 
 // decodeResult converts the reply or the error of a mutation of key.
 func (t *Table) decodeResult(key, reply []byte, err error) (Result, error) {
-	var result Result
+	var result row.Result
 	if err == nil {
 		if _, err = result.Decode(reply); err != nil {
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 	}
-	return result, t.wrapError("mutate row", key, err)
+	return Result{result.Matched, castSlice[Cell](result.Cells)}, t.wrapError("mutate row", key, err)
 }
 
 // BatchResult is the outcome of one mutation of a batch.

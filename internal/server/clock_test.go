@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -103,7 +104,7 @@ func TestMajorityStepIsFollowedIfSmallAndOtherwiseNeedsConfirmation(t *testing.T
 		f.requireClusterTime(time.Minute)
 		require.Equal(t, rows, f.scanTable())
 		require.Contains(t, f.getClockWarnings(), "regiondb clock confirm")
-		require.NoError(t, f.table.RecordRangeDeletion(t.Context(), client.Range{}))
+		require.NoError(t, extension.RecordRangeDeletion(f.table, t.Context(), client.Range{}))
 		status, err := f.client.GetStatus(t.Context())
 		require.NoError(t, err)
 		require.WithinDuration(t, status.Time, status.Events[len(status.Events)-1].Time, time.Second)

@@ -133,7 +133,7 @@ func encodeScan(target clientrpc.Target, maxRows int) []byte {
 }
 
 func encodePut(target clientrpc.Target, familyName string, value []byte) []byte {
-	request := clientrpc.MutateRequest{Target: target, ID: client.NewRequestID(time.Now(), value)}
+	request := clientrpc.MutateRequest{Target: target, ID: row.RequestID(client.NewRequestID(time.Now(), value))}
 	request.Mutation.Operations = []row.Operation{{
 		Kind: row.SetCell, Family: []byte(familyName), Qualifier: []byte(qualifier), Value: value, Timestamp: row.ServerTimestamp,
 	}}
@@ -141,7 +141,7 @@ func encodePut(target clientrpc.Target, familyName string, value []byte) []byte 
 }
 
 func encodeDeleteRange(target clientrpc.Target, keys row.Range) []byte {
-	return (&clientrpc.DeleteRangeRequest{Target: target, ID: client.NewRequestID(time.Now(), nil), Range: keys}).Append(nil)
+	return (&clientrpc.DeleteRangeRequest{Target: target, ID: row.RequestID(client.NewRequestID(time.Now(), nil)), Range: keys}).Append(nil)
 }
 
 func encodeBatch(entry []byte, entryCount int) (batch []byte) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -70,7 +71,7 @@ func TestMultiScanBoundsItsPagesAndResumesAfterRegionChanges(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, index, stored.RangeIndex)
 			require.Equal(t, fmt.Sprint((10*index+9)%longKeyRowCount), string(stored.GetValue(family, qualifier)))
-			require.Less(t, stored.BufferedBytes, 16<<20)
+			require.Less(t, extension.GetBufferedBytes(stored), 16<<20)
 			if index%2500 == 0 && len(changes) > 0 {
 				changes[0]()
 				changes = changes[1:]

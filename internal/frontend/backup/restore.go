@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -79,8 +80,8 @@ func Restore(ctx context.Context, cluster *client.Client, tableName string, stor
 
 // selectRange removes the parts and the files that have no row in keys. The remaining
 // parts still cover the key space.
-func selectRange(manifest *pb.BackupManifest, keys row.Range) {
-	isOutside := func(start, end []byte) bool { return keys.Intersect(row.Range{Start: start, End: end}).IsEmpty() }
+func selectRange(manifest *pb.BackupManifest, keys client.Range) {
+	isOutside := func(start, end []byte) bool { return keys.Intersect(client.Range{Start: start, End: end}).IsEmpty() }
 	manifest.Parts = slices.DeleteFunc(manifest.Parts, func(part *pb.SnapshotPart) bool { return isOutside(part.StartKey, part.EndKey) })
 	for _, part := range manifest.Parts {
 		part.Manifest.Files = slices.DeleteFunc(part.Manifest.Files, func(file *pb.FileReference) bool { return isOutside(file.StartKey, file.EndKey) })
@@ -119,13 +120,13 @@ func checkTarget(ctx context.Context, table *client.Table, mayExist bool) (bool,
 type restoreJob struct {
 	*session
 	manifest                   *pb.BackupManifest
-	keys                       row.Range
+	keys                       client.Range
 	rowCount, expiredCellCount atomic.Int64
 }
 
 // restoreTable imports the backup as a temporary snapshot, and restores that.
 func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options RestoreOptions) error {
-	table, definition := j.connector.Client.Table(tableName), j.manifest.Table
+	table, definition := j.cluster.Table(tableName), j.manifest.Table
 	exists, err := checkTarget(ctx, table, options.MayReplaceRows)
 	if err != nil {
 		return err
@@ -161,7 +162,7 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 // checkFreeSpace refuses a restore that would certainly fill the disks of the live tables.
 func (j *restoreJob) checkFreeSpace(ctx context.Context) error {
 	const copyCount = 3
-	status, err := j.connector.Client.GetStatus(ctx)
+	status, err := j.cluster.GetStatus(ctx)
 	neededBytes, freeBytes := copyCount*uint64(sumObjectSizes(listFiles(j.manifest))), uint64(0)
 	for _, server := range status.Servers {
 		if server.Live && server.DiskFreeBytes == 0 {
@@ -189,7 +190,7 @@ func (j *restoreJob) importSnapshot(ctx context.Context, snapshot *pb.Snapshot) 
 	if err := visitConcurrently(ctx, j.getConcurrency(), groupParts(j.manifest), j.importParts); err != nil {
 		return err
 	}
-	_, err := j.connector.CallAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_FinishImport{FinishImport: snapshot.Name}})
+	_, err := extension.CallAdmin(j.cluster, ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_FinishImport{FinishImport: snapshot.Name}})
 	return err
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -52,7 +53,7 @@ type Options struct {
 
 // session holds a temporary snapshot, and runs transfers of its files on the servers.
 type session struct {
-	connector    client.Connector
+	cluster      *client.Client
 	store        objectstore.Store
 	options      Options
 	limiter      *rate.Limiter
@@ -68,7 +69,7 @@ type session struct {
 func newSession(cluster *client.Client, store objectstore.Store, purpose string, options Options) *session {
 	options.Progress = cmp.Or(options.Progress, &Progress{})
 	return &session{
-		connector: client.Connector{Client: cluster}, store: store, options: options,
+		cluster: cluster, store: store, options: options,
 		limiter:      rate.NewLimiter(cmp.Or(rate.Limit(options.BytesPerSecond), rate.Inf), maxBurstBytes),
 		snapshotName: fmt.Sprintf("%s-%016x", purpose, rand.Uint64()), runningCounts: map[uint64]int{}, totalCounts: map[uint64]int{},
 	}
@@ -77,11 +78,11 @@ func newSession(cluster *client.Client, store objectstore.Store, purpose string,
 // holdSnapshot creates the snapshot with begin, and renews it until use returns.
 func (s *session) holdSnapshot(ctx context.Context, begin *pb.AdminRequest, use func(context.Context, *pb.Snapshot) error) (err error) {
 	// This also tells the client of all servers, in case its seeds fail.
-	if s.clusterID, err = s.connector.Client.Table(clientrpc.SystemTableName).GetClusterID(ctx); err != nil {
+	if s.clusterID, err = extension.GetClusterID(s.cluster.Table(clientrpc.SystemTableName), ctx); err != nil {
 		return err
 	}
-	defer runCleanup(ctx, func(ctx context.Context) error { return s.connector.Client.DropSnapshot(ctx, s.snapshotName) })
-	if _, err := s.connector.CallAdmin(ctx, begin); err != nil {
+	defer runCleanup(ctx, func(ctx context.Context) error { return s.cluster.DropSnapshot(ctx, s.snapshotName) })
+	if _, err := extension.CallAdmin(s.cluster, ctx, begin); err != nil {
 		return err
 	}
 	renewed, err := s.renewSnapshot(ctx, nil)
@@ -118,7 +119,7 @@ func startRepeating(ctx context.Context, interval time.Duration, action func(con
 
 func (s *session) renewSnapshot(ctx context.Context, firstPartIndex *uint32) (*pb.TemporarySnapshot, error) {
 	renewal := &pb.RenewSnapshot{Name: s.snapshotName, FirstPartIndex: firstPartIndex}
-	response, err := s.connector.CallAdmin(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_RenewSnapshot{RenewSnapshot: renewal}})
+	response, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_RenewSnapshot{RenewSnapshot: renewal}})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if servers := response.GetTemporarySnapshot().GetServers(); len(servers) > 0 {
@@ -167,7 +168,7 @@ func (s *session) runTransfer(ctx context.Context, request *pb.TransferRequest, 
 	failureCounts := map[uint64]int{}
 	for attemptCount := 1; ; {
 		server, attempt := s.acquireServer(isPreferred, failureCounts), &transfer{session: s}
-		err := s.connector.CallServer(ctx, server.ClientAddress, func(ctx context.Context, connection *rpc.Client) error {
+		err := extension.CallServer(s.cluster, ctx, server.ClientAddress, func(ctx context.Context, connection *rpc.Client) error {
 			attempt.ctx, attempt.connection = ctx, connection
 			if err := attempt.callServer(rpc.MethodBeginTransfer, payload); err != nil {
 				return err

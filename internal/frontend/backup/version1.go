@@ -149,7 +149,7 @@ func (b *version1Backup) restoreTable(ctx context.Context, cluster *client.Clien
 	return restored, nil
 }
 
-func (b *version1Backup) verifyParts(ctx context.Context, families []client.Family, keys row.Range) (Restored, error) {
+func (b *version1Backup) verifyParts(ctx context.Context, families []client.Family, keys client.Range) (Restored, error) {
 	var rowCount, expiredCellCount atomic.Int64
 	cutoffs := map[string]int64{}
 	for _, family := range families {
@@ -178,7 +178,7 @@ func (b *version1Backup) verifyParts(ctx context.Context, families []client.Fami
 	return Restored{b.describeBackup(), rowCount.Load(), expiredCellCount.Load()}, err
 }
 
-func (p version1Part) iterateMutations(keys row.Range) iter.Seq2[*client.Mutation, error] {
+func (p version1Part) iterateMutations(keys client.Range) iter.Seq2[*client.Mutation, error] {
 	return func(yield func(*client.Mutation, error) bool) {
 		mutation := client.NewMutation(nil)
 		err := p.visitRecords(keys, func(record client.Row) error {
@@ -199,7 +199,7 @@ func (p version1Part) iterateMutations(keys row.Range) iter.Seq2[*client.Mutatio
 
 // visitRecords passes only the records of blocks whose checksum matched, and checks the
 // part's checksum last. visit must not retain them.
-func (p version1Part) visitRecords(keys row.Range, visit func(client.Row) error) error {
+func (p version1Part) visitRecords(keys client.Range, visit func(client.Row) error) error {
 	file, err := os.Open(p.path)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
 )
@@ -117,7 +118,7 @@ func checkCount(subject string, count, expectedCount int, err error) error {
 }
 
 func (c *costBenchmark) echoNative(ctx context.Context, index int) error {
-	return c.native.Echo(ctx, formatBenchmarkKey(index), 32, 160, new(client.Buffer))
+	return extension.Echo(c.native, ctx, formatBenchmarkKey(index), 32, 160, new(client.Buffer))
 }
 
 func (c *costBenchmark) getNative(ctx context.Context, index int) error {

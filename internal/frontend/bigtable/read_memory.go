@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 )
 
@@ -62,7 +63,7 @@ func estimateRowBytes(stored client.Row) int {
 // admitDecodedRows returns a handle on table that calls reserveBytes before it decodes a
 // large row, and refuses a row whose decoded cells alone would exceed budget.
 func admitDecodedRows(table *client.Table, budget *admission.Budget, reserveBytes func(byteCount int) error) *client.Table {
-	return table.WithRowAdmission(func(cellCount, encodedBytes int) error {
+	return extension.WithRowAdmission(table, func(cellCount, encodedBytes int) error {
 		if maxCellCount := budget.CapacityBytes / (copyCount * cellOverheadBytes); int64(cellCount) > maxCellCount {
 			return status.Errorf(codes.FailedPrecondition,
 				"the read selects %d cells of one row, but the memory budget permits %d; select fewer columns or versions, or raise --memory-mib",

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -14,7 +15,7 @@ func (r *rowReader) scanRanges(ctx context.Context, ranges []client.Range) (read
 	scanBytes := r.fetchedBytes
 	for stored, err := range r.table.MultiScan(ctx, ranges, r.newScanOptions(ctx)) {
 		if err == nil {
-			readCount, r.fetchedBytes = stored.RangeIndex, scanBytes+stored.BufferedBytes
+			readCount, r.fetchedBytes = stored.RangeIndex, scanBytes+extension.GetBufferedBytes(stored)
 			err = r.sendRow(ctx, stored.Row)
 		}
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -53,9 +54,9 @@ func (k attemptKind) markMutation(mutation *client.Mutation, write rowWrite) {
 		encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded[:0], operation) // It was decoded, so it is valid.
 		fingerprint = crc32.Update(fingerprint, crc32.IEEETable, encoded)
 	}
-	mutation.WithFingerprint(max(fingerprint, 1))
+	extension.SetFingerprint(mutation, max(fingerprint, 1))
 	if k == resentAttempt {
-		mutation.If(client.FingerprintIsNew())
+		mutation.If(extension.FingerprintIsNew)
 	}
 }
 

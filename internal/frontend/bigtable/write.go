@@ -15,6 +15,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -214,7 +215,7 @@ func (s *dataService) ReadModifyWriteRow(ctx context.Context, request *bigtablep
 			return nil, newInvalidError("rule %d has neither append_value nor increment_amount", index)
 		}
 	}
-	result, err := table.Mutate(ctx, mutation.RoundToMilliseconds()) // as Google's clients round their clocks
+	result, err := table.Mutate(ctx, extension.RoundToMilliseconds(mutation)) // as Google's clients round their clocks
 	return &bigtablepb.ReadModifyWriteRowResponse{Row: convertWrittenCells(request.RowKey, result.Cells)}, err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 )
 
 const checkpointVersion = 2
@@ -55,7 +56,7 @@ func (p *importPart) commitPending() {
 
 // openCheckpoint returns the checkpoint of an interrupted import of the same rows, or a new one.
 func (s *stager) openCheckpoint(ctx context.Context, table *client.Table) (*checkpoint, error) {
-	clusterID, err := table.GetClusterID(ctx)
+	clusterID, err := extension.GetClusterID(table, ctx)
 	if err != nil {
 		return nil, err
 	}

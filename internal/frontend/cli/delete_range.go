@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 )
 
 // maxSummaryRowCount bounds the scan that precedes a deletion, whose own cost
@@ -46,7 +47,7 @@ func newDeleteRangeCommand() *cobra.Command {
 		if *isDryRun || keys.IsEmpty() {
 			return nil
 		}
-		if err := table.RecordRangeDeletion(run.ctx, keys); err != nil {
+		if err := extension.RecordRangeDeletion(table, run.ctx, keys); err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "warning:", err)
 		}
 		return nil

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
@@ -157,7 +158,7 @@ func sendRequests(ctx context.Context, tables []*client.Table, keys [][]byte, is
 			var buffer client.Buffer
 			for ; err == nil && time.Now().Before(deadline); completedCount.Add(1) {
 				if key := keys[rand.IntN(len(keys))]; isEcho {
-					err = table.Echo(ctx, key, len(key), echoReplyBytes, &buffer)
+					err = extension.Echo(table, ctx, key, len(key), echoReplyBytes, &buffer)
 				} else {
 					err = checkGet(ctx, table, key, &buffer)
 				}

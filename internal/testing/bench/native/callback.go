@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
@@ -44,5 +45,5 @@ func (c *tableClient) StartWrite(ctx context.Context, mutation driver.Mutation, 
 }
 
 func (c *tableClient) StartEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(error)) {
-	c.table.StartEcho(ctx, key, requestBytes, replyBytes, acquireCallbackScratch(nil, onDone).onRow)
+	extension.StartEcho(c.table, ctx, key, requestBytes, replyBytes, acquireCallbackScratch(nil, onDone).onRow)
 }

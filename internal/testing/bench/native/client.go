@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
@@ -65,7 +66,7 @@ func (s *scratch) buildMutation(index int, source driver.Mutation) *client.Mutat
 
 func visitRow(row client.Row, visit driver.RowVisitor) {
 	if row.Exists() {
-		visit(row.Key, row.Cells)
+		visit(row.Key, extension.ConvertCells(row.Cells))
 	}
 }
 
@@ -131,7 +132,7 @@ func (c *tableClient) Echo(ctx context.Context, key []byte, requestBytes, replyB
 	if replyBytes <= math.MaxUint16 {
 		s := acquireScratch()
 		defer s.returnToPool()
-		return c.table.Echo(ctx, key, requestBytes, uint16(replyBytes), &s.buffer)
+		return extension.Echo(c.table, ctx, key, requestBytes, uint16(replyBytes), &s.buffer)
 	}
 	var group errgroup.Group
 	for remainingBytes := replyBytes; remainingBytes > 0; remainingBytes -= math.MaxUint16 {

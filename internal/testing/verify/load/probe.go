@@ -73,5 +73,9 @@ func decodePage(key string, page []byte) (history.Row, error) {
 	if err != nil {
 		return history.Row{}, err
 	}
-	return decodeReply(key, client.Row{Key: reader.Row.Key, Cells: cells})
+	stored := client.Row{Key: reader.Row.Key}
+	for _, cell := range cells {
+		stored.Cells = append(stored.Cells, client.Cell(cell))
+	}
+	return decodeReply(key, stored)
 }
