@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 )
 
 const chunkBytes = 256 << 10
@@ -40,7 +42,7 @@ func (s *speculation) startParser(file *fileStager, openChunk chunkOpener) {
 	s.parser.Go(func() {
 		var err error
 		// Long column names can make the rows of a chunk far larger than its text.
-		for err == nil && len(staged.rows.pending.data)+len(staged.resolver.lines.pending.data) < spoolRunBytes/2 {
+		for err == nil && staged.rows.GetPendingBytes()+staged.resolver.lines.GetPendingBytes() < spool.RunBytes/2 {
 			err = staged.stageLine()
 		}
 		s.isClean = errors.Is(err, io.EOF) && !hasWarning && staged.getChangeCount() == s.changeCount
@@ -49,7 +51,7 @@ func (s *speculation) startParser(file *fileStager, openChunk chunkOpener) {
 
 // getChangeCount increases whenever a line changes how later ones are read.
 func (f *fileStager) getChangeCount() int {
-	count := f.mapper.times.changeCount + len(f.mapper.template)
+	count := f.mapper.times.GetChangeCount() + len(f.mapper.template)
 	if reader, isCSV := f.reader.(*csvReader); isCSV {
 		count += reader.numbers.getChangeCount()
 	}
@@ -64,7 +66,7 @@ func (f *fileStager) takeRows(parsed *speculation) (bool, error) {
 	}
 	parsed.isClean = false
 	f.result.addResult(parsed.staged.result)
-	return true, errors.Join(f.rows.takeRecords(&parsed.staged.rows), f.resolver.lines.takeRecords(&parsed.staged.resolver.lines))
+	return true, errors.Join(f.rows.TakeRecords(&parsed.staged.rows), f.resolver.lines.TakeRecords(&parsed.staged.resolver.lines))
 }
 
 // chunkSource divides a file at the boundaries of its records.

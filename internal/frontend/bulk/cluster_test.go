@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/localcluster/localclustertest"
 )
@@ -147,7 +148,7 @@ func checkBadLine(f fixture) {
 	_, err := f.importRows(table, strings.NewReader("key,m:x\na,1\nb\n"))
 	require.ErrorContains(f, err, "nothing was imported")
 	require.Empty(f, f.listRows(table, nil))
-	_, err = f.importRows(table, strings.NewReader("key,m:x\na,1\nb,"+strings.Repeat("x", spoolRunBytes)+"\nc,1\nd\n"))
+	_, err = f.importRows(table, strings.NewReader("key,m:x\na,1\nb,"+strings.Repeat("x", spool.RunBytes)+"\nc,1\nd\n"))
 	require.Regexp(f, "^input: line 5: .*nothing was imported", err)
 	require.Empty(f, f.listRows(table, nil))
 }

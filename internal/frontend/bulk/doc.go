@@ -2,7 +2,7 @@
 // docs/bulk-data.md describes the formats.
 //
 // Invariants:
-//   - Memory use depends on the largest row. Only a merge grows with the input, by 4 KiB per run.
+//   - Memory use depends on the largest row. Only the sort grows with the input, by 4 KiB per run.
 //   - An import checks all of its input before its first write.
 //   - The lines of one key apply in input order, also across retries.
 //   - Every input line with data is written or reported.

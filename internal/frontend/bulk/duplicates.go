@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -24,7 +25,7 @@ const maxReusedMapLength = 64
 // cellAssignment is the first line that gave a cell a value.
 type cellAssignment struct {
 	valueHash xxh3.Uint128
-	origin    origin
+	origin    spool.Origin
 }
 
 // duplicateChecker counts the keys of records in key order, and finds lines that
@@ -37,14 +38,14 @@ type duplicateChecker struct {
 	key []byte
 	// firstRecord is the first record of key, and empty once assignments has its cells.
 	firstRecord []byte
-	firstOrigin origin
+	firstOrigin spool.Origin
 	// assignments is indexed by the hash of a cell's family, qualifier and timestamp.
 	assignments map[xxh3.Uint128]cellAssignment
 	decoded     client.Row
 	cellName    []byte
 }
 
-func (c *duplicateChecker) checkRecord(record []byte, from origin) error {
+func (c *duplicateChecker) checkRecord(record []byte, from spool.Origin) error {
 	if key := row.GetRecordKey(record); !bytes.Equal(key, c.key) {
 		c.keyCount++
 		c.key, c.firstRecord, c.firstOrigin = append(c.key[:0], key...), append(c.firstRecord[:0], record...), from
@@ -66,12 +67,12 @@ func (c *duplicateChecker) checkRecord(record []byte, from origin) error {
 	return c.assignCells(record, from)
 }
 
-func (c *duplicateChecker) assignCells(record []byte, from origin) error {
-	if _, err := decodeRecord(record, &c.decoded); err != nil {
+func (c *duplicateChecker) assignCells(record []byte, from spool.Origin) error {
+	if _, err := spool.DecodeRecord(record, &c.decoded); err != nil {
 		return err
 	}
 	var conflicts []*client.Cell
-	var conflictOrigin origin
+	var conflictOrigin spool.Origin
 	for index := range c.decoded.Cells {
 		cell := &c.decoded.Cells[index]
 		c.cellName = binary.AppendVarint(row.AppendBytes(row.AppendBytes(c.cellName[:0], cell.Family), cell.Qualifier), cell.Timestamp)
@@ -89,10 +90,10 @@ func (c *duplicateChecker) assignCells(record []byte, from origin) error {
 }
 
 // describeConflicts names every column, because one of them is usually missing from the key.
-func (c *duplicateChecker) describeConflicts(cells []*client.Cell, from, earlier origin) error {
-	detail := fmt.Sprintf("line %d", earlier.getLine())
-	if earlier.getFileIndex() != from.getFileIndex() {
-		detail += " of " + c.fileNames[earlier.getFileIndex()]
+func (c *duplicateChecker) describeConflicts(cells []*client.Cell, from, earlier spool.Origin) error {
+	detail := fmt.Sprintf("line %d", earlier.GetLine())
+	if earlier.GetFileIndex() != from.GetFileIndex() {
+		detail += " of " + c.fileNames[earlier.GetFileIndex()]
 	}
 	var names []string
 	for _, cell := range cells {
@@ -103,5 +104,5 @@ func (c *duplicateChecker) describeConflicts(cells []*client.Cell, from, earlier
 	}
 	return fmt.Errorf("%s: line %d: column %.64q of row %.64q is %.64q, but has another value in %s; "+
 		"add the column that distinguishes these lines to --key, or pass --on-duplicate %s",
-		c.fileNames[from.getFileIndex()], from.getLine(), names[0], c.key, cells[0].Value, detail, OnDuplicateLast)
+		c.fileNames[from.GetFileIndex()], from.GetLine(), names[0], c.key, cells[0].Value, detail, OnDuplicateLast)
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 )
 
 // A batch that a large row has extended by over maxExtraBatchBytes stops the scan until it
@@ -67,7 +68,7 @@ func (e *exporter) encodeBatches(encoderCount, batchBytes int, newEncoder func()
 	}
 	var lastKey []byte
 	e.scanner.visitRow = func(part client.Row) error {
-		for cells := range splitCells(part.Cells) {
+		for cells := range spool.SplitCells(part.Cells) {
 			isNewRow := !bytes.Equal(part.Key, lastKey)
 			if isNewRow {
 				lastKey = append(lastKey[:0], part.Key...)
@@ -78,7 +79,7 @@ func (e *exporter) encodeBatches(encoderCount, batchBytes int, newEncoder func()
 					return err
 				}
 			}
-			filled.records = appendRecord(filled.records, part.Key, cells)
+			filled.records = spool.AppendRecord(filled.records, part.Key, cells)
 		}
 		return nil
 	}
@@ -94,7 +95,7 @@ func (e *exporter) encodeBatches(encoderCount, batchBytes int, newEncoder func()
 func (b *exportBatch) encodeAndWrite(ctx context.Context, previousWritten <-chan struct{}) (err error) {
 	var part client.Row
 	for rest := b.records; len(rest) > 0; {
-		if rest, err = decodeRecord(rest, &part); err != nil {
+		if rest, err = spool.DecodeRecord(rest, &part); err != nil {
 			return err
 		}
 		if err := b.encoder.encodeRow(part); err != nil {

@@ -86,7 +86,7 @@ func Import(ctx context.Context, table *client.Table, sources []Source, options 
 		return ImportResult{}, err
 	}
 	staged := stager{options: options, info: info}
-	defer staged.rows.releaseFile()
+	defer staged.rows.ReleaseFile()
 	if err := staged.stageSources(ctx, sources); err != nil {
 		return ImportResult{}, fmt.Errorf("%w; nothing was imported", err)
 	}

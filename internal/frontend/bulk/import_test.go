@@ -16,6 +16,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
 )
 
 const (
@@ -47,14 +49,14 @@ func parseInput(input string, options ImportOptions) (rows, warnings []string, _
 func parseSources(options ImportOptions, sources ...Source) (rows, warnings []string, _ error) {
 	options.ReportWarning = func(message string) { warnings = append(warnings, strings.TrimPrefix(message, "input: ")) }
 	staged := stager{options: options, info: client.TableInfo{Families: []client.Family{{Name: "m"}}}}
-	defer staged.rows.releaseFile()
+	defer staged.rows.ReleaseFile()
 	if err := staged.stageSources(context.Background(), sources); err != nil {
 		return nil, warnings, err
 	}
-	rowsByOrigin := map[origin]string{}
-	err := staged.rows.visitRange(client.Range{}, func(record []byte, from origin) error {
+	rowsByOrigin := map[spool.Origin]string{}
+	err := staged.rows.VisitRange(client.Range{}, func(record []byte, from spool.Origin) error {
 		var decoded client.Row
-		_, err := decodeRecord(record, &decoded)
+		_, err := spool.DecodeRecord(record, &decoded)
 		rowsByOrigin[from] = formatRow(decoded)
 		if timestamp := decoded.Cells[0].Timestamp; timestamp >= 0 {
 			rowsByOrigin[from] += fmt.Sprintf(" @%d", timestamp)
@@ -176,7 +178,7 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 }
 
 func TestDateOrderDecidesAmbiguousDates(t *testing.T) {
-	for order, expectedRow := range map[string]string{dayFirst: "1706745600 m:x=1", monthFirst: "1704153600 m:x=1"} {
+	for order, expectedRow := range map[string]string{timeparse.DayFirst: "1706745600 m:x=1", timeparse.MonthFirst: "1704153600 m:x=1"} {
 		rows, _, err := parseInput("t,x\n01/02/2024,1", ImportOptions{KeyTemplate: "{t:unix}", DateOrder: order})
 		require.NoError(t, err)
 		require.Equal(t, []string{expectedRow}, rows)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -49,7 +50,7 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 	}
 	return table.Ingest(ctx, client.SortedRun{
 		Rows: func(startKey []byte) iter.Seq2[*client.Mutation, error] {
-			return s.rows.iterateMutations(ctx, part.Remaining.Intersect(client.Range{Start: startKey}))
+			return s.iterateMutations(ctx, part.Remaining.Intersect(client.Range{Start: startKey}))
 		},
 		BeforeCommit: func(pending client.Upload) error {
 			part.Pending = &pending
@@ -64,10 +65,10 @@ func (s *stager) ingestPart(ctx context.Context, table *client.Table, saved *che
 }
 
 // iterateMutations yields the rows of keys as client.SortedRun requires.
-func (s *spool) iterateMutations(ctx context.Context, keys client.Range) iter.Seq2[*client.Mutation, error] {
+func (s *stager) iterateMutations(ctx context.Context, keys client.Range) iter.Seq2[*client.Mutation, error] {
 	return func(yield func(*client.Mutation, error) bool) {
 		assembler := rowAssembler{mutation: client.NewMutation(nil), yield: yield}
-		err := s.visitRange(keys, func(record []byte, _ origin) error { return cmp.Or(assembler.addRecord(record), ctx.Err()) })
+		err := s.rows.VisitRange(keys, func(record []byte, _ spool.Origin) error { return cmp.Or(assembler.addRecord(record), ctx.Err()) })
 		if err == nil {
 			err = assembler.yieldRow()
 		}
@@ -94,10 +95,10 @@ func (a *rowAssembler) addRecord(record []byte) error {
 			return err
 		}
 		a.firstRecord, a.sortedCount = append(a.firstRecord[:0], record...), 0
-		_, err := decodeRecord(a.firstRecord, &a.current)
+		_, err := spool.DecodeRecord(a.firstRecord, &a.current)
 		return err
 	}
-	_, err := decodeRecord(bytes.Clone(record), &a.decoded)
+	_, err := spool.DecodeRecord(bytes.Clone(record), &a.decoded)
 	a.current.Cells = append(a.current.Cells, a.decoded.Cells...)
 	// Memory follows the row's size, however often its cells are repeated.
 	if len(a.current.Cells) > 2*a.sortedCount {
@@ -111,7 +112,7 @@ func (a *rowAssembler) yieldRow() error {
 	if len(a.current.Cells) == 0 {
 		return nil
 	}
-	for cells := range splitCells(sortCells(a.current.Cells)) {
+	for cells := range spool.SplitCells(sortCells(a.current.Cells)) {
 		setCells(a.mutation.Reset(a.current.Key), cells)
 		if !a.yield(a.mutation, nil) {
 			return errStopped

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
 )
 
 const maxPaddedWidth = 64
@@ -42,9 +44,9 @@ func parseKeyTemplate(text string) (keyTemplate, error) {
 		part := keyPart{literal: literals[index], columns: strings.Split(match[1], "+")}
 		switch format := match[2]; format {
 		case "":
-		case unixSeconds:
+		case timeparse.UnixSeconds:
 			part.width, part.timeUnit = 10, time.Second
-		case unixMilliseconds:
+		case timeparse.UnixMilliseconds:
 			part.width, part.timeUnit = 13, time.Millisecond
 		default:
 			part.width, _ = strconv.Atoi(format)
@@ -98,21 +100,21 @@ func formatNames(names []string) string {
 type partValue struct {
 	text string
 	// A part that is a time sets time, and any other sets formatted.
-	time          parsedTime
+	time          timeparse.Result
 	formatted     []byte
 	isZoneChecked bool
 }
 
 func (v *partValue) getInstant(isLater bool) time.Time {
 	if isLater {
-		return v.time.later
+		return v.time.Later
 	}
-	return v.time.earlier
+	return v.time.Earlier
 }
 
 // readValues sets one value per part. indexes is the result of findColumns. A part
 // with the same text as in the previous call is not parsed again.
-func (t keyTemplate) readValues(values []partValue, fields []field, indexes []int, times *timeParser) error {
+func (t keyTemplate) readValues(values []partValue, fields []field, indexes []int, times *timeparse.Parser) error {
 	for partIndex := range t {
 		part, value := &t[partIndex], &values[partIndex]
 		var text string
@@ -141,15 +143,15 @@ func (t keyTemplate) readValues(values []partValue, fields []field, indexes []in
 	return nil
 }
 
-func (p *keyPart) parseValue(value *partValue, text string, times *timeParser) (err error) {
+func (p *keyPart) parseValue(value *partValue, text string, times *timeparse.Parser) (err error) {
 	value.text = text
 	if p.timeUnit == 0 {
 		value.formatted, err = p.appendValue(value.formatted[:0], text)
 	} else {
 		value.time, err = p.parseTime(text, times)
 	}
-	if err == nil && value.time.isZoneAssumed && !value.isZoneChecked {
-		err = times.checkAssumedZone(strings.Join(p.columns, "+"), text)
+	if err == nil && value.time.IsZoneAssumed && !value.isZoneChecked {
+		err = times.CheckAssumedZone(strings.Join(p.columns, "+"), text)
 		value.isZoneChecked = err == nil
 	}
 	return err
@@ -159,13 +161,13 @@ func (p *keyPart) wrapError(text string, err error) error {
 	return fmt.Errorf("%s %.64q %w", strings.Join(p.columns, "+"), text, err)
 }
 
-func (p *keyPart) parseTime(text string, times *timeParser) (parsedTime, error) {
-	parsed, err := times.parseTime(text)
+func (p *keyPart) parseTime(text string, times *timeparse.Parser) (timeparse.Result, error) {
+	parsed, err := times.ParseTime(text)
 	switch {
 	case err != nil:
-	case parsed.earlier.Unix() < 0:
+	case parsed.Earlier.Unix() < 0:
 		err = errors.New("is before 1970")
-	case parsed.earlier.Nanosecond()%int(p.timeUnit) != 0: // Truncation could merge two rows.
+	case parsed.Earlier.Nanosecond()%int(p.timeUnit) != 0: // Truncation could merge two rows.
 		err = fmt.Errorf("is more precise than the unit of %v", p.timeUnit)
 	}
 	return parsed, err
@@ -192,7 +194,7 @@ func (p *keyPart) appendValue(key []byte, text string) ([]byte, error) {
 	if p.width == 0 {
 		return append(key, text...), nil
 	}
-	digitCount := countLeadingDigits(text)
+	digitCount := timeparse.CountLeadingDigits(text)
 	if fraction := text[digitCount:]; digitCount == 0 || (fraction != "" && strings.TrimRight(fraction, "0") != ".") {
 		return nil, errors.New("is not a non-negative integer in plain digits")
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -22,7 +23,7 @@ type field struct {
 type recordMapper struct {
 	families      []string
 	defaultFamily string
-	times         *timeParser
+	times         *timeparse.Parser
 	reportWarning func(message string)
 	// template is nil until the first call of setNames, unless the user gave one.
 	template keyTemplate
@@ -74,11 +75,14 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 
 // cloneMapper returns a mapper with the same names, for another goroutine.
 func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
-	cloned, times := *m, *m.times
-	times.sharesLayouts, m.times.sharesLayouts, times.reportWarning = true, true, reportWarning
-	cloned.times, cloned.reportWarning, cloned.partValues = &times, reportWarning, make([]partValue, len(m.partValues))
+	cloned := *m
+	cloned.times, cloned.reportWarning, cloned.partValues = m.times.Clone(reportWarning), reportWarning, make([]partValue, len(m.partValues))
 	cloned.result, cloned.values, cloned.transition = client.Row{}, nil, transitionLine{}
 	return &cloned
+}
+
+func newTimeParser(options *ImportOptions, format string) (*timeparse.Parser, error) {
+	return timeparse.NewParser(timeparse.Options{Format: format, TimeZone: options.TimeZone, DateOrder: options.DateOrder, ReportWarning: options.ReportWarning})
 }
 
 func parseTimestampOption(options *ImportOptions) (int64, error) {
@@ -95,13 +99,13 @@ func parseTimestampOption(options *ImportOptions) (int64, error) {
 	part := keyPart{columns: []string{"--timestamp"}, timeUnit: time.Microsecond}
 	var parsed partValue
 	err = part.parseValue(&parsed, options.Timestamp, times)
-	if err == nil && parsed.time.isRepeated() {
+	if err == nil && parsed.time.IsRepeated() {
 		err = fmt.Errorf("occurs twice in %s; add its UTC offset", options.TimeZone)
 	}
 	if err != nil {
 		return 0, part.wrapError(options.Timestamp, err)
 	}
-	return parsed.time.earlier.UnixMicro(), nil
+	return parsed.time.Earlier.UnixMicro(), nil
 }
 
 func (m *recordMapper) checkFamily(family string) error {
@@ -250,22 +254,22 @@ func (m *recordMapper) describeTransition() error {
 	var first *partValue
 	for index := range m.partValues {
 		switch value := &m.partValues[index]; {
-		case value.time.earlier.IsZero():
+		case value.time.Earlier.IsZero():
 		case first == nil:
 			first = value
-		case value.time.isRepeated() && (index < len(m.template) || value.text != first.text):
+		case value.time.IsRepeated() && (index < len(m.template) || value.text != first.text):
 			return fmt.Errorf("local time %.64q occurs twice, and the order of lines decides only a line's first time; add its UTC offset", value.text)
 		}
 	}
 	if first == nil {
 		return nil
 	}
-	transition, phase := first.time.findTransition()
+	transition, phase := first.time.FindTransition()
 	if transition.IsZero() {
 		return nil
 	}
 	line := &m.transition
-	line.series, line.wallClock, line.phase = binary.AppendVarint(line.series[:0], transition.Unix()), first.time.wallClock.UnixMicro(), phase
+	line.series, line.wallClock, line.phase = binary.AppendVarint(line.series[:0], transition.Unix()), first.time.WallClock.UnixMicro(), phase
 	for index := range m.template {
 		if m.template[index].timeUnit == 0 {
 			line.series = row.AppendBytes(line.series, []byte(m.partValues[index].text))

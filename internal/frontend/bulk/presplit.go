@@ -16,15 +16,15 @@ const (
 // splitRegions splits the regions that would receive too many rows, at the boundaries
 // of parts. It moves the new regions to other servers while they are cheap to move.
 func (s *stager) splitRegions(ctx context.Context, table *client.Table) error {
-	regionBytes := min(max(s.rows.sizeBytes/spreadRegionCount, minRegionBytes), maxRegionBytes)
-	if s.rows.sizeBytes <= regionBytes {
+	regionBytes := min(max(s.rows.GetSize()/spreadRegionCount, minRegionBytes), maxRegionBytes)
+	if s.rows.GetSize() <= regionBytes {
 		return nil
 	}
 	regions, err := table.ListRegions(ctx)
 	if err != nil {
 		return err
 	}
-	partsPerRegion := max(int(regionBytes/(s.rows.sizeBytes/int64(len(s.parts)))), 1)
+	partsPerRegion := max(int(regionBytes/(s.rows.GetSize()/int64(len(s.parts)))), 1)
 	serverNames, moveCount := s.options.ServerNames, 0
 	if len(serverNames) == 0 {
 		serverNames = []string{""}

@@ -8,12 +8,9 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
-
-// transitionWindow is the distance from a daylight saving transition within
-// which a line shows whether its series ascends or descends.
-const transitionWindow = 6 * time.Hour
 
 // transitionLine describes a line whose local time is near a transition.
 type transitionLine struct {
@@ -32,7 +29,7 @@ func (l *transitionLine) isRepeated() bool { return len(l.series) > 0 && l.phase
 
 // seriesLine is a transitionLine as the spool returns it.
 type seriesLine struct {
-	origin           origin
+	origin           spool.Origin
 	wallClock, phase int64
 	// records holds, in phase 0, the records of the first and the second occurrence.
 	records []byte
@@ -42,24 +39,24 @@ type seriesLine struct {
 // line of one file means. A spool groups the lines by series, so any number of
 // series may be interleaved.
 type repeatedHourResolver struct {
-	lines  spool
+	lines  spool.Spool
 	record []byte
 }
 
-func (r *repeatedHourResolver) addLine(line *transitionLine, earlierRow client.Row, from origin) error {
+func (r *repeatedHourResolver) addLine(line *transitionLine, earlierRow client.Row, from spool.Origin) error {
 	r.record = row.AppendBytes(r.record[:0], line.series)
 	r.record = binary.AppendUvarint(binary.AppendUvarint(r.record, uint64(line.wallClock)), uint64(line.phase+1))
 	if line.isRepeated() {
-		r.record = appendRecord(appendRecord(r.record, earlierRow.Key, earlierRow.Cells), line.laterRow.Key, line.laterRow.Cells)
+		r.record = spool.AppendRecord(spool.AppendRecord(r.record, earlierRow.Key, earlierRow.Cells), line.laterRow.Key, line.laterRow.Cells)
 	}
-	return r.lines.addRecord(r.record, from)
+	return r.lines.AddRecord(r.record, from)
 }
 
 // resolveLines calls acceptRow or rejectLine for each line with a repeated time.
-func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, origin) error, rejectLine func(error) error) error {
+func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, spool.Origin) error, rejectLine func(error) error) error {
 	var series []byte
 	var lines []seriesLine
-	err := r.lines.visitRange(client.Range{}, func(record []byte, from origin) error {
+	err := r.lines.VisitRange(client.Range{}, func(record []byte, from spool.Origin) error {
 		decoder := row.NewDecoder(record)
 		if next := decoder.ReadBytes(); !bytes.Equal(next, series) {
 			if err := resolveSeries(lines, acceptRow, rejectLine); err != nil {
@@ -79,7 +76,7 @@ func (r *repeatedHourResolver) resolveLines(acceptRow func(client.Row, origin) e
 }
 
 // resolveSeries accepts the lines only if exactly one reading puts them in time order.
-func resolveSeries(lines []seriesLine, acceptRow func(client.Row, origin) error, rejectLine func(error) error) (err error) {
+func resolveSeries(lines []seriesLine, acceptRow func(client.Row, spool.Origin) error, rejectLine func(error) error) (err error) {
 	ascendingIndex, canAscend := findRestart(lines, 1)
 	descendingIndex, canDescend := findRestart(lines, -1)
 	restartIndex := cmp.Or(ascendingIndex, descendingIndex)
@@ -88,14 +85,14 @@ func resolveSeries(lines []seriesLine, acceptRow func(client.Row, origin) error,
 		switch line := &lines[index]; {
 		case line.phase != 0:
 		case canAscend == canDescend || restartIndex == 0:
-			err = rejectLine(&lineError{line.origin.getLine(), fmt.Errorf(
+			err = rejectLine(&lineError{line.origin.GetLine(), fmt.Errorf(
 				"local time %s occurs twice, and the order of the lines with the same key apart from the time does not show which is meant; add its UTC offset",
 				time.UnixMicro(line.wallClock).UTC().Format(time.DateTime))})
 		default:
 			var laterRecord []byte
-			laterRecord, err = decodeRecord(line.records, &decoded)
+			laterRecord, err = spool.DecodeRecord(line.records, &decoded)
 			if err == nil && (index >= restartIndex) == canAscend {
-				_, err = decodeRecord(laterRecord, &decoded)
+				_, err = spool.DecodeRecord(laterRecord, &decoded)
 			}
 			if err == nil {
 				err = acceptRow(decoded, line.origin)

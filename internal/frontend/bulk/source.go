@@ -10,6 +10,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 )
 
 const zipMagic = "PK\x03\x04"
@@ -62,7 +64,7 @@ func (s Source) visitFiles(reportWarning func(string), visit func(name string, f
 
 // copyToTemporaryFile serves a format whose directory is at its end, as content may be a pipe.
 func copyToTemporaryFile(content io.Reader) (_ *os.File, sizeBytes int64, _ error) {
-	file, err := createTemporaryFile()
+	file, err := spool.CreateTemporaryFile()
 	if err != nil {
 		return nil, 0, err
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 )
 
 const (
@@ -30,7 +31,7 @@ type stager struct {
 
 	startTime time.Time
 	fileNames []string
-	rows      spool
+	rows      spool.Spool
 	result    ImportResult
 	// parts are adjacent key ranges of about equal size. digest identifies the rows.
 	parts  []client.Range
@@ -57,7 +58,7 @@ func (s *stager) stageSources(ctx context.Context, sources []Source) error {
 			return err
 		}
 	}
-	if err := s.rows.finishRuns(); err != nil {
+	if err := s.rows.FinishRuns(); err != nil {
 		return err
 	}
 	return s.checkParts(ctx)
@@ -65,8 +66,8 @@ func (s *stager) stageSources(ctx context.Context, sources []Source) error {
 
 // checkParts divides the rows into parts, and returns the conflict with the lowest key.
 func (s *stager) checkParts(ctx context.Context) (err error) {
-	roundCount := s.rows.sizeBytes/(maxWorkerCount*maxPartBytes) + 1
-	if s.parts, err = s.rows.divideKeys(int(min(s.rows.sizeBytes/minPartBytes, roundCount*maxWorkerCount))); err != nil {
+	roundCount := s.rows.GetSize()/(maxWorkerCount*maxPartBytes) + 1
+	if s.parts, err = s.rows.DivideKeys(int(min(s.rows.GetSize()/minPartBytes, roundCount*maxWorkerCount))); err != nil {
 		return err
 	}
 	outcomes := make([]partOutcome, len(s.parts))
@@ -94,7 +95,7 @@ type partOutcome struct {
 func (s *stager) checkPart(ctx context.Context, keys client.Range) partOutcome {
 	checker := duplicateChecker{allowsConflicts: s.options.OnDuplicate == OnDuplicateLast, fileNames: s.fileNames}
 	var digest uint64
-	err := s.rows.visitRange(keys, func(record []byte, from origin) error {
+	err := s.rows.VisitRange(keys, func(record []byte, from spool.Origin) error {
 		digest += xxh3.HashSeed(record, uint64(from)) // A sum does not depend on the parts.
 		return cmp.Or(ctx.Err(), checker.checkRecord(record, from))
 	})

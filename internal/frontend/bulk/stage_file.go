@@ -10,6 +10,8 @@ import (
 	"io"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -59,7 +61,7 @@ func (s *stager) stageFile(ctx context.Context, content io.Reader, options *Impo
 		stager: s, ctx: ctx, fileIndex: len(s.fileNames) - 1, mapper: mapper,
 		hasMilliseconds: len(s.info.Attributes[row.MillisecondsAttribute]) > 0,
 	}
-	defer file.resolver.lines.releaseFile()
+	defer file.resolver.lines.ReleaseFile()
 	buffered, err := openDecompressed(content)
 	if err != nil {
 		return err
@@ -125,7 +127,8 @@ func (f *fileStager) stageLines(reader rowReader) error {
 // rejectLine returns nil if the line of err is skipped.
 func (f *fileStager) rejectLine(err error) error {
 	_, isLineError := errors.AsType[*lineError](err)
-	if _, isContradiction := errors.AsType[contradictionError](err); isContradiction || !isLineError || !f.options.ShouldSkipBadLines {
+	isContradiction := errors.As(err, new(contradictionError)) || errors.As(err, new(timeparse.ContradictionError))
+	if isContradiction || !isLineError || !f.options.ShouldSkipBadLines {
 		return err
 	}
 	f.result.SkippedCount++
@@ -145,7 +148,7 @@ func (f *fileStager) stageLine() error {
 	} else if !errors.Is(err, errOnlyNullValues) { // A line without values still orders its series.
 		return err
 	}
-	from := newOrigin(f.fileIndex, line)
+	from := spool.NewOrigin(f.fileIndex, line)
 	if len(transition.series) > 0 {
 		if err := f.resolver.addLine(transition, next, from); err != nil || transition.isRepeated() {
 			return err
@@ -154,7 +157,7 @@ func (f *fileStager) stageLine() error {
 	return f.acceptRow(next, from)
 }
 
-func (s *stager) acceptRow(next client.Row, from origin) error {
+func (s *stager) acceptRow(next client.Row, from spool.Origin) error {
 	s.result.LineCount++
 	if len(next.Cells) == 0 {
 		return nil
@@ -163,7 +166,7 @@ func (s *stager) acceptRow(next client.Row, from origin) error {
 		s.result.FirstKey = bytes.Clone(next.Key)
 	}
 	s.result.ExpiredCellCount += countExpiredCells(next.Cells, s.info.Families, s.startTime)
-	return s.rows.addRow(next, from)
+	return s.rows.AddRow(next, from)
 }
 
 // validateRow applies the server's limits while the row's line is known.

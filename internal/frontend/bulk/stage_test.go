@@ -12,6 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/timeparse"
 )
 
 func TestTimeSpellings(t *testing.T) {
@@ -49,7 +52,7 @@ func TestTimeSpellings(t *testing.T) {
 		{"2024031514", "yyyyMMddHH", "strftime pattern"},
 	} {
 		rows, _, err := parseInput("t,x\n"+testCase.text+",1", ImportOptions{KeyTemplate: "{t:unix}", TimeZone: "Europe/Berlin", TimeFormat: testCase.format})
-		if countLeadingDigits(testCase.expected) == 0 {
+		if timeparse.CountLeadingDigits(testCase.expected) == 0 {
 			require.ErrorContains(t, err, testCase.expected, testCase.text)
 			continue
 		}
@@ -115,7 +118,7 @@ func TestContradictionsCannotBeSkipped(t *testing.T) {
 
 func TestDuplicateIsFoundAcrossRunsAndFiles(t *testing.T) {
 	first := bytes.NewBufferString("key,x\n")
-	for index := 0; first.Len() < 3*spoolRunBytes; index++ {
+	for index := 0; first.Len() < 3*spool.RunBytes; index++ {
 		fmt.Fprintf(first, "%d,%01000d\n", index, index)
 	}
 	_, _, err := parseSources(ImportOptions{}, newSource("first.csv", first), newSource("second.csv", strings.NewReader("key,x\nnew,1\n20000,2\n")))
@@ -142,7 +145,7 @@ func TestLineOrderDecidesRepeatedHour(t *testing.T) {
 			slices.Reverse(lines)
 		}
 		rows, _, err := parseInput("meter,day,clock,x\n"+strings.Join(lines, "\n"), ImportOptions{
-			KeyTemplate: "{meter}#{day+clock:unix}", TimestampColumn: "day+clock", DateOrder: monthFirst, TimeZone: location.String(),
+			KeyTemplate: "{meter}#{day+clock:unix}", TimestampColumn: "day+clock", DateOrder: timeparse.MonthFirst, TimeZone: location.String(),
 		})
 		if hasGaps && err != nil {
 			require.ErrorContains(t, err, "occurs twice")

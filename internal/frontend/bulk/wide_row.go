@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -20,7 +21,7 @@ const maxPinAttemptCount = 10
 type wideRowReader struct {
 	pinned    *client.PinnedRow
 	selection client.Selection
-	parts     spool
+	parts     spool.Spool
 }
 
 func (s *tableScanner) readWideRow(ctx context.Context, key []byte) (err error) {
@@ -40,7 +41,7 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 		return err
 	}
 	reader := wideRowReader{pinned: pinned, selection: s.selection}
-	defer reader.parts.releaseFile()
+	defer reader.parts.ReleaseFile()
 	for index := 0; index < len(s.families) && err == nil; index++ {
 		err = reader.readQualifierRange(ctx, s.families[index], client.Range{})
 	}
@@ -49,8 +50,8 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 		return err
 	}
 	var part client.Row
-	return reader.parts.visitRange(client.Range{}, func(record []byte, _ origin) error {
-		if _, err := decodeRecord(record, &part); err != nil {
+	return reader.parts.VisitRange(client.Range{}, func(record []byte, _ spool.Origin) error {
+		if _, err := spool.DecodeRecord(record, &part); err != nil {
 			return err
 		}
 		return s.visitRow(part)
@@ -78,7 +79,7 @@ func (r *wideRowReader) readQualifierRange(ctx context.Context, family client.Fa
 	case err != nil || len(newest.Cells) == 0:
 		return err
 	case family.MaxVersions == 1 || r.selection.MaxVersions == 1:
-		return r.parts.addRow(newest, 0)
+		return r.parts.AddRow(newest, 0)
 	default:
 		return r.readColumns(ctx, newest.Cells)
 	}
@@ -103,7 +104,7 @@ func (r *wideRowReader) readColumns(ctx context.Context, columns []client.Cell) 
 	if err != nil || len(part.Cells) == 0 {
 		return err
 	}
-	return r.parts.addRow(part, 0)
+	return r.parts.AddRow(part, 0)
 }
 
 // readVersions pages through the one column that selection has, newest first.
@@ -122,7 +123,7 @@ func (r *wideRowReader) readVersions(ctx context.Context, selection client.Selec
 		selection.TimeRange.End = part.Cells[len(part.Cells)-1].Timestamp
 		remainingCount -= uint32(len(part.Cells))
 		isLast := len(part.Cells) < int(selection.MaxVersions) || selection.TimeRange.End <= selection.TimeRange.Start
-		if err := r.parts.addRow(part, 0); err != nil || isLast {
+		if err := r.parts.AddRow(part, 0); err != nil || isLast {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 )
 
 const (
@@ -23,30 +24,26 @@ const (
 // space. The writes of a key stay in order, because a run begins after the previous one is
 // acknowledged, and within a run one sender has all records of a key.
 func (s *stager) writeBatches(ctx context.Context, table *client.Table, progress *Progress) error {
-	var loaded run
+	var loaded spool.Run
 	senders := make([]batchSender, senderCount)
-	for sections := range slices.Chunk(s.rows.sections, 1) {
-		loaded.resetRun()
-		if err := mergeRuns(sections, client.Range{}, func(record []byte, from origin) error {
-			loaded.addRecord(record, from)
-			return nil
-		}); err != nil {
+	for index := range s.rows.CountRuns() {
+		if err := s.rows.LoadRun(index, &loaded); err != nil {
 			return err
 		}
 		if err := sendRun(ctx, table, &loaded, senders); err != nil {
 			return err
 		}
-		progress.RowCount.Add(int64(len(loaded.records)))
+		progress.RowCount.Add(int64(len(loaded.Spans)))
 	}
 	return nil
 }
 
 // sendRun gives each sender one key range of a sorted run.
-func sendRun(ctx context.Context, table *client.Table, source *run, senders []batchSender) error {
+func sendRun(ctx context.Context, table *client.Table, source *spool.Run, senders []batchSender) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for index, remaining := 0, source.records; len(remaining) > 0; index++ {
+	for index, remaining := 0, source.Spans; len(remaining) > 0; index++ {
 		end := max(len(remaining)/(len(senders)-index), 1)
-		for end < len(remaining) && bytes.Equal(source.getKey(remaining[end-1]), source.getKey(remaining[end])) {
+		for end < len(remaining) && bytes.Equal(source.GetKey(remaining[end-1]), source.GetKey(remaining[end])) {
 			end++
 		}
 		records := remaining[:end]
@@ -72,19 +69,19 @@ type batchSender struct {
 
 // buildBatch sets mutations from the first records, and returns the others.
 // Records of one key share a mutation, which saves a log record for each.
-func (s *batchSender) buildBatch(source *run, records []recordSpan) ([]recordSpan, error) {
+func (s *batchSender) buildBatch(source *spool.Run, records []spool.Span) ([]spool.Span, error) {
 	s.mutations = s.mutations[:0]
 	if s.hasLargeMutation {
 		s.mutations, s.hasLargeMutation = nil, false
 	}
 	var mutation *client.Mutation
 	for byteCount, cellCount := 0, 0; len(records) > 0 && len(s.mutations) < maxBatchRowCount; records = records[1:] {
-		record, previousKey := source.getRecord(records[0]), s.decoded.Key
+		record, previousKey := source.GetRecord(records[0]), s.decoded.Key
 		byteCount += len(record)
 		if byteCount > maxBatchBytes && mutation != nil {
 			break
 		}
-		if _, err := decodeRecord(record, &s.decoded); err != nil {
+		if _, err := spool.DecodeRecord(record, &s.decoded); err != nil {
 			return nil, err
 		}
 		if mutation == nil || !bytes.Equal(s.decoded.Key, previousKey) {

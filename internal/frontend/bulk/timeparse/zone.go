@@ -1,4 +1,4 @@
-package bulk
+package timeparse
 
 import (
 	"errors"
@@ -14,32 +14,37 @@ var (
 	utcNamePattern   = regexp.MustCompile(`(?i)(utc|gmt)\b`)
 )
 
-// parsedTime is the meaning of a time's text.
-type parsedTime struct {
-	// earlier and later differ only for a local time that occurs twice.
-	earlier, later time.Time
-	// wallClock is zero unless the text is a local time. It then shows that time in UTC.
-	wallClock time.Time
-	// isZoneAssumed is set if neither the text nor the user has named a zone.
-	isZoneAssumed bool
+// transitionWindow is the distance from a daylight saving transition within
+// which a line shows whether its series ascends or descends.
+const transitionWindow = 6 * time.Hour
+
+// Result is the meaning of a time's text.
+type Result struct {
+	// Earlier and Later differ only for a local time that occurs twice.
+	Earlier, Later time.Time
+	// WallClock is zero unless the text is a local time. It then shows that time in UTC.
+	WallClock time.Time
+	// IsZoneAssumed is set if neither the text nor the user has named a zone.
+	IsZoneAssumed bool
 }
 
-func newExactTime(instant time.Time) parsedTime { return parsedTime{earlier: instant, later: instant} }
+func newExactTime(instant time.Time) Result { return Result{Earlier: instant, Later: instant} }
 
-func (t *parsedTime) isRepeated() bool { return !t.earlier.Equal(t.later) }
+// IsRepeated reports whether t is a local time that occurs twice.
+func (t *Result) IsRepeated() bool { return !t.Earlier.Equal(t.Later) }
 
-// findTransition returns the zone transition near a local time, or the zero
-// time, and the time's phase as in transitionLine.
-func (t *parsedTime) findTransition() (transition time.Time, phase int) {
-	if t.wallClock.IsZero() {
+// FindTransition returns the zone transition near a local time, or the zero
+// time. phase is -1 before the repeated interval, 0 in it and 1 after it.
+func (t *Result) FindTransition() (transition time.Time, phase int) {
+	if t.WallClock.IsZero() {
 		return time.Time{}, 0
 	}
-	switch start, end := t.earlier.ZoneBounds(); {
-	case t.isRepeated():
+	switch start, end := t.Earlier.ZoneBounds(); {
+	case t.IsRepeated():
 		return end, 0
-	case t.earlier.Sub(start) < transitionWindow:
+	case t.Earlier.Sub(start) < transitionWindow:
 		return start, 1
-	case end.Sub(t.earlier) < transitionWindow:
+	case end.Sub(t.Earlier) < transitionWindow:
 		return end, -1
 	default:
 		return time.Time{}, 0
@@ -48,21 +53,21 @@ func (t *parsedTime) findTransition() (transition time.Time, phase int) {
 
 // resolveLocalTime returns the instants at which location's clocks show what
 // wallClock shows in UTC, and its zone has abbreviation, unless that is empty.
-func resolveLocalTime(wallClock time.Time, location *time.Location, abbreviation string) (parsedTime, error) {
-	resolved := parsedTime{wallClock: wallClock}
+func resolveLocalTime(wallClock time.Time, location *time.Location, abbreviation string) (Result, error) {
+	resolved := Result{WallClock: wallClock}
 	for _, distance := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wallClock.Add(distance).In(location).Zone()
 		candidate := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
 		if name, actualOffset := candidate.Zone(); actualOffset != offset || (abbreviation != "" && name != abbreviation) {
 			continue
 		}
-		if resolved.earlier.IsZero() {
-			resolved.earlier = candidate
+		if resolved.Earlier.IsZero() {
+			resolved.Earlier = candidate
 		}
-		resolved.later = candidate
+		resolved.Later = candidate
 	}
 	switch {
-	case !resolved.earlier.IsZero():
+	case !resolved.Earlier.IsZero():
 		return resolved, nil
 	case abbreviation != "":
 		return resolved, fmt.Errorf("has the abbreviation %s, which %s does not use at that time; pass its zone as --time-zone", abbreviation, location)
@@ -82,28 +87,28 @@ func cutAbbreviation(text string) (rest, abbreviation string) {
 }
 
 // parseZonedTime reads the two parts of 2024-03-15T14:30:00+01:00[Europe/Berlin].
-func (p *timeParser) parseZonedTime(text, zoneName string) (parsedTime, error) {
+func (p *Parser) parseZonedTime(text, zoneName string) (Result, error) {
 	if p.suffixLocation == nil || p.suffixLocation.String() != zoneName {
 		location, err := time.LoadLocation(zoneName)
 		if err != nil {
-			return parsedTime{}, fmt.Errorf("has the unknown zone %.64q", zoneName)
+			return Result{}, fmt.Errorf("has the unknown zone %.64q", zoneName)
 		}
 		p.suffixLocation = location
 	}
 	parsed, err := p.parseDate(text, p.suffixLocation)
-	parsed.isZoneAssumed = false
-	_, offset := parsed.earlier.Zone()
-	if _, zoneOffset := parsed.earlier.In(p.suffixLocation).Zone(); err == nil && offset != zoneOffset && !strings.HasSuffix(text, "Z") {
+	parsed.IsZoneAssumed = false
+	_, offset := parsed.Earlier.Zone()
+	if _, zoneOffset := parsed.Earlier.In(p.suffixLocation).Zone(); err == nil && offset != zoneOffset && !strings.HasSuffix(text, "Z") {
 		err = fmt.Errorf("has an offset that %s does not have at that time", zoneName)
 	}
 	return parsed, err
 }
 
-// checkAssumedZone refuses UTC for text if the name of its column contradicts that.
-func (p *timeParser) checkAssumedZone(columnName, text string) error {
+// CheckAssumedZone refuses UTC for text if the name of its column contradicts that.
+func (p *Parser) CheckAssumedZone(columnName, text string) error {
 	switch words := strings.ReplaceAll(columnName, "_", " "); {
 	case localNamePattern.MatchString(words):
-		return contradictionError{errors.New("has no UTC offset, and the column's name says that it is a local time; pass --time-zone")}
+		return ContradictionError{errors.New("has no UTC offset, and the column's name says that it is a local time; pass --time-zone")}
 	case !p.hasWarnedOfZone && !utcNamePattern.MatchString(words):
 		p.hasWarnedOfZone = true
 		p.reportWarning(fmt.Sprintf("%s %.64q has no zone and is read as UTC; pass --time-zone, such as Europe/Berlin or UTC", columnName, text))

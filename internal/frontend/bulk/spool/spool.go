@@ -1,4 +1,4 @@
-package bulk
+package spool
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,32 +17,38 @@ import (
 )
 
 const (
-	spoolRunBytes = 16 << 20
+	// RunBytes is the size at which a run is sorted and spilled.
+	RunBytes = 16 << 20
 	// maxSpillCount bounds the runs that are sorted and written at once.
 	maxSpillCount = 6
 	// entryHeaderBytes holds a record's length, the length of its key field and its origin.
 	entryHeaderBytes = 4 + 4 + 8
-	// indexIntervalBytes is the distance of the records at which a merge can start.
+	// indexIntervalBytes is the distance of the records at which a visit can start.
 	indexIntervalBytes = 32 << 10
 )
 
-// origin identifies a line: its file's index in the high bits, its number in the low ones.
-type origin uint64
+// Origin identifies a line: its file's index in the high bits, its number in the low ones.
+type Origin uint64
 
 const originLineBits = 40
 
-func newOrigin(fileIndex, line int) origin { return origin(fileIndex)<<originLineBits | origin(line) }
-func (o origin) getFileIndex() int         { return int(o >> originLineBits) }
-func (o origin) getLine() int              { return int(o & (1<<originLineBits - 1)) }
+// NewOrigin returns the origin of a line.
+func NewOrigin(fileIndex, line int) Origin { return Origin(fileIndex)<<originLineBits | Origin(line) }
 
-// recordVisitor must not retain record.
-type recordVisitor func(record []byte, from origin) error
+// GetFileIndex returns the index of the line's file.
+func (o Origin) GetFileIndex() int { return int(o >> originLineBits) }
 
-// spool is an external sort of records that begin with a key field. It keeps a few
-// runs in memory and the others in a temporary file. The zero spool is empty. It takes
+// GetLine returns the line number.
+func (o Origin) GetLine() int { return int(o & (1<<originLineBits - 1)) }
+
+// Visitor must not retain record.
+type Visitor func(record []byte, from Origin) error
+
+// Spool is an external sort of records that begin with a key field. It keeps a few
+// runs in memory and the others in a temporary file. The zero Spool is empty. It takes
 // no record after its first visit. Visits may be concurrent.
-type spool struct {
-	pending             run
+type Spool struct {
+	pending             Run
 	record, idleEncoded []byte
 	// spills are unfinished, oldest first.
 	spills []*spill
@@ -57,7 +64,7 @@ type spool struct {
 }
 
 type spill struct {
-	run     run
+	run     Run
 	encoded []byte
 	writer  errgroup.Group
 }
@@ -70,8 +77,8 @@ type section struct {
 	index []uint32
 }
 
-// createTemporaryFile returns a file without a name, which even a crash frees.
-func createTemporaryFile() (*os.File, error) {
+// CreateTemporaryFile returns a file without a name, which even a crash frees.
+func CreateTemporaryFile() (*os.File, error) {
 	file, err := os.CreateTemp("", "regiondb-")
 	if err != nil {
 		return nil, err
@@ -79,36 +86,44 @@ func createTemporaryFile() (*os.File, error) {
 	return file, os.Remove(file.Name())
 }
 
-func (s *spool) addRow(source client.Row, from origin) error {
-	for cells := range splitCells(source.Cells) {
-		s.record = appendRecord(s.record[:0], source.Key, cells)
-		if err := s.addRecord(s.record, from); err != nil {
+// AddRow adds source as one record per mutation that it needs.
+func (s *Spool) AddRow(source client.Row, from Origin) error {
+	for cells := range SplitCells(source.Cells) {
+		s.record = AppendRecord(s.record[:0], source.Key, cells)
+		if err := s.AddRecord(s.record, from); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *spool) addRecord(record []byte, from origin) error {
+// AddRecord copies record, which begins with a key field.
+func (s *Spool) AddRecord(record []byte, from Origin) error {
 	err := s.spillFullRun()
 	s.pending.addRecord(record, from)
 	return err
 }
 
-// takeRecords empties other, which has not spilled, into s.
-func (s *spool) takeRecords(other *spool) error {
+// TakeRecords empties other, which has not spilled, into s.
+func (s *Spool) TakeRecords(other *Spool) error {
 	err := s.spillFullRun()
 	s.pending.addRun(&other.pending)
 	other.pending.resetRun()
 	return err
 }
 
-func (s *spool) spillFullRun() (err error) {
-	if len(s.pending.data) < spoolRunBytes {
+// GetPendingBytes returns the size of the records that have not been spilled.
+func (s *Spool) GetPendingBytes() int { return len(s.pending.data) }
+
+// GetSize returns the bytes of all records before compression. It follows FinishRuns.
+func (s *Spool) GetSize() int64 { return s.sizeBytes }
+
+func (s *Spool) spillFullRun() (err error) {
+	if len(s.pending.data) < RunBytes {
 		return nil
 	}
 	if s.file == nil {
-		if s.file, err = createTemporaryFile(); err != nil {
+		if s.file, err = CreateTemporaryFile(); err != nil {
 			return wrapSpillError(err)
 		}
 	}
@@ -122,8 +137,8 @@ func (s *spool) spillFullRun() (err error) {
 		return wrapSpillError(err)
 	})
 	s.spills = append(s.spills, started)
-	if len(s.spills) <= min(maxSpillCount, getWorkerCount()) {
-		s.pending = run{make([]byte, 0, spoolRunBytes*9/8), make([]recordSpan, 0, cap(s.pending.records))}
+	if len(s.spills) <= min(maxSpillCount, runtime.GOMAXPROCS(0)) {
+		s.pending = Run{make([]byte, 0, RunBytes*9/8), make([]Span, 0, cap(s.pending.Spans))}
 		return nil
 	}
 	oldest := s.spills[0]
@@ -141,22 +156,22 @@ func wrapSpillError(err error) error {
 }
 
 // addSection returns the section that the pending run becomes.
-func (s *spool) addSection() *section {
-	added := &section{sizeBytes: int64(len(s.pending.data) + entryHeaderBytes*len(s.pending.records))}
+func (s *Spool) addSection() *section {
+	added := &section{sizeBytes: int64(len(s.pending.data) + entryHeaderBytes*len(s.pending.Spans))}
 	s.sections, s.sizeBytes = append(s.sections, added), s.sizeBytes+added.sizeBytes
 	return added
 }
 
-func appendSortedRun(encoded []byte, source *run) (_ []byte, index []uint32) {
+func appendSortedRun(encoded []byte, source *Run) (_ []byte, index []uint32) {
 	source.sortRecords()
 	var entries []byte
 	var lengthField [binary.MaxVarintLen64]byte
-	for position, span := range source.records {
-		if position == 0 || position == len(source.records)-1 || len(entries) >= indexIntervalBytes {
+	for position, span := range source.Spans {
+		if position == 0 || position == len(source.Spans)-1 || len(entries) >= indexIntervalBytes {
 			encoded = appendFrames(encoded, entries)
 			index, entries = append(index, uint32(len(encoded))), entries[:0]
 		}
-		record, keyLength := source.getRecord(span), len(source.getKey(span))
+		record, keyLength := source.GetRecord(span), len(source.GetKey(span))
 		entries = binary.LittleEndian.AppendUint32(entries, uint32(len(record)))
 		entries = binary.LittleEndian.AppendUint32(entries, uint32(binary.PutUvarint(lengthField[:], uint64(keyLength))+keyLength))
 		entries = append(binary.LittleEndian.AppendUint64(entries, uint64(span.origin)), record...)
@@ -164,20 +179,20 @@ func appendSortedRun(encoded []byte, source *run) (_ []byte, index []uint32) {
 	return appendFrames(encoded, entries), index
 }
 
-// finishRuns precedes every use of sections.
-func (s *spool) finishRuns() error {
+// FinishRuns precedes every use of sections.
+func (s *Spool) FinishRuns() error {
 	s.finish.Do(func() { s.finishErr = s.encodeLastRun() })
 	return s.finishErr
 }
 
 // encodeLastRun turns the pending run into a section in memory, and waits for the others.
-func (s *spool) encodeLastRun() error {
-	if len(s.pending.records) > 0 {
+func (s *Spool) encodeLastRun() error {
+	if len(s.pending.Spans) > 0 {
 		encoded, index := appendSortedRun(nil, &s.pending)
 		added := s.addSection()
 		added.content, added.index = io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))), index
 	}
-	for s.pending = (run{}); len(s.spills) > 0; s.spills = slices.Delete(s.spills, 0, 1) {
+	for s.pending = (Run{}); len(s.spills) > 0; s.spills = slices.Delete(s.spills, 0, 1) {
 		if err := s.spills[0].writer.Wait(); err != nil {
 			return err
 		}
@@ -185,7 +200,8 @@ func (s *spool) encodeLastRun() error {
 	return nil
 }
 
-func (s *spool) releaseFile() {
+// ReleaseFile waits for the spills and frees the temporary file.
+func (s *Spool) ReleaseFile() {
 	for _, unfinished := range s.spills {
 		_ = unfinished.writer.Wait()
 	}

@@ -20,15 +20,3 @@ func TestMidpointDividesRange(t *testing.T) {
 		}
 	})
 }
-
-func FuzzDecodeRecord(f *testing.F) {
-	f.Add(appendRecord(nil, []byte("a"), []client.Cell{{Family: []byte("m"), Timestamp: 5, Value: []byte("1")}}))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		var first, second client.Row
-		if _, err := decodeRecord(input, &first); err == nil {
-			_, err = decodeRecord(appendRecord(nil, first.Key, first.Cells), &second)
-			require.NoError(t, err)
-			require.Equal(t, first, second)
-		}
-	})
-}

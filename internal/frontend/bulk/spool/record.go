@@ -1,20 +1,18 @@
-package bulk
+package spool
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// appendRecord appends the encoding of a row in a spool or a batch.
-// cells is one result of splitCells. A timestamp is stored plus one, which makes
+// AppendRecord appends the encoding of a row in a spool or a batch.
+// cells is one result of SplitCells. A timestamp is stored plus one, which makes
 // row.ServerTimestamp one byte.
-func appendRecord(buffer, key []byte, cells []client.Cell) []byte {
+func AppendRecord(buffer, key []byte, cells []client.Cell) []byte {
 	buffer = binary.AppendUvarint(row.AppendBytes(buffer, key), uint64(len(cells)))
 	for index := range cells {
 		cell := &cells[index]
@@ -24,9 +22,9 @@ func appendRecord(buffer, key []byte, cells []client.Cell) []byte {
 	return buffer
 }
 
-// decodeRecord sets result to the first record of input, and returns the rest.
+// DecodeRecord sets result to the first record of input, and returns the rest.
 // result aliases input and reuses its cell slice.
-func decodeRecord(input []byte, result *client.Row) ([]byte, error) {
+func DecodeRecord(input []byte, result *client.Row) ([]byte, error) {
 	decoder := row.NewDecoder(input)
 	result.Key, result.Cells = decoder.ReadBytes(), result.Cells[:0]
 	cellCount := decoder.ReadCount()
@@ -41,8 +39,8 @@ func decodeRecord(input []byte, result *client.Row) ([]byte, error) {
 	return decoder.GetRest("record")
 }
 
-// splitCells yields consecutive groups of cells that each fit one mutation.
-func splitCells(cells []client.Cell) iter.Seq[[]client.Cell] {
+// SplitCells yields consecutive groups of cells that each fit one mutation.
+func SplitCells(cells []client.Cell) iter.Seq[[]client.Cell] {
 	return func(yield func([]client.Cell) bool) {
 		start, byteCount := 0, 0
 		for index := range cells {
@@ -56,33 +54,5 @@ func splitCells(cells []client.Cell) iter.Seq[[]client.Cell] {
 			byteCount += cellBytes
 		}
 		yield(cells[start:])
-	}
-}
-
-// compareCells gives the order of a row. row.ServerTimestamp counts as the newest.
-func compareCells(a, b client.Cell) int {
-	if order := a.GetColumn().Compare(b.GetColumn()); order != 0 {
-		return order
-	}
-	return cmp.Compare(uint64(b.Timestamp), uint64(a.Timestamp))
-}
-
-// sortCells puts cells in the order of a row, which a server encodes fastest, and keeps
-// the last of equal ones.
-func sortCells(cells []client.Cell) []client.Cell {
-	for index := 1; index < len(cells); index++ {
-		if compareCells(cells[index-1], cells[index]) >= 0 {
-			slices.Reverse(cells)
-			slices.SortStableFunc(cells, compareCells)
-			return slices.CompactFunc(cells, func(a, b client.Cell) bool { return compareCells(a, b) == 0 })
-		}
-	}
-	return cells
-}
-
-func setCells(mutation *client.Mutation, cells []client.Cell) {
-	for index := range cells {
-		cell := &cells[index]
-		mutation.SetAt(string(cell.Family), string(cell.Qualifier), cell.Timestamp, cell.Value)
 	}
 }

@@ -1,4 +1,4 @@
-package bulk
+package timeparse
 
 import (
 	"cmp"
@@ -13,16 +13,16 @@ import (
 	"github.com/ncruces/go-strftime"
 )
 
-// The values of ImportOptions.DateOrder.
+// The values of Options.DateOrder.
 const (
-	dayFirst   = "dmy"
-	monthFirst = "mdy"
+	DayFirst   = "dmy"
+	MonthFirst = "mdy"
 )
 
-// The names of Unix times, in a key template and as ImportOptions.TimeFormat.
+// The names of Unix times, in a key template and as Options.Format.
 const (
-	unixSeconds      = "unix"
-	unixMilliseconds = "unixms"
+	UnixSeconds      = "unix"
+	UnixMilliseconds = "unixms"
 )
 
 const compactLayout = "20060102150405"
@@ -37,14 +37,17 @@ var (
 	clockPairPattern = regexp.MustCompile(`^(.+ (\d\d?:\d\d))-(\d\d?:\d\d)$`)
 )
 
+// ContradictionError shows that other times of the file may have been misread.
+type ContradictionError struct{ error }
+
 type timeLayout struct {
 	layout  string
 	hasZone bool
 }
 
-// timeParser reads the times of one file. It refuses a spelling that has several
+// Parser reads the times of one file. It refuses a spelling that has several
 // meanings, or that contradicts an earlier one.
-type timeParser struct {
+type Parser struct {
 	location          *time.Location
 	dateOrder, format string
 	// isZoneAssumed is set if location is UTC by default.
@@ -63,25 +66,32 @@ type timeParser struct {
 	suffixLocation *time.Location
 }
 
-func newTimeParser(options *ImportOptions, format string) (*timeParser, error) {
-	dateOrder := options.DateOrder
-	if dateOrder != "" && dateOrder != dayFirst && dateOrder != monthFirst {
-		return nil, fmt.Errorf("--date-order is %q, expected %s or %s", dateOrder, dayFirst, monthFirst)
+// Options are the import options that affect times; see bulk.ImportOptions.
+type Options struct {
+	Format, TimeZone, DateOrder string
+	ReportWarning               func(message string)
+}
+
+// NewParser validates options.
+func NewParser(options Options) (*Parser, error) {
+	format, dateOrder := options.Format, options.DateOrder
+	if dateOrder != "" && dateOrder != DayFirst && dateOrder != MonthFirst {
+		return nil, fmt.Errorf("--date-order is %q, expected %s or %s", dateOrder, DayFirst, MonthFirst)
 	}
 	location, err := time.LoadLocation(options.TimeZone)
 	if err != nil {
 		return nil, fmt.Errorf("--time-zone: %w", err)
 	}
-	parser := &timeParser{location: location, dateOrder: dateOrder, format: format, isZoneAssumed: options.TimeZone == "", reportWarning: options.ReportWarning}
+	parser := &Parser{location: location, dateOrder: dateOrder, format: format, isZoneAssumed: options.TimeZone == "", reportWarning: options.ReportWarning}
 	switch format {
 	case "":
 		parser.layouts = listTimeLayouts()
-	case unixSeconds, unixMilliseconds:
+	case UnixSeconds, UnixMilliseconds:
 	default:
 		layout, err := strftime.Layout(format)
 		if err != nil || !strings.Contains(layout, "06") {
 			return nil, fmt.Errorf("--time-format is %q, expected %s, %s or a strftime pattern such as %%Y%%m%%d%%H: %w",
-				format, unixSeconds, unixMilliseconds, cmp.Or(err, errors.New("it has no year")))
+				format, UnixSeconds, UnixMilliseconds, cmp.Or(err, errors.New("it has no year")))
 		}
 		// cutAbbreviation reads %Z, and Z07 also accepts the letter Z.
 		layout = strings.Replace(strings.TrimSuffix(layout, " MST"), "-07", "Z07", 1)
@@ -91,6 +101,17 @@ func newTimeParser(options *ImportOptions, format string) (*timeParser, error) {
 	}
 	return parser, nil
 }
+
+// Clone returns a parser with the same state, for another goroutine.
+func (p *Parser) Clone(reportWarning func(string)) *Parser {
+	p.sharesLayouts = true
+	cloned := *p
+	cloned.reportWarning = reportWarning
+	return &cloned
+}
+
+// GetChangeCount increases whenever a time changes how later ones are read.
+func (p *Parser) GetChangeCount() int { return p.changeCount }
 
 func listTimeLayouts() (layouts []timeLayout) {
 	addLayouts := func(dateAndClock string) {
@@ -114,9 +135,9 @@ func listTimeLayouts() (layouts []timeLayout) {
 	return layouts
 }
 
-// parseTime reads a time, or the start of an interval.
-func (p *timeParser) parseTime(text string) (parsedTime, error) {
-	if p.layouts == nil || (p.format == "" && countLeadingDigits(text) == len(text)) {
+// ParseTime reads a time, or the start of an interval.
+func (p *Parser) ParseTime(text string) (Result, error) {
+	if p.layouts == nil || (p.format == "" && CountLeadingDigits(text) == len(text)) {
 		return p.parseDigits(text)
 	}
 	if strings.IndexByte(text, 0xa0) >= 0 || strings.IndexByte(text, 0xaf) >= 0 { // U+00A0 and U+202F end so.
@@ -140,13 +161,13 @@ func (p *timeParser) parseTime(text string) (parsedTime, error) {
 
 // parseIntervalStart returns errNoLayout unless text is an interval whose end
 // says nothing more about its start, as a zone or "PM" at the end alone would.
-func (p *timeParser) parseIntervalStart(text string) (parsedTime, error) {
+func (p *Parser) parseIntervalStart(text string) (Result, error) {
 	if match := clockPairPattern.FindStringSubmatch(text); match != nil {
 		return p.parseClockPair(match[1], match[2], match[3])
 	}
 	match := intervalPattern.FindStringSubmatch(text)
 	if match == nil {
-		return parsedTime{}, errNoLayout
+		return Result{}, errNoLayout
 	}
 	startText, endText := match[1]+match[3], match[2]+match[4]
 	start, err := p.parseDate(startText, p.location)
@@ -167,41 +188,41 @@ func (p *timeParser) parseIntervalStart(text string) (parsedTime, error) {
 
 // parseClockPair reads 2024-03-15 04:00-05:00 as an interval under a format
 // without an offset. It returns errNoLayout if the second clock is an offset.
-func (p *timeParser) parseClockPair(startText, startClock, endClock string) (parsedTime, error) {
+func (p *Parser) parseClockPair(startText, startClock, endClock string) (Result, error) {
 	start, _ := time.Parse("15:04", startClock)
 	end, _ := time.Parse("15:04", endClock)
 	switch length := (end.Sub(start) + 24*time.Hour) % (24 * time.Hour); {
 	case p.layouts[0].hasZone: // The format or the previous time has an offset.
-		return parsedTime{}, errNoLayout
+		return Result{}, errNoLayout
 	case p.format != "":
 		return p.parseDate(startText, p.location)
 	case (length > 0 && length <= time.Hour) || end.Hour() > 12 || endClock == "24:00":
-		return parsedTime{}, errors.New("may end with a UTC offset or with the end of an interval; " +
+		return Result{}, errors.New("may end with a UTC offset or with the end of an interval; " +
 			"pass --time-format, such as '%Y-%m-%d %H:%M' for the start of an interval or '%Y-%m-%d %H:%M%:z' for an offset")
 	default:
-		return parsedTime{}, errNoLayout
+		return Result{}, errNoLayout
 	}
 }
 
 // parseDigits refuses the lengths of spreadsheet serial numbers.
-func (p *timeParser) parseDigits(digits string) (parsedTime, error) {
+func (p *Parser) parseDigits(digits string) (Result, error) {
 	number, err := strconv.ParseInt(digits, 10, 56)
 	switch length := len(digits); {
-	case err != nil || (p.format == unixSeconds && length > 11):
-		return parsedTime{}, errors.New("is not a Unix time")
+	case err != nil || (p.format == UnixSeconds && length > 11):
+		return Result{}, errors.New("is not a Unix time")
 	case p.format == "" && length == 10 && isCompactDate(digits):
-		return parsedTime{}, fmt.Errorf("may be Unix seconds (%s) or a date without separators; pass --time-format %s, or a pattern such as %%Y%%m%%d%%H",
-			time.Unix(number, 0).UTC().Format(time.DateOnly), unixSeconds)
-	case p.format == unixMilliseconds || (p.format == "" && length == 13):
+		return Result{}, fmt.Errorf("may be Unix seconds (%s) or a date without separators; pass --time-format %s, or a pattern such as %%Y%%m%%d%%H",
+			time.Unix(number, 0).UTC().Format(time.DateOnly), UnixSeconds)
+	case p.format == UnixMilliseconds || (p.format == "" && length == 13):
 		return newExactTime(time.UnixMilli(number)), nil
-	case p.format == unixSeconds || length == 9 || length == 10:
+	case p.format == UnixSeconds || length == 9 || length == 10:
 		return newExactTime(time.Unix(number, 0)), nil
 	case length == 16 && !hasLeadingYear(digits):
 		return newExactTime(time.UnixMicro(number)), nil
 	case (length == 8 || length == 12 || length == 14) && hasLeadingYear(digits):
 		return p.parseDate(digits, p.location)
 	default:
-		return parsedTime{}, errors.New("is neither Unix seconds (9 or 10 digits), milliseconds (13) or microseconds (16), nor YYYYMMDD[hhmm[ss]]; " +
+		return Result{}, errors.New("is neither Unix seconds (9 or 10 digits), milliseconds (13) or microseconds (16), nor YYYYMMDD[hhmm[ss]]; " +
 			"format the column as a date, or pass --time-format")
 	}
 }
@@ -220,11 +241,11 @@ func isCompactDate(digits string) bool {
 }
 
 // parseDate reads a date with an optional clock and zone.
-func (p *timeParser) parseDate(text string, location *time.Location) (_ parsedTime, err error) {
+func (p *Parser) parseDate(text string, location *time.Location) (_ Result, err error) {
 	text, abbreviation := cutAbbreviation(text)
-	if p.format == "" && countLeadingDigits(text) <= 2 {
+	if p.format == "" && CountLeadingDigits(text) <= 2 {
 		if text, err = p.moveYearFirst(text); err != nil {
-			return parsedTime{}, err
+			return Result{}, err
 		}
 	}
 	text, dayLength := replaceHour24(text)
@@ -232,15 +253,15 @@ func (p *timeParser) parseDate(text string, location *time.Location) (_ parsedTi
 		if parsed, err := time.ParseInLocation(candidate.layout, text, time.UTC); err == nil {
 			p.promoteLayout(index)
 			if candidate.hasZone || (location == time.UTC && abbreviation == "") {
-				return parsedTime{earlier: parsed.Add(dayLength), later: parsed.Add(dayLength), isZoneAssumed: p.isZoneAssumed && !candidate.hasZone}, nil
+				return Result{Earlier: parsed.Add(dayLength), Later: parsed.Add(dayLength), IsZoneAssumed: p.isZoneAssumed && !candidate.hasZone}, nil
 			}
 			return resolveLocalTime(parsed.Add(dayLength), location, abbreviation)
 		}
 	}
-	return parsedTime{}, errNoLayout
+	return Result{}, errNoLayout
 }
 
-func (p *timeParser) promoteLayout(index int) {
+func (p *Parser) promoteLayout(index int) {
 	if index == 0 {
 		return
 	}
@@ -260,7 +281,7 @@ func replaceHour24(text string) (string, time.Duration) {
 }
 
 // moveYearFirst rewrites 31/01/2024 as 2024-01-31, and returns other text unchanged.
-func (p *timeParser) moveYearFirst(text string) (string, error) {
+func (p *Parser) moveYearFirst(text string) (string, error) {
 	match := yearLastPattern.FindStringSubmatch(text)
 	if match == nil {
 		return text, nil
@@ -271,27 +292,28 @@ func (p *timeParser) moveYearFirst(text string) (string, error) {
 	if order == "" && first != second && min(first, second) <= 12 {
 		switch {
 		case first > 12:
-			order = dayFirst
+			order = DayFirst
 		case second > 12:
-			order = monthFirst
+			order = MonthFirst
 		default:
-			return "", fmt.Errorf("may have the day or the month first; pass --date-order %s or %s", dayFirst, monthFirst)
+			return "", fmt.Errorf("may have the day or the month first; pass --date-order %s or %s", DayFirst, MonthFirst)
 		}
 		if p.inferredOrder == "" {
 			p.inferredOrder, p.inferredFrom = order, text
 			p.changeCount++
 		} else if order != p.inferredOrder {
-			return "", contradictionError{fmt.Errorf("has the order %s, but the earlier %.64q has the order %s", order, p.inferredFrom, p.inferredOrder)}
+			return "", ContradictionError{fmt.Errorf("has the order %s, but the earlier %.64q has the order %s", order, p.inferredFrom, p.inferredOrder)}
 		}
 	}
 	day, month := match[1], match[2]
-	if order == monthFirst {
+	if order == MonthFirst {
 		day, month = month, day
 	}
 	return match[3] + "-" + month + "-" + day + match[4], nil
 }
 
-func countLeadingDigits(text string) int {
+// CountLeadingDigits returns the number of ASCII digits with which text begins.
+func CountLeadingDigits(text string) int {
 	if index := strings.IndexFunc(text, func(r rune) bool { return r < '0' || r > '9' }); index >= 0 {
 		return index
 	}

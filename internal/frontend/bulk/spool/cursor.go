@@ -1,4 +1,4 @@
-package bulk
+package spool
 
 import (
 	"bytes"
@@ -20,17 +20,29 @@ const (
 	sampledKeyCount = 1 << 13
 )
 
-// visitRange visits the records of keys by key, and then in the order in which they were added.
-func (s *spool) visitRange(keys client.Range, visit recordVisitor) error {
-	if err := s.finishRuns(); err != nil {
+// VisitRange visits the records of keys by key, and then in the order in which they were added.
+func (s *Spool) VisitRange(keys client.Range, visit Visitor) error {
+	if err := s.FinishRuns(); err != nil {
 		return err
 	}
-	return mergeRuns(s.sections, keys, visit)
+	return visitSections(s.sections, keys, visit)
 }
 
-// divideKeys returns up to partCount ranges that cover all keys and have about equal sizes.
-// It follows finishRuns.
-func (s *spool) divideKeys(partCount int) ([]client.Range, error) {
+// CountRuns returns the number of sorted runs. It follows FinishRuns.
+func (s *Spool) CountRuns() int { return len(s.sections) }
+
+// LoadRun replaces the records of target by those of the sorted run at index.
+func (s *Spool) LoadRun(index int, target *Run) error {
+	target.resetRun()
+	return visitSections(s.sections[index:index+1], client.Range{}, func(record []byte, from Origin) error {
+		target.addRecord(record, from)
+		return nil
+	})
+}
+
+// DivideKeys returns up to partCount ranges that cover all keys and have about equal sizes.
+// It follows FinishRuns.
+func (s *Spool) DivideKeys(partCount int) ([]client.Range, error) {
 	parts := []client.Range{{}}
 	if partCount <= 1 {
 		return parts, nil
@@ -55,7 +67,7 @@ func (s *spool) divideKeys(partCount int) ([]client.Range, error) {
 }
 
 // getMeanSectionBytes ignores the last section, unless that is the only one.
-func (s *spool) getMeanSectionBytes() int64 {
+func (s *Spool) getMeanSectionBytes() int64 {
 	last := len(s.sections) - 1
 	return cmp.Or((s.sizeBytes-s.sections[last].sizeBytes)/int64(max(last, 1)), s.sizeBytes)
 }
@@ -90,7 +102,7 @@ func (s *section) seekKey(key []byte) (_ *runCursor, err error) {
 	return nil, err
 }
 
-func mergeRuns(sections []*section, keys client.Range, visit recordVisitor) error {
+func visitSections(sections []*section, keys client.Range, visit Visitor) error {
 	var cursors cursorHeap
 	for index, section := range sections {
 		if cursor, err := section.seekKey(keys.Start); err == nil {
@@ -106,7 +118,7 @@ func mergeRuns(sections []*section, keys client.Range, visit recordVisitor) erro
 		if record, err = cursors[0].readRecord(record); err != nil {
 			return err
 		}
-		if err := visit(record, origin(binary.LittleEndian.Uint64(cursors[0].header[8:]))); err != nil {
+		if err := visit(record, Origin(binary.LittleEndian.Uint64(cursors[0].header[8:]))); err != nil {
 			return err
 		}
 		switch err := cursors[0].readKey(); {
@@ -121,7 +133,7 @@ func mergeRuns(sections []*section, keys client.Range, visit recordVisitor) erro
 	return nil
 }
 
-// runCursor holds only the key of its next record, so that the memory of a merge
+// runCursor holds only the key of its next record, so that the memory of a visit
 // does not depend on the size of values.
 type runCursor struct {
 	input         io.Reader

@@ -1,4 +1,4 @@
-package bulk
+package spool
 
 import (
 	"encoding/binary"
@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// A frame is a 2-byte length and an S2 block of up to frameBytes. A merge holds one
+// A frame is a 2-byte length and an S2 block of up to frameBytes. A visit holds one
 // decoded frame of each run.
 const (
 	frameBytes           = 4 << 10
