@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -83,9 +84,9 @@ func (a *admin) executeMove(ctx context.Context, request *pb.AdminRequest, move 
 }
 
 // selectMoveTarget returns the server with name, or chooses one if it is empty.
-func (a *admin) selectMoveTarget(planner *planner, region metastore.Region, name string) (*pb.Server, error) {
+func (a *admin) selectMoveTarget(planner *planning.Planner, region metastore.Region, name string) (*pb.Server, error) {
 	if name == "" {
-		if target := planner.selectOwner(region.Manifest, region.Route.ServerId); target != nil {
+		if target := planner.SelectOwner(region.Manifest, region.Route.ServerId); target != nil {
 			return target.Server, nil
 		}
 		return nil, rpc.Errorf(rpc.CodeInvalid, "no other active server can take region %d", region.Route.RegionId)
@@ -94,7 +95,7 @@ func (a *admin) selectMoveTarget(planner *planner, region metastore.Region, name
 	switch {
 	case err != nil:
 		return nil, err
-	case planner.isUnreachable(server.Id):
+	case planner.IsUnreachable(server.Id):
 		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is not live", name)
 	case server.State != pb.Server_STATE_ACTIVE:
 		return nil, rpc.Errorf(rpc.CodeInvalid, "target server %q is draining or being removed", name)
@@ -168,7 +169,7 @@ func (a *admin) colocateRegions(ctx context.Context, left, right metastore.Regio
 	planner := a.newPlanner()
 	for _, pair := range [...][2]metastore.Region{{left, right}, {right, left}} {
 		staying, moving := pair[0], pair[1]
-		if target := planner.candidates[staying.Route.ServerId]; target != nil && target.isPreferred && target.Incarnation == staying.Route.Incarnation {
+		if target := planner.Candidates[staying.Route.ServerId]; target != nil && target.IsPreferred && target.Incarnation == staying.Route.Incarnation {
 			return a.moveRegion(ctx, planner, moving, target.Server, "to be merged")
 		}
 	}

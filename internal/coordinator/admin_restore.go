@@ -137,16 +137,6 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, snap
 	})
 }
 
-// planRestoredRegion gives route an owner that holds the files of part, if there is one.
-func (p *planner) planRestoredRegion(route *pb.Route, part metastore.SnapshotPart) metastore.Region {
-	manifest := proto.CloneOf(part.Manifest)
-	owner := p.selectOwner(manifest, 0)
-	owner.addRegions(1, 0)
-	route.ServerId, route.Incarnation = owner.Id, owner.Incarnation
-	manifest.ReplicaServerIds = p.selectCopyset(owner.Id, manifest.ReplicaServerIds, route.RegionId)
-	return metastore.Region{Route: route, Manifest: manifest}
-}
-
 // restoreRange replaces the rows in keys of a table by those of a snapshot.
 func (a *admin) restoreRange(ctx context.Context, requestID uint64, resolved *pb.SnapshotResolution, keys row.Range) error {
 	snapshot, parts, err := a.loadRestoredParts(ctx, resolved.SnapshotId, keys)

@@ -39,9 +39,9 @@ func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, creat
 	})
 }
 
-// buildTable stores the table as CREATING, repeats addRegions until it succeeds, and
+// buildTable stores the table as CREATING, repeats AddRegions until it succeeds, and
 // then makes the table visible.
-func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, definition *pb.Table, regionCount int, addRegions func(metastore.Table) error) error {
+func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, definition *pb.Table, regionCount int, AddRegions func(metastore.Table) error) error {
 	err := retryOperation(ctx, func() error {
 		if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
 			return err
@@ -50,7 +50,7 @@ func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, defini
 		if err != nil || table.State == pb.Table_STATE_READY {
 			return err
 		}
-		if err := addRegions(table); err != nil {
+		if err := AddRegions(table); err != nil {
 			return err
 		}
 		_, err = a.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
@@ -123,17 +123,17 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 		}
 	}
 	planner := a.newPlanner()
-	if len(planner.preferred) == 0 {
+	if len(planner.Preferred) == 0 {
 		return rpc.Errorf(rpc.CodeUnavailable, "no active server can take the regions of table %q", table.Name)
 	}
 	var regions []metastore.Region
 	var sourceConditions []*metastore.Condition
 	if parts == nil {
-		regions = planner.planCreation(routes, table.Schema)
+		regions = planner.PlanCreation(routes, table.Schema)
 	} else {
 		for _, route := range routes {
 			part := parts[route.RegionId-table.FirstRegionId]
-			regions = append(regions, planner.planRestoredRegion(route, part))
+			regions = append(regions, planner.PlanRestoredRegion(route, part))
 			sourceConditions = append(sourceConditions, metastore.RequirePart(part))
 		}
 	}

@@ -1,12 +1,16 @@
 package coordinator
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -21,7 +25,7 @@ const (
 	splitExemption   = 5 * time.Minute
 )
 
-// balancer moves, splits and merges the regions of live servers: to even out load, and to
+// balancer moves, splits and coalesces the regions of live servers: to even out load, and to
 // unload servers that are draining or impaired.
 type balancer struct {
 	*term
@@ -43,8 +47,8 @@ func (b *balancer) exemptRegion(regionID uint64, duration time.Duration) {
 
 // runPasses executes one balancing pass per report interval.
 func (b *balancer) runPasses() {
-	var plan balancePlan
-	var merger mergePlanner
+	var plan planning.BalancePlan
+	var coalescer planning.CoalescePlanner
 	for clock.Sleep(b.ctx, b.getReportInterval()) {
 		b.runLocked(func() {
 			maps.DeleteFunc(b.exemptions, func(_ uint64, end time.Time) bool { return time.Now().After(end) })
@@ -57,21 +61,21 @@ func (b *balancer) runPasses() {
 		}
 		planner := b.newPlanner()
 		servers, regions := b.collectBalanceInput(planner)
-		plan = planBalance(servers, regions, b.config.SplitBytes, plan.isEqualizing)
+		plan = planning.PlanBalance(servers, regions, b.config.SplitBytes, plan.IsEqualizing)
 		b.executeBalancePlan(planner, plan)
-		b.executeMerges(planner, slices.DeleteFunc(merger.planMerges(regions, time.Now()), func(merge plannedMerge) bool {
-			return plan.isPlanned[merge.emptied] || plan.isPlanned[merge.neighbor]
+		b.coalesceEmptiedRegions(planner, slices.DeleteFunc(coalescer.PlanPairs(regions, time.Now()), func(pair planning.RegionPair) bool {
+			return plan.IsPlanned[pair.Emptied] || plan.IsPlanned[pair.Neighbor]
 		}))
 	}
 }
 
 // collectBalanceInput returns the preferred servers that answer, and those of
 // their regions that the balancer may change.
-func (b *balancer) collectBalanceInput(planner *planner) (servers []*candidate, regions []*balanceRegion) {
+func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*planning.Candidate, regions []*planning.MovableRegion) {
 	var exemptions, splitFailureTimes map[uint64]time.Time
 	b.runLocked(func() { exemptions, splitFailureTimes = maps.Clone(b.exemptions), maps.Clone(b.splitFailureTimes) })
 	snapshot := b.GetCatalog()
-	for _, server := range planner.preferred {
+	for _, server := range planner.Preferred {
 		sample := b.reports.getSample(server.Incarnation)
 		if sample == nil || time.Since(sample.time) > 2*b.getReportInterval() || sample.report.Impairment != "" {
 			continue
@@ -82,9 +86,9 @@ func (b *balancer) collectBalanceInput(planner *planner) (servers []*candidate, 
 			open := sample.getRegion(route.RegionId, route.Epoch)
 			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= settleDuration && exemptions[route.RegionId].IsZero() &&
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
-				regions = append(regions, &balanceRegion{
-					ratedRegion: region, sizeBytes: open.FileBytes, canSplit: splitFailureTimes[route.RegionId].IsZero(),
-					isEmptied: isEmptied(region.Manifest, open.RegionReport), isUnderReplicated: open.UnderReplicatedFileCount > 0,
+				regions = append(regions, &planning.MovableRegion{
+					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: splitFailureTimes[route.RegionId].IsZero(),
+					IsEmptied: isEmptied(region.Manifest, open.RegionReport), IsUnderReplicated: open.UnderReplicatedFileCount > 0,
 				})
 			}
 		}
@@ -94,19 +98,19 @@ func (b *balancer) collectBalanceInput(planner *planner) (servers []*candidate, 
 
 // executeBalancePlan returns when every step has ended. Each server splits or
 // receives one region at a time.
-func (b *balancer) executeBalancePlan(planner *planner, plan balancePlan) {
+func (b *balancer) executeBalancePlan(planner *planning.Planner, plan planning.BalancePlan) {
 	type step struct {
 		regionID uint64
 		execute  func() error
 	}
 	stepsByServer := map[uint64][]step{}
-	for _, split := range plan.splits {
-		route, reason := split.region.Route, "it is large"
-		if split.byLoad {
+	for _, split := range plan.Splits {
+		route, reason := split.Region.Route, "it is large"
+		if split.ByLoad {
 			reason = "it is hot"
 		}
 		stepsByServer[route.ServerId] = append(stepsByServer[route.ServerId], step{route.RegionId, func() error {
-			err := b.splitRegion(b.ctx, route, &pb.SplitRegionRequest{ByLoad: split.byLoad}, reason)
+			err := b.splitRegion(b.ctx, route, &pb.SplitRegionRequest{ByLoad: split.ByLoad}, reason)
 			if rpc.GetCode(err) == rpc.CodeInvalid {
 				b.runLocked(func() { b.splitFailureTimes[route.RegionId] = time.Now() })
 				return nil
@@ -114,9 +118,9 @@ func (b *balancer) executeBalancePlan(planner *planner, plan balancePlan) {
 			return err
 		}})
 	}
-	for _, move := range plan.moves {
-		stepsByServer[move.target.Id] = append(stepsByServer[move.target.Id], step{move.region.Route.RegionId, func() error {
-			return b.moveRegion(b.ctx, planner, move.region.Region, move.target.Server, move.reason)
+	for _, move := range plan.Moves {
+		stepsByServer[move.Target.Id] = append(stepsByServer[move.Target.Id], step{move.Region.Route.RegionId, func() error {
+			return b.moveRegion(b.ctx, planner, move.Region.Region, move.Target.Server, move.Reason)
 		}})
 	}
 	var group sync.WaitGroup
@@ -135,4 +139,48 @@ func (b *balancer) executeBalancePlan(planner *planner, plan balancePlan) {
 		})
 	}
 	group.Wait()
+}
+
+// coalesceEmptiedRegions returns when every attempt has ended.
+func (b *balancer) coalesceEmptiedRegions(planner *planning.Planner, pairs []planning.RegionPair) {
+	var group errgroup.Group
+	for _, pair := range pairs {
+		group.Go(func() error {
+			err := b.coalesceEmptiedRegion(planner, pair)
+			if err != nil {
+				b.exemptRegion(pair.Emptied.Route.RegionId, failureExemption)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil && b.ctx.Err() == nil {
+		b.config.Logger.Info("a merge of an empty region failed", "error", err)
+	}
+}
+
+func (b *balancer) coalesceEmptiedRegion(planner *planning.Planner, pair planning.RegionPair) error {
+	left, right := pair.Emptied.Route, pair.Neighbor.Route
+	if left.Incarnation != right.Incarnation {
+		if err := b.moveRegion(b.ctx, planner, pair.Emptied.Region, planner.Candidates[right.ServerId].Server, "it is empty and will be merged"); err != nil {
+			return err
+		}
+		left = queryCluster(b.tracker, func(c clusterView) *pb.Route { return c.Regions[left.RegionId].Route })
+		if left.GetIncarnation() != right.Incarnation {
+			return nil // A later pass plans again.
+		}
+		if err := b.checkOpen(b.ctx, left.Incarnation, []*pb.RegionTarget{newTarget(left)}, 0); err != nil {
+			return err
+		}
+	}
+	if bytes.Compare(left.StartKey, right.StartKey) > 0 {
+		left, right = right, left
+	}
+	return b.mergeRegions(b.ctx, left, right)
+}
+
+// isEmptied reports whether a region has lost all its rows. A region that never had one
+// was split off for rows to come.
+func isEmptied(manifest *pb.Manifest, report *pb.RegionReport) bool {
+	return manifest.HasHeldRows && report.MemtableBytes == 0 &&
+		!slices.ContainsFunc(manifest.Files, func(reference *pb.FileReference) bool { return !reference.HasOnlyRequests })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/testing/planningtest"
 )
 
 // setIncarnationState applies the state of the servers' incarnations as one revision.
@@ -35,8 +36,8 @@ func TestDepartureFromALargeClusterSendsEachServerOneUrgentDelta(t *testing.T) {
 	for name, isCleanStop := range map[string]bool{"crash": false, "clean stop": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				servers := makeServers(serverCount)
-				regions := makeRegions(servers, serverCount)
+				servers := planningtest.MakeServers(serverCount)
+				regions := planningtest.MakeRegions(servers, serverCount)
 				tracker, state := loadTracker(servers, regions)
 				setIncarnationState(tracker, state, pb.Incarnation_STATE_LIVE, servers...)
 				feed := &catalogFeed{tracker: tracker, counters: &counters{}}
@@ -57,7 +58,7 @@ func TestDepartureFromALargeClusterSendsEachServerOneUrgentDelta(t *testing.T) {
 
 				fenceOwner := func() { setIncarnationState(tracker, state, pb.Incarnation_STATE_FENCED, servers[0]) }
 				reassignRegion := func() {
-					region := selectOwnedRegions(regions, 1)[0].Region
+					region := planningtest.SelectOwnedRegions(regions, 1)[0].Region
 					region.Route = proto.CloneOf(region.Route)
 					region.Route.ServerId, region.Route.Incarnation = 2, 2
 					replaceRegions(tracker, state, region)

@@ -48,9 +48,3 @@ func selectCustodian(part metastore.SnapshotPart, eligibleIDs []uint64) uint64 {
 	}
 	return choices[part.GetID()%uint64(len(choices))]
 }
-
-// isFileLost reports whether every copy of file was declared lost.
-func isFileLost(file *pb.StoredFile, servers map[uint64]*pb.Server) bool {
-	isReadable, awaitedIDs := inspectCopies(file, servers)
-	return !isReadable && len(awaitedIDs) == 0
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
@@ -98,7 +99,7 @@ func (c clusterView) listOwnersOfLostFiles(serverID uint64) map[uint64]bool {
 	owners := map[uint64]bool{}
 	for regionID := range c.regionsByHolder[serverID] {
 		for _, reference := range c.Regions[regionID].Manifest.Files {
-			if isReadable, awaitedIDs := inspectCopies(reference.File, c.Servers); !isReadable && len(awaitedIDs) == 0 {
+			if planning.IsFileLost(reference.File, c.Servers) {
 				owners[c.Regions[regionID].Route.Incarnation] = true
 			}
 		}

@@ -40,11 +40,11 @@ func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, reason s
 	planner := b.newPlanner()
 	var group errgroup.Group
 	for _, region := range regions[:min(len(regions), maxConcurrentDrainCount)] {
-		target := planner.selectOwner(region.Manifest, server.Id)
+		target := planner.SelectOwner(region.Manifest, server.Id)
 		if target == nil {
 			return fmt.Errorf("no other active server can take the regions of %s", server.Name)
 		}
-		target.addRegions(1, region.requestRate)
+		target.AddRegions(1, region.RequestRate)
 		group.Go(func() error { return b.moveRegion(ctx, planner, region.Region, target.Server, reason) })
 	}
 	if err := group.Wait(); err != nil {

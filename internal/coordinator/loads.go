@@ -4,35 +4,36 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // listRatedRegions returns the regions of incarnation with their last rates.
-func (t *term) listRatedRegions(incarnation uint64) (rated []ratedRegion) {
+func (t *term) listRatedRegions(incarnation uint64) (rated []planning.RatedRegion) {
 	sample := t.reports.getSample(incarnation)
 	for _, region := range t.tracker.listOwnedRegions(incarnation) {
-		rated = append(rated, ratedRegion{region, sample.getRegion(region.Route.RegionId, region.Route.Epoch).requestRate})
+		rated = append(rated, planning.RatedRegion{Region: region, RequestRate: sample.getRegion(region.Route.RegionId, region.Route.Epoch).requestRate})
 	}
 	return rated
 }
 
 // newPlanner returns a planner over the current servers. Their loads include
 // what the recoveries and moves in progress will add.
-func (t *term) newPlanner() *planner {
+func (t *term) newPlanner() *planning.Planner {
 	suspects, _ := t.monitor.GetSuspects()
 	var servers []*pb.Server
-	var candidates []*candidate
+	var candidates []*planning.Candidate
 	t.tracker.viewCluster(func(c clusterView) {
 		servers = t.tracker.directory.ListServers()
 		for _, server := range servers {
 			if server.Live && !slices.Contains(suspects, server.Incarnation) {
-				candidates = append(candidates, &candidate{Server: server, load: load{regionCount: len(c.regionsByOwner[server.Incarnation])}})
+				candidates = append(candidates, &planning.Candidate{Server: server, Load: planning.Load{RegionCount: len(c.regionsByOwner[server.Incarnation])}})
 			}
 		}
 	})
-	addedLoads := map[uint64]load{}
-	addLoad := func(serverID uint64, added load) {
-		added.addRegions(addedLoads[serverID].regionCount, addedLoads[serverID].requestRate)
+	addedLoads := map[uint64]planning.Load{}
+	addLoad := func(serverID uint64, added planning.Load) {
+		added.AddRegions(addedLoads[serverID].RegionCount, addedLoads[serverID].RequestRate)
 		addedLoads[serverID] = added
 	}
 	t.runLocked(func() {
@@ -42,19 +43,19 @@ func (t *term) newPlanner() *planner {
 			}
 		}
 		for _, transition := range t.transitions {
-			addLoad(transition.targetID, load{regionCount: 1})
+			addLoad(transition.targetID, planning.Load{RegionCount: 1})
 		}
 		for _, candidate := range candidates {
-			candidate.isPreferred = candidate.State == pb.Server_STATE_ACTIVE && candidate.Slowness == "" &&
+			candidate.IsPreferred = candidate.State == pb.Server_STATE_ACTIVE && candidate.Slowness == "" &&
 				time.Since(t.impairmentTimes[candidate.Id]) > impairmentExclusion
 		}
 	})
 	for _, candidate := range candidates {
-		candidate.addRegions(addedLoads[candidate.Id].regionCount, addedLoads[candidate.Id].requestRate)
+		candidate.AddRegions(addedLoads[candidate.Id].RegionCount, addedLoads[candidate.Id].RequestRate)
 		if sample := t.reports.getSample(candidate.Incarnation); sample != nil {
-			candidate.addRegions(0, sample.requestRate)
-			candidate.rateChange = sample.rateChange
+			candidate.AddRegions(0, sample.requestRate)
+			candidate.RateChange = sample.rateChange
 		}
 	}
-	return newPlanner(servers, candidates)
+	return planning.NewPlanner(servers, candidates)
 }

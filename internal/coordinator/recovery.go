@@ -14,6 +14,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -114,7 +115,7 @@ type reassignment struct {
 	serverName  string
 	progress    recoveryProgress
 	isLogFinal  bool
-	plan        recoveryPlan
+	plan        planning.RecoveryPlan
 }
 
 func (r *reassignment) reassignRegions(ctx context.Context, expired <-chan struct{}) error {
@@ -180,15 +181,15 @@ func (r *reassignment) updatePlan() {
 	regions := r.listRatedRegions(r.incarnation)
 	planner := r.newPlanner()
 	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.tracker, clusterView.isRestarting) {
-		regions = slices.DeleteFunc(regions, func(region ratedRegion) bool { return planner.isUnreachable(region.Route.ServerId) })
+		regions = slices.DeleteFunc(regions, func(region planning.RatedRegion) bool { return planner.IsUnreachable(region.Route.ServerId) })
 	}
-	r.plan = planner.planRecovery(regions, r.plan)
-	r.runLocked(func() { r.recoveryLoads[r.incarnation] = r.plan.addedLoads })
+	r.plan = planner.PlanRecovery(regions, r.plan)
+	r.runLocked(func() { r.recoveryLoads[r.incarnation] = r.plan.AddedLoads })
 	switch {
-	case len(planner.candidates) == 0:
+	case len(planner.Candidates) == 0:
 		r.setAwaited(fmt.Sprintf("the regions of %s await a live server", r.serverName))
-	case len(r.plan.awaitedIDs) > 0:
-		r.setAwaited(fmt.Sprintf("files of the regions of %s await %s", r.serverName, r.describeServers(r.plan.awaitedIDs)), r.plan.awaitedIDs...)
+	case len(r.plan.AwaitedIDs) > 0:
+		r.setAwaited(fmt.Sprintf("files of the regions of %s await %s", r.serverName, r.describeServers(r.plan.AwaitedIDs)), r.plan.AwaitedIDs...)
 	default:
 		r.setAwaited("")
 	}
@@ -209,12 +210,12 @@ func (c clusterView) isRestarting() bool {
 // prepareOwners lets the planned owners replay during the lease wait.
 func (r *reassignment) prepareOwners() {
 	requests := map[uint64]*pb.PrepareRegionsRequest{}
-	for index, region := range r.plan.replacements {
+	for index, region := range r.plan.Replacements {
 		owner := region.Route.Incarnation
 		if requests[owner] == nil {
 			requests[owner] = &pb.PrepareRegionsRequest{}
 		}
-		requests[owner].Routes = append(requests[owner].Routes, r.plan.assigned[index].Route)
+		requests[owner].Routes = append(requests[owner].Routes, r.plan.Assigned[index].Route)
 	}
 	for owner, request := range requests {
 		r.goroutines.Go(func() {
@@ -230,13 +231,13 @@ func (r *reassignment) prepareOwners() {
 // assignRegions commits the plan after the expiry, and reports whether no region remains.
 func (r *reassignment) assignRegions(ctx context.Context) bool {
 	r.updatePlan()
-	if len(r.plan.assigned) == 0 {
+	if len(r.plan.Assigned) == 0 {
 		return false
 	}
 	var group errgroup.Group
-	for _, batch := range divideIntoBatches(r.plan.assigned) {
+	for _, batch := range divideIntoBatches(r.plan.Assigned) {
 		replacement := metastore.Replacement{
-			Old: r.plan.assigned[batch.start:batch.end], New: r.plan.replacements[batch.start:batch.end], ConfirmedExpiry: r.incarnation,
+			Old: r.plan.Assigned[batch.start:batch.end], New: r.plan.Replacements[batch.start:batch.end], ConfirmedExpiry: r.incarnation,
 		}
 		group.Go(func() error {
 			if _, err := r.store.ReplaceRegions(ctx, replacement); err != nil {

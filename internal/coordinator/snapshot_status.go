@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -99,7 +100,7 @@ func describeSnapshot(snapshot metastore.Snapshot, parts []metastore.SnapshotPar
 			if file := reference.File; !isCounted[getFileID(file)] {
 				isCounted[getFileID(file)] = true
 				status.SizeBytes += file.SizeBytes
-				if isFileLost(file, servers) {
+				if planning.IsFileLost(file, servers) {
 					status.LostFileCount++
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
@@ -86,7 +87,7 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 		}
 		for _, file := range c.listFiles(serverID) {
 			degradedFiles[getFileID(file)] = countLiveCopies(file, c.Servers) < placement.ReplicaCount
-			_, holderIDs := inspectCopies(file, c.Servers)
+			_, holderIDs := planning.InspectCopies(file, c.Servers)
 			awaitedIDs = append(awaitedIDs, holderIDs...)
 		}
 	}

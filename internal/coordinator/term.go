@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -28,7 +29,7 @@ type term struct {
 	tasks map[taskID]bool
 	// recoveryLoads holds, by dead incarnation, the load that its recovery plans
 	// to add to each server.
-	recoveryLoads map[uint64]map[uint64]load
+	recoveryLoads map[uint64]map[uint64]planning.Load
 	// transitions is keyed by region id.
 	transitions map[uint64]transition
 	// impairmentTimes holds, by server id, when it last reported an impairment.
@@ -45,7 +46,7 @@ type taskID struct {
 
 func newTerm(ctx context.Context, c *Coordinator) *term {
 	return &term{
-		Coordinator: c, ctx: ctx, tasks: map[taskID]bool{}, recoveryLoads: map[uint64]map[uint64]load{},
+		Coordinator: c, ctx: ctx, tasks: map[taskID]bool{}, recoveryLoads: map[uint64]map[uint64]planning.Load{},
 		transitions: map[uint64]transition{}, impairmentTimes: map[uint64]time.Time{},
 	}
 }

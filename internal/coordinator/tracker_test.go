@@ -11,12 +11,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
+	"github.com/kobalt-grid/regiondb/internal/testing/planningtest"
 )
 
 // loadTracker returns a tracker that has applied a state with these records.
-func loadTracker(servers []*pb.Server, regions []ratedRegion) (*tracker, *metastore.State) {
+func loadTracker(servers []*pb.Server, regions []planning.RatedRegion) (*tracker, *metastore.State) {
 	table := metastore.Table{Table: &pb.Table{Id: 1, State: pb.Table_STATE_READY}}
 	state := &metastore.State{
 		Revision: 1, Settings: &pb.Settings{}, Tables: map[uint64]metastore.Table{1: table},
@@ -52,8 +54,8 @@ func replaceRegions(t *tracker, state *metastore.State, regions ...metastore.Reg
 }
 
 func TestManifestCommitUpdatesFileReferencesButNotTheCatalog(t *testing.T) {
-	regions := makeRegions(makeServers(3), 2)
-	tracker, state := loadTracker(makeServers(4), regions)
+	regions := planningtest.MakeRegions(planningtest.MakeServers(3), 2)
+	tracker, state := loadTracker(planningtest.MakeServers(4), regions)
 	listFiles := func(serverID uint64) []*pb.StoredFile {
 		return clusterView{State: state, index: tracker.index}.listFiles(serverID)
 	}
@@ -70,8 +72,8 @@ func TestManifestCommitUpdatesFileReferencesButNotTheCatalog(t *testing.T) {
 
 func TestDeltaIsEncodedOnceForAllPollers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		regions := makeRegions(makeServers(3), 9)
-		tracker, state := loadTracker(makeServers(3), regions)
+		regions := planningtest.MakeRegions(planningtest.MakeServers(3), 9)
+		tracker, state := loadTracker(planningtest.MakeServers(3), regions)
 		feed := &catalogFeed{tracker: tracker, counters: &counters{}}
 		request, err := proto.Marshal(&pb.PollCatalogRequest{SinceVersion: 1})
 		require.NoError(t, err)
@@ -96,30 +98,34 @@ func TestDeltaIsEncodedOnceForAllPollers(t *testing.T) {
 // BenchmarkLargeCluster times the leader's work for 1,000 servers and 130,000
 // regions.
 func BenchmarkLargeCluster(b *testing.B) {
-	servers := makeServers(1000)
-	regions := makeRegions(servers, 130_000)
+	servers := planningtest.MakeServers(1000)
+	regions := planningtest.MakeRegions(servers, 130_000)
 	tracker, state := loadTracker(servers, regions)
-	owned := selectOwnedRegions(regions, 1)
-	var movable []*balanceRegion
+	owned := planningtest.SelectOwnedRegions(regions, 1)
+	var movable []*planning.MovableRegion
 	for _, region := range regions {
-		movable = append(movable, &balanceRegion{ratedRegion: region})
+		movable = append(movable, &planning.MovableRegion{RatedRegion: region})
 	}
 	dead := slices.Clone(servers)
 	dead[0] = &pb.Server{Id: 1}
-	joined := append(slices.Clone(servers), makeServers(1020)[1000:]...)
+	joined := append(slices.Clone(servers), planningtest.MakeServers(1020)[1000:]...)
 	for _, step := range []struct {
 		name string
 		run  func()
 	}{
-		{"plan creation", func() { makeRegions(servers, len(regions)) }},
+		{"plan creation", func() { planningtest.MakeRegions(servers, len(regions)) }},
 		{"load", func() { loadTracker(servers, regions) }},
 		{"manifest commit", func() { replaceRegions(tracker, state, regions[7].Region) }},
 		{"plan and apply recovery", func() {
-			replaceRegions(tracker, state, makePlanner(dead, owned).planRecovery(owned, recoveryPlan{}).replacements...)
+			replaceRegions(tracker, state, planningtest.MakePlanner(dead, owned).PlanRecovery(owned, planning.RecoveryPlan{}).Replacements...)
 		}},
 		{"file references", func() { clusterView{State: state, index: tracker.index}.listFiles(2) }},
-		{"balance when even", func() { planBalance(makePlanner(servers, regions).preferred, movable, defaultSplitBytes, false) }},
-		{"balance with 20 new servers", func() { planBalance(makePlanner(joined, regions).preferred, movable, defaultSplitBytes, false) }},
+		{"balance when even", func() {
+			planning.PlanBalance(planningtest.MakePlanner(servers, regions).Preferred, movable, defaultSplitBytes, false)
+		}},
+		{"balance with 20 new servers", func() {
+			planning.PlanBalance(planningtest.MakePlanner(joined, regions).Preferred, movable, defaultSplitBytes, false)
+		}},
 	} {
 		b.Run(step.name, func(b *testing.B) {
 			for b.Loop() {

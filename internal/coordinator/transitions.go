@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -59,12 +60,12 @@ func (t *term) runTransition(ctx context.Context, started transition, routes []*
 }
 
 // moveRegion makes one attempt to move region to target.
-func (t *term) moveRegion(ctx context.Context, planner *planner, region metastore.Region, target *pb.Server, reason string) error {
+func (t *term) moveRegion(ctx context.Context, planner *planning.Planner, region metastore.Region, target *pb.Server, reason string) error {
 	route := region.Route
 	request := &pb.MoveRegionRequest{
 		Region:           newTarget(route),
 		TargetServerId:   target.Id,
-		ReplicaServerIds: planner.selectCopyset(target.Id, region.Manifest.ReplicaServerIds, route.RegionId),
+		ReplicaServerIds: planner.SelectCopyset(target.Id, region.Manifest.ReplicaServerIds, route.RegionId),
 	}
 	started := transition{description: "moving to " + target.Name, targetID: target.Id}
 	return t.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {

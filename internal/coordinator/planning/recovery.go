@@ -1,4 +1,4 @@
-package coordinator
+package planning
 
 import (
 	"cmp"
@@ -11,74 +11,74 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
-// recoveryPlan is the outcome of planning the recovery of one incarnation.
-type recoveryPlan struct {
-	// assigned and replacements correspond by index.
-	assigned, replacements []metastore.Region
-	// addedLoads holds the load that each server receives.
-	addedLoads map[uint64]load
-	// awaitedIDs lists the servers whose files the other regions wait for.
-	awaitedIDs []uint64
+// RecoveryPlan is the outcome of planning the recovery of one incarnation.
+type RecoveryPlan struct {
+	// Assigned and Replacements correspond by index.
+	Assigned, Replacements []metastore.Region
+	// AddedLoads holds the load that each server receives.
+	AddedLoads map[uint64]Load
+	// AwaitedIDs lists the servers whose files the other regions wait for.
+	AwaitedIDs []uint64
 }
 
-// planRecovery chooses new owners for the regions of a dead incarnation, busiest
+// PlanRecovery chooses new owners for the regions of a dead incarnation, busiest
 // first. A region keeps its owner of the previous plan, which may have replayed
 // it already. Otherwise a preferred server that has restarted takes its own
 // regions back, and any other region goes to the server that has its standby.
-func (p *planner) planRecovery(regions []ratedRegion, previous recoveryPlan) recoveryPlan {
+func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) RecoveryPlan {
 	previousOwners := map[uint64]*pb.Route{}
-	for _, region := range previous.replacements {
+	for _, region := range previous.Replacements {
 		previousOwners[region.Route.RegionId] = region.Route
 	}
-	slices.SortStableFunc(regions, func(a, b ratedRegion) int { return cmp.Compare(b.requestRate, a.requestRate) })
-	plan := recoveryPlan{addedLoads: map[uint64]load{}}
+	slices.SortStableFunc(regions, func(a, b RatedRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
+	plan := RecoveryPlan{AddedLoads: map[uint64]Load{}}
 	for _, region := range regions {
 		manifest, awaitedIDs := removeLostFiles(region.Manifest, p.servers)
 		if len(awaitedIDs) > 0 {
-			plan.awaitedIDs = append(plan.awaitedIDs, awaitedIDs...)
+			plan.AwaitedIDs = append(plan.AwaitedIDs, awaitedIDs...)
 			continue
 		}
 		owner := p.selectSuccessor(region.Route, manifest, previousOwners[region.Route.RegionId])
 		if owner == nil {
 			continue
 		}
-		owner.addRegions(1, region.requestRate)
-		p.total.addRegions(1, region.requestRate)
-		added := plan.addedLoads[owner.Id]
-		added.addRegions(1, region.requestRate)
-		plan.addedLoads[owner.Id] = added
+		owner.AddRegions(1, region.RequestRate)
+		p.total.AddRegions(1, region.RequestRate)
+		added := plan.AddedLoads[owner.Id]
+		added.AddRegions(1, region.RequestRate)
+		plan.AddedLoads[owner.Id] = added
 
 		route := proto.CloneOf(region.Route)
 		route.ServerId, route.Incarnation, route.Epoch, route.Cause = owner.Id, owner.Incarnation, route.Epoch+1, pb.RouteCause_ROUTE_CAUSE_FAILURE
 		if !slices.Contains(manifest.ReplicaServerIds, owner.Id) {
 			manifest.ReplicaServerIds = p.selectReplicas(owner.Id, manifest.ReplicaServerIds, route.RegionId)
 		}
-		plan.assigned = append(plan.assigned, region.Region)
-		plan.replacements = append(plan.replacements, metastore.Region{Route: route, Manifest: manifest})
+		plan.Assigned = append(plan.Assigned, region.Region)
+		plan.Replacements = append(plan.Replacements, metastore.Region{Route: route, Manifest: manifest})
 	}
-	slices.Sort(plan.awaitedIDs)
-	plan.awaitedIDs = slices.Compact(plan.awaitedIDs)
+	slices.Sort(plan.AwaitedIDs)
+	plan.AwaitedIDs = slices.Compact(plan.AwaitedIDs)
 	return plan
 }
 
 // selectSuccessor returns the next owner of a dead incarnation's region, or nil
 // when no server is live. planned may be nil.
-func (p *planner) selectSuccessor(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *candidate {
-	if owner := p.candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
+func (p *Planner) selectSuccessor(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *Candidate {
+	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
 	}
-	if owner := p.candidates[route.ServerId]; owner != nil && owner.isPreferred {
+	if owner := p.Candidates[route.ServerId]; owner != nil && owner.IsPreferred {
 		return owner
 	}
-	isPreferred := func(serverID uint64) bool { return !p.isUnreachable(serverID) && p.candidates[serverID].isPreferred }
+	isPreferred := func(serverID uint64) bool { return !p.IsUnreachable(serverID) && p.Candidates[serverID].IsPreferred }
 	if serverID := placement.SelectSuccessor(route.RegionId, route.ServerId, manifest.ReplicaServerIds, isPreferred); slices.Contains(listHolders(manifest), serverID) {
-		return p.candidates[serverID]
+		return p.Candidates[serverID]
 	}
-	owner := p.selectOwner(manifest, 0)
+	owner := p.SelectOwner(manifest, 0)
 	if owner != nil {
 		return owner
 	}
-	for _, candidate := range p.candidates {
+	for _, candidate := range p.Candidates {
 		if owner == nil || cmp.Or(p.compareLoads(candidate, owner), cmp.Compare(candidate.Id, owner.Id)) < 0 {
 			owner = candidate
 		}
@@ -92,16 +92,16 @@ func (p *planner) selectSuccessor(route *pb.Route, manifest *pb.Manifest, planne
 func removeLostFiles(manifest *pb.Manifest, servers map[uint64]*pb.Server) (remaining *pb.Manifest, awaitedIDs []uint64) {
 	remaining = proto.CloneOf(manifest)
 	remaining.Files = slices.DeleteFunc(remaining.Files, func(reference *pb.FileReference) bool {
-		isReadable, holderIDs := inspectCopies(reference.File, servers)
+		isReadable, holderIDs := InspectCopies(reference.File, servers)
 		awaitedIDs = append(awaitedIDs, holderIDs...)
 		return !isReadable && len(holderIDs) == 0
 	})
 	return remaining, awaitedIDs
 }
 
-// inspectCopies reports whether a live server holds file. If none does, it also
+// InspectCopies reports whether a live server holds file. If none does, it also
 // returns the holders that may still return.
-func inspectCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (isReadable bool, awaitedIDs []uint64) {
+func InspectCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (isReadable bool, awaitedIDs []uint64) {
 	for _, serverID := range file.ReplicaServerIds {
 		if server := servers[serverID]; server.GetLive() {
 			return true, nil
@@ -110,4 +110,10 @@ func inspectCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (isReadab
 		}
 	}
 	return false, awaitedIDs
+}
+
+// IsFileLost reports whether every copy of file was declared lost.
+func IsFileLost(file *pb.StoredFile, servers map[uint64]*pb.Server) bool {
+	isReadable, awaitedIDs := InspectCopies(file, servers)
+	return !isReadable && len(awaitedIDs) == 0
 }

@@ -1,0 +1,253 @@
+package planning
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	// A server is hot when its request rate exceeds the mean by this factor and
+	// by minExcessRate. Below that rate a move costs more than it gains.
+	hotRateFactor = 1.5
+	minExcessRate = 2000
+	// A hot server gives up regions until it is within this factor of the mean.
+	targetRateFactor = 1.1
+	// Region counts are evened out when one deviates from the mean by more than
+	// this fraction, and by more than one region.
+	countTolerance = 0.15
+	// Files are copied only between servers whose counts differ by more than this
+	// fraction of the mean.
+	copyTolerance = 0.05
+	// In one pass a server splits, and sends or receives, at most this many
+	// regions, and receives no more after maxMoveBytes must be copied to it.
+	maxSplitsPerServer = 2
+	maxMovesPerServer  = 8
+	maxMoveBytes       = 1 << 30
+)
+
+// MovableRegion is a region that the balancer may split or move.
+type MovableRegion struct {
+	RatedRegion
+	SizeBytes uint64
+	// CanSplit is false after its owner found no split key.
+	CanSplit  bool
+	IsEmptied bool
+	// IsUnderReplicated is set if a server of its replica set may lack files.
+	IsUnderReplicated bool
+}
+
+// Split divides a region by size or by load.
+type Split struct {
+	Region *MovableRegion
+	ByLoad bool
+}
+
+// Move gives a region to Target.
+type Move struct {
+	Region *MovableRegion
+	Target *Candidate
+	Reason string
+}
+
+// BalancePlan is the work of one pass. Each region appears at most once.
+type BalancePlan struct {
+	Splits    []Split
+	Moves     []Move
+	IsPlanned map[*MovableRegion]bool
+	// IsEqualizing is true while region counts are being evened out.
+	IsEqualizing bool
+}
+
+// balanceServer is a preferred server during planning.
+type balanceServer struct {
+	*Candidate
+	// owned holds its movable regions, busiest first, and held the movable
+	// regions of other owners whose replica set includes it.
+	owned, held []*MovableRegion
+	moveCount   int
+	copiedBytes uint64
+}
+
+func (s *balanceServer) hasBudget() bool {
+	return s.moveCount < maxMovesPerServer && s.copiedBytes < maxMoveBytes
+}
+
+// balancePass is the state of PlanBalance.
+type balancePass struct {
+	BalancePlan
+	servers     []*balanceServer
+	serversByID map[uint64]*balanceServer
+	meanCount   float64
+	meanRate    float64
+	// meanRateChange is the mean RateChange of the servers.
+	meanRateChange float64
+}
+
+// PlanBalance plans one pass over servers and their movable regions. wasEqualizing
+// is IsEqualizing of the previous pass.
+func PlanBalance(servers []*Candidate, regions []*MovableRegion, splitBytes uint64, wasEqualizing bool) BalancePlan {
+	if len(servers) == 0 {
+		return BalancePlan{}
+	}
+	var total Load
+	b := &balancePass{serversByID: map[uint64]*balanceServer{}, BalancePlan: BalancePlan{IsPlanned: map[*MovableRegion]bool{}}}
+	for _, candidate := range servers {
+		server := &balanceServer{Candidate: candidate}
+		b.servers, b.serversByID[server.Id] = append(b.servers, server), server
+		total.AddRegions(server.RegionCount, server.RequestRate)
+		b.meanRateChange += server.RateChange / float64(len(servers))
+	}
+	b.meanCount, b.meanRate = float64(total.RegionCount)/float64(len(servers)), total.RequestRate/float64(len(servers))
+	for _, region := range regions {
+		owner := b.serversByID[region.Route.ServerId]
+		owner.owned = append(owner.owned, region)
+		for _, serverID := range region.Manifest.ReplicaServerIds {
+			if holder := b.serversByID[serverID]; holder != nil && holder != owner {
+				holder.held = append(holder.held, region)
+			}
+		}
+	}
+	for _, server := range b.servers {
+		slices.SortStableFunc(server.owned, func(a, b *MovableRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
+		b.planSplits(server, splitBytes)
+		if b.isStillHot(server) {
+			b.planLoadMoves(server)
+		}
+	}
+	if wasEqualizing || slices.ContainsFunc(b.servers, b.isCountUneven) {
+		b.planCountMoves()
+	}
+	return b.BalancePlan
+}
+
+func getHotThreshold(meanRate float64) float64 {
+	return max(hotRateFactor*meanRate, meanRate+minExcessRate)
+}
+
+func (b *balancePass) isHot(requestRate float64) bool {
+	return requestRate > getHotThreshold(b.meanRate)
+}
+
+// isStillHot reports whether server is hot by its smoothed rate and by its latest
+// one. The smoothed rate alone stays high long after a burst has ended.
+func (b *balancePass) isStillHot(server *balanceServer) bool {
+	return b.isHot(server.RequestRate) && server.RequestRate+server.RateChange > getHotThreshold(b.meanRate+b.meanRateChange)
+}
+
+func (b *balancePass) isCountUneven(server *balanceServer) bool {
+	return math.Abs(float64(server.RegionCount)-b.meanCount) > max(1, countTolerance*b.meanCount)
+}
+
+// getSplitBytes gives each region its own limit in the last quarter of maxBytes, so that
+// regions of equal age do not split, and then compact, together.
+func getSplitBytes(regionID, maxBytes uint64) uint64 {
+	return maxBytes - rand.New(rand.NewPCG(regionID, 1)).Uint64N(maxBytes/4+1)
+}
+
+// planSplits splits large regions, and on a hot server the regions that are too
+// busy for any server to receive.
+func (b *balancePass) planSplits(server *balanceServer, splitBytes uint64) {
+	splitCount := 0
+	for _, region := range server.owned {
+		byLoad := b.isStillHot(server) && region.RequestRate > max(b.meanRate, minExcessRate/2)
+		if region.CanSplit && splitCount < maxSplitsPerServer && (byLoad || region.SizeBytes > getSplitBytes(region.Route.RegionId, splitBytes)) {
+			b.Splits = append(b.Splits, Split{region, byLoad})
+			b.IsPlanned[region] = true
+			splitCount++
+		}
+	}
+}
+
+// planLoadMoves moves busy regions of a hot server to the least busy servers.
+func (b *balancePass) planLoadMoves(source *balanceServer) {
+	for _, region := range source.owned {
+		excessRate := source.RequestRate - targetRateFactor*b.meanRate
+		// The small regions that remain could not remove the excess.
+		if excessRate <= 0 || !source.hasBudget() || region.RequestRate < excessRate/(4*maxMovesPerServer) {
+			return
+		}
+		if b.IsPlanned[region] {
+			continue
+		}
+		var target *balanceServer
+		for _, server := range b.servers {
+			if server.hasBudget() && (target == nil || server.RequestRate < target.RequestRate) {
+				target = server
+			}
+		}
+		if resultRate := target.RequestRate + region.RequestRate; !b.isHot(resultRate) && resultRate < source.RequestRate {
+			b.addMove(region, target, "its owner is hot")
+		}
+	}
+}
+
+// planCountMoves moves regions from servers above the mean count to servers
+// below it: until no two counts differ by more than one where that needs no
+// copy, and otherwise until they are within copyTolerance.
+func (b *balancePass) planCountMoves() {
+	servers := slices.SortedStableFunc(slices.Values(b.servers), func(a, b *balanceServer) int { return cmp.Compare(a.RegionCount, b.RegionCount) })
+	// The emptiest servers fill first. Otherwise the others would copy regions
+	// that a returned server still holds.
+	targetCount := int(b.meanCount)
+	if servers[0].RegionCount == targetCount {
+		targetCount++
+	}
+	for _, target := range servers {
+		for target.hasBudget() && target.RegionCount < targetCount {
+			// A region whose files the target holds moves without a copy.
+			region := b.selectCountMove(target, target.held)
+			for index := len(servers) - 1; region == nil && index >= 0; index-- {
+				if b.hasExcessRegion(servers[index], target) && b.exceedsCopyTolerance(servers[index], target) {
+					region = b.selectCountMove(target, servers[index].owned)
+				}
+			}
+			if region == nil {
+				break
+			}
+			b.addMove(region, target, "region counts are uneven")
+			b.IsEqualizing = true
+		}
+	}
+}
+
+func (b *balancePass) hasExcessRegion(source, target *balanceServer) bool {
+	return source.hasBudget() && float64(source.RegionCount) > b.meanCount && source.RegionCount > target.RegionCount+1
+}
+
+func (b *balancePass) exceedsCopyTolerance(source, target *balanceServer) bool {
+	return float64(source.RegionCount-target.RegionCount) > copyTolerance*b.meanCount
+}
+
+// selectCountMove returns the region of the fullest source that best evens out
+// the request rates as well, or nil.
+func (b *balancePass) selectCountMove(target *balanceServer, regions []*MovableRegion) (best *MovableRegion) {
+	var bestCount int
+	var bestError float64
+	for _, region := range regions {
+		source := b.serversByID[region.Route.ServerId]
+		if b.IsPlanned[region] || region.IsUnderReplicated || region.IsEmptied || !b.hasExcessRegion(source, target) || b.isHot(target.RequestRate+region.RequestRate) {
+			continue
+		}
+		idealRate := (source.RequestRate - target.RequestRate) / float64(source.RegionCount-target.RegionCount)
+		rateError := math.Abs(region.RequestRate - idealRate)
+		if best == nil || cmp.Or(cmp.Compare(bestCount, source.RegionCount), cmp.Compare(rateError, bestError)) < 0 {
+			best, bestCount, bestError = region, source.RegionCount, rateError
+		}
+	}
+	return best
+}
+
+func (b *balancePass) addMove(region *MovableRegion, target *balanceServer, reason string) {
+	source := b.serversByID[region.Route.ServerId]
+	source.AddRegions(-1, -region.RequestRate)
+	target.AddRegions(1, region.RequestRate)
+	source.moveCount++
+	target.moveCount++
+	if !slices.Contains(region.Manifest.ReplicaServerIds, target.Id) {
+		target.copiedBytes += region.SizeBytes
+	}
+	b.IsPlanned[region] = true
+	b.Moves = append(b.Moves, Move{region, target.Candidate, reason})
+}

@@ -1,0 +1,6 @@
+package planning
+
+const (
+	CountTolerance    = countTolerance
+	MaxMovesPerServer = maxMovesPerServer
+)

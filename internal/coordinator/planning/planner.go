@@ -1,0 +1,191 @@
+package planning
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+// Load is an amount of work on a server.
+type Load struct {
+	RegionCount int
+	RequestRate float64
+}
+
+// AddRegions adds regionCount regions with a total of requestRate.
+func (l *Load) AddRegions(regionCount int, requestRate float64) {
+	l.RegionCount += regionCount
+	l.RequestRate += requestRate
+}
+
+// Candidate is a live, unsuspected server.
+type Candidate struct {
+	*pb.Server
+	Load
+	// RateChange is the latest request rate minus the smoothed one.
+	RateChange float64
+	// IsPreferred is false for a server that is draining or was recently
+	// impaired. Such a server receives a region only in a recovery that has no
+	// alternative.
+	IsPreferred bool
+}
+
+// Planner chooses owners and replica sets from a snapshot of the servers. Each
+// choice adds to the load of the chosen server.
+type Planner struct {
+	servers    map[uint64]*pb.Server
+	ring       *placement.Ring
+	Candidates map[uint64]*Candidate
+	// Preferred holds the preferred candidates, sorted by id.
+	Preferred []*Candidate
+	// total is the load of all candidates.
+	total Load
+}
+
+// NewPlanner takes all servers and the candidates among them, sorted by id.
+func NewPlanner(servers []*pb.Server, candidates []*Candidate) *Planner {
+	p := &Planner{servers: map[uint64]*pb.Server{}, ring: placement.NewRing(servers), Candidates: map[uint64]*Candidate{}}
+	for _, server := range servers {
+		p.servers[server.Id] = server
+	}
+	for _, candidate := range candidates {
+		p.Candidates[candidate.Id] = candidate
+		p.total.AddRegions(candidate.RegionCount, candidate.RequestRate)
+		if candidate.IsPreferred {
+			p.Preferred = append(p.Preferred, candidate)
+		}
+	}
+	return p
+}
+
+// compareLoads orders candidates by the sum of their shares of all regions and
+// of all requests. The added request rate keeps noise in a nearly idle cluster
+// from deciding.
+func (p *Planner) compareLoads(a, b *Candidate) int {
+	getShare := func(c *Candidate) float64 {
+		return float64(c.RegionCount)/float64(p.total.RegionCount+1) + c.RequestRate/(p.total.RequestRate+minExcessRate)
+	}
+	return cmp.Compare(getShare(a), getShare(b))
+}
+
+// SelectOwner returns the least loaded candidate other than the excluded
+// server, or nil. Its preferences, in order, are a preferred server that has
+// most of the region's data on its disk, and any preferred server.
+func (p *Planner) SelectOwner(manifest *pb.Manifest, excludedID uint64) *Candidate {
+	isExcluded := func(c *Candidate) bool { return c == nil || !c.IsPreferred || c.Id == excludedID }
+	var choices []*Candidate
+	for _, serverID := range listHolders(manifest) {
+		if holder := p.Candidates[serverID]; !isExcluded(holder) {
+			choices = append(choices, holder)
+		}
+	}
+	if len(choices) == 0 {
+		choices = slices.DeleteFunc(slices.Clone(p.Preferred), isExcluded)
+	}
+	if len(choices) == 0 {
+		return nil
+	}
+	return slices.MinFunc(choices, p.compareLoads)
+}
+
+// listHolders returns the servers that have at least half of the bytes of the
+// manifest's files, or the replica set when there are no files.
+func listHolders(manifest *pb.Manifest) (holderIDs []uint64) {
+	if len(manifest.Files) == 0 {
+		return manifest.ReplicaServerIds
+	}
+	var totalBytes uint64
+	localBytes := map[uint64]uint64{}
+	for _, reference := range manifest.Files {
+		totalBytes += reference.File.SizeBytes
+		for _, serverID := range reference.File.ReplicaServerIds {
+			localBytes[serverID] += reference.File.SizeBytes
+		}
+	}
+	for serverID, byteCount := range localBytes {
+		if 2*byteCount >= totalBytes {
+			holderIDs = append(holderIDs, serverID)
+		}
+	}
+	slices.Sort(holderIDs)
+	return holderIDs
+}
+
+// SelectCopyset returns the copyset of ownerID that has the most servers in
+// common with currentIDs, so that a move copies as little as possible.
+func (p *Planner) SelectCopyset(ownerID uint64, currentIDs []uint64, seed uint64) (best []uint64) {
+	if slices.Contains(currentIDs, ownerID) {
+		return p.selectReplicas(ownerID, currentIDs, seed)
+	}
+	for offset := range uint64(placement.CopysetCount) {
+		replicaIDs := p.selectReplicas(ownerID, nil, seed+offset)
+		if best == nil || countCommon(replicaIDs, currentIDs) > countCommon(best, currentIDs) {
+			best = replicaIDs
+		}
+	}
+	return best
+}
+
+// selectReplicas returns a replica set of candidates, with a slow one only if it needs one.
+func (p *Planner) selectReplicas(ownerID uint64, keptIDs []uint64, seed uint64) []uint64 {
+	isAvoided := func(serverID uint64) bool {
+		return p.IsUnreachable(serverID) || serverID != ownerID && p.servers[serverID].Slowness != ""
+	}
+	if replicaIDs := p.ring.SelectReplicas(ownerID, keptIDs, isAvoided, seed); len(replicaIDs) == placement.ReplicaCount {
+		return replicaIDs
+	}
+	return p.ring.SelectReplicas(ownerID, keptIDs, p.IsUnreachable, seed)
+}
+
+// IsUnreachable reports whether serverID is dead or suspected.
+func (p *Planner) IsUnreachable(serverID uint64) bool { return p.Candidates[serverID] == nil }
+
+func countCommon(first, second []uint64) (count int) {
+	for _, id := range first {
+		if slices.Contains(second, id) {
+			count++
+		}
+	}
+	return count
+}
+
+// PlanCreation gives each route an owner and returns the new regions.
+// Consecutive routes go to different servers, so that a hot key range spans
+// servers, and the servers with the fewest regions take the remainder.
+func (p *Planner) PlanCreation(routes []*pb.Route, schema *pb.Schema) []metastore.Region {
+	owners := slices.Clone(p.Preferred)
+	slices.SortStableFunc(owners, func(a, b *Candidate) int { return cmp.Compare(a.RegionCount, b.RegionCount) })
+	regions := make([]metastore.Region, len(routes))
+	for index, route := range routes {
+		owner := owners[index%len(owners)]
+		route.ServerId, route.Incarnation = owner.Id, owner.Incarnation
+		regions[index] = metastore.Region{Route: route, Manifest: &pb.Manifest{
+			RegionId:         route.RegionId,
+			Schema:           schema,
+			ReplicaServerIds: p.selectReplicas(owner.Id, nil, uint64(owner.RegionCount)),
+		}}
+		owner.AddRegions(1, 0)
+	}
+	return regions
+}
+
+// RatedRegion is a region and its recent request rate.
+type RatedRegion struct {
+	metastore.Region
+	RequestRate float64
+}
+
+// PlanRestoredRegion gives route an owner that holds the files of part, if there is one.
+func (p *Planner) PlanRestoredRegion(route *pb.Route, part metastore.SnapshotPart) metastore.Region {
+	manifest := proto.CloneOf(part.Manifest)
+	owner := p.SelectOwner(manifest, 0)
+	owner.AddRegions(1, 0)
+	route.ServerId, route.Incarnation = owner.Id, owner.Incarnation
+	manifest.ReplicaServerIds = p.SelectCopyset(owner.Id, manifest.ReplicaServerIds, route.RegionId)
+	return metastore.Region{Route: route, Manifest: manifest}
+}

@@ -1,0 +1,164 @@
+package planning_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+	"github.com/kobalt-grid/regiondb/internal/testing/planningtest"
+)
+
+func TestCreationIsEvenAndInterleaved(t *testing.T) {
+	regions := planningtest.MakeRegions(planningtest.MakeServers(60), 8000)
+	ownedCounts, copyCounts := map[uint64]int{}, map[uint64]int{}
+	for index, region := range regions {
+		if index == 60 {
+			require.Len(t, ownedCounts, 60)
+		}
+		ownedCounts[region.Route.ServerId]++
+		for _, serverID := range region.Manifest.ReplicaServerIds {
+			copyCounts[serverID]++
+		}
+	}
+	for serverID, count := range ownedCounts {
+		require.InDelta(t, 133.5, count, 0.5)
+		require.InDelta(t, 400, copyCounts[serverID], 3)
+	}
+}
+
+func TestRecoverySpreadsOverTwelveSuccessors(t *testing.T) {
+	servers := planningtest.MakeServers(60)
+	regions := planningtest.MakeRegions(servers, 8000)
+	servers[0].Live = false
+	owned := planningtest.SelectOwnedRegions(regions, 1)
+	plan := planningtest.MakePlanner(servers, regions).PlanRecovery(owned, planning.RecoveryPlan{})
+	require.Len(t, plan.Replacements, len(owned))
+	require.Len(t, plan.AddedLoads, 12)
+	for _, added := range plan.AddedLoads {
+		require.LessOrEqual(t, added.RegionCount, 15, "the mean is 11")
+	}
+	for _, region := range plan.Replacements {
+		require.Contains(t, region.Manifest.Files[0].File.ReplicaServerIds, region.Route.ServerId)
+		require.Equal(t, uint64(2), region.Route.Epoch)
+		successorID := placement.SelectSuccessor(region.Route.RegionId, 1, region.Manifest.ReplicaServerIds, func(uint64) bool { return true })
+		require.Equal(t, successorID, region.Route.ServerId)
+	}
+
+	// Without a successor, the load decides among the holders.
+	for _, region := range owned {
+		region.Manifest.ReplicaServerIds = nil
+	}
+	busyID := plan.Replacements[0].Route.ServerId
+	regions[busyID-1].RequestRate = 50_000
+	require.Equal(t, plan.AddedLoads, planningtest.MakePlanner(servers, regions).PlanRecovery(owned, plan).AddedLoads, "prepared owners are kept")
+	require.NotContains(t, planningtest.MakePlanner(servers, regions).PlanRecovery(owned, planning.RecoveryPlan{}).AddedLoads, busyID)
+}
+
+func TestRecoveryWaitsForFilesUnlessEveryHolderIsDeclaredLost(t *testing.T) {
+	servers := planningtest.MakeServers(20)
+	regions := planningtest.MakeRegions(servers, 1)
+	holderIDs := regions[0].Manifest.ReplicaServerIds
+	for _, serverID := range holderIDs {
+		servers[serverID-1].Live = false
+	}
+	for index, serverID := range holderIDs {
+		plan := planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{})
+		require.Empty(t, plan.Replacements)
+		require.ElementsMatch(t, holderIDs[index:], plan.AwaitedIDs)
+		servers[serverID-1].DataLossAccepted = true
+	}
+	replacement := planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{}).Replacements[0]
+	require.Empty(t, replacement.Manifest.Files)
+	require.Equal(t, replacement.Route.ServerId, replacement.Manifest.ReplicaServerIds[0])
+	require.Len(t, regions[0].Manifest.Files, 1, "the mirror's record is not modified")
+}
+
+func TestRecoveryUsesDrainingServerOnlyWithoutAlternative(t *testing.T) {
+	servers := planningtest.MakeServers(3)
+	regions := planningtest.MakeRegions(servers, 1)
+	servers[0].Live, servers[1].State = false, pb.Server_STATE_DRAINING
+	getOwner := func() uint64 {
+		return planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{}).Replacements[0].Route.ServerId
+	}
+	require.Equal(t, uint64(3), getOwner())
+	servers[2].Live = false
+	require.Equal(t, uint64(2), getOwner())
+}
+
+// runBalancePasses applies moves until a pass plans none, and returns their count.
+func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []planning.RatedRegion) (moveCount int) {
+	var plan planning.BalancePlan
+	for range 200 {
+		var movable []*planning.MovableRegion
+		for _, region := range regions {
+			movable = append(movable, &planning.MovableRegion{RatedRegion: region})
+		}
+		plan = planning.PlanBalance(planningtest.MakePlanner(servers, regions).Preferred, movable, math.MaxUint64, plan.IsEqualizing)
+		if len(plan.Moves) == 0 {
+			return moveCount
+		}
+		stepCounts := map[uint64]int{}
+		for _, move := range plan.Moves {
+			for _, serverID := range []uint64{move.Region.Route.ServerId, move.Target.Id} {
+				stepCounts[serverID]++
+				require.LessOrEqual(t, stepCounts[serverID], planning.MaxMovesPerServer)
+			}
+			move.Region.Route.ServerId = move.Target.Id
+		}
+		moveCount += len(plan.Moves)
+	}
+	require.FailNow(t, "the balancer did not converge")
+	return 0
+}
+
+func TestBalancerToleratesOneFailureAndRefillsFromLocalFiles(t *testing.T) {
+	servers := planningtest.MakeServers(60)
+	regions := planningtest.MakeRegions(servers, 8000)
+	servers[0].Live = false
+	plan := planningtest.MakePlanner(servers, regions).PlanRecovery(planningtest.SelectOwnedRegions(regions, 1), planning.RecoveryPlan{})
+	for _, region := range plan.Replacements {
+		regions[region.Route.RegionId-1].Region = region
+	}
+	require.Zero(t, runBalancePasses(t, servers, regions))
+
+	servers[0].Live = true
+	require.Equal(t, 133, runBalancePasses(t, servers, regions))
+	for _, region := range planningtest.SelectOwnedRegions(regions, 1) {
+		require.Contains(t, region.Manifest.ReplicaServerIds, uint64(1))
+	}
+}
+
+func TestBalancerConvergesFromAnyAssignment(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		servers := planningtest.MakeServers(rapid.IntRange(1, 12).Draw(t, "serverCount"))
+		regions := planningtest.MakeRegions(servers, rapid.IntRange(1, 150).Draw(t, "regionCount"))
+		maxRate := rapid.SampledFrom([]float64{0, 500, 20_000}).Draw(t, "maxRate")
+		for index := range regions {
+			regions[index].Route.ServerId = rapid.Uint64Range(1, uint64(len(servers))).Draw(t, "owner")
+			regions[index].RequestRate = rapid.Float64Range(0, maxRate).Draw(t, "rate")
+		}
+		runBalancePasses(t, servers, regions)
+		require.Zero(t, runBalancePasses(t, servers, regions))
+		if meanCount := float64(len(regions)) / float64(len(servers)); maxRate == 0 {
+			for _, server := range servers {
+				require.InDelta(t, meanCount, len(planningtest.SelectOwnedRegions(regions, server.Id)), max(1, planning.CountTolerance*meanCount))
+			}
+		}
+	})
+}
+
+func TestMoveCopiesToASlowServerOnlyIfNoOtherExists(t *testing.T) {
+	for serverCount, isNeeded := range map[int]bool{3: true, 4: false} {
+		servers := planningtest.MakeServers(serverCount)
+		servers[2].Slowness = "it is slow"
+		replicaIDs := planningtest.MakePlanner(servers, nil).SelectCopyset(2, []uint64{1, 2, 3}, 0)
+		require.Len(t, replicaIDs, 3)
+		require.Equal(t, isNeeded, slices.Contains(replicaIDs, servers[2].Id))
+	}
+}
