@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -132,7 +133,7 @@ func translateError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if stale, ok := errors.AsType[*region.StaleRequestError](err); ok {
+	if stale, ok := errors.AsType[*dedup.StaleRequestError](err); ok {
 		return clientrpc.NewRequestIDError(stale.RegionTime)
 	}
 	if rpc.GetCode(err) == rpc.CodeCorrupt && !errors.Is(err, region.ErrOutcomeUnknown) {

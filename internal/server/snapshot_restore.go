@@ -8,7 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/region"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 // restoreRange fails with rpc.CodeInvalid if no retry of the request can succeed.
@@ -31,7 +31,7 @@ func (s *Server) restoreRange(ctx context.Context, request *pb.RestoreRangeReque
 	endKey, err := owned.RestoreRange(ctx, row.RequestID(request.RequestId), keys, part.Manifest, func(ctx context.Context, manifest *pb.Manifest) error {
 		return owned.commitManifestIf(ctx, manifest, metastore.RequirePart(part))
 	})
-	if _, isStale := errors.AsType[*region.StaleRequestError](err); isStale {
+	if _, isStale := errors.AsType[*dedup.StaleRequestError](err); isStale {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%w", err)
 	}
 	return &pb.RestoreRangeResponse{EndKey: endKey}, translateError(err)

@@ -43,7 +43,7 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	}
 	defer set.releaseReference()
 	r.mutex.Lock()
-	now, horizon := r.getWriteTime(), r.requests.requestHorizon
+	now, horizon := r.getWriteTime(), r.requestIDs.Horizon
 	r.mutex.Unlock()
 	if !isInFuture(readPoint, now.clusterTime) {
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -148,7 +149,7 @@ func TestForgottenRangesAreBoundedAndCoverEveryForgottenID(t *testing.T) {
 		h.setRegion(h.Move(h.region))
 		require.Len(h.t, h.region.GetManifest().ForgottenRequests, 8)
 		for index := range int64(idCount) {
-			var stale *region.StaleRequestError
+			var stale *dedup.StaleRequestError
 			require.ErrorAs(h.t, h.submitMutation(newRequestID(startTime+(1+index*index)*day, 1), "r", setCell("q", "v")).err, &stale)
 			require.NoError(h.t, h.submitMutation(newRequestID(stale.RegionTime, 2), "r", setCell("q", "v")).err)
 		}

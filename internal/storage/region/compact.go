@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 // Compact flushes, and then merges all files into one.
@@ -31,7 +32,7 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 	defer cancel()
 	r.mutex.Lock()
 	r.cancelCompaction = cancel
-	horizon, err := r.requests.requestHorizon, r.checkWritable()
+	horizon, err := r.requestIDs.Horizon, r.checkWritable()
 	r.mutex.Unlock()
 	if err == nil {
 		err = r.replaceFiles(jobContext, selectFiles, horizon)
@@ -46,7 +47,7 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 	}
 }
 
-func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, horizon requestHorizon) error {
+func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, horizon dedup.Horizon) error {
 	set, readPoint := r.acquireFiles()
 	if set == nil {
 		return ErrClosed
@@ -84,14 +85,14 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 }
 
 // newCompactionJob reads the request ids of inputs that horizon does not cover.
-func newCompactionJob(set *sourceSet, inputs fileInterval, readPoint int64, horizon requestHorizon) (*fileJob, error) {
+func newCompactionJob(set *sourceSet, inputs fileInterval, readPoint int64, horizon dedup.Horizon) (*fileJob, error) {
 	job := &fileJob{
 		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true, isCompaction: true,
 		hasDeletions: sumHiddenBytes(set.manifest.Files[inputs.start:inputs.end]) > 0,
 	}
-	addRequest := horizon.skipForgotten(skipDuplicateEntries(job.requests.addEntry))
+	addRequest := horizon.SkipForgotten(dedup.SkipDuplicateEntries(job.requestIDs.AddEntry))
 	for _, input := range set.files[inputs.start:inputs.end] {
-		if err := input.readRequests(horizon.floor, addRequest); err != nil {
+		if err := input.readRequestIDs(horizon.Floor, addRequest); err != nil {
 			return nil, err
 		}
 	}

@@ -17,7 +17,7 @@
 //   - A read-modify-write sees every earlier write, pending ones too. Every
 //     reply that depends on a pending write waits until that write is durable.
 //   - A request id applies at most once. The files and logs of a manifest hold
-//     every applied id that its requestHorizon does not refuse.
+//     every applied id that its dedup.Horizon does not refuse.
 //   - Files hold only durable records. A memtable leaves the view, and its log
 //     records are released, only after a manifest with its file is committed.
 //   - A compaction replaces files that are adjacent in age.

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 // The shares of Config.MemoryBytes, in percent. The block cache takes whatever
@@ -185,15 +186,15 @@ func (e *Engine) getBudget(percent int64) int64 { return e.config.MemoryBytes * 
 // selectRequestWindow returns how long to remember request ids that take requestBytes.
 func (e *Engine) selectRequestWindow(requestBytes int64) time.Duration {
 	if requestBytes > e.getBudget(requestPercent) {
-		return minRequestWindow
+		return dedup.MinWindow
 	}
-	return requestWindow
+	return dedup.Window
 }
 
 // chargeBuffer accounts for the growth of buffer, and wakes the scheduler when
 // the buffer or the total crosses its flush threshold.
 func (e *Engine) chargeBuffer(buffer *writeBuffer) {
-	growth := buffer.table.GetSize() + int64(cap(buffer.requests.data)) - buffer.chargedBytes
+	growth := buffer.table.GetSize() + int64(cap(buffer.requestIDs.Data)) - buffer.chargedBytes
 	if growth == 0 {
 		return
 	}

@@ -2,7 +2,6 @@ package region
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -28,14 +27,3 @@ var (
 	// ErrWouldBlock is returned instead of performing I/O when mayBlock is false.
 	ErrWouldBlock = merge.ErrWouldBlock
 )
-
-// StaleRequestError refuses a request id that is too old to tell whether an
-// earlier attempt applied it.
-type StaleRequestError struct {
-	// RegionTime is an issue time, in microseconds, that the region accepts.
-	RegionTime int64
-}
-
-func (e *StaleRequestError) Error() string {
-	return fmt.Sprintf("request id is older than the retry window: regionTime=%d", e.RegionTime)
-}

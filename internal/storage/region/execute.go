@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -28,11 +29,11 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		return pendingReply{}, fmt.Errorf("write to region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
 	}
 	if !id.IsZero() {
-		r.requests.followTime(now.clusterTime)
+		r.requestIDs.FollowTime(now.clusterTime)
 		if id.GetIssueTime() == 0 {
-			id = r.requests.assignIssueTime(id, now.clusterTime)
+			id = r.requestIDs.AssignIssueTime(id, now.clusterTime)
 		}
-		result, isApplied, err := r.requests.findResult(id, now.clusterTime)
+		result, isApplied, err := r.requestIDs.FindResult(id, now.clusterTime)
 		if err != nil {
 			return pendingReply{}, err
 		}
@@ -40,7 +41,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 			r.counters.duplicateWriteCount.Add(1)
 			result, isFound := r.engine.loadResult(id, result)
 			if !isFound { // The client reports an unknown outcome.
-				return pendingReply{}, &StaleRequestError{RegionTime: now.clusterTime}
+				return pendingReply{}, &dedup.StaleRequestError{RegionTime: now.clusterTime}
 			}
 			return pendingReply{done: executed.done, result: result}, nil
 		}
@@ -94,7 +95,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 		return nil
 	}
 	if executed.mutation.Condition.Kind == row.ConditionNewFingerprint {
-		if r.requests.hasFingerprint(executed.id.GetFingerprint()) {
+		if r.requestIDs.HasFingerprint(executed.id.GetFingerprint()) {
 			return nil
 		}
 		built.result = encodeResult(&row.Result{Matched: true})
@@ -161,9 +162,9 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	}
 	r.noteRecord(active, applied)
 	if !applied.id.IsZero() {
-		entry := newRequestEntry(applied.id, r.engine.storeResult(applied.id, applied.result))
-		r.requests.addEntry(entry)
-		active.requests.addEntry(entry)
+		entry := dedup.NewEntry(applied.id, r.engine.storeResult(applied.id, applied.result))
+		r.requestIDs.AddEntry(entry)
+		active.requestIDs.AddEntry(entry)
 	}
 	r.sequence, r.timestamp, r.expiryLimit = sequence, max(r.timestamp, applied.timestamp), applied.expiryLimit
 	active.lastSequence, active.lastTimestamp = r.sequence, r.timestamp

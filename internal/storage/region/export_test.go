@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 // SmallRegionFileCount flushes of a few rows start a compaction.
@@ -24,7 +25,7 @@ func (r *Region) CountStoredRequestEntries() (entryCount int, err error) {
 	set, _ := r.acquireSources()
 	defer set.releaseReference()
 	for _, listed := range set.files {
-		if err := listed.readRequests(0, func(requestEntry) { entryCount++ }); err != nil {
+		if err := listed.readRequestIDs(0, func(dedup.Entry) { entryCount++ }); err != nil {
 			return 0, err
 		}
 	}

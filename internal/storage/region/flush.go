@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -53,7 +54,7 @@ func (r *Region) freezeActiveBuffer() {
 
 func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	r.mutex.Lock()
-	horizon, err := r.requests.requestHorizon, r.state.checkOwned()
+	horizon, err := r.requestIDs.Horizon, r.state.checkOwned()
 	r.mutex.Unlock()
 	set, _ := r.acquireSources()
 	if set == nil {
@@ -73,7 +74,7 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 		set: set, inputs: []merge.Source{&snapshot}, olderCount: len(set.files), timestamp: frozen.lastTimestamp, isPaced: isPaced,
 		hasDeletions: frozen.deletionCount.Load() > 0,
 	}
-	if err := decodeRequestBlock(frozen.requests.data, horizon.floor, horizon.skipForgotten(job.requests.addEntry)); err != nil {
+	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.Floor, horizon.SkipForgotten(job.requestIDs.AddEntry)); err != nil {
 		return err
 	}
 	output, err := r.writeFile(ctx, &job)

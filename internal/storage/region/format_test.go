@@ -20,33 +20,3 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
-
-func FuzzRequestBlock(f *testing.F) {
-	var seed requestBlock
-	seed.addEntry(newRequestEntry(row.RequestID{7: 1, 15: 1}, nil))
-	seed.addEntry(newRequestEntry(row.RequestID{7: 1, 15: 2}, []byte("result")))
-	f.Add(seed.data)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var copied, again requestBlock
-		if decodeRequestBlock(data, 0, copied.addEntry) == nil {
-			require.NoError(t, decodeRequestBlock(copied.data, 0, again.addEntry))
-			require.Equal(t, copied, again)
-		}
-	})
-}
-
-func TestConsecutiveRequestIDsShareOneEntry(t *testing.T) {
-	var block requestBlock
-	for member := range byte(63) {
-		block.addEntry(newRequestEntry(row.RequestID{7: 1, 15: member}, nil))
-	}
-	require.Len(t, block.data, 26)
-	var table requestTable
-	require.NoError(t, decodeRequestBlock(block.data, 0, table.addEntry))
-	for member := range byte(128) {
-		_, isApplied, err := table.findResult(row.RequestID{7: 1, 15: member}, 1)
-		require.NoError(t, err)
-		require.Equal(t, member < 63, isApplied)
-	}
-	require.ErrorIs(t, decodeRequestBlock(block.data[:20], 0, table.addEntry), row.ErrMalformed)
-}

@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -118,7 +119,7 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	if id.GetIssueTime() <= 0 {
 		return nil, fmt.Errorf("request id %x of an ingestion has no issue time: %w", id, ErrInvalid)
 	}
-	entry := newRequestEntry(id, result)
+	entry := dedup.NewEntry(id, result)
 	// The bounds of the file's reference clip its range tombstones to the region.
 	i.sink.SetRangeTombstones(merge.UniteRanges(deletedRanges))
 	output, err := i.finishFile(entry)
@@ -157,18 +158,18 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.requests.addEntry(entry)
+	r.requestIDs.AddEntry(entry)
 	return result, nil
 }
 
-func (i *Ingestion) finishFile(entry requestEntry) (*outputFile, error) {
+func (i *Ingestion) finishFile(entry dedup.Entry) (*outputFile, error) {
 	set, readPoint := i.region.acquireSources()
 	if set == nil {
 		return nil, ErrClosed
 	}
 	defer set.releaseReference()
 	job := fileJob{set: set, olderCount: len(set.files), timestamp: readPoint, hasDeletions: i.hasDeletions}
-	job.requests.addEntry(entry)
+	job.requestIDs.AddEntry(entry)
 	return i.region.finishFile(i.ctx, &job, i.sink)
 }
 
@@ -201,8 +202,8 @@ func (r *Region) findIngestionResult(id row.RequestID) (encodedResult, error) {
 		return nil, err
 	}
 	clusterTime := r.getWriteTime().clusterTime
-	r.requests.followTime(clusterTime)
-	if result, isApplied, err := r.requests.findResult(id, clusterTime); isApplied || err != nil {
+	r.requestIDs.FollowTime(clusterTime)
+	if result, isApplied, err := r.requestIDs.FindResult(id, clusterTime); isApplied || err != nil {
 		return result, err
 	}
 	return nil, ErrIngestionAborted

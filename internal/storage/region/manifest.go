@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 // change is one replacement of the manifest and of the sources with it.
@@ -40,14 +41,14 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 	}
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
-	horizon, expiryLimit := r.requests.requestHorizon, r.durableExpiryLimit.Load()
+	horizon, expiryLimit := r.requestIDs.Horizon, r.durableExpiryLimit.Load()
 	manifest, err := r.manifest, errors.Join(r.state.checkCommittable(), ctx.Err())
 	r.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 	manifest = proto.CloneOf(manifest)
-	manifest.RequestFloor, manifest.ForgottenRequests, manifest.ExpiryLimit = horizon.floor, horizon.forgotten, expiryLimit
+	manifest.RequestFloor, manifest.ForgottenRequests, manifest.ExpiryLimit = horizon.Floor, horizon.Forgotten, expiryLimit
 	committed.update(manifest)
 	if committed.commit == nil {
 		committed.commit = r.commit
@@ -130,7 +131,7 @@ func JoinManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	joined.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
 	joined.TimestampMark = max(left.TimestampMark, right.TimestampMark)
 	joined.RequestFloor = max(left.RequestFloor, right.RequestFloor)
-	joined.ForgottenRequests = uniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
+	joined.ForgottenRequests = dedup.UniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
 	joined.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)
 	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {
 		joined.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))

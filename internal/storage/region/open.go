@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -59,7 +60,7 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
 		manifest: manifest, epoch: route.Epoch, bufferAccount: bufferAccount,
 		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, expiryLimit: manifest.ExpiryLimit, granularity: 1,
-		requests: requestTable{requestHorizon: getRequestHorizon(manifest)},
+		requestIDs: dedup.Table{Horizon: dedup.GetHorizon(manifest)},
 	}
 	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
 	r.onDurable = r.completeRecord
@@ -73,9 +74,9 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 
 // loadRequests and finishOpening run before the region is shared, so they need no mutex.
 func (r *Region) loadRequests(files []*file) error {
-	horizon := getRequestHorizon(r.manifest)
+	horizon := dedup.GetHorizon(r.manifest)
 	for _, listed := range files {
-		if err := listed.readRequests(horizon.floor, horizon.skipForgotten(r.requests.addEntry)); err != nil {
+		if err := listed.readRequestIDs(horizon.Floor, horizon.SkipForgotten(r.requestIDs.AddEntry)); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
@@ -21,7 +22,7 @@ type fileJob struct {
 	olderCount int
 	// timestamp is that of a durable record.
 	timestamp             int64
-	requests              requestBlock
+	requestIDs            dedup.Block
 	isPaced, isCompaction bool
 	// hasDeletions is set if inputs may delete cells of older files.
 	hasDeletions bool
@@ -67,7 +68,7 @@ func (r *Region) writeFile(ctx context.Context, job *fileJob) (*outputFile, erro
 	if err := merge.Compact(ctx, job.inputs, job.set.listFileSources(0, job.olderCount), r.getRetention(job), sink); err != nil {
 		return nil, err
 	}
-	if !sink.hasRows && len(sink.rangeTombstones) == 0 && len(job.requests.data) == 0 {
+	if !sink.hasRows && len(sink.rangeTombstones) == 0 && len(job.requestIDs.Data) == 0 {
 		return nil, nil
 	}
 	return r.finishFile(ctx, job, sink)
@@ -79,7 +80,7 @@ func (r *Region) getRetention(job *fileJob) merge.Retention {
 
 // finishFile syncs the file of sink and loads its index and filter.
 func (r *Region) finishFile(ctx context.Context, job *fileJob, sink *rowSink) (*outputFile, error) {
-	sink.SetSideBlock(job.requests.data)
+	sink.SetSideBlock(job.requestIDs.Data)
 	properties, err := sink.Finish()
 	if err != nil {
 		return nil, err
@@ -94,7 +95,7 @@ func (r *Region) finishFile(ctx context.Context, job *fileJob, sink *rowSink) (*
 		tombstoneCount = max(tombstoneCount, min(properties.RowCount, 1))
 	}
 	written := r.engine.openFile(&pb.FileReference{
-		File: stored, StartKey: r.keys.Start, EndKey: r.keys.End, NewestRequestTime: job.requests.newestTime,
+		File: stored, StartKey: r.keys.Start, EndKey: r.keys.End, NewestRequestTime: job.requestIDs.NewestTime,
 		ReferencedBytes: stored.SizeBytes,
 		HiddenBytes:     estimateHiddenBytes(job.set.files[:job.olderCount], tombstoneCount, sink.rangeTombstones),
 		ExpiryTimestamp: sink.expiries.selectRewriteTime(r.getRetention(job).Now),

@@ -7,7 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// recordVersion is the format version of log records and request blocks. The
+// recordVersion is the format version of log records. The
 // byte layouts are in docs/formats/region.md.
 const recordVersion = 1
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 // minInheritedFlushDelay, and a random part of twice as much, keep the regions of a failed
@@ -71,7 +72,7 @@ type Region struct {
 	// minCellTimestamp keeps a new cell from being rounded down below one that was
 	// written before granularity applied.
 	granularity, minCellTimestamp int64
-	requests                      requestTable
+	requestIDs                    dedup.Table
 	pending                       pendingQueue
 	// deferred holds the writes behind a read-modify-write that reads a file.
 	deferred      []*write
@@ -124,7 +125,7 @@ func (r *Region) Close() {
 	}
 	r.engine.retireBuffer(set.active)
 	r.engine.retireBuffer(set.frozen)
-	r.requests = requestTable{}
+	r.requestIDs = dedup.Table{}
 	r.failAndUnlock(ErrClosed)
 	r.endLifetime()
 	set.releaseReference()

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 const (
@@ -80,12 +81,12 @@ func (c *resultCache) addResult(key cachedResultKey, result encodedResult, capac
 	c.sizeBytes.Add(int64(len(result)))
 }
 
-// expireResults empties the cache once nothing has been added for requestWindow.
+// expireResults empties the cache once nothing has been added for dedup.Window.
 func (c *resultCache) expireResults(elapsed time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.idleTime += elapsed
-	if c.idleTime > requestWindow {
+	if c.idleTime > dedup.Window {
 		c.evictResultsLocked(0)
 	}
 }

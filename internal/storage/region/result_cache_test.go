@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -34,7 +35,7 @@ func TestResultsOfAppendsAreBoundedAndNoRetryAppliesTwice(t *testing.T) {
 		for range 2 {
 			requireResult(10)
 			_, err := sendAppend(appendCount / 2)
-			require.ErrorAs(h.t, err, new(*region.StaleRequestError), "its result was evicted")
+			require.ErrorAs(h.t, err, new(*dedup.StaleRequestError), "its result was evicted")
 			require.Len(h.t, h.getValues("a"), appendCount*suffixBytes)
 			h.restartRegion()
 		}

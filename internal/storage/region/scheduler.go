@@ -154,7 +154,7 @@ func (s *scheduler) advanceTime() {
 		r.schedule.writes.advanceTick(r.counters.writeCount.Load())
 		r.schedule.deletions.advanceTick(r.counters.deletionCount.Load())
 		r.mutex.Lock()
-		requestBytes += r.requests.expireEntries(tickInterval, window, clusterTime)
+		requestBytes += r.requestIDs.ExpireEntries(tickInterval, window, clusterTime)
 		r.pending.shrinkRing()
 		r.mutex.Unlock()
 	}
@@ -218,7 +218,7 @@ func (s *scheduler) startWarming(regions []*Region) {
 
 func (r *Region) planCompaction(manifest *pb.Manifest) compactionPlan {
 	r.mutex.Lock()
-	requestFloor := r.requests.floor
+	requestFloor := r.requestIDs.Floor
 	r.mutex.Unlock()
 	return planCompaction(manifest, limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load()), requestFloor, r.counters.avoidableReadCost.Load())
 }

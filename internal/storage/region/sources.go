@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
@@ -39,8 +40,8 @@ const minTailedFileCount, headFileCount = 12, 3
 // writeBuffer holds consecutive log records until they are flushed. Apart from
 // reads of table, it is guarded by the region's mutex until it is frozen.
 type writeBuffer struct {
-	table    memtable.Memtable
-	requests requestBlock
+	table      memtable.Memtable
+	requestIDs dedup.Block
 	// firstPosition is the first record's position in this owner's log, or
 	// noPosition.
 	firstPosition uint64
@@ -88,8 +89,8 @@ func (f *file) canServe(reference *pb.FileReference) bool {
 		bytes.Equal(f.reference.StartKey, reference.StartKey) && bytes.Equal(f.reference.EndKey, reference.EndKey)
 }
 
-// readRequests calls visit for the file's request ids at or above floor.
-func (f *file) readRequests(floor int64, visit func(requestEntry)) error {
+// readRequestIDs calls visit for the file's request ids at or above floor.
+func (f *file) readRequestIDs(floor int64, visit func(dedup.Entry)) error {
 	if f.reference.NewestRequestTime < max(floor, 1) {
 		return nil
 	}
@@ -97,7 +98,7 @@ func (f *file) readRequests(floor int64, visit func(requestEntry)) error {
 	if err != nil {
 		return err
 	}
-	return decodeRequestBlock(data, floor, visit)
+	return dedup.DecodeBlock(data, floor, visit)
 }
 
 // newSourceSet takes the files of manifest from openFiles, or opens them.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -84,8 +85,8 @@ func (s *standby) adoptManifest(manifest *pb.Manifest) error {
 
 	// The files no longer hold the ids that the owner has forgotten, and hold some that
 	// were never fed.
-	r.requests.floor = max(r.requests.floor, manifest.RequestFloor)
-	r.requests.forgotten = uniteIssueTimeRanges(r.requests.forgotten, manifest.ForgottenRequests)
+	r.requestIDs.Floor = max(r.requestIDs.Floor, manifest.RequestFloor)
+	r.requestIDs.Forgotten = dedup.UniteIssueTimeRanges(r.requestIDs.Forgotten, manifest.ForgottenRequests)
 	return r.loadRequests(slices.DeleteFunc(slices.Clone(r.sources.Load().files), func(listed *file) bool {
 		return slices.Contains(previous.files, listed)
 	}))

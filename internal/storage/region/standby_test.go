@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -138,7 +139,7 @@ func TestStaleStandbyRefusesTheIDsThatItsOwnerForgot(t *testing.T) {
 				}
 				h.setRegion(h.Move(h.region))
 				require.NoError(h.t, h.region.PromotionError)
-				require.ErrorAs(h.t, h.submitMutation(id, "key", appendValue("a")).err, new(*region.StaleRequestError))
+				require.ErrorAs(h.t, h.submitMutation(id, "key", appendValue("a")).err, new(*dedup.StaleRequestError))
 			})
 		})
 	}

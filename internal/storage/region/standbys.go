@@ -176,7 +176,7 @@ func (s *Standbys) expireRequests(entry *standbyEntry) {
 	// The owner's ids have the same budget, so that a takeover does not shorten the window.
 	window := s.engine.selectRequestWindow(s.requestBytes.Load())
 	clusterTime, _ := s.engine.config.Clock.ReadTime()
-	s.chargeRequests(entry, entry.region.requests.expireEntries(tickInterval, window, clusterTime))
+	s.chargeRequests(entry, entry.region.requestIDs.ExpireEntries(tickInterval, window, clusterTime))
 }
 
 func (s *Standbys) chargeRequests(entry *standbyEntry, sizeBytes int64) {

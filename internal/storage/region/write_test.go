@@ -17,6 +17,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
 )
@@ -139,7 +140,7 @@ func TestForgottenRequestIDIsRefusedAcrossRestart(t *testing.T) {
 		require.Zero(h.t, h.Engine.GetCounters().RequestBytes)
 		h.compactRegion()
 		h.restartRegion()
-		var stale *region.StaleRequestError
+		var stale *dedup.StaleRequestError
 		require.ErrorAs(h.t, h.submitMutation(id, "r", appendValue("a")).err, &stale)
 		require.NoError(h.t, h.submitMutation(newRequestID(stale.RegionTime, 2), "r", appendValue("b")).err)
 		require.Equal(h.t, "ab", h.getValues("r"))

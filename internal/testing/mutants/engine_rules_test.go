@@ -20,7 +20,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a compaction carries request ids",
-		"storage/region/compact.go", "input.readRequests(horizon.floor,", "input.readRequests(1<<62,",
+		"storage/region/compact.go", "input.readRequestIDs(horizon.Floor,", "input.readRequestIDs(1<<62,",
 		"storage/region", "LateRetryDoesNotRestore|EngineMatchesModel",
 	},
 	{

@@ -20,12 +20,12 @@ var ingestionMutants = []mutant{
 	},
 	{
 		"ingestion: the region remembers its request id",
-		"storage/region/ingest.go", "r.requests.addEntry(entry)", "",
+		"storage/region/ingest.go", "r.requestIDs.AddEntry(entry)", "",
 		"server", "LateCommitOfIngestion",
 	},
 	{
 		"ingestion: the file holds its request id",
-		"storage/region/ingest.go", "job.requests.addEntry(entry)", "",
+		"storage/region/ingest.go", "job.requestIDs.AddEntry(entry)", "",
 		"server", "LateCommitOfIngestion",
 	},
 	{

@@ -103,17 +103,17 @@ var mutants = []mutant{
 	},
 	{
 		"the request floor stays behind cluster time",
-		"storage/region/request_horizon.go", "case end <= now-window.Microseconds():", "case true:",
+		"storage/dedup/horizon.go", "case end <= now-window.Microseconds():", "case true:",
 		"storage/region", "RequestIDFromTheFuture",
 	},
 	{
 		"a forgotten future id is refused",
-		"storage/region/request_horizon.go", "case forgotten != nil &&", "case false &&",
+		"storage/dedup/horizon.go", "case forgotten != nil &&", "case false &&",
 		"storage/region", "RequestIDFromTheFuture",
 	},
 	{
 		"a marked Bigtable resend does not apply twice",
-		"storage/region/execute.go", "r.requests.hasFingerprint(executed.id.GetFingerprint())", "false",
+		"storage/region/execute.go", "r.requestIDs.HasFingerprint(executed.id.GetFingerprint())", "false",
 		"frontend/bigtable", "MarkedResend",
 	},
 	{
@@ -368,12 +368,12 @@ var mutants = []mutant{
 	},
 	{
 		"a standby adopts the request floor",
-		"storage/region/standby.go", "r.requests.floor = max(r.requests.floor, manifest.RequestFloor)", "",
+		"storage/region/standby.go", "r.requestIDs.Floor = max(r.requestIDs.Floor, manifest.RequestFloor)", "",
 		"storage/region", "StaleStandbyRefuses",
 	},
 	{
 		"a standby adopts the forgotten request ids",
-		"storage/region/standby.go", "r.requests.forgotten, manifest.ForgottenRequests)", "r.requests.forgotten, nil)",
+		"storage/region/standby.go", "r.requestIDs.Forgotten, manifest.ForgottenRequests)", "r.requestIDs.Forgotten, nil)",
 		"storage/region", "StaleStandbyRefuses",
 	},
 	{

@@ -1,7 +1,8 @@
-package region
+package dedup
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,20 +19,21 @@ const (
 	maxForgottenRangeCount = 8
 )
 
-// requestHorizon holds the issue times whose ids a region may have forgotten. The
+// Horizon holds the issue times whose ids a region may have forgotten. The
 // floor stays behind cluster time, so no id makes the region refuse a current one.
-type requestHorizon struct {
-	floor int64
-	// forgotten is sorted and disjoint. It is replaced, never modified.
-	forgotten []*pb.IssueTimeRange
+type Horizon struct {
+	Floor int64
+	// Forgotten is sorted and disjoint. It is replaced, never modified.
+	Forgotten []*pb.IssueTimeRange
 }
 
-func getRequestHorizon(manifest *pb.Manifest) requestHorizon {
-	return requestHorizon{manifest.RequestFloor, manifest.ForgottenRequests}
+// GetHorizon returns the horizon that manifest stores.
+func GetHorizon(manifest *pb.Manifest) Horizon {
+	return Horizon{manifest.RequestFloor, manifest.ForgottenRequests}
 }
 
-func (h *requestHorizon) findForgottenRange(issueTime int64) *pb.IssueTimeRange {
-	for _, forgotten := range h.forgotten {
+func (h *Horizon) findForgottenRange(issueTime int64) *pb.IssueTimeRange {
+	for _, forgotten := range h.Forgotten {
 		if issueTime >= forgotten.Start && issueTime < forgotten.End {
 			return forgotten
 		}
@@ -40,11 +42,11 @@ func (h *requestHorizon) findForgottenRange(issueTime int64) *pb.IssueTimeRange 
 }
 
 // checkIssueTime returns a StaleRequestError if an id of issueTime may be forgotten.
-func (h *requestHorizon) checkIssueTime(issueTime, now int64) error {
+func (h *Horizon) checkIssueTime(issueTime, now int64) error {
 	forgotten := h.findForgottenRange(issueTime)
 	switch {
-	case issueTime < max(h.floor, 1) || forgotten.GetEnd() > maxIssueTime:
-		return &StaleRequestError{RegionTime: max(h.floor, now, 1)}
+	case issueTime < max(h.Floor, 1) || forgotten.GetEnd() > maxIssueTime:
+		return &StaleRequestError{RegionTime: max(h.Floor, now, 1)}
 	case forgotten != nil && issueTime-now > correctClockLead.Microseconds():
 		// A client of release 0.2.0 moves its id clock only forward.
 		return &StaleRequestError{RegionTime: forgotten.End}
@@ -52,9 +54,9 @@ func (h *requestHorizon) checkIssueTime(issueTime, now int64) error {
 	return nil
 }
 
-// skipForgotten returns a visitor that omits the entries in forgotten ranges.
-func (h *requestHorizon) skipForgotten(visit func(requestEntry)) func(requestEntry) {
-	return func(entry requestEntry) {
+// SkipForgotten returns a visitor that omits the entries in forgotten ranges.
+func (h *Horizon) SkipForgotten(visit func(Entry)) func(Entry) {
+	return func(entry Entry) {
 		if h.findForgottenRange(entry.group.issueTime) == nil {
 			visit(entry)
 		}
@@ -63,32 +65,32 @@ func (h *requestHorizon) skipForgotten(visit func(requestEntry)) func(requestEnt
 
 // forgetRange covers the issue times [start, end) if they are at least window in the
 // past or far in the future, and reports whether it did.
-func (h *requestHorizon) forgetRange(start, end, now int64, window time.Duration) bool {
+func (h *Horizon) forgetRange(start, end, now int64, window time.Duration) bool {
 	switch {
 	case end <= now-window.Microseconds():
-		h.floor = max(h.floor, end)
+		h.Floor = max(h.Floor, end)
 	case start-now > maxRetainedLead.Microseconds():
-		h.forgotten = uniteIssueTimeRanges(h.forgotten, []*pb.IssueTimeRange{{Start: start, End: end}})
+		h.Forgotten = UniteIssueTimeRanges(h.Forgotten, []*pb.IssueTimeRange{{Start: start, End: end}})
 	default:
 		return false
 	}
 	return true
 }
 
-// followTime drops a forgotten range that has lapsed, and lowers a floor that
+// FollowTime drops a forgotten range that has lapsed, and lowers a floor that
 // release 0.2.0 or a step of cluster time has left in the future.
-func (h *requestHorizon) followTime(now int64) {
-	if lead := maxRetainedLead.Microseconds(); now != 0 && h.floor-now > lead {
-		h.forgotten = uniteIssueTimeRanges(h.forgotten, []*pb.IssueTimeRange{{Start: h.floor - lead, End: h.floor}})
-		h.floor = now >> bucketTimeBits << bucketTimeBits
+func (h *Horizon) FollowTime(now int64) {
+	if lead := maxRetainedLead.Microseconds(); now != 0 && h.Floor-now > lead {
+		h.Forgotten = UniteIssueTimeRanges(h.Forgotten, []*pb.IssueTimeRange{{Start: h.Floor - lead, End: h.Floor}})
+		h.Floor = now >> bucketTimeBits << bucketTimeBits
 	}
-	if len(h.forgotten) > 0 && h.forgotten[0].End <= now {
-		h.forgotten = h.forgotten[1:]
+	if len(h.Forgotten) > 0 && h.Forgotten[0].End <= now {
+		h.Forgotten = h.Forgotten[1:]
 	}
 }
 
-// uniteIssueTimeRanges closes the smallest gaps until maxForgottenRangeCount ranges remain.
-func uniteIssueTimeRanges(left, right []*pb.IssueTimeRange) []*pb.IssueTimeRange {
+// UniteIssueTimeRanges closes the smallest gaps until maxForgottenRangeCount ranges remain.
+func UniteIssueTimeRanges(left, right []*pb.IssueTimeRange) []*pb.IssueTimeRange {
 	united := slices.Concat(left, right)
 	slices.SortFunc(united, func(a, b *pb.IssueTimeRange) int { return cmp.Compare(a.Start, b.Start) })
 	getGap := func(index int) int64 { return united[index+1].Start - united[index].End }
@@ -106,4 +108,15 @@ func uniteIssueTimeRanges(left, right []*pb.IssueTimeRange) []*pb.IssueTimeRange
 		united = slices.Replace(united, closest, closest+2, joined)
 	}
 	return united
+}
+
+// StaleRequestError refuses a request id that is too old to tell whether an
+// earlier attempt applied it.
+type StaleRequestError struct {
+	// RegionTime is an issue time, in microseconds, that the region accepts.
+	RegionTime int64
+}
+
+func (e *StaleRequestError) Error() string {
+	return fmt.Sprintf("request id is older than the retry window: regionTime=%d", e.RegionTime)
 }
