@@ -60,6 +60,8 @@ type link struct {
 	// silence is zero if bytes have arrived since the last write, and otherwise
 	// one more than the ticks since the first unanswered write.
 	silence atomic.Int32
+	// hasAnswered is set if a stall has ended since the start of the last check.
+	hasAnswered atomic.Bool
 
 	// The fields below belong to the check in progress while isChecking is set,
 	// and otherwise to monitorLinks.
@@ -78,7 +80,11 @@ func (l *link) getState() State { return State(l.state.Load()) }
 
 func (l *link) noteWrite() { l.silence.CompareAndSwap(0, 1) }
 
-func (l *link) noteAnswer() { l.silence.Store(0) }
+func (l *link) noteAnswer() {
+	if previous := l.silence.Swap(0); previous > stalledTickCount {
+		l.hasAnswered.Store(true)
+	}
+}
 
 // addTick reports whether the link is stalled. A paused node misses ticks, so its
 // own pause stalls no link.
@@ -108,8 +114,12 @@ func (n *Network) monitorLinks(ctx context.Context) {
 			if isSweeping {
 				link.noteWrite()
 			}
+			isIdle := !link.isChecking.Load()
+			if isIdle {
+				link.hasAnswered.Store(false)
+			}
 			isStalled := link.addTick()
-			if !link.isChecking.Load() && link.isCheckDue(isStalled) {
+			if isIdle && link.isCheckDue(isStalled) {
 				link.isChecking.Store(true)
 				n.goroutines.Go(func() { n.checkLink(ctx, link, isStalled) })
 			}
@@ -125,7 +135,7 @@ func (n *Network) getMaxCheckInterval() time.Duration {
 func (n *Network) checkLink(ctx context.Context, link *link, isStalled bool) {
 	defer link.isChecking.Store(false)
 	previous, maxInterval := link.route.Load(), n.getMaxCheckInterval()
-	relays, state := n.selectRoute(ctx, link.address, previous.relays, isStalled)
+	relays, state := n.selectRoute(ctx, link, previous.relays, isStalled)
 	if ctx.Err() != nil {
 		return
 	}
@@ -146,14 +156,16 @@ func (n *Network) checkLink(ctx context.Context, link *link, isStalled bool) {
 	}
 }
 
-// selectRoute returns the relays through which address is to be dialed, given the
-// current ones. It searches only if the link is stalled and its route fails a probe.
-func (n *Network) selectRoute(ctx context.Context, address string, current []string, isStalled bool) (relays []string, state State) {
+// selectRoute returns the relays through which the peer is to be dialed, given the
+// current ones. It searches only if link stays stalled while its route fails a probe.
+func (n *Network) selectRoute(ctx context.Context, link *link, current []string, isStalled bool) (relays []string, state State) {
+	address := link.address
 	if !n.config.isMember(address) {
 		return nil, StateDirect
 	}
 	if isStalled {
-		if _, err := n.probePath(ctx, current, address); err != nil {
+		// An overloaded peer answers late, and the handshakes of a search would add to its load.
+		if _, err := n.probePath(ctx, current, address); err != nil && !link.hasAnswered.Load() {
 			return n.replaceRoute(ctx, address, current, err)
 		}
 		if len(current) == 0 {

@@ -112,6 +112,20 @@ func TestWorkingLinkIsNeverProbed(t *testing.T) {
 	})
 }
 
+func TestPeerThatAnswersLateStartsNoSearch(t *testing.T) {
+	runNodes(t, "a b c d", func(t *testing.T, f *fixture) {
+		// A call stalls the link, and a probe, which also dials, times out.
+		const delay = 2 * time.Second
+		f.SetLinkDelay("b", "a", delay, delay)
+		f.dialCount.Store(0)
+		_, err := f.client.Call(t.Context(), rpc.MethodEcho, nil)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, f.dialCount.Load())
+		f.requireRoute(StateDirect)
+	})
+}
+
 func TestOneWayCutIsRelayedByServerUntilItHeals(t *testing.T) {
 	for _, cut := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		runNodes(t, "a b c", func(_ *testing.T, f *fixture) {
