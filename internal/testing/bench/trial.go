@@ -62,6 +62,9 @@ func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rate
 	result.IsEcho, result.RateScale, result.GeneratorCount = l.IsEcho, rateScale, l.fleet.GetSize()
 	result.FalseFailoverCount = fault.CountFalseFailovers(measured.Faults, failovers)
 	result.Storage.IsPageCacheExcluded = l.cluster.IsPageCacheExcluded()
+	if missingCount := measured.History.CountMissingStatuses(); missingCount > len(measured.History)/10 {
+		result.AddNote("%d of %d samples of the cluster's status failed, so failovers may be missing from the counts.", missingCount, len(measured.History))
+	}
 	if maintenanceErrors.Count > 0 {
 		result.AddNote("%d flushes or compactions failed: %s", maintenanceErrors.Count, maintenanceErrors.Examples[0])
 	}

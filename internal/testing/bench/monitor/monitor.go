@@ -148,6 +148,16 @@ func (h History) GetPeakRSSBytes() float64 {
 	return peak
 }
 
+// CountMissingStatuses counts the samples for which no coordinator leader answered in time.
+func (h History) CountMissingStatuses() (count int) {
+	for _, sample := range h {
+		if len(sample.Status.Servers) == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Failover is the fencing of one server.
 type Failover struct {
 	Server string

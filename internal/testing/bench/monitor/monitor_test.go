@@ -24,4 +24,6 @@ func TestIncreasesSurviveSilenceRestartAndReordering(t *testing.T) {
 	require.Equal(t, driver.Counters{driver.ReadCount: 10}, history.GetIncreases(0, time.Second))
 	require.Equal(t, driver.Counters{driver.ReadCount: 20}, history.GetIncreases(0, 3*time.Second))
 	require.Equal(t, 9.0, history.GetPeakRSSBytes())
+	history[1].Status.Servers = []driver.Server{{Name: "a"}}
+	require.Equal(t, 3, history.CountMissingStatuses())
 }
