@@ -70,6 +70,7 @@ func TestDepartureFromALargeClusterSendsEachServerOneUrgentDelta(t *testing.T) {
 				start := time.Now()
 				runFirstStep()
 				time.Sleep(stepDuration)
+				synctest.Wait() // The steps do not take the lock of the mirror.
 				assert.EqualValues(t, expectedEarlyCount, replyCount.Load())
 				runSecondStep()
 				synctest.Wait()
