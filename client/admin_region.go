@@ -78,7 +78,7 @@ func (t *Table) FlushRegion(ctx context.Context, key []byte) error {
 	return t.maintainRegions(ctx, "flush a region of", &pb.MaintainRegions{Key: append([]byte{}, key...)})
 }
 
-// CompactRegion merges all data of the region that contains key into one file.
+// CompactRegion rewrites all data of the region that contains key as one file.
 func (t *Table) CompactRegion(ctx context.Context, key []byte) error {
 	return t.maintainRegions(ctx, "compact a region of", &pb.MaintainRegions{Key: append([]byte{}, key...), Compact: true})
 }

@@ -80,7 +80,7 @@ func (a *aggregation) appendRequest(scan *clientrpc.ScanRequest, payload []byte)
 	return (&clientrpc.AggregateRequest{Query: a.query, Scan: *scan}).Append(payload)
 }
 
-// yieldGroups merges the partial groups of adjacent pages, and yields the complete ones.
+// yieldGroups adds the partial groups of adjacent pages, and yields the complete ones.
 func (a *aggregation) yieldGroups(ctx context.Context, keys Range, yield func(*aggregate.Group) bool) error {
 	if err := cmp.Or(a.query.Validate(), a.selection.Validate(), keys.Validate()); err != nil || keys.IsEmpty() {
 		return err
@@ -97,7 +97,7 @@ func (a *aggregation) yieldGroups(ctx context.Context, keys Range, yield func(*a
 			case err != nil:
 				return err
 			case group.Count > 0 && bytes.Equal(next.Prefix, group.Prefix):
-				group.Merge(&next)
+				group.AddGroup(&next)
 			case group.Count > 0 && !yield(&group):
 				return nil
 			default:

@@ -11,7 +11,7 @@ A dropped table's files were collected within 20 s. A backup was no point in tim
 | Option | Result |
 | --- | --- |
 | A hidden table whose regions have owners | Repair, removal and collection would need no change. But seven daily snapshots would multiply the catalog, and the regions of each failover, by eight. |
-| Parts without an owner | Chosen. They cost the servers nothing on a failover. Collection and removal need one more index. Repair needs a server: the coordinators name a *custodian* among a part's live holders, which runs a second instance of the regions' repairer. The swap on the part's revision makes two custodians harmless, so there is no assignment to store. |
+| Parts without an owner | Chosen. They cost the servers nothing on a failover. Collection and removal need one more index. Repair needs a server: the coordinators name a *custodian* among a part's live holders, which runs a second instance of the regions' repairer. The swap on the part's revision makes two repairers harmless, so there is no assignment to store. |
 
 Collection lists the references at one revision. That is safe only if a file is referenced at *every* revision until its last use, so each transaction that copies references (manifest to part, part to new region, part to existing region) requires the revision of its source.
 

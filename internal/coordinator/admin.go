@@ -88,7 +88,7 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 	case *pb.AdminRequest_SplitRegion:
 		err = a.executeSplit(ctx, request, operation.SplitRegion.GetKey())
 	case *pb.AdminRequest_MergeRegion:
-		err = a.executeMerge(ctx, request, operation.MergeRegion.GetKey())
+		err = a.removeBoundary(ctx, request, operation.MergeRegion.GetKey())
 	case *pb.AdminRequest_MaintainRegions:
 		err = a.maintainRegions(ctx, request.Table, operation.MaintainRegions)
 	case *pb.AdminRequest_ConfirmTime:
@@ -110,7 +110,7 @@ func (a *admin) executeAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		err = rpc.Errorf(rpc.CodeInvalid, "admin request has no known operation")
 	}
 	if hasMarker(request) {
-		err = a.settleOutcome(ctx, request, err)
+		err = a.finalizeOutcome(ctx, request, err)
 	}
 	if err == nil {
 		err = a.tracker.mirror.Sync(ctx)
@@ -130,14 +130,14 @@ func (a *admin) getRequestStore(request *pb.AdminRequest) *metastore.Store {
 	return a.store.WithMarker(formatMarkerKey(request))
 }
 
-// isRequestSettled reports whether an attempt of request has made its change or was refused.
-func (a *admin) isRequestSettled(ctx context.Context, request *pb.AdminRequest) (bool, error) {
+// hasFinalOutcome reports whether an attempt of request has made its change or was refused.
+func (a *admin) hasFinalOutcome(ctx context.Context, request *pb.AdminRequest) (bool, error) {
 	marker, err := metastore.GetEntry(ctx, a.config.Metastore, formatMarkerKey(request))
 	return marker.GetRevision() != 0, err
 }
 
 // hasMarker reports whether request makes its change through getRequestStore, or only
-// after isRequestSettled.
+// after hasFinalOutcome.
 func hasMarker(request *pb.AdminRequest) bool {
 	switch request.Operation.(type) {
 	case *pb.AdminRequest_CreateTable, *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_SetGrant,
@@ -151,9 +151,9 @@ func hasMarker(request *pb.AdminRequest) bool {
 	}
 }
 
-// settleOutcome stores a refusal as the request's marker, so that no other
+// finalizeOutcome stores a refusal as the request's marker, so that no other
 // attempt can apply after it. It returns the stored refusal, or else attemptErr.
-func (a *admin) settleOutcome(ctx context.Context, request *pb.AdminRequest, attemptErr error) error {
+func (a *admin) finalizeOutcome(ctx context.Context, request *pb.AdminRequest, attemptErr error) error {
 	key := formatMarkerKey(request)
 	txn := &metastore.Txn{Reads: []string{key}}
 	if isRefusal(attemptErr) {
@@ -164,7 +164,7 @@ func (a *admin) settleOutcome(ctx context.Context, request *pb.AdminRequest, att
 	}
 	result, err := metastore.CommitTxn(ctx, a.config.Metastore, txn)
 	if err != nil {
-		return rpc.Errorf(rpc.CodeOutcomeUnknown, "settle the outcome of the request: %w", err)
+		return rpc.Errorf(rpc.CodeOutcomeUnknown, "finalize the outcome of the request: %w", err)
 	}
 	if stored := (&pb.AdminOutcome{}); metastore.DecodeValue(result.Entries[0], stored) == nil && stored.Code != 0 {
 		return rpc.Errorf(rpc.Code(stored.Code), "%s", stored.Message)
@@ -174,24 +174,24 @@ func (a *admin) settleOutcome(ctx context.Context, request *pb.AdminRequest, att
 
 // resolveOnce returns what resolve returned at the first attempt of requestID,
 // on any leader. It turns a relative request, such as "merge with the next
-// region", into a goal that can be pursued repeatedly.
-func resolveOnce[Message any, Goal interface {
+// region", into an absolute one, which is idempotent.
+func resolveOnce[Message any, Resolution interface {
 	*Message
 	proto.Message
-}](ctx context.Context, a *admin, requestID uint64, resolve func() (Goal, error)) (Goal, error) {
+}](ctx context.Context, a *admin, requestID uint64, resolve func() (Resolution, error)) (Resolution, error) {
 	key := metastore.FormatKey(requestKeyPrefix, requestID)
 	entry, err := metastore.GetEntry(ctx, a.config.Metastore, key)
 	if err != nil {
 		return nil, err
 	}
 	if entry.Revision == 0 {
-		goal, err := resolve()
+		resolution, err := resolve()
 		if err != nil {
 			return nil, err
 		}
 		result, err := metastore.CommitTxn(ctx, a.config.Metastore, &metastore.Txn{
 			Conditions: []*metastore.Condition{metastore.RequireRevision(key, 0)},
-			Puts:       []*metastore.Entry{{Key: key, Value: metastore.EncodeValue(goal)}},
+			Puts:       []*metastore.Entry{{Key: key, Value: metastore.EncodeValue(resolution)}},
 			Reads:      []string{key},
 		})
 		if err != nil {
@@ -199,8 +199,8 @@ func resolveOnce[Message any, Goal interface {
 		}
 		entry = result.Entries[0]
 	}
-	goal := Goal(new(Message))
-	return goal, metastore.DecodeValue(entry, goal)
+	resolution := Resolution(new(Message))
+	return resolution, metastore.DecodeValue(entry, resolution)
 }
 
 // expireRequests deletes the records of requests after requestRetention.

@@ -68,7 +68,7 @@ func (a *admin) markDropped(ctx context.Context, store *metastore.Store, tableID
 		return err
 	}
 	if err == nil && !isDropped(table.Table) {
-		return nil // An earlier attempt was refused, which settleOutcome reports.
+		return nil // An earlier attempt was refused, which finalizeOutcome reports.
 	}
 	return a.tracker.waitUntil(ctx, func(c clusterView) bool { return c.Tables[tableID].Table == nil })
 }
@@ -86,8 +86,8 @@ func (a *admin) undropTable(ctx context.Context, request *pb.AdminRequest) error
 	if err != nil {
 		return err
 	}
-	isSettled, err := a.isRequestSettled(ctx, request)
-	if !isSettled && err == nil {
+	isFinal, err := a.hasFinalOutcome(ctx, request)
+	if !isFinal && err == nil {
 		err = a.restoreTable(ctx, request, resolved.SnapshotId, func(*pb.Table) {})
 	}
 	if rpc.GetCode(err) == rpc.CodeAlreadyExists {
@@ -95,7 +95,7 @@ func (a *admin) undropTable(ctx context.Context, request *pb.AdminRequest) error
 			err, formatRetainedName(request.Table, resolved.SnapshotId))
 	}
 	// The marker may be the refusal of another attempt, which has restored nothing.
-	if err := a.settleOutcome(ctx, request, err); err != nil {
+	if err := a.finalizeOutcome(ctx, request, err); err != nil {
 		return err
 	}
 	return a.deleteSnapshot(ctx, resolved.SnapshotId)

@@ -126,8 +126,8 @@ func (a *admin) executeSplit(ctx context.Context, request *pb.AdminRequest, key 
 	return a.waitUntilOpen(ctx, original.TableId, 0, original.StartKey, key)
 }
 
-// executeMerge removes the boundary at the end of the region that contains key.
-func (a *admin) executeMerge(ctx context.Context, request *pb.AdminRequest, key []byte) error {
+// removeBoundary removes the boundary at the end of the region that contains key.
+func (a *admin) removeBoundary(ctx context.Context, request *pb.AdminRequest, key []byte) error {
 	original, err := a.resolveRegion(ctx, request, key, func(route *pb.Route) error {
 		if len(route.EndKey) == 0 {
 			return rpc.Errorf(rpc.CodeInvalid, "key %q is in the last region of table %q, which has no next region to merge with", key, request.Table)
@@ -151,7 +151,7 @@ func (a *admin) executeMerge(ctx context.Context, request *pb.AdminRequest, key 
 			return err
 		}
 		if left.Route.Incarnation == right.Route.Incarnation {
-			return a.mergeRegions(ctx, left.Route, right.Route)
+			return a.coalesceRegions(ctx, left.Route, right.Route)
 		}
 		if err := a.colocateRegions(ctx, left, right); err != nil {
 			return err
@@ -168,8 +168,8 @@ func (a *admin) executeMerge(ctx context.Context, request *pb.AdminRequest, key 
 func (a *admin) colocateRegions(ctx context.Context, left, right metastore.Region) error {
 	planner := a.newPlanner()
 	for _, pair := range [...][2]metastore.Region{{left, right}, {right, left}} {
-		staying, moving := pair[0], pair[1]
-		if target := planner.Candidates[staying.Route.ServerId]; target != nil && target.IsPreferred && target.Incarnation == staying.Route.Incarnation {
+		stationary, moving := pair[0], pair[1]
+		if target := planner.Candidates[stationary.Route.ServerId]; target != nil && target.IsPreferred && target.Incarnation == stationary.Route.Incarnation {
 			return a.moveRegion(ctx, planner, moving, target.Server, "to be merged")
 		}
 	}

@@ -29,7 +29,7 @@ const restoredPartsPerServer = 16
 const copyCheckTimeout = 2 * time.Second
 
 func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, restore *pb.RestoreSnapshot) error {
-	if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
+	if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil {
 		return err
 	}
 	keys := row.Range{Start: restore.GetStartKey(), End: restore.GetEndKey()}

@@ -128,7 +128,7 @@ func (c clusterView) hasRoomForSnapshot(partCount int) bool {
 }
 
 func (a *admin) dropSnapshot(ctx context.Context, request *pb.AdminRequest, name string) error {
-	if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
+	if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil {
 		return err
 	}
 	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {

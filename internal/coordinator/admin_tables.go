@@ -43,7 +43,7 @@ func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, creat
 // then makes the table visible.
 func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, definition *pb.Table, regionCount int, AddRegions func(metastore.Table) error) error {
 	err := retryOperation(ctx, func() error {
-		if isSettled, err := a.isRequestSettled(ctx, request); isSettled || err != nil {
+		if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil {
 			return err
 		}
 		table, err := a.claimTableName(ctx, definition, regionCount)

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// settleDuration is how long the balancer waits after a server joins, leaves
+	// stabilizationDelay is how long the balancer waits after a server joins, leaves
 	// or fails, and after a region opens, so that it sees the resulting load.
-	settleDuration = 5 * time.Second
+	stabilizationDelay = 5 * time.Second
 	// failureExemption is how long the balancer skips a region after a failed
 	// attempt, and splitExemption how long after its owner found no split key.
 	failureExemption = 30 * time.Second
@@ -55,7 +55,7 @@ func (b *balancer) runPasses() {
 			maps.DeleteFunc(b.splitFailureTimes, func(_ uint64, failed time.Time) bool { return time.Since(failed) > splitExemption })
 		})
 		if queryCluster(b.tracker, func(c clusterView) bool {
-			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < settleDuration
+			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < stabilizationDelay
 		}) {
 			continue
 		}
@@ -84,7 +84,7 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 		for _, region := range b.listRatedRegions(server.Incarnation) {
 			route := region.Route
 			open := sample.getRegion(route.RegionId, route.Epoch)
-			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= settleDuration && exemptions[route.RegionId].IsZero() &&
+			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= stabilizationDelay && exemptions[route.RegionId].IsZero() &&
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
 				regions = append(regions, &planning.MovableRegion{
 					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: splitFailureTimes[route.RegionId].IsZero(),
@@ -175,7 +175,7 @@ func (b *balancer) coalesceEmptiedRegion(planner *planning.Planner, pair plannin
 	if bytes.Compare(left.StartKey, right.StartKey) > 0 {
 		left, right = right, left
 	}
-	return b.mergeRegions(b.ctx, left, right)
+	return b.coalesceRegions(b.ctx, left, right)
 }
 
 // isEmptied reports whether a region has lost all its rows. A region that never had one

@@ -14,7 +14,7 @@ func (c *Coordinator) registerHandlers(server *rpc.Server) {
 	server.HandleAsync(noderpc.PollCatalog.Method, feed.handlePoll)
 	noderpc.GetCatalogVersion.Handle(server, c.handleGetCatalogVersion)
 	noderpc.ListFileReferences.Handle(server, c.handleListFileReferences)
-	noderpc.ListCustody.Handle(server, c.handleListCustody)
+	noderpc.ListRepairParts.Handle(server, c.handleListRepairParts)
 	noderpc.CheckLeader.Handle(server, func(context.Context, *pb.Empty) (*pb.Empty, error) {
 		_, err := c.getLeader()
 		return &pb.Empty{}, err
@@ -51,7 +51,7 @@ func (c *Coordinator) handleAdmin(ctx context.Context, request *pb.AdminRequest)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := syncutil.MergeContexts(ctx, leader.ctx)
+	ctx, cancel := syncutil.LinkContexts(ctx, leader.ctx)
 	defer cancel()
 	response, err := leader.admin.executeAudited(ctx, request)
 	if err != nil && leader.ctx.Err() != nil {

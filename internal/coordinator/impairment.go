@@ -37,7 +37,7 @@ func (b *balancer) monitorIncarnation(ctx context.Context, incarnation uint64) e
 	if err != nil {
 		return nil // Fenced since the reconcile pass.
 	}
-	ctx, cancel := syncutil.MergeContexts(ctx, unfenced)
+	ctx, cancel := syncutil.LinkContexts(ctx, unfenced)
 	defer cancel()
 	start := time.Now()
 	// The random first delay spreads the polls of all servers over the interval.

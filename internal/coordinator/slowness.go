@@ -18,12 +18,12 @@ import (
 )
 
 const (
-	// A server is screened every minScreeningInterval, or less often so that the leader sends
-	// at most one probe per screeningSpacing. One probe per syncScreeningInterval has a sync.
-	minScreeningInterval  = 125 * time.Millisecond
-	screeningSpacing      = 400 * time.Microsecond
-	syncScreeningInterval = time.Second
-	probeTimeout          = 2 * time.Second
+	// A server is probed every minProbeInterval, or less often so that the leader sends
+	// at most one probe per probeSpacing. One probe per syncProbeInterval has a sync.
+	minProbeInterval  = 125 * time.Millisecond
+	probeSpacing      = 400 * time.Microsecond
+	syncProbeInterval = time.Second
+	probeTimeout      = 2 * time.Second
 
 	// A round probes a server and comparedPeerCount others for roundDuration, with
 	// random pauses of up to maxProbePause.
@@ -31,22 +31,22 @@ const (
 	maxProbePause     = 16 * time.Millisecond
 	comparedPeerCount = 3
 	minRoundCount     = 3
-	// maxExaminationCount bounds the servers that are examined at once.
-	maxExaminationCount = 2
-	// peerLatencyLifetime is how long screening uses the peers' latency of the last round.
+	// maxComparisonCount bounds the servers that are compared at once.
+	maxComparisonCount = 2
+	// peerLatencyLifetime is how long probing uses the peers' latency of the last round.
 	peerLatencyLifetime = 2 * time.Second
 
 	// At most one machine in slowMachineDivisor, or else minSlowMachineLimit, count as slow.
 	slowMachineDivisor  = 10
 	minSlowMachineLimit = 2
 
-	// A slow server is healthy again at a score of minProbation. A passed check adds
-	// probationCheckInterval, and a failed one subtracts failedCheckPenalty. Each further
+	// A slow server is healthy again at a score of minReadmissionScore. A passed check adds
+	// readmissionCheckInterval, and a failed one subtracts failedCheckPenalty. Each further
 	// eviction doubles the required score.
-	minProbation              = 20 * time.Second
-	probationCheckInterval    = 2 * time.Second
-	failedCheckPenalty        = 4 * probationCheckInterval
-	maxProbationDoublingCount = 6
+	minReadmissionScore      = 20 * time.Second
+	readmissionCheckInterval = 2 * time.Second
+	failedCheckPenalty       = 4 * readmissionCheckInterval
+	maxScoreDoublingCount    = 6
 )
 
 // speedMonitor finds the servers that are slower than their peers, takes their regions
@@ -55,8 +55,8 @@ type speedMonitor struct {
 	*term
 	balancer *balancer
 	// evictionSlot makes each eviction count the earlier ones.
-	examinationSlots, evictionSlot *semaphore.Weighted
-	peerLatencies                  map[*symptom]timedLatency
+	comparisonSlots, evictionSlot *semaphore.Weighted
+	peerLatencies                 map[*latencyMetric]timedLatency
 	// evictionCounts is keyed by server id.
 	evictionCounts map[uint64]int
 }
@@ -68,8 +68,8 @@ type timedLatency struct {
 
 func newSpeedMonitor(t *term, b *balancer) *speedMonitor {
 	return &speedMonitor{
-		term: t, balancer: b, examinationSlots: semaphore.NewWeighted(maxExaminationCount), evictionSlot: semaphore.NewWeighted(1),
-		peerLatencies: map[*symptom]timedLatency{}, evictionCounts: map[uint64]int{},
+		term: t, balancer: b, comparisonSlots: semaphore.NewWeighted(maxComparisonCount), evictionSlot: semaphore.NewWeighted(1),
+		peerLatencies: map[*latencyMetric]timedLatency{}, evictionCounts: map[uint64]int{},
 	}
 }
 
@@ -80,11 +80,11 @@ func (m *speedMonitor) monitorSpeed(ctx context.Context, incarnation uint64) err
 		if err != nil {
 			return nil // Fenced.
 		}
-		liveContext, cancel := syncutil.MergeContexts(ctx, unfenced)
+		liveContext, cancel := syncutil.LinkContexts(ctx, unfenced)
 		if server.Slowness == "" {
-			err = m.screenServer(liveContext, server)
+			err = m.monitorLatency(liveContext, server)
 		} else {
-			err = m.runProbation(liveContext, server)
+			err = m.runReadmissionChecks(liveContext, server)
 		}
 		cancel()
 		if err != nil && unfenced.Err() == nil {
@@ -94,23 +94,23 @@ func (m *speedMonitor) monitorSpeed(ctx context.Context, incarnation uint64) err
 	return nil
 }
 
-// screenServer examines server after each slow probe, until it is evicted or ctx ends.
-func (m *speedMonitor) screenServer(ctx context.Context, server *pb.Server) error {
+// monitorLatency compares server with its peers after each slow probe, until it is evicted or ctx ends.
+func (m *speedMonitor) monitorLatency(ctx context.Context, server *pb.Server) error {
 	for lastSyncTime := time.Now(); ; {
-		interval := m.tracker.directory.ScaleInterval(minScreeningInterval, screeningSpacing)
+		interval := m.tracker.directory.ScaleInterval(minProbeInterval, probeSpacing)
 		if !clock.Sleep(ctx, interval/2+rand.N(interval)) || m.tracker.directory.GetServer(server.Id).GetSlowness() != "" {
 			return nil
 		}
-		screened := slowResponses
-		if time.Since(lastSyncTime) > syncScreeningInterval {
-			screened, lastSyncTime = slowSyncs, time.Now()
+		metric := slowResponses
+		if time.Since(lastSyncTime) > syncProbeInterval {
+			metric, lastSyncTime = slowSyncs, time.Now()
 			m.connectForRecovery(ctx, server)
 		}
-		latency, _, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: screened.includesSync})
-		if err != nil || latency <= m.getScreeningThreshold(screened) || !m.canSpareServer(server) {
+		latency, _, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: metric.includesSync})
+		if err != nil || latency <= m.getProbeThreshold(metric) || !m.canEvictServer(server) {
 			continue
 		}
-		if slowness := m.examineServer(ctx, server, screened); slowness != "" {
+		if slowness := m.compareWithPeers(ctx, server, metric); slowness != "" {
 			return m.evictServer(server, slowness)
 		}
 	}
@@ -123,45 +123,45 @@ func (m *speedMonitor) connectForRecovery(ctx context.Context, server *pb.Server
 	_, _ = m.logs.Pool.GetClient(server.PeerAddress).Connect(ctx) // The dial outlasts ctx.
 }
 
-// getScreeningThreshold rises with the peers' latency, so that a cluster that is slow
-// everywhere leaves the examination slots to the servers that are slower still.
-func (m *speedMonitor) getScreeningThreshold(screened *symptom) time.Duration {
+// getProbeThreshold rises with the peers' latency, so that a cluster that is slow
+// everywhere leaves the comparison slots to the servers that are slower still.
+func (m *speedMonitor) getProbeThreshold(metric *latencyMetric) time.Duration {
 	var peers timedLatency
-	m.runLocked(func() { peers = m.peerLatencies[screened] })
+	m.runLocked(func() { peers = m.peerLatencies[metric] })
 	if time.Since(peers.time) > peerLatencyLifetime {
 		peers.latency = 0
 	}
-	return screened.getThreshold(peers.latency/2, slowFactor)
+	return metric.getThreshold(peers.latency/2, slowFactor)
 }
 
-// examineServer describes the symptom if every round shows it, and otherwise returns "".
+// compareWithPeers describes the slowness if every round shows it, and otherwise returns "".
 // A server that is busy in most rounds is not slow.
-func (m *speedMonitor) examineServer(ctx context.Context, server *pb.Server, examined *symptom) string {
-	if !m.examinationSlots.TryAcquire(1) {
+func (m *speedMonitor) compareWithPeers(ctx context.Context, server *pb.Server, metric *latencyMetric) string {
+	if !m.comparisonSlots.TryAcquire(1) {
 		return ""
 	}
-	defer m.examinationSlots.Release(1)
+	defer m.comparisonSlots.Release(1)
 	start, busyRoundCount := time.Now(), 0
 	for roundCount := 1; ; roundCount++ {
-		own, peers, err := m.runRound(ctx, server, examined)
-		if err != nil || own.latency <= examined.getThreshold(peers.latency, slowFactor) {
+		own, peers, err := m.runRound(ctx, server, metric)
+		if err != nil || own.latency <= metric.getThreshold(peers.latency, slowFactor) {
 			return ""
 		}
 		if own.isBusy(peers) {
 			busyRoundCount++
 		}
 		switch {
-		case roundCount < minRoundCount || time.Since(start) < examined.confirmationDuration:
+		case roundCount < minRoundCount || time.Since(start) < metric.confirmationDuration:
 		case 2*busyRoundCount >= roundCount:
 			return ""
 		default:
-			return fmt.Sprintf(examined.description, own.latency.Round(time.Millisecond), peers.latency.Round(100*time.Microsecond))
+			return fmt.Sprintf(metric.description, own.latency.Round(time.Millisecond), peers.latency.Round(100*time.Microsecond))
 		}
 	}
 }
 
 // runRound measures server, and at the same time some random peers on other machines.
-func (m *speedMonitor) runRound(ctx context.Context, server *pb.Server, examined *symptom) (own, peers measurement, err error) {
+func (m *speedMonitor) runRound(ctx context.Context, server *pb.Server, metric *latencyMetric) (own, peers measurement, err error) {
 	others := slices.DeleteFunc(slices.Clone(m.tracker.directory.ListServers()), func(other *pb.Server) bool {
 		return !other.Live || other.Slowness != "" || other.MachineId == server.MachineId
 	})
@@ -171,26 +171,26 @@ func (m *speedMonitor) runRound(ctx context.Context, server *pb.Server, examined
 	var group sync.WaitGroup
 	for _, other := range others {
 		group.Go(func() {
-			if result, err := m.measureServer(ctx, other, examined); err == nil {
+			if result, err := m.measureServer(ctx, other, metric); err == nil {
 				m.runLocked(func() { answered = append(answered, result) })
 			}
 		})
 	}
-	own, err = m.measureServer(ctx, server, examined)
+	own, err = m.measureServer(ctx, server, metric)
 	group.Wait()
 	if 2*len(answered) < len(others) {
 		return own, peers, fmt.Errorf("%d of %d peers answered their probes", len(answered), len(others))
 	}
 	peers = combinePeers(answered)
-	m.runLocked(func() { m.peerLatencies[examined] = timedLatency{peers.latency, time.Now()} })
+	m.runLocked(func() { m.peerLatencies[metric] = timedLatency{peers.latency, time.Now()} })
 	return own, peers, err
 }
 
-func (m *speedMonitor) measureServer(ctx context.Context, server *pb.Server, examined *symptom) (measurement, error) {
+func (m *speedMonitor) measureServer(ctx context.Context, server *pb.Server, metric *latencyMetric) (measurement, error) {
 	var latencies []time.Duration
 	var first *pb.ProbeServerResponse
 	for start := time.Now(); clock.Sleep(ctx, 1+rand.N(maxProbePause)); {
-		latency, last, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: examined.includesSync, IncludesCounts: true})
+		latency, last, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: metric.includesSync, IncludesCounts: true})
 		if err != nil {
 			return measurement{}, err
 		}
@@ -199,7 +199,7 @@ func (m *speedMonitor) measureServer(ctx context.Context, server *pb.Server, exa
 			first = last
 		} else if time.Since(start) >= roundDuration {
 			slices.Sort(latencies)
-			return newMeasurement(examined.summarize(latencies), first, last), nil
+			return newMeasurement(metric.summarize(latencies), first, last), nil
 		}
 	}
 	return measurement{}, ctx.Err()
@@ -217,8 +217,8 @@ func (m *speedMonitor) probeServer(ctx context.Context, server *pb.Server, reque
 	return time.Since(start), response, err
 }
 
-// canSpareServer reports whether enough healthy machines remain without that of server.
-func (m *speedMonitor) canSpareServer(server *pb.Server) bool {
+// canEvictServer reports whether enough healthy machines remain without that of server.
+func (m *speedMonitor) canEvictServer(server *pb.Server) bool {
 	servers := m.tracker.directory.ListServers()
 	isSlow := func(other *pb.Server) bool { return other.Slowness != "" || other.MachineId == server.MachineId }
 	machineCount := placement.CountMachines(servers, func(*pb.Server) bool { return true })
@@ -240,7 +240,7 @@ func (m *speedMonitor) evictServer(server *pb.Server, slowness string) error {
 		return nil
 	}
 	defer m.evictionSlot.Release(1)
-	if !m.canSpareServer(server) {
+	if !m.canEvictServer(server) {
 		return nil
 	}
 	if err := m.setSlowness(m.ctx, server, slowness); err != nil {
@@ -254,23 +254,23 @@ func (m *speedMonitor) evictServer(server *pb.Server, slowness string) error {
 	return m.fenceIncarnation(m.ctx, server.Incarnation, slowness)
 }
 
-// runProbation returns when a slow server has been marked as healthy, or ctx ends.
-func (m *speedMonitor) runProbation(ctx context.Context, server *pb.Server) error {
+// runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends.
+func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Server) error {
 	var requiredScore time.Duration
 	m.runLocked(func() {
-		requiredScore = minProbation << min(max(m.evictionCounts[server.Id]-1, 0), maxProbationDoublingCount)
+		requiredScore = minReadmissionScore << min(max(m.evictionCounts[server.Id]-1, 0), maxScoreDoublingCount)
 	})
 	for score := time.Duration(0); score < requiredScore; {
-		if !clock.WaitForTick(ctx, probationCheckInterval) || m.tracker.directory.GetServer(server.Id).GetSlowness() == "" {
+		if !clock.WaitForTick(ctx, readmissionCheckInterval) || m.tracker.directory.GetServer(server.Id).GetSlowness() == "" {
 			return nil
 		}
 		if m.checkHealth(ctx, server, slowResponses) && m.checkHealth(ctx, server, slowSyncs) {
-			score += probationCheckInterval
+			score += readmissionCheckInterval
 			continue
 		}
 		score = max(0, score-failedCheckPenalty)
 		// It has regions if it was the last resort, or if the leader changed before its fence.
-		if len(m.tracker.listOwnedRegions(server.Incarnation)) > 0 && m.canSpareServer(server) {
+		if len(m.tracker.listOwnedRegions(server.Incarnation)) > 0 && m.canEvictServer(server) {
 			m.startTask("drain server", server.Id, m.balancer.drainServer)
 		}
 	}
@@ -278,9 +278,9 @@ func (m *speedMonitor) runProbation(ctx context.Context, server *pb.Server) erro
 	return m.setSlowness(ctx, server, "")
 }
 
-func (m *speedMonitor) checkHealth(ctx context.Context, server *pb.Server, examined *symptom) bool {
-	own, peers, err := m.runRound(ctx, server, examined)
-	return err == nil && own.latency <= examined.getThreshold(peers.latency, healthyFactor)
+func (m *speedMonitor) checkHealth(ctx context.Context, server *pb.Server, metric *latencyMetric) bool {
+	own, peers, err := m.runRound(ctx, server, metric)
+	return err == nil && own.latency <= metric.getThreshold(peers.latency, healthyFactor)
 }
 
 func (m *speedMonitor) setSlowness(ctx context.Context, server *pb.Server, slowness string) error {

@@ -37,8 +37,8 @@ const (
 	busyWaitingThreadCount = 0.5
 )
 
-// symptom is one way in which a machine can be slow.
-type symptom struct {
+// latencyMetric is one way in which a machine can be slow.
+type latencyMetric struct {
 	// description takes the latencies of the server and of its peers.
 	description  string
 	includesSync bool
@@ -46,19 +46,19 @@ type symptom struct {
 	summarize func(latencies []time.Duration) time.Duration
 	// minPeerLatency replaces any lower latency of the peers, so that a small delay is never slow.
 	minPeerLatency time.Duration
-	// confirmationDuration is how long every round must show the symptom.
+	// confirmationDuration is how long every round must show the slowness.
 	confirmationDuration time.Duration
 }
 
 var (
 	// slowResponses shows a slow network or processor. A throttled process delays only some
 	// probes, and a lost packet or a collection only one.
-	slowResponses = &symptom{
+	slowResponses = &latencyMetric{
 		description:    "it is slow: it answers in %v, and its peers in %v",
 		summarize:      func(latencies []time.Duration) time.Duration { return latencies[len(latencies)-2] },
 		minPeerLatency: 4 * time.Millisecond, confirmationDuration: time.Second,
 	}
-	slowSyncs = &symptom{
+	slowSyncs = &latencyMetric{
 		description: "it is slow: its disk syncs in %v, and those of its peers in %v", includesSync: true,
 		summarize:      findMedian[time.Duration],
 		minPeerLatency: 5 * time.Millisecond, confirmationDuration: 2 * time.Second,
@@ -66,8 +66,8 @@ var (
 )
 
 // getThreshold returns the highest latency that is not slow beside peerLatency.
-func (s *symptom) getThreshold(peerLatency time.Duration, factor int) time.Duration {
-	return time.Duration(factor) * max(peerLatency, s.minPeerLatency)
+func (m *latencyMetric) getThreshold(peerLatency time.Duration, factor int) time.Duration {
+	return time.Duration(factor) * max(peerLatency, m.minPeerLatency)
 }
 
 // measurement is one server's result in one round of probes.

@@ -120,7 +120,7 @@ func callServer[Request, Response any](ctx context.Context, t *term, incarnation
 	if err != nil {
 		return response, err
 	}
-	ctx, cancel := syncutil.MergeContexts(ctx, unfenced)
+	ctx, cancel := syncutil.LinkContexts(ctx, unfenced)
 	defer cancel()
 	if response, err = call(ctx, t.pool.GetClient(server.PeerAddress), request); err != nil {
 		return response, rpc.Errorf(rpc.GetCode(err), "%s: %v", server.Name, err)

@@ -91,11 +91,11 @@ func (t *term) splitRegion(ctx context.Context, route *pb.Route, request *pb.Spl
 	})
 }
 
-// mergeRegions makes one attempt to merge two adjacent regions of one owner.
-func (t *term) mergeRegions(ctx context.Context, left, right *pb.Route) error {
-	request := &pb.MergeRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
+// coalesceRegions makes one attempt to coalesce two adjacent regions of one owner.
+func (t *term) coalesceRegions(ctx context.Context, left, right *pb.Route) error {
+	request := &pb.CoalesceRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
 	return t.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, t, left.Incarnation, noderpc.MergeRegions.Call, request); err != nil {
+		if _, err := callServer(ctx, t, left.Incarnation, noderpc.CoalesceRegions.Call, request); err != nil {
 			return err
 		}
 		t.counters.merges.Add(1)

@@ -24,14 +24,14 @@ const (
 
 // incarnation is one lease holder's lifetime, with its log and its regions.
 type incarnation struct {
-	server    *Server
-	record    *pb.Server
-	id        uint64
-	holder    *lease.Holder
-	log       *wal.Writer
-	repairer  *filestore.Repairer
-	feeder    *standbyFeeder
-	custodian *custodian
+	server       *Server
+	record       *pb.Server
+	id           uint64
+	holder       *lease.Holder
+	log          *wal.Writer
+	repairer     *filestore.Repairer
+	feeder       *standbyFeeder
+	partRepairer *partRepairer
 
 	// ctx ends with the incarnation; its cause says why.
 	ctx   context.Context
@@ -77,7 +77,7 @@ func (n *incarnation) openLog() {
 		Environment: s.logEnvironment, Incarnation: n.id, ServerID: s.serverID, Store: s.segments,
 		SegmentBytes: s.config.LogSegmentBytes, WakeupMode: s.config.WakeupMode,
 	})
-	n.custodian = newCustodian(n)
+	n.partRepairer = newPartRepairer(n)
 	n.repairer = filestore.NewRepairer(s.files, func() (regions []filestore.Region) {
 		for _, owned := range n.index.Load().sorted {
 			regions = append(regions, owned.Region)
@@ -115,7 +115,7 @@ func (n *incarnation) serveUntilFenced(stop context.Context) {
 	n.tasks.Go(n.feeder.runUpdates)
 	n.tasks.Go(n.feeder.runFlushes)
 	n.tasks.Go(func() { n.repairer.Run(n.ctx) })
-	n.tasks.Go(func() { n.custodian.repairer.Run(n.ctx) })
+	n.tasks.Go(func() { n.partRepairer.repairer.Run(n.ctx) })
 	select {
 	case <-n.holder.WatchFenced():
 		n.abort(metastore.ErrFenced)

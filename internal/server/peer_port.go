@@ -25,7 +25,7 @@ func (s *Server) registerControlHandlers(port *rpc.Server) {
 	noderpc.UpdateStandbys.Handle(port, s.updateStandbys)
 	noderpc.MoveRegion.Handle(port, s.moveRegion)
 	noderpc.SplitRegion.Handle(port, s.splitRegion)
-	noderpc.MergeRegions.Handle(port, s.mergeRegions)
+	noderpc.CoalesceRegions.Handle(port, s.coalesceRegions)
 	noderpc.MaintainRegions.Handle(port, s.maintainRegions)
 	noderpc.CutRegions.Handle(port, s.cutRegions)
 	noderpc.RestoreRange.Handle(port, s.restoreRange)
@@ -77,7 +77,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 		ClockErrorMicroseconds:      s.clusterTime.GetWallClockError(),
 	}
 	report.IsLeaseLapsed, report.IsReadOnly = !n.holder.IsValid(), !n.log.GetHealth().IsWritable
-	report.UnderReplicatedSnapshotFileCount = n.custodian.countUnderReplicatedFiles()
+	report.UnderReplicatedSnapshotFileCount = n.partRepairer.countUnderReplicatedFiles()
 	report.RelayedAddresses = s.peerNetwork.ListAddresses(overlay.StateRelayed)
 	report.UnreachableAddresses = s.peerNetwork.ListAddresses(overlay.StateUnreachable)
 	if len(request.Regions) == 0 {

@@ -83,7 +83,7 @@ func (r *reader) appendConcurrentReads(reply []byte, from caller, entries [][]by
 	}
 	r.from = nonBlockingCaller
 	if err == nil {
-		r.memory.Refund(windowBytes)
+		r.memory.Uncharge(windowBytes)
 	}
 	return reply, entries[readCount:], err
 }

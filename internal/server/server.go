@@ -183,12 +183,12 @@ func (s *Server) ListGates() []*processors.Gate {
 // After a takeover, the requests that waited for it arrive together and miss the
 // cache, which is over before a measurement of the load could react.
 func (s *Server) GetMinProcessorCount() int {
-	// One processor of calmCount polls the network while a gate is full.
-	const calmCount, busyCount, takeoverDuration = 2, 8, 2 * time.Second
+	// One processor of idleCount polls the network while a gate is full.
+	const idleCount, busyCount, takeoverDuration = 2, 8, 2 * time.Second
 	if start := s.takeoverTime.Load(); start != nil && time.Since(*start) < takeoverDuration || s.burstCount.Load() > 0 {
 		return busyCount
 	}
-	return calmCount
+	return idleCount
 }
 
 // beginBurst raises GetMinProcessorCount until endBurst is called.

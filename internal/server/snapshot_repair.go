@@ -13,57 +13,57 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/filestore"
 )
 
-const custodyRefreshTimeout = 10 * time.Second
+const partRefreshTimeout = 10 * time.Second
 
-// custodian repairs the files of the snapshot parts that the coordinators list for this
-// server. It needs no ownership: of two custodians of a part, one loses the swap.
-type custodian struct {
+// partRepairer repairs the files of the snapshot parts that the coordinators list for this
+// server. It needs no ownership: of two repairers of a part, one loses the swap.
+type partRepairer struct {
 	owner *incarnation
 	// repairer is separate from that of the regions, which never waits for a listing.
 	repairer *filestore.Repairer
 
 	mutex sync.Mutex
-	parts map[uint64]*custodyPart
+	parts map[uint64]*repairedPart
 }
 
-// custodyPart is a snapshot part as a filestore.Region.
-type custodyPart struct {
+// repairedPart is a snapshot part as a filestore.Region.
+type repairedPart struct {
 	owner  *incarnation
 	stored atomic.Pointer[metastore.SnapshotPart]
 }
 
-func newCustodian(owner *incarnation) *custodian {
-	c := &custodian{owner: owner, parts: map[uint64]*custodyPart{}}
-	c.repairer = filestore.NewRepairer(owner.server.files, c.listParts)
-	return c
+func newPartRepairer(owner *incarnation) *partRepairer {
+	r := &partRepairer{owner: owner, parts: map[uint64]*repairedPart{}}
+	r.repairer = filestore.NewRepairer(owner.server.files, r.listParts)
+	return r
 }
 
 // listParts returns the parts of the last listing if no coordinator answers.
-func (c *custodian) listParts() (parts []filestore.Region) {
-	if err := c.refreshParts(); err != nil {
-		c.owner.server.logger.Debug("list the snapshot parts to repair", "error", err)
+func (r *partRepairer) listParts() (parts []filestore.Region) {
+	if err := r.refreshParts(); err != nil {
+		r.owner.server.logger.Debug("list the snapshot parts to repair", "error", err)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, partID := range slices.Sorted(maps.Keys(c.parts)) {
-		parts = append(parts, c.parts[partID])
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, partID := range slices.Sorted(maps.Keys(r.parts)) {
+		parts = append(parts, r.parts[partID])
 	}
 	return parts
 }
 
-func (c *custodian) refreshParts() error {
-	s := c.owner.server
-	ctx, cancel := context.WithTimeout(c.owner.ctx, custodyRefreshTimeout)
+func (r *partRepairer) refreshParts() error {
+	s := r.owner.server
+	ctx, cancel := context.WithTimeout(r.owner.ctx, partRefreshTimeout)
 	defer cancel()
-	revisions, err := s.coordinators.ListCustody(ctx, s.serverID)
+	revisions, err := s.coordinators.ListRepairParts(ctx, s.serverID)
 	if err != nil {
 		return err
 	}
 	// Only this goroutine replaces c.parts, so it may read them without the mutex.
-	parts := make(map[uint64]*custodyPart, len(revisions))
+	parts := make(map[uint64]*repairedPart, len(revisions))
 	var changedIDs []uint64
 	for partID, revision := range revisions {
-		if known := c.parts[partID]; known != nil && known.stored.Load().Revision >= revision {
+		if known := r.parts[partID]; known != nil && known.stored.Load().Revision >= revision {
 			parts[partID] = known
 		} else {
 			changedIDs = append(changedIDs, partID)
@@ -74,27 +74,27 @@ func (c *custodian) refreshParts() error {
 		return err
 	}
 	for _, stored := range changed {
-		parts[stored.GetID()] = &custodyPart{owner: c.owner}
+		parts[stored.GetID()] = &repairedPart{owner: r.owner}
 		parts[stored.GetID()].stored.Store(&stored)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.parts = parts
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.parts = parts
 	return nil
 }
 
-func (c *custodian) countUnderReplicatedFiles() (fileCount uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, part := range c.parts {
-		fileCount += c.repairer.CountUnderReplicatedFiles(part.GetManifest())
+func (r *partRepairer) countUnderReplicatedFiles() (fileCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, part := range r.parts {
+		fileCount += r.repairer.CountUnderReplicatedFiles(part.GetManifest())
 	}
 	return fileCount
 }
 
-func (p *custodyPart) GetManifest() *pb.Manifest { return p.stored.Load().Manifest }
+func (p *repairedPart) GetManifest() *pb.Manifest { return p.stored.Load().Manifest }
 
-func (p *custodyPart) UpdateManifest(ctx context.Context, update func(*pb.Manifest)) error {
+func (p *repairedPart) UpdateManifest(ctx context.Context, update func(*pb.Manifest)) error {
 	updated, err := p.owner.server.metastore.UpdatePart(ctx, p.owner.id, *p.stored.Load(), update)
 	if err == nil {
 		p.stored.Store(&updated)

@@ -102,7 +102,7 @@ func (s *transferService) runTransfer(from caller, payload []byte, t *transfer) 
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "decode the transfer request: %w", err)
 	}
-	ctx, cancel := syncutil.MergeContexts(from.ctx, t.owner.ctx)
+	ctx, cancel := syncutil.LinkContexts(from.ctx, t.owner.ctx)
 	defer cancel()
 	t.ctx, t.watchdog = ctx, time.AfterFunc(transferStepTimeout, cancel)
 	defer t.watchdog.Stop()

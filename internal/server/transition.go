@@ -110,8 +110,8 @@ func (s *Server) splitRegion(ctx context.Context, request *pb.SplitRegionRequest
 	})
 }
 
-// mergeRegions merges two adjacent regions of this server.
-func (s *Server) mergeRegions(ctx context.Context, request *pb.MergeRegionsRequest) (*pb.Empty, error) {
+// coalesceRegions replaces two adjacent regions of this server by one.
+func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegionsRequest) (*pb.Empty, error) {
 	return s.runTransition([]*pb.RegionTarget{request.Left, request.Right}, func(regions []*ownedRegion) error {
 		left, right := regions[0].route, regions[1].route
 		if left.TableId != right.TableId || len(left.EndKey) == 0 || !bytes.Equal(left.EndKey, right.StartKey) {
@@ -121,14 +121,14 @@ func (s *Server) mergeRegions(ctx context.Context, request *pb.MergeRegionsReque
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: the clock of one is in the future; run `regiondb clock repair` first",
 				left.RegionId, right.RegionId)
 		}
-		mergedID, err := s.metastore.AllocateRegionIDs(ctx, 1)
+		coalescedID, err := s.metastore.AllocateRegionIDs(ctx, 1)
 		if err != nil {
 			return err
 		}
 		return regions[0].owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
-			route := deriveRoute(left, mergedID, pb.RouteCause_ROUTE_CAUSE_MERGE)
+			route := deriveRoute(left, coalescedID, pb.RouteCause_ROUTE_CAUSE_MERGE)
 			route.EndKey, route.Epoch = right.EndKey, max(left.Epoch, right.Epoch)+1
-			manifest, err := region.JoinManifests(manifests[0], manifests[1])
+			manifest, err := region.CoalesceManifests(manifests[0], manifests[1])
 			return []metastore.Region{{Route: route, Manifest: manifest}}, err
 		})
 	})

@@ -152,8 +152,8 @@ func (r *Reservation) CheckSize(subject string, byteCount int) error {
 	return r.pool.getClass(byteCount).process.CheckSize(subject, byteCount)
 }
 
-// Refund reverses a successful Charge, so that later charges reuse its memory.
-func (r *Reservation) Refund(byteCount int) {
+// Uncharge reverses a successful Charge, so that later charges reuse its memory.
+func (r *Reservation) Uncharge(byteCount int) {
 	if r != nil {
 		r.chargedBytes -= byteCount
 	}

@@ -52,7 +52,7 @@ func (b *Broadcast) WaitUntil(ctx context.Context, condition func() bool) error 
 }
 
 // SendSignal wakes the one receiver of a channel of capacity 1, without
-// blocking. Signals that it has not received yet merge into one.
+// blocking. Signals that it has not received yet count as one.
 func SendSignal(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
@@ -60,8 +60,8 @@ func SendSignal(channel chan<- struct{}) {
 	}
 }
 
-// MergeContexts returns a child of ctx that also ends with other.
-func MergeContexts(ctx, other context.Context) (context.Context, context.CancelFunc) {
+// LinkContexts returns a child of ctx that also ends with other.
+func LinkContexts(ctx, other context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(other, cancel)
 	return ctx, func() {

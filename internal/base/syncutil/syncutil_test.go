@@ -31,11 +31,11 @@ func TestWaitUntilWakesEveryWaiterOnceTheConditionHolds(t *testing.T) {
 	})
 }
 
-func TestWaitUntilEndsWithEitherMergedContext(t *testing.T) {
+func TestWaitUntilEndsWithEitherLinkedContext(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, parents := range [][2]context.Context{{ended, t.Context()}, {t.Context(), ended}} {
-		ctx, cancel := syncutil.MergeContexts(parents[0], parents[1])
+		ctx, cancel := syncutil.LinkContexts(parents[0], parents[1])
 		err := new(syncutil.Broadcast).WaitUntil(ctx, func() bool { return false })
 		require.ErrorIs(t, err, context.Canceled)
 		cancel()

@@ -23,7 +23,7 @@ const (
 	Poller
 )
 
-// Signal resumes one waiting goroutine. Signals that precede a Wait are merged.
+// Signal resumes one waiting goroutine. Signals that precede a Wait count as one.
 type Signal interface {
 	// Send never blocks, and is safe for concurrent use, also after Close.
 	Send()

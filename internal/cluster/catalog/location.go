@@ -47,7 +47,7 @@ func packLocations(entries iter.Seq[Entry[assignment]]) []byte {
 
 // UpdateLocations returns locations with the packed routes of a pb.RouteUpdate.
 func UpdateLocations(locations *RangeMap[Location], packed []byte) (*RangeMap[Location], error) {
-	if len(locations.chunks) == 0 { // a first load is large, and needs no merge
+	if len(locations.chunks) == 0 { // a first load is large, and has nothing to replace
 		builder := mapBuilder[Location]{result: &RangeMap[Location]{}}
 		var end []byte
 		err := unpackLocations(packed, func(entry Entry[Location]) {

@@ -21,8 +21,8 @@ var (
 	minTimeout   = computeTiming(len(serverHosts)).minSilenceTimeout
 )
 
-// startCalmServers returns the server on host "s" once all have the shortest timeout.
-func (c *testCluster) startCalmServers() (server testServer) {
+// startStableServers returns the server on host "s" once all have the shortest timeout.
+func (c *testCluster) startStableServers() (server testServer) {
 	for _, host := range slices.Backward(serverHosts) {
 		server = c.startServer(host)
 	}
@@ -33,7 +33,7 @@ func (c *testCluster) startCalmServers() (server testServer) {
 
 func TestSilenceOnACalmNetworkEndsTheLeaseAfterTheShortestTimeout(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		server := c.startCalmServers()
+		server := c.startStableServers()
 		c.fabric.Isolate("s")
 		c.fabric.Isolate("c0")
 		require.InDelta(c, minTimeout, c.waitUntilSuspected(server)+c.expireServer(server), float64(tickInterval+10*time.Millisecond))
@@ -44,7 +44,7 @@ func TestSilenceOnACalmNetworkEndsTheLeaseAfterTheShortestTimeout(t *testing.T) 
 
 func TestLeaseFollowsTheObservedDelays(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		server := c.startCalmServers()
+		server := c.startStableServers()
 		for _, duration := range []time.Duration{150, 600, 1200} {
 			c.fabric.Isolate("s")
 			c.requireThroughout(duration*time.Millisecond, "no suspects", c.hasNoSuspects)
@@ -61,7 +61,7 @@ func TestLostDatagramsInterruptNothing(t *testing.T) {
 	for _, fraction := range []float64{0.01, 0.3, 1} {
 		for _, hosts := range [][]string{serverHosts[:1], grantorHosts} {
 			runCluster(t, func(c *testCluster) {
-				server := c.startCalmServers()
+				server := c.startStableServers()
 				c.fabric.SetDelay(0, 20*time.Millisecond)
 				for _, host := range hosts {
 					c.fabric.SetDatagramLoss(host, fraction)
@@ -76,7 +76,7 @@ func TestLostDatagramsInterruptNothing(t *testing.T) {
 
 func TestSilenceOfMostServersGetsTheLongestTimeout(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		c.startCalmServers()
+		c.startStableServers()
 		c.fabric.Partition(serverHosts, grantorHosts)
 		c.requireThroughout(1200*time.Millisecond, "during the partition", c.hasNoSuspects)
 		c.fabric.Heal()
@@ -86,7 +86,7 @@ func TestSilenceOfMostServersGetsTheLongestTimeout(t *testing.T) {
 
 func TestStalledProcessWithASupervisorGetsTheLongestTimeout(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		server := c.startCalmServers()
+		server := c.startStableServers()
 		c.startSupervisor(server, false)
 		server.Close()
 		require.InDelta(c, baseSilenceTimeout, c.waitUntilSuspected(server), float64(2*tickInterval))

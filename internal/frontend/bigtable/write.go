@@ -143,7 +143,7 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 	table.Table = admitDecodedRows(table.Table, s.budget, func(byteCount int) error {
 		err := memory.Charge(byteCount)
 		if err == nil {
-			memory.Refund(byteCount) // The charge for the decoded row reuses it.
+			memory.Uncharge(byteCount) // The charge for the decoded row reuses it.
 		}
 		return err
 	})

@@ -167,7 +167,7 @@ func (p *keyPart) parseTime(text string, times *timeparse.Parser) (timeparse.Res
 	case err != nil:
 	case parsed.Earlier.Unix() < 0:
 		err = errors.New("is before 1970")
-	case parsed.Earlier.Nanosecond()%int(p.timeUnit) != 0: // Truncation could merge two rows.
+	case parsed.Earlier.Nanosecond()%int(p.timeUnit) != 0: // Truncation could give two rows one key.
 		err = fmt.Errorf("is more precise than the unit of %v", p.timeUnit)
 	}
 	return parsed, err

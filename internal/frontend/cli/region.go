@@ -24,7 +24,7 @@ func newRegionCommand() *cobra.Command {
 		newRegionActionCommand("split", "Split a region at a key", (*client.Table).SplitRegion, nil),
 		newRegionActionCommand("merge", "Merge the region that contains a key with the next one", (*client.Table).MergeRegion, nil),
 		newRegionActionCommand("flush", "Write memtables to files", (*client.Table).FlushRegion, (*client.Table).Flush),
-		newRegionActionCommand("compact", "Merge the files of each region into one", (*client.Table).CompactRegion, (*client.Table).Compact),
+		newRegionActionCommand("compact", "Rewrite the files of each region as one", (*client.Table).CompactRegion, (*client.Table).Compact),
 	)
 }
 

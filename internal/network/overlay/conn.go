@@ -39,13 +39,13 @@ func (c *conn) readWith(read func([]byte) (int, error), buffer []byte) (int, err
 	}
 	byteCount, err := read(buffer)
 	if byteCount > 0 && c.link != nil {
-		c.link.noteAnswer()
+		c.link.recordAnswer()
 	}
 	return byteCount, err
 }
 
 func (c *conn) Write(data []byte) (int, error) {
-	c.noteWrite()
+	c.recordWrite()
 	return c.Conn.Write(data)
 }
 
@@ -54,13 +54,13 @@ func (c *conn) TryWrite(data []byte) (byteCount int, done bool) {
 	if c.writer == nil {
 		return 0, false
 	}
-	c.noteWrite()
+	c.recordWrite()
 	return c.writer.TryWrite(data)
 }
 
-func (c *conn) noteWrite() {
+func (c *conn) recordWrite() {
 	if c.link != nil {
-		c.link.noteWrite()
+		c.link.recordWrite()
 	}
 }
 

@@ -78,9 +78,9 @@ func newLink(address string) *link {
 
 func (l *link) getState() State { return State(l.state.Load()) }
 
-func (l *link) noteWrite() { l.silence.CompareAndSwap(0, 1) }
+func (l *link) recordWrite() { l.silence.CompareAndSwap(0, 1) }
 
-func (l *link) noteAnswer() {
+func (l *link) recordAnswer() {
 	if previous := l.silence.Swap(0); previous > stalledTickCount {
 		l.hasAnswered.Store(true)
 	}
@@ -112,7 +112,7 @@ func (n *Network) monitorLinks(ctx context.Context) {
 		}
 		for _, link := range links {
 			if isSweeping {
-				link.noteWrite()
+				link.recordWrite()
 			}
 			isIdle := !link.isChecking.Load()
 			if isIdle {
@@ -152,7 +152,7 @@ func (n *Network) checkLink(ctx context.Context, link *link, isStalled bool) {
 	link.nextCheckTime = time.Now().Add(link.checkInterval)
 	// After several failed searches, only a new write or dial starts another.
 	if isStalled && (state <= StateRelayed || link.checkInterval == maxInterval) {
-		link.noteAnswer()
+		link.recordAnswer()
 	}
 }
 

@@ -56,7 +56,7 @@ func (n *Network) Close() {
 func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	link := n.getLink(address)
 	for {
-		link.noteWrite()
+		link.recordWrite()
 		current := link.route.Load()
 		dialed, err := n.dialRoute(ctx, current, address)
 		if err == nil {

@@ -43,7 +43,7 @@ const (
 	MethodCheckLeader        Method = 42
 	MethodLeaderAdmin        Method = 43
 	MethodGetCatalogVersion  Method = 44
-	MethodListCustody        Method = 45
+	MethodListRepairParts    Method = 45
 )
 
 // Calls from the leader to a server, in package noderpc.
@@ -52,7 +52,7 @@ const (
 	MethodPrepareRegions  Method = 49
 	MethodMoveRegion      Method = 50
 	MethodSplitRegion     Method = 51
-	MethodMergeRegions    Method = 52
+	MethodCoalesceRegions Method = 52
 	MethodMaintainRegions Method = 53
 	MethodProbeServer     Method = 57
 	MethodCutRegions      Method = 58

@@ -16,8 +16,8 @@ const (
 	RenewalWindow = 30 * 24 * time.Hour
 
 	reloadInterval = 2 * time.Second
-	// reminderInterval is the time between log lines about one problem.
-	reminderInterval = time.Hour
+	// repeatedLogInterval is the time between log lines about one problem.
+	repeatedLogInterval = time.Hour
 )
 
 // GetExpiry returns when the certificate, or an authority above it, expires. It
@@ -47,7 +47,7 @@ func (c *Credentials) FollowFiles(ctx context.Context, signals <-chan os.Signal,
 	}
 	logTimes := map[string]time.Time{}
 	logProblem := func(level slog.Level, message string, arguments ...any) {
-		if time.Since(logTimes[message]) >= reminderInterval {
+		if time.Since(logTimes[message]) >= repeatedLogInterval {
 			logTimes[message] = time.Now()
 			logger.Log(ctx, level, message, arguments...)
 		}

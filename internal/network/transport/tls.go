@@ -85,8 +85,8 @@ type tlsConn struct {
 	net.Conn // the base connection
 	session  *tls.Conn
 	records  recordConn
-	// noteHandshake is called by every Write, once the handshake has ended.
-	noteHandshake func()
+	// recordHandshake is called by every Write, once the handshake has ended.
+	recordHandshake func()
 }
 
 // recordConn is the connection that crypto/tls sees.
@@ -103,8 +103,8 @@ type recordConn struct {
 	unwritten *[]byte
 }
 
-func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tls.Config) *tls.Conn, noteHandshake func()) net.Conn {
-	c := &tlsConn{Conn: base, records: recordConn{Conn: base}, noteHandshake: noteHandshake}
+func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tls.Config) *tls.Conn, recordHandshake func()) net.Conn {
+	c := &tlsConn{Conn: base, records: recordConn{Conn: base}, recordHandshake: recordHandshake}
 	c.session = newSession(&c.records, config)
 	if reader, ok := base.(NonBlockingReader); ok {
 		return nonBlockingTLSConn{c, reader}
@@ -118,7 +118,7 @@ func (c *tlsConn) Read(buffer []byte) (int, error) { return c.session.Read(buffe
 
 func (c *tlsConn) Write(data []byte) (int, error) {
 	err := c.session.Handshake()
-	c.noteHandshake()
+	c.recordHandshake()
 	if err != nil {
 		if headerError, ok := errors.AsType[tls.RecordHeaderError](err); ok && headerError.Conn != nil {
 			// A plaintext peer would take a silent close for a dead process.

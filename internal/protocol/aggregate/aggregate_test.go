@@ -49,7 +49,7 @@ func generateNumber(t *testing.T, random *rand.Rand) (Number, *big.Rat) {
 	return number, parseRational(t, text)
 }
 
-func TestEncodedAndMergedGroupsEqualRationalArithmetic(t *testing.T) {
+func TestEncodedAndAddedGroupsEqualRationalArithmetic(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20_000 {
 		left, expectedMin := generateNumber(t, random)

@@ -3,6 +3,6 @@
 //
 // Invariants:
 //   - Arithmetic is exact: no operation rounds or overflows.
-//   - The rows of a group are adjacent in key order, so merging adjacent groups gives
+//   - The rows of a group are adjacent in key order, so adding adjacent groups gives
 //     the same result wherever the pages end.
 package aggregate

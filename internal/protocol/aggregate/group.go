@@ -14,8 +14,8 @@ type Group struct {
 	Sum, Min, Max Number
 }
 
-// Merge adds the rows of other, which follow those of g.
-func (g *Group) Merge(other *Group) {
+// AddGroup adds the rows of other, which follow those of g.
+func (g *Group) AddGroup(other *Group) {
 	g.Count += other.Count
 	g.Sum = addNumbers(g.Sum, other.Sum)
 	if compareNumbers(other.Min, g.Min) < 0 {
@@ -26,11 +26,11 @@ func (g *Group) Merge(other *Group) {
 	}
 }
 
-// addValue is Merge for one row. Most values have the scale of their group, and need no call.
+// addValue is AddGroup for one row. Most values have the scale of their group, and need no call.
 func (g *Group) addValue(value Number) {
 	sum, fits := addInt64(g.Sum.small, value.small)
 	if !fits || value.large != nil || !g.Sum.isSmallAt(value.scale) || !g.Min.isSmallAt(value.scale) || !g.Max.isSmallAt(value.scale) {
-		g.Merge(&Group{nil, 1, value, value, value})
+		g.AddGroup(&Group{nil, 1, value, value, value})
 		return
 	}
 	g.Count++

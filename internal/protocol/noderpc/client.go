@@ -106,9 +106,9 @@ func (c *Client) ListFileReferences(ctx context.Context, serverID uint64) ([]*pb
 	return response.GetFiles(), err
 }
 
-// ListCustody returns the revisions of the snapshot parts that serverID is to repair, by id.
-func (c *Client) ListCustody(ctx context.Context, serverID uint64) (map[uint64]int64, error) {
-	response, err := callAny(ctx, c, listTimeout, ListCustody, &pb.ListCustodyRequest{ServerId: serverID})
+// ListRepairParts returns the revisions of the snapshot parts that serverID is to repair, by id.
+func (c *Client) ListRepairParts(ctx context.Context, serverID uint64) (map[uint64]int64, error) {
+	response, err := callAny(ctx, c, listTimeout, ListRepairParts, &pb.ListRepairPartsRequest{ServerId: serverID})
 	return response.GetRevisions(), err
 }
 

@@ -33,8 +33,8 @@ var (
 	PollCatalog = rpc.Procedure[*pb.PollCatalogRequest, *pb.CatalogDelta]{Method: rpc.MethodPollCatalog}
 	// ListFileReferences returns the files that the manifests place on a server.
 	ListFileReferences = rpc.Procedure[*pb.ListFileReferencesRequest, *pb.ListFileReferencesResponse]{Method: rpc.MethodListFileReferences}
-	// ListCustody returns the snapshot parts that a server is to repair.
-	ListCustody = rpc.Procedure[*pb.ListCustodyRequest, *pb.ListCustodyResponse]{Method: rpc.MethodListCustody}
+	// ListRepairParts returns the snapshot parts that a server is to repair.
+	ListRepairParts = rpc.Procedure[*pb.ListRepairPartsRequest, *pb.ListRepairPartsResponse]{Method: rpc.MethodListRepairParts}
 	// CheckLeader fails with rpc.CodeNotLeader on a follower.
 	CheckLeader = rpc.Procedure[*pb.Empty, *pb.Empty]{Method: rpc.MethodCheckLeader}
 	// Admin returns when the operation is complete. It fails with
@@ -62,8 +62,8 @@ var (
 	MoveRegion = rpc.Procedure[*pb.MoveRegionRequest, *pb.Empty]{Method: rpc.MethodMoveRegion}
 	// SplitRegion returns when the split is committed.
 	SplitRegion = rpc.Procedure[*pb.SplitRegionRequest, *pb.Empty]{Method: rpc.MethodSplitRegion}
-	// MergeRegions returns when the merge is committed.
-	MergeRegions = rpc.Procedure[*pb.MergeRegionsRequest, *pb.Empty]{Method: rpc.MethodMergeRegions}
+	// CoalesceRegions returns when the new region is committed.
+	CoalesceRegions = rpc.Procedure[*pb.CoalesceRegionsRequest, *pb.Empty]{Method: rpc.MethodCoalesceRegions}
 	// CutRegions returns when one step of a snapshot's cut is complete.
 	CutRegions = rpc.Procedure[*pb.CutRegionsRequest, *pb.Empty]{Method: rpc.MethodCutRegions}
 	// RestoreRange returns when a region has committed the files of a snapshot part.

@@ -354,8 +354,8 @@ func (x *SplitRegionRequest) GetByLoad() bool {
 	return false
 }
 
-// MergeRegionsRequest asks the owner of two adjacent regions to merge them.
-type MergeRegionsRequest struct {
+// CoalesceRegionsRequest asks the owner of two adjacent regions to make them one.
+type CoalesceRegionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Left          *RegionTarget          `protobuf:"bytes,1,opt,name=left,proto3" json:"left,omitempty"`
 	Right         *RegionTarget          `protobuf:"bytes,2,opt,name=right,proto3" json:"right,omitempty"`
@@ -363,20 +363,20 @@ type MergeRegionsRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MergeRegionsRequest) Reset() {
-	*x = MergeRegionsRequest{}
+func (x *CoalesceRegionsRequest) Reset() {
+	*x = CoalesceRegionsRequest{}
 	mi := &file_regiondb_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MergeRegionsRequest) String() string {
+func (x *CoalesceRegionsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MergeRegionsRequest) ProtoMessage() {}
+func (*CoalesceRegionsRequest) ProtoMessage() {}
 
-func (x *MergeRegionsRequest) ProtoReflect() protoreflect.Message {
+func (x *CoalesceRegionsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -388,19 +388,19 @@ func (x *MergeRegionsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MergeRegionsRequest.ProtoReflect.Descriptor instead.
-func (*MergeRegionsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CoalesceRegionsRequest.ProtoReflect.Descriptor instead.
+func (*CoalesceRegionsRequest) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *MergeRegionsRequest) GetLeft() *RegionTarget {
+func (x *CoalesceRegionsRequest) GetLeft() *RegionTarget {
 	if x != nil {
 		return x.Left
 	}
 	return nil
 }
 
-func (x *MergeRegionsRequest) GetRight() *RegionTarget {
+func (x *CoalesceRegionsRequest) GetRight() *RegionTarget {
 	if x != nil {
 		return x.Right
 	}
@@ -1131,8 +1131,8 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x12SplitRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12\x1b\n" +
 	"\tsplit_key\x18\x02 \x01(\fR\bsplitKey\x12\x17\n" +
-	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"u\n" +
-	"\x13MergeRegionsRequest\x12-\n" +
+	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"x\n" +
+	"\x16CoalesceRegionsRequest\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x04left\x12/\n" +
 	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"\x8a\x01\n" +
 	"\x16MaintainRegionsRequest\x123\n" +
@@ -1225,7 +1225,7 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	(*PrepareRegionsRequest)(nil),      // 3: regiondb.v1.PrepareRegionsRequest
 	(*MoveRegionRequest)(nil),          // 4: regiondb.v1.MoveRegionRequest
 	(*SplitRegionRequest)(nil),         // 5: regiondb.v1.SplitRegionRequest
-	(*MergeRegionsRequest)(nil),        // 6: regiondb.v1.MergeRegionsRequest
+	(*CoalesceRegionsRequest)(nil),     // 6: regiondb.v1.CoalesceRegionsRequest
 	(*MaintainRegionsRequest)(nil),     // 7: regiondb.v1.MaintainRegionsRequest
 	(*RegionReport)(nil),               // 8: regiondb.v1.RegionReport
 	(*ServerReportRequest)(nil),        // 9: regiondb.v1.ServerReportRequest
@@ -1244,8 +1244,8 @@ var file_regiondb_v1_control_proto_depIdxs = []int32{
 	18, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
 	2,  // 1: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 2: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
-	2,  // 3: regiondb.v1.MergeRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
-	2,  // 4: regiondb.v1.MergeRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
+	2,  // 3: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
+	2,  // 4: regiondb.v1.CoalesceRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
 	2,  // 5: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
 	2,  // 6: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
 	8,  // 7: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport

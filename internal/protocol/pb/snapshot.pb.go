@@ -535,28 +535,28 @@ func (x *RestoreRangeResponse) GetEndKey() []byte {
 	return nil
 }
 
-// ListCustodyRequest asks which snapshot parts a server is to repair.
-type ListCustodyRequest struct {
+// ListRepairPartsRequest asks which snapshot parts a server is to repair.
+type ListRepairPartsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ServerId      uint64                 `protobuf:"varint,1,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListCustodyRequest) Reset() {
-	*x = ListCustodyRequest{}
+func (x *ListRepairPartsRequest) Reset() {
+	*x = ListRepairPartsRequest{}
 	mi := &file_regiondb_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListCustodyRequest) String() string {
+func (x *ListRepairPartsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListCustodyRequest) ProtoMessage() {}
+func (*ListRepairPartsRequest) ProtoMessage() {}
 
-func (x *ListCustodyRequest) ProtoReflect() protoreflect.Message {
+func (x *ListRepairPartsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -568,19 +568,19 @@ func (x *ListCustodyRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListCustodyRequest.ProtoReflect.Descriptor instead.
-func (*ListCustodyRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListRepairPartsRequest.ProtoReflect.Descriptor instead.
+func (*ListRepairPartsRequest) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ListCustodyRequest) GetServerId() uint64 {
+func (x *ListRepairPartsRequest) GetServerId() uint64 {
 	if x != nil {
 		return x.ServerId
 	}
 	return 0
 }
 
-type ListCustodyResponse struct {
+type ListRepairPartsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By part id.
 	Revisions     map[uint64]int64 `protobuf:"bytes,1,rep,name=revisions,proto3" json:"revisions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -588,20 +588,20 @@ type ListCustodyResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ListCustodyResponse) Reset() {
-	*x = ListCustodyResponse{}
+func (x *ListRepairPartsResponse) Reset() {
+	*x = ListRepairPartsResponse{}
 	mi := &file_regiondb_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ListCustodyResponse) String() string {
+func (x *ListRepairPartsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ListCustodyResponse) ProtoMessage() {}
+func (*ListRepairPartsResponse) ProtoMessage() {}
 
-func (x *ListCustodyResponse) ProtoReflect() protoreflect.Message {
+func (x *ListRepairPartsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_regiondb_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -613,12 +613,12 @@ func (x *ListCustodyResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ListCustodyResponse.ProtoReflect.Descriptor instead.
-func (*ListCustodyResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListRepairPartsResponse.ProtoReflect.Descriptor instead.
+func (*ListRepairPartsResponse) Descriptor() ([]byte, []int) {
 	return file_regiondb_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ListCustodyResponse) GetRevisions() map[uint64]int64 {
+func (x *ListRepairPartsResponse) GetRevisions() map[uint64]int64 {
 	if x != nil {
 		return x.Revisions
 	}
@@ -1024,11 +1024,11 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\tstart_key\x18\x04 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x05 \x01(\fR\x06endKey\"/\n" +
 	"\x14RestoreRangeResponse\x12\x17\n" +
-	"\aend_key\x18\x01 \x01(\fR\x06endKey\"1\n" +
-	"\x12ListCustodyRequest\x12\x1b\n" +
-	"\tserver_id\x18\x01 \x01(\x04R\bserverId\"\xa2\x01\n" +
-	"\x13ListCustodyResponse\x12M\n" +
-	"\trevisions\x18\x01 \x03(\v2/.regiondb.v1.ListCustodyResponse.RevisionsEntryR\trevisions\x1a<\n" +
+	"\aend_key\x18\x01 \x01(\fR\x06endKey\"5\n" +
+	"\x16ListRepairPartsRequest\x12\x1b\n" +
+	"\tserver_id\x18\x01 \x01(\x04R\bserverId\"\xaa\x01\n" +
+	"\x17ListRepairPartsResponse\x12Q\n" +
+	"\trevisions\x18\x01 \x03(\v23.regiondb.v1.ListRepairPartsResponse.RevisionsEntryR\trevisions\x1a<\n" +
 	"\x0eRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"}\n" +
@@ -1076,24 +1076,24 @@ func file_regiondb_v1_snapshot_proto_rawDescGZIP() []byte {
 var file_regiondb_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_regiondb_v1_snapshot_proto_goTypes = []any{
-	(Snapshot_State)(0),          // 0: regiondb.v1.Snapshot.State
-	(CutRegionsRequest_Step)(0),  // 1: regiondb.v1.CutRegionsRequest.Step
-	(*Snapshot)(nil),             // 2: regiondb.v1.Snapshot
-	(*SnapshotPart)(nil),         // 3: regiondb.v1.SnapshotPart
-	(*CutRegionsRequest)(nil),    // 4: regiondb.v1.CutRegionsRequest
-	(*RestoreRangeRequest)(nil),  // 5: regiondb.v1.RestoreRangeRequest
-	(*RestoreRangeResponse)(nil), // 6: regiondb.v1.RestoreRangeResponse
-	(*ListCustodyRequest)(nil),   // 7: regiondb.v1.ListCustodyRequest
-	(*ListCustodyResponse)(nil),  // 8: regiondb.v1.ListCustodyResponse
-	(*SnapshotResolution)(nil),   // 9: regiondb.v1.SnapshotResolution
-	(*RestoreSnapshot)(nil),      // 10: regiondb.v1.RestoreSnapshot
-	(*SetSnapshotExpiry)(nil),    // 11: regiondb.v1.SetSnapshotExpiry
-	(*SnapshotStatus)(nil),       // 12: regiondb.v1.SnapshotStatus
-	(*RetentionStatus)(nil),      // 13: regiondb.v1.RetentionStatus
-	nil,                          // 14: regiondb.v1.ListCustodyResponse.RevisionsEntry
-	(*Table)(nil),                // 15: regiondb.v1.Table
-	(*Manifest)(nil),             // 16: regiondb.v1.Manifest
-	(*RegionTarget)(nil),         // 17: regiondb.v1.RegionTarget
+	(Snapshot_State)(0),             // 0: regiondb.v1.Snapshot.State
+	(CutRegionsRequest_Step)(0),     // 1: regiondb.v1.CutRegionsRequest.Step
+	(*Snapshot)(nil),                // 2: regiondb.v1.Snapshot
+	(*SnapshotPart)(nil),            // 3: regiondb.v1.SnapshotPart
+	(*CutRegionsRequest)(nil),       // 4: regiondb.v1.CutRegionsRequest
+	(*RestoreRangeRequest)(nil),     // 5: regiondb.v1.RestoreRangeRequest
+	(*RestoreRangeResponse)(nil),    // 6: regiondb.v1.RestoreRangeResponse
+	(*ListRepairPartsRequest)(nil),  // 7: regiondb.v1.ListRepairPartsRequest
+	(*ListRepairPartsResponse)(nil), // 8: regiondb.v1.ListRepairPartsResponse
+	(*SnapshotResolution)(nil),      // 9: regiondb.v1.SnapshotResolution
+	(*RestoreSnapshot)(nil),         // 10: regiondb.v1.RestoreSnapshot
+	(*SetSnapshotExpiry)(nil),       // 11: regiondb.v1.SetSnapshotExpiry
+	(*SnapshotStatus)(nil),          // 12: regiondb.v1.SnapshotStatus
+	(*RetentionStatus)(nil),         // 13: regiondb.v1.RetentionStatus
+	nil,                             // 14: regiondb.v1.ListRepairPartsResponse.RevisionsEntry
+	(*Table)(nil),                   // 15: regiondb.v1.Table
+	(*Manifest)(nil),                // 16: regiondb.v1.Manifest
+	(*RegionTarget)(nil),            // 17: regiondb.v1.RegionTarget
 }
 var file_regiondb_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Snapshot.state:type_name -> regiondb.v1.Snapshot.State
@@ -1102,7 +1102,7 @@ var file_regiondb_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 3: regiondb.v1.CutRegionsRequest.step:type_name -> regiondb.v1.CutRegionsRequest.Step
 	17, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
 	17, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
-	14, // 6: regiondb.v1.ListCustodyResponse.revisions:type_name -> regiondb.v1.ListCustodyResponse.RevisionsEntry
+	14, // 6: regiondb.v1.ListRepairPartsResponse.revisions:type_name -> regiondb.v1.ListRepairPartsResponse.RevisionsEntry
 	2,  // 7: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type

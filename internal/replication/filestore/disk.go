@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	// stuckWriteDuration is the age at which an unfinished write is an impairment.
-	stuckWriteDuration = 10 * time.Second
-	probeInterval      = 5 * time.Second
-	probeName          = "probe." + uploadExtension
+	// stalledWriteDuration is the age at which an unfinished write is an impairment.
+	stalledWriteDuration = 10 * time.Second
+	probeInterval        = 5 * time.Second
+	probeName            = "probe." + uploadExtension
 	// maxConcurrentReadCount fills the queue of an SSD. Each read blocks a thread,
 	// and the runtime ends a process that has 10,000.
 	maxConcurrentReadCount = 128
@@ -61,7 +61,7 @@ type readTracker struct {
 	// pendingCounts is indexed by the parity of the generation in which a read began.
 	pendingCounts [2]atomic.Int64
 	generation    atomic.Uint64
-	isStuck       atomic.Bool
+	isStalled     atomic.Bool
 }
 
 // beginRead returns the counter that the caller decrements after the read.
@@ -73,9 +73,9 @@ func (r *readTracker) beginRead() *atomic.Int64 {
 
 // checkProgress starts a generation if the one before the current has no reads left.
 func (r *readTracker) checkProgress() {
-	isStuck := r.pendingCounts[(r.generation.Load()+1)%2].Load() > 0
-	r.isStuck.Store(isStuck)
-	if !isStuck {
+	isStalled := r.pendingCounts[(r.generation.Load()+1)%2].Load() > 0
+	r.isStalled.Store(isStalled)
+	if !isStalled {
 		r.generation.Add(1)
 	}
 }
@@ -253,12 +253,12 @@ func (d *disk) getImpairment() string {
 	if d.writeError != nil {
 		return d.writeError.Error()
 	}
-	if d.reads.isStuck.Load() {
+	if d.reads.isStalled.Load() {
 		return fmt.Sprintf("file store has a read that is unfinished after %v", probeInterval)
 	}
 	for start := range d.writeStarts {
-		if time.Since(*start) > stuckWriteDuration {
-			return fmt.Sprintf("file store has a write that is unfinished after %v", stuckWriteDuration)
+		if time.Since(*start) > stalledWriteDuration {
+			return fmt.Sprintf("file store has a write that is unfinished after %v", stalledWriteDuration)
 		}
 	}
 	return ""

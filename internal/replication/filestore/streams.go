@@ -62,7 +62,7 @@ func (r *Repairer) executePlans(ctx context.Context, a *audit, ring *placement.R
 			round.waitingBytes[targetID] -= byteCount
 		}
 		if !r.isRelocating(p.manifest.RegionId) {
-			round.startStream(ctx, round.divertPlan(p))
+			round.startStream(ctx, round.retargetPlan(p))
 		}
 	}
 	round.waitForStreams(ctx, 0)
@@ -105,9 +105,9 @@ func (r *repairRound) waitForStreams(ctx context.Context, maxRunningCount int) {
 	}
 }
 
-// divertPlan keeps one server, such as one with an empty disk, from being the only target.
+// retargetPlan keeps one server, such as one with an empty disk, from being the only target.
 // It returns p unless a plan without a busy target copies at most twice as much.
-func (r *repairRound) divertPlan(p *plan) *plan {
+func (r *repairRound) retargetPlan(p *plan) *plan {
 	bytesByTarget := p.sumBytesByTarget()
 	isBusy := func(serverID uint64) bool {
 		return serverID != r.store.config.ServerID && bytesByTarget[serverID] > 0 &&

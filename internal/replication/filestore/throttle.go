@@ -20,18 +20,18 @@ const (
 	// After each throttleWindow the rate is multiplied by one of these factors.
 	throttleWindow                 = 200 * time.Millisecond
 	increaseFactor, decreaseFactor = 1.25, 0.7
-	// Reads suffer if over 1/delayedShare of a window's block reads, or of its round trips,
-	// take maxAddedDelay more than twice their calm time.
+	// Reads are delayed if over 1/delayedShare of a window's block reads, or of its round trips,
+	// take maxAddedDelay more than twice their baseline time.
 	delayedShare      = 10
 	maxAddedDelay     = 2 * time.Millisecond
 	roundTripInterval = 5 * time.Millisecond
 	// A larger read is not that of a get.
 	maxBlockReadBytes = 32 << 10
-	calmWindow        = 2 * time.Second
+	baselineWindow    = 2 * time.Second
 )
 
 // copyThrottle limits the bytes that a server sends and receives for repair and relocation.
-// The limit rises until the server's reads suffer. See journal/repair-rate.md.
+// The limit rises until the server's reads are delayed. See journal/repair-rate.md.
 type copyThrottle struct {
 	limiter *rate.Limiter
 	maxRate rate.Limit
@@ -71,24 +71,24 @@ func (t *copyThrottle) adjustRate(achievedRate rate.Limit, areReadsDelayed bool)
 	}
 }
 
-// latencyMeter counts the operations of one window that were much slower than calm ones.
+// latencyMeter counts the operations of one window that were much slower than baseline ones.
 type latencyMeter struct {
-	calmDuration, totalDuration, sampleCount, delayedCount atomic.Int64
+	baselineDuration, totalDuration, sampleCount, delayedCount atomic.Int64
 }
 
 func (m *latencyMeter) addSample(duration time.Duration) {
 	m.totalDuration.Add(int64(duration))
 	m.sampleCount.Add(1)
-	if duration > 2*time.Duration(m.calmDuration.Load())+maxAddedDelay {
+	if duration > 2*time.Duration(m.baselineDuration.Load())+maxAddedDelay {
 		m.delayedCount.Add(1)
 	}
 }
 
-// finishWindow reports whether the window was delayed. A calm window sets calmDuration.
-func (m *latencyMeter) finishWindow(isCalm bool) bool {
+// finishWindow reports whether the window was delayed. A baseline window sets baselineDuration.
+func (m *latencyMeter) finishWindow(isBaseline bool) bool {
 	totalDuration, sampleCount, delayedCount := m.totalDuration.Swap(0), m.sampleCount.Swap(0), m.delayedCount.Swap(0)
-	if isCalm && sampleCount > 0 {
-		m.calmDuration.Store(totalDuration / sampleCount)
+	if isBaseline && sampleCount > 0 {
+		m.baselineDuration.Store(totalDuration / sampleCount)
 	}
 	return delayedCount > max(sampleCount/delayedShare, 1)
 }
@@ -109,7 +109,7 @@ func (s *Store) runThrottle() {
 		select {
 		case <-t.copyStarts:
 			s.followCopies()
-		case <-time.After(calmWindow):
+		case <-time.After(baselineWindow):
 			t.blockReads.finishWindow(true)
 			t.setRate(initialCopyBytesPerSecond)
 		case <-s.ctx.Done():
@@ -133,7 +133,7 @@ func (s *Store) followCopies() {
 				if shortest, isKnown := shortestRoundTrips[peerID]; !isKnown || duration < shortest {
 					shortestRoundTrips[peerID] = duration
 				}
-				roundTrips.calmDuration.Store(int64(shortestRoundTrips[peerID]))
+				roundTrips.baselineDuration.Store(int64(shortestRoundTrips[peerID]))
 				roundTrips.addSample(duration)
 			}
 		}

@@ -70,7 +70,7 @@ func (l logIndex) listRanges(includesDamaged bool) RangeSet {
 			ranges = append(ranges, candidate.span)
 		}
 	}
-	return MergeRanges(ranges)
+	return UniteRanges(ranges)
 }
 
 // findExtent returns an extent that contains position and is not in excluded,

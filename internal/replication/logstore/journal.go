@@ -21,8 +21,8 @@ const (
 	// zeroedStepBytes is how far a file grows at once for small groups. The
 	// following syncs then overwrite zeros and write no metadata.
 	zeroedStepBytes = 256 << 10
-	// stuckDiskTimeout is the duration of a sync after which copies are refused.
-	stuckDiskTimeout = 2 * time.Second
+	// stalledDiskTimeout is the duration of a sync after which copies are refused.
+	stalledDiskTimeout = 2 * time.Second
 )
 
 // AppendMode says who appends.
@@ -107,8 +107,8 @@ func (s *Store) checkAppend(request AppendRequest) error {
 		return rpc.Errorf(rpc.CodeWrongServer, "append on server %d: processID=%x, expected %x", serverID, request.ProcessID, s.config.ProcessID)
 	case len(s.queue.data) >= maxQueuedBytes:
 		return rpc.Errorf(rpc.CodeOverloaded, "append on server %d: %d bytes are queued", serverID, len(s.queue.data))
-	case request.Mode == AppendCopy && !s.syncStart.IsZero() && time.Since(s.syncStart) > stuckDiskTimeout:
-		return rpc.Errorf(rpc.CodeInternal, "append on server %d: a sync has taken over %v", serverID, stuckDiskTimeout)
+	case request.Mode == AppendCopy && !s.syncStart.IsZero() && time.Since(s.syncStart) > stalledDiskTimeout:
+		return rpc.Errorf(rpc.CodeInternal, "append on server %d: a sync has taken over %v", serverID, stalledDiskTimeout)
 	}
 	return s.checkSeal(request.Mode, request.Incarnation)
 }

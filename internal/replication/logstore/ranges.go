@@ -18,18 +18,18 @@ func (r Range) containsPosition(position uint64) bool { return r.Start <= positi
 // RangeSet is ascending ranges that neither overlap nor touch.
 type RangeSet []Range
 
-// MergeRanges returns the union of ranges, which it overwrites.
-func MergeRanges(ranges []Range) RangeSet {
+// UniteRanges returns the union of ranges, which it overwrites.
+func UniteRanges(ranges []Range) RangeSet {
 	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
-	merged := ranges[:0]
+	united := ranges[:0]
 	for _, next := range ranges {
-		if last := len(merged) - 1; last >= 0 && next.Start <= merged[last].End {
-			merged[last].End = max(merged[last].End, next.End)
+		if last := len(united) - 1; last >= 0 && next.Start <= united[last].End {
+			united[last].End = max(united[last].End, next.End)
 		} else {
-			merged = append(merged, next)
+			united = append(united, next)
 		}
 	}
-	return merged
+	return united
 }
 
 // FindGap returns the lowest position at or above position that s lacks.
@@ -58,7 +58,7 @@ func decodeRanges(messages []*pb.LogRange) RangeSet {
 	for index, message := range messages {
 		ranges[index] = Range{message.StartPosition, message.EndPosition}
 	}
-	return MergeRanges(ranges)
+	return UniteRanges(ranges)
 }
 
 // ClipRanges returns the part of the set below position.

@@ -70,7 +70,7 @@ func (w *Writer) auditSegments(ctx context.Context, previousSilentSince map[uint
 	for _, segment := range segments {
 		w.recordAudit(copies, segment)
 	}
-	for _, segment := range copies.sortByUrgency(segments) {
+	for _, segment := range copies.sortByPriority(segments) {
 		holderCount := len(copies.listHolders(segment.ServerIds, getSpan(segment)))
 		if holderCount >= 2 && slices.ContainsFunc(segment.ServerIds, mayReturn) || w.isTruncated(segment) {
 			continue

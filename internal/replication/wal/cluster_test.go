@@ -377,7 +377,7 @@ func (l *testLog) requireComplete(sequences []int) {
 // segment names and that hold it intact.
 func (l *testLog) countCopies() int {
 	segments, copies := l.inspectCopies()
-	first := copies.sortByUrgency(segments)[0]
+	first := copies.sortByPriority(segments)[0]
 	return len(copies.listHolders(first.ServerIds, getSpan(first)))
 }
 

@@ -118,17 +118,17 @@ func (c *copySet) listSources(position uint64) []uint64 {
 	})
 }
 
-func (c *copySet) mergeSyncedRanges(serverIDs []uint64) logstore.RangeSet {
+func (c *copySet) uniteSyncedRanges(serverIDs []uint64) logstore.RangeSet {
 	var ranges []logstore.Range
 	for _, serverID := range serverIDs {
 		ranges = append(ranges, c.inventories[serverID].Synced...)
 	}
-	return logstore.MergeRanges(ranges)
+	return logstore.UniteRanges(ranges)
 }
 
 // findGap returns the first position at or above position that no server has synced.
 func (c *copySet) findGap(position uint64) uint64 {
-	return c.mergeSyncedRanges(c.listAnswered()).FindGap(position)
+	return c.uniteSyncedRanges(c.listAnswered()).FindGap(position)
 }
 
 // selectTargets returns up to three live servers on distinct machines, those of
@@ -169,19 +169,19 @@ func (c *copySet) replicateRange(ctx context.Context, span logstore.Range, prefe
 	}
 }
 
-// mergeServerIDs returns a segment's servers after a replication to holders.
+// uniteServerIDs returns a segment's servers after a replication to holders.
 // Until three have it, the previous servers stay listed: they may return with
 // their copies. An unchanged set keeps its order.
-func mergeServerIDs(holders, previous []uint64) []uint64 {
-	merged := slices.DeleteFunc(slices.Clone(previous), func(serverID uint64) bool {
+func uniteServerIDs(holders, previous []uint64) []uint64 {
+	united := slices.DeleteFunc(slices.Clone(previous), func(serverID uint64) bool {
 		return len(holders) == placement.ReplicaCount && !slices.Contains(holders, serverID)
 	})
 	for _, serverID := range holders {
-		if !slices.Contains(merged, serverID) {
-			merged = append(merged, serverID)
+		if !slices.Contains(united, serverID) {
+			united = append(united, serverID)
 		}
 	}
-	return merged
+	return united
 }
 
 // copyRecords sends each target the records that it lacks, in parallel.
@@ -229,8 +229,8 @@ func (c *copySet) sendCopy(ctx context.Context, serverID uint64, inventory *logs
 		return fmt.Errorf("copy log %d to server %d: %w", c.incarnation, serverID, err)
 	}
 	added := logstore.Range{Start: position, End: position + uint64(len(records))}
-	inventory.Intact = logstore.MergeRanges(append(slices.Clone(inventory.Intact), added))
-	inventory.Synced = logstore.MergeRanges(append(slices.Clone(inventory.Synced), added))
+	inventory.Intact = logstore.UniteRanges(append(slices.Clone(inventory.Intact), added))
+	inventory.Synced = logstore.UniteRanges(append(slices.Clone(inventory.Synced), added))
 	return nil
 }
 

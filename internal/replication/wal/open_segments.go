@@ -95,10 +95,10 @@ func (o *openSegments) selectServers(ring *placement.Ring, excluded []uint64) []
 func (o *openSegments) updateSuspects(servers []*pb.Server, ring *placement.Ring, now time.Time) []uint64 {
 	current := map[uint64]suspicion{}
 	for _, server := range servers {
-		isLastResort := server.State == pb.Server_STATE_REMOVING || server.Slowness != ""
+		isFallback := server.State == pb.Server_STATE_REMOVING || server.Slowness != ""
 		switch suspect := o.suspects[server.Id]; {
 		case !server.Live:
-		case isLastResort && (suspect.processID != server.ProcessId || now.Sub(suspect.since) >= removalSuspicionAge):
+		case isFallback && (suspect.processID != server.ProcessId || now.Sub(suspect.since) >= removalSuspicionAge):
 			current[server.Id] = suspicion{processID: server.ProcessId}
 		case suspect.processID == server.ProcessId && now.Sub(suspect.since) < suspicionTimeout:
 			current[server.Id] = suspect

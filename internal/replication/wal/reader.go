@@ -203,18 +203,18 @@ func (e Environment) readChunk(ctx context.Context, serverIDs []uint64, request 
 	readContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	results := make(chan readResult, len(serverIDs))
-	unasked := e.sortLiveFirst(serverIDs)
+	remainingIDs := e.sortLiveFirst(serverIDs)
 	awaitError := &AwaitError{
 		Incarnation: request.Incarnation, ServerIDs: slices.Sorted(slices.Values(serverIDs)), isCorrupt: true, position: request.StartPosition,
 	}
 	for failureCount := 0; failureCount < len(serverIDs); {
 		var hedge <-chan time.Time
-		if len(unasked) > 0 {
+		if len(remainingIDs) > 0 {
 			go func(serverID uint64) {
 				response, err := e.readFromServer(readContext, serverID, request)
 				results <- readResult{serverID, response, err}
-			}(unasked[0])
-			unasked, hedge = unasked[1:], time.After(hedgeDelay)
+			}(remainingIDs[0])
+			remainingIDs, hedge = remainingIDs[1:], time.After(hedgeDelay)
 		}
 		select {
 		case result := <-results:

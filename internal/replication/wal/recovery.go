@@ -148,7 +148,7 @@ func (e Environment) dropLostRecords(
 			continue
 		}
 		lostBytes += getSpan(segment).GetSize()
-		for _, span := range copies.mergeSyncedRanges(segment.ServerIds) {
+		for _, span := range copies.uniteSyncedRanges(segment.ServerIds) {
 			if start, end := max(span.Start, segment.StartPosition), min(span.End, segment.EndPosition); start < end {
 				kept = append(kept, &pb.ClosedSegment{StartPosition: start, EndPosition: end, ServerIds: segment.ServerIds})
 				lostBytes -= end - start

@@ -27,7 +27,7 @@ func RepairLog(ctx context.Context, environment Environment, incarnation uint64)
 	}
 	copies := newCopySet(environment, incarnation)
 	copies.inspectSegments(ctx, state.ClosedSegments)
-	for _, segment := range copies.sortByUrgency(state.ClosedSegments) {
+	for _, segment := range copies.sortByPriority(state.ClosedSegments) {
 		previous := segment.ServerIds
 		err = errors.Join(err, copies.repairSegment(ctx, segment))
 		if len(copies.listHolders(segment.ServerIds, getSpan(segment))) < placement.ReplicaCount {
@@ -45,8 +45,8 @@ func RepairLog(ctx context.Context, environment Environment, incarnation uint64)
 	return underReplicatedCount, err
 }
 
-// sortByUrgency returns the segments with the fewest copies first.
-func (c *copySet) sortByUrgency(segments []*pb.ClosedSegment) []*pb.ClosedSegment {
+// sortByPriority returns the segments with the fewest copies first.
+func (c *copySet) sortByPriority(segments []*pb.ClosedSegment) []*pb.ClosedSegment {
 	return slices.SortedStableFunc(slices.Values(segments), func(a, b *pb.ClosedSegment) int {
 		return cmp.Compare(len(c.listHolders(a.ServerIds, getSpan(a))), len(c.listHolders(b.ServerIds, getSpan(b))))
 	})
@@ -63,6 +63,6 @@ func (c *copySet) repairSegment(ctx context.Context, segment *pb.ClosedSegment) 
 	if err != nil {
 		return err
 	}
-	segment.ServerIds = mergeServerIDs(targets, segment.ServerIds)
+	segment.ServerIds = uniteServerIDs(targets, segment.ServerIds)
 	return nil
 }

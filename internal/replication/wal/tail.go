@@ -154,7 +154,7 @@ func (r *tailRecovery) buildState(replicated []*pb.ClosedSegment, tail logstore.
 	}
 	if state.ClosedPosition > tail.Start {
 		state.ClosedSegments = append(state.ClosedSegments, &pb.ClosedSegment{
-			StartPosition: tail.Start, EndPosition: state.ClosedPosition, ServerIds: mergeServerIDs(holders, listTailServers(state)),
+			StartPosition: tail.Start, EndPosition: state.ClosedPosition, ServerIds: uniteServerIDs(holders, listTailServers(state)),
 		})
 	}
 	if state.ClosedPosition == tail.End {

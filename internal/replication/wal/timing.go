@@ -21,7 +21,7 @@ type pacer struct {
 	nextBatchAt         time.Time
 }
 
-func (p *pacer) noteConcurrency() { p.remainingBatchCount = pacedBatchCount }
+func (p *pacer) recordConcurrency() { p.remainingBatchCount = pacedBatchCount }
 
 // getDelay returns the time until the next batch is due.
 func (p *pacer) getDelay(now time.Time) time.Duration {

@@ -160,7 +160,7 @@ func (w *Writer) Append(regionID, epoch, sequence uint64, payload []byte, onDura
 // queueRecord gives record the next position, and adds it to the last batch.
 func (w *Writer) queueRecord(record logstore.Record, onDurable func(error)) {
 	if len(w.queue) > 0 {
-		w.pacer.noteConcurrency()
+		w.pacer.recordConcurrency()
 	}
 	if len(w.queue) == 0 || !w.queue[len(w.queue)-1].isAccepting() {
 		added := w.batchPool.Get().(*batch)

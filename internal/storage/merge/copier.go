@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// minRunStreak is the number of repeated wins after which a run is likely to
+	// minRunWinCount is the number of repeated wins after which a run is likely to
 	// be long enough to repay the search for its end.
-	minRunStreak = 4
+	minRunWinCount = 4
 	// An entry with one of uncopyableFlags is never a row as a reader sees it.
 	uncopyableFlags = byte(row.MultiVersion|row.Indirect) | EntryHasNoCells | EntryHasTombstones
 )
@@ -91,7 +91,7 @@ func (c *rowCopier) copyRows(maxRowCount int) (isCopied bool, err error) {
 	if flags&c.excludedFlags != 0 || len(c.plan.isKept) == 0 || minTimestamp < c.minTimestamp {
 		return false, nil
 	}
-	if m.winStreak >= minRunStreak && winner.batch.MinTimestamp >= c.minTimestamp {
+	if m.consecutiveWinCount >= minRunWinCount && winner.batch.MinTimestamp >= c.minTimestamp {
 		if rowCount := c.measureRun(maxRowCount); rowCount > 0 {
 			return true, c.copyRun(rowCount)
 		}

@@ -158,7 +158,7 @@ func (m *merger) advanceWinner(entryCount int) error {
 // getLookaheadCount returns how many entries the winner reads at once. In one loop their
 // cache misses overlap, but a short scan or a run needs only the first.
 func (m *merger) getLookaheadCount() int {
-	if m.request.Access == AccessPoint || m.winStreak >= minRunStreak && m.request.Access == AccessScan {
+	if m.request.Access == AccessPoint || m.consecutiveWinCount >= minRunWinCount && m.request.Access == AccessScan {
 		return 1
 	}
 	return maxLookaheadCount

@@ -26,8 +26,8 @@ type cursorQueue struct {
 	// winner is the first cursor.
 	winner      *cursor
 	winnerIndex int
-	// winStreak counts the consecutive moves after which the winner stayed first.
-	winStreak int
+	// consecutiveWinCount counts the consecutive moves after which the winner stayed first.
+	consecutiveWinCount int
 	// key is that of the current row, and isInRow is set while the winner has it.
 	key     []byte
 	isInRow bool
@@ -63,7 +63,7 @@ func (q *cursorQueue) fillTree() {
 		q.tree[node] = q.selectFirst(q.tree[2*node], q.tree[2*node+1])
 	}
 	q.setRoot(q.tree[1])
-	q.winStreak, q.isInRow = 0, bytes.Equal(q.winner.getKey(), q.key)
+	q.consecutiveWinCount, q.isInRow = 0, bytes.Equal(q.winner.getKey(), q.key)
 }
 
 // restoreOrder follows any move of the winner.
@@ -103,11 +103,11 @@ func (q *cursorQueue) updateTruncatedPath(first sortKey) {
 }
 
 func (q *cursorQueue) setRoot(first sortKey) {
-	index, winStreak := q.format.getCursorIndex(first), q.winStreak+1
+	index, consecutiveWinCount := q.format.getCursorIndex(first), q.consecutiveWinCount+1
 	if index != q.winnerIndex {
-		winStreak = 0
+		consecutiveWinCount = 0
 	}
-	q.tree[1], q.winner, q.winnerIndex, q.winStreak = first, &q.cursors[index], index, winStreak
+	q.tree[1], q.winner, q.winnerIndex, q.consecutiveWinCount = first, &q.cursors[index], index, consecutiveWinCount
 }
 
 // selectFirst is selectLower for keys that may be truncated.

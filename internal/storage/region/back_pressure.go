@@ -27,14 +27,14 @@ func (e *Engine) classifyTables(regions []*Region) {
 	if e.memtableBytes.Load() < e.getBudget(flushPercent) {
 		e.largestRecordBytes.Store(0)
 	}
-	bytesByTable, heaviestBytes := map[uint64]int64{}, int64(0)
+	bytesByTable, largestLoadBytes := map[uint64]int64{}, int64(0)
 	for _, r := range regions {
 		bytesByTable[r.tableID] += r.writeLoad.recentBytes.Load()
-		heaviestBytes = max(heaviestBytes, bytesByTable[r.tableID])
+		largestLoadBytes = max(largestLoadBytes, bytesByTable[r.tableID])
 	}
 	for _, r := range regions {
-		r.writeLoad.isLight.Store(bytesByTable[r.tableID] < heaviestBytes/2)
-		if heaviestBytes > e.getBudget(memtablePercent) {
+		r.writeLoad.isLight.Store(bytesByTable[r.tableID] < largestLoadBytes/2)
+		if largestLoadBytes > e.getBudget(memtablePercent) {
 			r.writeLoad.recentBytes.Add(-r.writeLoad.recentBytes.Load() / 2)
 		}
 	}

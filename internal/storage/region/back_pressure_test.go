@@ -25,7 +25,7 @@ func checkBackPressure(t *testing.T, firstRowBytes int) {
 		heavy := h.region
 		h.setRegion(h.CreateRegion(row.Range{}, newSchema(1, &pb.Family{})))
 		h.region.Route.TableId++
-		h.setRegion(h.Move(h.region))
+		h.setRegion(h.MoveRegion(h.region))
 		light := h.region
 		h.Files.SetFinishHook(func(context.Context) error { return errInjected })
 		countRefusals := func(writeCount int) (refusalCount int) {

@@ -16,7 +16,7 @@ func (r *Region) RepairClock(ctx context.Context) error {
 	if !r.HasFutureClock() {
 		return nil
 	}
-	ctx, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
 	defer cancel()
 	if err := r.acquirePauseLock(ctx); err != nil {
 		return err

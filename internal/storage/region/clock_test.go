@@ -20,9 +20,9 @@ var interruptions = []func(*harness){
 	(*harness).restartRegion,
 	func(h *harness) { h.compactRegion(); h.restartRegion() },
 	func(h *harness) {
-		left, right, err := h.Split(h.region, []byte("m"))
+		left, right, err := h.SplitRegion(h.region, []byte("m"))
 		require.NoError(h.t, err)
-		h.setRegion(h.Merge(left, right))
+		h.setRegion(h.CoalesceRegions(left, right))
 	},
 }
 
@@ -146,7 +146,7 @@ func TestForgottenRangesAreBoundedAndCoverEveryForgottenID(t *testing.T) {
 		}
 		h.advanceTime(90 * time.Second)
 		require.Zero(h.t, h.Engine.GetCounters().RequestBytes)
-		h.setRegion(h.Move(h.region))
+		h.setRegion(h.MoveRegion(h.region))
 		require.Len(h.t, h.region.GetManifest().ForgottenRequests, 8)
 		for index := range int64(idCount) {
 			var stale *dedup.StaleRequestError

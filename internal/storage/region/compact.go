@@ -10,7 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
-// Compact flushes, and then merges all files into one.
+// Compact flushes, and then rewrites all files as one.
 func (r *Region) Compact(ctx context.Context) error {
 	if err := r.Flush(ctx); err != nil {
 		return err
@@ -18,7 +18,7 @@ func (r *Region) Compact(ctx context.Context) error {
 	return r.compactSelectedFiles(ctx, selectAllFiles)
 }
 
-// compactSelectedFiles replaces the files that selectFiles returns by their merge. Only the
+// compactSelectedFiles replaces the files that selectFiles returns by one file. Only the
 // holder of compactionLock removes files, so their indexes stay valid.
 func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval) error {
 	if selectFiles(r.GetManifest()).isEmpty() {
@@ -28,7 +28,7 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 		return err
 	}
 	defer r.compactionLock.releaseLock()
-	jobContext, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	jobContext, cancel := syncutil.LinkContexts(ctx, r.lifetime)
 	defer cancel()
 	r.mutex.Lock()
 	r.cancelCompaction = cancel

@@ -91,5 +91,5 @@ func (r *Region) countRead(key []byte, stats merge.Stats) {
 		r.counters.skippedEntryCount.Add(uint64(stats.SkippedCount))
 		r.counters.avoidableReadCost.Add(uint64(max(stats.SourceCount-freeSourceCount, 0)*extraSourceCost + stats.SkippedCount*skippedDeltaCost))
 	}
-	r.engine.pacer.noteRead()
+	r.engine.pacer.recordRead()
 }

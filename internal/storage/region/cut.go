@@ -8,7 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 )
 
-// cutPauseLockTimeout ends a deadlock with a merge, which also locks several regions.
+// cutPauseLockTimeout ends a deadlock with coalescing, which also locks several regions.
 const cutPauseLockTimeout = 250 * time.Millisecond
 
 // Cut makes a region's manifest hold exactly the writes that precede an instant:
@@ -22,7 +22,7 @@ type Cut struct{ region *Region }
 // PrepareCut waits for the region's flush, and excludes further flushes, ingestions,
 // schema changes and transitions. Writes go on.
 func (r *Region) PrepareCut(ctx context.Context) (Cut, error) {
-	ctx, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
 	defer cancel()
 	lockContext, cancelLock := context.WithTimeout(ctx, cutPauseLockTimeout)
 	defer cancelLock()
@@ -56,7 +56,7 @@ func (c *Cut) FreezeMemtable() {
 
 // FlushMemtable commits the writes that precede FreezeMemtable.
 func (c *Cut) FlushMemtable(ctx context.Context) error {
-	ctx, cancel := syncutil.MergeContexts(ctx, c.region.lifetime)
+	ctx, cancel := syncutil.LinkContexts(ctx, c.region.lifetime)
 	defer cancel()
 	return c.region.flushFrozenBuffer(ctx, true)
 }

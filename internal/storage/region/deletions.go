@@ -47,8 +47,8 @@ func (t *idleTimer) advanceTick(count uint64) {
 	}
 }
 
-// noteRecord tells the scheduler and the next flush what a record does to active.
-func (r *Region) noteRecord(active *writeBuffer, applied *record) {
+// trackRecordEffects tells the scheduler and the next flush what a record does to active.
+func (r *Region) trackRecordEffects(active *writeBuffer, applied *record) {
 	delta, isDelta := &applied.delta, applied.kind == recordDelta
 	active.hasCells = active.hasCells || isDelta && delta.HasCells()
 	if applied.kind == recordDeleteRange {
@@ -96,7 +96,7 @@ func (r *Region) measureDeletions() error {
 	}
 	hiddenBytes := estimateHiddenBytes(set.files, set.active.deletionCount.Load(), outline.RangeTombstones)
 	set.active.hiddenBytes.Store(hiddenBytes)
-	if !isWorthReclaiming(hiddenBytes, sumReferencedBytes(set.manifest.Files), purgedShare) {
+	if !exceedsReclaimThreshold(hiddenBytes, sumReferencedBytes(set.manifest.Files), purgedShare) {
 		return nil
 	}
 	return r.flushMemtables(r.engine.lifetime, true)
@@ -129,8 +129,8 @@ func (s *scheduler) startPurge(regions []*Region) {
 		}
 		hiddenBytes, totalBytes := sumHiddenBytes(set.manifest.Files)+set.active.hiddenBytes.Load(), sumReferencedBytes(set.manifest.Files)
 		delay := minPurgeDelay + time.Duration(totalBytes/purgeBytesPerSecond)*time.Second
-		isDue := isWorthReclaiming(hiddenBytes, totalBytes, purgedShare) ||
-			isWorthReclaiming(hiddenBytes, totalBytes, bulkShare) && r.schedule.deletions.idleDuration >= delay ||
+		isDue := exceedsReclaimThreshold(hiddenBytes, totalBytes, purgedShare) ||
+			exceedsReclaimThreshold(hiddenBytes, totalBytes, bulkShare) && r.schedule.deletions.idleDuration >= delay ||
 			(hiddenBytes > 0 || set.active.deletionCount.Load() > 0) && tableIdleDurations[r.tableID] >= delay
 		if share := float64(hiddenBytes) / float64(totalBytes+1); isDue && share > largestShare && r.getBufferState().isWritable {
 			chosen, largestShare, writtenBytes = r, share, totalBytes-min(hiddenBytes, totalBytes)

@@ -160,7 +160,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	case recordDeleteRange:
 		active.table.DeleteRange(applied.keys, applied.timestamp)
 	}
-	r.noteRecord(active, applied)
+	r.trackRecordEffects(active, applied)
 	if !applied.id.IsZero() {
 		entry := dedup.NewEntry(applied.id, r.engine.storeResult(applied.id, applied.result))
 		r.requestIDs.AddEntry(entry)

@@ -25,7 +25,7 @@ func (r *Region) flushMemtables(ctx context.Context, isPaced bool) error {
 // flushBuffers first retries a failed flush, so that at most one buffer is ever
 // frozen. The caller holds flushLock.
 func (r *Region) flushBuffers(ctx context.Context, isPaced bool) error {
-	ctx, cancel := syncutil.MergeContexts(ctx, r.lifetime)
+	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
 	defer cancel()
 	err := r.flushFrozenBuffer(ctx, isPaced)
 	if err == nil {

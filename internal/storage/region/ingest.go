@@ -61,7 +61,7 @@ func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
 		return nil, fmt.Errorf("ingest into region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
 	}
 	begun := &Ingestion{UploadID: rand.Uint64(), region: r, schema: manifest.Schema, beginTime: now}
-	begun.ctx, begun.cancel = syncutil.MergeContexts(ctx, r.lifetime)
+	begun.ctx, begun.cancel = syncutil.LinkContexts(ctx, r.lifetime)
 	begun.sink = r.newRowSink(begun.ctx, manifest, true)
 	begun.sink.kindLimiter = r.engine.pacer.ingestionLimiter
 	if otherBytes := begun.chargeMemory(ingestionBufferBytes); otherBytes > r.engine.getBudget(ingestionBeginPercent) {

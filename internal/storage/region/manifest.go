@@ -118,25 +118,25 @@ func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
 	return clipped
 }
 
-// JoinManifests is the inverse of SplitManifest, for quiesced regions. The bounds
+// CoalesceManifests is the inverse of SplitManifest, for quiesced regions. The bounds
 // of their files are disjoint, so the order between the two lists is free. The
 // caller sets the region id and logs.
-func JoinManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
+func CoalesceManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	if left.Schema.Version != right.Schema.Version || left.SchemaChange != nil || right.SchemaChange != nil {
 		return nil, fmt.Errorf("merge regions %d and %d: a schema change is in progress: %w", left.RegionId, right.RegionId, ErrUnavailable)
 	}
-	joined := proto.CloneOf(left)
-	joined.Files = append(joined.Files, proto.CloneOf(right).Files...)
-	joined.HasHeldRows = left.HasHeldRows && right.HasHeldRows
-	joined.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
-	joined.TimestampMark = max(left.TimestampMark, right.TimestampMark)
-	joined.RequestFloor = max(left.RequestFloor, right.RequestFloor)
-	joined.ForgottenRequests = dedup.UniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
-	joined.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)
+	coalesced := proto.CloneOf(left)
+	coalesced.Files = append(coalesced.Files, proto.CloneOf(right).Files...)
+	coalesced.HasHeldRows = left.HasHeldRows && right.HasHeldRows
+	coalesced.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
+	coalesced.TimestampMark = max(left.TimestampMark, right.TimestampMark)
+	coalesced.RequestFloor = max(left.RequestFloor, right.RequestFloor)
+	coalesced.ForgottenRequests = dedup.UniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
+	coalesced.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)
 	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {
-		joined.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))
+		coalesced.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))
 	}
-	return joined, nil
+	return coalesced, nil
 }
 
 func getFlushedExpiryTime(manifest *pb.Manifest) int64 {

@@ -46,7 +46,7 @@ func getPacedRate() rate.Limit {
 	return rate.Limit(pacedTimePerCore) * rate.Limit(runtime.GOMAXPROCS(0))
 }
 
-func (p *pacer) noteRead() {
+func (p *pacer) recordRead() {
 	if p.remainingTickCount.Load() != pacedTickCount {
 		p.remainingTickCount.Store(pacedTickCount)
 	}

@@ -25,7 +25,7 @@ func TestPacerGivesJobsAQuarterOfTheCoresOnlyWhileThereAreReads(t *testing.T) {
 			return time.Since(startTime)
 		}
 		require.Zero(t, measureSleep())
-		pacer.noteRead()
+		pacer.recordRead()
 		pacer.advanceTick()
 		require.InEpsilon(t, 4*sliceCount*sliceTime/time.Duration(runtime.GOMAXPROCS(0)), measureSleep(), 0.02)
 		kindLimiter = pacer.ingestionLimiter

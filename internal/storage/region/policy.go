@@ -66,7 +66,7 @@ func planCompaction(manifest *pb.Manifest, now, requestFloor int64, avoidableRea
 	totalBytes := sumReferencedBytes(manifest.Files)
 	readPressure := float64(avoidableReadCost) / (float64(totalBytes)*compactedByteCost + fixedCompactionCost)
 	plan := compactionPlan{inputs: selectAllFiles(manifest), needsFlush: readPressure >= 1}
-	if !plan.needsFlush && !isWorthReclaiming(sumHiddenBytes(manifest.Files), totalBytes, hiddenShare) {
+	if !plan.needsFlush && !exceedsReclaimThreshold(sumHiddenBytes(manifest.Files), totalBytes, hiddenShare) {
 		plan.inputs = selectTier(manifest.Files, getGrowthFactor(manifest.RegionId))
 		if plan.inputs.isEmpty() {
 			plan.inputs = selectObsoleteFiles(manifest.Files, now, requestFloor)
@@ -131,8 +131,8 @@ func selectObsoleteFiles(files []*pb.FileReference, now, requestFloor int64) (se
 	return fileInterval{}
 }
 
-// isWorthReclaiming reports whether obsoleteBytes are at least 1/share of totalBytes.
-func isWorthReclaiming(obsoleteBytes, totalBytes, share uint64) bool {
+// exceedsReclaimThreshold reports whether obsoleteBytes are at least 1/share of totalBytes.
+func exceedsReclaimThreshold(obsoleteBytes, totalBytes, share uint64) bool {
 	return obsoleteBytes >= max(totalBytes/share, minReclaimedBytes)
 }
 

@@ -80,7 +80,7 @@ func runComparison(t *testing.T, seed uint64) {
 		run    func()
 	}{
 		{110, c.writeRow}, {4, c.deleteRange}, {6, c.retryRequest}, {10, c.compareReads}, {12, c.flushRegion}, {1, c.compactRegion},
-		{1, c.moveRegion}, {2, c.splitRegion}, {2, c.mergeRegions}, {1, c.changeSchema}, {2, c.crashServer},
+		{1, c.moveRegion}, {2, c.splitRegion}, {2, c.coalesceRegions}, {1, c.changeSchema}, {2, c.crashServer},
 		{30, c.updateStandbys}, {2, c.warmTarget},
 		{6, c.compactNewerFiles}, {2, func() { c.fixture.Engine.SetCompactionPaused(c.drawChance(60)) }},
 	} {
@@ -284,7 +284,7 @@ func (c *comparison) warmTarget() {
 func (c *comparison) moveRegion() {
 	index := c.IntN(len(c.regions))
 	var err error
-	c.regions[index], err = c.fixture.Move(c.regions[index])
+	c.regions[index], err = c.fixture.MoveRegion(c.regions[index])
 	require.NoError(c.t, err)
 }
 
@@ -292,18 +292,18 @@ func (c *comparison) splitRegion() {
 	key := c.drawKey()
 	index := c.findRegion(key, false)
 	if !bytes.Equal(key, c.regions[index].Route.StartKey) {
-		left, right, err := c.fixture.Split(c.regions[index], key)
+		left, right, err := c.fixture.SplitRegion(c.regions[index], key)
 		require.NoError(c.t, err)
 		c.regions = slices.Replace(c.regions, index, index+1, left, right)
 	}
 }
 
-func (c *comparison) mergeRegions() {
+func (c *comparison) coalesceRegions() {
 	if len(c.regions) < 2 {
 		return
 	}
 	index := c.IntN(len(c.regions) - 1)
-	merged, err := c.fixture.Merge(c.regions[index], c.regions[index+1])
+	merged, err := c.fixture.CoalesceRegions(c.regions[index], c.regions[index+1])
 	if !errors.Is(err, region.ErrUnavailable) {
 		require.NoError(c.t, err)
 		c.regions = slices.Replace(c.regions, index, index+2, merged)

@@ -113,7 +113,7 @@ func TestContinuousDeletionsAndExpiryCauseFewRewrites(t *testing.T) {
 func TestOnlyTheHalfOfASplitWithRowsHasHeldRows(t *testing.T) {
 	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: hour}, func(h *harness) {
 		h.putRows(0, 10, "v")
-		left, right, err := h.Split(h.region, []byte(formatKey(10)))
+		left, right, err := h.SplitRegion(h.region, []byte(formatKey(10)))
 		require.NoError(t, err)
 		h.advanceTime(time.Second)
 		h.clock.AddDuration(2 * time.Hour)

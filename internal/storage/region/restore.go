@@ -11,7 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// A restore that would leave more than maxRestoredFileCount files merges those of its source.
+// A restore that would leave more than maxRestoredFileCount files compacts those of its source.
 // Otherwise each restore from a recent snapshot would double a region's files.
 const maxRestoredFileCount = 64
 
@@ -73,7 +73,7 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 	return result, err
 }
 
-// rewriteFiles merges the files of source, which it modifies, into one file on the
+// rewriteFiles compacts the files of source, which it modifies, into one file on the
 // region's replicas.
 func (r *Region) rewriteFiles(ctx context.Context, source *pb.Manifest) (*outputFile, error) {
 	source.ReplicaServerIds, source.TimestampMark = r.GetManifest().ReplicaServerIds, getFlushedExpiryTime(source)

@@ -33,11 +33,11 @@ func (v *View) SampleKeys(keys row.Range) ([]row.KeySample, error) {
 		}
 		samples = append(samples, fileSamples...)
 	}
-	return mergeSamples(keys, samples), nil
+	return combineSamples(keys, samples), nil
 }
 
-// mergeSamples combines the samples of all sources. The last section ends at keys.End.
-func mergeSamples(keys row.Range, samples []row.KeySample) (merged []row.KeySample) {
+// combineSamples combines the samples of all sources. The last section ends at keys.End.
+func combineSamples(keys row.Range, samples []row.KeySample) (combined []row.KeySample) {
 	slices.SortFunc(samples, func(a, b row.KeySample) int { return bytes.Compare(a.EndKey, b.EndKey) })
 	var remainingBytes, sectionBytes uint64
 	for _, sample := range samples {
@@ -47,9 +47,9 @@ func mergeSamples(keys row.Range, samples []row.KeySample) (merged []row.KeySamp
 	for _, sample := range samples {
 		sectionBytes += sample.Bytes
 		if remainingCount > 1 && sectionBytes >= remainingBytes/remainingCount && keys.Contains(sample.EndKey) && !bytes.Equal(sample.EndKey, keys.Start) {
-			merged = append(merged, row.KeySample{EndKey: sample.EndKey, Bytes: sectionBytes})
+			combined = append(combined, row.KeySample{EndKey: sample.EndKey, Bytes: sectionBytes})
 			keys.Start, remainingBytes, remainingCount, sectionBytes = sample.EndKey, remainingBytes-sectionBytes, remainingCount-1, 0
 		}
 	}
-	return append(merged, row.KeySample{EndKey: keys.End, Bytes: remainingBytes})
+	return append(combined, row.KeySample{EndKey: keys.End, Bytes: remainingBytes})
 }

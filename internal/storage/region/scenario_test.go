@@ -20,11 +20,11 @@ import (
 func TestOldLogDoesNotRestoreDeletedRow(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.applyOperations("r", setCell("q", "v"))
-		h.setRegion(h.Move(h.region))
+		h.setRegion(h.MoveRegion(h.region))
 		h.applyOperations("r", deleteRow())
 		h.compactRegion()
 		require.Zero(h.t, h.getFileCount())
-		h.setRegion(h.Move(h.region))
+		h.setRegion(h.MoveRegion(h.region))
 		h.Crash(0)
 		h.setRegion(h.Recover(h.region))
 		require.Empty(h.t, listKeys(h.t, h.region))
@@ -86,12 +86,12 @@ func TestRangeDeletionSurvivesFlushCompactionAndSplit(t *testing.T) {
 			}
 		}
 		require.Equal(h.t, expectedKeys, listKeys(h.t, h.region))
-		left, right, err := h.Split(h.region, []byte(formatKey(200)))
+		left, right, err := h.SplitRegion(h.region, []byte(formatKey(200)))
 		require.NoError(h.t, err)
 		require.Equal(h.t, expectedKeys, append(listKeys(h.t, left), listKeys(h.t, right)...))
 		// The right half's copy of the tombstone is newer than the left half's file.
 		require.NoError(h.t, left.Compact(h.t.Context()))
-		h.setRegion(h.Merge(left, right))
+		h.setRegion(h.CoalesceRegions(left, right))
 		require.Equal(h.t, expectedKeys, listKeys(h.t, h.region))
 		h.compactRegion()
 		require.Equal(h.t, expectedKeys, listKeys(h.t, h.region))
@@ -104,7 +104,7 @@ func TestSplitIncludesInheritedRecords(t *testing.T) {
 		h.restartRegion()
 		h.applyOperations("z", setCell("q", "v"))
 		h.restartRegion()
-		left, right, err := h.Split(h.region, []byte("m"))
+		left, right, err := h.SplitRegion(h.region, []byte("m"))
 		require.NoError(h.t, err)
 		require.Equal(h.t, [][]string{{"a"}, {"z"}}, [][]string{listKeys(h.t, left), listKeys(h.t, right)})
 	})
@@ -309,11 +309,11 @@ func TestSplitsAndMergesDoNotMultiplyRequestIDs(t *testing.T) {
 		}
 		submitWrites()
 		for range 8 {
-			left, right, err := h.Split(h.region, []byte("m"))
+			left, right, err := h.SplitRegion(h.region, []byte("m"))
 			require.NoError(h.t, err)
 			require.NoError(h.t, left.Compact(h.t.Context()))
 			require.NoError(h.t, right.Compact(h.t.Context()))
-			h.setRegion(h.Merge(left, right))
+			h.setRegion(h.CoalesceRegions(left, right))
 			h.compactRegion()
 		}
 		entryCount, err := h.region.CountStoredRequestEntries()

@@ -96,7 +96,7 @@ func TestObsoleteDataIsReclaimedWithoutOperator(t *testing.T) {
 		},
 		"expired cells": func(h *harness) { h.clock.AddDuration(2 * time.Hour) },
 		"other half of a split": func(h *harness) {
-			left, _, err := h.Split(h.region, []byte(formatKey(rowCount/10)))
+			left, _, err := h.SplitRegion(h.region, []byte(formatKey(rowCount/10)))
 			h.setRegion(left, err)
 		},
 		"dropped family": func(h *harness) {

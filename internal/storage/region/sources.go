@@ -54,7 +54,7 @@ type writeBuffer struct {
 	// retiredAccount, which retireBuffer sets.
 	referenceCount atomic.Int32
 	retiredAccount *atomic.Int64
-	// noteRecord sets these.
+	// trackRecordEffects sets these.
 	hasCells            bool
 	hasUnmeasuredRanges atomic.Bool
 	deletionCount       atomic.Uint64

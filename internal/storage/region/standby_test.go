@@ -137,7 +137,7 @@ func TestStaleStandbyRefusesTheIDsThatItsOwnerForgot(t *testing.T) {
 					h.advanceTime(region.StandbyLifetime / 2)
 					require.NoError(h.t, h.WarmTarget(h.region))
 				}
-				h.setRegion(h.Move(h.region))
+				h.setRegion(h.MoveRegion(h.region))
 				require.NoError(h.t, h.region.PromotionError)
 				require.ErrorAs(h.t, h.submitMutation(id, "key", appendValue("a")).err, new(*dedup.StaleRequestError))
 			})
@@ -167,7 +167,7 @@ func TestStandbyOfAnEarlierEpochIsNotPromoted(t *testing.T) {
 	runWithStandby(t, region.Config{}, func(h *harness) {
 		h.putRows(0, 5, "first epoch")
 		h.updateStandby()
-		h.setRegion(h.Move(h.region))
+		h.setRegion(h.MoveRegion(h.region))
 		h.restartRegion()
 		require.ErrorContains(h.t, h.region.PromotionError, "it follows epoch=1, expected 2")
 		require.Len(h.t, listKeys(h.t, h.region), 5)

@@ -55,7 +55,7 @@ func TestReadModifyWriteSeesPendingWritesAndWaitsForThem(t *testing.T) {
 func TestWritesKeepTheirOrderBehindFileRead(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.applyOperations("r", appendValue("a"))
-		h.setRegion(h.Move(h.region))
+		h.setRegion(h.MoveRegion(h.region))
 		h.restartRegion()
 		diskReady := make(chan struct{})
 		h.Files.SetReadHook(func() error { <-diskReady; return nil })
@@ -100,12 +100,12 @@ func TestLateRetryDoesNotRestoreOverwrittenValue(t *testing.T) {
 	for name, interrupt := range map[string]func(*harness){
 		"nothing":    func(*harness) {},
 		"recovery":   (*harness).restartRegion,
-		"move":       func(h *harness) { h.setRegion(h.Move(h.region)) },
+		"move":       func(h *harness) { h.setRegion(h.MoveRegion(h.region)) },
 		"compaction": func(h *harness) { h.flushRegion(); h.putRows(0, 1, "v"); h.compactRegion(); h.restartRegion() },
 		"split and merge": func(h *harness) {
-			left, right, err := h.Split(h.region, []byte("m"))
+			left, right, err := h.SplitRegion(h.region, []byte("m"))
 			require.NoError(h.t, err)
-			h.setRegion(h.Merge(left, right))
+			h.setRegion(h.CoalesceRegions(left, right))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -122,7 +122,7 @@ func (r *Reader) loadChargedBlock(request *merge.Request, location handle) ([]by
 func chargeBlock(request *merge.Request, byteCount int) error {
 	err := request.Memory.Charge((1 + merge.RowCopyCount) * byteCount)
 	if err == nil {
-		request.Memory.Refund(merge.RowCopyCount * byteCount)
+		request.Memory.Uncharge(merge.RowCopyCount * byteCount)
 	}
 	return err
 }

@@ -109,7 +109,7 @@ func (r *fragmentReader) loadFragment(location handle) error {
 
 // DropFragment implements merge.FragmentReloader.
 func (r *fragmentReader) DropFragment() {
-	r.request.Memory.Refund(len(r.fragment.Data))
+	r.request.Memory.Uncharge(len(r.fragment.Data))
 	r.fragment = row.Row{}
 }
 

@@ -43,7 +43,7 @@ func (l *leader) fillCaches(ctx context.Context, regions []driver.Region) error 
 			parts = append(parts, dataset.MeterRange{Start: getBound(step), End: getBound(step + 1)})
 		}
 		verification, err := l.fleet.VerifyMeters(ctx, parts)
-		l.violations.Merge(verification.Violations)
+		l.violations.Accumulate(verification.Violations)
 		current := l.cluster.GetCounters(ctx)
 		hasFreeCache := func(region driver.Region) bool {
 			return current[region.Server][driver.CacheEvictedBytes] <= initial[region.Server][driver.CacheEvictedBytes]

@@ -149,7 +149,7 @@ func (l *leader) verifyTable(ctx context.Context) (report.FinalScan, error) {
 	l.showEvent("comparing the table with the acknowledged writes")
 	start := time.Now()
 	verification, err := l.fleet.VerifyMeters(ctx, l.selectFinalScanMeters())
-	l.violations.Merge(verification.Violations)
+	l.violations.Accumulate(verification.Violations)
 	return report.FinalScan{RowCount: verification.RowCount, WrongCount: verification.Violations.Count, Seconds: time.Since(start).Seconds()}, err
 }
 

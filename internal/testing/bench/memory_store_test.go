@@ -37,17 +37,17 @@ type memoryStore struct {
 	getSlot    chan struct{}
 	isExternal bool
 
-	mutex       sync.Mutex
-	keys        []string
-	rows        map[string]map[string][]byte
-	regions     []driver.Region
-	servers     []driver.Server
-	calls       map[string]int
-	stalledTill map[string]time.Time
+	mutex        sync.Mutex
+	keys         []string
+	rows         map[string]map[string][]byte
+	regions      []driver.Region
+	servers      []driver.Server
+	calls        map[string]int
+	stalledUntil map[string]time.Time
 }
 
 func newMemoryStore(serverCount int) *memoryStore {
-	s := &memoryStore{rows: map[string]map[string][]byte{}, calls: map[string]int{}, stalledTill: map[string]time.Time{}, getSlot: make(chan struct{}, 1)}
+	s := &memoryStore{rows: map[string]map[string][]byte{}, calls: map[string]int{}, stalledUntil: map[string]time.Time{}, getSlot: make(chan struct{}, 1)}
 	for index := range serverCount {
 		s.servers = append(s.servers, driver.Server{Name: fmt.Sprint("server-", index), IsLive: true})
 	}
@@ -69,9 +69,9 @@ func (s *memoryStore) hasDefect(expected defect) bool {
 func (s *memoryStore) waitForOwner(key []byte) {
 	s.mutex.Lock()
 	index := slices.IndexFunc(s.regions, func(r driver.Region) bool { return len(r.EndKey) == 0 || bytes.Compare(key, r.EndKey) < 0 })
-	stalledTill := s.stalledTill[s.regions[index].Server]
+	stalledUntil := s.stalledUntil[s.regions[index].Server]
 	s.mutex.Unlock()
-	time.Sleep(time.Until(stalledTill))
+	time.Sleep(time.Until(stalledUntil))
 }
 
 func (s *memoryStore) readRow(key string, columns [][]byte) []driver.Cell {
@@ -234,7 +234,7 @@ func (s *memoryStore) KillNode(name string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.calls["kill"]++
-	s.stalledTill[name] = time.Now().Add(failoverTime)
+	s.stalledUntil[name] = time.Now().Add(failoverTime)
 	if index := slices.IndexFunc(s.servers, func(server driver.Server) bool { return server.Name == name }); index >= 0 {
 		s.servers[index].IsLive, s.servers[index].FencedAt = false, time.Now().Add(time.Second)
 	}

@@ -56,7 +56,7 @@ func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rate
 	if measured.Summary, err = l.fleet.SummarizeTrial(ctx, grouping); err != nil {
 		return nil, err
 	}
-	l.violations.Merge(measured.Summary.Violations)
+	l.violations.Accumulate(measured.Summary.Violations)
 
 	result := report.Build(&measured)
 	result.IsEcho, result.RateScale, result.GeneratorCount = l.IsEcho, rateScale, l.fleet.GetSize()

@@ -55,11 +55,11 @@ func CheckMasked(ctx context.Context, load Load, kind Kind, target string) error
 }
 
 // CheckAvailable requires the table to be available within MaxUnavailable.
-func CheckAvailable(ctx context.Context, load Load, situation string) error {
+func CheckAvailable(ctx context.Context, load Load, description string) error {
 	ctx, cancel := context.WithTimeout(ctx, MaxUnavailable)
 	defer cancel()
 	if err := load.WaitUntilAvailable(ctx); err != nil {
-		return fmt.Errorf("the table was unavailable for %v %s: %w", MaxUnavailable, situation, err)
+		return fmt.Errorf("the table was unavailable for %v %s: %w", MaxUnavailable, description, err)
 	}
 	return nil
 }

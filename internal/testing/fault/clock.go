@@ -9,15 +9,15 @@ import (
 const (
 	day  = 24 * time.Hour
 	year = 365 * day
-	// clockSettleTime outlasts the readings of a corrected clock that other nodes hold.
-	clockSettleTime = 5 * time.Second
+	// clockConvergenceTime outlasts the readings of a corrected clock that other nodes hold.
+	clockConvergenceTime = 5 * time.Second
 )
 
 func (i *Injector) listClocks() []string { return append(i.listNodes(), i.load.ListClientNames()...) }
 
 // listSteppableClocks keeps the steps to one machine at a time.
 func (i *Injector) listSteppableClocks() []string {
-	if i.steppedClock != "" && (i.stepEndTime.IsZero() || time.Since(i.stepEndTime) < clockSettleTime) {
+	if i.steppedClock != "" && (i.stepEndTime.IsZero() || time.Since(i.stepEndTime) < clockConvergenceTime) {
 		return []string{i.steppedClock}
 	}
 	return i.listClocks()

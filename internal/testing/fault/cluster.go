@@ -61,8 +61,8 @@ type PowerCutter interface {
 type DiskFault struct {
 	// MaxDelay bounds the random delay of each operation.
 	MaxDelay time.Duration
-	// IsStuck blocks each operation until the fault is replaced.
-	IsStuck bool
+	// IsStalled blocks each operation until the fault is replaced.
+	IsStalled bool
 	// One operation in ErrorPeriod fails with an I/O error.
 	ErrorPeriod int
 }

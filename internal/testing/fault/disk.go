@@ -89,7 +89,7 @@ func (i *Injector) slowDisk(_ context.Context, server string) error {
 }
 
 func (i *Injector) blockDisk(_ context.Context, server string) error {
-	return i.setDiskFault(server, DiskFault{IsStuck: true})
+	return i.setDiskFault(server, DiskFault{IsStalled: true})
 }
 
 func (i *Injector) failDisk(_ context.Context, server string) error {

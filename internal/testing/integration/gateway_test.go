@@ -66,10 +66,10 @@ func TestGatewayHidesServerRestarts(t *testing.T) {
 	t.Setenv("CBT_ENABLE_DIRECTPATH", "false")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*gatewayRoundCount)*2*waitTimeout)
 	defer cancel()
-	stock, err := bigtable.NewClientWithConfig(ctx, "project", "instance", bigtable.ClientConfig{MetricsProvider: bigtable.NoopMetricsProvider{}})
+	googleClient, err := bigtable.NewClientWithConfig(ctx, "project", "instance", bigtable.ClientConfig{MetricsProvider: bigtable.NoopMetricsProvider{}})
 	require.NoError(t, err)
-	defer stock.Close()
-	table := stock.Open(tableName)
+	defer googleClient.Close()
+	table := googleClient.Open(tableName)
 
 	var callers errgroup.Group
 	var isStopped atomic.Bool
@@ -104,9 +104,9 @@ func TestGatewayHidesServerRestarts(t *testing.T) {
 		require.NoError(t, f.StopNode(ctx, name))
 		require.NoError(t, f.StartNode(ctx, name))
 		time.Sleep(300 * time.Millisecond)
-		victim := f.findOwner(formatKey(index%writerCount, 0))
-		require.NoError(t, f.KillNode(victim))
-		require.NoError(t, f.StartNode(ctx, victim))
+		faulted := f.findOwner(formatKey(index%writerCount, 0))
+		require.NoError(t, f.KillNode(faulted))
+		require.NoError(t, f.StartNode(ctx, faulted))
 	}
 	isStopped.Store(true)
 	require.NoError(t, callers.Wait())
@@ -142,8 +142,8 @@ func TestGatewayWithTLSKeepsCallersRights(t *testing.T) {
 		require.Equal(t, step.expectedCode, status.Code(err), "right %s: %v", step.right, err)
 	}
 
-	impostor := rpc.NewClient(rpc.DelegatedNetwork{Network: meter.NewClientNetwork(transport.TCP{}), ClientName: "other"}, f.GetSeeds()[0])
-	defer impostor.Close()
-	_, err = impostor.Call(ctx, rpc.MethodProbe, nil)
+	unauthorized := rpc.NewClient(rpc.DelegatedNetwork{Network: meter.NewClientNetwork(transport.TCP{}), ClientName: "other"}, f.GetSeeds()[0])
+	defer unauthorized.Close()
+	_, err = unauthorized.Call(ctx, rpc.MethodProbe, nil)
 	require.NotEqual(t, rpc.FailureNone, rpc.GetFailure(err), "a client certificate must not delegate")
 }

@@ -15,7 +15,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"the files of a snapshot are repaired",
-		"server/incarnation.go", "n.custodian.repairer.Run(n.ctx)", "",
+		"server/incarnation.go", "n.partRepairer.repairer.Run(n.ctx)", "",
 		"coordinator", "SnapshotSurvivesTheLoss",
 	},
 	{
@@ -65,7 +65,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"a refused undrop keeps the snapshot",
-		"coordinator/admin_drop.go", "err := a.settleOutcome(ctx, request, err); err != nil", "err != nil",
+		"coordinator/admin_drop.go", "err := a.finalizeOutcome(ctx, request, err); err != nil", "err != nil",
 		"coordinator", "DroppedTablesShareTheirName",
 	},
 }

@@ -113,8 +113,8 @@ func (f *Fixture) Recover(closed *Region) (*Region, error) {
 	return f.assignRegion(closed.Route, manifest)
 }
 
-// Move closes a region as for a planned move, and opens it with a new epoch.
-func (f *Fixture) Move(moved *Region) (*Region, error) {
+// MoveRegion closes a region as for a planned move, and opens it with a new epoch.
+func (f *Fixture) MoveRegion(moved *Region) (*Region, error) {
 	manifest, err := moved.Quiesce(context.Background())
 	if err != nil {
 		return nil, err
@@ -123,8 +123,8 @@ func (f *Fixture) Move(moved *Region) (*Region, error) {
 	return f.assignRegion(moved.Route, manifest)
 }
 
-// Split replaces parent by its halves below and from key.
-func (f *Fixture) Split(parent *Region, key []byte) (left, right *Region, err error) {
+// SplitRegion replaces parent by its halves below and from key.
+func (f *Fixture) SplitRegion(parent *Region, key []byte) (left, right *Region, err error) {
 	manifest, err := parent.Quiesce(context.Background())
 	if err != nil {
 		return nil, nil, err
@@ -136,8 +136,8 @@ func (f *Fixture) Split(parent *Region, key []byte) (left, right *Region, err er
 	return left, right, errors.Join(leftErr, rightErr)
 }
 
-// Merge replaces two adjacent regions by one. If it fails, both resume.
-func (f *Fixture) Merge(left, right *Region) (*Region, error) {
+// CoalesceRegions replaces two adjacent regions by one. If it fails, both resume.
+func (f *Fixture) CoalesceRegions(left, right *Region) (*Region, error) {
 	defer left.Resume()
 	defer right.Resume()
 	leftManifest, leftErr := left.Quiesce(context.Background())
@@ -145,7 +145,7 @@ func (f *Fixture) Merge(left, right *Region) (*Region, error) {
 	if err := errors.Join(leftErr, rightErr); err != nil {
 		return nil, err
 	}
-	manifest, err := region.JoinManifests(leftManifest, rightManifest)
+	manifest, err := region.CoalesceManifests(leftManifest, rightManifest)
 	if err != nil {
 		return nil, err
 	}

@@ -147,7 +147,7 @@ func (c *cluster) ResumeNode(name string) error {
 func (c *cluster) setPaused(name string, isPaused bool) {
 	c.paused[name] = isPaused
 	if c.isServer(name) {
-		c.SetDiskFault(name, fault.DiskFault{IsStuck: isPaused})
+		c.SetDiskFault(name, fault.DiskFault{IsStalled: isPaused})
 	}
 	c.updateLinks(c.listLinks(name))
 }

@@ -35,7 +35,7 @@ func (c *cluster) SetDiskFault(name string, diskFault fault.DiskFault) {
 			time.Sleep(random.drawDuration(maxSyncLatency))
 		}
 		switch {
-		case diskFault.IsStuck:
+		case diskFault.IsStalled:
 			<-ctx.Done()
 		case diskFault.MaxDelay > 0:
 			time.Sleep(random.drawDuration(diskFault.MaxDelay))

@@ -60,14 +60,14 @@ func (s *simulation) runSingleFault(kind fault.Kind) {
 func (s *simulation) runOverlappingFaults(first fault.Kind) {
 	s.injectFault(first)
 	for range 1 + s.random.IntN(maxFaultsPerRound-1) {
-		s.startNodesByChance()
+		s.startNodesAtRandom()
 		s.injectFurtherFault()
 	}
-	s.startNodesByChance()
+	s.startNodesAtRandom()
 	time.Sleep(s.timeScale * s.random.DrawDuration(20*time.Millisecond, time.Second, 3*time.Second))
 }
 
-func (s *simulation) startNodesByChance() {
+func (s *simulation) startNodesAtRandom() {
 	if s.random.DrawChance(4) {
 		assert.NoError(s.t, s.injector.StartStoppedNodes(s.t.Context()))
 	}

@@ -84,14 +84,14 @@ func (m *Member) assignSlot(ctx context.Context, store *metastore.Store, request
 	if err != nil {
 		return err
 	}
-	occupant, caller := coordinators[request.Slot], request.Coordinators[request.Slot]
-	if occupant.PeerAddress == caller.PeerAddress && occupant.RaftAddress == caller.RaftAddress {
+	registered, caller := coordinators[request.Slot], request.Coordinators[request.Slot]
+	if registered.PeerAddress == caller.PeerAddress && registered.RaftAddress == caller.RaftAddress {
 		return nil
 	}
 	if !request.Replace || int(request.Slot) == m.slot {
 		return rpc.Errorf(rpc.CodePermissionDenied,
 			"coordinator %s is at %s and %s, not %s and %s; stop it and pass --replace to take its slot",
-			caller.Name, occupant.PeerAddress, occupant.RaftAddress, caller.PeerAddress, caller.RaftAddress)
+			caller.Name, registered.PeerAddress, registered.RaftAddress, caller.PeerAddress, caller.RaftAddress)
 	}
 	if err := store.SetCoordinator(ctx, request.Coordinators, int(request.Slot)); err != nil {
 		return err

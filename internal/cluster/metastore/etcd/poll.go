@@ -81,10 +81,10 @@ func (m *Member) pollSlots(ctx context.Context, endsPoll func(*pb.GateReport) bo
 			continue
 		}
 		calls.Go(func() {
-			answers[slot] = m.askSlot(ctx, slot, coordinator)
+			answers[slot] = m.pollSlot(ctx, slot, coordinator)
 			// Without a leader, a replacement is known only from its own calls.
 			if address := m.callerAddresses[slot].Load(); answers[slot].err != nil && address != nil && *address != coordinator.PeerAddress {
-				answers[slot] = m.askSlot(ctx, slot, &pb.Coordinator{Name: coordinator.Name, PeerAddress: *address})
+				answers[slot] = m.pollSlot(ctx, slot, &pb.Coordinator{Name: coordinator.Name, PeerAddress: *address})
 			}
 			if endsPoll(answers[slot].report) {
 				cancel()
@@ -95,7 +95,7 @@ func (m *Member) pollSlots(ctx context.Context, endsPoll func(*pb.GateReport) bo
 	return answers
 }
 
-func (m *Member) askSlot(ctx context.Context, slot int, coordinator *pb.Coordinator) answer {
+func (m *Member) pollSlot(ctx context.Context, slot int, coordinator *pb.Coordinator) answer {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	client := m.pool.GetClient(coordinator.PeerAddress)

@@ -116,7 +116,7 @@ func (s scope) compileStep(source *bigtablepb.RowFilter) (step, error) {
 			return step{}, newError("sink is inside a condition")
 		}
 		return step{columns: listAllColumns(), apply: func(e *Evaluator, cells []Cell) []Cell {
-			e.sunkCells = e.appendBounded(e.sunkCells, cells)
+			e.sinkCells = e.appendBounded(e.sinkCells, cells)
 			return nil
 		}}, requireTrue("sink", filter.Sink)
 	case *bigtablepb.RowFilter_BlockAllFilter:

@@ -24,7 +24,7 @@ type Evaluator struct {
 	ctx                context.Context
 	key                []byte
 	cells              []Cell
-	sunkCells          []Cell
+	sinkCells          []Cell
 	maxCellCount       int
 	rowCost, sliceCost int
 	// err ends the evaluation of the row.
@@ -36,13 +36,13 @@ type Evaluator struct {
 func (e *Evaluator) FilterRow(ctx context.Context, plan *Plan, stored client.Row) ([]Cell, error) {
 	cellCount := len(stored.Cells)
 	e.ctx, e.key, e.maxCellCount, e.rowCost, e.err = ctx, stored.Key, cellCount+maxExtraCellCount, 0, nil
-	e.cells, e.sunkCells = slices.Grow(e.cells[:0], cellCount)[:cellCount], e.sunkCells[:0]
+	e.cells, e.sinkCells = slices.Grow(e.cells[:0], cellCount)[:cellCount], e.sinkCells[:0]
 	for index := range e.cells {
 		e.cells[index].Cell, e.cells[index].Label = stored.Cells[index], ""
 	}
 	cells := e.runChain(plan.remainder, e.cells)
-	if len(e.sunkCells) > 0 {
-		cells = sortCells(append(cells, e.sunkCells...))
+	if len(e.sinkCells) > 0 {
+		cells = sortCells(append(cells, e.sinkCells...))
 	}
 	if e.err != nil {
 		return nil, e.err

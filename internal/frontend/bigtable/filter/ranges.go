@@ -103,15 +103,15 @@ func ListRanges(rows *bigtablepb.RowSet, bounds client.Range) ([]client.Range, e
 		ranges = append(ranges, client.Range{})
 	}
 	slices.SortFunc(ranges, func(a, b client.Range) int { return bytes.Compare(a.Start, b.Start) })
-	merged := ranges[:0]
+	united := ranges[:0]
 	for _, keys := range ranges {
 		switch keys = keys.Intersect(bounds); {
 		case keys.IsEmpty():
-		case len(merged) > 0 && merged[len(merged)-1].EndsAfter(keys.Start):
-			merged[len(merged)-1] = getHull([]client.Range{merged[len(merged)-1], keys})
+		case len(united) > 0 && united[len(united)-1].EndsAfter(keys.Start):
+			united[len(united)-1] = getHull([]client.Range{united[len(united)-1], keys})
 		default:
-			merged = append(merged, keys)
+			united = append(united, keys)
 		}
 	}
-	return merged, nil
+	return united, nil
 }

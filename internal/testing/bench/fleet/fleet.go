@@ -18,7 +18,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
 )
 
-// Fleet runs each phase on all generators at once and merges the results.
+// Fleet runs each phase on all generators at once and accumulates the results.
 type Fleet struct {
 	generators []*rpc.Client
 	// running counts the generators that the fleet started itself.
@@ -37,8 +37,8 @@ func callGenerator(ctx context.Context, client *rpc.Client, method string, argum
 	}
 }
 
-// callAll calls every generator and folds the results with merge, if not nil.
-func callAll[Result any](ctx context.Context, f *Fleet, method string, argument any, merge func(total, other *Result)) (Result, error) {
+// callAll calls every generator and folds the results with accumulate, if not nil.
+func callAll[Result any](ctx context.Context, f *Fleet, method string, argument any, accumulate func(total, other *Result)) (Result, error) {
 	results := make([]Result, len(f.generators))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, client := range f.generators {
@@ -52,8 +52,8 @@ func callAll[Result any](ctx context.Context, f *Fleet, method string, argument 
 	if err := group.Wait(); err != nil {
 		return *new(Result), err
 	}
-	for index := 1; index < len(results) && merge != nil; index++ {
-		merge(&results[0], &results[index])
+	for index := 1; index < len(results) && accumulate != nil; index++ {
+		accumulate(&results[0], &results[index])
 	}
 	return results[0], nil
 }
@@ -77,12 +77,12 @@ func (f *Fleet) RunTrial(ctx context.Context, trial generator.Trial) (generator.
 
 // TakeProgress returns what has happened since its previous call.
 func (f *Fleet) TakeProgress(ctx context.Context) (measure.Progress, error) {
-	return callAll(ctx, f, "TakeProgress", Empty{}, (*measure.Progress).Merge)
+	return callAll(ctx, f, "TakeProgress", Empty{}, (*measure.Progress).Accumulate)
 }
 
 // SummarizeTrial returns the results of the latest trial.
 func (f *Fleet) SummarizeTrial(ctx context.Context, grouping measure.Grouping) (measure.Summary, error) {
-	return callAll(ctx, f, "SummarizeTrial", grouping, (*measure.Summary).Merge)
+	return callAll(ctx, f, "SummarizeTrial", grouping, (*measure.Summary).Accumulate)
 }
 
 // SendAgingWrites returns when all writes of step are acknowledged.
@@ -93,7 +93,7 @@ func (f *Fleet) SendAgingWrites(ctx context.Context, step generator.AgingStep) e
 
 // VerifyMeters scans and checks the rows of meters.
 func (f *Fleet) VerifyMeters(ctx context.Context, meters []dataset.MeterRange) (generator.Verification, error) {
-	return callAll(ctx, f, "VerifyMeters", meters, (*generator.Verification).Merge)
+	return callAll(ctx, f, "VerifyMeters", meters, (*generator.Verification).Accumulate)
 }
 
 // FinishBenchmark lets the generators exit successfully when the fleet closes.

@@ -56,8 +56,8 @@ func (w *worker) beginRead() [][]byte {
 	return r.qualifiers
 }
 
-// noteViolation keeps the first violation of the request.
-func (w *worker) noteViolation(err error) {
+// recordViolation keeps the first violation of the request.
+func (w *worker) recordViolation(err error) {
 	if err != nil && w.outcome.Violation == nil {
 		w.outcome.Violation = err
 	}
@@ -103,11 +103,11 @@ func (w *worker) checkGetRow(key []byte, cells []driver.Cell) {
 	w.outcome.RowCount++
 	offset := slices.IndexFunc(r.keys[r.checkedCount:], func(requested []byte) bool { return bytes.Equal(requested, key) })
 	if offset < 0 || r.rows[r.checkedCount+offset] == neverWritten {
-		w.noteViolation(fmt.Errorf("key %q was not requested, was repeated or never existed: %w", key, oracle.ErrUnexpectedRow))
+		w.recordViolation(fmt.Errorf("key %q was not requested, was repeated or never existed: %w", key, oracle.ErrUnexpectedRow))
 		return
 	}
 	w.checkAbsentRows(r.checkedCount + offset)
-	w.noteViolation(r.checker.CheckRow(r.rows[r.checkedCount], cells))
+	w.recordViolation(r.checker.CheckRow(r.rows[r.checkedCount], cells))
 	r.checkedCount++
 }
 
@@ -115,7 +115,7 @@ func (w *worker) checkGetRow(key []byte, cells []driver.Cell) {
 func (w *worker) checkAbsentRows(end int) {
 	for r := &w.reader; r.checkedCount < end; r.checkedCount++ {
 		if row := r.rows[r.checkedCount]; row != neverWritten {
-			w.noteViolation(r.checker.CheckAbsent(row))
+			w.recordViolation(r.checker.CheckAbsent(row))
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (w *worker) sendScan(ctx context.Context, scan driver.Scan) error {
 func (w *worker) checkScanRow(key []byte, cells []driver.Cell) {
 	r := &w.reader
 	w.outcome.RowCount++
-	w.noteViolation(r.scanChecker.CheckNext(key, cells))
+	w.recordViolation(r.scanChecker.CheckNext(key, cells))
 	if w.outcome.RowCount%rowsPerYield == 0 {
 		w.yieldThread()
 	}

@@ -19,10 +19,10 @@ type Verification struct {
 	Violations measure.Errors
 }
 
-// Merge adds the result of another part of the table.
-func (v *Verification) Merge(other *Verification) {
+// Accumulate adds the result of another part of the table.
+func (v *Verification) Accumulate(other *Verification) {
 	v.RowCount += other.RowCount
-	v.Violations.Merge(other.Violations)
+	v.Violations.Accumulate(other.Violations)
 }
 
 // VerifyRows scans the generator's share of meters and compares every row with what
@@ -42,7 +42,7 @@ func (g *Generator) VerifyRows(ctx context.Context, meters []dataset.MeterRange)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		total.Merge(&result)
+		total.Accumulate(&result)
 		return nil
 	})
 	return total, err

@@ -116,7 +116,7 @@ func (w *worker) finishRequest(err error) {
 			w.oracle.Acknowledge(w.write)
 		}
 	case operationType == workload.Scan || operationType == workload.GetLatest:
-		w.noteViolation(w.reader.scanChecker.CheckEnd())
+		w.recordViolation(w.reader.scanChecker.CheckEnd())
 	default:
 		w.checkAbsentRows(len(w.reader.keys))
 	}

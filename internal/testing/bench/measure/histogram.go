@@ -8,7 +8,7 @@ import (
 )
 
 // Histogram counts latencies by the upper bound of their bucket, in
-// microseconds. Buckets are under 1% wide. It is the sparse, mergeable form of
+// microseconds. Buckets are under 1% wide. It is the sparse, additive form of
 // an HDR histogram.
 type Histogram map[int64]int64
 
@@ -46,8 +46,8 @@ func (d denseHistogram) exportHistogram() Histogram {
 	return sparse
 }
 
-// Merge adds the counts of other.
-func (h *Histogram) Merge(other Histogram) {
+// Accumulate adds the counts of other.
+func (h *Histogram) Accumulate(other Histogram) {
 	if *h == nil {
 		*h = Histogram{}
 	}

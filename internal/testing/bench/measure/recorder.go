@@ -101,8 +101,8 @@ func (e *Errors) Add(operationName string, err error) {
 	}
 }
 
-// Merge adds the errors of other.
-func (e *Errors) Merge(other Errors) {
+// Accumulate adds the errors of other.
+func (e *Errors) Accumulate(other Errors) {
 	e.Count += other.Count
 	e.Examples = append(e.Examples, other.Examples[:min(len(other.Examples), maxExampleCount-len(e.Examples))]...)
 }
@@ -161,11 +161,11 @@ type Progress struct {
 	FailedCount, WrongCount int64
 }
 
-// Merge adds the progress of another generator.
-func (p *Progress) Merge(other *Progress) {
+// Accumulate adds the progress of another generator.
+func (p *Progress) Accumulate(other *Progress) {
 	p.ReadCount += other.ReadCount
 	p.WriteCount += other.WriteCount
-	p.ReadLatency.Merge(other.ReadLatency)
+	p.ReadLatency.Accumulate(other.ReadLatency)
 	p.FailedCount += other.FailedCount
 	p.WrongCount += other.WrongCount
 }

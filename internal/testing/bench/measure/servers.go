@@ -16,11 +16,11 @@ type Owner struct {
 // ServerSummary holds the calm latencies of the single-row requests to one server.
 type ServerSummary struct{ Reads, Echoes, Writes Histogram }
 
-// Merge adds the latencies of other.
-func (s *ServerSummary) Merge(other *ServerSummary) {
-	s.Reads.Merge(other.Reads)
-	s.Echoes.Merge(other.Echoes)
-	s.Writes.Merge(other.Writes)
+// Accumulate adds the latencies of other.
+func (s *ServerSummary) Accumulate(other *ServerSummary) {
+	s.Reads.Accumulate(other.Reads)
+	s.Echoes.Accumulate(other.Echoes)
+	s.Writes.Accumulate(other.Writes)
 }
 
 func (r *Recorder) summarizeServers(grouping Grouping) map[string]*ServerSummary {

@@ -35,7 +35,7 @@ func isCalm(windows []Window, at time.Duration) bool {
 	return at >= 0 && !slices.ContainsFunc(windows, func(w Window) bool { return w.IsDisruption && w.Start <= at && at < w.End })
 }
 
-// Summary is the result of one trial, for one generator or merged over all.
+// Summary is the result of one trial, for one generator or accumulated over all.
 type Summary struct {
 	Operations []OperationSummary
 	Windows    []WindowSummary
@@ -81,7 +81,7 @@ func (r *Recorder) Summarize(grouping Grouping) Summary {
 		log := &r.logs[index]
 		summary.Operations = append(summary.Operations, log.summarizeSamples(r.duration, windows))
 		for windowIndex := range windows {
-			summary.Windows[windowIndex].mergeSummary(log.summarizeWindow(&windows[windowIndex]))
+			summary.Windows[windowIndex].addSummary(log.summarizeWindow(&windows[windowIndex]))
 		}
 	}
 	return summary
@@ -117,7 +117,7 @@ func (l *operationLog) summarizeSamples(duration time.Duration, windows []Window
 	summary.Calm = calm.exportHistogram()
 	for index, second := range seconds {
 		summary.Seconds[index].Latency = second.exportHistogram()
-		summary.All.Merge(summary.Seconds[index].Latency)
+		summary.All.Accumulate(summary.Seconds[index].Latency)
 	}
 	return summary
 }
@@ -154,41 +154,41 @@ func (l *operationLog) summarizeWindow(window *Window) WindowSummary {
 	}
 }
 
-// Merge adds the summary of another generator in the same trial.
-func (s *Summary) Merge(other *Summary) {
+// Accumulate adds the summary of another generator in the same trial.
+func (s *Summary) Accumulate(other *Summary) {
 	for index := range s.Operations {
-		s.Operations[index].mergeSummary(&other.Operations[index])
+		s.Operations[index].addSummary(&other.Operations[index])
 	}
 	for index := range s.Windows {
-		s.Windows[index].mergeSummary(other.Windows[index])
+		s.Windows[index].addSummary(other.Windows[index])
 	}
 	for name, server := range s.Servers {
-		server.Merge(other.Servers[name])
+		server.Accumulate(other.Servers[name])
 	}
-	s.Lag.Merge(other.Lag)
-	s.Failures.Merge(other.Failures)
-	s.Violations.Merge(other.Violations)
+	s.Lag.Accumulate(other.Lag)
+	s.Failures.Accumulate(other.Failures)
+	s.Violations.Accumulate(other.Violations)
 }
 
-func (s *OperationSummary) mergeSummary(other *OperationSummary) {
+func (s *OperationSummary) addSummary(other *OperationSummary) {
 	s.ScheduledCount += other.ScheduledCount
 	s.FailedCount += other.FailedCount
 	s.SlowCount += other.SlowCount
 	s.WrongCount += other.WrongCount
 	s.RowCount += other.RowCount
-	s.All.Merge(other.All)
-	s.Calm.Merge(other.Calm)
+	s.All.Accumulate(other.All)
+	s.Calm.Accumulate(other.Calm)
 	for index := range s.Seconds {
 		s.Seconds[index].CompletedCount += other.Seconds[index].CompletedCount
-		s.Seconds[index].Latency.Merge(other.Seconds[index].Latency)
+		s.Seconds[index].Latency.Accumulate(other.Seconds[index].Latency)
 	}
 }
 
-func (s *WindowSummary) mergeSummary(other WindowSummary) {
+func (s *WindowSummary) addSummary(other WindowSummary) {
 	s.MaxReadLatency = max(s.MaxReadLatency, other.MaxReadLatency)
 	s.MaxAffectedReadLatency = max(s.MaxAffectedReadLatency, other.MaxAffectedReadLatency)
 	s.MaxWriteLatency = max(s.MaxWriteLatency, other.MaxWriteLatency)
-	s.UnaffectedReads.Merge(other.UnaffectedReads)
+	s.UnaffectedReads.Accumulate(other.UnaffectedReads)
 	s.AffectedSlowReadCount += other.AffectedSlowReadCount
 	s.AffectedReadCount += other.AffectedReadCount
 }

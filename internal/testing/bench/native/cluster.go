@@ -48,14 +48,14 @@ func Attach(ctx context.Context, target Target) (*Cluster, error) {
 		return nil, fmt.Errorf("connect to %v: %w", target.Seeds, err)
 	}
 	c := &Cluster{target: target, admin: admin, initialSettings: status.Settings, addresses: map[string]string{}}
-	c.rememberAddresses(status)
+	c.cacheAddresses(status)
 	return c, nil
 }
 
 // GetTarget returns how to reach the cluster.
 func (c *Cluster) GetTarget() Target { return c.target }
 
-func (c *Cluster) rememberAddresses(status client.Status) {
+func (c *Cluster) cacheAddresses(status client.Status) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, server := range status.Servers {
@@ -129,7 +129,7 @@ func (c *Cluster) GetStatus(ctx context.Context) (driver.Status, error) {
 	if err != nil {
 		return driver.Status{}, err
 	}
-	c.rememberAddresses(status)
+	c.cacheAddresses(status)
 	result := driver.Status{Coordinators: []string{status.Leader}}
 	for _, coordinator := range status.Coordinators {
 		if coordinator.Name != status.Leader {

@@ -55,11 +55,11 @@ func (m *meter) pruneVersions(horizon time.Duration, columnCount int) {
 			rowFloors.raiseToVersion(&m.versions[end], horizon)
 		}
 		// Once a complete first version is settled, nothing older is visible.
-		isSettled := first.counter == 0 && int(first.columns.Count) == columnCount && first.acknowledgedAt < horizon
-		if isSettled && first.reading == m.implicitCount && first.reading != dataset.Status {
+		isFinal := first.counter == 0 && int(first.columns.Count) == columnCount && first.acknowledgedAt < horizon
+		if isFinal && first.reading == m.implicitCount && first.reading != dataset.Status {
 			m.implicitCount++
 		}
-		if isSettled && end-start == 1 && first.reading < m.implicitCount {
+		if isFinal && end-start == 1 && first.reading < m.implicitCount {
 			continue
 		}
 		for index := start; index < end; index++ {

@@ -99,8 +99,8 @@ func (r *Report) addOperations(trial *Trial) {
 		if operation.IsSingleRowRead() {
 			r.ReadCount += summary.ScheduledCount
 			r.SlowReadCount += summary.SlowCount
-			allReads.Merge(summary.All)
-			calmReads.Merge(summary.Calm)
+			allReads.Accumulate(summary.All)
+			calmReads.Accumulate(summary.Calm)
 		}
 	}
 	r.Reads = Latency{allReads.GetPercentiles(), calmReads.GetPercentiles()}

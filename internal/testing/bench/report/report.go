@@ -28,11 +28,11 @@ type Report struct {
 	FailedCount   int64 `json:"failed_count"`
 	ReadCount     int64 `json:"read_count"`
 	SlowReadCount int64 `json:"slow_read_count"`
-	// Reads merges the single-row read operations.
+	// Reads accumulates the single-row read operations.
 	Reads      Latency               `json:"reads"`
 	Operations map[string]*Operation `json:"operations"`
 	Faults     []Fault               `json:"faults"`
-	// Calm merges the requests of all Servers.
+	// Calm accumulates the requests of all Servers.
 	Calm CalmRequests `json:"calm"`
 	// Servers is in descending order of ExcessSlowReadCount.
 	Servers []Server `json:"servers"`

@@ -52,7 +52,7 @@ func newCalmRequests(summary *measure.ServerSummary) CalmRequests {
 func (r *Report) addServers(trial *Trial) {
 	var total measure.ServerSummary
 	for name, summary := range trial.Summary.Servers {
-		total.Merge(summary)
+		total.Accumulate(summary)
 		counters := trial.History.GetIncreases(0, trial.Workload.DurationSeconds.ToDuration(), name)
 		r.Servers = append(r.Servers, Server{name, newCalmRequests(summary), counters})
 	}

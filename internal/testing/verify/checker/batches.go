@@ -59,7 +59,7 @@ func (o openSequences) skipsAcknowledgedEntry(next *step) bool {
 
 // orderStep returns the state after next, and whether a later entry of its batch
 // has preceded it.
-func (o openSequences) orderStep(next *step) (changed openSequences, isOvertaken bool) {
+func (o openSequences) orderStep(next *step) (changed openSequences, isSuperseded bool) {
 	if next.sequence == nil || next.sequence.stepCount == 1 {
 		return o, false
 	}

@@ -68,7 +68,7 @@ func CheckHistory(recorded *history.History, options Options) Result {
 		}
 		switch operation.Kind {
 		case history.KindScan:
-			if problem := findScanDisorder(operation); problem != "" {
+			if problem := findScanOrderViolation(operation); problem != "" {
 				report(PromiseScan, operation, problem)
 			}
 		case history.KindGet, history.KindMutate:
@@ -94,9 +94,9 @@ func findPartialRow(operation *history.Operation) string {
 	return ""
 }
 
-// findScanDisorder describes a scan's first row that is out of order, repeated,
+// findScanOrderViolation describes a scan's first row that is out of order, repeated,
 // out of range or beyond the limit.
-func findScanDisorder(scan *history.Operation) string {
+func findScanOrderViolation(scan *history.Operation) string {
 	if scan.Range.Limit > 0 && len(scan.Rows) > scan.Range.Limit {
 		return fmt.Sprintf("got %d rows, expected at most %d", len(scan.Rows), scan.Range.Limit)
 	}

@@ -52,9 +52,9 @@ func (s rowState) applyStep(next *step) (isValid bool, changed rowState) {
 	case s.sequences.skipsAcknowledgedEntry(next):
 		return false, s
 	}
-	isUnknown, isOvertaken := next.operation.Outcome == history.OutcomeUnknown, false
-	s.sequences, isOvertaken = s.sequences.orderStep(next)
-	if isOvertaken { // This order stands for a write that never applied.
+	isUnknown, isSuperseded := next.operation.Outcome == history.OutcomeUnknown, false
+	s.sequences, isSuperseded = s.sequences.orderStep(next)
+	if isSuperseded { // This order stands for a write that never applied.
 		return isUnknown, s
 	}
 	row, result := s.row.ApplyMutation(next.mutation)

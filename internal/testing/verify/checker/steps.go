@@ -96,7 +96,7 @@ func (r rowSteps) addWrite(key string, operation *history.Operation, mutation hi
 // key that the scan passed without delivering it. So a skipped row and a scan
 // that ends early are both steps that no order explains.
 func (r rowSteps) addScan(allKeys []string, scan *history.Operation) {
-	if findScanDisorder(scan) != "" {
+	if findScanOrderViolation(scan) != "" {
 		return
 	}
 	keys := selectKeys(allKeys, scan.Range)

@@ -35,24 +35,24 @@ const (
 	maxUnknownCount = 5
 )
 
-// stockRetryCodes are those after which Google's Go client repeats a read or an
+// googleRetryCodes are those after which Google's Go client repeats a read or an
 // unconditional write by default.
-var stockRetryCodes = []codes.Code{codes.Unavailable, codes.Aborted, codes.DeadlineExceeded}
+var googleRetryCodes = []codes.Code{codes.Unavailable, codes.Aborted, codes.DeadlineExceeded}
 
 // bigtableCaller calls one address after another. It trusts the statuses, so that
 // the history checks them: a write that a server answers with Unavailable is
 // recorded as not applied.
 type bigtableCaller struct {
-	// hasStockRetries selects the behavior of Google's Go client: no tokens, no
+	// usesGoogleRetries selects the behavior of Google's Go client: no tokens, no
 	// timeout for an attempt, and a resend even if the write may have applied.
-	hasStockRetries bool
-	connections     []*grpc.ClientConn
+	usesGoogleRetries bool
+	connections       []*grpc.ClientConn
 	// connectionIndex advances after a failure.
 	connectionIndex atomic.Uint32
 }
 
-func dialBigtable(config client.Config, addresses []string, hasStockRetries bool) (*bigtableCaller, error) {
-	c := &bigtableCaller{hasStockRetries: hasStockRetries}
+func dialBigtable(config client.Config, addresses []string, usesGoogleRetries bool) (*bigtableCaller, error) {
+	c := &bigtableCaller{usesGoogleRetries: usesGoogleRetries}
 	c.connectionIndex.Store(mathrand.Uint32())
 	security := insecure.NewCredentials()
 	if config.TLS != nil {
@@ -79,7 +79,7 @@ func (c *bigtableCaller) closeConnections() (err error) {
 
 // issueToken gives half of the tokens a start time.
 func (c *bigtableCaller) issueToken() *bigtablepb.Idempotency {
-	if c.hasStockRetries {
+	if c.usesGoogleRetries {
 		return nil
 	}
 	token := &bigtablepb.Idempotency{Token: []byte(rand.Text())}
@@ -97,14 +97,14 @@ func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempote
 	for unknownCount := 0; ; {
 		mayHaveApplied, err := c.makeAttempt(ctx, attempt)
 		failure, isStatus := status.FromError(err)
-		mayRetry, isUnknown := slices.Contains(stockRetryCodes, failure.Code()), isWrite && mayHaveApplied
+		mayRetry, isUnknown := slices.Contains(googleRetryCodes, failure.Code()), isWrite && mayHaveApplied
 		if err == nil || !isStatus || !isUnknown && !mayRetry && failure.Code() != codes.Canceled {
 			return err
 		}
 		if isUnknown {
 			unknownCount++
 		}
-		if c.hasStockRetries {
+		if c.usesGoogleRetries {
 			mayRetry = mayRetry && isIdempotent
 		} else {
 			mayRetry = unknownCount == 0 || isIdempotent && unknownCount < maxUnknownCount
@@ -120,7 +120,7 @@ func (c *bigtableCaller) repeatAttempts(ctx context.Context, isWrite, isIdempote
 }
 
 func (c *bigtableCaller) makeAttempt(ctx context.Context, attempt attemptFunc) (mayHaveApplied bool, err error) {
-	if !c.hasStockRetries {
+	if !c.usesGoogleRetries {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()

@@ -9,9 +9,9 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
-// handleListCustody may answer from an outdated mirror, which only delays a repair.
-func (c *Coordinator) handleListCustody(_ context.Context, request *pb.ListCustodyRequest) (*pb.ListCustodyResponse, error) {
-	response := &pb.ListCustodyResponse{Revisions: map[uint64]int64{}}
+// handleListRepairParts may answer from an outdated mirror, which only delays a repair.
+func (c *Coordinator) handleListRepairParts(_ context.Context, request *pb.ListRepairPartsRequest) (*pb.ListRepairPartsResponse, error) {
+	response := &pb.ListRepairPartsResponse{Revisions: map[uint64]int64{}}
 	c.tracker.viewCluster(func(c clusterView) {
 		if len(c.Parts) == 0 {
 			return
@@ -23,7 +23,7 @@ func (c *Coordinator) handleListCustody(_ context.Context, request *pb.ListCusto
 			}
 		}
 		for partID, part := range c.Parts {
-			if len(part.Manifest.Files) > 0 && selectCustodian(part, eligibleIDs) == request.ServerId {
+			if len(part.Manifest.Files) > 0 && selectRepairServer(part, eligibleIDs) == request.ServerId {
 				response.Revisions[partID] = part.Revision
 			}
 		}
@@ -31,9 +31,9 @@ func (c *Coordinator) handleListCustody(_ context.Context, request *pb.ListCusto
 	return response, nil
 }
 
-// selectCustodian returns the server that repairs part, or zero. It is one of the sorted
+// selectRepairServer returns the server that repairs part, or zero. It is one of the sorted
 // eligibleIDs, and if possible one that has the files.
-func selectCustodian(part metastore.SnapshotPart, eligibleIDs []uint64) uint64 {
+func selectRepairServer(part metastore.SnapshotPart, eligibleIDs []uint64) uint64 {
 	choices := make([]uint64, 0, placement.ReplicaCount)
 	for _, serverID := range part.Manifest.ReplicaServerIds {
 		if _, isEligible := slices.BinarySearch(eligibleIDs, serverID); isEligible {
