@@ -35,7 +35,7 @@ type frameReader struct {
 	handler frameHandler
 	// If waitForTurn is not nil, a read is limited to turnBytes beyond the incomplete frame.
 	// It follows each readiness event, and with hasBacklog each full read that completed a frame.
-	waitForTurn func(hasBacklog bool) (hasWaited bool)
+	waitForTurn func(expectedBytes int, hasBacklog bool) (hasWaited bool)
 	// setDeadline is nil, or sets the read deadline that enforces stallTimeout.
 	setDeadline func(time.Time) error
 
@@ -45,7 +45,8 @@ type frameReader struct {
 	// dueBytes are expected before the read deadline. Zero means that there is none.
 	dueBytes int
 	// hasWaited is the result of a waitForTurn that no read has followed yet.
-	hasWaited bool
+	hasWaited     bool
+	lastReadBytes int
 }
 
 // readFrames passes frames to the handler until conn or the handler fails.
@@ -64,7 +65,7 @@ func (r *frameReader) readFrames(conn net.Conn) error {
 			return nonBlocking.WatchReadable(readAvailable)
 		}
 		return nonBlocking.WatchReadable(func() error {
-			r.hasWaited = r.waitForTurn(false)
+			r.hasWaited = r.waitForTurn(r.lastReadBytes, false)
 			return readAvailable()
 		})
 	}
@@ -99,7 +100,7 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 	}
 	r.hasWaited = false
 	if byteCount > 0 {
-		b.data = b.data[:len(b.data)+byteCount]
+		b.data, r.lastReadBytes = b.data[:len(b.data)+byteCount], byteCount
 		isFullRead, bufferedBytes := byteCount == len(space), len(b.data)
 		var parseErr error
 		b.data, r.missingBytes, parseErr = parseFrames(b.data, r.handler)
@@ -109,7 +110,7 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 		}
 		hasHandledFrame := len(b.data) < bufferedBytes
 		if r.waitForTurn != nil && isFullRead && hasHandledFrame {
-			r.waitForTurn(true)
+			r.waitForTurn(byteCount, true)
 			r.handler.finishBatch() // What follows may block.
 		}
 		r.growForFrame(b)

@@ -162,11 +162,11 @@ func (c *serverConn) flushOutsideBatch() {
 // waitForTurn reports whether it has waited, and then the caller must call finishBatch.
 // That flushes the detached replies that arrived meanwhile. The log delivers all of those
 // on one goroutine, which a system call for each would overload.
-func (c *serverConn) waitForTurn(hasBacklog bool) (hasWaited bool) {
+func (c *serverConn) waitForTurn(expectedBytes int, hasBacklog bool) (hasWaited bool) {
 	if !hasBacklog && !c.server.turns.shouldYield() {
 		return false
 	}
 	c.isInBatch.Store(true)
-	c.server.turns.waitForTurn()
+	c.server.turns.waitForTurn(expectedBytes)
 	return true
 }

@@ -68,7 +68,7 @@ func (resumedConn) TryWrite(data []byte) (byteCount int, done bool) { return len
 func TestManyConnectionsWithOneRequestEachLetOtherGoroutinesRun(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		const connectionCount, hopCount = 5000, 20
+		const connectionCount, hopCount = 10_000, 8
 		server := NewFairServer(slog.New(slog.DiscardHandler), admission.NewBudget(defaultBudgetBytes))
 		var handledCount atomic.Int64
 		server.Handle(methodCustom, func(call *Call) {
