@@ -26,3 +26,21 @@ func TestSlowCallOnABusyConnectionIsNotSentAgain(t *testing.T) {
 		require.Zero(t, table.client.GetCounters().RetryCount)
 	})
 }
+
+func TestServerWithALongBacklogIsNotRedialedByEveryRequest(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		requireValue(t, table, "a", "")
+		cluster.setIntercept(func(_ uint64, _ rpc.Method, serve func() ([]byte, error)) ([]byte, error) {
+			time.Sleep(firstReplyTimeout * 5 / 2)
+			return serve()
+		})
+		results := make(chan error, 60)
+		for range cap(results) {
+			table.StartGet(t.Context(), []byte("a"), nil, func(_ Row, err error) { results <- err })
+			time.Sleep(time.Second)
+		}
+		for range cap(results) {
+			require.NoError(t, <-results)
+		}
+	})
+}

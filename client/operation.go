@@ -21,6 +21,9 @@ const (
 	// firstReplyTimeout is the silence after which a connection is replaced. It
 	// doubles each time, so that a large request on a slow link completes.
 	firstReplyTimeout = 5 * time.Second
+	// minReplacementInterval separates two such replacements. If the first has not helped,
+	// the server is slow, and a new connection would only lose its position in the backlog.
+	minReplacementInterval = 20 * time.Second
 	// minBacklogBackoff is half of the least backlog at which a request is not sent.
 	minBacklogBackoff = 500 * time.Millisecond
 )
@@ -170,14 +173,14 @@ func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, des
 		case <-o.ctx.Done():
 			return current.abandonRequest(connection, o.ctx.Err())
 		case <-current.timer.C:
-			if latestReadCount := connection.GetReadCount(); latestReadCount != readCount {
+			if latestReadCount := connection.GetReadCount(); latestReadCount != readCount || router.wasReplacedRecently(connection) {
 				// The connection is busy, not silent. Replacing it would repeat all its calls.
 				readCount = latestReadCount
 				current.timer.Reset(firstReplyTimeout)
 				continue
 			}
 			o.replyTimeoutCount++
-			defer connection.Disconnect()
+			defer router.replaceConnection(connection)
 			return current.abandonRequest(connection, errSilent)
 		case <-cache.replaced:
 		}
