@@ -127,7 +127,8 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 			continue
 		}
 		var err error
-		if entry.route, err = b.findRoute(clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey}); err != nil {
+		entry.route, err = b.findRoute(clientrpc.Target{Key: entry.key, Before: entry.isBeforeKey})
+		if err != nil {
 			return frames, err
 		}
 		if err := entry.write.checkTarget(entry.route.target); err != nil {

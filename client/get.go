@@ -16,7 +16,8 @@ func (t *Table) Get(ctx context.Context, key []byte, selection *Selection) (Row,
 
 // GetInto is Get without allocation. The row is valid until buffer's next use.
 func (t *Table) GetInto(ctx context.Context, key []byte, selection *Selection, buffer *Buffer) (result Row, err error) {
-	if _, err = t.sendGet(ctx, rpc.MethodGet, key, selection, buffer); err == nil {
+	_, err = t.sendGet(ctx, rpc.MethodGet, key, selection, buffer)
+	if err == nil {
 		result, err = buffer.decodeFirstRow(buffer.reply, t.admitRow)
 	}
 	return result, t.wrapError("get row", key, err)

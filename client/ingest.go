@@ -47,7 +47,8 @@ func (t *Table) Ingest(ctx context.Context, run SortedRun) error {
 	i := ingestion{table: t, ctx: ctx, run: run, limitBytes: maxUploadBytes}
 	err := i.sendRun()
 	for errors.Is(err, errUploadAborted) {
-		if err = i.prepareRepeat(err); err != nil {
+		err = i.prepareRepeat(err)
+		if err != nil {
 			break
 		}
 		err = i.sendRun()

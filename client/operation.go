@@ -79,7 +79,8 @@ func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target client
 	current := t.client.acquireCall()
 	defer t.client.releaseCall(current)
 	current.reply = buffer
-	if destination, err = o.sendUntilAnswered(current, method, target, write, encode); err != nil {
+	destination, err = o.sendUntilAnswered(current, method, target, write, encode)
+	if err != nil {
 		return nil, destination, write.markOutcome(err)
 	}
 	return current.reply, destination, nil
@@ -89,15 +90,18 @@ func (o *operation) sendUntilAnswered(current *call, method rpc.Method, target c
 	encode func(request []byte, target clientrpc.Target) []byte,
 ) (destination route, err error) {
 	for err == nil {
-		if destination, err = o.findRoute(target); err != nil {
+		destination, err = o.findRoute(target)
+		if err != nil {
 			break
 		}
-		if err = write.checkTarget(destination.target); err != nil {
+		err = write.checkTarget(destination.target)
+		if err != nil {
 			break
 		}
 		current.request = encode(current.request[:0], destination.target)
 		current.sendRequest(destination.server.connection, method)
-		if err = o.awaitReply(current, &destination); err == nil {
+		err = o.awaitReply(current, &destination)
+		if err == nil {
 			break
 		}
 		err = o.prepareRetry(&destination, write, err)

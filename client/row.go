@@ -82,7 +82,8 @@ func (b *Buffer) decodeFirstRow(page []byte, admitRow rowAdmission) (Row, error)
 	}
 	var err error
 	if admitRow != nil {
-		if b.cells, err = admitRow.reserveCells(&reader.Row, b.cells); err != nil {
+		b.cells, err = admitRow.reserveCells(&reader.Row, b.cells)
+		if err != nil {
 			return Row{}, err
 		}
 	}

@@ -142,7 +142,8 @@ func (p *scanPage) yieldRows(admitRow rowAdmission, yield func(Row, error) bool)
 	buffer.unpacker.Reset()
 	for reader.Reset(p.rows); err == nil && p.maxRowCount > 0 && reader.Next(); p.maxRowCount-- {
 		if admitRow != nil {
-			if buffer.cells, err = admitRow.reserveCells(&reader.Row, buffer.cells); err != nil {
+			buffer.cells, err = admitRow.reserveCells(&reader.Row, buffer.cells)
+			if err != nil {
 				break
 			}
 		}
@@ -154,7 +155,8 @@ func (p *scanPage) yieldRows(admitRow rowAdmission, yield func(Row, error) bool)
 	if err == nil && p.trailer.RowCount == 0 && !p.isLast && p.onEmptyPage != nil {
 		err = p.onEmptyPage(p.trailer.ResumeKey)
 	}
-	if err = cmp.Or(err, reader.Err()); err != nil {
+	err = cmp.Or(err, reader.Err())
+	if err != nil {
 		yield(Row{}, err)
 	}
 	return err == nil

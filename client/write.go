@@ -43,7 +43,8 @@ func (m *Mutation) newWriteState() writeState {
 func (t *Table) decodeResult(key, reply []byte, err error) (Result, error) {
 	var result row.Result
 	if err == nil {
-		if _, err = result.Decode(reply); err != nil {
+		_, err = result.Decode(reply)
+		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 	}

@@ -51,7 +51,8 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 		return err
 	}
 	snapshot.Id = resolved.SnapshotId
-	if snapshot.FirstPartId, err = a.store.AllocateRegionIDs(ctx, int(begin.PartCount)); err != nil {
+	snapshot.FirstPartId, err = a.store.AllocateRegionIDs(ctx, int(begin.PartCount))
+	if err != nil {
 		return err
 	}
 	return a.storeSnapshot(ctx, request, snapshot)

@@ -91,10 +91,12 @@ func (a *admin) claimTableName(ctx context.Context, definition *pb.Table, region
 	})
 	switch {
 	case table.Table == nil:
-		if definition.FirstRegionId, err = a.store.AllocateRegionIDs(ctx, regionCount); err != nil {
+		definition.FirstRegionId, err = a.store.AllocateRegionIDs(ctx, regionCount)
+		if err != nil {
 			return table, err
 		}
-		if _, err = a.store.CreateTable(ctx, definition); err != nil && !errors.Is(err, metastore.ErrAlreadyExists) {
+		_, err = a.store.CreateTable(ctx, definition)
+		if err != nil && !errors.Is(err, metastore.ErrAlreadyExists) {
 			return table, err
 		}
 		return table, errRepeat

@@ -136,7 +136,10 @@ func (x *index) setRegion(region metastore.Region, isPresent bool) {
 	schema := schemaID{route.TableId, region.Manifest.Schema.GetVersion()}
 	if isPresent {
 		x.schemaCounts[schema]++
-	} else if x.schemaCounts[schema]--; x.schemaCounts[schema] == 0 {
+		return
+	}
+	x.schemaCounts[schema]--
+	if x.schemaCounts[schema] == 0 {
 		delete(x.schemaCounts, schema)
 	}
 }

@@ -101,7 +101,10 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 		isNamed[family.Name] = true
 		if index >= 0 {
 			schema.Families[index] = family
-		} else if schema.Families = append(schema.Families, family); len(schema.Families) > maxFamilyCount {
+			continue
+		}
+		schema.Families = append(schema.Families, family)
+		if len(schema.Families) > maxFamilyCount {
 			return rpc.Errorf(rpc.CodeInvalid, "table %q would exceed the limit of %d families", table.Name, maxFamilyCount)
 		}
 	}

@@ -122,7 +122,8 @@ func callServer[Request, Response any](ctx context.Context, t *term, incarnation
 	}
 	ctx, cancel := syncutil.LinkContexts(ctx, unfenced)
 	defer cancel()
-	if response, err = call(ctx, t.pool.GetClient(server.PeerAddress), request); err != nil {
+	response, err = call(ctx, t.pool.GetClient(server.PeerAddress), request)
+	if err != nil {
 		return response, rpc.Errorf(rpc.GetCode(err), "%s: %v", server.Name, err)
 	}
 	return response, nil

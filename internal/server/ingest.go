@@ -117,7 +117,8 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 	started := &upload{ingestion: ingestion, steps: make(chan *uploadStep), ended: make(chan struct{})}
 	s.uploads.Store(key, started)
 	begin.sendReply(clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: key.id, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey})
-	if err = ingestion.AddRows(started); err == nil {
+	err = ingestion.AddRows(started)
+	if err == nil {
 		err = ingestion.Commit(started.current.ID, started.current.DeletedRanges)
 	}
 	ingestion.Release()
@@ -162,7 +163,8 @@ func (u *upload) PeekKey() (_ []byte, err error) {
 	for u.key == nil && err == nil {
 		switch {
 		case u.current != nil && len(u.current.Rows) > 0:
-			if u.key, u.current.Rows, err = clientrpc.CutIngestedKey(u.current.Rows); err != nil {
+			u.key, u.current.Rows, err = clientrpc.CutIngestedKey(u.current.Rows)
+			if err != nil {
 				return nil, fmt.Errorf("%w: %w", err, row.ErrInvalid)
 			}
 		case u.current != nil && u.current.Step == clientrpc.IngestCommit:
@@ -176,7 +178,8 @@ func (u *upload) PeekKey() (_ []byte, err error) {
 
 func (u *upload) ReadMutation() (_ *row.Mutation, err error) {
 	u.key = nil
-	if u.current.Rows, err = u.mutation.Decode(u.current.Rows); err != nil {
+	u.current.Rows, err = u.mutation.Decode(u.current.Rows)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, row.ErrInvalid)
 	}
 	return &u.mutation, nil

@@ -193,7 +193,8 @@ func (s *Server) GetMinProcessorCount() int {
 
 // beginBurst raises GetMinProcessorCount until endBurst is called.
 func (s *Server) beginBurst() (endBurst func()) {
-	if s.burstCount.Add(1) == 1 {
+	burstCount := s.burstCount.Add(1)
+	if burstCount == 1 {
 		processors.RequestUpdate()
 	}
 	return func() { s.burstCount.Add(-1) }

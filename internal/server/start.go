@@ -139,7 +139,8 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 	}
 	record := proto.CloneOf(s.config.Record)
 	record.ProcessId = s.processID
-	if record, err = s.metastore.RegisterServer(ctx, record); err != nil {
+	record, err = s.metastore.RegisterServer(ctx, record)
+	if err != nil {
 		return nil, err
 	}
 	s.serverID, s.clusterID = record.Id, clusterID

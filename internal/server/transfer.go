@@ -131,7 +131,8 @@ func (s *transferService) handleStep(call *rpc.Call) {
 }
 
 func (t *transfer) sendReply(reply *pb.TransferReply) (err error) {
-	if t.encodedReply, err = (proto.MarshalOptions{}).MarshalAppend(t.encodedReply[:0], reply); err != nil {
+	t.encodedReply, err = (proto.MarshalOptions{}).MarshalAppend(t.encodedReply[:0], reply)
+	if err != nil {
 		return err
 	}
 	t.current.responder.Reply(t.encodedReply)
@@ -178,7 +179,8 @@ func (r *stepReader) Read(buffer []byte) (byteCount int, err error) {
 		}
 		r.unreadBytes = int(min(r.unannouncedBytes, maxTransferStepBytes))
 		r.unannouncedBytes -= int64(r.unreadBytes)
-		if r.data, err = r.transfer.awaitStep(r.unreadBytes, nil); err != nil {
+		r.data, err = r.transfer.awaitStep(r.unreadBytes, nil)
+		if err != nil {
 			return 0, err
 		}
 	}

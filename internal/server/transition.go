@@ -88,7 +88,8 @@ func (s *Server) splitRegion(ctx context.Context, request *pb.SplitRegionRequest
 	return s.runTransition([]*pb.RegionTarget{request.Region}, func(regions []*ownedRegion) (err error) {
 		parent, key := regions[0], request.SplitKey
 		if len(key) == 0 {
-			if key, err = parent.FindSplitKey(request.ByLoad); err != nil {
+			key, err = parent.FindSplitKey(request.ByLoad)
+			if err != nil {
 				return translateError(err)
 			}
 		}

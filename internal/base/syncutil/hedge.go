@@ -13,7 +13,8 @@ func CallHedged[Result any](ctx context.Context, delay time.Duration, primary, h
 	hedgeErr := make(chan error, 1)
 	timer := time.AfterFunc(delay, func() {
 		var err error
-		if hedgeResult, err = hedge(ctx); err == nil {
+		hedgeResult, err = hedge(ctx)
+		if err == nil {
 			cancel()
 		}
 		hedgeErr <- err

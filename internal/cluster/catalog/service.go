@@ -106,7 +106,8 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 	}
 	table := snapshot.GetTableByName(request.Table)
 	if !isReady(table) || s.checkReadRight(ctx, table) != nil {
-		if snapshot, err = s.getCurrentSnapshot(ctx); err != nil {
+		snapshot, err = s.getCurrentSnapshot(ctx)
+		if err != nil {
 			return nil, err
 		}
 		table = snapshot.GetTableByName(request.Table)

@@ -48,7 +48,8 @@ func (s *Store) GetRegions(ctx context.Context, regionIDs []uint64) ([]Region, e
 }
 
 func (r *Region) setRoute(entry *Entry) (err error) {
-	if r.Route, err = decodeRecord[pb.Route](entry); err == nil {
+	r.Route, err = decodeRecord[pb.Route](entry)
+	if err == nil {
 		r.Route.Version = entry.Revision
 	}
 	return err
@@ -102,7 +103,8 @@ func (s *Store) commitOrRead(ctx context.Context, txn *Txn, keys []string) (*Txn
 	if err != nil || result.Committed {
 		return result, err
 	}
-	if result, err = CommitTxn(ctx, s.kv, &Txn{Reads: keys}); err != nil {
+	result, err = CommitTxn(ctx, s.kv, &Txn{Reads: keys})
+	if err != nil {
 		return nil, err
 	}
 	return &TxnResult{Revision: result.Revision, Entries: result.Entries}, nil

@@ -108,7 +108,8 @@ func TestEveryNewOwnerIsLiveAndAddsItsLog(t *testing.T) {
 		require.NoError(t, err)
 		requireStored(t, store, 103, merged[0])
 		// A drop leaves no operation id, so its own lost attempt shows as a conflict.
-		if _, err = store.ReplaceRegions(ctx, metastore.Replacement{Old: merged}); err != nil {
+		_, err = store.ReplaceRegions(ctx, metastore.Replacement{Old: merged})
+		if err != nil {
 			require.ErrorIs(t, err, metastore.ErrConflict)
 		}
 		requireStored(t, store, 103, metastore.Region{})

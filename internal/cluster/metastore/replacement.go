@@ -68,7 +68,8 @@ func (s *Store) replaceRegions(ctx context.Context, replacement Replacement) ([]
 	}
 	revision := result.Revision
 	if !result.Committed {
-		if revision, err = replacement.resolveFailure(txn, result.Entries); err != nil {
+		revision, err = replacement.resolveFailure(txn, result.Entries)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -59,7 +59,8 @@ func (s *Store) prepareRegistration(ctx context.Context, server *pb.Server) (*pb
 	}
 	registered := proto.CloneOf(server)
 	registered.Live = true
-	if registered.Incarnation, err = s.AllocateID(ctx); err != nil {
+	registered.Incarnation, err = s.AllocateID(ctx)
+	if err != nil {
 		return nil, nil, err
 	}
 	txn := &Txn{}

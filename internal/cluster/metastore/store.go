@@ -92,7 +92,8 @@ func listRecords[Message any, Record record[Message]](ctx context.Context, kv KV
 	}
 	messages := make([]Record, len(entries))
 	for index, entry := range entries {
-		if messages[index], err = decodeRecord[Message, Record](entry); err != nil {
+		messages[index], err = decodeRecord[Message, Record](entry)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -32,7 +32,8 @@ func (s *Store) CreateTable(ctx context.Context, definition *pb.Table) (Table, e
 			return Table{}, fmt.Errorf("table %q: %w", definition.Name, ErrAlreadyExists)
 		}
 		table := proto.CloneOf(definition)
-		if table.Id, err = s.AllocateID(ctx); err != nil {
+		table.Id, err = s.AllocateID(ctx)
+		if err != nil {
 			return Table{}, err
 		}
 		key := FormatKey(tablePrefix, table.Id)

@@ -40,7 +40,8 @@ func createPage() (*os.File, *sharedPage, error) {
 	}
 	file := os.NewFile(uintptr(descriptor), name)
 	var page *sharedPage
-	if err = file.Truncate(int64(unsafe.Sizeof(*page))); err == nil {
+	err = file.Truncate(int64(unsafe.Sizeof(*page)))
+	if err == nil {
 		page, err = mapPage(descriptor)
 	}
 	if err == nil {

@@ -78,7 +78,8 @@ func newSession(cluster *client.Client, store objectstore.Store, purpose string,
 // holdSnapshot creates the snapshot with begin, and renews it until use returns.
 func (s *session) holdSnapshot(ctx context.Context, begin *pb.AdminRequest, use func(context.Context, *pb.Snapshot) error) (err error) {
 	// This also tells the client of all servers, in case its seeds fail.
-	if s.clusterID, err = extension.GetClusterID(s.cluster.Table(clientrpc.SystemTableName), ctx); err != nil {
+	s.clusterID, err = extension.GetClusterID(s.cluster.Table(clientrpc.SystemTableName), ctx)
+	if err != nil {
 		return err
 	}
 	defer runCleanup(ctx, func(ctx context.Context) error { return s.cluster.DropSnapshot(ctx, s.snapshotName) })

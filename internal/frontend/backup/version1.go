@@ -215,11 +215,13 @@ func (p version1Part) visitRecords(keys client.Range, visit func(client.Row) err
 	var frame, block []byte
 	var record client.Row
 	for offset := int64(0); offset < p.ByteCount; offset += 4 + int64(len(frame)) {
-		if frame, err = readFrame(input, frame); err == nil {
+		frame, err = readFrame(input, frame)
+		if err == nil {
 			block, err = decompressor.DecodeAll(frame, block[:0])
 		}
 		for rest := block; err == nil && len(rest) > 0; {
-			if rest, err = decodeRecord(rest, &record); err == nil && keys.Contains(record.Key) {
+			rest, err = decodeRecord(rest, &record)
+			if err == nil && keys.Contains(record.Key) {
 				if err := visit(record); err != nil {
 					return err
 				}

@@ -51,7 +51,8 @@ func (s *adminService) ModifyColumnFamilies(ctx context.Context, request *adminp
 		}
 	}
 	change := client.TableChange{DropFamilies: slices.Sorted(maps.Keys(droppedNames)), ExpectedFamilies: expectedFamilies}
-	if change.SetFamilies, change.SetAttributes, err = encodeFamilies(changedFamilies); err != nil {
+	change.SetFamilies, change.SetAttributes, err = encodeFamilies(changedFamilies)
+	if err != nil {
 		return nil, err
 	}
 	for name := range droppedNames {
@@ -115,10 +116,12 @@ func encodeFamilies(families map[string]*adminpb.ColumnFamily) (encoded []client
 		if err != nil {
 			return nil, nil, err
 		}
-		if attributes[gcRuleAttributePrefix+name], err = proto.Marshal(family.GetGcRule()); err != nil {
+		attributes[gcRuleAttributePrefix+name], err = proto.Marshal(family.GetGcRule())
+		if err != nil {
 			return nil, nil, err
 		}
-		if limits.Aggregator, attributes[valueTypeAttributePrefix+name], err = encodeValueType(name, family.GetValueType()); err != nil {
+		limits.Aggregator, attributes[valueTypeAttributePrefix+name], err = encodeValueType(name, family.GetValueType())
+		if err != nil {
 			return nil, nil, err
 		}
 		encoded = append(encoded, limits)

@@ -129,7 +129,8 @@ func formatSetCell(value string) string {
 func receiveAll[Response any](stream interface{ Recv() (*Response, error) }, err error) (responses []*Response, _ error) {
 	for err == nil {
 		var response *Response
-		if response, err = stream.Recv(); err == nil {
+		response, err = stream.Recv()
+		if err == nil {
 			responses = append(responses, response)
 		}
 	}

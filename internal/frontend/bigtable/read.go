@@ -56,7 +56,8 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 	}
 	r := &rowReader{isReversed: request.Reversed, rowLimit: cmp.Or(request.RowsLimit, math.MaxInt64)}
 	r.table = admitDecodedRows(table.Table, s.budget, r.reserveRow)
-	if r.plan, err = filter.Compile(request.Filter); err != nil {
+	r.plan, err = filter.Compile(request.Filter)
+	if err != nil {
 		return err
 	}
 	ranges, err := filter.ListRanges(request.Rows, r.plan.Keys)
@@ -185,7 +186,8 @@ func (r *rowReader) getRows(ctx context.Context, keys [][]byte) (readCount int, 
 		if !rows[readCount].Exists() {
 			continue
 		}
-		if err = r.sendRow(ctx, rows[readCount]); err != nil {
+		err = r.sendRow(ctx, rows[readCount])
+		if err != nil {
 			break
 		}
 	}

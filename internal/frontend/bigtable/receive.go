@@ -76,7 +76,8 @@ func (s *admittedStream) RecvMsg(request any) error {
 		return newReceiveError(err)
 	}
 	if isCompressed {
-		if frames, err = s.decompressBody(frames, source.RecvCompress()); err != nil {
+		frames, err = s.decompressBody(frames, source.RecvCompress())
+		if err != nil {
 			return err
 		}
 	}

@@ -186,8 +186,9 @@ func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
 }
 
 func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.ServerStream) error {
+	callCount := s.callCount.Add(1)
 	defer s.callCount.Add(-1)
-	if s.callCount.Add(1) > maxCallCount {
+	if callCount > maxCallCount {
 		return status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
 	}
 	admitted := &admittedStream{stream, s.budget.Requests.NewReservation()}

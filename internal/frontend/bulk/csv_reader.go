@@ -91,7 +91,8 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 			continue
 		}
 		var result client.Row
-		if err = r.parseFields(record); err == nil {
+		err = r.parseFields(record)
+		if err == nil {
 			result, err = r.mapper.buildRow(r.fields, r.line)
 		}
 		if err != nil {

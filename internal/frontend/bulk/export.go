@@ -90,7 +90,8 @@ func AppendJSONRow(line, key []byte, cells []client.Cell) (_ []byte, err error) 
 			line = append(line, ',')
 		}
 		cell := &cells[index]
-		if line, err = jsontext.AppendQuote(append(line, `{"family":`...), cell.Family); err != nil {
+		line, err = jsontext.AppendQuote(append(line, `{"family":`...), cell.Family)
+		if err != nil {
 			return nil, err
 		}
 		line = base64.StdEncoding.AppendEncode(append(line, `,"qualifier":"`...), cell.Qualifier)

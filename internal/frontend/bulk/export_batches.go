@@ -95,7 +95,8 @@ func (e *exporter) encodeBatches(encoderCount, batchBytes int, newEncoder func()
 func (b *exportBatch) encodeAndWrite(ctx context.Context, previousWritten <-chan struct{}) (err error) {
 	var part client.Row
 	for rest := b.records; len(rest) > 0; {
-		if rest, err = spool.DecodeRecord(rest, &part); err != nil {
+		rest, err = spool.DecodeRecord(rest, &part)
+		if err != nil {
 			return err
 		}
 		if err := b.encoder.encodeRow(part); err != nil {

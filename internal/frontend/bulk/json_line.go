@@ -55,7 +55,8 @@ func (p *jsonParser) parseLine(line *jsonLine) error {
 	hasCells := bytes.HasPrefix(afterKey, []byte(`,"cells":[`))
 	if !hasCells || p.hasKeyTemplate {
 		var err error
-		if hasCells, err = p.parseRecord(line); err != nil || !hasCells || p.hasKeyTemplate {
+		hasCells, err = p.parseRecord(line)
+		if err != nil || !hasCells || p.hasKeyTemplate {
 			return err
 		}
 	}
@@ -70,12 +71,14 @@ func (p *jsonParser) parseRecord(line *jsonLine) (hasCells bool, _ error) {
 	_, err := p.decoder.ReadToken()
 	for err == nil && p.decoder.PeekKind() != '}' {
 		var token jsontext.Token
-		if token, err = p.decoder.ReadToken(); err != nil {
+		token, err = p.decoder.ReadToken()
+		if err != nil {
 			break
 		}
 		name, kind := token.String(), p.decoder.PeekKind()
 		var value jsontext.Value
-		if value, err = p.decoder.ReadValue(); err == nil && kind == '"' {
+		value, err = p.decoder.ReadValue()
+		if err == nil && kind == '"' {
 			value, err = jsontext.AppendUnquote(nil, value)
 		}
 		if kind == 'n' {

@@ -183,7 +183,8 @@ func (t keyTemplate) appendKey(key []byte, values []partValue, isLater bool) (_ 
 			continue
 		}
 		unitCount := values[index].getInstant(isLater).UnixMilli() / part.timeUnit.Milliseconds()
-		if key, err = part.appendValue(key, strconv.FormatInt(unitCount, 10)); err != nil {
+		key, err = part.appendValue(key, strconv.FormatInt(unitCount, 10))
+		if err != nil {
 			return nil, part.wrapError(values[index].text, err)
 		}
 	}

@@ -59,14 +59,16 @@ func newRecordMapper(info client.TableInfo, options *ImportOptions) (mapper *rec
 		}
 	}
 	if options.KeyTemplate != "" {
-		if mapper.template, err = parseKeyTemplate(options.KeyTemplate); err != nil {
+		mapper.template, err = parseKeyTemplate(options.KeyTemplate)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if options.TimestampColumn != "" {
 		mapper.timestampTemplate = keyTemplate{{columns: strings.Split(options.TimestampColumn, "+"), timeUnit: time.Microsecond}}
 	}
-	if mapper.timestamp, err = parseTimestampOption(options); err != nil {
+	mapper.timestamp, err = parseTimestampOption(options)
+	if err != nil {
 		return nil, err
 	}
 	mapper.times, err = newTimeParser(options, options.TimeFormat)
@@ -144,10 +146,12 @@ func (m *recordMapper) setNames(names []string) (err error) {
 		m.template = keyTemplate{{columns: []string{names[index]}}}
 	}
 	m.names = nil
-	if m.keyIndexes, err = m.template.findColumns(names); err != nil {
+	m.keyIndexes, err = m.template.findColumns(names)
+	if err != nil {
 		return fmt.Errorf("key %w", err)
 	}
-	if m.timestampIndexes, err = m.timestampTemplate.findColumns(names); err != nil {
+	m.timestampIndexes, err = m.timestampTemplate.findColumns(names)
+	if err != nil {
 		return fmt.Errorf("timestamp %w", err)
 	}
 	m.partValues = make([]partValue, len(m.template)+len(m.timestampTemplate))
@@ -159,7 +163,8 @@ func (m *recordMapper) setNames(names []string) (err error) {
 			continue
 		}
 		if !slices.Contains(m.keyIndexes, index) && !slices.Contains(m.timestampIndexes, index) {
-			if m.columns[index], err = m.resolveColumn(name); err != nil {
+			m.columns[index], err = m.resolveColumn(name)
+			if err != nil {
 				return err
 			}
 		}

@@ -68,7 +68,8 @@ func copyToTemporaryFile(content io.Reader) (_ *os.File, sizeBytes int64, _ erro
 	if err != nil {
 		return nil, 0, err
 	}
-	if sizeBytes, err = io.Copy(file, content); err != nil {
+	sizeBytes, err = io.Copy(file, content)
+	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
 	return file, sizeBytes, nil

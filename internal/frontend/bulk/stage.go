@@ -67,7 +67,8 @@ func (s *stager) stageSources(ctx context.Context, sources []Source) error {
 // checkParts divides the rows into parts, and returns the conflict with the lowest key.
 func (s *stager) checkParts(ctx context.Context) (err error) {
 	roundCount := s.rows.GetSize()/(maxWorkerCount*maxPartBytes) + 1
-	if s.parts, err = s.rows.DivideKeys(int(min(s.rows.GetSize()/minPartBytes, roundCount*maxWorkerCount))); err != nil {
+	s.parts, err = s.rows.DivideKeys(int(min(s.rows.GetSize()/minPartBytes, roundCount*maxWorkerCount)))
+	if err != nil {
 		return err
 	}
 	outcomes := make([]partOutcome, len(s.parts))

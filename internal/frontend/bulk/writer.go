@@ -50,7 +50,8 @@ func sendRun(ctx context.Context, table *client.Table, source *spool.Run, sender
 		remaining = remaining[end:]
 		group.Go(func() (err error) {
 			for len(records) > 0 && err == nil {
-				if records, err = senders[index].buildBatch(source, records); err == nil {
+				records, err = senders[index].buildBatch(source, records)
+				if err == nil {
 					_, err = table.MutateBatch(ctx, senders[index].mutations)
 				}
 			}

@@ -133,7 +133,8 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.ShouldRemoveTTL, "no-ttl", false, "restore the families without their TTLs, so that no cell of the backup is expired")
 	shouldGrant := command.Flags().Bool("grants", false, "also give clients the rights that they had on the original table")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
-		if options.Keys, options.MayReplaceRows, err = keys.parseRestoredRange(); err != nil {
+		options.Keys, options.MayReplaceRows, err = keys.parseRestoredRange()
+		if err != nil {
 			return err
 		}
 		var restored backup.Restored

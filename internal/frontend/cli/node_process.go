@@ -57,13 +57,15 @@ func (f *nodeFlags) newProcess(listenAddresses ...string) (*nodeProcess, error) 
 	}
 	f.name, f.machineID = cmp.Or(f.name, hostName), cmp.Or(f.machineID, hostName)
 	process := &nodeProcess{nodeFlags: f, hostName: hostName, clock: clock.System{}}
-	if process.logger, err = f.newLogger(); err != nil {
+	process.logger, err = f.newLogger()
+	if err != nil {
 		return nil, err
 	}
 	if f.clockOffsetFile != "" {
 		process.clock = clock.NewFileOffset(f.clockOffsetFile)
 	}
-	if process.credentials, err = security.Load(f.certificateDirectory); err != nil {
+	process.credentials, err = security.Load(f.certificateDirectory)
+	if err != nil {
 		return nil, err
 	}
 	listenAddresses = append(listenAddresses, f.peerListen, f.httpListen)

@@ -81,7 +81,8 @@ func newScanCommand() *cobra.Command {
 		}
 		options.Selection = selection
 		for row, err := range run.client.Table(arguments[0]).Scan(run.ctx, keys, options) {
-			if err = cmp.Or(err, format.printRow(run.printer, row)); err != nil {
+			err = cmp.Or(err, format.printRow(run.printer, row))
+			if err != nil {
 				return err
 			}
 		}

@@ -89,7 +89,8 @@ func newTableCreateCommand() *cobra.Command {
 			return errors.New("expected at least one --family")
 		}
 		if *splitsPath != "" {
-			if spec.SplitKeys, err = readSplitKeys(*splitsPath, notation); err != nil {
+			spec.SplitKeys, err = readSplitKeys(*splitsPath, notation)
+			if err != nil {
 				return err
 			}
 		}
@@ -111,7 +112,8 @@ func readSplitKeys(path string, notation *byteNotation) ([][]byte, error) {
 			continue
 		}
 		key, err := notation.parseBytes("split key", lines.Text())
-		if err = cmp.Or(err, row.ValidateKey(key)); err != nil {
+		err = cmp.Or(err, row.ValidateKey(key))
+		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", path, lineNumber, err)
 		}
 		keys = append(keys, key)

@@ -53,7 +53,8 @@ ignored.`,
 		case flags.Changed("gateway") && (apiName != "bigtable" || !flags.Changed("cluster")):
 			return errors.New("--gateway needs --cluster and --api bigtable")
 		case flags.Changed("cluster"):
-			if options.Load.Client, err = connection.getConfig(); err != nil {
+			options.Load.Client, err = connection.getConfig()
+			if err != nil {
 				return err
 			}
 		case flags.Changed("certs"):

@@ -44,7 +44,8 @@ func (d Directory) PutObject(_ context.Context, name string, content io.Reader, 
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(file, content); err == nil {
+	_, err = io.Copy(file, content)
+	if err == nil {
 		err = file.CloseAtomicallyReplace()
 	}
 	return errors.Join(err, file.Cleanup(), vfs.OS{}.SyncDirectory(parent))

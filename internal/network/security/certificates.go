@@ -165,10 +165,12 @@ func issueCertificate(template *x509.Certificate, authority *tls.Certificate) (c
 		authority = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
 	}
 	template.NotBefore, template.BasicConstraintsValid = time.Now().Add(-clockSkewMargin), true
-	if certificate, err = x509.CreateCertificate(rand.Reader, template, authority.Leaf, privateKey.Public(), authority.PrivateKey); err != nil {
+	certificate, err = x509.CreateCertificate(rand.Reader, template, authority.Leaf, privateKey.Public(), authority.PrivateKey)
+	if err != nil {
 		return nil, nil, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
 	}
-	if key, err = x509.MarshalPKCS8PrivateKey(privateKey); err != nil {
+	key, err = x509.MarshalPKCS8PrivateKey(privateKey)
+	if err != nil {
 		return nil, nil, err
 	}
 	return encodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), nil

@@ -83,7 +83,8 @@ func AppendIngestedRow(rows, key []byte, mutation *row.Mutation) []byte {
 func CutIngestedKey(rows []byte) (key, rest []byte, err error) {
 	decoder := row.NewDecoder(rows)
 	key = decoder.ReadBytes()
-	if rest, err = decoder.GetRest("ingested row"); err == nil {
+	rest, err = decoder.GetRest("ingested row")
+	if err == nil {
 		err = row.ValidateKey(key)
 	}
 	return key, rest, err

@@ -61,7 +61,8 @@ func AppendExplanation(reply []byte, explanation *pb.Explanation) ([]byte, error
 func DecodeExplanation(reply []byte) (explanation *pb.Explanation, page []byte, err error) {
 	decoder := row.NewDecoder(reply)
 	encoded := decoder.ReadBytes()
-	if page, err = decoder.GetRest("explanation"); err != nil {
+	page, err = decoder.GetRest("explanation")
+	if err != nil {
 		return nil, nil, err
 	}
 	explanation = &pb.Explanation{}

@@ -121,7 +121,8 @@ type procedure[Request, Response any] interface {
 func callAny[Request, Response any](ctx context.Context, c *Client, timeout time.Duration, called procedure[Request, Response], request Request) (response Response, err error) {
 	var failures []error
 	for range c.getAddresses() {
-		if response, err = callAddress(ctx, c, c.selectAddress(), timeout, called, request); err == nil {
+		response, err = callAddress(ctx, c, c.selectAddress(), timeout, called, request)
+		if err == nil {
 			return response, nil
 		}
 		failures = append(failures, err)

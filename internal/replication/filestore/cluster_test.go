@@ -240,7 +240,8 @@ func (r *testRegion) writeFile(sizeBytes int, halfway func()) (*pb.StoredFile, s
 	}
 	_, secondErr := writer.Write(content[sizeBytes/2:])
 	file, err := writer.Finish(c.t.Context())
-	if err = errors.Join(firstErr, secondErr, err); err != nil {
+	err = errors.Join(firstErr, secondErr, err)
+	if err != nil {
 		writer.Release()
 		return nil, nil, err
 	}

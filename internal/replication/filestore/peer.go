@@ -77,7 +77,8 @@ func (p procedure[Request, Response]) callWithTimeout(ctx context.Context, s *St
 		}
 		select {
 		case result := <-results:
-			if err = result.err; err == nil {
+			err = result.err
+			if err == nil {
 				return result.response, nil
 			}
 		case <-membershipChanged:

@@ -70,7 +70,8 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	for _, serverID := range removeServerID(s.sortSources(sourceIDs), s.config.ServerID) {
 		err := s.readReplica(s.ctx, serverID, id, buffer, uint64(offset))
 		if err == nil {
-			if err = verify(buffer); err == nil {
+			err = verify(buffer)
+			if err == nil {
 				s.remoteReadCount.Add(1)
 				return nil
 			}

@@ -71,7 +71,8 @@ func (e Environment) recoverLog(ctx context.Context, incarnation uint64) (state 
 	if record.State == pb.Incarnation_STATE_LIVE {
 		return state, fmt.Errorf("recover log %d: the incarnation is live: %w", incarnation, metastore.ErrRejected)
 	}
-	if state, err = e.getState(ctx, incarnation); err != nil {
+	state, err = e.getState(ctx, incarnation)
+	if err != nil {
 		return state, err
 	}
 	lost, err := e.findLostServers(ctx, state.listServers())

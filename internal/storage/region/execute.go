@@ -60,7 +60,8 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	if err := r.appendRecord(scratch); err != nil {
 		return pendingReply{}, err
 	}
-	if writeCount := r.counters.writeCount.Add(1); executed.mutation != nil {
+	writeCount := r.counters.writeCount.Add(1)
+	if executed.mutation != nil {
 		r.keySample.offerKey(writeCount, executed.key)
 	}
 	return pendingReply{done: executed.done, result: built.result, recordTimestamp: built.timestamp}, nil

@@ -60,7 +60,8 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 	hasTooManyFiles := len(source.Files) > 1 && len(r.GetManifest().Files)+len(source.Files) > maxRestoredFileCount
 	// Only the oldest files of a manifest can be read under earlier limits.
 	if source.SchemaChange != nil || hasTooManyFiles {
-		if rewritten, err = r.rewriteFiles(ingestion.ctx, source); err != nil {
+		rewritten, err = r.rewriteFiles(ingestion.ctx, source)
+		if err != nil {
 			return nil, err
 		}
 		defer rewritten.releaseFile()

@@ -78,7 +78,8 @@ func (e *Engine) openFile(reference *pb.FileReference) *file {
 }
 
 func (f *file) releaseReference() {
-	if f.referenceCount.Add(-1) == 0 {
+	remainingCount := f.referenceCount.Add(-1)
+	if remainingCount == 0 {
 		f.reader.Close()
 	}
 }
@@ -147,7 +148,8 @@ func (s *sourceSet) listFileSources(start, end int) []merge.Source {
 }
 
 func (s *sourceSet) releaseReference() {
-	if s.referenceCount.Add(-1) == 0 {
+	remainingCount := s.referenceCount.Add(-1)
+	if remainingCount == 0 {
 		s.active.addReferences(-1)
 		s.frozen.addReferences(-1)
 		for _, listed := range s.files {

@@ -111,7 +111,8 @@ func Run(ctx context.Context, cluster driver.Cluster, generators *fleet.Fleet, o
 		return nil, err
 	}
 	result.Preload, result.LoadSeconds = preload, preload.Seconds
-	if result.FinalScan, err = l.verifyTable(ctx); err != nil {
+	result.FinalScan, err = l.verifyTable(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if l.FinalScanDivisor > 1 {

@@ -107,7 +107,8 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	}
 	var network transport.Network = transport.TCP{}
 	if !f.isChild {
-		if network, err = backend.OpenFleetNetwork(""); err != nil {
+		network, err = backend.OpenFleetNetwork("")
+		if err != nil {
 			return err
 		}
 	}

@@ -53,7 +53,8 @@ func (l *leader) runTrial(ctx context.Context, unscaled *workload.Workload, rate
 	for _, record := range measured.Faults {
 		grouping.Windows = append(grouping.Windows, record.GetMeasureWindow(l.dataset))
 	}
-	if measured.Summary, err = l.fleet.SummarizeTrial(ctx, grouping); err != nil {
+	measured.Summary, err = l.fleet.SummarizeTrial(ctx, grouping)
+	if err != nil {
 		return nil, err
 	}
 	l.violations.Accumulate(measured.Summary.Violations)
@@ -89,7 +90,8 @@ func (l *leader) measureTrial(ctx context.Context, trial generator.Trial, clock 
 	running.Go(func() { maintenanceErrors = l.maintainRegions(ctx, w, clock) })
 	running.Go(func() { l.followProgress(ctx, w, clock) })
 	running.Go(func() { measured.StolenCPUSeconds = monitor.MeasureStealTime(ctx, w, clock) })
-	if measured.Usage, err = l.fleet.RunTrial(ctx, trial); err != nil {
+	measured.Usage, err = l.fleet.RunTrial(ctx, trial)
+	if err != nil {
 		cancel()
 	}
 	running.Wait()

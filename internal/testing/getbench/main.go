@@ -57,7 +57,8 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, o options) (err error) {
-	if o.cluster.Directory, err = os.MkdirTemp("", "getbench-"); err != nil {
+	o.cluster.Directory, err = os.MkdirTemp("", "getbench-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(o.cluster.Directory)
@@ -83,7 +84,8 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 		}
 		tables[index] = opened.Table(tableName)
 		if index == 0 {
-			if serverName, keys, err = loadTable(ctx, opened); err != nil {
+			serverName, keys, err = loadTable(ctx, opened)
+			if err != nil {
 				return err
 			}
 		}

@@ -104,7 +104,8 @@ func newCluster(options Options) (*Cluster, error) {
 	}
 	executable := options.Executable
 	if executable == "" {
-		if executable, err = os.Executable(); err != nil {
+		executable, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}

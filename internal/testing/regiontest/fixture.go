@@ -193,7 +193,8 @@ func (f *Fixture) assignRegion(route *pb.Route, manifest *pb.Manifest) (*Region,
 	opened, promotionErr := f.current.standbys.Promote(context.Background(), route, manifest, f.logs.resumeLog)
 	if promotionErr != nil {
 		var err error
-		if opened, err = f.Engine.Open(context.Background(), route, manifest, f.logs); err != nil {
+		opened, err = f.Engine.Open(context.Background(), route, manifest, f.logs)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -54,7 +54,8 @@ type Options struct {
 // Run returns the report, or an error if the run could not take place.
 func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if options.Directory == "" {
-		if options.Directory, err = os.MkdirTemp("", "regiondb-verify-"); err != nil {
+		options.Directory, err = os.MkdirTemp("", "regiondb-verify-")
+		if err != nil {
 			return nil, err
 		}
 		defer func() {
@@ -116,7 +117,8 @@ func runOnLocalCluster(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	recorded, violations, err := recordHistory(ctx, cluster, options)
-	if err = errors.Join(err, ctx.Err(), cluster.KillAll()); err != nil {
+	err = errors.Join(err, ctx.Err(), cluster.KillAll())
+	if err != nil {
 		return nil, err
 	}
 	for _, node := range cluster.ListNodes() {

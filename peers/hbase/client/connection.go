@@ -215,7 +215,8 @@ func encodeFrame(callID uint32, call *call) (frame []byte, err error) {
 	frame = slices.Grow(frame, typicalMessageBytes+len(call.requestCells))[:lengthBytes]
 	for _, message := range []proto.Message{header, call.request} {
 		frame = protowire.AppendVarint(frame, uint64(proto.Size(message)))
-		if frame, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(frame, message); err != nil {
+		frame, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(frame, message)
+		if err != nil {
 			return nil, err
 		}
 	}

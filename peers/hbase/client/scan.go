@@ -37,7 +37,8 @@ func (c *client) Scan(ctx context.Context, scan driver.Scan, visit driver.RowVis
 				return err
 			}
 			hasStarted := scan.Limit < initialLimit
-			if isDone, err = c.scanRegion(ctx, target, &scan, columns, visit); err != nil {
+			isDone, err = c.scanRegion(ctx, target, &scan, columns, visit)
+			if err != nil {
 				c.invalidateLocation(target, err)
 				failed, failure = target, err
 			} else if failed != nil && hasStarted {

@@ -39,7 +39,8 @@ func (c *Cluster) callAdmin(ctx context.Context, method string, arguments adminR
 		return err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
+	body, err = io.ReadAll(response.Body)
+	if err != nil {
 		return err
 	}
 	if response.StatusCode != http.StatusOK {

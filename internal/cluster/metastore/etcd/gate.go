@@ -141,7 +141,8 @@ func (m *Member) seedGroup(ctx context.Context, log raftLog, answers pollResult)
 	if err != nil {
 		return nil, err
 	}
-	if err = seed.startElection(ctx); err == nil {
+	err = seed.startElection(ctx)
+	if err == nil {
 		err = metastore.NewStore(seed).SetCoordinator(ctx, m.config.Coordinators, m.slot)
 	}
 	if err == nil {

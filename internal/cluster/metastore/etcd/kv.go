@@ -113,7 +113,8 @@ func (i *instance) ListPage(ctx context.Context, request *metastore.PageRequest)
 	var result *mvcc.RangeResult
 	// The server's own Range would count all remaining keys for every page.
 	err := i.callServer(ctx, callTimeout, func(ctx context.Context) (err error) {
-		if err = i.server.LinearizableReadNotify(ctx); err == nil {
+		err = i.server.LinearizableReadNotify(ctx)
+		if err == nil {
 			result, err = i.server.KV().Range(ctx, []byte(start), end, options)
 		}
 		return err

@@ -52,7 +52,8 @@ func (s *Spool) DivideKeys(partCount int) ([]client.Range, error) {
 		// The last section may be small, so a section is drawn by its size.
 		sampled := s.sections[min(int(random.Int64N(s.sizeBytes)/s.getMeanSectionBytes()), len(s.sections)-1)]
 		var err error
-		if keys[position], err = sampled.readIndexedKey(random.IntN(len(sampled.index))); err != nil {
+		keys[position], err = sampled.readIndexedKey(random.IntN(len(sampled.index)))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -115,7 +116,8 @@ func visitSections(sections []*section, keys client.Range, visit Visitor) error 
 	var record []byte
 	for len(cursors) > 0 && keys.EndsAfter(cursors[0].key) {
 		var err error
-		if record, err = cursors[0].readRecord(record); err != nil {
+		record, err = cursors[0].readRecord(record)
+		if err != nil {
 			return err
 		}
 		if err := visit(record, Origin(binary.LittleEndian.Uint64(cursors[0].header[8:]))); err != nil {

@@ -123,7 +123,8 @@ func (s *Spool) spillFullRun() (err error) {
 		return nil
 	}
 	if s.file == nil {
-		if s.file, err = CreateTemporaryFile(); err != nil {
+		s.file, err = CreateTemporaryFile()
+		if err != nil {
 			return wrapSpillError(err)
 		}
 	}

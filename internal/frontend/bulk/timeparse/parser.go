@@ -244,7 +244,8 @@ func isCompactDate(digits string) bool {
 func (p *Parser) parseDate(text string, location *time.Location) (_ Result, err error) {
 	text, abbreviation := cutAbbreviation(text)
 	if p.format == "" && CountLeadingDigits(text) <= 2 {
-		if text, err = p.moveYearFirst(text); err != nil {
+		text, err = p.moveYearFirst(text)
+		if err != nil {
 			return Result{}, err
 		}
 	}

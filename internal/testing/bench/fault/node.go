@@ -144,7 +144,8 @@ func (in *Injector) applyNodeAction(ctx context.Context, record *Record, name *s
 	case workload.Isolate:
 		err, undo = nodes.IsolateNode(ctx, *name), func() error { return nodes.HealNode(ctx, *name) }
 	default:
-		if err = nodes.KillNode(*name); err == nil && record.Action == workload.Wipe {
+		err = nodes.KillNode(*name)
+		if err == nil && record.Action == workload.Wipe {
 			err = nodes.WipeNode(*name)
 		}
 	}

@@ -57,7 +57,8 @@ func StartProcesses(ctx context.Context, count int, environment []string, getArg
 		// Linux divides the CPU between sessions first. In the leader's session, all
 		// generators together would get the share of a single server.
 		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-		if err = command.Start(); err == nil {
+		err = command.Start()
+		if err == nil {
 			children = append(children, command.Process)
 			f.running.Go(func() { abortJoin(fmt.Errorf("generator %d exited: %w", index, command.Wait())) })
 		}

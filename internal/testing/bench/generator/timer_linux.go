@@ -36,12 +36,14 @@ func newPreciseTimer() (timer, error) {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
 	t := &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd")}
-	if descriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC); err != nil {
+	descriptor, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create eventfd: %w", err), t.file.Close())
 	}
 	t.yieldFile = os.NewFile(uintptr(descriptor), "eventfd")
 	t.armOnce, t.signalOnce = t.armTimer, t.signalPoller
-	if t.conn, err = t.file.SyscallConn(); err == nil {
+	t.conn, err = t.file.SyscallConn()
+	if err == nil {
 		t.yieldConn, err = t.yieldFile.SyscallConn()
 	}
 	return t, err

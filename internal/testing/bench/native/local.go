@@ -35,14 +35,16 @@ func StartLocal(ctx context.Context, w *workload.Workload, options localcluster.
 	options.Relay = slices.ContainsFunc(w.Faults, func(fault workload.Fault) bool { return fault.Action == workload.Isolate })
 	c := &LocalCluster{isTemporary: options.Directory == "", isolatedNodes: map[string]bool{}}
 	if c.isTemporary {
-		if options.Directory, err = os.MkdirTemp("", "regiondb-bench-"); err != nil {
+		options.Directory, err = os.MkdirTemp("", "regiondb-bench-")
+		if err != nil {
 			return nil, err
 		}
 	} else if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
 		return nil, fmt.Errorf("directory %s is not empty", options.Directory)
 	}
 	c.options = options
-	if c.processes, err = localcluster.StartCluster(ctx, options); err == nil {
+	c.processes, err = localcluster.StartCluster(ctx, options)
+	if err == nil {
 		c.Cluster, err = Attach(ctx, Target{Seeds: c.processes.GetSeeds(), CertificateDirectory: c.processes.GetCertificateDirectory()})
 	}
 	if err != nil {

@@ -100,7 +100,8 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 		l.timedKeyCount = min(len(keys)/timedKeyPeriod, maxTimedKeyCount)
 	}
 	var err error
-	if l.administrator, err = client.Open(l.addClientClock("administrator", options.Client)); err != nil {
+	l.administrator, err = client.Open(l.addClientClock("administrator", options.Client))
+	if err != nil {
 		return nil, err
 	}
 	runCtx, stop := context.WithCancel(ctx)
@@ -115,7 +116,8 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 
 func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	forkRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
-	if l.auditor, err = l.openSession("auditor", l.options.Client, l.options.GatewayAddress); err != nil {
+	l.auditor, err = l.openSession("auditor", l.options.Client, l.options.GatewayAddress)
+	if err != nil {
 		return err
 	}
 	tableID, err := l.createTable(ctx)
@@ -130,7 +132,8 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 			if index/workersPerClient%2 == 1 {
 				config.Network, gatewayAddress = &lossyNetwork{Network: config.Network, random: forkRandom()}, ""
 			}
-			if shared, err = l.openSession("", config, gatewayAddress); err != nil {
+			shared, err = l.openSession("", config, gatewayAddress)
+			if err != nil {
 				return err
 			}
 		}

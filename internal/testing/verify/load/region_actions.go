@@ -51,11 +51,13 @@ func (l *Load) runRegionActions(ctx context.Context, random *rand.Rand) {
 			}
 			action, key, err = "alter", nil, table.Alter(actionCtx, change)
 		case random.IntN(2*targetRegionCount) >= int(l.regionCount.Load()):
-			if action, err = "split", table.SplitRegion(actionCtx, key); err == nil {
+			action, err = "split", table.SplitRegion(actionCtx, key)
+			if err == nil {
 				l.regionCount.Add(1)
 			}
 		default:
-			if action, err = "merge", table.MergeRegion(actionCtx, key); err == nil {
+			action, err = "merge", table.MergeRegion(actionCtx, key)
+			if err == nil {
 				l.regionCount.Add(-1)
 			}
 		}

@@ -64,7 +64,8 @@ func PurgeByPrefix(ctx context.Context, administrator *client.Client, prefix str
 	snapshots, err := administrator.ListSnapshots(ctx)
 	for _, snapshot := range snapshots {
 		if err == nil && strings.HasPrefix(snapshot.Name, prefix) {
-			if err = administrator.DropSnapshot(ctx, snapshot.Name); errors.Is(err, client.ErrNotFound) {
+			err = administrator.DropSnapshot(ctx, snapshot.Name)
+			if errors.Is(err, client.ErrNotFound) {
 				err = nil // An incomplete snapshot ends with its table.
 			}
 		}
