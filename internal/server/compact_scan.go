@@ -5,7 +5,15 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
 
-func (s *Server) handleCompactScan(call *rpc.Call) { s.serveRead(call, (*reader).appendCompactScan) }
+// handleCompactScan sends plain pages over loopback, where bytes cost less than the codec;
+// see journal/compact-pages.md.
+func (s *Server) handleCompactScan(call *rpc.Call) {
+	if call.IsLoopback() {
+		s.handleScan(call)
+	} else {
+		s.serveRead(call, (*reader).appendCompactScan)
+	}
+}
 
 // appendCompactScan answers as appendScan does, with a compact page if that has at most
 // half the size. It and its copy in a frame then fit the charge for the plain page's copy.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -35,6 +36,12 @@ type Call struct {
 
 // GetIdentity returns the caller.
 func (c *Call) GetIdentity() transport.Identity { return c.conn.identity }
+
+// IsLoopback reports whether the caller has a loopback address.
+func (c *Call) IsLoopback() bool {
+	address, isTCP := c.conn.writer.conn.RemoteAddr().(*net.TCPAddr)
+	return isTCP && address.IP.IsLoopback()
+}
 
 // GetConnectionContext returns the context that ends with the caller's
 // connection. All calls of one connection return the same value.
