@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -34,7 +35,7 @@ type AdoptedCounts struct{ RowCount, ExpiredCellCount uint64 }
 // source's sequence numbers and request ids. Its clock is the later of the source's and
 // cluster time, so no expired cell returns and no new write is older than a stored one.
 func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys row.Range, schema *pb.Schema, concurrency int) (Adoption, error) {
-	precedingCount := selectPrecedingFiles(source).end
+	precedingCount := compaction.SelectPrecedingFiles(source).End
 	if source.Schema == nil || precedingCount > 0 && source.SchemaChange.GetPreviousSchema() == nil ||
 		slices.ContainsFunc(source.Files[precedingCount:], (*pb.FileReference).GetPrecedesSchemaChange) {
 		return Adoption{}, fmt.Errorf("the manifest lacks the schema of a file: %w", ErrInvalid)
@@ -74,7 +75,7 @@ func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys ro
 func (r *Region) checkRows(ctx context.Context, source, adopted *pb.Manifest, concurrency int) (AdoptedCounts, error) {
 	set := r.engine.newSourceSet(source, nil, nil, nil)
 	defer set.releaseReference()
-	if concurrency > 1 && sumReferencedBytes(source.Files) >= minDividedBytes {
+	if concurrency > 1 && compaction.SumReferencedBytes(source.Files) >= minDividedBytes {
 		largest := slices.MaxFunc(set.files, func(a, b *file) int { return cmp.Compare(a.reference.ReferencedBytes, b.reference.ReferencedBytes) })
 		if key, err := largest.reader.FindMiddleKey(); err != nil {
 			return AdoptedCounts{}, err
@@ -139,7 +140,7 @@ func (c *rowChecker) Add(delta *row.Delta) error {
 func (c *rowChecker) checkCells(cells *row.Row) error {
 	c.paceBytes(len(cells.Key) + len(cells.Layout) + len(cells.Data))
 	for c.cells.Reset(cells); c.cells.Next(); {
-		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(findFamily(c.schema, cell.Family), cell.Timestamp, c.newerCount) < c.expiryTime {
+		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(c.schema.FindFamily(cell.Family), cell.Timestamp, c.newerCount) < c.expiryTime {
 			c.counts.ExpiredCellCount++
 		}
 		c.newerCount++

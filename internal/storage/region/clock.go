@@ -42,17 +42,11 @@ func isInFuture(timestamp, clusterTime int64) bool {
 	return clusterTime != 0 && timestamp-clusterTime > maxClockLead.Microseconds()
 }
 
-func roundDown(timestamp, granularity int64) int64 { return timestamp - timestamp%granularity }
-
-func roundUp(timestamp, granularity int64) int64 {
-	return max(roundDown(timestamp+granularity-1, granularity), timestamp) // The sum can overflow.
-}
-
 // getWriteTime requires the mutex.
 func (r *Region) getWriteTime() writeTime {
 	clusterTime, isExpiryHeld := r.engine.config.Clock.ReadTime()
 	next := writeTime{clusterTime: clusterTime, timestamp: max(r.timestamp+1, clusterTime), granularity: r.granularity}
-	next.cellTimestamp = max(roundDown(next.timestamp, r.granularity), r.minCellTimestamp)
+	next.cellTimestamp = max(row.RoundDown(next.timestamp, r.granularity), r.minCellTimestamp)
 	if isExpiryHeld || isInFuture(next.timestamp, clusterTime) {
 		next.expiryLimit = max(limitExpiry(r.timestamp, r.expiryLimit), 1)
 	}
@@ -77,7 +71,7 @@ func (r *Region) SetGranularity(microseconds int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if microseconds != r.granularity {
-		r.granularity, r.minCellTimestamp = microseconds, roundUp(r.timestamp, microseconds)
+		r.granularity, r.minCellTimestamp = microseconds, row.RoundUp(r.timestamp, microseconds)
 	}
 }
 
@@ -108,7 +102,7 @@ func checkTimestamps(schema *pb.Schema, mutation *row.Mutation, now writeTime) e
 			if !expiresEarly {
 				continue
 			}
-			if ttl := findFamily(schema, operation.Family).TtlMicroseconds; ttl > 0 &&
+			if ttl := schema.FindFamily(operation.Family).TtlMicroseconds; ttl > 0 &&
 				operation.Timestamp < expiryTime-ttl && operation.Timestamp >= now.clusterTime-ttl {
 				return fmt.Errorf("a cell with timestamp=%d would expire at once, because the region's clock is in the future; run `regiondb clock repair`: %w",
 					operation.Timestamp, ErrInvalid)

@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 )
 
 // RepairClock sets a clock that is in the future back to cluster time. It rewrites
@@ -48,7 +49,7 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	if !isInFuture(readPoint, now.clusterTime) {
 		return nil
 	}
-	job, err := newCompactionJob(set, selectAllFiles(set.manifest), readPoint, horizon)
+	job, err := newCompactionJob(set, compaction.SelectAllFiles(set.manifest), readPoint, horizon)
 	if err != nil {
 		return err
 	}
@@ -88,7 +89,7 @@ func (w *timestampRewriter) rewriteRow(source *row.Delta) (_ *row.Delta, err err
 			maxTimestamp = w.now.clusterTime
 		}
 		if cell.Timestamp > maxTimestamp && cell.Timestamp <= w.futureTime {
-			cell.Timestamp = roundDown(maxTimestamp, w.now.granularity)
+			cell.Timestamp = row.RoundDown(maxTimestamp, w.now.granularity)
 		}
 		maxTimestamp = min(maxTimestamp, cell.Timestamp-1)
 		w.builder.AddCell(cell)

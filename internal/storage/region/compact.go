@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
@@ -15,13 +16,13 @@ func (r *Region) Compact(ctx context.Context) error {
 	if err := r.Flush(ctx); err != nil {
 		return err
 	}
-	return r.compactSelectedFiles(ctx, selectAllFiles)
+	return r.compactSelectedFiles(ctx, compaction.SelectAllFiles)
 }
 
 // compactSelectedFiles replaces the files that selectFiles returns by one file. Only the
 // holder of compactionLock removes files, so their indexes stay valid.
-func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval) error {
-	if selectFiles(r.GetManifest()).isEmpty() {
+func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) compaction.Interval) error {
+	if selectFiles(r.GetManifest()).IsEmpty() {
 		return nil
 	}
 	if err := r.acquireLock(ctx, r.compactionLock); err != nil {
@@ -47,14 +48,14 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 	}
 }
 
-func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) fileInterval, horizon dedup.Horizon) error {
+func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) compaction.Interval, horizon dedup.Horizon) error {
 	set, readPoint := r.acquireFiles()
 	if set == nil {
 		return ErrClosed
 	}
 	defer set.releaseReference()
 	inputs := selectFiles(set.manifest)
-	if inputs.isEmpty() {
+	if inputs.IsEmpty() {
 		return nil
 	}
 	job, err := newCompactionJob(set, inputs, readPoint, horizon)
@@ -68,7 +69,7 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	defer output.releaseFile()
 	hasHeldRows := set.manifest.HasHeldRows || hasStoredRows(ctx, set)
 	err = r.commitChange(ctx, change{output: output, update: func(manifest *pb.Manifest) {
-		manifest.Files = slices.Replace(manifest.Files, inputs.start, inputs.end, output.listReferences()...)
+		manifest.Files = slices.Replace(manifest.Files, inputs.Start, inputs.End, output.listReferences()...)
 		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)
 		manifest.HasHeldRows = manifest.HasHeldRows || hasHeldRows
 		clearFinishedSchemaChange(manifest)
@@ -76,22 +77,22 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	if err != nil {
 		return err
 	}
-	if inputs == selectAllFiles(set.manifest) {
+	if inputs == compaction.SelectAllFiles(set.manifest) {
 		r.counters.avoidableReadCost.Store(0)
 	}
 	r.engine.counters.compactionCount.Add(1)
-	r.engine.counters.compactedBytes.Add(sumReferencedBytes(output.listReferences()))
+	r.engine.counters.compactedBytes.Add(compaction.SumReferencedBytes(output.listReferences()))
 	return nil
 }
 
 // newCompactionJob reads the request ids of inputs that horizon does not cover.
-func newCompactionJob(set *sourceSet, inputs fileInterval, readPoint int64, horizon dedup.Horizon) (*fileJob, error) {
+func newCompactionJob(set *sourceSet, inputs compaction.Interval, readPoint int64, horizon dedup.Horizon) (*fileJob, error) {
 	job := &fileJob{
-		set: set, inputs: set.listFileSources(inputs.start, inputs.end), olderCount: inputs.start, timestamp: readPoint, isPaced: true, isCompaction: true,
-		hasDeletions: sumHiddenBytes(set.manifest.Files[inputs.start:inputs.end]) > 0,
+		set: set, inputs: set.listFileSources(inputs.Start, inputs.End), olderCount: inputs.Start, timestamp: readPoint, isPaced: true, isCompaction: true,
+		hasDeletions: compaction.SumHiddenBytes(set.manifest.Files[inputs.Start:inputs.End]) > 0,
 	}
 	addRequest := horizon.SkipForgotten(dedup.SkipDuplicateEntries(job.requestIDs.AddEntry))
-	for _, input := range set.files[inputs.start:inputs.end] {
+	for _, input := range set.files[inputs.Start:inputs.End] {
 		if err := input.readRequestIDs(horizon.Floor, addRequest); err != nil {
 			return nil, err
 		}

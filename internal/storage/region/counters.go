@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -57,7 +58,7 @@ func (e *Engine) GetCounters() Counters {
 		manifest := r.GetManifest()
 		totals.CompactionDebtBytes += r.getCompactionDebt(manifest)
 		totals.FileCount += uint64(len(manifest.Files))
-		totals.FileBytes += sumReferencedBytes(manifest.Files)
+		totals.FileBytes += compaction.SumReferencedBytes(manifest.Files)
 	}
 	totals.StandbyBytes = uint64(e.standbyBytes.Load() + e.feedBytes.Load())
 	totals.JobBytes, totals.RetiredBytes = uint64(e.jobBytes.Load()), uint64(e.retiredBytes.Load())
@@ -77,7 +78,7 @@ func (r *Region) GetReport() *pb.RegionReport {
 	defer r.mutex.Unlock()
 	return &pb.RegionReport{
 		RegionId: r.id, Epoch: r.epoch, SchemaVersion: r.manifest.Schema.Version,
-		FileCount: uint64(len(r.manifest.Files)), FileBytes: sumReferencedBytes(r.manifest.Files),
+		FileCount: uint64(len(r.manifest.Files)), FileBytes: compaction.SumReferencedBytes(r.manifest.Files),
 		MemtableBytes: uint64(buffers.activeBytes + buffers.frozenBytes),
 		ReadCount:     r.counters.readCount.Load(), WriteCount: r.counters.writeCount.Load(),
 		ScannedRowCount: r.counters.scannedRowCount.Load(),
@@ -87,9 +88,9 @@ func (r *Region) GetReport() *pb.RegionReport {
 func (r *Region) countRead(key []byte, stats merge.Stats) {
 	r.keySample.offerKey(r.counters.readCount.Add(1), key)
 	r.counters.mergedSourceCount.Add(uint64(stats.SourceCount))
-	if stats.SourceCount > freeSourceCount || stats.SkippedCount > 0 {
+	if cost := compaction.EstimateAvoidableCost(stats.SourceCount, stats.SkippedCount); cost > 0 {
 		r.counters.skippedEntryCount.Add(uint64(stats.SkippedCount))
-		r.counters.avoidableReadCost.Add(uint64(max(stats.SourceCount-freeSourceCount, 0)*extraSourceCost + stats.SkippedCount*skippedDeltaCost))
+		r.counters.avoidableReadCost.Add(cost)
 	}
 	r.engine.pacer.recordRead()
 }

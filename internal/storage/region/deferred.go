@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -79,37 +78,4 @@ func (r *Region) unblockWrite(deferred *write) error {
 	}
 	r.waitForWriteHold(deferred)
 	return nil
-}
-
-// resolveWithMutex returns ErrWouldBlock if the row is large or needs a file.
-func (r *Region) resolveWithMutex(scratch *writeScratch, set *sourceSet, now writeTime, executed *write) (*resolution, error) {
-	scratch.allowance = admission.NewAllowance(admission.MaxSmallBytes)
-	resolved, err := r.engine.resolveMutation(set, now, executed.key, executed.mutation, &scratch.allowance, false)
-	if errors.Is(err, admission.ErrExhausted) {
-		return nil, ErrWouldBlock
-	}
-	return resolved, err
-}
-
-// resolveWithoutMutex releases the mutex while it reads the row of deferred. It
-// discards the resolution if the schema or the clock changed meanwhile.
-func (r *Region) resolveWithoutMutex(deferred *write) error {
-	set, _ := r.acquireSources()
-	defer set.releaseReference()
-	now, previousTimestamp := r.getWriteTime(), r.timestamp
-	r.mutex.Unlock()
-	var resolved *resolution
-	deferred.memory.Release()
-	err := deferred.memory.Run(r.lifetime, deferredMemoryTimeout, func() (err error) {
-		resolved, err = r.engine.resolveMutation(set, now, deferred.key, deferred.mutation, deferred.memory, true)
-		return err
-	})
-	r.mutex.Lock()
-	if r.manifest.Schema.Version == set.manifest.Schema.Version && r.timestamp == previousTimestamp {
-		deferred.resolution = resolved
-	}
-	if err != nil && !errors.Is(err, ErrInvalid) {
-		return fmt.Errorf("read a row of region %d: %w: %w", r.id, ErrUnavailable, err)
-	}
-	return err
 }

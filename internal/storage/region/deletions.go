@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -96,7 +97,7 @@ func (r *Region) measureDeletions() error {
 	}
 	hiddenBytes := estimateHiddenBytes(set.files, set.active.deletionCount.Load(), outline.RangeTombstones)
 	set.active.hiddenBytes.Store(hiddenBytes)
-	if !exceedsReclaimThreshold(hiddenBytes, sumReferencedBytes(set.manifest.Files), purgedShare) {
+	if !compaction.ExceedsReclaimThreshold(hiddenBytes, compaction.SumReferencedBytes(set.manifest.Files), purgedShare) {
 		return nil
 	}
 	return r.flushMemtables(r.engine.lifetime, true)
@@ -127,10 +128,10 @@ func (s *scheduler) startPurge(regions []*Region) {
 		if set == nil || !r.schedule.jobs[compactionJob].canStart(now) {
 			continue
 		}
-		hiddenBytes, totalBytes := sumHiddenBytes(set.manifest.Files)+set.active.hiddenBytes.Load(), sumReferencedBytes(set.manifest.Files)
+		hiddenBytes, totalBytes := compaction.SumHiddenBytes(set.manifest.Files)+set.active.hiddenBytes.Load(), compaction.SumReferencedBytes(set.manifest.Files)
 		delay := minPurgeDelay + time.Duration(totalBytes/purgeBytesPerSecond)*time.Second
-		isDue := exceedsReclaimThreshold(hiddenBytes, totalBytes, purgedShare) ||
-			exceedsReclaimThreshold(hiddenBytes, totalBytes, bulkShare) && r.schedule.deletions.idleDuration >= delay ||
+		isDue := compaction.ExceedsReclaimThreshold(hiddenBytes, totalBytes, purgedShare) ||
+			compaction.ExceedsReclaimThreshold(hiddenBytes, totalBytes, bulkShare) && r.schedule.deletions.idleDuration >= delay ||
 			(hiddenBytes > 0 || set.active.deletionCount.Load() > 0) && tableIdleDurations[r.tableID] >= delay
 		if share := float64(hiddenBytes) / float64(totalBytes+1); isDue && share > largestShare && r.getBufferState().isWritable {
 			chosen, largestShare, writtenBytes = r, share, totalBytes-min(hiddenBytes, totalBytes)
@@ -150,10 +151,10 @@ func (s *scheduler) startPurge(regions []*Region) {
 }
 
 func (r *Region) purgeDeletedRows() error {
-	if err := r.flushMemtables(r.engine.lifetime, true); err != nil || sumHiddenBytes(r.GetManifest().Files) == 0 {
+	if err := r.flushMemtables(r.engine.lifetime, true); err != nil || compaction.SumHiddenBytes(r.GetManifest().Files) == 0 {
 		return err
 	}
-	return r.compactSelectedFiles(r.engine.lifetime, selectAllFiles)
+	return r.compactSelectedFiles(r.engine.lifetime, compaction.SelectAllFiles)
 }
 
 // hasStoredRows reports whether the files of set have a row within their bounds, even a
@@ -171,3 +172,25 @@ type rowDetector struct{}
 
 func (rowDetector) Add(*row.Delta) error           { return errRowFound }
 func (rowDetector) SetRangeTombstones([]row.Range) {}
+
+// estimateHiddenBytes returns how much of older a new file's tombstones hide.
+// The result only guides compaction, so an unreadable file counts as nothing.
+func estimateHiddenBytes(older []*file, tombstoneCount uint64, rangeTombstones []row.Range) (hiddenBytes uint64) {
+	if tombstoneCount == 0 && len(rangeTombstones) == 0 {
+		return 0
+	}
+	var storedBytes, rowCount uint64
+	for _, olderFile := range older {
+		properties, err := olderFile.reader.GetProperties()
+		if err != nil {
+			continue
+		}
+		storedBytes, rowCount = storedBytes+olderFile.reference.File.SizeBytes, rowCount+properties.RowCount
+		for _, keys := range rangeTombstones {
+			if size, err := olderFile.reader.EstimateSize(keys); err == nil {
+				hiddenBytes += size
+			}
+		}
+	}
+	return hiddenBytes + min(tombstoneCount, rowCount)*storedBytes/max(rowCount, 1)
+}

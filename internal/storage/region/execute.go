@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
 // maxRecordBytes is the largest payload that the log accepts.
@@ -101,7 +102,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 		}
 		built.result = encodeResult(&row.Result{Matched: true})
 	}
-	if needsRead(executed.mutation) {
+	if resolve.NeedsRead(executed.mutation) {
 		resolved := executed.resolution
 		if resolved == nil {
 			resolved, err = r.resolveWithMutex(scratch, set, now, executed)

@@ -57,7 +57,7 @@ func (s *expirySampler) addCells(cells *row.Row, hasOneTimestamp bool) {
 	for reader.Reset(cells); reader.Next(); {
 		cell := &reader.Cell
 		if family.GetName() != string(cell.Family) {
-			family = findFamily(s.schema, cell.Family)
+			family = s.schema.FindFamily(cell.Family)
 		}
 		s.addBytes(1+len(cell.Value), getCellExpiry(family, cell.Timestamp, newerCount))
 		newerCount++

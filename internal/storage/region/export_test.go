@@ -4,19 +4,17 @@ import (
 	"context"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
-
-// SmallRegionFileCount flushes of a few rows start a compaction.
-const SmallRegionFileCount = smallRegionFileCount
 
 // CompactNewerFiles compacts up to count files, leaving out the oldest
 // skippedCount and any that precede a schema change. Tiering would not choose
 // such an interval among files as small as a test's.
 func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int) error {
-	return r.compactSelectedFiles(ctx, func(manifest *pb.Manifest) fileInterval {
-		start := min(max(skippedCount, selectPrecedingFiles(manifest).end), len(manifest.Files))
-		return fileInterval{start, min(start+count, len(manifest.Files))}
+	return r.compactSelectedFiles(ctx, func(manifest *pb.Manifest) compaction.Interval {
+		start := min(max(skippedCount, compaction.SelectPrecedingFiles(manifest).End), len(manifest.Files))
+		return compaction.Interval{Start: start, End: min(start+count, len(manifest.Files))}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
 const (
@@ -83,7 +84,7 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 	if err := mutation.Validate(); err != nil {
 		return nil, err
 	}
-	if mutation.Condition.Kind != row.ConditionNone || needsRead(mutation) {
+	if mutation.Condition.Kind != row.ConditionNone || resolve.NeedsRead(mutation) {
 		return nil, fmt.Errorf("an ingested mutation cannot have a condition, an increment, an append, an AddToCell or a deletion by time range: %w", ErrInvalid)
 	}
 	if err := checkMutatedFamilies(i.schema, mutation); err != nil {

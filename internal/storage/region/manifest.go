@@ -87,7 +87,7 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 	}
 	if committed.setsClock {
 		r.timestamp, r.expiryLimit = manifest.TimestampMark, manifest.ExpiryLimit
-		r.minCellTimestamp, set.active.lastTimestamp = min(r.minCellTimestamp, roundUp(r.timestamp, r.granularity)), r.timestamp
+		r.minCellTimestamp, set.active.lastTimestamp = min(r.minCellTimestamp, row.RoundUp(r.timestamp, r.granularity)), r.timestamp
 		r.publishReadPoint(r.timestamp, r.expiryLimit)
 	}
 	return nil

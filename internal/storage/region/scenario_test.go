@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
 )
@@ -170,7 +171,7 @@ func TestRecreatedFamilyIsEmpty(t *testing.T) {
 }
 
 func TestQuiesceAbortsCompactionAndStopsCommits(t *testing.T) {
-	const tierCount = region.SmallRegionFileCount
+	const tierCount = compaction.SmallRegionFileCount
 	runWithDefaultRegion(t, func(h *harness) {
 		for index := range tierCount {
 			h.putRows(index, index+1, "v")

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 )
 
 const (
@@ -189,10 +190,10 @@ func (s *scheduler) startCompactions(regions []*Region) {
 	limit, now := min(max(runtime.GOMAXPROCS(0)/coresPerCompaction, 1), maxCompactionCount), time.Now()
 	for s.runningCounts[compactionJob] < limit && !s.engine.isCompactionPaused.Load() {
 		var chosen *Region
-		var best compactionPlan
+		var best compaction.Plan
 		for _, r := range regions {
 			if set := r.sources.Load(); set != nil && r.schedule.jobs[compactionJob].canStart(now) {
-				if plan := r.planCompaction(set.manifest); plan.priority > best.priority && r.getBufferState().isWritable {
+				if plan := r.planCompaction(set.manifest); plan.Priority > best.Priority && r.getBufferState().isWritable {
 					chosen, best = r, plan
 				}
 			}
@@ -200,7 +201,7 @@ func (s *scheduler) startCompactions(regions []*Region) {
 		if chosen == nil {
 			return
 		}
-		s.startJob(chosen, compactionJob, func() error { return chosen.runCompaction(best.needsFlush) })
+		s.startJob(chosen, compactionJob, func() error { return chosen.runCompaction(best.NeedsFlush) })
 	}
 }
 
@@ -216,17 +217,17 @@ func (s *scheduler) startWarming(regions []*Region) {
 	}
 }
 
-func (r *Region) planCompaction(manifest *pb.Manifest) compactionPlan {
+func (r *Region) planCompaction(manifest *pb.Manifest) compaction.Plan {
 	r.mutex.Lock()
 	requestFloor := r.requestIDs.Floor
 	r.mutex.Unlock()
-	return planCompaction(manifest, limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load()), requestFloor, r.counters.avoidableReadCost.Load())
+	return compaction.SelectPlan(manifest, limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load()), requestFloor, r.counters.avoidableReadCost.Load())
 }
 
 // getCompactionDebt returns the input bytes of the compaction that is due.
 func (r *Region) getCompactionDebt(manifest *pb.Manifest) uint64 {
-	inputs := r.planCompaction(manifest).inputs
-	return sumReferencedBytes(manifest.Files[inputs.start:inputs.end])
+	inputs := r.planCompaction(manifest).Inputs
+	return compaction.SumReferencedBytes(manifest.Files[inputs.Start:inputs.End])
 }
 
 func (r *Region) runCompaction(needsFlush bool) error {
@@ -237,7 +238,7 @@ func (r *Region) runCompaction(needsFlush bool) error {
 		defer r.counters.avoidableReadCost.Store(0)
 	}
 	// The files may have changed, so the plan is made again under compactionLock.
-	return r.compactSelectedFiles(r.engine.lifetime, func(manifest *pb.Manifest) fileInterval { return r.planCompaction(manifest).inputs })
+	return r.compactSelectedFiles(r.engine.lifetime, func(manifest *pb.Manifest) compaction.Interval { return r.planCompaction(manifest).Inputs })
 }
 
 func (s *scheduler) startJob(r *Region, kind jobKind, run func() error) {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
+	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
 // SetSchema switches to schema, unless its version is not higher. Writes pause
@@ -29,7 +31,7 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 		return nil
 	}
 	// The manifest has room for one group.
-	if err := r.compactSelectedFiles(ctx, selectPrecedingFiles); err != nil {
+	if err := r.compactSelectedFiles(ctx, compaction.SelectPrecedingFiles); err != nil {
 		return err
 	}
 	if err := r.pauseWrites(ctx); err != nil {
@@ -68,20 +70,11 @@ func (e *Engine) internSchema(schema *pb.Schema) *pb.Schema {
 // isExtension reports whether next only adds families to previous.
 func isExtension(previous, next *pb.Schema) bool {
 	for _, family := range previous.Families {
-		if !proto.Equal(family, findFamily(next, []byte(family.Name))) {
+		if !proto.Equal(family, next.FindFamily([]byte(family.Name))) {
 			return false
 		}
 	}
 	return true
-}
-
-func findFamily(schema *pb.Schema, name []byte) *pb.Family {
-	for _, family := range schema.Families {
-		if family.Name == string(name) {
-			return family
-		}
-	}
-	return nil
 }
 
 // getShortestTTL returns zero if no family has a TTL.
@@ -95,7 +88,7 @@ func getShortestTTL(schema *pb.Schema) (microseconds int64) {
 }
 
 func checkFamily(schema *pb.Schema, name []byte) error {
-	if findFamily(schema, name) == nil {
+	if schema.FindFamily(name) == nil {
 		return fmt.Errorf("%w %q in schema version %d", ErrUnknownFamily, name, schema.Version)
 	}
 	return nil
@@ -105,8 +98,8 @@ func checkOperation(schema *pb.Schema, operation *row.Operation) error {
 	if operation.Kind == row.DeleteRow {
 		return nil
 	}
-	if family := findFamily(schema, operation.Family); family != nil {
-		return checkValueType(family, operation)
+	if family := schema.FindFamily(operation.Family); family != nil {
+		return resolve.CheckValueType(family, operation)
 	}
 	return checkFamily(schema, operation.Family)
 }

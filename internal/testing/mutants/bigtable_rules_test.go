@@ -15,7 +15,7 @@ var bigtableMutants = []mutant{
 	},
 	{
 		"aggregate family: a mutation reads every version that it adds to",
-		"storage/region/resolve_versions.go", "newest.timestamp > timestamp", "newest.timestamp < 0",
+		"storage/resolve/versions.go", "newest.timestamp > timestamp", "newest.timestamp < 0",
 		"storage/region", "EngineMatchesModel",
 	},
 }

@@ -1,4 +1,4 @@
-package region
+package resolve
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package region
+package resolve
 
 import (
 	"encoding/binary"
@@ -11,16 +11,16 @@ import (
 // aggregateBytes is the size of every cell of an aggregate family.
 const aggregateBytes = 8
 
-// checkValueType refuses an operation that does not suit the aggregator of family. A
+// CheckValueType refuses an operation that does not suit the aggregator of family. A
 // SetCell replaces an aggregate, which is how a restore or an import writes it.
-func checkValueType(family *pb.Family, operation *row.Operation) error {
+func CheckValueType(family *pb.Family, operation *row.Operation) error {
 	switch isAggregate := family.Aggregator != pb.Aggregator_AGGREGATOR_NONE; {
 	case !isAggregate && operation.Kind == row.AddToCell:
-		return fmt.Errorf("AddToCell names the family %q, expected an aggregate family: %w", family.Name, ErrInvalid)
+		return fmt.Errorf("AddToCell names the family %q, expected an aggregate family: %w", family.Name, row.ErrInvalid)
 	case isAggregate && (operation.Kind == row.Increment || operation.Kind == row.Append):
-		return fmt.Errorf("an increment or append names the aggregate family %q, expected AddToCell: %w", family.Name, ErrInvalid)
+		return fmt.Errorf("an increment or append names the aggregate family %q, expected AddToCell: %w", family.Name, row.ErrInvalid)
 	case isAggregate && operation.Kind == row.SetCell && len(operation.Value) != aggregateBytes:
-		return fmt.Errorf("a value for the aggregate family %q has %d bytes, expected %d: %w", family.Name, len(operation.Value), aggregateBytes, ErrInvalid)
+		return fmt.Errorf("a value for the aggregate family %q has %d bytes, expected %d: %w", family.Name, len(operation.Value), aggregateBytes, row.ErrInvalid)
 	default:
 		return nil
 	}
@@ -35,7 +35,7 @@ func (r *resolver) addToCell(operation *row.Operation) error {
 		if len(version.value) != aggregateBytes {
 			return fmt.Errorf("add to column %s:%q: its value has %d bytes, expected %d", operation.Family, operation.Qualifier, len(version.value), aggregateBytes)
 		}
-		switch stored := int64(binary.BigEndian.Uint64(version.value)); findFamily(r.schema, operation.Family).Aggregator {
+		switch stored := int64(binary.BigEndian.Uint64(version.value)); r.schema.FindFamily(operation.Family).Aggregator {
 		case pb.Aggregator_AGGREGATOR_MIN:
 			value = min(value, stored)
 		case pb.Aggregator_AGGREGATOR_MAX:

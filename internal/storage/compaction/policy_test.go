@@ -1,4 +1,4 @@
-package region
+package compaction
 
 import (
 	"slices"
@@ -21,9 +21,9 @@ func TestTieringBoundsWriteAmplificationAndFileCount(t *testing.T) {
 	var maxFileCount, totalFileCount int
 	for range flushCount {
 		manifest.Files = append(manifest.Files, newReference(flushBytes))
-		for plan := planCompaction(manifest, 0, 0, 0); plan.priority > 0; plan = planCompaction(manifest, 0, 0, 0) {
-			output := newReference(sumReferencedBytes(manifest.Files[plan.inputs.start:plan.inputs.end]))
-			manifest.Files = slices.Replace(manifest.Files, plan.inputs.start, plan.inputs.end, output)
+		for plan := SelectPlan(manifest, 0, 0, 0); plan.Priority > 0; plan = SelectPlan(manifest, 0, 0, 0) {
+			output := newReference(SumReferencedBytes(manifest.Files[plan.Inputs.Start:plan.Inputs.End]))
+			manifest.Files = slices.Replace(manifest.Files, plan.Inputs.Start, plan.Inputs.End, output)
 			compactedBytes += output.ReferencedBytes
 		}
 		maxFileCount, totalFileCount = max(maxFileCount, len(manifest.Files)), totalFileCount+len(manifest.Files)
@@ -38,19 +38,19 @@ func TestRegionWhoseReadsPayMostIsCompactedFirst(t *testing.T) {
 	newManifest := func(fileCount int) *pb.Manifest {
 		return &pb.Manifest{Files: slices.Repeat([]*pb.FileReference{newReference(1 << 20)}, fileCount)}
 	}
-	require.Zero(t, planCompaction(newManifest(3), 0, 0, 0).priority)
-	require.Equal(t, fileInterval{0, 3}, planCompaction(newManifest(3), 0, 0, 1e9).inputs)
-	require.Greater(t, planCompaction(newManifest(12), 0, 0, 0).priority, planCompaction(newManifest(6), 0, 0, 0).priority)
-	require.Greater(t, planCompaction(newManifest(6), 0, 0, 1e8).priority, planCompaction(newManifest(12), 0, 0, 0).priority)
+	require.Zero(t, SelectPlan(newManifest(3), 0, 0, 0).Priority)
+	require.Equal(t, Interval{0, 3}, SelectPlan(newManifest(3), 0, 0, 1e9).Inputs)
+	require.Greater(t, SelectPlan(newManifest(12), 0, 0, 0).Priority, SelectPlan(newManifest(6), 0, 0, 0).Priority)
+	require.Greater(t, SelectPlan(newManifest(6), 0, 0, 1e8).Priority, SelectPlan(newManifest(12), 0, 0, 0).Priority)
 }
 
 func TestSmallRegionWaitsForMoreFiles(t *testing.T) {
-	planFiles := func(fileCount int, sizeBytes uint64) fileInterval {
-		return planCompaction(&pb.Manifest{Files: slices.Repeat([]*pb.FileReference{newReference(sizeBytes)}, fileCount)}, 0, 0, 0).inputs
+	planFiles := func(fileCount int, sizeBytes uint64) Interval {
+		return SelectPlan(&pb.Manifest{Files: slices.Repeat([]*pb.FileReference{newReference(sizeBytes)}, fileCount)}, 0, 0, 0).Inputs
 	}
-	require.Equal(t, fileInterval{0, 4}, planFiles(4, 40<<10))
+	require.Equal(t, Interval{0, 4}, planFiles(4, 40<<10))
 	require.Zero(t, planFiles(9, 6<<10))
-	require.Equal(t, fileInterval{0, 10}, planFiles(10, 6<<10))
+	require.Equal(t, Interval{0, 10}, planFiles(10, 6<<10))
 }
 
 // TestRegionsOfEqualAgeCompactInDifferentCycles grows the regions of a server by 1,000 flushes each.
@@ -63,9 +63,9 @@ func TestRegionsOfEqualAgeCompactInDifferentCycles(t *testing.T) {
 		manifest := &pb.Manifest{RegionId: regionID}
 		for cycle := range cycleCount {
 			manifest.Files = append(manifest.Files, newReference(flushBytes))
-			for plan := planCompaction(manifest, 0, 0, 0); plan.priority > 0; plan = planCompaction(manifest, 0, 0, 0) {
-				output := newReference(sumReferencedBytes(manifest.Files[plan.inputs.start:plan.inputs.end]))
-				manifest.Files = slices.Replace(manifest.Files, plan.inputs.start, plan.inputs.end, output)
+			for plan := SelectPlan(manifest, 0, 0, 0); plan.Priority > 0; plan = SelectPlan(manifest, 0, 0, 0) {
+				output := newReference(SumReferencedBytes(manifest.Files[plan.Inputs.Start:plan.Inputs.End]))
+				manifest.Files = slices.Replace(manifest.Files, plan.Inputs.Start, plan.Inputs.End, output)
 				compactedBytes += output.ReferencedBytes
 				bytesByCycle[cycle] += output.ReferencedBytes
 			}
