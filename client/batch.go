@@ -238,7 +238,7 @@ func (b *batch) scheduleRetry(entry *batchEntry, attemptErr error) {
 	}
 	// The round may wait for another entry, whose plan starts no poll.
 	if router := b.table.client.router; plan.shouldPoll && !router.cache.Load().isRerouted(b.table.name, &entry.route) {
-		router.poller.noteStall(entry.route.server.connection)
+		router.poller.recordStall(entry.route.server.connection)
 	}
 	if b.retryRoute == nil || plan.delay < b.retry.delay {
 		b.retryRoute, b.retry = &entry.route, plan

@@ -144,7 +144,7 @@ func (o *operation) awaitReply(current *call, destination *route) error {
 		return &rpc.TransportError{Address: "the owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved}
 	}
 	defer current.timer.Stop()
-	current.timer.Reset(min(o.table.client.router.poller.noteRequest(connection), o.table.client.timeout))
+	current.timer.Reset(min(o.table.client.router.poller.recordRequest(connection), o.table.client.timeout))
 	select {
 	case <-current.done:
 		return current.err
@@ -170,7 +170,7 @@ func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, des
 		if cache.isRerouted(o.table.name, destination) {
 			return current.abandonRequest(connection, errRerouted)
 		}
-		router.poller.noteStall(connection)
+		router.poller.recordStall(connection)
 		select {
 		case <-current.done:
 			return current.err
@@ -204,7 +204,7 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 	}
 	o.lastErr = attemptErr
 	client.retryCount.Add(1)
-	if client.router.absorbClusterIDError(destination.target.ClusterID, attemptErr) == nil {
+	if client.router.handleClusterIDError(destination.target.ClusterID, attemptErr) == nil {
 		return retryPlan{computeBackoff(time.Since(o.stallTime), maxLookupBackoff), false}, nil
 	}
 	if update := catalog.ParseRedirectError(attemptErr); update != nil {
@@ -256,7 +256,7 @@ func (o *operation) waitForRetry(destination *route, plan retryPlan) {
 	}
 	for cache := router.cache.Load(); !cache.isRerouted(o.table.name, destination); cache = router.cache.Load() {
 		if plan.shouldPoll {
-			router.poller.noteStall(destination.server.connection)
+			router.poller.recordStall(destination.server.connection)
 		}
 		select {
 		case <-cache.replaced:

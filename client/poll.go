@@ -65,9 +65,9 @@ func (p *poller) waitUntilStopped() {
 	p.dueTimer.Stop()
 }
 
-// noteRequest returns how long a request to connection may be unanswered before it
+// recordRequest returns how long a request to connection may be unanswered before it
 // counts as stalled.
-func (p *poller) noteRequest(connection *rpc.Client) time.Duration {
+func (p *poller) recordRequest(connection *rpc.Client) time.Duration {
 	if p.isDue.Load() {
 		p.startPoll()
 	}
@@ -77,9 +77,9 @@ func (p *poller) noteRequest(connection *rpc.Client) time.Duration {
 	return silenceTimeout
 }
 
-// noteStall records that suspect, which may be nil, is failing or silent, and makes
+// recordStall records that suspect, which may be nil, is failing or silent, and makes
 // sure that a poll is in progress. The end of a poll always replaces the cache.
-func (p *poller) noteStall(suspect *rpc.Client) {
+func (p *poller) recordStall(suspect *rpc.Client) {
 	p.router.recordFailure(suspect)
 	p.startPoll()
 	syncutil.SendSignal(p.stalled)
@@ -125,7 +125,7 @@ func (p *poller) runPoll(ctx context.Context, request *pb.PollRoutesRequest) {
 		}
 		err := p.pollServer(ctx, connection, min(attemptCount, maxTimeoutStepCount), request)
 		attemptCount++
-		return p.router.absorbClusterIDError(request.ClusterId, err)
+		return p.router.handleClusterIDError(request.ClusterId, err)
 	})
 	if err != nil {
 		clock.Sleep(ctx, 2*catalog.PollDuration) // A permanent refusal must not make the waiters poll in a loop.

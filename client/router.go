@@ -137,7 +137,7 @@ func (r *router) loadBatch(ctx context.Context, request *pb.LoadRoutesRequest) e
 		case update := <-updates:
 			return r.applyBatch(request, update)
 		case err := <-failure:
-			return r.absorbClusterIDError(request.ClusterId, err)
+			return r.handleClusterIDError(request.ClusterId, err)
 		case <-attemptContext.Done():
 			return &rpc.TransportError{Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Err: attemptContext.Err()}
 		}
@@ -166,9 +166,9 @@ func (r *router) applyBatch(request *pb.LoadRoutesRequest, update *pb.RouteUpdat
 	})
 }
 
-// absorbClusterIDError returns err, unless it says that the server is not of
+// handleClusterIDError returns err, unless it says that the server is not of
 // clusterID. It then drops what the client knows of that cluster.
-func (r *router) absorbClusterIDError(clusterID uint64, err error) error {
+func (r *router) handleClusterIDError(clusterID uint64, err error) error {
 	if !clientrpc.IsClusterIDError(err) {
 		return err
 	}

@@ -1,9 +1,7 @@
 package server
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +10,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -166,83 +163,4 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 			}
 		}
 	})
-}
-
-// applyTable closes a region whose table was dropped, and brings the schema of
-// any other up to the catalog's.
-func (n *incarnation) applyTable(owned *ownedRegion, snapshot *catalog.Snapshot) {
-	if snapshot.GetVersion() < owned.route.Version {
-		return
-	}
-	table := snapshot.GetTable(owned.route.TableId)
-	if table == nil {
-		n.removeRegions(owned)
-		return
-	}
-	owned.applyWriteRules(table)
-	if !owned.isBehindSchema(table) || !owned.isChangingSchema.CompareAndSwap(false, true) {
-		return
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.startTask(func() {
-		err := owned.SetSchema(n.ctx, table.Schema)
-		if err != nil && !clock.Sleep(n.ctx, retryInterval) {
-			return
-		}
-		owned.isChangingSchema.Store(false)
-		n.server.changed.NotifyAll()
-		if n.index.Load().byID[owned.route.RegionId] == owned {
-			n.applyTable(owned, n.server.catalog.GetSnapshot())
-		}
-	})
-}
-
-// applyWriteRules takes the table, or nil, from a catalog that has the region's route.
-func (o *ownedRegion) applyWriteRules(table *pb.Table) {
-	o.SetGranularity(row.GetGranularity(table.GetAttributes()))
-	if table == nil || table.State == pb.Table_STATE_RETAINING {
-		o.MarkDropped()
-	}
-}
-
-func (o *ownedRegion) isBehindSchema(table *pb.Table) bool {
-	return o.GetManifest().Schema.GetVersion() < table.Schema.GetVersion()
-}
-
-// commitManifest is the region's region.ManifestCommitter.
-func (o *ownedRegion) commitManifest(ctx context.Context, manifest *pb.Manifest) error {
-	return o.commitManifestIf(ctx, manifest)
-}
-
-// commitManifestIf fails with region.ErrIngestionAborted unless conditions hold.
-func (o *ownedRegion) commitManifestIf(ctx context.Context, manifest *pb.Manifest, conditions ...*metastore.Condition) error {
-	n := o.owner
-	revision, err := n.server.metastore.CommitManifest(ctx, n.id, manifest, o.manifestRevision.Load(), conditions...)
-	if errors.Is(err, metastore.ErrRejected) {
-		return fmt.Errorf("%w: %w", err, region.ErrIngestionAborted)
-	}
-	if err == nil {
-		o.manifestRevision.Store(revision)
-	} else if ctx.Err() == nil {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.startTask(func() { o.resolveLoss(err) })
-	}
-	return err
-}
-
-// resolveLoss reacts to a metastore write that says that the region is lost.
-// If the metastore still names this incarnation, the only way to reopen the
-// region is to end the incarnation, so that its log can be replayed.
-func (o *ownedRegion) resolveLoss(cause error) {
-	n := o.owner
-	if errors.Is(cause, metastore.ErrConflict) {
-		stored, err := n.server.metastore.GetRegions(n.ctx, []uint64{o.route.RegionId})
-		if err == nil && stored[0].Route.GetEpoch() != o.route.Epoch {
-			n.removeRegions(o)
-			return
-		}
-	}
-	n.abort(fmt.Errorf("update region %d: %w", o.route.RegionId, cause))
 }

@@ -17,6 +17,10 @@
 //   - Handlers never block a connection. A request that must wait takes a slot of
 //     a bounded queue, or is refused.
 //
-// To follow a request, start at handleGet or handleScan in read.go, or at
-// handleMutate in write.go. client_port.go lists every method.
+// client_port.go lists every method. The main ones call, in this order:
+//
+//	get    read.go   handleGet, serveRead, appendGet, pinView, region.View.Get
+//	scan   read.go   handleScan, serveRead, appendScan, appendScanPage, pinView, region.View.Scan
+//	write  write.go  handleMutate, submitMutation, admitWrite, region.Region.Mutate,
+//	                 and sendReply once the write is durable
 package server

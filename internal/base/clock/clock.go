@@ -22,25 +22,6 @@ type System struct{}
 // GetMicroseconds implements Clock.
 func (System) GetMicroseconds() int64 { return time.Now().UnixMicro() }
 
-// Manual is a clock that moves only when told to.
-type Manual struct{ microseconds atomic.Int64 }
-
-// NewManual returns a clock that stands at microseconds.
-func NewManual(microseconds int64) *Manual {
-	clock := &Manual{}
-	clock.SetMicroseconds(microseconds)
-	return clock
-}
-
-// GetMicroseconds implements Clock.
-func (m *Manual) GetMicroseconds() int64 { return m.microseconds.Load() }
-
-// SetMicroseconds steps the clock to microseconds.
-func (m *Manual) SetMicroseconds(microseconds int64) { m.microseconds.Store(microseconds) }
-
-// AddDuration steps the clock by duration, which may be negative.
-func (m *Manual) AddDuration(duration time.Duration) { m.microseconds.Add(duration.Microseconds()) }
-
 // Offset is the system clock plus an offset. The zero value has no offset.
 type Offset struct{ offsetMicroseconds atomic.Int64 }
 

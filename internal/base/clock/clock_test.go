@@ -25,12 +25,6 @@ func TestFileOffsetFollowsTheFile(t *testing.T) {
 	})
 }
 
-func TestManualStepsBackwards(t *testing.T) {
-	manual := clock.NewManual(5000)
-	manual.AddDuration(-time.Millisecond)
-	require.EqualValues(t, 4000, manual.GetMicroseconds())
-}
-
 func TestTicksOfDifferentCallersCoincide(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.True(t, clock.WaitForTick(t.Context(), time.Second))

@@ -718,9 +718,8 @@ type GateReport struct {
 	LastIndex   uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	CurrentTerm uint64 `protobuf:"varint,5,opt,name=current_term,json=currentTerm,proto3" json:"current_term,omitempty"`
 	// The disk has been part of a cluster that accepted writes.
-	HasServed  bool `protobuf:"varint,6,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
-	Bootstrap  bool `protobuf:"varint,7,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
-	AcceptRisk bool `protobuf:"varint,8,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
+	HasServed bool `protobuf:"varint,6,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
+	Bootstrap bool `protobuf:"varint,7,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	// Of a voting member.
 	RaftClusterId uint64 `protobuf:"fixed64,9,opt,name=raft_cluster_id,json=raftClusterId,proto3" json:"raft_cluster_id,omitempty"`
 	HasLeader     bool   `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
@@ -819,13 +818,6 @@ func (x *GateReport) GetHasServed() bool {
 func (x *GateReport) GetBootstrap() bool {
 	if x != nil {
 		return x.Bootstrap
-	}
-	return false
-}
-
-func (x *GateReport) GetAcceptRisk() bool {
-	if x != nil {
-		return x.AcceptRisk
 	}
 	return false
 }
@@ -1210,7 +1202,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\tseed_term\x18\x06 \x01(\x04R\bseedTerm\x12\x19\n" +
 	"\bstop_ids\x18\a \x03(\x06R\astopIds\x12\x18\n" +
 	"\aversion\x18\b \x01(\rR\aversion\x12,\n" +
-	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\"\xf3\x04\n" +
+	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\"\xd8\x04\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
@@ -1221,9 +1213,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\fcurrent_term\x18\x05 \x01(\x04R\vcurrentTerm\x12\x1d\n" +
 	"\n" +
 	"has_served\x18\x06 \x01(\bR\thasServed\x12\x1c\n" +
-	"\tbootstrap\x18\a \x01(\bR\tbootstrap\x12\x1f\n" +
-	"\vaccept_risk\x18\b \x01(\bR\n" +
-	"acceptRisk\x12&\n" +
+	"\tbootstrap\x18\a \x01(\bR\tbootstrap\x12&\n" +
 	"\x0fraft_cluster_id\x18\t \x01(\x06R\rraftClusterId\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\n" +
@@ -1238,7 +1228,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\n" +
 	"gone_slots\x18\x11 \x03(\rR\tgoneSlots\x12\x18\n" +
 	"\aversion\x18\x12 \x01(\rR\aversion\x12%\n" +
-	"\x0edeparted_slots\x18\x13 \x03(\rR\rdepartedSlots\"P\n" +
+	"\x0edeparted_slots\x18\x13 \x03(\rR\rdepartedSlotsJ\x04\b\b\x10\t\"P\n" +
 	"\tExclusion\x12\x17\n" +
 	"\x04slot\x18\x01 \x01(\rH\x00R\x04slot\x88\x01\x01\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanentB\a\n" +

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -90,6 +91,20 @@ func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
 		s.queueChanged.Send()
 	}
 	return nil
+}
+
+// AppendAndWait returns when request.Records are synced.
+func (s *Store) AppendAndWait(ctx context.Context, request AppendRequest) error {
+	result := make(chan error, 1)
+	if err := s.Append(request, func(err error) { result <- err }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // IsDiskFailure reports whether err is a store's answer that its disk is full,

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 )
 
 const (
@@ -173,9 +175,7 @@ func (s *Store) ScrubExtents(ctx context.Context) {
 			continue
 		}
 		records, _ = reader.appendRecords(records[:0], source, source.span.Start)
-		select {
-		case <-time.After(time.Duration(len(reader.buffer)) * time.Second / scrubBytesPerSecond):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, time.Duration(len(reader.buffer))*time.Second/scrubBytesPerSecond) {
 			return
 		}
 	}

@@ -178,14 +178,5 @@ func (w *Writer) probeReplica(ctx context.Context, client *rpc.Client, request l
 	if client != nil {
 		return logstore.CallAppend(ctx, client, request)
 	}
-	result := make(chan error, 1)
-	if err := w.config.Store.Append(request, func(err error) { result <- err }); err != nil {
-		return err
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return w.config.Store.AppendAndWait(ctx, request)
 }

@@ -8,8 +8,17 @@
 // also the TTL clock, unless that record holds expiry at an earlier time. So every
 // answer is a function of the log alone.
 //
-// To follow a request, start at View.Get or View.Scan in view.go, or at Mutate in
-// write.go, which continues in execute.go and pending.go.
+// A read starts at View.Get or View.Scan in view.go. A write calls, in this order:
+//
+//	write.go          Mutate, submitWrites  validate, and take the mutex
+//	write_execute.go  executeWrite          answer a duplicate, or build a record
+//	                  appendRecord          append it to the log
+//	                  applyRecord           insert it into the memtable, still invisible
+//	write_pending.go  queueReply            queue the reply in log order
+//	                  completeRecord        the log's callback: move the read point, reply
+//
+// A write that depends on its row reads it in write_resolve.go. If that needs a file,
+// it and the writes behind it continue from the queue of write_deferred.go.
 //
 // Invariants:
 //   - A row's update is one log record. The read point passes it after it is

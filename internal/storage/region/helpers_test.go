@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -26,14 +25,14 @@ const (
 type harness struct {
 	*regiontest.Fixture
 	t            *testing.T
-	clock        *clock.Manual
+	clock        *regiontest.ManualClock
 	clusterClock regiontest.Clock
 	region       *regiontest.Region
 }
 
 func runWithRegion(t *testing.T, config region.Config, family *pb.Family, test func(h *harness)) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{t: t, clock: clock.NewManual(startTime)}
+		h := &harness{t: t, clock: regiontest.NewManualClock(startTime)}
 		h.clusterClock.Clock = h.clock
 		config.Clock = &h.clusterClock
 		h.Fixture = regiontest.NewFixture(config)

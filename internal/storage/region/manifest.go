@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 // change is one replacement of the manifest and of the sources with it.
@@ -91,52 +89,6 @@ func (r *Region) commitChange(ctx context.Context, committed change) error {
 		r.publishReadPoint(r.timestamp, r.expiryLimit)
 	}
 	return nil
-}
-
-// SplitManifest divides a quiesced region's manifest at key. Both halves refer
-// to the same files, with narrower bounds. The caller sets region ids and logs.
-func SplitManifest(manifest *pb.Manifest, key []byte) (left, right *pb.Manifest) {
-	return clipManifest(manifest, row.Range{End: key}), clipManifest(manifest, row.Range{Start: key})
-}
-
-func clipManifest(manifest *pb.Manifest, keys row.Range) *pb.Manifest {
-	clipped := proto.CloneOf(manifest)
-	clipped.Files = slices.DeleteFunc(clipped.Files, func(reference *pb.FileReference) bool {
-		return getBounds(reference).Intersect(keys).IsEmpty()
-	})
-	for _, reference := range clipped.Files {
-		bounds := getBounds(reference).Intersect(keys)
-		if !slices.Equal(bounds.Start, reference.StartKey) || !slices.Equal(bounds.End, reference.EndKey) {
-			reference.StartKey, reference.EndKey = bounds.Start, bounds.End
-			reference.ReferencedBytes /= 2
-			reference.HiddenBytes /= 2
-		}
-	}
-	// The compaction that follows a split finds out which halves have rows.
-	clipped.HasHeldRows = false
-	clearFinishedSchemaChange(clipped)
-	return clipped
-}
-
-// CoalesceManifests is the inverse of SplitManifest, for quiesced regions. The bounds
-// of their files are disjoint, so the order between the two lists is free. The
-// caller sets the region id and logs.
-func CoalesceManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
-	if left.Schema.Version != right.Schema.Version || left.SchemaChange != nil || right.SchemaChange != nil {
-		return nil, fmt.Errorf("merge regions %d and %d: a schema change is in progress: %w", left.RegionId, right.RegionId, ErrUnavailable)
-	}
-	coalesced := proto.CloneOf(left)
-	coalesced.Files = append(coalesced.Files, proto.CloneOf(right).Files...)
-	coalesced.HasHeldRows = left.HasHeldRows && right.HasHeldRows
-	coalesced.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
-	coalesced.TimestampMark = max(left.TimestampMark, right.TimestampMark)
-	coalesced.RequestFloor = max(left.RequestFloor, right.RequestFloor)
-	coalesced.ForgottenRequests = dedup.UniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
-	coalesced.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)
-	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {
-		coalesced.ExpiryLimit = max(getFlushedExpiryTime(left), getFlushedExpiryTime(right))
-	}
-	return coalesced, nil
 }
 
 func getFlushedExpiryTime(manifest *pb.Manifest) int64 {

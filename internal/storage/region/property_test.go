@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -38,7 +37,7 @@ func TestEngineMatchesModel(t *testing.T) {
 type comparison struct {
 	generator
 	t       *testing.T
-	clock   *clock.Manual
+	clock   *regiontest.ManualClock
 	fixture *regiontest.Fixture
 	// regions cover the key space, in order.
 	regions []*regiontest.Region
@@ -58,7 +57,7 @@ type request struct {
 }
 
 func runComparison(t *testing.T, seed uint64) {
-	c := &comparison{t: t, clock: clock.NewManual(startTime)}
+	c := &comparison{t: t, clock: regiontest.NewManualClock(startTime)}
 	c.generator = generator{Rand: rand.New(rand.NewPCG(seed, 0)), now: startTime}
 	c.keyCount, c.qualifierCount = []int{4, 16, 120}[c.IntN(3)], []int{2, 4, 40}[c.IntN(3)]
 	c.fixture = regiontest.NewFixture(region.Config{

@@ -10,12 +10,12 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a duplicate is not applied",
-		"storage/region/execute.go", "if isApplied {", "if isApplied && false {",
+		"storage/region/write_execute.go", "if isApplied {", "if isApplied && false {",
 		"storage/region", "LateRetryDoesNotRestore",
 	},
 	{
 		"engine: a duplicate waits for its original",
-		"storage/region/pending.go", "reply.recordTimestamp == 0 && r.pending.isEmpty()", "reply.recordTimestamp == 0",
+		"storage/region/write_pending.go", "reply.recordTimestamp == 0 && r.pending.isEmpty()", "reply.recordTimestamp == 0",
 		"storage/region", "DuplicateWaits",
 	},
 	{
@@ -50,7 +50,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a split narrows the bounds of its files",
-		"storage/region/manifest.go", "reference.StartKey, reference.EndKey = bounds.Start, bounds.End", "",
+		"storage/region/manifest_split.go", "reference.StartKey, reference.EndKey = bounds.Start, bounds.End", "",
 		"storage/region", "EngineMatchesModel",
 	},
 	{

@@ -30,7 +30,7 @@ var ingestionMutants = []mutant{
 	},
 	{
 		"ingestion: a merge keeps the receipts of both regions",
-		"storage/region/manifest.go", "left.UploadReceipts, right.UploadReceipts...", "left.UploadReceipts",
+		"storage/region/manifest_split.go", "left.UploadReceipts, right.UploadReceipts...", "left.UploadReceipts",
 		"server", "UploadIsResolved",
 	},
 	{

@@ -45,7 +45,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"a table is restored only from stored snapshot parts",
-		"coordinator/admin_tables.go", "metastore.RequirePart(part)", "metastore.RequireTable(table)",
+		"coordinator/admin_create.go", "metastore.RequirePart(part)", "metastore.RequireTable(table)",
 		"coordinator", "RestoreFailsIfItsSnapshotIsDroppedFirst",
 	},
 	{
@@ -60,7 +60,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"a dropped table accepts no write after its snapshot",
-		"server/assignment.go", "o.MarkDropped()", "",
+		"server/table_changes.go", "o.MarkDropped()", "",
 		"coordinator", "UndropRestoresEveryAcknowledgedWrite",
 	},
 	{

@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/network/objectstore"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+)
+
+// runTransfer repeats request on other servers until one completes it, and returns the last
+// reply. relay moves the objects, unless the servers reach the store themselves.
+func (s *session) runTransfer(ctx context.Context, request *pb.TransferRequest, isPreferred func(*pb.Server) bool, relay func(*transfer) error) (*pb.TransferReply, error) {
+	if bucket, isBucket := s.store.(*objectstore.Bucket); isBucket {
+		request.Bucket, relay = bucket.Location, (*transfer).grantSteps
+	}
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	failureCounts := map[uint64]int{}
+	for attemptCount := 1; ; {
+		server, attempt := s.acquireServer(isPreferred, failureCounts), &transfer{session: s}
+		err := extension.CallServer(s.cluster, ctx, server.ClientAddress, func(ctx context.Context, connection *rpc.Client) error {
+			attempt.ctx, attempt.connection = ctx, connection
+			if err := attempt.callServer(rpc.MethodBeginTransfer, payload); err != nil {
+				return err
+			}
+			return relay(attempt)
+		})
+		s.releaseServer(server)
+		switch rpc.GetCode(err) {
+		case rpc.CodeUnavailable, rpc.CodeOutcomeUnknown:
+			attemptCount++
+		case rpc.CodeOverloaded:
+			attemptCount = min(attemptCount+1, maxAttemptCount) // Other commands may hold the server for long.
+		default:
+			return &attempt.reply, err
+		}
+		s.options.Progress.CopiedBytes.Add(-attempt.copiedBytes)
+		failureCounts[server.Id]++
+		if attemptCount > maxAttemptCount {
+			return nil, fmt.Errorf("%w: %d attempts failed, the last on %s: %w", client.ErrUnavailable, maxAttemptCount, server.Name, err)
+		}
+		if !clock.Sleep(ctx, min(minRetryDelay<<attemptCount/4, maxRetryDelay)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *session) acquireServer(isPreferred func(*pb.Server) bool, failureCounts map[uint64]int) *pb.Server {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	getRank := func(server *pb.Server) []int {
+		penalty := 2 * failureCounts[server.Id]
+		if !isPreferred(server) || server.Slowness != "" {
+			penalty++
+		}
+		return []int{penalty, s.runningCounts[server.Id], s.totalCounts[server.Id]}
+	}
+	server := slices.MinFunc(s.servers, func(a, b *pb.Server) int { return slices.Compare(getRank(a), getRank(b)) })
+	s.runningCounts[server.Id]++
+	s.totalCounts[server.Id]++
+	return server
+}
+
+func (s *session) releaseServer(server *pb.Server) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runningCounts[server.Id]--
+}
+
+// transfer is one attempt on one server.
+type transfer struct {
+	session     *session
+	ctx         context.Context
+	connection  *rpc.Client
+	reply       pb.TransferReply
+	step        []byte
+	copiedBytes int64
+}
+
+func (t *transfer) isComplete() bool { return t.reply.TransferId == 0 }
+
+func (t *transfer) callServer(method rpc.Method, payload []byte) error {
+	encoded, err := t.connection.Call(t.ctx, method, payload)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(encoded, &t.reply)
+}
+
+// sendStep lets the server take the step that it announced. input is nil, or has its data.
+func (t *transfer) sendStep(input io.Reader) error {
+	byteCount := int(t.reply.StepBytes)
+	if err := t.session.limiter.WaitN(t.ctx, byteCount); err != nil {
+		return err
+	}
+	t.step = binary.BigEndian.AppendUint64(t.step[:0], t.reply.TransferId)
+	if input != nil {
+		t.step = slices.Grow(t.step, byteCount)[:len(t.step)+byteCount]
+		if _, err := io.ReadFull(input, t.step[len(t.step)-byteCount:]); err != nil {
+			return err
+		}
+	}
+	t.copiedBytes += int64(byteCount)
+	t.session.options.Progress.CopiedBytes.Add(int64(byteCount))
+	return t.callServer(rpc.MethodContinueTransfer, t.step)
+}
+
+func (t *transfer) grantSteps() (err error) {
+	for err == nil && !t.isComplete() {
+		err = t.sendStep(nil)
+	}
+	return err
+}
+
+// Read returns the data of the replies.
+func (t *transfer) Read(buffer []byte) (int, error) {
+	for len(t.reply.Data) == 0 {
+		if t.isComplete() {
+			return 0, io.EOF
+		}
+		if err := t.sendStep(nil); err != nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(buffer, t.reply.Data)
+	t.reply.Data = t.reply.Data[byteCount:]
+	return byteCount, nil
+}

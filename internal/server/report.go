@@ -1,0 +1,96 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+)
+
+func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, noderpc.ReportWaitDuration)
+	defer cancel()
+	if _, err := s.catalog.WaitForVersion(ctx, request.MinCatalogVersion); err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "wait for catalog version %d: %w", request.MinCatalogVersion, err)
+	}
+	regions := s.current.Load().index.Load().sorted
+	if len(request.Regions) > 0 {
+		// After the timeout, the report lists the regions that are open.
+		_ = s.changed.WaitUntil(ctx, func() bool {
+			regions = nil
+			isComplete := true
+			for _, target := range request.Regions {
+				owned := s.current.Load().index.Load().byID[target.RegionId]
+				if owned != nil {
+					regions = append(regions, owned)
+				}
+				isComplete = isComplete && owned != nil && owned.route.Epoch >= target.Epoch &&
+					owned.GetManifest().Schema.GetVersion() >= request.MinSchemaVersion
+			}
+			return isComplete
+		})
+	}
+	n := s.current.Load()
+	report := &pb.ServerReport{
+		Incarnation:                 n.id,
+		Impairment:                  cmp.Or(s.getImpairment(n), s.getLinkImpairment()),
+		OpenErrors:                  n.listOpenErrors(),
+		UnderReplicatedSegmentCount: uint64(n.log.GetHealth().UnderReplicatedCount),
+		DiskFreeBytes:               uint64(s.diskFreeBytes.Load()),
+		ClockErrorMicroseconds:      s.clusterTime.GetWallClockError(),
+	}
+	report.IsLeaseLapsed, report.IsReadOnly = !n.holder.IsValid(), !n.log.GetHealth().IsWritable
+	report.UnderReplicatedSnapshotFileCount = n.partRepairer.countUnderReplicatedFiles()
+	report.RelayedAddresses = s.peerNetwork.ListAddresses(overlay.StateRelayed)
+	report.UnreachableAddresses = s.peerNetwork.ListAddresses(overlay.StateUnreachable)
+	if len(request.Regions) == 0 {
+		report.Latencies = s.metrics.gatherLatencies()
+	}
+	for _, owned := range regions {
+		regionReport := owned.GetReport()
+		regionReport.UnderReplicatedFileCount = n.repairer.CountUnderReplicatedFiles(owned.GetManifest())
+		report.Regions = append(report.Regions, regionReport)
+		if owned.HasFutureClock() {
+			report.FutureClockTableIds = append(report.FutureClockTableIds, owned.route.TableId)
+		}
+	}
+	return report, nil
+}
+
+// getImpairment says why the server cannot make progress, or returns "".
+func (s *Server) getImpairment(n *incarnation) string {
+	return cmp.Or(n.log.GetHealth().Impairment, s.engine.GetImpairment(), s.files.GetImpairment())
+}
+
+// getLinkImpairment returns a description if every write of the server passes
+// through a relay, and otherwise "". The server works, but another owner costs less.
+func (s *Server) getLinkImpairment() string {
+	countPeers := func(state overlay.State) int {
+		addresses := s.peerNetwork.ListAddresses(state)
+		return placement.CountMachines(s.directory.ListServers(), func(peer *pb.Server) bool {
+			_, isListed := slices.BinarySearch(addresses, peer.PeerAddress)
+			return isListed && peer.MachineId != s.config.Record.MachineId
+		})
+	}
+	if countPeers(overlay.StateRelayed) == 0 || countPeers(overlay.StateDirect) >= placement.ReplicaCount-1 {
+		return ""
+	}
+	return "it has direct links to fewer than two other server machines"
+}
+
+func (n *incarnation) listOpenErrors() map[uint64]string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	messages := map[uint64]string{}
+	for regionID, err := range n.opening {
+		if err != nil {
+			messages[regionID] = err.Error()
+		}
+	}
+	return messages
+}

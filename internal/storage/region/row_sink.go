@@ -1,0 +1,117 @@
+package region
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
+)
+
+// skippedRowBytes is the size of a written row that costs as much as a dropped one.
+const skippedRowBytes = 64
+
+// rowSink is a merge.Output that observes and paces what goes into a file.
+type rowSink struct {
+	*sstable.Writer
+	destination *lazyFile
+	pacer       *pacer
+	rewriter    *timestampRewriter
+	expiries    *expirySampler
+	memory      jobMemory
+	// chargesBuffers is false for an ingestion, which charges its own.
+	chargesBuffers  bool
+	isPaced         bool
+	kindLimiter     *rate.Limiter
+	sliceStartTime  time.Time
+	slicedBytes     int
+	hasRows         bool
+	rangeTombstones []row.Range
+}
+
+func (r *Region) newRowSink(ctx context.Context, manifest *pb.Manifest, isPaced bool) *rowSink {
+	destination := &lazyFile{ctx: ctx, files: r.engine.config.Files, replicaServerIDs: manifest.ReplicaServerIds}
+	sink := &rowSink{
+		Writer: sstable.NewWriter(destination, r.engine.config.BlockBytes), destination: destination,
+		pacer: r.engine.pacer, isPaced: isPaced, sliceStartTime: time.Now(),
+		expiries: newExpirySampler(manifest.Schema), memory: jobMemory{engine: r.engine},
+	}
+	sink.OnFilterProgress = sink.paceBytes
+	return sink
+}
+
+// abortFile releases the memory of the sink. It lets the file be collected, unless finishFile
+// has passed it to an outputFile.
+func (s *rowSink) abortFile() {
+	s.memory.releaseCells()
+	s.memory.setBufferBytes(0)
+	if s.destination.writer != nil {
+		s.destination.writer.Release()
+	}
+}
+
+func (s *rowSink) Add(delta *row.Delta) error {
+	if s.rewriter != nil {
+		rewritten, err := s.rewriter.rewriteRow(delta)
+		if err != nil {
+			return err
+		}
+		delta = rewritten
+	}
+	s.hasRows = true
+	if err := s.admitCells(&delta.Row, delta.Flags&row.MultiTimestamp == 0); err != nil {
+		return err
+	}
+	defer s.memory.releaseCells()
+	if delta.Fragments != nil {
+		delta.Fragments = pacedFragments{delta.Fragments, s}
+	}
+	return s.Writer.Add(delta)
+}
+
+// SkipRow implements merge.SkipObserver.
+func (s *rowSink) SkipRow() { s.paceBytes(skippedRowBytes) }
+
+// admitCells precedes the write of a row or of a fragment.
+func (s *rowSink) admitCells(cells *row.Row, hasOneTimestamp bool) error {
+	byteCount := len(cells.Key) + len(cells.Layout) + len(cells.Data)
+	s.expiries.addCells(cells, hasOneTimestamp)
+	s.paceBytes(byteCount)
+	return s.memory.reserveCells(s.destination.ctx, byteCount)
+}
+
+func (s *rowSink) paceBytes(byteCount int) {
+	s.slicedBytes += byteCount
+	if s.slicedBytes < sliceBytes {
+		return
+	}
+	s.slicedBytes = 0
+	if s.chargesBuffers {
+		s.memory.setBufferBytes(jobBufferBytes + s.GetIndexMemoryBytes())
+	}
+	if s.isPaced {
+		s.sliceStartTime = s.pacer.finishSlice(s.sliceStartTime, s.kindLimiter)
+	}
+}
+
+// pacedFragments paces a job within one wide row.
+type pacedFragments struct {
+	fragments row.FragmentReader
+	sink      *rowSink
+}
+
+func (p pacedFragments) ReadFragment() (*row.Row, error) {
+	fragment, err := p.fragments.ReadFragment()
+	if fragment == nil || err != nil {
+		return nil, err
+	}
+	return fragment, p.sink.admitCells(fragment, false)
+}
+
+func (s *rowSink) SetRangeTombstones(tombstones []row.Range) {
+	s.rangeTombstones = tombstones
+	s.Writer.SetRangeTombstones(tombstones)
+}
