@@ -1,5 +1,7 @@
 # A fair HBase to compare with
 
+**Decision.** Both systems run `peers/hbase/aged.json` on one aged cluster each: a rate search, then a crash, then a silent machine. HBase gets `FSHLog`, G1, logs split directly into files and a 2 s session. [The aged runs](#aged-alike) are the current figures; the sections before them lead there.
+
 A comparison is worth only as much as the peer's tuning. This file records what was tried on HBase 2.6.4.
 "Dedicated" is a 32-core AMD EPYC virtual machine that ran nothing else. "Shared" is 16 cores of a busy one, whose disk others used too.
 Each figure is from one run unless it says otherwise. Every completed run had 0 wrong replies.
@@ -41,9 +43,9 @@ The likely cause is that it sends each sync request as its own packet, and a Dat
 The wrong guess was that 20 s warms a JVM. A profile after 15 s showed the optimizing compiler at 30% of a RegionServer's CPU.
 So the table mostly ranks how settings behave while cold, and does not settle the choice of collector or cache.
 With six compiler threads and the full data, the optimizing compilers of all processes used 95 CPU seconds in the warm-up's seconds 8 to 28, 14 in the next 20 s, and 7 in the 20 s after that.
-Read p99 fell from 4,293 ms to under 5 ms after 20 s. The first warm-up is now 60 s.
+Read p99 fell from 4,293 ms to under 5 ms after 20 s. The first warm-up became 60 s.
 
-Chosen: `FSHLog`, ZGC, two network threads, 12 read handlers, and 36 write handlers, because 12 left appends queued.
+Chosen then: `FSHLog`, ZGC, two network threads, 12 read handlers, and 36 write handlers, because 12 left appends queued.
 Not tried: other block sizes, encodings and codecs, other memory sizes, and splitting logs directly into files.
 
 ## Recovery
@@ -104,4 +106,70 @@ An independent evaluation found four claims overstated that 0.2.0 drew from [its
 | 7 times the load per core | Each system ran at its own highest rate, where fixed costs weigh least. | About 3 times at equal load. |
 | A calm p99 over 2,000 times lower | HBase's recovery outlasts the 5 s that `calm` leaves out. | 1.9 times before the kill, in the quiet round. |
 
-HBase had also taken 90 s of traffic at the kill, and regiondb 40 s. Not tried: G1 against ZGC on a warm JVM, separate handlers for scans in the final settings, and splitting the log directly into files.
+HBase had also taken 90 s of traffic at the kill, and regiondb 40 s. Not tried until the next section: G1 against ZGC on a warm JVM, separate handlers for scans in the final settings, and splitting the log directly into files.
+
+## Aged alike
+
+### Making it fit
+
+HBase syncs its log once per region of a batch, and an aging batch of 1,000 writes touches most of the 800 regions. So the aging syncs only the first write of each batch: 15 million writes took 56 to 66 s. With no sync at all, a log grew to 291 MB without rolling, because the size is checked after a sync. A cluster still needs three minutes before its first request, so `--search-duration` runs the search and the faults on the same one.
+
+### The remaining tuning
+
+Dedicated, one run each, at 9545072: 7 million rows after 700,000 aging writes per server, 40 s of warm-up, 5 s trials.
+
+| | ZGC, direct split, 1 s session | G1 with a 20 ms goal, 2 s session | ZGC, separate scan queues |
+| --- | --- | --- | --- |
+| Seconds that the virtual CPUs waited for the host | 50 | 5 | 46 |
+| Read p99 under 15 ms after | 25 s | 15 s | 25 s |
+| Cores; read p99 at 33,000 operations a second | not recorded; about 9 ms | 12.3; 7.1 ms | 12.6; 17 ms |
+| Highest rate within 5 ms; per core | about 30,000; not recorded | 30,180; 2,600 | 27,792; 2,479 |
+| Crash: logs split; regions open; longest read, s | 4.3; 11.3; not recorded | 5.4; 11.9; 17.1 | |
+| Silent: detected; regions open; longest read, s | 1; over 15; not recorded | 2; 18; 22.1 | |
+
+The first run reached its time limit before it wrote a report, so its figures are from the progress lines and the Master's log. The ZGC runs had the busier host, so G1 is not shown to be better, only no worse. Scan queues gained nothing; `get_latest` is a scan too, and shares them.
+
+The G1 run's servers had only 32 and 59 MiB of closed logs at the faults, so it is close to HBase's best case. Lease recovery took 0.3 s. Opening 133 regions took 6.5 s, and the clients needed another 4 to 5 s to find them, probably because 400 clients query `hbase:meta` region by region.
+The 1 s session saves a second of 22. In that run nearly all writes stopped for 10 s, and the Master began the recovery only after 14 s, probably because its own log was on the silent DataNode. The session stays at 2 s, since a G1 pause could expire a shorter one.
+
+### Results
+
+Dedicated, at 1a88752, in the order HBase, regiondb, three times. 9.3 million rows were loaded, and the aging made them 23 million: 1.4 to 1.5 GB in HBase's files and 1.0 GB in regiondb's. No reply was wrong.
+
+| | HBase 1 | HBase 2 | HBase 3 | regiondb 1 | regiondb 2 | regiondb 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds that the virtual CPUs waited for the host | 104 | 109 | 14 | 9 | 17 | 9 |
+| Cores at 33,000 operations a second | 12.28 | 16.29, for 27,637 | 12.61 | 4.36 | 4.57 | 3.74 |
+| Read p99 there, ms | 71 | 13,697 | 12.7 | 0.86 | 0.94 | 0.76 |
+| Highest rate within 5 ms | 16,552 | 15,198 | 21,339 | 187,047 | 186,991 | 203,294 |
+| Its cores | 10.39 | 9.52 | 10.25 | 11.64 | 11.50 | 11.96 |
+| Crash: unflushed log, MiB | 444 | 472 | 439 | 258 | 259 | 258 |
+| Resident memory, MiB | 7,680 | 7,625 | 7,455 | 2,030 | 1,691 | 1,841 |
+| Longest read; write, ms | timeout | timeout | 27,026; 27,117 | 46; 41 | 36; 36 | 39; 42 |
+| Silent: unflushed log, MiB | 442 | 412 | 471 | 262 | 201 | 256 |
+| Longest read; write, ms | timeout | timeout | timeout | 452; 460 | 460; 461 | 491; 494 |
+| Slow reads of 1.5 million | 1,249,441 | 1,299,745 | 928,776 | 3,047 | 3,122 | 3,183 |
+| Failed requests | 58,744 | 88,734 | 71,534 | 0 | 0 | 0 |
+
+The timeout is 30 s. What limits these figures:
+
+- HBase's log was meant to have regiondb's cap of 256 MiB. Its cap is a count of files, and files overshoot at the aging's rate, which the rehearsal with a short log did not reveal. The published lower ratios therefore use the tuning run: 17.1 s against 46 ms is 370, and 22.1 s against 491 ms is 45.
+- In HBase's first two runs the crash was not over when the second server fell silent. Only the third separates the faults. The silent server is one of five in both systems.
+- Those two runs also had a busier host, and in the second HBase had not caught up after 45 s of warm-up. Their 10.1 and 10.2 times the load per core do not count as meeting the target. The quiet round gives 8.2, and the tuning run's 2,600 per core gives 6.2 to 6.5.
+- regiondb's generators were the limit from 187,000 operations a second on. The defaults are 16 single-threaded generators for regiondb, with a send lag p99 of 0.3 to 0.4 ms, and 8 multi-threaded ones for HBase.
+- A fifth of HBase's CPU would be 2.5 cores. regiondb's third run used 3.74, 5.48 and 8.96 cores at one, two and four times the load: 2.0 cores plus 53 µs an operation. The part that does not grow with the load is what misses the target.
+
+Not tried: replicas of `hbase:meta` or of the table's regions, a lower cap on the log, other block sizes and encodings, and data larger than the cache.
+
+## Migration
+
+`CopyTable` and `VerifyReplication` accept a second configuration under a prefix, so both reach the gateway through Google's adapter unchanged. Adapter 2.15.6 lacks the constructor that HBase 2.6 looks for, hence `AdapterConnection`. Only the catch-up needed a program. These were rejected from their documentation and source, without a run:
+
+| Option | Why not |
+| --- | --- |
+| `CopyTable --starttime` | It selects by cell timestamp, so it misses late writes with old timestamps, and deletes. |
+| `WALPlayer` | HBase logs the deletion of a row as that of each family up to a timestamp, which the adapter refuses. |
+| Google's replication endpoint | It skips some of those deletes, and needs a restart of every RegionServer. Its jar was not available for a test. |
+| `HashTable` and `SyncTable` | Each pass reads both tables in full, which would be the downtime. |
+
+`CatchUp` takes only row keys from the logs and copies those rows again, so it need not translate any kind of delete.

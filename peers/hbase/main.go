@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -84,7 +85,26 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&b.masterAddress, "master", "", "the Master's `HOST:PORT`, for a generator")
 	flags.Lookup("master").Hidden = true
 	b.options.ClassPath = os.Getenv("CLASSPATH")
+	b.command.AddCommand(&cobra.Command{
+		Use: "exec -- COMMAND...", Short: "Run a command as a client of a small temporary cluster",
+		Args: cobra.MinimumNArgs(1), RunE: runWithCluster,
+	})
 	return b.command
+}
+
+func runWithCluster(command *cobra.Command, arguments []string) error {
+	started, err := cluster.Start(command.Context(), cluster.Options{
+		ClassPath: os.Getenv("CLASSPATH"), ServerCount: minServerCount, MemoryMiB: 2 * minMemoryMiB,
+		// HBase's default timeouts, and the log retention that a migration needs.
+		Settings: []string{"zookeeper.session.timeout=90000", "dfs.client.socket-timeout=60000", "hbase.master.logcleaner.ttl=604800000"},
+	})
+	if err != nil {
+		return err
+	}
+	child := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+	child.Env, child.Stdout, child.Stderr = append(os.Environ(), started.GetClientEnvironment()...), os.Stdout, os.Stderr
+	return errors.Join(child.Run(), started.Close())
 }
 
 func main() {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -175,6 +176,12 @@ func (c *Cluster) RunJavaClient(ctx context.Context, output io.Writer, arguments
 	}
 	defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })()
 	return command.Wait()
+}
+
+// GetClientEnvironment returns the variables with which java runs a client of the cluster.
+func (c *Cluster) GetClientEnvironment() []string {
+	client := c.newProcess("client", 0)
+	return append(client.environment, "JDK_JAVA_OPTIONS="+strings.Join(slices.Concat(jvmFlags, client.arguments), " "))
 }
 
 // IsPageCacheExcluded implements driver.Cluster.

@@ -1,0 +1,172 @@
+package regiondb.peer;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.RowMutations;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.mapreduce.TableMapReduceUtil;
+import org.apache.hadoop.hbase.mapreduce.TableOutputFormat;
+import org.apache.hadoop.hbase.mapreduce.WALInputFormat;
+import org.apache.hadoop.hbase.mapreduce.WALPlayer;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALKey;
+import org.apache.hadoop.io.BytesWritable;
+import org.apache.hadoop.io.NullWritable;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.util.GenericOptionsParser;
+
+/**
+ * A MapReduce job that copies again each row that HBase's write-ahead logs show as changed. It
+ * replaces whole rows instead of replaying the logs, because they record the deletion of a row or
+ * family as "up to a timestamp", which the Bigtable API cannot express. The target is configured as
+ * for CopyTable; docs/migrating-from-hbase.md has the steps.
+ */
+public final class CatchUp {
+  /** Covers clock differences, and writes that were logged but not yet visible at SINCE. */
+  private static final Duration OVERLAP = Duration.ofMinutes(1);
+
+  private static final String SOURCE_PROPERTY = "catchup.source.table";
+  private static final String TARGET_PROPERTY = TableOutputFormat.OUTPUT_TABLE;
+  private static final String SINCE_PROPERTY = "catchup.since";
+  private static final int BATCH_ROW_COUNT = 500;
+
+  private CatchUp() {}
+
+  /** Emits the key of each changed row. */
+  static final class KeyMapper extends Mapper<WALKey, WALEdit, BytesWritable, NullWritable> {
+    @Override
+    protected void map(WALKey key, WALEdit edit, Context context)
+        throws IOException, InterruptedException {
+      Configuration settings = context.getConfiguration();
+      if (key.getWriteTime() < settings.getLong(SINCE_PROPERTY, 0)
+          || !key.getTableName().equals(getTableName(settings, SOURCE_PROPERTY))) {
+        return;
+      }
+      for (Cell cell : edit.getCells()) {
+        if (!WALEdit.isMetaEditFamily(cell)) {
+          context.write(new BytesWritable(CellUtil.cloneRow(cell)), NullWritable.get());
+        } else if (WALEdit.getBulkLoadDescriptor(cell) != null) {
+          throw new IOException("a bulk load bypassed the log, so repeat the copy: " + key);
+        }
+      }
+    }
+  }
+
+  /** Replaces each row once, so that no older state can overtake a newer one. */
+  static final class RowReducer extends Reducer<BytesWritable, NullWritable, NullWritable, Put> {
+    @Override
+    public void run(Context context) throws IOException, InterruptedException {
+      Configuration settings = context.getConfiguration();
+      Configuration targetSettings =
+          HBaseConfiguration.createClusterConf(
+              settings, null, TableOutputFormat.OUTPUT_CONF_PREFIX);
+      try (Connection sourceConnection = ConnectionFactory.createConnection(settings);
+          Connection targetConnection = ConnectionFactory.createConnection(targetSettings);
+          Table source = sourceConnection.getTable(getTableName(settings, SOURCE_PROPERTY));
+          Table target = targetConnection.getTable(getTableName(settings, TARGET_PROPERTY))) {
+        List<Get> gets = new ArrayList<>();
+        while (context.nextKey()) {
+          gets.add(new Get(context.getCurrentKey().copyBytes()).readAllVersions());
+          if (gets.size() == BATCH_ROW_COUNT) {
+            replaceRows(source, target, gets);
+            gets.clear();
+          }
+        }
+        replaceRows(source, target, gets);
+      }
+    }
+  }
+
+  private static void replaceRows(Table source, Table target, List<Get> gets)
+      throws IOException, InterruptedException {
+    Result[] rows = source.get(gets);
+    List<RowMutations> replacements = new ArrayList<>();
+    for (int index = 0; index < rows.length; index++) {
+      Delete delete = new Delete(gets.get(index).getRow());
+      Put put = new Put(delete.getRow());
+      while (rows[index].advance()) {
+        put.add(rows[index].current());
+      }
+      replacements.add(RowMutations.of(put.isEmpty() ? List.of(delete) : List.of(delete, put)));
+    }
+    target.batch(replacements, new Object[rows.length]);
+  }
+
+  private static TableName getTableName(Configuration settings, String property) {
+    return TableName.valueOf(settings.get(property));
+  }
+
+  /** Lists the archive last, so that a log that moves there meanwhile is not missed. */
+  private static List<String> listLogs(Configuration settings, Instant since) throws IOException {
+    Path root = CommonFSUtils.getWALRootDir(settings);
+    FileSystem fileSystem = root.getFileSystem(settings);
+    List<String> paths = new ArrayList<>();
+    for (FileStatus log : fileSystem.globStatus(new Path(root, "WALs/*/*"))) {
+      paths.add(log.getPath().toString());
+    }
+    for (FileStatus log : fileSystem.listStatus(new Path(root, "oldWALs"))) {
+      if (log.getModificationTime() >= since.toEpochMilli()) {
+        paths.add(log.getPath().toString());
+      }
+    }
+    return paths;
+  }
+
+  /** Takes Hadoop's generic options, two table names, and SINCE as in 2027-01-08T07:00:00Z. */
+  public static void main(String[] commandLine) throws Exception {
+    Configuration settings = HBaseConfiguration.create();
+    String[] arguments = new GenericOptionsParser(settings, commandLine).getRemainingArgs();
+    if (arguments.length != 3) {
+      throw new IllegalArgumentException("usage: CatchUp [-DNAME=VALUE]... SOURCE TARGET SINCE");
+    }
+    Instant since = Instant.parse(arguments[2]).minus(OVERLAP);
+    Instant now = Instant.now();
+    Duration retention = Duration.ofMillis(settings.getLong("hbase.master.logcleaner.ttl", 0));
+    if (since.isAfter(now) || since.plus(retention).isBefore(now)) {
+      throw new IllegalArgumentException(
+          "SINCE=%s, expected a past time within hbase.master.logcleaner.ttl=%d ms"
+              .formatted(arguments[2], retention.toMillis()));
+    }
+    settings.set(SOURCE_PROPERTY, arguments[0]);
+    settings.set(TARGET_PROPERTY, arguments[1]);
+    settings.setLong(SINCE_PROPERTY, since.toEpochMilli());
+    // The paths contain commas.
+    settings.set(WALPlayer.INPUT_FILES_SEPARATOR_KEY, ";");
+    settings.set(FileInputFormat.INPUT_DIR, String.join(";", listLogs(settings, since)));
+
+    Job job = Job.getInstance(settings, "catch up " + arguments[0]);
+    job.setJarByClass(CatchUp.class);
+    job.setInputFormatClass(WALInputFormat.class);
+    job.setMapperClass(KeyMapper.class);
+    job.setMapOutputKeyClass(BytesWritable.class);
+    job.setMapOutputValueClass(NullWritable.class);
+    job.setReducerClass(RowReducer.class);
+    job.setSpeculativeExecution(false);
+    // It receives no records, but checks that the target table exists.
+    job.setOutputFormatClass(TableOutputFormat.class);
+    TableMapReduceUtil.addDependencyJars(job);
+    TableMapReduceUtil.initCredentials(job);
+    System.exit(job.waitForCompletion(true) ? 0 : 1);
+  }
+}
