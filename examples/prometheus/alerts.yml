@@ -1,36 +1,38 @@
 # Alerts for a Prometheus job named regiondb that scrapes /metrics of every node.
 # docs/operations.md says what to do about each one.
+# max() drops the instance of the coordinator leader, so that an election does not restart an alert.
 groups:
   - name: regiondb
     rules:
       - alert: RegionsUnavailable
-        expr: regiondb_cluster_unavailable_regions > 0
+        expr: max(regiondb_cluster_unavailable_regions) > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} regions have no server"}
+        annotations: {summary: "{{ $value }} regions cannot be read or written"}
       - alert: NoCoordinatorLeader
         expr: absent(regiondb_cluster_servers)
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No coordinator leads, so a failed server cannot be replaced"}
       - alert: UnderReplicated
-        expr: regiondb_cluster_under_replicated > 0
+        expr: max(regiondb_cluster_under_replicated) > 0
         for: 30m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} files or log segments have under three copies"}
       - alert: NodeDown
-        # An isolated node still answers Prometheus, so the leader's view counts too.
-        expr: up{job="regiondb"} == 0 or max by (node) (regiondb_cluster_node_live) == 0
+        # An isolated node still answers Prometheus, so the leader's view comes first. `up` applies
+        # only if the leader reports no node, so that a stopped node has one alert.
+        expr: max by (node) (regiondb_cluster_node_live) == 0 or on () up{job="regiondb"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ or $labels.node $labels.instance }} is down or isolated"}
       - alert: ServerImpaired
-        expr: regiondb_cluster_impaired_servers > 0
+        expr: max(regiondb_cluster_impaired_servers) > 0
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} servers cannot write"}
       - alert: NetworkCut
-        expr: regiondb_cluster_cuts > 0
+        expr: max(regiondb_cluster_cuts) > 0
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "Some nodes cannot reach each other directly"}
@@ -50,7 +52,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses requests"}
       - alert: ClockWarning
-        expr: regiondb_cluster_clock_warnings > 0
+        expr: max(regiondb_cluster_clock_warnings) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A clock is off or expiry is held; see regiondb status"}
