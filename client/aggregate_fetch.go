@@ -16,7 +16,7 @@ const (
 	maxConcurrentPartitionCount = 32
 	// aggregatePageBytes is the size of the selected rows that one request reduces. A get
 	// can wait for one such page; see journal/queries.md.
-	aggregatePageBytes = 128 << 10
+	aggregatePageBytes = largestPageBytes
 	// groupChunkBytes is the size of unread groups at which a partition waits for the caller.
 	groupChunkBytes = 256 << 10
 )

@@ -117,7 +117,7 @@ func TestAggregateWaitsForMemoryAndReleasesIt(t *testing.T) {
 	})
 }
 
-// longKeyRowCount rows of putLongKeyRows fill about 50 pages of an aggregate.
+// longKeyRowCount rows of putLongKeyRows fill 12 to 24 pages of an aggregate.
 const longKeyRowCount = 3000
 
 // putLongKeyRows gives each row its index as its value and as the first 4 bytes of its key.
