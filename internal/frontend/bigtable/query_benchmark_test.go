@@ -33,19 +33,12 @@ func startQueryBenchmark(b *testing.B, flushCount int) *costBenchmark {
 		spec.SplitKeys = append(spec.SplitKeys, formatGroupKey(index*queryGroupCount/queryRegionCount, 0))
 	}
 	require.NoError(b, c.opened.CreateTable(b.Context(), spec))
-	var mutations []*client.Mutation
-	for index := range queryGroupCount * rowsPerGroup {
-		mutation := client.NewMutation(formatGroupKey(index%queryGroupCount, index/queryGroupCount))
-		for _, qualifier := range benchmarkQualifiers {
-			mutation.Set("a", qualifier, fmt.Appendf(nil, "%.3f", 1000*rand.Float64()))
-		}
-		mutations = append(mutations, mutation)
-		if len(mutations) == queryGroupCount {
-			_, err := c.native.MutateBatch(b.Context(), mutations)
-			require.NoError(b, err)
-			mutations = nil
-		}
-		if (index+1)%(queryGroupCount*rowsPerGroup/flushCount) == 0 {
+	var writers errgroup.Group
+	writers.SetLimit(4)
+	for rowIndex := range rowsPerGroup {
+		writers.Go(func() error { return c.writeRowOfEachGroup(b.Context(), rowIndex) })
+		if (rowIndex+1)%(rowsPerGroup/flushCount) == 0 {
+			require.NoError(b, writers.Wait())
 			require.NoError(b, c.native.Flush(b.Context()))
 		}
 	}
@@ -53,6 +46,18 @@ func startQueryBenchmark(b *testing.B, flushCount int) *costBenchmark {
 		require.NoError(b, c.native.Compact(b.Context()))
 	}
 	return c
+}
+
+func (c *costBenchmark) writeRowOfEachGroup(ctx context.Context, rowIndex int) error {
+	mutations := make([]*client.Mutation, queryGroupCount)
+	for groupIndex := range mutations {
+		mutations[groupIndex] = client.NewMutation(formatGroupKey(groupIndex, rowIndex))
+		for _, qualifier := range benchmarkQualifiers {
+			mutations[groupIndex].Set("a", qualifier, fmt.Appendf(nil, "%.3f", 1000*rand.Float64()))
+		}
+	}
+	_, err := c.native.MutateBatch(ctx, mutations)
+	return err
 }
 
 // BenchmarkQueries times aggregates and reads of many ranges on five server processes,
