@@ -64,6 +64,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Admission by memory](admission.md)
 - [The catalog's range map](catalog-range-map.md)
 - [When a client's catalog poll returns](client-catalog-polling.md)
+- [The client declares its own types](client-api.md)
 - [How the client hands out rows](client-row-decoding.md)
 - [The client's share of a scan](client-scans.md)
 - [Client calls that the workloads do not stress](client-paths.md)
@@ -102,6 +103,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Data ten times the memory budget](larger-than-memory.md)
 - [Scanned rows per server core](scan-cost.md)
 - [Aggregates and many ranges reuse the scan](queries.md)
+- [An alert is identified by its cause](alerts.md)
 - [The engine against Pebble](pebble-comparison.md)
 - [A fair HBase to compare with](hbase-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)

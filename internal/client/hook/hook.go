@@ -4,8 +4,16 @@ package hook
 
 // Package client sets these when it is initialized.
 var (
-	CallAdmin, CallServer, GetClusterID, RecordRangeDeletion any
-	Echo, StartEcho, ConvertCells                            any
-	WithRowAdmission, GetBufferedBytes                       any
-	SetFingerprint, FingerprintIsNew, RoundToMilliseconds    any
+	CallAdmin           any
+	CallServer          any
+	GetClusterID        any
+	RecordRangeDeletion any
+	Echo                any
+	StartEcho           any
+	ConvertCells        any
+	WithRowAdmission    any
+	GetBufferedBytes    any
+	SetFingerprint      any
+	FingerprintIsNew    any
+	RoundToMilliseconds any
 )
