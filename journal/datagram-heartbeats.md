@@ -62,6 +62,16 @@ None had a false failover. Each is shorter than the hour that would be convincin
 
 In the last soak no server was evicted as slow, and no request failed or was wrong. Each server switched log segments 125 to 133 times. The 800 small regions had 5,868 flushes and 5,815 compactions, one of each about every two minutes, which is far more than their writes need. The reclaiming of deleted rows is the suspected cause; it was not traced.
 
+### An hour each
+
+These ran on d620c62, on otherwise idle virtual machines, and checked every reply.
+
+| Condition | Duration | Result |
+| --- | --- | --- |
+| The separate machines above, with 1% loss and 0 to 20 ms of delay; 6,600 operations a second | 63 minutes | No fence, eviction, failed request or wrong reply among 25 million. Get p99 68 ms. |
+| Six servers and three coordinators on two cores, with 8 to 100 busy loops on those cores for 20 s of each minute; 990 operations a second | 61 minutes | None. The longest get took 84 ms, so Linux favored the waking servers over the loops. |
+| The same nodes on one core; `overload.json` at 0.15 of its rate, with bursts of twice the capacity | Failed after 80 s | Eight fences and 220,000 failed requests; no wrong reply. See [overload](overload.md). |
+
 ## Scale
 
 A coordinator receives at most 2,000 datagrams a second. At 1,000 servers that would allow one every 500 ms, which gains nothing over the connection, so none are sent. A shorter timeout at that size needs an aggregating tier. No cluster above six servers was measured.
