@@ -1,6 +1,9 @@
 package client
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,13 +30,34 @@ func TestSlowCallOnABusyConnectionIsNotSentAgain(t *testing.T) {
 	})
 }
 
+// delayedNetwork delays each write, as a server with a backlog does, but no dial.
+type delayedNetwork struct {
+	Network
+	delay atomic.Int64
+}
+
+type delayedConn struct {
+	net.Conn
+	delay *atomic.Int64
+}
+
+func (n *delayedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	return delayedConn{conn, &n.delay}, err
+}
+
+func (c delayedConn) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(c.delay.Load()))
+	return c.Conn.Write(data)
+}
+
 func TestServerWithALongBacklogIsNotRedialedByEveryRequest(t *testing.T) {
-	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		network := &delayedNetwork{Network: cluster.fabric.GetHost("client")}
+		table := cluster.openTable("client", Config{Network: network})
 		requireValue(t, table, "a", "")
-		cluster.setIntercept(func(_ uint64, _ rpc.Method, serve func() ([]byte, error)) ([]byte, error) {
-			time.Sleep(firstReplyTimeout * 5 / 2)
-			return serve()
-		})
+		network.delay.Store(int64(firstReplyTimeout * 8 / 5))
+		defer func() { time.Sleep(2 * time.Duration(network.delay.Swap(0))) }()
 		results := make(chan error, 60)
 		for range cap(results) {
 			table.StartGet(t.Context(), []byte("a"), nil, func(_ Row, err error) { results <- err })

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -68,7 +69,7 @@ func runWithCluster(t *testing.T, splitKeys []string, test func(t *testing.T, cl
 func getHostName(serverID uint64) string { return fmt.Sprint("server-", serverID) }
 
 func (c *fakeCluster) openTable(host string, config Config) *Table {
-	config.Network = c.fabric.GetHost(host)
+	config.Network = cmp.Or[Network](config.Network, c.fabric.GetHost(host))
 	for serverID := uint64(1); serverID <= testServerCount; serverID++ {
 		config.Seeds = append(config.Seeds, getHostName(serverID)+":1")
 	}

@@ -21,9 +21,10 @@ const (
 	// firstReplyTimeout is the silence after which a connection is replaced. It
 	// doubles each time, so that a large request on a slow link completes.
 	firstReplyTimeout = 5 * time.Second
-	// minReplacementInterval separates two such replacements. If the first has not helped,
-	// the server is slow, and a new connection would only lose its position in the backlog.
-	minReplacementInterval = 20 * time.Second
+	// slowReplyTimeout is the least such silence for slownessDuration after a late or missing
+	// reply. On an overloaded server, a new connection waits at the end of the backlog.
+	slowReplyTimeout = 20 * time.Second
+	slownessDuration = time.Minute
 	// minBacklogBackoff is half of the least backlog at which a request is not sent.
 	minBacklogBackoff = 500 * time.Millisecond
 )
@@ -160,8 +161,8 @@ func (o *operation) awaitReply(current *call, destination *route) error {
 func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, destination *route) error {
 	o.beginStall()
 	defer current.timer.Stop()
+	readCount, silenceStart := connection.GetReadCount(), time.Now()
 	current.timer.Reset(firstReplyTimeout << o.replyTimeoutCount)
-	readCount := connection.GetReadCount()
 	router := o.table.client.router
 	router.poller.waiterCount.Add(1)
 	defer router.poller.waiterCount.Add(-1)
@@ -173,18 +174,24 @@ func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, des
 		router.poller.recordStall(connection)
 		select {
 		case <-current.done:
+			if current.err == nil && time.Since(silenceStart) > firstReplyTimeout/2 {
+				router.recordSlowness(connection)
+			}
 			return current.err
 		case <-o.ctx.Done():
 			return current.abandonRequest(connection, o.ctx.Err())
 		case <-current.timer.C:
-			if latestReadCount := connection.GetReadCount(); latestReadCount != readCount || router.wasReplacedRecently(connection) {
+			if latestReadCount := connection.GetReadCount(); latestReadCount != readCount {
 				// The connection is busy, not silent. Replacing it would repeat all its calls.
-				readCount = latestReadCount
+				readCount, silenceStart = latestReadCount, time.Now()
+			}
+			if time.Since(silenceStart) < router.getReplyTimeout(connection) {
 				current.timer.Reset(firstReplyTimeout)
 				continue
 			}
+			router.recordSlowness(connection)
 			o.replyTimeoutCount++
-			defer router.replaceConnection(connection)
+			defer connection.Disconnect()
 			return current.abandonRequest(connection, errSilent)
 		case <-cache.replaced:
 		}

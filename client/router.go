@@ -30,14 +30,14 @@ type router struct {
 	mutex sync.Mutex // serializes cache updates and guards the fields below
 	// failureTimes holds the last failure or silence of each connection.
 	failureTimes map[*rpc.Client]time.Time
-	// replacementTimes holds the last replaceConnection of each.
-	replacementTimes map[*rpc.Client]time.Time
+	// slownessTimes holds the last late or missing reply of each.
+	slownessTimes map[*rpc.Client]time.Time
 }
 
 func newRouter(network Network, seeds []string) *router {
 	r := &router{
 		pool: rpc.NewLimitedPool(network), seeds: append([]string(nil), seeds...),
-		loadSlot: make(chan struct{}, 1), failureTimes: map[*rpc.Client]time.Time{}, replacementTimes: map[*rpc.Client]time.Time{},
+		loadSlot: make(chan struct{}, 1), failureTimes: map[*rpc.Client]time.Time{}, slownessTimes: map[*rpc.Client]time.Time{},
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.cache.Store(&locationCache{
@@ -59,17 +59,20 @@ func (r *router) recordFailure(connection *rpc.Client) {
 	r.failureTimes[connection] = time.Now()
 }
 
-func (r *router) replaceConnection(silent *rpc.Client) {
-	r.mutex.Lock()
-	r.replacementTimes[silent] = time.Now()
-	r.mutex.Unlock()
-	silent.Disconnect()
-}
-
-func (r *router) wasReplacedRecently(connection *rpc.Client) bool {
+func (r *router) recordSlowness(connection *rpc.Client) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return time.Since(r.replacementTimes[connection]) < minReplacementInterval
+	r.slownessTimes[connection] = time.Now()
+}
+
+// getReplyTimeout returns the least silence after which connection is replaced.
+func (r *router) getReplyTimeout(connection *rpc.Client) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.slownessTimes[connection]) < slownessDuration {
+		return slowReplyTimeout
+	}
+	return firstReplyTimeout
 }
 
 // updateCache publishes the result of update and wakes the waiting requests.
