@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -139,6 +140,11 @@ func (c *rowChecker) Add(delta *row.Delta) error {
 
 func (c *rowChecker) checkCells(cells *row.Row) error {
 	c.paceBytes(len(cells.Key) + len(cells.Layout) + len(cells.Data))
+	if c.slicedBytes == 0 && c.memory.engine.HasReads() {
+		// A check never waits for I/O, and the kernel queues waking threads behind a busy
+		// one for milliseconds. time.Sleep would last a millisecond. See journal/backups.md.
+		_, _ = unix.Select(0, nil, nil, nil, &unix.Timeval{Usec: 1})
+	}
 	for c.cells.Reset(cells); c.cells.Next(); {
 		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(c.schema.FindFamily(cell.Family), cell.Timestamp, c.newerCount) < c.expiryTime {
 			c.counts.ExpiredCellCount++
