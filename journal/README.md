@@ -107,6 +107,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [The engine against Pebble](pebble-comparison.md)
 - [A fair HBase to compare with](hbase-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)
+- [Four terabytes](four-terabytes.md)
 - [A thousand machines](thousand-servers.md)
 - [Final measurements](final-measurements.md)
 - [The tail of unaffected reads in a herd](herd.md)

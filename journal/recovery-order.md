@@ -30,7 +30,7 @@ The cost is that these records have two live copies, and one on the dead machine
 
 **Nothing waits for a silent machine.** The seal stops waiting once further answers would save no copy. A copy ends with the fence of its target. A server hedges a metastore read to a second coordinator after 50 ms, and a catalog poll after 400 ms; either answer is as valid as the first would have been. Writes are not hedged.
 
-**Deltas of a failure are not batched.** The coordinator now does the pacing, and skips it for a failure or a change of the caller's regions. A server fetches at most eight such deltas without pause, for the restart of a whole cluster. After the routes arrive, no step passes over all routes, and a poll's reply lists only the changed servers.
+**Deltas of a failover are not batched.** The coordinator now does the pacing, and skips it for a failover or a change of the caller's regions, [but not for a fence](thousand-servers.md#one-delta-per-failure). A server fetches at most eight such deltas without pause, for the restart of a whole cluster. After the routes arrive, no step passes over all routes, and a poll's reply lists only the changed servers.
 
 **Smaller steps.** Extents have a seek point every 64 KiB, because each read of the log's end fetched up to 1 MiB from the disk. The leader keeps its log connections open. A coordinator keeps four processors instead of one, and a successor raises its count at once instead of at the next sample. None of these was measured alone.
 

@@ -18,7 +18,7 @@ Screening costs eight probes a second per server, at most 2,500 in all. One a se
 
 A round lasts 250 ms. Its figure for responses is the second highest latency: throttling delays three probes of a round, which the median misses, and a lost packet only one. For syncs it is the median. Every round must exceed four times the peers' median, and 16 ms (20 ms for syncs), for 1 s (2 s).
 
-A server is **busy** if it uses 60% of its processors, or [a third of them and over 1.2 cores](sixty-servers.md#evictions), or has twice its peers' CPU time, requests or file traffic. Evicting it would pass the load on, so it is left to the balancer. At most two machines, or a tenth, are slow at once, and three healthy ones must remain.
+A server is **busy** if it uses 60% of its processors, or [a third of them and over 1.2 cores](sixty-servers.md#evictions), or has twice its peers' CPU time, requests or file traffic, or [writes files at over 8 MiB/s](four-terabytes.md#two-faults-that-the-rehearsal-found). Evicting it would pass the load on, so it is left to the balancer. At most two machines, or a tenth, are slow at once, and three healthy ones must remain.
 
 ## Eviction
 

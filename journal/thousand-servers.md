@@ -53,6 +53,12 @@ The etcd leader changed three times during the mass start, and not afterwards.
 
 The run also compacted 20,201 small regions in 150 s, each with a manifest commit. The guess was the read trigger; [the cause](compaction-policy.md#small-regions) was the flush after each failover or move.
 
+## One delta per failure
+
+A crash does not depend on the longer timeouts above 300 servers, because the supervisor surrenders the lease. What grows with the cluster is the catalog's delivery. An idle server has two polls outstanding, and both the fence and the new routes were sent at once: up to 2,900 replies among 960 servers, of which the fence's 1,900 compete with the recovery and end no client's poll.
+
+A coordinator now answers at once only the first poll after a failover, and the polls of servers whose regions have changed. Any other delta waits 150 to 300 µs per server. The cost is that the peers of one server in 960 can learn of its fence 0.3 s later.
+
 ## What breaks first at 10,000 servers
 
 By extrapolation, the coordinators, in this order:
