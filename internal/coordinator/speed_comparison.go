@@ -32,8 +32,11 @@ const (
 	saturatedUtilization  = 1.0 / 3
 	minSaturatedCoreCount = 1.2
 
-	// A server is busy if busyWaitingThreadCount of its threads wait for a core on average, and
-	// either half as many wait on its peers, or it runs more than they do. Otherwise its machine is slow.
+	// A server with busyWaitingThreadCount threads in the kernel's run queue is busy if its
+	// peers wait starvedFactor times as long as they run, or if it runs waitingBusyFactor times
+	// as long as they do. With spare cores, threads wait about as long as they run.
+	starvedFactor          = 2.5
+	waitingBusyFactor      = 1.5
 	busyWaitingThreadCount = 0.5
 )
 
@@ -113,10 +116,14 @@ func combinePeers(peers []measurement) measurement {
 func (m measurement) isBusy(peers measurement) bool {
 	return m.utilization > busyUtilization || m.utilization > saturatedUtilization && m.coreCount > minSaturatedCoreCount ||
 		m.writtenBytesPerSecond > bulkWriteBytesPerSecond ||
-		m.waitingThreadCount > busyWaitingThreadCount && (peers.waitingThreadCount > busyWaitingThreadCount/2 || m.coreCount > peers.coreCount) ||
+		m.waitingThreadCount > busyWaitingThreadCount && (peers.isStarved() || m.coreCount > waitingBusyFactor*peers.coreCount) ||
 		m.coreCount > max(busyFactor*peers.coreCount, minBusyCoreCount) ||
 		m.requestsPerSecond > max(busyFactor*peers.requestsPerSecond, minBusyRequestsPerSecond) ||
 		m.diskBytesPerSecond > max(busyFactor*peers.diskBytesPerSecond, minBusyDiskBytesPerSecond)
+}
+
+func (m measurement) isStarved() bool {
+	return m.waitingThreadCount > max(starvedFactor*m.coreCount, busyWaitingThreadCount/2)
 }
 
 // findMedian sorts values, and returns the upper median, or zero if there is none.

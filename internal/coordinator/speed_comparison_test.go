@@ -51,7 +51,9 @@ func TestServerThatWaitsForCoresIsBusyUnlessOnlyItsMachineIsStarved(t *testing.T
 		ownThreadCount, peerThreadCount, ownCoreCount float64
 		isBusy                                        bool
 	}{
-		{"all servers share too few cores", 2.5, 0.8, 0.3, true},
+		{"all servers share too few cores", 2.5, 1.6, 0.3, true},
+		{"a throttled server on a machine with spare cores", 0.9, 0.6, 0.26, false},
+		{"a slow link to a server with the usual load", 0.7, 0.6, 0.55, false},
 		{"handshakes saturate a small machine", 1.2, 0.1, 0.9, true},
 		{"another program starves one machine", 2.5, 0.02, 0.3, false},
 		{"a server with spare cores beside overloaded peers", 0.1, 2, 0.6, false},
