@@ -16,14 +16,15 @@ func (t *Table) Get(ctx context.Context, key []byte, selection *Selection) (Row,
 
 // GetInto is Get without allocation. The row is valid until buffer's next use.
 func (t *Table) GetInto(ctx context.Context, key []byte, selection *Selection, buffer *Buffer) (result Row, err error) {
-	_, err = t.sendGet(ctx, rpc.MethodGet, key, selection, buffer)
+	_, err = t.sendGet(ctx, rpc.MethodGet, nil, key, selection, buffer)
 	if err == nil {
 		result, err = buffer.decodeFirstRow(buffer.reply, t.admitRow)
 	}
 	return result, t.wrapError("get row", key, err)
 }
 
-func (t *Table) sendGet(ctx context.Context, method rpc.Method, key []byte, selection *Selection, buffer *Buffer) (destination route, err error) {
+// sendGet sends prefix, which may be nil, and then a get request.
+func (t *Table) sendGet(ctx context.Context, method rpc.Method, prefix, key []byte, selection *Selection, buffer *Buffer) (destination route, err error) {
 	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: key}, Selection: convertSelection(selection)}
 	if err := request.Validate(); err != nil {
 		return destination, err
@@ -31,7 +32,7 @@ func (t *Table) sendGet(ctx context.Context, method rpc.Method, key []byte, sele
 	buffer.reply, destination, err = t.sendRouted(ctx, method, request.Target, nil, buffer.reply,
 		func(payload []byte, target clientrpc.Target) []byte {
 			request.Target = target
-			return request.Append(payload)
+			return request.Append(append(payload, prefix...))
 		})
 	return destination, err
 }
@@ -95,7 +96,7 @@ type Source struct {
 // ExplainGet is Get that also reports the route and the sources.
 func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection) (Row, Explanation, error) {
 	var buffer Buffer
-	destination, err := t.sendGet(ctx, rpc.MethodExplainGet, key, selection, &buffer)
+	destination, err := t.sendGet(ctx, rpc.MethodExplainGet, nil, key, selection, &buffer)
 	if err != nil {
 		return Row{}, Explanation{}, t.wrapError("explain row", key, err)
 	}

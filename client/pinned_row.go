@@ -47,13 +47,7 @@ func (p *PinnedRow) Unpin(ctx context.Context) error {
 }
 
 func (p *PinnedRow) sendRequest(ctx context.Context, method rpc.Method, prefix []byte, selection *Selection) ([]byte, error) {
-	request := clientrpc.GetRequest{Target: clientrpc.Target{Key: p.key}, Selection: convertSelection(selection)}
-	if err := request.Validate(); err != nil {
-		return nil, err
-	}
-	reply, _, err := p.table.sendRouted(ctx, method, request.Target, nil, nil, func(payload []byte, target clientrpc.Target) []byte {
-		request.Target = target
-		return request.Append(append(payload, prefix...))
-	})
-	return reply, err
+	var buffer Buffer
+	_, err := p.table.sendGet(ctx, method, prefix, p.key, selection, &buffer)
+	return buffer.reply, err
 }

@@ -24,6 +24,8 @@ The split keys of 130,000 regions do not fit one metastore value, so they are no
 
 A drop waits until the owners report the regions closed before it frees the name. Otherwise a server with a stale catalog could acknowledge a write to the old table after its successor exists.
 
+The transaction that deletes a server checks that it is still being removed. At first only the start of that task did. In 4 of 333 runs of one simulation seed, a drain overrode the removal, the removal reported the conflict, and the server was deleted anyway.
+
 ## Measurements
 
 60 server processes on a shared machine, empty regions, one run each. Each operation returns when every region has been opened, altered or deleted.

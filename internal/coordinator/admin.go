@@ -210,11 +210,21 @@ func (a *admin) expireRequests() {
 		if !clock.Sleep(a.ctx, requestRetention) {
 			return
 		}
-		for index := 0; err == nil && index < len(entries); index++ {
-			_, err = metastore.CommitTxn(a.ctx, a.config.Metastore, &metastore.Txn{Deletes: []string{entries[index].Key}, Background: true})
+		if err == nil {
+			err = a.deleteEntries(entries)
 		}
 		if err != nil && a.ctx.Err() == nil {
 			a.config.Logger.Warn("old admin request records were not deleted", "error", err)
 		}
 	}
+}
+
+// deleteEntries uses one background transaction per entry, and stops at the first error.
+func (a *admin) deleteEntries(entries []*metastore.Entry) error {
+	for _, entry := range entries {
+		if _, err := metastore.CommitTxn(a.ctx, a.config.Metastore, &metastore.Txn{Deletes: []string{entry.Key}, Background: true}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

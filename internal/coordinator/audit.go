@@ -133,8 +133,8 @@ func (a *admin) trimAuditLog() {
 	for clock.Sleep(a.ctx, auditTrimInterval) {
 		for _, prefix := range []string{auditActionPrefix, auditDeletionPrefix} {
 			expired, _, err := a.listAuditEntries(a.ctx, prefix)
-			for index := 0; err == nil && index < len(expired); index++ {
-				_, err = metastore.CommitTxn(a.ctx, a.config.Metastore, &metastore.Txn{Deletes: []string{expired[index].Key}, Background: true})
+			if err == nil {
+				err = a.deleteEntries(expired)
 			}
 			if err != nil && a.ctx.Err() == nil {
 				a.config.Logger.Warn("old audit records were not deleted", "error", err)

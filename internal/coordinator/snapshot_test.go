@@ -60,15 +60,6 @@ func (f *fixture) listSnapshots() []client.SnapshotInfo {
 	return snapshots
 }
 
-func (f *fixture) countFileCopies() (copyCount int) {
-	for _, disk := range f.Disks {
-		names, err := disk.ListDirectory(memcluster.DataDirectory + "/files")
-		require.NoError(f.t, err)
-		copyCount += len(names)
-	}
-	return copyCount
-}
-
 func TestSnapshotOutlivesItsTableAndPinsOnlyUntilDropped(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 4}, 4, func(t *testing.T, f *fixture) {
 		f.writeFilesAndLog()
@@ -87,10 +78,10 @@ func TestSnapshotOutlivesItsTableAndPinsOnlyUntilDropped(t *testing.T) {
 		time.Sleep(collectionDuration)
 		require.Equal(t, expectedValues, f.scanSnapshot("second"))
 
-		require.Positive(t, f.countFileCopies())
+		require.Positive(t, f.CountFileCopies())
 		require.NoError(t, f.client.DropSnapshot(t.Context(), "second"))
 		time.Sleep(collectionDuration)
-		require.Zero(t, f.countFileCopies()+f.countKeys("snapshot/")+f.countKeys("snapshot-part/"))
+		require.Zero(t, f.CountFileCopies()+f.countKeys("snapshot/")+f.countKeys("snapshot-part/"))
 	})
 }
 

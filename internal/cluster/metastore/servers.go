@@ -120,12 +120,12 @@ func (s *Store) UpdateServer(ctx context.Context, serverID uint64, update func(*
 }
 
 // DeleteServer deletes a server's record, if it exists, and frees its name. It
-// returns ErrRejected if the server is live.
+// returns ErrRejected if the server is live, or if its removal has been canceled.
 func (s *Store) DeleteServer(ctx context.Context, serverID uint64) error {
 	key := FormatKey(serverPrefix, serverID)
 	return changeRecord(ctx, s.kv, key, func(server *pb.Server) (*Txn, error) {
-		if server.Live {
-			return nil, fmt.Errorf("delete server %q: it is live: %w", server.Name, ErrRejected)
+		if server.Live || server.State != pb.Server_STATE_REMOVING {
+			return nil, fmt.Errorf("delete server %q: live=%t, state=%v: %w", server.Name, server.Live, server.State, ErrRejected)
 		}
 		return &Txn{Deletes: []string{key}}, nil
 	})

@@ -114,6 +114,7 @@ func TestIncarnationOnlyAdvances(t *testing.T) {
 	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
 		ctx, server := t.Context(), registerServer(t, store, "a")
 		require.ErrorIs(t, store.MarkExpired(ctx, server.Incarnation), metastore.ErrRejected)
+		setServerState(t, store, server.Id, pb.Server_STATE_REMOVING)
 		require.ErrorIs(t, store.DeleteServer(ctx, server.Id), metastore.ErrRejected)
 		require.NoError(t, store.FenceIncarnation(ctx, server.Incarnation))
 		stored, err := store.GetServer(ctx, server.Id)
@@ -209,5 +210,24 @@ func FuzzDecodeValue(f *testing.F) {
 		}
 		require.EqualValues(t, metastore.FormatVersion, value[0])
 		require.NoError(t, metastore.DecodeValue(&metastore.Entry{Value: metastore.EncodeValue(route), Revision: 1}, &pb.Route{}))
+	})
+}
+
+func setServerState(t *testing.T, store *metastore.Store, serverID uint64, state pb.Server_State) {
+	require.NoError(t, store.UpdateServer(t.Context(), serverID, func(server *pb.Server) error {
+		server.State = state
+		return nil
+	}))
+}
+
+func TestServerWhoseRemovalWasCanceledIsNotDeleted(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
+		server := registerServer(t, store, "a")
+		require.NoError(t, store.FenceIncarnation(t.Context(), server.Incarnation))
+		for _, state := range []pb.Server_State{pb.Server_STATE_DRAINING, pb.Server_STATE_ACTIVE} {
+			setServerState(t, store, server.Id, pb.Server_STATE_REMOVING)
+			setServerState(t, store, server.Id, state)
+			require.ErrorIs(t, store.DeleteServer(t.Context(), server.Id), metastore.ErrRejected)
+		}
 	})
 }

@@ -19,15 +19,6 @@ var slowOptions = Options{BytesPerSecond: 256 << 10}
 
 func (f fixture) writeLargeRows() { f.writeRows(0, rowCount, 48<<10) }
 
-func (f fixture) countFileCopies() (copyCount int) {
-	for _, disk := range f.cluster.Disks {
-		names, err := disk.ListDirectory(fileDirectory)
-		require.NoError(f, err)
-		copyCount += len(names)
-	}
-	return copyCount
-}
-
 func TestBackupAndRestoreSurviveFailures(t *testing.T) {
 	for name, failServer := range map[string]func(f fixture, name string){
 		"kill": func(f fixture, name string) {
@@ -79,7 +70,7 @@ func TestKilledCommandsLeaveNothingAndTheBackupResumes(t *testing.T) {
 		f.requireRestoreFailure("copy", RestoreOptions{}, "has no complete backup")
 		require.Equal(f, 2, f.createBackup().CopiedFileCount)
 
-		copyCount := f.countFileCopies()
+		copyCount := f.cluster.CountFileCopies()
 		killed = f.cluster.OpenClient()
 		time.AfterFunc(4*time.Second, func() { _ = killed.Close() })
 		ctx, cancel := context.WithTimeout(f.Context(), 5*time.Second)
@@ -87,10 +78,10 @@ func TestKilledCommandsLeaveNothingAndTheBackupResumes(t *testing.T) {
 		_, err = Restore(ctx, killed, "copy", f.store, RestoreOptions{Options: slowOptions})
 		require.ErrorContains(f, err, "no table was changed")
 		require.NotEmpty(f, f.listSnapshots())
-		require.Greater(f, f.countFileCopies(), copyCount)
+		require.Greater(f, f.cluster.CountFileCopies(), copyCount)
 		time.Sleep(100 * time.Second)
 		require.Empty(f, f.listSnapshots())
-		require.Equal(f, copyCount, f.countFileCopies())
+		require.Equal(f, copyCount, f.cluster.CountFileCopies())
 	})
 }
 

@@ -92,6 +92,16 @@ func (c *Cluster) KillServer(name string) {
 	c.killed.Go(func() { _ = killed.stopServer() }) // Without network and disk, it has no effect.
 }
 
+// CountFileCopies returns the number of entries in the file stores of all disks.
+func (c *Cluster) CountFileCopies() (copyCount int) {
+	for _, disk := range c.Disks {
+		names, err := disk.ListDirectory(DataDirectory + "/files")
+		require.NoError(c.t, err)
+		copyCount += len(names)
+	}
+	return copyCount
+}
+
 func (c *Cluster) removeProcess(name string) *process {
 	defer delete(c.processes, name)
 	delete(c.Servers, name)

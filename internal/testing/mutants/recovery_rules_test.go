@@ -28,4 +28,9 @@ var recoveryMutants = []mutant{
 		"replication/wal/recovery.go", "metastore.RequireFenced(incarnation))", ")",
 		"replication/wal", "StoresNothingForALiveIncarnation",
 	},
+	{
+		"a server whose removal was canceled is not deleted",
+		"cluster/metastore/servers.go", "server.Live || server.State != pb.Server_STATE_REMOVING", "server.Live",
+		"cluster/metastore", "RemovalWasCanceled",
+	},
 }
