@@ -206,6 +206,9 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 	if write != nil && !write.recordFailure(destination.target, attemptErr, &client.requestIDs) {
 		return retryPlan{}, attemptErr
 	}
+	if write == nil && errors.Is(attemptErr, context.DeadlineExceeded) && o.ctx.Err() != nil && rpc.GetCode(o.lastErr) == rpc.CodeOverloaded {
+		attemptErr = o.lastErr // An overloaded server also refuses late.
+	}
 	if err := client.router.checkRetryable(o.ctx, attemptErr); err != nil {
 		return retryPlan{}, err
 	}

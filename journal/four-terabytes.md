@@ -69,6 +69,8 @@ Three healthy servers were evicted as slow: two in the cold start, and one that 
 
 The report shows its kill as "0 of 1", because the kill that was due at 10 s had fired in the warm-up. The crash above was injected by hand at 50 s, and its figures come from the timeline and the leader's log. The report's two false failovers are that crash and the eviction 4 s later, so one was false in fact.
 
+The reload failed once with a timeout, on a saturated server to which the patch had given 102 regions. An upload waits for its turn while the server refuses it, but a timeout that fell into a slow refusal ended that wait. It no longer does. That fits the error, and was reproduced only in a test.
+
 ### Three copies again
 
 `node remove` skipped the grace period of 5 minutes. Both repairs ran under the full load.
@@ -83,7 +85,6 @@ The default wait was not measured: it fell into the collapse.
 ## Left open
 
 - **Nothing balances disk use.** After the collapse, repair and the reclaiming of deleted rows on the idle cluster, which wrote 48 MB/s per server, the disks had between 1.1 and 20 GB free at their fullest. Placement ignores free space.
-- **An upload timed out** on a saturated server to which the patched restore had given 102 regions, nearly all of them loading at once. It was not traced, and an even assignment had no timeout.
 - In the first run, a disk read averaged 50 kB, which suggests the kernel's read-ahead.
 
 On the idle 4 TB, a snapshot took 3.0 s. After a SIGKILL of all 163 nodes, every region was available 8 s after their start.
