@@ -78,6 +78,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Export scans on one goroutine and encodes on many](export.md)
 - [Ingestion: the owner writes the file from a stream of mutations](ingestion.md)
 - [Snapshots are manifests without an owner, cut under a short hold of writes](snapshots.md)
+- [A backup exports a snapshot, and a restore imports one](backups.md)
 - [Reading a row above one reply atomically](pinned-rows.md)
 - [Guards on destructive commands](destructive-commands.md)
 - [The console's health line, traffic and refresh](console.md)
