@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
@@ -84,9 +82,9 @@ func (f *file) releaseReference() {
 	}
 }
 
-// canServe reports whether f has the file, replicas and bounds of reference.
+// canServe reports whether f has the file and the bounds of reference.
 func (f *file) canServe(reference *pb.FileReference) bool {
-	return f.reference.File.Number == reference.File.Number && proto.Equal(f.reference.File, reference.File) &&
+	return f.reference.File.Number == reference.File.Number && f.reference.File.Incarnation == reference.File.Incarnation &&
 		bytes.Equal(f.reference.StartKey, reference.StartKey) && bytes.Equal(f.reference.EndKey, reference.EndKey)
 }
 
@@ -112,6 +110,9 @@ func (e *Engine) newSourceSet(manifest *pb.Manifest, active, frozen *writeBuffer
 		if index := slices.IndexFunc(openFiles, func(open *file) bool { return open.canServe(reference) }); index >= 0 {
 			openFiles[index].referenceCount.Add(1)
 			set.files = append(set.files, openFiles[index])
+			if !slices.Equal(openFiles[index].reference.File.ReplicaServerIds, reference.File.ReplicaServerIds) {
+				e.config.Files.OpenFile(reference.File).Close() // The open reader learns the replicas.
+			}
 		} else {
 			set.files = append(set.files, e.openFile(reference))
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
@@ -26,5 +27,32 @@ func TestStandbyLoadsTheIndexOfALargeFileOnlyAfterItsPromotion(t *testing.T) {
 		readCount := h.Files.GetReadCount()
 		require.Equal(h.t, "v", h.getValues(formatKey(rowCount-1)))
 		require.Equal(h.t, readCount+1, h.Files.GetReadCount())
+	})
+}
+
+func TestChangeOfReplicasReloadsNoIndexAndNoRequestID(t *testing.T) {
+	runWithStandby(t, region.Config{}, func(h *harness) {
+		require.NoError(h.t, h.submitMutation(newRequestID(startTime, 1), "key", setCell("q", "v")).err)
+		h.flushRegion()
+		h.updateStandby()
+		h.advanceTime(time.Second)
+		readCount := h.Files.GetReadCount()
+		require.NoError(h.t, h.region.UpdateManifest(h.t.Context(), func(manifest *pb.Manifest) {
+			manifest.Files[0].File.ReplicaServerIds = []uint64{7, 8, 9}
+		}))
+		h.updateStandby()
+		h.advanceTime(time.Second)
+		require.Equal(h.t, readCount, h.Files.GetReadCount())
+	})
+}
+
+func TestNewFeedWaitsUntilTheStandbyOfAMoveExpires(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		_, standbys := h.GetSuccessor()
+		require.NoError(h.t, standbys.WarmRegion(h.t.Context(), h.region.Route, h.region.GetManifest()))
+		update := h.BuildUpdate(h.region)
+		require.ErrorIs(h.t, standbys.ApplyUpdate(h.t.Context(), update), region.ErrNoStandby)
+		h.advanceTime(region.StandbyLifetime + time.Second)
+		require.NoError(h.t, standbys.ApplyUpdate(h.t.Context(), update))
 	})
 }

@@ -57,6 +57,11 @@ func (e *Engine) NewStandbys() *Standbys {
 // ApplyUpdate applies an update of a Feed. After an error the feed has no standby.
 func (s *Standbys) ApplyUpdate(ctx context.Context, update *pb.StandbyUpdate) error {
 	entry := s.lockEntry(ctx, update.RegionId)
+	if entry != nil && entry.feedID == 0 && entry.route.Epoch == update.Route.GetEpoch() {
+		// The region is about to move here, and would find no standby while a new one loads.
+		entry.lock.releaseLock()
+		return ErrNoStandby
+	}
 	if entry != nil && entry.feedID != update.FeedId {
 		if update.Route != nil {
 			s.discardEntry(entry)
