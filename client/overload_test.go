@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,11 +15,16 @@ import (
 func TestTimeoutDuringASlowRefusalMatchesErrOverloaded(t *testing.T) {
 	const refusalDelay = 4 * time.Second
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		var attemptCount atomic.Int64
 		cluster.intercept = func(uint64, rpc.Method, func() ([]byte, error)) ([]byte, error) {
-			time.Sleep(refusalDelay)
+			if number := attemptCount.Add(1); number > 1 {
+				time.Sleep(refusalDelay)
+			}
 			return nil, rpc.Errorf(rpc.CodeOverloaded, "the queue is full")
 		}
-		_, err := table.Get(t.Context(), []byte("key"), nil)
+		ctx, cancel := context.WithTimeout(t.Context(), refusalDelay/2)
+		defer cancel()
+		_, err := table.Get(ctx, []byte("key"), nil)
 		require.ErrorIs(t, err, ErrOverloaded)
 		time.Sleep(refusalDelay)
 	})
