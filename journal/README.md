@@ -95,6 +95,10 @@ One entry for each key decision: the problem, every option tried with its number
 - [Which test covers which rule](test-coverage.md)
 - [Cutting a local node off without privileges](local-partitions.md)
 
+## Code
+
+- [Package boundaries and the size of the tree](package-boundaries.md)
+
 ## Measurements
 
 - [The load generator](load-generator.md)
