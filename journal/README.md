@@ -1,6 +1,8 @@
 # Journal
 
-One entry for each key decision: the problem, every option tried with its numbers, and the reason for the choice. Entries describe the code as it was when they were written; [the docs](../README.md#documentation) describe it as it is.
+One entry for each key decision. It opens with the decision or result that stands, and then has the problem, every option tried with its numbers, and the reason for the choice. Those parts describe the code as it was; [the docs](../README.md#documentation) describe it as it is.
+
+Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands have the package paths of their commit: f1e074f moved the packages into [their groups](../docs/architecture.md#packages).
 
 ## Engine
 
@@ -68,6 +70,12 @@ One entry for each key decision: the problem, every option tried with its number
 - [How the client hands out rows](client-row-decoding.md)
 - [The client's share of a scan](client-scans.md)
 - [Client calls that the workloads do not stress](client-paths.md)
+- [Compact scan pages](compact-pages.md)
+- [A cold start of 4,000 TLS clients](cold-start.md)
+- [Aggregates and many ranges reuse the scan](queries.md)
+
+## Front ends
+
 - [The Bigtable adapter](bigtable-adapter.md)
 - [Aggregate families](aggregate-families.md)
 - [The gateway and resends](gateway.md)
@@ -83,6 +91,7 @@ One entry for each key decision: the problem, every option tried with its number
 - [Guards on destructive commands](destructive-commands.md)
 - [The console's health line, traffic and refresh](console.md)
 - [The audit log](audit-log.md)
+- [An alert is identified by its cause](alerts.md)
 
 ## Correctness checks
 
@@ -107,12 +116,10 @@ One entry for each key decision: the problem, every option tried with its number
 - [Load per server core](server-capacity.md)
 - [Data ten times the memory budget](larger-than-memory.md)
 - [Scanned rows per server core](scan-cost.md)
-- [Aggregates and many ranges reuse the scan](queries.md)
-- [An alert is identified by its cause](alerts.md)
 - [The engine against Pebble](pebble-comparison.md)
 - [A fair HBase to compare with](hbase-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)
 - [Four terabytes](four-terabytes.md)
 - [A thousand machines](thousand-servers.md)
-- [Final measurements](final-measurements.md)
+- [The measurements of releases 0.1.0 and 0.2.0](final-measurements.md)
 - [The tail of unaffected reads in a herd](herd.md)

@@ -1,5 +1,7 @@
 # Retrying administrative requests
 
+**Decision.** The metastore holds, under each request's id, either what its first attempt addressed or its outcome. A retry on any leader, or a late attempt, therefore changes nothing twice.
+
 ## Problem
 
 A leader can die after it has applied a request and before it replies. The caller then repeats the request on a leader that has no memory of it. "Merge this region with the next" would merge twice, and "drop table" could drop a new table of the same name.
@@ -12,7 +14,7 @@ A leader can die after it has applied a request and before it replies. The calle
 | Store a state machine per operation | Correct, but each step needs a record and its own cleanup |
 | Store what the request meant at its first attempt | Chosen |
 
-## Decision
+## Choice
 
 The first attempt stores the route that the request addressed under `admin/<request id>`; the first writer wins. That turns the request into a goal that can be pursued any number of times: this boundary is absent, this region is not on that server, this table id is gone. It costs one write per request, and the records are deleted after one to two hours of one leader's term.
 

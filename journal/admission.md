@@ -1,8 +1,6 @@
 # Admission by memory
 
-## Decision
-
-Package `admission` charges frames, working memory and unsent replies to one budget, divided by size class. The engine charges a read as it goes; a read that cannot grow releases everything, waits in order and starts again. A small cached get touches no shared state: it runs against a fixed allowance. A request or row above an eighth of the budget less 64 MiB is refused. [docs/memory.md](../docs/memory.md) has the rules and the current figures.
+**Decision.** Package `admission` charges frames, working memory and unsent replies to one budget, divided by size class. The engine charges a read as it goes; a read that cannot grow releases everything, waits in order and starts again. A small cached get touches no shared state: it runs against a fixed allowance. A request or row above an eighth of the budget less 64 MiB is refused. [docs/memory.md](../docs/memory.md) has the rules and the current figures.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Aggregate families are resolved at write time
 
-The aggregator is an immutable field of the family. The owner resolves an `AddToCell` into the cell's new value, as it does
+**Decision.** The aggregator is an immutable field of the family. The owner resolves an `AddToCell` into the cell's new value, as it does
 an increment, so the log, the merge and the files hold only ordinary cells.
 
 ## Problem

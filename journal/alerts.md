@@ -1,6 +1,6 @@
 # An alert is identified by its cause
 
-The cluster's alerts have no `instance` label, and `NodeDown` uses Prometheus's `up` only while the coordinator leader reports no node as down. So a node that only Prometheus cannot reach has no alert while another node is down.
+**Decision.** The cluster's alerts have no `instance` label, and `NodeDown` uses Prometheus's `up` only while the coordinator leader reports no node as down. So a node that only Prometheus cannot reach has no alert while another node is down.
 
 ## Evaluation
 

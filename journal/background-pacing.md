@@ -1,5 +1,7 @@
 # Pacing flushes and compactions
 
+**Decision.** While a server has reads, its background jobs share one token bucket of CPU time: a quarter of each processor. Only a flush that writes wait for is exempt. [Compactions](background-spreading.md#one-large-compaction) and [ingestions](ingestion.md#reads-beside-an-ingestion) also have limits of their own.
+
 ## Problem
 
 A server may have one or two cores. While a goroutine is runnable, the Go scheduler does not poll the network; a
@@ -26,9 +28,11 @@ serves no read, so the jobs concluded that there were none to wait for.
 The byte limit assumes a speed of the processor, and stops binding when the machine is slow. In its first run on two
 cores its p99 was 32 ms.
 
-## Decision
+## Choice
 
 All jobs share one token bucket of CPU time. It applies for up to a second after any read, so a bulk load without
 readers runs at full speed. Flushes that writes wait for are not paced: explicit ones, those of a move or split, and
 those that start when memtables are close to their budget. The cost is that compaction runs at a quarter to a third of
 its speed on a server with one or two cores.
+
+Explicit flushes and the first flush of a move run while the region serves, and took a processor for tens of milliseconds. They have been paced since 95e4fd9.

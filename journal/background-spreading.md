@@ -1,8 +1,6 @@
 # Spreading flushes, compactions and splits
 
-## Decision
-
-Flushes are scheduled backwards from the log's cap at a fixed distance. Each region has its own tier factor and split size, derived from its id. While a server has reads, compactions run only as fast as their debt requires. Jobs charge their memory to the block cache.
+**Decision.** Flushes are scheduled backwards from the log's cap at a fixed distance. Each region has its own tier factor and split size, derived from its id. While a server has reads, compactions run only as fast as their debt requires. Jobs charge their memory to the block cache.
 
 ## Problem
 

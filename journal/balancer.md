@@ -1,10 +1,12 @@
 # When the balancer acts
 
+**Decision.** The balancer has separate rules for region counts and for request rates, and each ignores skew below a threshold. A server is hot only if both its smoothed rate and its latest rate are.
+
 ## Problem
 
 A move pauses a region's writes and leaves it with a cold cache, so each one costs slow reads. The balancer must fill new servers and spread hot ranges, and must do nothing about skew that is harmless: Zipf traffic, or the 8% that 12 servers gain when one of 60 dies.
 
-## Decision
+## Choice
 
 Region counts and request rates are separate rules. One combined score, as recovery uses to rank two candidates, has no natural threshold for "uneven enough".
 

@@ -1,6 +1,6 @@
 # The baseline
 
-Failover is measured on `workloads/kobalt-aged.json`, against commit 30b9851, which is release 0.2.0 with correctness fixes and no work on speed. There, **a kill costs 1.5 s and 5,700 to 5,900 slow reads, and a pause 2.3 to 2.4 s and 8,500 to 9,700**.
+**Decision.** Failover is measured on `workloads/kobalt-aged.json`, against commit 30b9851, which is release 0.2.0 with correctness fixes and no work on speed. There, **a kill costs 1.5 s and 5,700 to 5,900 slow reads, and a pause 2.3 to 2.4 s and 8,500 to 9,700**. [Production depth](production-depth.md) has the same runs on later code.
 
 ## Problem
 
@@ -87,7 +87,7 @@ A separate evaluation with its own generator reproduced the published outage, CP
 
 ## The first complete system
 
-Commit `220184f6c14f`, tagged `baseline`, is the first on which the whole system ran the benchmark. All figures are from an otherwise idle virtual machine with 32 AMD EPYC cores, which held six servers, three coordinators and the generators. No reply was wrong in any run.
+Commit 220184f is the first on which the whole system ran the benchmark. All figures are from an otherwise idle virtual machine with 32 AMD EPYC cores, which held six servers, three coordinators and the generators. No reply was wrong in any run.
 
 `regiondb bench --workload workloads/kobalt-tenth.json`, calm latencies in milliseconds:
 

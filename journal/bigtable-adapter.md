@@ -1,6 +1,6 @@
 # The Bigtable adapter
 
-The API is a layer over the native client, in [the gateway](gateway.md) and in every server. The decisions were how to keep P1 to P5 behind clients whose
+**Decision.** The API is a layer over the native client, in [the gateway](gateway.md) and in every server. The decisions were how to keep P1 to P5 behind clients whose
 retries we do not control, and how much of a filter the owner can evaluate.
 
 ## Unknown outcomes
@@ -27,7 +27,7 @@ Treating every token that way would be simpler, but a late duplicate would then 
 ## Timestamps
 
 Truncating server timestamps in `MILLIS` tables would match Bigtable, but a native write at 1.5 ms would hide a later
-one truncated to 1 ms, which breaks P1. So v0.2.0 kept microseconds, which hid later writes with client timestamps instead.
+one truncated to 1 ms, which breaks P1. So 0.2.0 kept microseconds, which hid later writes with client timestamps instead.
 The region now enforces the granularity for every API. Time ranges accept any precision, so that older
 cells can be selected and deleted.
 
@@ -107,7 +107,7 @@ sent prepared chunks took 0.53, 0.55 and 0.53 µs a row, which is already twice 
 is gRPC's writes, flow control and wakeups for 300 bytes a row. Decoding a page and encoding chunks take about 0.4 µs, so
 transcoding pages directly could save at most a quarter. It was not built, because the caller spends 6.4 µs on the same row.
 
-### Inside the servers, in v0.1.0
+### Inside the servers, in 0.1.0
 
 `BenchmarkCPU`, three servers with four threads each, rows of eight cells. These are local timings on a virtual machine
 with a load average of 100 to 200 from other work, where a gRPC echo cost 70 to 145 µs. Only the ratios within a run

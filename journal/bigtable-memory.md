@@ -1,12 +1,12 @@
 # Memory of Bigtable calls
 
-Requests are admitted by their length before their body is read. A read drops its pages whenever it has to wait, and
+**Decision.** Requests are admitted by their length before their body is read. A read drops its pages whenever it has to wait, and
 resumes by key. Both use `admission`. A server's port has a budget of its own, because its calls hold memory while they
 wait for the native port.
 
 ## The problem
 
-With a budget of 512 MiB, v0.2.0 reached 1.6 to 3.0 GB under the first three loads below, and regular expressions ran
+With a budget of 512 MiB, release 0.2.0 reached 1.6 to 3.0 GB under the first three loads below, and regular expressions ran
 for 30 s after their caller had gone.
 
 ## What gRPC hides

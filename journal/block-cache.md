@@ -1,5 +1,7 @@
 # Block cache: segments that the collector frees
 
+**Decision.** Blocks are appended to 256 KiB heap segments, which the garbage collector frees after their last reader. A hit takes no lock and pins nothing. Scans have a queue of their own, and a full cache admits their blocks only at the second miss.
+
 ## Problem
 
 A cache of 12 GiB has three million blocks. One heap object each would make every garbage collection mark them all.

@@ -1,6 +1,6 @@
 # Import: sorted runs instead of hash shards
 
-A plain import writes one sorted run of 16 MiB after another, each with eight senders on disjoint key ranges.
+**Decision.** A plain import writes one sorted run of 16 MiB after another, each with eight senders on disjoint key ranges. It first [checks all input](import-checks.md), and `--bulk` [ingests files](parallel-import.md) instead.
 
 ## Problem
 
@@ -29,8 +29,8 @@ the servers gave 222,000, 229,000 and 218,000. No write was refused. The guess t
 was wrong.
 
 One region remains the limit. It builds the delta and inserts it under its mutex, which it takes once per row: about
-2 µs of the 3 µs that the owner spends on a row. Building deltas outside the mutex, and taking it once per batch, are
-untried.
+2 µs of the 3 µs that the owner spends on a row. Building deltas outside the mutex, and taking it once per batch, were
+built later ([write-path.md](write-path.md), [client-paths.md](client-paths.md#batches-to-one-region)).
 
 The writer had its own pipeline of filling, sorting and sending. The runs now arrive sorted, so it only loads one and sends it: 3.96 s for a
 million rows against 3.82 s (single runs), in 70 fewer lines.

@@ -1,5 +1,7 @@
 # The catalog's range map
 
+**Decision.** Servers and clients hold routes in immutable chunks of 128 boundaries with packed keys. An update copies only the chunks that it changes, and keeps the newest version of each key.
+
 ## Problem
 
 Every server holds up to 130,000 routes and applies each delta. A benchmark process holds hundreds of clients with 8,000 routes each. Lookups must take no lock, and the garbage collector should not have to scan routes.

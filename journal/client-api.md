@@ -1,6 +1,6 @@
 # The client declares its own types
 
-Package `client` declares every type of its API, and exports nothing that only the front ends or the benchmarks need. Those functions are in `internal/client/extension`.
+**Decision.** Package `client` declares every type of its API, and exports nothing that only the front ends or the benchmarks need. Those functions are in `internal/client/extension`.
 
 ## Problem
 

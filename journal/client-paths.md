@@ -1,5 +1,7 @@
 # Client calls that the workloads do not stress
 
+**Decision.** A batch sends the mutations of one row together, and the server applies each only after its predecessor, with [one more rule for unknown outcomes](batch-order.md). A range deletion visits up to 64 regions at once, a multi-get reads 32 uncached rows at once, and a batch takes a region's mutex once per 32 rows.
+
 ## Problem
 
 The workload files time single-row requests and long scans. Hot rows, bursts, batches, multi-gets, large rows, projections and range deletion had no end-to-end figure.

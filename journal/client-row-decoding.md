@@ -1,5 +1,7 @@
 # How the client hands out rows
 
+**Decision.** A scanned row's cells alias a pooled page, so the row is valid only in its iteration. The layout is parsed once per run of rows.
+
 ## Problem
 
 Dashboard scans return up to 20,000 rows, and one process may hold hundreds of clients. Decoding must not allocate per row, and the API should still be a plain `Row` with a slice of cells.

@@ -1,5 +1,7 @@
 # The client's share of a scan
 
+**Decision.** The client decodes rows of short values in one loop, and requests up to 16 small regions at once. A scan's position still advances only by what a server reports.
+
 Figures are from a 32-core virtual machine that ran other work, unless stated otherwise.
 
 ## Problem

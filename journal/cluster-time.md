@@ -1,8 +1,6 @@
 # Cluster time
 
-## Decision
-
-Timestamps and expiry use the median of the coordinators' wall clocks, carried in lease grants. A step of over 15 minutes is ignored while a coordinator runs. Across a full stop it is followed by timestamps and not by expiry, until an operator confirms it. The hold is part of each log record. [docs/clocks.md](../docs/clocks.md) has the rules.
+**Decision.** Timestamps and expiry use the median of the coordinators' wall clocks, carried in lease grants. A step of over 15 minutes is ignored while a coordinator runs. Across a full stop it is followed by timestamps and not by expiry, until an operator confirms it. The hold is part of each log record. [docs/clocks.md](../docs/clocks.md) has the rules.
 
 ## Problem
 

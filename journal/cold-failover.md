@@ -1,5 +1,7 @@
 # A cold cache after a failover
 
+**Decision.** A server runs on at least eight processors for 2 s from the start of a takeover. The runs below precede [standbys](standbys.md), which now also cache the blocks of sampled keys.
+
 ## Problem
 
 A new owner has a region's files, and loads their indexes and filters during the lease wait, but it has none of their blocks. The cost had never been timed. `workloads/cold-failover.json` kills one of four servers under 17,000 uniform gets a second, without the page cache. About 4,300 a second are of moved regions.

@@ -1,12 +1,14 @@
 # Choosing compactions
 
+**Decision.** Compaction is size-tiered, with further triggers for the cost of reads, for tombstones and for shared files. A region below 128 KiB needs ten files. Each region has [its own tier factor](background-spreading.md), and deleted and expired data have [later rules](reclaiming-space.md).
+
 ## Problem
 
 Keys are meter plus time, so every flush overlaps every file. Leveled compaction would rewrite the region for each few
 flushes. The log's cap makes flushes small, about 2 MiB of log for a region that grows to 500 MB. Filters keep gets
 cheap with many files, but scans and deleted rows still pay.
 
-## Decision
+## Choice
 
 Size tiers bound the write amplification, and three more triggers handle what tiers ignore. Only the tier rule was
 simulated; the alternatives were set aside by reasoning.

@@ -1,5 +1,7 @@
 # Control messages use frames, not gRPC
 
+**Decision.** Calls between nodes are protobuf messages in the same frames as data. Only the Bigtable API uses gRPC. Socket options, not pings, bound the recovery of a connection after a partition.
+
 ## Problem
 
 At 1,000 servers and one heartbeat each 150 ms, a coordinator answers 6,700 heartbeats a second, besides manifest commits and catalog polls. The first design sent these over gRPC, and only data over frames.

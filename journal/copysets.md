@@ -1,5 +1,7 @@
 # Replica sets from a ring of copysets
 
+**Decision.** Servers form a ring by a hash of their ids, and replica sets are the offsets {0, 1, 4} and {0, 2, 7} on it. Twelve peers then share a failed server's load, and nothing has to be stored.
+
 ## Problem
 
 A region's files live on three servers, and its next owner should be one of them. The choice of those triples decides two things that pull in opposite directions: how many servers share a dead server's load, and how many three-server failures lose data. Servers and coordinators must make the choice from a membership list that may be stale, without asking anyone.
@@ -17,7 +19,7 @@ The figures are arithmetic, for 1,000 servers and 130,000 regions, with 20 serve
 
 Disjoint groups give each survivor 50% more load. Cut permutations have the right numbers, but one added server shifts every later cut, so they would have to be stored and maintained. Only the ring was built.
 
-## Decision
+## Choice
 
 The ring, ordered by a hash of the server id. The differences between the offsets (1, 3, 4 and 2, 5, 7) are distinct, so no two of a server's six copysets share a peer. Dead servers keep their index, and a new server changes only the copysets within seven indexes of its own. With 60 servers and 8,000 regions the tests find 120 triples, 400 ± 3 copies per server, and 11 ± 1 regions for each of the 12 peers of a dead server.
 

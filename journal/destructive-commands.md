@@ -1,6 +1,6 @@
 # Guards on destructive commands
 
-Every client command refuses an empty flag value unless the flag is exempt. A limit that removes stored cells needs confirmation. The coordinator checks deletion protection inside the update that drops.
+**Decision.** Every client command refuses an empty flag value unless the flag is exempt. A limit that removes stored cells needs confirmation. The coordinator checks deletion protection inside the update that drops.
 
 ## Problem
 

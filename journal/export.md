@@ -1,6 +1,6 @@
 # Export scans on one goroutine and encodes on many
 
-One scan fills batches of records. Several encoders convert them at once, and write them in order. Parquet has one row per version of a cell.
+**Decision.** One scan fills batches of records. Several encoders convert them at once, and write them in order. Parquet has one row per version of a cell.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # One fault catalogue, and the faults that the checks missed
 
-`internal/testing/fault` defines each kind of fault once, over an interface that real and in-memory clusters implement. `regiondb verify` and the simulation keep only their schedules. The load has TTLs, client timestamps, late requests and batches that repeat a row.
+**Decision.** `internal/testing/fault` defines each kind of fault once, over an interface that real and in-memory clusters implement. `regiondb verify` and the simulation keep only their schedules. The load has TTLs, client timestamps, late requests and batches that repeat a row.
 
 ## Problem
 

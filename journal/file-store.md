@@ -1,5 +1,7 @@
 # Replicating and collecting files
 
+**Decision.** A writer streams a file to its three replicas at once, and substitutes one that fails. A copy is deleted only when no manifest lists it and no incarnation can still commit it. A region's owner [repairs](repair-rate.md) its files.
+
 ## Writing
 
 A flush must finish when any one replica fails, the local disk included, because a server with a full disk has to flush before it can hand its regions on.
@@ -7,7 +9,7 @@ A flush must finish when any one replica fails, the local disk included, because
 - **Write locally, then let peers pull.** Simple, but it depends on the local disk and writes serially. Rejected without a run.
 - **Stream to all three (chosen).** Chunks of 1 MiB go to the replicas in parallel while the caller fills the next, and each is synced. A file under 1 MiB is one call per replica. A failed replica is dropped, and at the end a survivor's copy goes to a substitute. Substitution, repair and relocation all use that one copy routine.
 
-A fixed timeout would drop every replica when all disks are slow, and the flush would never end. So the timeout starts at the first reply, lasts 1 s plus four times the latency of that reply, and applies only if a substitute exists.
+A fixed timeout would drop every replica when all disks are slow, and the flush would never end. So the timeout starts at the first reply, lasts 1 s plus four times the latency of that reply, and applies only if a substitute exists. A writer now also waits [for as long as it has made progress](four-terabytes.md#two-faults-that-the-rehearsal-found).
 
 With three stores on one shared disk (one run, busy machine), a 32 KiB file took 1.7 ms and a 256 MiB file ran at 203 MiB/s.
 

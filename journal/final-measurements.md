@@ -1,6 +1,6 @@
-# Final measurements
+# The measurements of releases 0.1.0 and 0.2.0
 
-The first sections are of release 0.1.0, and [the later ones](#release-020) of 0.2.0. The gain in slow reads over 220184f that they suggest [was not reproduced](baseline.md#independent-measurements-of-020), and the ratios to HBase [were overstated](hbase-comparison.md#corrections).
+**Superseded** by [the current figures](../docs/performance.md). The first sections are of release 0.1.0, and [the later ones](#release-020) of 0.2.0. The gain in slow reads over 220184f that they suggest [was not reproduced](baseline.md#independent-measurements-of-020), and the ratios to HBase [were overstated](hbase-comparison.md#corrections).
 
 Every run was on an idle 32-core machine: a virtual one, whose host had other tenants. "Host wait" is the time in seconds that its processors waited for the host's during a run; latency rises with it.
 No run had a wrong reply. Outside the searches, none had a failed request or a false failover. Latencies are in milliseconds, over calm time.

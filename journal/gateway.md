@@ -1,6 +1,6 @@
 # The gateway and resends
 
-Bigtable clients connect to a stateless gateway on their own machine. The servers check its callers' rights. A resend that
+**Decision.** Bigtable clients connect to a stateless gateway on their own machine. The servers check its callers' rights. A resend that
 the client marks is matched by a hash of its content, and is never applied twice within the request window.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Gets: filters, complete rows and pinned partitions
 
-Large files have since got [smaller filters, partitioned by key range](index-memory.md).
+**Decision.** A get hashes its key once, probes each file's filter, and stops at the first complete row. Indexes and filters stay in memory, in up to half of the cache. For files above 131,072 keys, [Ribbon filters partitioned by key range](index-memory.md) have replaced the Bloom filters below.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # The tail of unaffected reads in a herd
 
+**Result.** With 60 servers and 4,000 clients on one machine, the goal of 10 ms for unaffected reads was missed in release 0.2.0, mostly in the generators and the kernel. No server setting was changed for it. Herds are now measured [on separate machines](sixty-servers.md), and [cold starts](cold-start.md) are cheaper.
+
 ## Problem
 
 `herd.json` meets its counts of catalog requests, but reads of unaffected regions had a p99 of 74, 12 and 840 ms after the kill, the pause and the cold start. The goal is 10 ms. All figures below are local, one run each, with a shortened workload.

@@ -1,5 +1,7 @@
 # The CPU time of an idle node
 
+**Decision.** Periodic loops share their ticks, etcd ticks every 50 ms, and an idle server has two processors. The single processor that this entry chose for a coordinator is superseded: it has four, [for a faster recovery](recovery-order.md#changes-and-why-each-is-safe).
+
 ## Problem
 
 Six servers and three coordinators without any load used 0.4 to 0.6 cores, which was half of the CPU in `scan-only.json`. On an idle virtual machine a wake-up costs about 100 µs, and each one woke five to seven threads: the one with the work, others that searched for more, and the runtime's monitor.

@@ -1,6 +1,6 @@
 # Import checks everything before it writes
 
-Import parses all of its input into an external sort, merges it once to find lines that give one cell different values, and only then writes. A second sort, by series, decides the repeated hour of daylight saving time.
+**Decision.** Import parses all of its input into an external sort, merges it once to find lines that give one cell different values, and only then writes. A second sort, by series, decides the repeated hour of daylight saving time.
 
 ## Problem
 

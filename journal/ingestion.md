@@ -1,6 +1,6 @@
 # Ingestion: the owner writes the file from a stream of mutations
 
-A client streams sorted mutations to a region's owner in steps of 224 KiB. The owner checks each as it checks a write, appends it to one file on three machines, and commits that file while the region's writes pause. An upload ends with the ownership, and the client sends it again.
+**Decision.** A client streams sorted mutations to a region's owner in steps of 224 KiB. The owner checks each as it checks a write, appends it to one file on three machines, and commits that file while the region's writes pause. An upload ends with the ownership, and the client sends it again.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Data ten times the memory budget
 
+**Decision.** Indexes and filters may take half of the cache, and are loaded when a region starts, so an uncached get is one disk read. Long scans read ahead, and displace little from a full cache. [Smaller indexes](index-memory.md) and [the cost of a miss](disk-reads.md) continue this entry.
+
 ## Problem
 
 An uncached get should cost one disk read, scans should not delay cached gets, and a server should stay within its

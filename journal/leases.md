@@ -12,7 +12,7 @@ Every read checks that its server still owns the region, and the reads of a dead
 
 **Grants from the leader's memory.** An election takes 300 to 600 ms, and the new leader must wait out the old one's grants, so losing one coordinator would stop all reads. Rejected without a run.
 
-**Grants from a majority of coordinators (chosen).** The lease is 900 ms, renewed every 150 ms, and the holder gives up 5% of it for clock drift. The check is one atomic load and one clock read. The monotonic clock must keep running while the process is stopped; suspending a whole machine can break that.
+**Grants from a majority of coordinators (chosen).** The lease is 900 ms, renewed every 150 ms, and the holder gives up 5% of it for clock drift. The check is one atomic load and one clock read. The monotonic clock must keep running while the process is stopped; on Linux it now [counts a suspend too](cluster-time.md#leases-during-a-suspend).
 
 ## Decisions
 

@@ -1,6 +1,6 @@
 # The load generator
 
-The generator is open loop and checks each reply on arrival. It busy-waits where the machine has spare cores, and otherwise sleeps on a `timerfd`, with one thread per process if the machine is crowded.
+**Decision.** The generator is open loop and checks each reply on arrival. It busy-waits where the machine has spare cores, and otherwise sleeps on a `timerfd`, with one thread per process if the machine is crowded.
 
 ## Problem
 

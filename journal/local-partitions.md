@@ -1,5 +1,7 @@
 # Cutting a local node off without privileges
 
+**Decision.** The nodes of a local cluster advertise the ports of a relay, which identifies each dialer by its socket's inode and withholds the bytes of a cut link. It needs no root, and no code in the nodes.
+
 ## Problem
 
 `cluster isolate` must cut a node off from other nodes while clients still reach it. The cut has to be made outside the node, or the test would exercise a test switch instead of timeouts. The tests run without root.

@@ -1,5 +1,7 @@
 # One journal per store, and paced batches
 
+**Decision.** Each store writes all logs to one journal. While appends overlap, a writer sends a batch every 2 ms. The journal's `fdatasync` has since been replaced by [direct asynchronous writes](asynchronous-journal.md).
+
 ## Problem
 
 A write needs two round trips and three `fdatasync` calls. Unbatched, that is several hundred microseconds of CPU, far

@@ -1,5 +1,7 @@
 # The log is one byte stream; segments are only metadata
 
+**Decision.** Stores keep ranges of a log's byte positions, and one metastore key describes its segments. A resend, a tail copy and a repair are therefore the same append. One choice below is superseded: recovery now [copies only the unacknowledged end](recovery-order.md#changes-and-why-each-is-safe) of the tail.
+
 ## Problem
 
 A switch to a standby sends unacknowledged records again, recovery copies a tail, and repair copies old ranges. With

@@ -1,5 +1,7 @@
 # Faults on separate machines
 
+**Result.** No run with power losses, partitions or destroyed machines had a wrong answer or a lost write. These machines cannot show that a direct write is flushed, so that is [counted separately](asynchronous-journal.md#durability).
+
 Killing a process keeps its page cache, so only a power loss tests that syncs are in the right places. These runs used separate virtual machines whose power loss drops unsynced writes. All used TLS.
 
 | Commit | Load | Faults | Result |

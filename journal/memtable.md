@@ -1,5 +1,7 @@
 # Memtable: folded versions, a skiplist and a hash index
 
+**Decision.** A memtable is a skiplist with a hash index for gets, and reads take no lock. A write folds a row's small older versions into its own, [up to 2 MiB](large-records.md#what-delayed-other-tables).
+
 ## Problem
 
 A read must take no lock and must not see a pending write. A status row is overwritten all day, two columns at a time,

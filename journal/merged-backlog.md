@@ -1,6 +1,6 @@
 # Reads over a backlog of files
 
-A scan merges the files on every read, and that merge is fast: it orders undecoded entries in a tournament tree, and copies a row that equals its newest entry. Nothing is built or kept for a backlog, so the result holds at any region size and just after a move or failover.
+**Decision.** A scan merges the files on every read, and that merge is fast: it orders undecoded entries in a tournament tree, and copies a row that equals its newest entry. Nothing is built or kept for a backlog, so the result holds at any region size and just after a move or failover.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Opening regions without a command
 
+**Decision.** A server opens each route of its catalog replica that names its incarnation, after a linearizable read of the manifest. There is no command to open a region. A clean stop no longer relies on recovery: the server [hands its regions over](standbys.md#clean-stops-and-moves).
+
 ## Problem
 
 A region gets a new owner in five ways: creation, move, split, merge and recovery. If the coordinator tells the owner to open it, each of the five has a window in which the assignment is stored and the command is lost, late, or repeated by a former leader.

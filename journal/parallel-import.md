@@ -1,6 +1,6 @@
 # Import parses speculatively, and checks and ingests by key range
 
-Chunks of a file are parsed in parallel under a copy of the reader's state, and parsed again in order if anything unusual happens in them. The staged rows are divided into 16 key ranges, which are checked and, with `--bulk`, ingested at once. A local checkpoint lets a bulk import resume.
+**Decision.** Chunks of a file are parsed in parallel under a copy of the reader's state, and parsed again in order if anything unusual happens in them. The staged rows are divided into 16 key ranges, which are checked and, with `--bulk`, ingested at once. A local checkpoint lets a bulk import resume.
 
 ## Problem
 

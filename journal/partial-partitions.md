@@ -4,7 +4,7 @@
 
 ## Problem
 
-The rule: while a majority of coordinators reach each other, and three server machines reach them, each other and a copy of the data, every region serves within 30 s. v0.2.0 broke it until the cut healed, because several components assume that reachability is transitive.
+The rule: while a majority of coordinators reach each other, and three server machines reach them, each other and a copy of the data, every region serves within 30 s. Release 0.2.0 broke it until the cut healed, because several components assume that reachability is transitive.
 
 | Faults (20 regions) | Cause | Regions failing after 45 s, simulated | Now: all serve after, on real processes |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # The engine against Pebble
 
+**Result.** The engine of release 0.2.0 met its four goals against Pebble. Pebble wins on partly updated rows, because regiondb does not read a row to write it, and narrowly on column ranges. The [merge has changed since](merged-backlog.md), which made a scan over 31 files with deletes slower.
+
 The goals were gets twice as fast as Pebble on one file and five times on 31 files with deletes, and scans twice as fast
 on both. [peers/pebble](../peers/pebble/README.md) has the method. The steps are in [scan-merge.md](scan-merge.md),
 [get-filters.md](get-filters.md), [short-scans.md](short-scans.md) and [wide-rows.md](wide-rows.md).

@@ -1,6 +1,6 @@
 # Reading a row above one reply atomically
 
-A client pins a row, and the server keeps that view of the region for the gets that read the row's parts. Backup and export collect the parts in a spool, and start the row again if the pin ends.
+**Decision.** A client pins a row, and the server keeps that view of the region for the gets that read the row's parts. Export collects the parts in a spool, and starts the row again if the pin ends. A backup no longer needs this, since it [copies files](backups.md).
 
 ## Problem
 
@@ -18,4 +18,4 @@ Only the last was built.
 | Raise the limit | Moves the problem, and the reply's memory with it |
 | Pin a view | Chosen. A view already gives one read point and keeps its sources alive |
 
-A pin holds memtables and files that the region may have replaced, outside the memory budget. A server therefore keeps at most 8, each for 10 idle seconds and 10 minutes in all. A pin never delays a move: each get checks the lease and the epoch. The server chooses the id, so that a delayed duplicate of the request cannot replace the view under a reader.
+A pin holds memtables and files that the region may have replaced. A server therefore keeps at most 8, each for 10 idle seconds and 10 minutes in all. A pin never delays a move: each get checks the lease and the epoch. The server chooses the id, so that a delayed duplicate of the request cannot replace the view under a reader.

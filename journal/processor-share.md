@@ -1,5 +1,7 @@
 # How many processors a node uses
 
+**Decision.** Each node fits `GOMAXPROCS` to its load and its scheduling delay. A server has at least two processors, and eight during a [takeover](cold-failover.md) or a burst of bulk work. A coordinator has [at least four](recovery-order.md#changes-and-why-each-is-safe). The sections below had other minimums.
+
 ## Problem
 
 While a Go process has idle processors, each goroutine that wakes starts a thread that searches all of them for work. An echo at 40,000/s costs 23 µs with `GOMAXPROCS=1`, 36 with 4 and 84 with 32 ([rpc-read-path.md](rpc-read-path.md)). Six servers that each assumed all 32 cores used 16.8 of them and served 60% of `kobalt-tenth --rate-scale 10`.

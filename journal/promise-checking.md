@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+**Decision.** `regiondb verify` records every call and reply under faults, and searches for a linearization of each row. A scan counts as one read per row in its range, and a search that times out is a violation. Its faults come from [the shared catalogue](fault-catalogue.md).
+
 ## Problem
 
 P1 to P5 have to be checked on real processes under faults, from calls and replies alone. A check that cannot fail is worthless, so each has to catch a broken server.

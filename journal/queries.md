@@ -1,6 +1,6 @@
 # Aggregates and many ranges reuse the scan
 
-An aggregate request is a scan request whose rows the merge passes to a reducer, from the blocks that hold them, so its page has only groups. A page covers 512 KiB of selected rows. A read of many ranges is a batch of scan requests. Both keep their position in the client as a key, so neither adds server state, a second merge, or a rule for moves and failures.
+**Decision.** An aggregate request is a scan request whose rows the merge passes to a reducer, from the blocks that hold them, so its page has only groups. A page covers 512 KiB of selected rows. A read of many ranges is a batch of scan requests. Both keep their position in the client as a key, so neither adds server state, a second merge, or a rule for moves and failures.
 
 ## Problem
 

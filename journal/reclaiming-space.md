@@ -1,8 +1,6 @@
 # Reclaiming deleted and expired data
 
-## Decision
-
-Obsolete data is compacted when it is a large share of its region, or when it has stopped growing: in its region for a share of 1/128, and otherwise in all of the table's regions on the server. Regions that lost their rows merge. [The manual](../docs/background-work.md#disk-space) has the thresholds.
+**Decision.** Obsolete data is compacted when it is a large share of its region, or when it has stopped growing: in its region for a share of 1/128, and otherwise in all of the table's regions on the server. Regions that lost their rows merge. [The manual](../docs/background-work.md#disk-space) has the thresholds.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The read point is a logged timestamp
 
-The TTL clock is the timestamp of the last durable record, unless that record holds expiry; see [cluster time](cluster-time.md).
+**Decision.** The TTL clock is the timestamp of the last durable record, unless that record holds expiry; see [cluster time](cluster-time.md).
 
 ## Problem
 
@@ -19,7 +19,7 @@ These were compared by reasoning; none but the last was built.
 | Log the clock only when a read needs it | The first read after an idle hour would either wait for three syncs or show expired cells. |
 | Expire by the timestamp of the last durable record | Chosen. |
 
-## Decision
+## Choice
 
 Each record has a strictly higher timestamp than the one before it, so that timestamp also orders the memtable's
 versions. The read point and the TTL clock are then one atomic integer. The first sketch had a sequence number and a

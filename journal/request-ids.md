@@ -1,6 +1,6 @@
 # Request ids that need no correct clock
 
-A region accepts an id from any future time, and its floor stays one retry window behind [cluster time](cluster-time.md).
+**Decision.** A region accepts an id from any future time, and its floor stays one retry window behind [cluster time](cluster-time.md).
 So no id makes it refuse that of a client with a correct clock.
 
 ## Problem

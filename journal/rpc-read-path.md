@@ -1,5 +1,7 @@
 # The cost of one unbatched request
 
+**Decision.** Each connection has one goroutine, which reads once per request with a raw system call. Epoll loops saved too little and were removed.
+
 ## Problem
 
 4,000 clients send about one request a second on each connection, so nothing pipelines. A cached get takes a few microseconds in the engine; the rest of its cost is system calls and the scheduler.

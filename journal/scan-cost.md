@@ -1,5 +1,7 @@
 # Scanned rows per server core
 
+**Decision.** A scan with a limit starts with 512 KiB pages, the end of a run is found by exponential search, and adjacent blocks share a cache shard. Most of the gain in `scan-only.json` came from [cheaper idle nodes](idle-cost.md) and fewer region moves.
+
 ## Problem
 
 `scan-only.json` gave 957,000 rows per core-second of servers and coordinators, 3.9 times HBase's 244,000 against a goal of 5. That is 1 µs a row, and the engine was thought to need under 0.1.

@@ -1,6 +1,6 @@
 # Scans: packed rows, runs and the order of cursors
 
-A file entry is a whole row in the encoding of a reply, and a scan copies runs of them. The sorted array of cursors that this entry chose has since been replaced by [a tournament tree over undecoded entries](merged-backlog.md).
+**Decision.** A file entry is a whole row in the encoding of a reply, and a scan copies runs of them. The sorted array of cursors that this entry chose has since been replaced by [a tournament tree over undecoded entries](merged-backlog.md).
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Raising a limit without restoring cells
 
+**Decision.** After a change of limits, a region reads its older files as one source, merged under the old limits at a fixed time, until a compaction rewrites them.
+
 ## Problem
 
 With `max_versions` 1, two files can each hold one version of a column. The older one is gone as far as readers know. If
@@ -16,7 +18,7 @@ Compared by reasoning; only the last was built.
 | Keep the old expiry cutoff as a permanent floor of the family | Drops the backfill for which people raise a TTL. |
 | Read the older files as one source, merged under the old limits at a fixed time | Chosen. |
 
-## Decision
+## Choice
 
 The switch pauses writes for one small flush and one manifest commit, so no log or memtable spans two schemas and the
 log needs no schema record. The group is read more slowly than plain files, so its rewrite has the highest priority.

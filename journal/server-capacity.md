@@ -1,9 +1,11 @@
 # Load per server core
 
+**Result.** Six servers hold 330,000 requests a second on 12 to 13 cores, and miss the goal for the read p99. None of the variants below was kept, except [fewer processors](processor-share.md) and cheaper generators. [Fewer wake-ups](asynchronous-journal.md) has the later runs.
+
 ## Problem
 
 The goal is `kobalt-tenth --rate-scale 10`, 330,000 requests a second, with a read p99 of 5 ms on 12 cores of server CPU. **The rate is held on about that CPU, but the latency is missed.**
-Since 8e465cc the read p99 is 14 to 16 ms on 13.4 to 13.8 cores ([processor-share.md](processor-share.md)).
+At 8e465cc the read p99 was 14 to 16 ms on 13.4 to 13.8 cores ([processor-share.md](processor-share.md)).
 
 ## Measurements
 

@@ -1,5 +1,7 @@
 # Short scans over many files
 
+**Decision.** Each file stores a few intervals that contain the suffixes of its keys. A scan derives a bound from them, and opens the file only when it reaches that bound.
+
 ## Problem
 
 "The newest reading of a meter" is a reverse scan of one row, and is as common as a get. Every file holds every meter,

@@ -1,5 +1,7 @@
 # The seeded simulation
 
+**Decision.** The simulation runs the production code under `testing/synctest`, with an overlay that takes the runtime's random choices from the seed. Faults are placed at disk syncs and metastore writes.
+
 `regiondb verify` injects a few faults a minute into real processes, at arbitrary instants. The windows that matter are a millisecond wide: between two replicas' syncs, or between two metastore writes of a recovery. Real processes also keep their unsynced data when they are killed. The simulation exists to hit those windows, cheaply and repeatably.
 
 ## Making a seed repeat
@@ -43,7 +45,7 @@ Fewer kinds per seed was expected to raise these rates, and did not measurably. 
 
 For the first bug, a server could instead fence itself when its log stalls. But it cannot tell its own fault from a shared one, and the leader, which cannot reach it, would go on giving it regions.
 
-The third fix narrows a window and does not close it. If fewer than three machines are live for longer than a lease, reads go on, so an unacknowledged record can become visible with one or two copies. If those disks are then lost before a flush or a repair, the regions wait for an operator. Closing the window would mean refusing reads whenever a cluster of three loses a server.
+The third fix narrows a window and does not close it. If fewer than three machines are live for longer than a lease, reads go on, so an unacknowledged record can become visible with one or two copies. If those disks are then lost before a flush or a repair, the regions wait for an operator. Closing the window would mean refusing reads whenever a cluster of three loses a server. That was wrong: [an undecided tail](undecided-tail.md) closes it, and withholds only the affected rows.
 
 One failure was the simulation's own. A disk fault may fail a server's start, and the availability check ran before that server was started again.
 

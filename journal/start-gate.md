@@ -39,6 +39,6 @@ Local timings on a shared 32-core machine, loopback, no TLS.
 | Restart of all 3 at that size | 3.4 to 3.5 s; up to 8.6 s when other work took the cores |
 | Next write after a coordinator is killed | 0.07 to 0.45 s; up to 0.94 s when other work took the cores |
 
-Ticks are 30 ms and elections take 300 to 600 ms. An idle coordinator uses about 5% of a core.
+Ticks were 30 ms, and are [now 50](idle-cost.md); elections take 300 to 600 ms. An idle coordinator used about 5% of a core.
 
 `TestCrashesLoseNoWrite` kills and pauses real processes under load, also inside the gate, and gives one of them an old or empty disk in each round. Four seeds of 20 rounds, on 3 and on 5 members, lost none of about 48,000 writes. Dropping unsynced data, as a power loss does, is not part of it.

@@ -1,5 +1,7 @@
 # Stored bytes: transposed blocks
 
+**Decision.** A file's data blocks are transposed before S2 if a sample shows that this saves a quarter. Meter readings then take half the space. That is still [more than HBase's smallest encoding](hbase-comparison.md#corrections).
+
 ## Problem
 
 `scan-only.json` stored 54.8 to 55.7 bytes per row, against 51.8 for HBase with Zstandard. A sample of 60 of its files:
@@ -63,4 +65,4 @@ Zstandard for the blocks that are not transposed is a real trade-off (d4c7b6b, r
 
 ## Consequences
 
-A region splits by stored bytes, so it now holds about twice as many rows of such data. v0.1.0 cannot read version 2, and nothing negotiates the version: that upgrade needs all servers stopped.
+A region splits by stored bytes, so it now holds about twice as many rows of such data. Release 0.1.0 cannot read version 2, and nothing negotiates the version: that upgrade needs all servers stopped.

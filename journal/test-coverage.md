@@ -1,5 +1,7 @@
 # Which test covers which rule
 
+**Result.** Each safety rule and each known fault of similar stores below has a test, with one stated exception. [The mutants](safety-mutants.md) have superseded this audit as the maintained list of rules.
+
 Two lists were checked against the tests: the safety rules, each of which prevents a known failure, and the bugs that similar stores have shipped. A star marks a test that the audit added. Most additions repeat, on production servers, a scenario that had been tested only against a fake cluster or a single region. None of them found a bug.
 
 ## Rules
@@ -18,9 +20,9 @@ Two lists were checked against the tests: the safety rules, each of which preven
 | A prefetched page starts at the cursor | client: `TestScanResumesAfterOwnerIsKilled`; server: `TestScanIsCompleteAcrossTransitions`* |
 | A reverse scan routes to the region before its cursor | client: `TestScanOfEveryPairOfBoundsInBothDirections` |
 | An exhausted range or limit never becomes unbounded | client: `TestExhaustedScanSendsNoFurtherRequest` |
-| A recycled file's old records do not replay | replica: `TestRecycledFileDoesNotReplayItsOldTail`, `TestRecordIsValidOnlyAtItsOwnPositionOfItsOwnLog` |
+| A recycled file's old records do not replay | logstore: `TestRecycledFileDoesNotReplayItsOldTail`, `TestRecordIsValidOnlyAtItsOwnPositionOfItsOwnLog` |
 | A log is dense across segments, and a short copy is not its end | wal: `TestWriterSwitchesWithoutTheMetastore`, `TestShortAndCorruptCopiesComplementEachOther`, `TestSimulation` |
-| Only the registered process accepts appends | replica: `TestRestartedProcessRefusesAppendsForItsPredecessor` |
+| Only the registered process accepts appends | logstore: `TestRestartedProcessRefusesAppendsForItsPredecessor` |
 | An owner replaces the segments of an ended process, idle ones too | wal: `TestRollingRestartLeavesAWitnessForAnIdleLog` |
 | File ids are never reused | server: `TestOwnerOnAnEmptyDiskReusesNoFileID`* |
 | A file is deleted only when it is unreferenced and cannot be committed | filestore: `TestUnreachableWriterKeepsItsFilesUntilItIsFenced`, `TestCommitDuringCollectionKeepsTheFile` |

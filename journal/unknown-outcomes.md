@@ -1,5 +1,7 @@
 # Metastore writes with unknown outcomes
 
+**Decision.** After a timeout, a caller repeats the same guarded transaction until it gets a definite result. Every guard stays false once it is false, so that result rules out all other attempts.
+
 ## Problem
 
 A proposal that timed out can still commit seconds later. A server that reads "my move did not happen" and resumes serving would then share its region with the new owner.

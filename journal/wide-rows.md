@@ -1,6 +1,6 @@
 # Wide rows and long histories
 
-A row above 16 KiB is stored as fragments under a tree of directories. Reads and compactions stream the fragments that they select.
+**Decision.** A row above 16 KiB is stored as fragments under a tree of directories. Reads and compactions stream the fragments that they select.
 
 ## Problem
 

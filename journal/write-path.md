@@ -1,5 +1,7 @@
 # The cost of a write in the engine
 
+**Decision.** A write of ordered cells is encoded before the region's mutex is taken, and its skiplist insertion starts from a hint. Contrary to the last section, a batch now [takes the mutex once](client-paths.md#batches-to-one-region) for up to 32 rows.
+
 ## Problem
 
 A write took 1.7 to 4.6 µs in the engine, all of it under the region's mutex, which bounds an import into one region.
