@@ -24,7 +24,8 @@ const checkConcurrency = 8
 
 func (t *transfer) executeRequest(request *pb.TransferRequest) (_ *pb.TransferReply, err error) {
 	if request.Bucket != nil {
-		if t.bucket, err = objectstore.OpenBucket(request.Bucket); err != nil {
+		t.bucket, err = objectstore.OpenBucket(request.Bucket)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +156,8 @@ func (i *partImport) importFiles() (err error) {
 	s, copies := i.owner.server, map[string]*pb.StoredFile{}
 	replicaIDs := placement.SelectReplicas(s.directory.ListServers(), s.serverID, nil, nil, i.id>>1)
 	for _, file := range backupfile.ListFiles(i.sourceClusterID, i.request.Parts...) {
-		if copies[file.ObjectName], err = i.importFile(file, replicaIDs); err != nil {
+		copies[file.ObjectName], err = i.importFile(file, replicaIDs)
+		if err != nil {
 			return err
 		}
 	}

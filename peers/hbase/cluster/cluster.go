@@ -61,7 +61,8 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	c := &Cluster{options: options, isTemporary: options.Directory == "", requestCounts: driver.Counters{driver.FlushCount: 0, driver.CompactionCount: 0}}
 	if c.isTemporary {
-		if c.options.Directory, err = os.MkdirTemp("", "hbase-bench-"); err != nil {
+		c.options.Directory, err = os.MkdirTemp("", "hbase-bench-")
+		if err != nil {
 			return nil, err
 		}
 	} else if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
