@@ -190,6 +190,28 @@ func TestRestoreOfARangeNeedsOnlyItsFiles(t *testing.T) {
 	})
 }
 
+func TestBackupOfAnotherTableReplacesRowsOnlyByID(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		f.createBackup()
+		earlierRows := f.restoreRows("other", RestoreOptions{})
+		f.writeRows(0, rowCount, 10)
+		id := f.createBackup().ID
+		f.requireRestoreFailure("other", RestoreOptions{MayReplaceRows: true}, "pass --backup "+id)
+		require.Equal(f, earlierRows, f.scanRows("other"))
+		require.Equal(f, f.scanRows(sourceName), f.restoreRows("other", RestoreOptions{ID: id, MayReplaceRows: true}))
+	})
+}
+
+func TestListReportsAMissingFile(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		f.createBackup()
+		require.NoError(f, f.store.DeleteObject(f.Context(), f.listObjects(backupfile.Directory)[0].Name))
+		backups, err := List(f.Context(), f.store)
+		require.NoError(f, err)
+		require.Equal(f, "damaged: 1 of its files are missing or have another size", backups[0].State)
+	})
+}
+
 func TestSharedFileIsCopiedOnce(t *testing.T) {
 	runWithTable(t, func(f fixture) {
 		require.NoError(f, f.table.SplitRegion(f.Context(), formatKey(15)))

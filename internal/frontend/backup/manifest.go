@@ -40,7 +40,7 @@ type Info struct {
 	ID    string    `json:"id"`
 	Table string    `json:"table"`
 	Time  time.Time `json:"time,omitzero"`
-	// State is "complete", "incomplete", or "unreadable: " and the cause.
+	// State is "complete", "incomplete", or "damaged: " or "unreadable: " and the cause.
 	State       string `json:"state"`
 	RegionCount int    `json:"region_count"`
 	FileCount   int    `json:"file_count"`
@@ -74,12 +74,21 @@ func sumObjectSizes(files []backupfile.File) (byteCount int64) {
 
 // listMissingFiles returns the files of manifest that have no object of the expected size.
 func listMissingFiles(ctx context.Context, store objectstore.Store, manifest *pb.BackupManifest) ([]backupfile.File, error) {
+	sizes, err := listFileSizes(ctx, store)
+	return selectMissingFiles(manifest, sizes), err
+}
+
+func listFileSizes(ctx context.Context, store objectstore.Store) (map[string]int64, error) {
 	objects, err := store.ListObjects(ctx, backupfile.Directory)
 	sizes := map[string]int64{}
 	for _, object := range objects {
 		sizes[object.Name] = object.SizeBytes
 	}
-	return slices.DeleteFunc(listFiles(manifest), func(file backupfile.File) bool { return sizes[file.ObjectName] == file.GetObjectSize() }), err
+	return sizes, err
+}
+
+func selectMissingFiles(manifest *pb.BackupManifest, sizes map[string]int64) []backupfile.File {
+	return slices.DeleteFunc(listFiles(manifest), func(file backupfile.File) bool { return sizes[file.ObjectName] == file.GetObjectSize() })
 }
 
 func putBytes(ctx context.Context, store objectstore.Store, name string, content []byte) error {
@@ -183,6 +192,14 @@ func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
 		if err != nil {
 			return nil, err
 		}
+		// A backup writes its files before its manifest, so they are listed in the opposite order.
+		var sizes map[string]int64
+		if directory == completeDirectory {
+			sizes, err = listFileSizes(ctx, store)
+			if err != nil {
+				return nil, err
+			}
+		}
 		for _, stored := range manifests {
 			if stored.id <= newestIDs[stored.source] {
 				continue
@@ -193,6 +210,8 @@ func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
 				backups = append(backups, describeBackup(manifest))
 				if directory == runningDirectory {
 					backups[len(backups)-1].State = "incomplete"
+				} else if missing := selectMissingFiles(manifest, sizes); len(missing) > 0 {
+					backups[len(backups)-1].State = fmt.Sprintf("damaged: %d of its files are missing or have another size", len(missing))
 				}
 			} else if rpc.GetCode(err) != rpc.CodeNotFound {
 				backups = append(backups, Info{ID: stored.id, Table: stored.table, State: "unreadable: " + err.Error()})

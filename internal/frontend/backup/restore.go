@@ -33,7 +33,8 @@ type RestoreOptions struct {
 	ID string
 	// Keys selects the rows.
 	Keys client.Range
-	// MayReplaceRows lets the table exist. Its rows in Keys are then replaced.
+	// MayReplaceRows lets the table exist. Its rows in Keys are then replaced, from
+	// another table's backup only if ID selects it.
 	MayReplaceRows bool
 	// ShouldRemoveTTL restores every family without its TTL.
 	ShouldRemoveTTL bool
@@ -130,6 +131,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 	exists, err := checkTarget(ctx, table, options.MayReplaceRows)
 	if err != nil {
 		return err
+	}
+	if exists && options.ID == "" && definition.Name != tableName {
+		return fmt.Errorf("%v has no backup of table %q; to replace its rows by those of table %q, pass --backup %s", j.store, tableName, definition.Name, formatID(j.manifest))
 	}
 	if err := j.checkFreeSpace(ctx); err != nil {
 		return err

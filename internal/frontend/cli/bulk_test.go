@@ -19,6 +19,7 @@ func checkBulkCommands(t *testing.T) {
 	requireFailure(t, importCommand+" --skip-bad-lines --dry-run", "checked 1 row in")
 	require.Empty(t, requireSuccess(t, "scan readings"))
 	requireFailure(t, importCommand+" --skip-bad-lines", "bad lines skipped: 1")
+	requireFailure(t, "import "+input+" readings", "expected: regiondb import TABLE FILE")
 	requireFailure(t, "import absent "+input, "regiondb table create absent")
 	require.Equal(t, "key,m:note\n0000000042#1710513000,'=1+1\n", requireSuccess(t, "export readings --format csv"))
 	require.Empty(t, requireSuccess(t, "export readings --prefix 1"))
@@ -48,8 +49,10 @@ func checkBulkCommands(t *testing.T) {
 	requireFailure(t, "restore restored "+backup, "already exists")
 	require.Contains(t, requireSummary(t, "backup readings --rate 1MiB "+backup), "copied 0 files")
 	requireSuccess(t, "backups prune --keep 1 "+backup)
-	require.Len(t, decodeOutput[[]any](t, "backups list --json "+backup), 1)
-	require.Contains(t, requireSummary(t, "restore restored --all "+backup), "restored 1 row")
+	backups := decodeOutput[[]struct{ ID string }](t, "backups list --json "+backup)
+	require.Len(t, backups, 1)
+	requireFailure(t, "restore restored --all "+backup, `no backup of table "restored"`)
+	require.Contains(t, requireSummary(t, "restore restored --all "+backup+" --backup "+backups[0].ID), "restored 1 row")
 	require.Equal(t, expectedLines, requireSuccess(t, "scan restored --json"))
 
 	importCommand = "import imported " + writeTemporaryFile(t, "key,x\nr,1\n") + " " + writeTemporaryFile(t, "key,y\nr,2\n") + " --timestamp 2024-03-15T00:00Z"

@@ -101,7 +101,9 @@ The --key template is text with placeholders:
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
 		var readBytes, totalBytes atomic.Int64
 		sources, byteCount, err := listSources(command, arguments[1:], &readBytes)
-		if err != nil {
+		if errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w; expected: %s", err, command.UseLine())
+		} else if err != nil {
 			return err
 		}
 		totalBytes.Store(byteCount)
