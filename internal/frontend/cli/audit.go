@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +22,14 @@ func newAuditCommand() *cobra.Command {
 		}
 		var rows [][]any
 		for _, record := range records {
+			// The cause goes into the last column, where its length does not widen every line.
+			outcome, cause, hasCause := strings.Cut(record.Outcome, ": ")
+			details := record.Arguments
+			if hasCause {
+				details = strings.TrimSpace(details + " (" + cause + ")")
+			}
 			rows = append(rows, []any{
-				record.Time.UTC().Format(time.RFC3339), record.Caller, record.Server, record.Operation, record.Table, record.Outcome, record.Arguments,
+				record.Time.UTC().Format(time.RFC3339), record.Caller, record.Server, record.Operation, record.Table, outcome, details,
 			})
 		}
 		run.printTable("TIME\tCALLER\tSERVER\tOPERATION\tTABLE\tOUTCOME\tARGUMENTS", rows)

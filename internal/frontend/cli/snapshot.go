@@ -12,6 +12,9 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 )
 
+// maxRestoreSummaryRowCount bounds the scan that counts the rows of a restored range.
+const maxRestoreSummaryRowCount = 100_000
+
 func newSnapshotCommand() *cobra.Command {
 	create := &cobra.Command{Use: "create TABLE NAME", Short: "Record a table at one instant, without copying its data", Args: requireArguments(2, 2)}
 	drop := &cobra.Command{Use: "drop NAME", Short: "Delete a snapshot", Args: requireArguments(1, 1)}
@@ -41,7 +44,15 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if replacesRows {
-			return table.RestoreRange(run.ctx, name, keys)
+			if err := table.RestoreRange(run.ctx, name, keys); err != nil {
+				return err
+			}
+			rowCount, err := describeRowCount(run.ctx, table, keys, maxRestoreSummaryRowCount)
+			if err != nil { // The restore has succeeded regardless.
+				rowCount = "the rows"
+			}
+			fmt.Fprintln(command.ErrOrStderr(), "restored", rowCount, describeRange(flags.notation, keys))
+			return nil
 		}
 		err = table.RestoreSnapshot(run.ctx, name)
 		if errors.Is(err, client.ErrAlreadyExists) {

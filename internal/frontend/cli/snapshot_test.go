@@ -14,12 +14,15 @@ func checkSnapshotCommands(t *testing.T) {
 	for _, commandLine := range []string{
 		"table create undone --family m", "put undone a1 m:x=1", "put undone b1 m:x=1", "snapshot create undone monday",
 		"delete-range undone --all", "put undone a2 m:x=2", "put undone b2 m:x=2",
-		"snapshot restore monday undone_copy", "snapshot restore monday undone --prefix a",
+		"snapshot restore monday undone_copy",
 	} {
 		requireSummary(t, commandLine)
 	}
+	require.Equal(t, "restored 1 row from a to b (exclusive)\n", requireSummary(t, "snapshot restore monday undone --prefix a"))
+	require.Contains(t, requireSummary(t, "snapshot restore monday undone --prefix A"), "restored 0 rows")
 	requireKeys("undone_copy", "a1\nb1\n")
 	requireFailure(t, "snapshot restore monday undone", "to replace its rows, pass")
+	require.Regexp(t, `restore_snapshot +undone +refused +name:.*already exists\)`, requireSuccess(t, "audit"))
 	requireFailure(t, "snapshot restore monday undone --prefix=", "--prefix is empty")
 	requireFailure(t, "snapshot restore monday undone --prefix a --start b", "no key satisfies")
 
