@@ -31,8 +31,8 @@ func (s *Server) serveClients() {
 		ClusterID:   s.clusterID,
 		IsFollowing: func() bool { return s.current.Load().holder.IsValid() },
 		Synchronize: s.synchronizeCatalog,
-		CanRead: func(identity transport.Identity, table *pb.Table) bool {
-			return security.Authorize(identity, pb.Right_RIGHT_READ, table) == nil
+		AuthorizeRead: func(identity transport.Identity, table *pb.Table) error {
+			return security.Authorize(identity, pb.Right_RIGHT_READ, table)
 		},
 	})
 	port := s.clientServer

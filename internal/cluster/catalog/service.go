@@ -37,8 +37,8 @@ type ServiceConfig struct {
 	// call. It precedes only the answers that a stale replica would get wrong: a
 	// missing table, a missing right and the list of tables. It is optional.
 	Synchronize func(ctx context.Context) error
-	// CanRead reports whether identity may read table. Nil allows everybody.
-	CanRead func(identity transport.Identity, table *pb.Table) bool
+	// AuthorizeRead returns an error unless identity may read table. Nil allows everybody.
+	AuthorizeRead func(identity transport.Identity, table *pb.Table) error
 }
 
 // ServiceCounters counts the location requests of clients.
@@ -62,8 +62,8 @@ func NewService(config ServiceConfig) *Service {
 	if config.IsFollowing == nil {
 		config.IsFollowing = func() bool { return true }
 	}
-	if config.CanRead == nil {
-		config.CanRead = func(transport.Identity, *pb.Table) bool { return true }
+	if config.AuthorizeRead == nil {
+		config.AuthorizeRead = func(transport.Identity, *pb.Table) error { return nil }
 	}
 	return &Service{config: config}
 }
@@ -193,10 +193,7 @@ func isReady(table *pb.Table) bool {
 }
 
 func (s *Service) checkReadRight(ctx context.Context, table *pb.Table) error {
-	if identity := rpc.GetIdentity(ctx); !s.config.CanRead(identity, table) {
-		return rpc.Errorf(rpc.CodePermissionDenied, "client %q has no read right on table %q", identity.Name, table.Name)
-	}
-	return nil
+	return s.config.AuthorizeRead(rpc.GetIdentity(ctx), table)
 }
 
 func (s *Service) getCurrentSnapshot(ctx context.Context) (*Snapshot, error) {

@@ -39,10 +39,18 @@ func TestStaleReplicaDoesNotReportMissingTable(t *testing.T) {
 	require.Contains(t, update.Routes, uint64(8))
 }
 
+func authorizeIfGranted(_ transport.Identity, table *pb.Table) error {
+	if len(table.Grants) == 0 {
+		return rpc.Errorf(rpc.CodePermissionDenied, "table has no grants")
+	}
+	return nil
+}
+
 func TestRoutesNeedReadRight(t *testing.T) {
-	service := NewService(ServiceConfig{Replica: newTestReplica(t), CanRead: func(transport.Identity, *pb.Table) bool { return false }})
+	service := NewService(ServiceConfig{Replica: newTestReplica(t), AuthorizeRead: authorizeIfGranted})
 	_, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "readings"})
 	require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(err))
+	require.ErrorContains(t, err, "table has no grants")
 	update, err := service.pollRoutes(t.Context(), &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 1}})
 	require.NoError(t, err)
 	require.Empty(t, update.Routes)
@@ -55,8 +63,8 @@ func TestStaleReplicaDoesNotRefuseAGrantedRight(t *testing.T) {
 	replica := newTestReplica(t)
 	granted := &pb.Table{Id: testTableID, Name: "readings", State: pb.Table_STATE_READY, Grants: map[string]pb.Right{"": pb.Right_RIGHT_READ}}
 	service := NewService(ServiceConfig{
-		Replica: replica,
-		CanRead: func(_ transport.Identity, table *pb.Table) bool { return len(table.Grants) > 0 },
+		Replica:       replica,
+		AuthorizeRead: authorizeIfGranted,
 		Synchronize: func(context.Context) error {
 			return replica.Apply(&pb.CatalogDelta{SinceVersion: 10, Version: 11, HasTables: true, Tables: []*pb.Table{granted}})
 		},
