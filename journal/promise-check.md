@@ -2,7 +2,7 @@
 
 **Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-after-020) found no violation of P1 to P5, and five other defects, which are fixed.
 
-The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](../docs/guarantees.md#other-tests), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
+The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](../docs/verify.md#other-tests), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 // Package vfs abstracts the disk, so that tests can inject faults and crashes.
 //
-// Durability rules, which Memory enforces as strictly as a real disk may:
+// Durability rules, which package memfs enforces as strictly as a real disk may:
 //   - Written bytes survive a power loss only after File.Sync.
 //   - Creating, renaming or removing a file survives a power loss only after
 //     FS.SyncDirectory of its directory.
