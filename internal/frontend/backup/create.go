@@ -33,13 +33,21 @@ func Create(ctx context.Context, cluster *client.Client, tableName string, store
 	if err := checkDestination(ctx, store); err != nil {
 		return created, err
 	}
+	earlierBackups, err := listManifests(ctx, store, completeDirectory)
+	if err != nil {
+		return created, err
+	}
 	s := newSession(cluster, store, "backup", options)
 	begin := &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_BeginBackup{BeginBackup: s.snapshotName}}
 	err = s.holdSnapshot(ctx, begin, func(ctx context.Context, snapshot *pb.Snapshot) error {
 		manifest, err := s.buildManifest(ctx, snapshot)
-		if err == nil {
-			created, err = s.writeBackup(ctx, manifest)
+		if err != nil {
+			return err
 		}
+		if err := checkOrder(earlierBackups, formatID(manifest)); err != nil {
+			return err
+		}
+		created, err = s.writeBackup(ctx, manifest)
 		return err
 	})
 	return created, err
@@ -54,6 +62,18 @@ func checkDestination(ctx context.Context, store objectstore.Store) error {
 		return err
 	}
 	return fmt.Errorf("%v contains %q; a backup needs a new or empty directory, or one with backups of release 0.3.0 or later", store, objects[0].Name)
+}
+
+// checkOrder refuses an id that sorts before an earlier backup of its table and cluster. A
+// restore would not select the new backup, and a prune would delete it.
+func checkOrder(earlierBackups []storedManifest, id string) error {
+	source := idPattern.FindStringSubmatch(id)[1]
+	for _, earlier := range earlierBackups {
+		if earlier.source == source && earlier.id > id {
+			return fmt.Errorf("%s is dated after cluster time, so a new backup would count as older; correct the clocks, use another location, or delete that object", earlier.Name)
+		}
+	}
+	return nil
 }
 
 func (s *session) buildManifest(ctx context.Context, snapshot *pb.Snapshot) (*pb.BackupManifest, error) {

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"path"
 	"regexp"
@@ -75,14 +74,20 @@ type Pruned struct {
 	SizeBytes int64
 }
 
+// keptFile is a file that the manifest with manifestName lists.
+type keptFile struct {
+	manifestName string
+	objectBytes  int64
+}
+
 type pruner struct {
 	Pruned
 	store      objectstore.Store
 	markerName string
 	// markerTime has no monotonic reading, so that it counts a suspension of the machine.
 	markerTime time.Time
-	// These map the name of each needed file to that of a manifest that lists it.
-	claimedFiles, completeFiles map[string]string
+	// These are keyed by object name.
+	claimedFiles, completeFiles map[string]keptFile
 	manifestNames, fileNames    []string
 }
 
@@ -99,7 +104,7 @@ func Prune(ctx context.Context, store objectstore.Store, keptCount int, isDryRun
 	}
 	p := &pruner{
 		store: store, markerName: fmt.Sprintf("%s%016x", markerPrefix, rand.Uint64()), markerTime: time.Now().Round(0),
-		claimedFiles: map[string]string{}, completeFiles: map[string]string{},
+		claimedFiles: map[string]keptFile{}, completeFiles: map[string]keptFile{},
 	}
 	defer runCleanup(ctx, func(ctx context.Context) error { return store.DeleteObject(ctx, p.markerName) })
 	// A backup that completes meanwhile has its claim read first, or its manifest later.
@@ -162,32 +167,41 @@ func (p *pruner) selectBackups(ctx context.Context, keptCount int) error {
 	return err
 }
 
-func (p *pruner) keepFiles(ctx context.Context, stored storedManifest, keptFiles map[string]string) error {
+func (p *pruner) keepFiles(ctx context.Context, stored storedManifest, keptFiles map[string]keptFile) error {
 	manifest, err := readManifest(ctx, p.store, stored)
 	if err != nil {
 		return fmt.Errorf("%w; nothing was deleted, because the files of that backup are unknown", err)
 	}
 	for _, file := range listFiles(manifest) {
-		keptFiles[file.ObjectName] = stored.Name
+		keptFiles[file.ObjectName] = keptFile{stored.Name, file.GetObjectSize()}
 	}
 	return p.renewMarker(ctx)
 }
 
 func (p *pruner) selectFiles(ctx context.Context) error {
 	objects, err := p.store.ListObjects(ctx, backupfile.Directory)
-	missingFiles := maps.Clone(p.completeFiles)
+	if err != nil {
+		return err
+	}
+	sizes := map[string]int64{}
 	for _, object := range objects {
-		delete(missingFiles, object.Name)
+		sizes[object.Name] = object.SizeBytes
 		match := fileNamePattern.FindStringSubmatch(path.Base(object.Name))
-		if match != nil && p.completeFiles[object.Name] == "" && p.claimedFiles[backupfile.Directory+match[1]] == "" {
+		if match != nil && p.completeFiles[object.Name].manifestName == "" && p.claimedFiles[backupfile.Directory+match[1]].manifestName == "" {
 			p.fileNames = append(p.fileNames, object.Name)
 			p.FileCount, p.SizeBytes = p.FileCount+1, p.SizeBytes+object.SizeBytes
 		}
 	}
-	if err == nil && len(missingFiles) > 0 {
-		return fmt.Errorf("nothing was deleted, because files of %s are missing; delete that object to give up its backup", slices.Max(slices.Collect(maps.Values(missingFiles))))
+	var damagedName string
+	for name, file := range p.completeFiles {
+		if sizes[name] != file.objectBytes {
+			damagedName = max(damagedName, file.manifestName)
+		}
 	}
-	return err
+	if damagedName != "" {
+		return fmt.Errorf("nothing was deleted, because files of %s are missing or have another size; delete that object to give up its backup", damagedName)
+	}
+	return nil
 }
 
 func (p *pruner) deleteObjects(ctx context.Context, names []string) error {

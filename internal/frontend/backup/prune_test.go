@@ -104,3 +104,29 @@ func TestPruneKeepsAnOlderBackupIfTheNewestIsDamaged(t *testing.T) {
 		require.Len(f, f.listObjects(completeDirectory), 2)
 	})
 }
+
+func TestPruneKeepsAnOlderBackupIfAFileOfTheNewestIsTruncated(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		f.createBackup()
+		newest := f.createBackup()
+		require.NoError(f, putBytes(f.Context(), f.store, f.listObjects(backupfile.Directory)[0].Name, []byte("truncated")))
+		_, err := Prune(f.Context(), f.store, 1, false)
+		require.ErrorContains(f, err, newest.ID+" are missing or have another size")
+		require.Len(f, f.listObjects(completeDirectory), 2)
+	})
+}
+
+func TestBackupThatAPruneWouldTakeForTheOldestIsRefused(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		manifest, err := selectBackup(f.Context(), f.store, f.createBackup().ID, sourceName)
+		require.NoError(f, err)
+		manifest.UnixMicroseconds += time.Hour.Microseconds()
+		manifest.ClusterId++
+		require.NoError(f, writeManifest(f.Context(), f.store, completeDirectory, manifest))
+		f.createBackup() // The clock of another cluster does not matter.
+		manifest.ClusterId--
+		require.NoError(f, writeManifest(f.Context(), f.store, completeDirectory, manifest))
+		_, err = Create(f.Context(), f.client, sourceName, f.store, Options{})
+		require.ErrorContains(f, err, formatID(manifest)+" is dated after cluster time")
+	})
+}

@@ -29,6 +29,16 @@ var backupMutants = []mutant{
 		"frontend/backup", "PruneDuringABackup",
 	},
 	{
+		"a prune deletes nothing if a kept file has another size",
+		"frontend/backup/prune.go", "sizes[name] != file.objectBytes", "sizes[name] == 0",
+		"frontend/backup", "FileOfTheNewestIsTruncated",
+	},
+	{
+		"a backup sorts after the earlier ones",
+		"frontend/backup/create.go", "earlier.id > id", "false",
+		"frontend/backup", "PruneWouldTakeForTheOldest",
+	},
+	{
 		"a backup waits for a running prune",
 		"frontend/backup/prune.go", "err != nil || !isPruning", "true || isPruning",
 		"frontend/backup", "BackupDoesNotReuseAFile",
