@@ -33,6 +33,9 @@ func (h *regionHistory) appendRecord(payloadBytes int) error {
 	}
 	borrowed := bytes.Clone(payload)
 	position, err := h.log.Append(h.regionID, testEpoch, uint64(index+1), borrowed, func(err error) {
+		if payloadBytes > maxWholeBytes {
+			clear(borrowed)
+		}
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if h.completedCount != index || err == nil && h.acknowledgedCount != index {

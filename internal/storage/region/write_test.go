@@ -280,3 +280,18 @@ func TestConcurrentReadsSeeAtomicAcknowledgedRows(t *testing.T) {
 	}
 	require.NotZero(t, fixture.Engine.GetCounters().FlushCount)
 }
+
+// A large result makes the payload large although the delta, and so the scratch, stays small.
+func TestPayloadThatTheLogRetainsIsNotReused(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		h.applyOperations("r", setCell("q", strings.Repeat("v", 2<<20)))
+		appendSuffix := setCell("q", "suffix")
+		appendSuffix.Kind = row.Append
+		h.applyOperations("r", appendSuffix, deleteRow(), setCell("q", "small"))
+		h.applyOperations("other", setCell("q", "later"))
+		h.Crash(0)
+		h.setRegion(h.Recover(h.region))
+		require.Equal(h.t, "small", h.getValues("r"))
+		require.Equal(h.t, "later", h.getValues("other"))
+	})
+}

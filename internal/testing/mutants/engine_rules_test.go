@@ -58,4 +58,9 @@ var engineMutants = []mutant{
 		"storage/memtable/snapshot.go", "current.timestamp > s.readPoint", "false",
 		"storage/region", "WriteIsInvisibleUntilDurable",
 	},
+	{
+		"engine: a payload that the log retains is not reused",
+		"storage/region/write_execute.go", "defer func() { scratch.payload = nil }()", "",
+		"storage/region", "PayloadThatTheLogRetains",
+	},
 }

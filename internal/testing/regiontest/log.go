@@ -12,6 +12,9 @@ import (
 // ErrLogCrashed is what a crashed Log reports to its callers.
 var ErrLogCrashed = errors.New("log crashed")
 
+// maxCopiedBytes is the largest payload that a region.Log must copy.
+const maxCopiedBytes = 1 << 20
+
 // Log is one incarnation's in-memory log. It syncs in the background, except
 // while a test suspends that to decide what a crash drops. The zero value is
 // ready for use.
@@ -41,7 +44,10 @@ func (l *Log) Append(regionID, epoch, sequence uint64, payload []byte, onDurable
 	if l.appendError != nil {
 		return 0, l.appendError
 	}
-	l.records = append(l.records, logRecord{regionID, epoch, sequence, bytes.Clone(payload), onDurable})
+	if len(payload) <= maxCopiedBytes {
+		payload = bytes.Clone(payload)
+	}
+	l.records = append(l.records, logRecord{regionID, epoch, sequence, payload, onDurable})
 	if !l.isSuspended && !l.isSyncScheduled {
 		l.isSyncScheduled = true
 		go l.Sync()
