@@ -16,7 +16,7 @@ import (
 )
 
 // version is the newest release in CHANGELOG.md.
-const version = "0.2.0"
+const version = "0.3.0"
 
 // supersededExitStatus tells a service manager not to restart the server, which would
 // undo its removal or fence its successor.
