@@ -11,7 +11,7 @@ const (
 	// A long scan that has opened backlogSourceCount sources probably needs them all.
 	backlogSourceCount = 8
 	// maxConcurrentSeekCount bounds the disk reads that one scan has in progress.
-	maxConcurrentSeekCount = 8
+	maxConcurrentSeekCount = 16
 )
 
 // errTailReached ends a merge that needs a row of the sources that tail outlines.

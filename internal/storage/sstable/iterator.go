@@ -239,7 +239,6 @@ func (i *iterator) loadPartition() error {
 
 func (i *iterator) loadBlock() error {
 	location := i.partition.getHandle(i.blockPosition)
-	i.location, i.loadedCount = location, i.loadedCount+1
 	payload := i.reader.getCachedBlock(location, i.request.Access)
 	var err error
 	if payload == nil && !i.request.MayBlock && !i.hasReadResident {
@@ -261,6 +260,7 @@ func (i *iterator) loadBlock() error {
 			return err
 		}
 	}
+	i.location, i.loadedCount = location, i.loadedCount+1
 	i.block.resetPayload(payload)
 	return nil
 }
