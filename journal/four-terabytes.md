@@ -82,6 +82,22 @@ The reload failed once with a timeout, on a saturated server to which the patch 
 
 The default wait was not measured: it fell into the collapse.
 
+## Sizing
+
+The last column is derived from the two runs.
+
+| Per server | [Measured: 1 TB on 60](sixty-servers.md#one-terabyte) | [Measured: 4 TB on 160](#the-repeat) | Provide: 4 TB on 60 |
+| --- | --- | --- | --- |
+| Regions | 133 | 50 | 133 |
+| Cores | 0.8 of 4 | 0.4 of 2, with little reserve | 4 |
+| Memory: budget, machine | 8 GiB, 16 GiB | 4 GiB, 8 GiB | 8 GiB, 16 GiB. Indexes and filters take 0.9 GB. |
+| Disk, for three copies | 11 GB | 15 GB; up to 25 GB after many failures | 100 GB, of which 40 GB are used. Each further billion rows takes 1 GB. |
+| Disk reads a second | | 190 | 1,500, if all miss the page cache |
+| Load by ingestion | 4 minutes | 11 minutes | About 17 minutes |
+| Repair of a lost server, after a wait of up to 5 minutes | | 41 s for 12 GB | About 3 minutes |
+
+Three coordinators each used up to 0.7 cores and 240 MiB.
+
 ## Left open
 
 - **Nothing balances disk use.** After the collapse, repair and the reclaiming of deleted rows on the idle cluster, which wrote 48 MB/s per server, the disks had between 1.1 and 20 GB free at their fullest. Placement ignores free space.
