@@ -269,7 +269,9 @@ func (i *iterator) loadBlock() error {
 func (i *iterator) decodeMissedBlock(stored []byte, location handle) ([]byte, error) {
 	reader, access := i.reader, i.request.Access
 	if access == merge.AccessBulk && len(i.borrowed) == bulkBufferCount {
-		return reader.decodePayload(i.borrowed[(i.loadedCount-1)%len(i.borrowed)], stored, location, validateBlock)
+		oldest := i.borrowed[0]
+		i.borrowed = append(slices.Delete(i.borrowed, 0, 1), oldest)
+		return reader.decodePayload(oldest, stored, location, validateBlock)
 	}
 	if access == merge.AccessPoint || access == merge.AccessScan && reader.cache.AdmitScanBlock(reader.getCacheKey(location)) {
 		return reader.decodeBlock(&i.scratch, stored, location, access, validateBlock)

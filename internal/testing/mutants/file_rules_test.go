@@ -9,6 +9,11 @@ var fileMutants = []mutant{
 		"storage/sstable", "PartitionFindsTheBlockOfEveryKey",
 	},
 	{
+		"a compaction reuses only its oldest block buffer",
+		"storage/sstable/iterator.go", "decodePayload(oldest,", "decodePayload(i.borrowed[bulkBufferCount-2],",
+		"storage/sstable", "CompactionReusesItsInputBuffers",
+	},
+	{
 		"a merge keeps no bytes of a block that a compaction reuses",
 		"storage/merge/queue.go", "append(q.format.prefix[:0], sampleKey...)", "sampleKey",
 		"storage/merge", "CompactionOrdersLongKeys",
