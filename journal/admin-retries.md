@@ -26,7 +26,7 @@ The split keys of 130,000 regions do not fit one metastore value, so they are no
 
 A drop waits until the owners report the regions closed before it frees the name. Otherwise a server with a stale catalog could acknowledge a write to the old table after its successor exists.
 
-The transaction that deletes a server checks that it is still being removed. At first only the start of that task did. In 4 of 333 runs of one simulation seed, a drain overrode the removal, the removal reported the conflict, and the server was deleted anyway.
+One transaction fences and deletes a server, on the condition that its record is unchanged since the leader found it unused. At first only the start of that task checked the state. In 4 of 333 runs of one simulation seed, a drain overrode the removal, the removal reported the conflict, and the server was deleted anyway. A check of the state in the transaction was not enough: an undrain and a second removal restore the state, and the server can receive copies between them.
 
 ## Measurements
 

@@ -57,8 +57,9 @@ func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, reason s
 // Region owners and log writers replace its copies on their own.
 func (b *balancer) removeServer(ctx context.Context, serverID uint64) error {
 	var server *pb.Server
+	var revision int64
 	isUnused := queryCluster(b.tracker, func(c clusterView) bool {
-		server = c.Servers[serverID]
+		server, revision = c.Servers[serverID], c.Revision
 		return server.GetState() == pb.Server_STATE_REMOVING && len(c.regionsByOwner[server.Incarnation]) == 0 &&
 			len(c.regionsByHolder[serverID]) == 0 && len(c.partsByHolder[serverID]) == 0
 	})
@@ -68,10 +69,7 @@ func (b *balancer) removeServer(ctx context.Context, serverID uint64) error {
 	if isReferenced, err := wal.IsServerReferenced(ctx, b.logs, serverID); err != nil || isReferenced {
 		return err
 	}
-	if err := b.fenceIncarnation(ctx, server.Incarnation, "its server leaves the cluster"); err != nil {
-		return err
-	}
-	if err := b.store.DeleteServer(ctx, serverID); err != nil {
+	if err := b.store.DeleteServer(ctx, serverID, revision); err != nil {
 		return err
 	}
 	b.recordEvent("remove", server.Name, "removed %s from the cluster", server.Name)

@@ -119,16 +119,30 @@ func (s *Store) UpdateServer(ctx context.Context, serverID uint64, update func(*
 	return err
 }
 
-// DeleteServer deletes a server's record, if it exists, and frees its name. It
-// returns ErrRejected if the server is live, or if its removal has been canceled.
-func (s *Store) DeleteServer(ctx context.Context, serverID uint64) error {
+// DeleteServer fences a server, deletes its record, if it exists, and frees its
+// name. It returns ErrRejected if the record has changed after unusedRevision, at
+// which the caller found the server REMOVING and without regions or copies.
+func (s *Store) DeleteServer(ctx context.Context, serverID uint64, unusedRevision int64) error {
 	key := FormatKey(serverPrefix, serverID)
-	return changeRecord(ctx, s.kv, key, func(server *pb.Server) (*Txn, error) {
-		if server.Live || server.State != pb.Server_STATE_REMOVING {
-			return nil, fmt.Errorf("delete server %q: live=%t, state=%v: %w", server.Name, server.Live, server.State, ErrRejected)
+	for {
+		server, revision, err := getRecord[pb.Server](ctx, s.kv, key)
+		if errors.Is(err, ErrNotFound) {
+			return nil
 		}
-		return &Txn{Deletes: []string{key}}, nil
-	})
+		if err != nil {
+			return err
+		}
+		if revision > unusedRevision {
+			return fmt.Errorf("delete server %q: revision=%d, expected at most %d: %w", server.Name, revision, unusedRevision, ErrRejected)
+		}
+		txn := &Txn{Conditions: []*Condition{RequireRevision(key, revision)}, Deletes: []string{key}}
+		if server.Live {
+			addFence(txn, server)
+		}
+		if result, err := CommitTxn(ctx, s.kv, txn); err != nil || result.Committed {
+			return err
+		}
+	}
 }
 
 // GetIncarnation returns the incarnation with id, or ErrNotFound.

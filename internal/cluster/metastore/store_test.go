@@ -114,8 +114,6 @@ func TestIncarnationOnlyAdvances(t *testing.T) {
 	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
 		ctx, server := t.Context(), registerServer(t, store, "a")
 		require.ErrorIs(t, store.MarkExpired(ctx, server.Incarnation), metastore.ErrRejected)
-		setServerState(t, store, server.Id, pb.Server_STATE_REMOVING)
-		require.ErrorIs(t, store.DeleteServer(ctx, server.Id), metastore.ErrRejected)
 		require.NoError(t, store.FenceIncarnation(ctx, server.Incarnation))
 		stored, err := store.GetServer(ctx, server.Id)
 		require.NoError(t, err)
@@ -127,10 +125,6 @@ func TestIncarnationOnlyAdvances(t *testing.T) {
 			requireState(t, store, server.Incarnation, pb.Incarnation_STATE_EXPIRED)
 		}
 		require.NoError(t, store.DeleteIncarnation(ctx, server.Incarnation))
-		require.NoError(t, store.DeleteServer(ctx, server.Id))
-		_, err = store.RegisterServer(ctx, server)
-		require.ErrorIs(t, err, metastore.ErrSuperseded)
-		require.NotEqual(t, server.Id, registerServer(t, store, "a").Id)
 	})
 }
 
@@ -213,21 +207,38 @@ func FuzzDecodeValue(f *testing.F) {
 	})
 }
 
-func setServerState(t *testing.T, store *metastore.Store, serverID uint64, state pb.Server_State) {
+func setServerState(t *testing.T, store *metastore.Store, serverID uint64, state pb.Server_State) (revision int64) {
 	require.NoError(t, store.UpdateServer(t.Context(), serverID, func(server *pb.Server) error {
 		server.State = state
 		return nil
 	}))
+	_, revision, err := metastore.ListEntries(t.Context(), store.GetKV(), "")
+	require.NoError(t, err)
+	return revision
+}
+
+func TestDeletedServerIsFencedAndFreesItsName(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
+		server := registerServer(t, store, "a")
+		revision := setServerState(t, store, server.Id, pb.Server_STATE_REMOVING)
+		for range 2 {
+			require.NoError(t, store.DeleteServer(t.Context(), server.Id, revision))
+			requireState(t, store, server.Incarnation, pb.Incarnation_STATE_FENCED)
+		}
+		_, err := store.RegisterServer(t.Context(), server)
+		require.ErrorIs(t, err, metastore.ErrSuperseded)
+		require.NotEqual(t, server.Id, registerServer(t, store, "a").Id)
+	})
 }
 
 func TestServerWhoseRemovalWasCanceledIsNotDeleted(t *testing.T) {
 	runWithFaults(t, func(t *testing.T, store *metastore.Store) {
 		server := registerServer(t, store, "a")
-		require.NoError(t, store.FenceIncarnation(t.Context(), server.Incarnation))
-		for _, state := range []pb.Server_State{pb.Server_STATE_DRAINING, pb.Server_STATE_ACTIVE} {
-			setServerState(t, store, server.Id, pb.Server_STATE_REMOVING)
+		revision := setServerState(t, store, server.Id, pb.Server_STATE_REMOVING)
+		for _, state := range []pb.Server_State{pb.Server_STATE_DRAINING, pb.Server_STATE_ACTIVE, pb.Server_STATE_REMOVING} {
 			setServerState(t, store, server.Id, state)
-			require.ErrorIs(t, store.DeleteServer(t.Context(), server.Id), metastore.ErrRejected)
+			require.ErrorIs(t, store.DeleteServer(t.Context(), server.Id, revision), metastore.ErrRejected)
+			requireState(t, store, server.Incarnation, pb.Incarnation_STATE_LIVE)
 		}
 	})
 }

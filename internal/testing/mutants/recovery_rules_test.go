@@ -30,7 +30,7 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"a server whose removal was canceled is not deleted",
-		"cluster/metastore/servers.go", "server.Live || server.State != pb.Server_STATE_REMOVING", "server.Live",
+		"cluster/metastore/servers.go", "revision > unusedRevision", "server.State != pb.Server_STATE_REMOVING",
 		"cluster/metastore", "RemovalWasCanceled",
 	},
 }
