@@ -74,4 +74,4 @@ These ran on d620c62, on otherwise idle virtual machines, and checked every repl
 
 ## Scale
 
-A coordinator receives at most 2,000 datagrams a second. At 1,000 servers that would allow one every 500 ms, which gains nothing over the connection, so none are sent. A shorter timeout at that size needs an aggregating tier. No cluster above six servers was measured.
+A coordinator receives at most 2,000 datagrams a second. At 1,000 servers that would allow one every 500 ms, which gains nothing over the connection, so none are sent. A shorter timeout at that size needs an aggregating tier. Later runs had [160](four-terabytes.md) and [960](thousand-servers.md#960-servers-on-60-machines) servers.

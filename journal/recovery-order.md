@@ -66,7 +66,7 @@ Two failures at once, in simulated time with a 600 ms election, until a scan and
 
 The second row's gain is from the client's shorter probe when it chooses a server. I had expected the etcd writes to dominate. With three members on a loaded machine, the minimum and median are 0.3 and 0.8 ms for a read, 1.0 and 1.9 ms for a small write, and 3.2 and 7.6 ms for the routes of 133 regions.
 
-A server's work from the routes' arrival to its reply to a poll takes 0.8 to 1.1 ms at 60 servers, and 2.1 to 3.2 ms at 1,000 (`BenchmarkFailoverOnAServer`, loaded machine). A crash among 1,000 real servers was not run.
+A server's work from the routes' arrival to its reply to a poll takes 0.8 to 1.1 ms at 60 servers, and 2.1 to 3.2 ms at 1,000 (`BenchmarkFailoverOnAServer`, loaded machine). [A crash among 960 real servers](thousand-servers.md#960-servers-on-60-machines) was measured later.
 
 ## The plan
 

@@ -1,5 +1,7 @@
 # A thousand machines
 
+**Result.** [Among 960 servers](#960-servers-on-60-machines), no failover was false, but a crash costs two to four times what it does among 60, and the coordinators' leader changes under load. Only release 0.1.0 has run on 1,000 separate machines.
+
 All machines were virtual, on an overlay network whose tunnels run on each machine's own cores. Every run used TLS.
 
 ## One-core coordinators collapse
@@ -32,7 +34,7 @@ The connection storm remains. TCP attempts time out after 1 s and dials after 5 
 
 ## The run
 
-`workloads/thousand.json` at 3a791af: 959 one-core servers, 35 one-core generators, five four-core coordinators and one four-core benchmark leader. It had 130,000 regions, 40 million rows loaded in 158 s, and 33,000 operations a second. The final scan found every acknowledged write.
+`workloads/thousand.json` as it was at 3a791af: 959 one-core servers, 35 one-core generators, five four-core coordinators and one four-core benchmark leader. It had 130,000 regions, 40 million rows loaded in 158 s, and 33,000 operations a second. The final scan found every acknowledged write.
 
 | Measure | Result | Target |
 | --- | --- | --- |
@@ -57,7 +59,32 @@ The run also compacted 20,201 small regions in 150 s, each with a manifest commi
 
 A crash does not depend on the longer timeouts above 300 servers, because the supervisor surrenders the lease. What grows with the cluster is the catalog's delivery. An idle server has two polls outstanding, and both the fence and the new routes were sent at once: up to 2,900 replies among 960 servers, of which the fence's 1,900 compete with the recovery and end no client's poll.
 
-A coordinator now answers at once only the first poll after a failover, and the polls of servers whose regions have changed. Any other delta waits 150 to 300 µs per server. The cost is that the peers of one server in 960 can learn of its fence 0.3 s later.
+A coordinator now answers at once only the first poll after a failover, and the polls of servers whose regions have changed. Any other delta waits 150 to 300 µs per server. The cost is that the peers of one server in 960 can learn of its fence 0.3 s later. The gain was not measured by itself.
+
+The timeouts above 300 servers stay. Retransmitting an unanswered datagram at each tick would allow about 850 ms at 960 servers. It was not built: it doubles a coordinator's packets, and multiplies them by ten just when it stalls.
+
+## 960 servers on 60 machines
+
+1,000 machines were not available for long enough. So `thousand.json` ran once at cf656fe with 16 server processes, each with its own machine id, on each of 60 four-core machines. Five coordinators and six generators had four-core machines of their own. The control then ran one server on each machine, with the same regions, rows and load per server. A fault hit one process on each of as many machines.
+
+| | 960 servers | 60 servers |
+| --- | --- | --- |
+| Regions; rows; operations a second | 130,000; 40 million; 33,000 | 8,125; 2.5 million; 2,060 |
+| Calm read p50, p99, ms | 3.3, 29 | 2.7, 12 |
+| Three single crashes: from suspicion to committed routes, ms | 162; 50; 55 | 54; 63; 68 |
+| Longest read, ms | 329; 382; 227 | 117; 109; 90 |
+| That of the crashed server's regions, ms | 329; 325; 171 | 89; 109; 90 |
+| 20 crashes at once | Last routes after 1.2 s, longest read 3.0 s | |
+| One pause | Fenced after 2.8 s, longest read 3.5 s | |
+| 20 pauses at once, for 7 s | Last routes after 5.8 s, longest read 10.5 s | |
+
+No request failed or was wrong, and a final scan of 1 in 10 meters was right. The coordinators logged 44 fences, one for each fault. The report shows the last fault as "0 of 20", because a third of its status samples timed out.
+
+**The goal that a crash cost no more than among 60 is missed.** The leader's part was as short in two of three crashes. The successors then took up to 0.3 s to open their regions. Each shared four cores, half busy, with 15 servers that applied the same delta at that moment, which separate machines would not do. That share of the delay was not isolated.
+
+- **The leader changed twelve times**: four each in the mass start, the load and the faults of 20 servers. A new leader's machine was then often under 15% idle, probably from dialing every server and fetching its report, and etcd's heartbeats were late. After the 20 crashes, most regions opened only when such an election had ended, 0.8 s after their routes. This is not fixed.
+- **Two paused servers and a crashed one formed a copyset.** 68 regions waited for the end of the pause, which is the 10.5 s.
+- All servers were live 7 s after their start. The table took 20 s to create and 135 s to load, at about 3,000 commits a second. The clients' cold start had a read p99 of 5 to 9 s for 10 s.
 
 ## What breaks first at 10,000 servers
 
