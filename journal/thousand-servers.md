@@ -78,7 +78,7 @@ The timeouts above 300 servers stay. Retransmitting an unanswered datagram at ea
 | One pause | Fenced after 2.8 s, longest read 3.5 s | |
 | 20 pauses at once, for 7 s | Last routes after 5.8 s, longest read 10.5 s | |
 
-No request failed or was wrong, and a final scan of 1 in 10 meters was right. The coordinators logged 44 fences, one for each fault. The report shows the last fault as "0 of 20", because a third of its status samples timed out.
+No request failed or was wrong, and a final scan of 1 in 10 meters was right. That commit could corrupt rows in a compaction, which 1d10fd7 fixed; these checks did not show it, and the run was not repeated. The coordinators logged 44 fences, one for each fault. The report shows the last fault as "0 of 20", because a third of its status samples timed out.
 
 **The goal that a crash cost no more than among 60 is missed.** The leader's part was as short in two of three crashes. The successors then took up to 0.3 s to open their regions. Each shared four cores, half busy, with 15 servers that applied the same delta at that moment, which separate machines would not do. That share of the delay was not isolated.
 
