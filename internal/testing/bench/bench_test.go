@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,8 @@ func (s scenario) runBenchmark(t *testing.T) (result *report.Report, store *memo
 	  "clients": 6, "warmup_seconds": 1, "duration_seconds": 20, "operations": [%s] %s}`, s.operations, s.extraFields))
 	require.NoError(t, err)
 	s.Workload, s.RateScale, s.Observer, s.isVirtualTime = w, 1, lineObserver{io.Discard}, true
+	// With one thread, the generator delays requests to send them in groups.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0))))
 	synctest.Test(t, func(t *testing.T) {
 		store = newMemoryStore(w.Cluster.Servers)
 		if s.prepare != nil {
