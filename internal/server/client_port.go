@@ -31,9 +31,7 @@ func (s *Server) serveClients() {
 		ClusterID:   s.clusterID,
 		IsFollowing: func() bool { return s.current.Load().holder.IsValid() },
 		Synchronize: s.synchronizeCatalog,
-		AuthorizeRead: func(identity transport.Identity, table *pb.Table) error {
-			return security.Authorize(identity, pb.Right_RIGHT_READ, table)
-		},
+		Authorize:   security.Authorize,
 	})
 	port := s.clientServer
 	port.Handle(rpc.MethodGet, s.handleGet)

@@ -37,8 +37,8 @@ type ServiceConfig struct {
 	// call. It precedes only the answers that a stale replica would get wrong: a
 	// missing table, a missing right and the list of tables. It is optional.
 	Synchronize func(ctx context.Context) error
-	// AuthorizeRead returns an error unless identity may read table. Nil allows everybody.
-	AuthorizeRead func(identity transport.Identity, table *pb.Table) error
+	// Authorize returns an error unless identity has right on table. Nil allows everybody.
+	Authorize func(identity transport.Identity, right pb.Right, table *pb.Table) error
 }
 
 // ServiceCounters counts the location requests of clients.
@@ -62,8 +62,8 @@ func NewService(config ServiceConfig) *Service {
 	if config.IsFollowing == nil {
 		config.IsFollowing = func() bool { return true }
 	}
-	if config.AuthorizeRead == nil {
-		config.AuthorizeRead = func(transport.Identity, *pb.Table) error { return nil }
+	if config.Authorize == nil {
+		config.Authorize = func(transport.Identity, pb.Right, *pb.Table) error { return nil }
 	}
 	return &Service{config: config}
 }
@@ -179,6 +179,9 @@ func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeo
 }
 
 func (s *Service) listTables(ctx context.Context, _ *pb.Empty) (*pb.ListTablesResponse, error) {
+	if err := s.config.Authorize(rpc.GetIdentity(ctx), pb.Right_RIGHT_NONE, nil); err != nil {
+		return nil, err
+	}
 	snapshot, err := s.getCurrentSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -193,7 +196,7 @@ func isReady(table *pb.Table) bool {
 }
 
 func (s *Service) checkReadRight(ctx context.Context, table *pb.Table) error {
-	return s.config.AuthorizeRead(rpc.GetIdentity(ctx), table)
+	return s.config.Authorize(rpc.GetIdentity(ctx), pb.Right_RIGHT_READ, table)
 }
 
 func (s *Service) getCurrentSnapshot(ctx context.Context) (*Snapshot, error) {

@@ -39,15 +39,15 @@ func TestStaleReplicaDoesNotReportMissingTable(t *testing.T) {
 	require.Contains(t, update.Routes, uint64(8))
 }
 
-func authorizeIfGranted(_ transport.Identity, table *pb.Table) error {
-	if len(table.Grants) == 0 {
+func authorizeIfGranted(_ transport.Identity, right pb.Right, table *pb.Table) error {
+	if right != pb.Right_RIGHT_NONE && len(table.Grants) == 0 {
 		return rpc.Errorf(rpc.CodePermissionDenied, "table has no grants")
 	}
 	return nil
 }
 
 func TestRoutesNeedReadRight(t *testing.T) {
-	service := NewService(ServiceConfig{Replica: newTestReplica(t), AuthorizeRead: authorizeIfGranted})
+	service := NewService(ServiceConfig{Replica: newTestReplica(t), Authorize: authorizeIfGranted})
 	_, err := service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "readings"})
 	require.Equal(t, rpc.CodePermissionDenied, rpc.GetCode(err))
 	require.ErrorContains(t, err, "table has no grants")
@@ -59,12 +59,19 @@ func TestRoutesNeedReadRight(t *testing.T) {
 	require.Empty(t, tables.Tables)
 }
 
+func TestRevokedCallerGetsAnErrorInsteadOfNoTables(t *testing.T) {
+	revocation := rpc.Errorf(rpc.CodePermissionDenied, "revoked")
+	service := NewService(ServiceConfig{Replica: newTestReplica(t), Authorize: func(transport.Identity, pb.Right, *pb.Table) error { return revocation }})
+	_, err := service.listTables(t.Context(), nil)
+	require.ErrorIs(t, err, revocation)
+}
+
 func TestStaleReplicaDoesNotRefuseAGrantedRight(t *testing.T) {
 	replica := newTestReplica(t)
 	granted := &pb.Table{Id: testTableID, Name: "readings", State: pb.Table_STATE_READY, Grants: map[string]pb.Right{"": pb.Right_RIGHT_READ}}
 	service := NewService(ServiceConfig{
-		Replica:       replica,
-		AuthorizeRead: authorizeIfGranted,
+		Replica:   replica,
+		Authorize: authorizeIfGranted,
 		Synchronize: func(context.Context) error {
 			return replica.Apply(&pb.CatalogDelta{SinceVersion: 10, Version: 11, HasTables: true, Tables: []*pb.Table{granted}})
 		},
