@@ -16,8 +16,11 @@ import (
 // maxListedViolationCount bounds Report.Violations.
 const maxListedViolationCount = 20
 
+const reportFormatVersion = 1
+
 // Report is the result of a run.
 type Report struct {
+	FormatVersion  int    `json:"format_version"`
 	Seed           uint64 `json:"seed"`
 	ViolationCount int    `json:"violation_count"`
 	// OperationCount counts each row of a multi-get or a batch.
@@ -37,7 +40,7 @@ type Report struct {
 // buildReport also saves the history.
 func buildReport(recorded *history.History, result checker.Result, options Options) (*Report, error) {
 	report := &Report{
-		Seed: options.Load.Seed, Table: options.Load.Table,
+		FormatVersion: reportFormatVersion, Seed: options.Load.Seed, Table: options.Load.Table,
 		ViolationCount: len(result.Violations), Violations: result.Violations[:min(len(result.Violations), maxListedViolationCount)],
 		OperationCount: len(recorded.Operations), OperationCounts: map[history.Kind]int{}, OutcomeCounts: map[history.Outcome]int{},
 		FaultCounts: map[string]int{}, LongestUnavailableMilliseconds: result.LongestUnavailable.Milliseconds(),
