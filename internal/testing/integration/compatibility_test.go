@@ -55,6 +55,11 @@ func TestSamplesOfEveryReleaseAreReadable(t *testing.T) {
 			_, err = backup.Restore(t.Context(), f.client, "restored", objectstore.Directory(filepath.Join(sample, "backup")), backup.RestoreOptions{})
 			require.NoError(t, err)
 			requireSampleTable(t, f.client.Table("restored"))
+			if release := filepath.Base(sample); release != "v0.1.0" && release != "v0.2.0" {
+				requireSampleSnapshots(f)
+				requireIngestedSample(f)
+				requireAggregateSample(f)
+			}
 		})
 	}
 }
@@ -69,6 +74,17 @@ func TestWriteSample(t *testing.T) {
 	requireSampleTable(t, f.table)
 	_, err := backup.Create(t.Context(), f.client, tableName, objectstore.Directory(filepath.Join(*sampleOutputDirectory, "backup")), backup.Options{})
 	require.NoError(t, err)
+	require.NoError(t, f.table.CreateSnapshot(t.Context(), sampleSnapshotName))
+	require.NoError(t, f.table.Drop(t.Context()))
+	// Each of those flushes the table, so a second one of its name has the unflushed writes.
+	writeSampleTable(f)
+	writeIngestedSample(f)
+	writeAggregateSample(f)
+	for _, name := range []string{ingestedTableName, aggregateTableName} {
+		regions, err := f.client.Table(name).ListRegions(t.Context())
+		require.NoError(t, err)
+		require.Positive(t, regions[0].MemtableBytes, name)
+	}
 	regions, err := f.table.ListRegions(t.Context())
 	require.NoError(t, err)
 	for _, region := range regions {
@@ -197,7 +213,7 @@ func listSampleCells(index int) (cells []client.Cell) {
 	return cells
 }
 
-func requireSampleTable(t *testing.T, table *client.Table) {
+func requireSampleTable(t testing.TB, table *client.Table) {
 	info, err := table.Describe(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, sampleFamilies, info.Families)
