@@ -55,6 +55,11 @@ func Supervise(ctx context.Context, config SupervisorConfig) {
 	defer s.pool.Close()
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	connectContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, address := range s.Coordinators {
+		calls.Go(func() { s.maintainConnection(connectContext, address) })
+	}
 	stall := stallCounter{tickCount: &s.Shared.holderTickCount}
 	for clock.WaitForSignal(ctx, s.Died, tickInterval) {
 		select {
@@ -73,6 +78,15 @@ func Supervise(ctx context.Context, config SupervisorConfig) {
 				s.notifyGrantors(ctx, &pb.Heartbeat{Incarnation: s.Shared.incarnation.Load(), IsStalled: true})
 			})
 		}
+	}
+}
+
+// maintainConnection lets a surrender leave in one packet. A dial and its handshakes would
+// queue behind the packets of the thousands of connections that a crash closes.
+func (s supervisor) maintainConnection(ctx context.Context, address string) {
+	const redialDelay = 5 * time.Second
+	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, redialDelay) {
+		_, _ = s.pool.GetClient(address).Connect(ctx) // A surrender dials again.
 	}
 }
 

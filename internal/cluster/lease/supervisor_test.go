@@ -101,3 +101,17 @@ func TestSupervisorIsReplacedIfItExitsStallsOrHasOldAddresses(t *testing.T) {
 		require.EqualValues(t, 4, startCount.Load())
 	})
 }
+
+func TestSurrenderNeedsNoDial(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		const delay = 20 * time.Millisecond
+		for _, coordinator := range []string{"c0", "c1", "c2"} {
+			c.fabric.SetLinkDelay("supervisor", coordinator, delay, delay)
+		}
+		server := c.startValidServer("s")
+		died := c.startSupervisor(server, false)
+		time.Sleep(time.Second)
+		close(died)
+		require.Less(c, c.waitUntilSuspected(server), 3*delay/2)
+	})
+}
