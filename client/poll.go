@@ -162,9 +162,7 @@ func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, attempt
 	var monitors sync.WaitGroup
 	monitors.Go(func() {
 		defer cancel()
-		for isUsable := true; isUsable; {
-			isUsable = receiveSignal(ctx, p.pollServerStalled) && probeServer(ctx, connection, shortTimeout) == nil
-		}
+		p.probeAfterOwnStalls(ctx, connection, shortTimeout)
 	})
 	monitors.Go(func() {
 		defer cancel()
@@ -181,6 +179,31 @@ func (p *poller) pollServer(ctx context.Context, connection *rpc.Client, attempt
 	monitors.Wait()
 	request.IsStanding = isStanding
 	return err
+}
+
+// probeAfterOwnStalls probes the poll's server after each stalled request to it, until a
+// probe fails. It also measures a raised timeout again, at doubling intervals: a poll
+// outlasts the cold start or failover that made its first probe slow.
+func (p *poller) probeAfterOwnStalls(ctx context.Context, connection *rpc.Client, timeout time.Duration) {
+	for interval := time.Second; ; {
+		var due <-chan time.Time
+		if timeout > 2*pollServerTimeout {
+			due = time.After(interval)
+		}
+		select {
+		case <-p.pollServerStalled:
+			if probeServer(ctx, connection, timeout) != nil {
+				return
+			}
+		case start := <-due:
+			if probeServer(ctx, connection, timeout) == nil {
+				timeout = min(timeout, max(pollServerTimeout, 4*time.Since(start)))
+			}
+			interval *= 2
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // applyUpdate also disconnects from the servers that have failed, so that the requests

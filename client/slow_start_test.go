@@ -1,10 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 func TestSlowFirstLoadOutlastsItsTimeout(t *testing.T) {
@@ -15,5 +18,25 @@ func TestSlowFirstLoadOutlastsItsTimeout(t *testing.T) {
 		requireValue(t, table, "a", "")
 		// A dial, a handshake and a call, each for the load and for the get.
 		require.LessOrEqual(t, time.Since(start), 6*roundTrip)
+	})
+}
+
+func TestPollFromASlowStartLaterLeavesASilentServerQuickly(t *testing.T) {
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		cluster.fabric.SetDelay(50*time.Millisecond, 50*time.Millisecond)
+		table := openPollingTables(t, cluster, 1)[0]
+		cluster.fabric.SetDelay(0, time.Millisecond)
+		var serverID uint64
+		_, err := fmt.Sscanf(table.client.router.poller.connection.Load().GetAddress(), "server-%d:1", &serverID)
+		require.NoError(t, err)
+		cluster.assignRange("b", "", serverID, pb.RouteCause_ROUTE_CAUSE_MOVE)
+		time.Sleep(10 * time.Second)
+		requireValue(t, table, "b", "b")
+
+		cluster.fabric.Isolate(getHostName(serverID))
+		cluster.recoverServer(serverID)
+		start := time.Now()
+		requireValue(t, table, "b", "b")
+		require.Less(t, time.Since(start), 3*pollServerTimeout)
 	})
 }
