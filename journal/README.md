@@ -32,6 +32,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [A log tail with fewer than three copies stays undecided](undecided-tail.md)
 - [An unknown outcome ends its row in a batch](batch-order.md)
 - [One journal per store, and paced batches](log-group-commit.md)
+- [The latency of a write on a slow network](write-latency.md)
 - [Fewer wake-ups per request](asynchronous-journal.md)
 - [Large records in a shared log](large-records.md)
 - [Replicating and collecting files](file-store.md)
@@ -69,6 +70,8 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [The client declares its own types](client-api.md)
 - [How the client hands out rows](client-row-decoding.md)
 - [The client's share of a scan](client-scans.md)
+- [Compact scan pages](compact-pages.md)
+- [A cold start of 4,000 TLS clients](cold-start.md)
 - [Client calls that the workloads do not stress](client-paths.md)
 - [Compact scan pages](compact-pages.md)
 - [A cold start of 4,000 TLS clients](cold-start.md)

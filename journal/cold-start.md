@@ -39,3 +39,14 @@ Six four-core servers and three four-core generators, on virtual machines. The f
 | Both, and the overlapping load (65d0be9) | 2.4, 1.4, 2.1 | 5.0, 5.0, 4.8, 5.2, 4.3 |
 
 I expected cheaper handshakes to shorten the heavier rig's tail in proportion. They halved its median, from 4.0–4.9 s to 2.4–2.9, and left the p99, which is how the abandoned loads were found. The generators' machines were saturated and the servers' a third idle, so the rest is mostly the cost of a thousand clients sharing four cores.
+
+## Sixty servers
+
+With 48 generators and 48 million rows, on one set of machines. Gets, in seconds:
+
+| Code | p99 in the first second | Third | Fifth | Median in the first | Longest read |
+| --- | --- | --- | --- | --- | --- |
+| 16f231a, one run | 2.4 | 2.3 | 1.5 | 1.2 | 5.8 |
+| With both changes, five runs | 1.9–2.1 | 0.9–1.1 | 0.02–0.08 | 0.7–0.8 | 3.1–3.6 |
+
+That is half of the 4 s first measured, but on the same machines the first second's p99 is **not halved**. The start ends about twice as soon. No profile was taken at this size.

@@ -1,6 +1,6 @@
 # Compact scan pages
 
-**Decision.** A server transposes a scan page with the codec of stored blocks, and sends that form if it has at most half the size. After a compact page, the client asks for up to 1 MiB of rows instead of 512 KiB.
+**Decision.** A server transposes a scan page with the codec of stored blocks, and sends that form if it has at most half the size and the caller is not on loopback. After a compact page, the client asks for up to 1 MiB of rows instead of 512 KiB.
 
 ## Problem
 
@@ -27,3 +27,18 @@ Four-core virtual machines with TLS and 30 million rows. Each figure is the medi
 | | p99 | 51, 87, 67, 68 | 29, 34, 24, 26 |
 
 The larger second page was not measured by itself. It cannot affect the median scan.
+
+## Sixty servers
+
+Under the main job's load on 48 million rows, the median scan took 28.7 ms plain (one run) and 12.5 to 14.4 ms compact (five runs). The p99 fell from 214 ms to between 82 and 99.
+
+## The cost on a fast link
+
+`scan-only.json` over loopback, three alternating runs on 11 reserved cores of a shared machine:
+
+| | Median scan, ms | Server cores |
+| --- | --- | --- |
+| Plain | 2.0, 2.0, 2.4 | 0.65, 0.66, 0.73 |
+| Compact | 2.4, 2.5, 2.5 | 0.70, 0.72, 0.71 |
+
+So loopback gets plain pages. A network of 25 Gbit/s probably loses as much, and one of 1 Gbit/s should gain; neither was available.

@@ -2,6 +2,44 @@
 
 Virtual machines on an overlay network with a 2 ms round trip, TLS on every port, 4,000 clients with 240,000 connections. [docs/performance.md](../docs/performance.md#the-main-job-on-60-machines) has the current figures.
 
+## With echoes in the same run
+
+The calm tail is not the database's: reads are within 1.05 times the echoes beside them. No request failed and no reply was wrong. The runs found three defects, which are fixed; the terabyte was not loaded again afterwards.
+
+The rig was that of [the first terabyte run](#one-terabyte), on other machines, at ddfda9a with `--echo-fraction 0.04`. The hypervisor withheld 3% of the median server's time and 16% of the worst one's. Each column is one run.
+
+| | 10.0 billion rows, aged | 303 million rows, on a volume that loses unsynced writes |
+| --- | --- | --- |
+| Load; measured | 229 s; 110 s | 12 s; 50 s |
+| Calm median: reads; echoes | 3.9; 3.8 ms | 3.6; 3.5 ms |
+| Calm p99: reads; echoes | 47.1; 47.6 ms | 17.7; 17.4 ms |
+| Calm share over 10 ms: reads; echoes | 8.44%; 8.09% | 6.44%; 6.25% |
+| Median write; scan | 12.9; 11.3 ms | 11.7; 11.3 ms |
+| Server cores; peak resident memory | 44.0; 7,755 MiB | 35.9; 1,037 MiB |
+| Final scan | 1 in 20 meters, 514 million rows | All 324 million rows |
+| False failovers | None | None |
+
+The terabyte's calm time includes 18 s of a slow machine that was not evicted. Before that, the median second's get p99 was 16.6 ms, and the echoes' 16.5.
+
+By server, the reads' p99 was 0.89 to 1.11 times the echoes', and their slow share 0.96 to 1.15 times. The slow share itself ranged from 2 to 24%, and its correlation with withheld time was 0.62. The excess of 79,000 slow reads is spread thinly, and fits the 0.1 ms that a get adds to an echo. The largest part, 7%, was on the restarted server. An echo passes through the generator and the server process, so this does not separate their scheduling from the network.
+
+| Fault | Fenced after | Longest read, write | Catalog requests per client |
+| --- | --- | --- | --- |
+| Crash | 160 ms | 1,318, 285 ms | 1.01 |
+| Cut from all machines | Unknown: it took effect seconds late | 531, 551 ms | 1.03 |
+| Two crashes at once | 132 and 176 ms | 590, 597 ms | 1.85 |
+| 60 ms of delay and 3% loss, for 23 s | **Never** | 779, 747 ms | |
+| All clients replaced | | 2,898, 2,754 ms | 2.00 |
+| Small table: two power losses, 22 s apart | Under 0.5 s | 1,710, 1,529 ms; 625, 653 ms | 1.02; 1.04 |
+
+### What broke
+
+- **The slow machine kept its regions.** A new rule counted a server as busy if half a thread waited for a core, and 0.3 to 0.6 wait here under the ordinary load. With 626bea8, the same delay on the same machine was evicted after 1.5 s, on a table of 48 million rows.
+- **The supervisor surrendered 131 to 140 ms after each crash.** It dialed the coordinators only then, probably behind the packets of 4,000 closing connections. It now stays connected. On 48 million rows, five surrenders took 5 to 37 ms and the fences 25 to 65, against 184 and 201 ms for a server without the change. The four runs with a report had longest reads of 249, 294, 317 and 331 ms, against 368. The routes were committed within 90 ms; the rest was not traced.
+- **A few requests took a second longer than all others** in each run's first fault: the other gets of the crash took at most 286 ms. A poll that begins in a cold start doubles its probe timeout at each slow server, and kept it for its whole minute; 1,318 ms fits a timeout of 1,280. The timeout is now measured again. A simulated test shows the defect and the fix, but the cause was not confirmed on the machines.
+
+Of seven later runs of 22 s, four evicted one server without an injected fault. It was the same machine each time, from which the hypervisor had begun to withhold 20 to 64% of the time. It answered in 25 to 64 ms and its peers in 4 to 11, so the rule was left as it is.
+
 ## One terabyte
 
 Sixty four-core servers held the full load on 1.01 TB through every fault, with no wrong reply and no failed request. The longest read was 0.39 s after a crash, 0.6 s after two and 1.02 s after a cut, against targets of 0.3 and 1 s, and servers without an injected fault were evicted as slow.
@@ -60,7 +98,7 @@ A saturated server used only 36 to 54% of its four processors, because the tunne
 - Four ingestion workers per server waited for round trips, and wrote 28 MB/s to each disk. Twenty write 53 MB/s, with the servers' machines 85% busy. Each step still waits for the slowest generator and server.
 - An unplanned eviction was matched with the first kill, which shifted the labels of the later faults. The table takes each window by its server's name, and the slow machine's figures from the timeline. An eviction now matches only a throttle.
 
-Not run: 4 TB, 1,000 machines, echoes beside the load, and the repair after a crash, which waits up to 5 minutes.
+Not run: 4 TB, 1,000 machines, and the repair after a crash, which waits up to 5 minutes.
 
 ## Two cores leave no reserve on this network
 
