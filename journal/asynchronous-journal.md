@@ -59,6 +59,26 @@ A profile of 9e65c62 on a shared machine: sending 25%, scheduler and poller 17%,
 
 With 8,000 writes a second alone, on six virtual machines of two cores, a write took 4.9 context switches and 17.3 system calls (one sample of 3 s). The figures of 0.2.0, 8.0 and 15.2, are from a single machine. The added calls are non-blocking ones on event descriptors.
 
+## After the changes for overload
+
+Three alternating runs on an idle virtual machine with 32 AMD EPYC cores, with 9 million cached rows. [Turns for all connections](overload.md#a-second-collapse-on-one-core) show neither a gain nor a cost.
+
+| `kobalt-tenth.json` | | 6380a83 | 626bea8 |
+| --- | --- | --- | --- |
+| 8 s, with a clean stop in the last second | Server cores | 4.30, 3.96, 3.82 | 4.17, 4.01, 4.11 |
+| | Read p99, ms | 1.61, 0.95, 0.92 | 1.09, 0.97, 1.03 |
+| | Longest get of that second, ms | 23, 17, 14 | 24, 11, 17 |
+| | Longest append of that second, ms | 37, 27, 31 | 32, 30, 32 |
+| `--rate-scale 10` for 5 s | Server cores | 13.4, 13.1, 13.0 | 12.9, 13.1, 12.9 |
+| | Read p99, ms | 22.9, 9.0, 11.6 | 15.7, 11.3, 9.4 |
+| | Send lag p99, ms | 9.3, 3.1, 4.1 | 7.0, 3.6, 3.6 |
+| The whole file, with its crash | Server cores | | 3.71, 3.58, 3.53 |
+| | Calm read p99, ms | | 0.98, 0.89, 0.86 |
+| | Longest read after the crash, ms | | 29, 32, 32 |
+| | Slow reads of its regions; of the run | | 85, 93, 89; 222, 211, 343 |
+
+A new profile at rate scale 1 had no hot spot: sending 24%, the scheduler and poller 25%, reads 15%, applying writes 8%, receiving 5%. System calls are 55% of all. The one large saving left is the second thread's wake-ups. An event loop for client connections on one goroutine might avoid them and keep two processors; it was not built.
+
 ## Costs
 
 - A replay or a scrub reads the journal from the disk, not from the page cache. This was not timed.

@@ -24,3 +24,5 @@ The last three changes were not timed apart. A server keeps two processors, beca
 Three alternating runs on another idle machine gave 0.41 to 0.44 cores at 22a2969 and 0.18 at 3071057 (`scan-only.json --rate-scale 0.01`).
 
 What remains is the heartbeats of Raft and of the leases. Both set the time to recover, so they stay. Each coordinator also makes two linearizable reads twice a second, which is a third of the Raft messages. They guard the lease, and were left alone.
+
+With datagram heartbeats and speed probes, an idle coordinator's profile is 30% scheduler, 23% the runtime's monitor and 13% answering heartbeats. Raw system calls on its datagram socket saved 0.01 to 0.03 of the three coordinators' 0.19 to 0.24 cores (two clusters side by side on a shared machine, three samples of 10 s). That did not justify code for one platform.

@@ -20,6 +20,19 @@ A round lasts 250 ms. Its figure for responses is the second highest latency: th
 
 A server is **busy** if it uses 60% of its processors, or [a third of them and over 1.2 cores](sixty-servers.md#evictions), or has twice its peers' CPU time, requests or file traffic, or [writes files at over 8 MiB/s](four-terabytes.md#two-faults-that-the-rehearsal-found). Evicting it would pass the load on, so it is left to the balancer. At most two machines, or a tenth, are slow at once, and three healthy ones must remain.
 
+### Waiting for cores
+
+A saturated server on shared cores has little CPU time, and its scheduling delay looks like a slow disk. Probes therefore report the mean number of its threads in the kernel's run queue. With over 0.5 it is busy, if its peers wait 2.5 times as long as they run, or if it runs 1.5 times as long as they do.
+
+| Six servers | Running threads of each | Waiting threads |
+| --- | --- | --- |
+| On one core | 0.09–0.16 | 0.9–4.1 |
+| On two cores | 0.18–0.29 | 1.0–5.4 |
+| With spare cores | 0.38–0.42 | 0.2–0.5 |
+| A throttled one among those | 0.23–0.27 | 0.4–0.9 |
+
+My first rule asked only for 0.25 waiting threads on the peers. A throttled server then stayed for 8.5 s, over 10 s and 1 s in three runs. With the ratio it was evicted after 1.2 to 2.8 s in five, on eight cores of a shared machine. The second condition is meant for a small machine in a cold start, and was not tried on one. Delay and slow disks were repeated only in simulated time.
+
 ## Eviction
 
 A fence hands all regions to their standbys in one transaction, and the clients' standing polls deliver the routes. Moves were not built: each needs a flush on the slow machine, and 400 clients would fetch 133 redirects each from it.

@@ -27,7 +27,7 @@ Three alternating runs at 22e6c48 on a 32-vCPU AMD EPYC machine with no other us
 
 Every region was promoted, also at the second failure. The host withheld 1 to 2 cores in the third pair.
 
-Two targets were missed. Other regions did not keep a p99 of 3 ms; the probable cause, not isolated, is that twice as many regions flush as in the control. The clean stop exceeded 20 ms, of which promotion took 22 to 29. Promotion has since moved to before the reads stop, which has not been timed.
+Two targets were missed. Other regions did not keep a p99 of 3 ms; the probable cause, not isolated, is that twice as many regions flush as in the control. The clean stop exceeded 20 ms, of which promotion took 22 to 29. Promotion has since moved to before the reads stop, which was [timed only on young servers](asynchronous-journal.md#after-the-changes-for-overload).
 
 ## Costs
 
