@@ -46,6 +46,11 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "Compaction is behind on {{ $labels.instance }}"}
+      - alert: BackgroundJobsFailing
+        expr: increase(regiondb_compaction_failures_total[10m]) + increase(regiondb_flush_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Flushes or compactions keep failing on {{ $labels.instance }}"}
       - alert: Overloaded
         expr: rate(regiondb_queue_refusals_total[5m]) + rate(regiondb_request_memory_refusals_total[5m]) + rate(regiondb_refused_writes_total[5m]) > 10
         for: 5m
