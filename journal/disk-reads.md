@@ -1,7 +1,8 @@
 # A get that misses the cache
 
 **Decision.** Queued requests reuse their goroutines (2f1a311). The file store divides large reads into parts of 128 KiB,
-and has at most four of them in the device's queue. The cache still holds decoded blocks only.
+and has at most four of them in the device's queue. The cache still holds decoded blocks only. A scan reads a
+page's blocks of a large file at once (5c3325c).
 
 ## Problem
 
@@ -41,15 +42,13 @@ runs on a shared virtual disk.
 | 8 | 694–769 | 1,141–1,314 |
 | 32, as before | 3,035–3,214 | 1,120–1,226 |
 
-Four costs a tenth of the throughput. Writes are not bounded here.
+Four costs a tenth of the throughput. [Writes and deletions](background-spreading.md#a-full-cycle) are divided too.
 
 ## Not built
 
 - **Caching blocks as stored.** Readings are 4.8 times smaller that way. By Che's approximation, 300 MB of cache would miss
   9% of this workload's gets instead of 21%, after 12 minutes of filling. The p99 would be a miss either way, every hit
   would pay for decoding, and unless `--bypass-page-cache` is set the page cache does this already.
-- **Reusing a compaction's input blocks.** They bypass the cache, but each is garbage. The merge may keep slices of any
-  block that it has passed, so reuse needs a new rule for their lifetime. The cost of those collections was not measured.
 
 ## Results
 
@@ -74,4 +73,24 @@ lag is a part, and the six servers' logs share the one disk with the reads.
 
 The three changes were not timed separately here. The file counts differ because an ingestion commits when its writer's
 memory is too large. No compaction finished in any run, but the reverted version may have been running some, which would
-explain part of its reads and latency. The whole workload, and a period with flushes and compactions, were not measured.
+explain part of its reads and latency.
+
+## The whole workload
+
+A scan's page read 8, 32 and then up to 128 blocks of each file, one read after another. A large file now reads the page's
+size at once, but not beyond the scan's keys, and three or more files open concurrently. On the shared machine, with both
+builds running side by side once, a page took 2.8 ms in the engine instead of 4.7, and over a backlog 4.5 instead of 6.5.
+
+`kobalt-deep.json` without its kill, on an idle 32-vCPU machine. No reply was wrong; the final scan covered one meter in 50.
+
+| | 4727453 | 1d10fd7, after touching the machine's memory |
+| --- | --- | --- |
+| Read p50; p99; p99.9, ms | 0.24; 1.30; 4.5 | 0.25; 0.99; 2.5 |
+| Get p99 of the worst second, ms | 9.6 | 1.6 |
+| Scan p50; p99, ms | 3.4; 27 | 2.6; 12.0 |
+| Slow reads, of 1.5 million | 335 | 8 |
+| First pause of one server's two collections in the run, ms | 3.4 and 3.2 | 0.5 and 0.1 |
+
+A server's heap grows throughout this run. My guess is that a virtual machine's first touch of a page, which its host must
+supply, makes the first column's tail. It would also explain why three aged runs in a row had a p99 of 3.3, 1.9 and 1.5 ms.
+The two runs also differ in their commit and their machine, so neither that nor a gain is shown.

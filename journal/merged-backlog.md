@@ -63,11 +63,39 @@ What it costs elsewhere:
 - The special path for one file of row tombstones is gone. A scan of 31 files with every other row deleted went from 99 to 141 ns (fastest scans, shared machine).
 - Keys that differ over more than 14 bytes within a page need byte comparisons at ties. That path is tested and was not timed.
 
+## A second attempt
+
+With the small cache, a row needs 2.8 entries read, checked, decompressed and restored. That was three fifths of the profile, so even a merge at no cost would miss 150 ns. Only a format that skips hidden entries before decoding could meet it.
+
+| ns per row, three alternating runs on an idle machine | d620c62 | 4727453 |
+| --- | --- | --- |
+| A tenth of the blocks cached | 632, 654, 505 | 555, 488, 453 |
+| All cached | 181, 175, 162 | 181, 180, 191 |
+
+The second has a counting sort in the decoder (af0d238), where the comparison sort had taken 9% of the profile, and starts a goroutine per group of files, not per file. The ranges overlap, so no gain is shown.
+
+I also guessed that mispredicted branches dominate the cached merge. A loop that computed "starts a row", "deletes it" and "is hidden" as bits passed the merge's tests, but its fastest scans took 140 to 178 ns against 125 to 143 on the shared machine. It was not committed.
+
+## After moves and a failover
+
+`backlog-deep.json` for 35 s after 8 s of warm-up, on an idle machine. The busiest server is killed at 0 s, and the busiest region moves three times from 4 s on.
+
+| | 4727453 | Its control | 1d10fd7 | Its control |
+| --- | --- | --- | --- | --- |
+| Longest read of the kill; the moves, ms | 26; **380** | 21; 18 | 22; 23 | 31; 10 |
+| p99 of get; newest reading; status | 2.94; 2.38; 2.27 | 1.66; 1.35; 1.36 | 2.45; 1.97; 1.94 | 2.04; 1.62; 1.66 |
+| Read p99.9 | 81 | 3.8 | 6.0 | 4.4 |
+| Scan p50; p99 | 18.8; 61 | 10.4; 18 | 18.4; 39 | 11.8; 31 |
+
+The first run found a defect. A file whose list of replicas changed was opened again. So after a repair or before a move, the owner lost its indexes, and a standby read the request ids of 32 files again while its promotion waited. Such a file now stays open, and a new feed no longer replaces the standby that a move has warmed (72adef4).
+
+The second pair meets both ratios and misses the p99.9. The two controls differ too much for one pair to settle the ratios.
+
 ## Backlogs on disk
 
 A page of 2,500 rows uses about nine entries of each sparse file, and has new iterators. So an uncached page waited for 32 reads in sequence, and the next page read the same blocks again, since a full cache admits a scan's block only at its second miss. Now:
 
-- A long scan that needs eight sources opens all the others too, eight at a time (443d1d6).
+- A long scan that needs eight sources opens all the others too, 16 at a time (443d1d6).
 - An iterator that has entered at most two blocks caches four from its read-ahead when it closes (19fdb86).
 
 Tests count the reads and the simulated time of both. Neither was timed by itself on a disk.
