@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -92,7 +93,7 @@ func (s *Service) GetCounters() ServiceCounters {
 
 func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest) (*pb.RouteUpdate, error) {
 	s.loadCount.Add(1)
-	if err := clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID); err != nil {
+	if err := cmp.Or(s.checkCertificate(ctx), clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID)); err != nil {
 		return nil, err
 	}
 	snapshot, err := s.config.Replica.WaitForVersion(ctx, max(request.MinVersion, 1))
@@ -125,7 +126,7 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 
 func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest) (*pb.RouteUpdate, error) {
 	s.pollCount.Add(1)
-	if err := clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID); err != nil {
+	if err := cmp.Or(s.checkCertificate(ctx), clientrpc.CheckClusterID(request.ClusterId, s.config.ClusterID)); err != nil {
 		return nil, err
 	}
 	var oldestVersion int64
@@ -179,7 +180,7 @@ func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeo
 }
 
 func (s *Service) listTables(ctx context.Context, _ *pb.Empty) (*pb.ListTablesResponse, error) {
-	if err := s.config.Authorize(rpc.GetIdentity(ctx), pb.Right_RIGHT_NONE, nil); err != nil {
+	if err := s.checkCertificate(ctx); err != nil {
 		return nil, err
 	}
 	snapshot, err := s.getCurrentSnapshot(ctx)
@@ -193,6 +194,10 @@ func (s *Service) listTables(ctx context.Context, _ *pb.Empty) (*pb.ListTablesRe
 
 func isReady(table *pb.Table) bool {
 	return table.GetState() == pb.Table_STATE_READY
+}
+
+func (s *Service) checkCertificate(ctx context.Context) error {
+	return s.config.Authorize(rpc.GetIdentity(ctx), pb.Right_RIGHT_NONE, nil)
 }
 
 func (s *Service) checkReadRight(ctx context.Context, table *pb.Table) error {

@@ -64,6 +64,10 @@ func TestRevokedCallerGetsAnErrorInsteadOfNoTables(t *testing.T) {
 	service := NewService(ServiceConfig{Replica: newTestReplica(t), Authorize: func(transport.Identity, pb.Right, *pb.Table) error { return revocation }})
 	_, err := service.listTables(t.Context(), nil)
 	require.ErrorIs(t, err, revocation)
+	_, err = service.loadRoutes(t.Context(), &pb.LoadRoutesRequest{Table: "missing"})
+	require.ErrorIs(t, err, revocation)
+	_, err = service.pollRoutes(t.Context(), &pb.PollRoutesRequest{})
+	require.ErrorIs(t, err, revocation)
 }
 
 func TestStaleReplicaDoesNotRefuseAGrantedRight(t *testing.T) {
