@@ -114,7 +114,7 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 			routes = append(routes, route)
 		}
 	}
-	planner := a.newPlanner()
+	planner := a.newCreationPlanner()
 	if len(planner.Preferred) == 0 {
 		return rpc.Errorf(rpc.CodeUnavailable, "no active server can take the regions of table %q", table.Name)
 	}

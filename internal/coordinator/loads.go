@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -58,4 +59,21 @@ func (t *term) newPlanner() *planning.Planner {
 		}
 	}
 	return planning.NewPlanner(servers, candidates)
+}
+
+// newCreationPlanner is newPlanner for the regions of a new table. If no server is
+// preferred, it prefers the active ones whose impairment has ended.
+func (t *term) newCreationPlanner() *planning.Planner {
+	planner := t.newPlanner()
+	if len(planner.Preferred) > 0 {
+		return planner
+	}
+	for _, serverID := range slices.Sorted(maps.Keys(planner.Candidates)) {
+		candidate := planner.Candidates[serverID]
+		sample := t.reports.getSample(candidate.Incarnation)
+		if candidate.State == pb.Server_STATE_ACTIVE && sample != nil && sample.report.Impairment == "" {
+			candidate.IsPreferred, planner.Preferred = true, append(planner.Preferred, candidate)
+		}
+	}
+	return planner
 }

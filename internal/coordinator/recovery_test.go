@@ -324,6 +324,26 @@ func TestSharedImpairmentFencesNobody(t *testing.T) {
 	})
 }
 
+func TestUndropSucceedsSoonAfterASharedImpairmentEnds(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		f.writeRows("value")
+		for _, disk := range f.Disks {
+			disk.SetFault(failWrites)
+		}
+		flushContext, cancelFlush := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancelFlush()
+		require.Error(t, f.table.Flush(flushContext))
+		for _, disk := range f.Disks {
+			disk.SetFault(nil)
+		}
+		require.NoError(t, f.table.Drop(t.Context()))
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		require.NoError(t, f.table.Undrop(ctx))
+		f.requireRows()
+	})
+}
+
 func TestDeadLogIsRepairedWhileManifestsNeedIt(t *testing.T) {
 	var isFlushBlocked atomic.Bool
 	blockFlushes := func(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {

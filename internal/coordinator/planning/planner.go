@@ -30,8 +30,8 @@ type Candidate struct {
 	// RateChange is the latest request rate minus the smoothed one.
 	RateChange float64
 	// IsPreferred is false for a server that is draining or was recently
-	// impaired. Such a server receives a region only in a recovery that has no
-	// alternative.
+	// impaired. Such a server receives a region only in a recovery or a table's
+	// creation that has no alternative.
 	IsPreferred bool
 }
 
