@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-after-020) found no violation of P1 to P5, and five other defects, which are fixed.
+**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-030) found a compaction that lost rows in two unreleased commits, and four other defects. All are fixed, and it then found no violation of P1 to P5.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](../docs/verify.md#other-tests), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -234,3 +234,51 @@ None can hide a violation. This was decided by reading.
 ### Not covered
 
 Peak load; TLS under faults; a crash of the gateway; lost coordinator disks; full disks; slow DNS, container limits, suspension and a failed sync; regions that 0.2.0 left with a future clock or request id. Three attempts to leave a log tail with one copy produced none that a read could see. The simulated power loss keeps `O_DIRECT` writes, so it tests the files and the metastore, but not the log's cache flush.
+
+## The check of 0.3.0
+
+A fifth model, which had written none of the code, wrote a new recorder with [the same method](#method). Half of its row writes use Google's Go client through the gateway. It concentrated on the new features and on what the last check left out.
+
+| Promise | Check |
+| --- | --- |
+| P1 to P5, multi-scans, counts and aggregates | Each reply must be a state that real time allows, during moves, splits, merges and compactions. One scenario has values of up to 3 MB, and up to 20,000 columns. |
+| Aggregate families apply an input once | They are in the row model, and four counters are shared. After a gateway's crash, a resend with a token must apply once; one without is exempt, as documented. |
+| Compact pages | Scans of regular rows with odd ones among them. They need a source address other than loopback, so the first runs had none. |
+| A snapshot or backup is one instant | It is restored under faults, whole and by range, from a directory or an S3 mock, and also into another cluster. No included write began after an excluded one was acknowledged. |
+| Backups | Seven kinds of damage change no table. Commands are killed, prunes run beside backups, and the copying server or the whole cluster fails. TTLs and dropped families. |
+| Import and export | Bulk imports are interrupted, and resumed after deletions and splits. Parquet keeps binary keys, extreme timestamps and a row of 60 MiB. |
+| Undrop, purge, reclamation and revocation | Commands are compared with generated rows, across crashes of all nodes. |
+
+The faults on one machine were kills, pauses and isolation; old, empty, damaged and full server disks; old, empty and full coordinator disks; stops and returns of three and five coordinators; and kills of the gateway. One scenario uses TLS. Nine virtual machines, with TLS, had power losses of one, two and three servers, of one and all coordinators, and three times of all nodes.
+
+**It can fail.** Builds without the read's lease check, without deduplication and without a snapshot's hold on writes gave 47, 308 and 6 violations. The last went undetected at first; it needs faster writers and throttled servers, which are now a scenario. All 24,029 wrong replies that were added to the records below were detected.
+
+| `1d10fd7` | One shared machine, eight runs of about a minute | Nine machines, one run of 200 s |
+| --- | --- | --- |
+| Wrong answers and lost writes | 0 | 0 |
+| Acknowledged row writes | 739,218 | 182,731 |
+| Rows compared | 16.6 million | 5.1 million |
+| Faults | 72 | 10 power losses |
+| Snapshots; backups restored | 136; 93 | 40; 36 |
+| Longest write | 5.6 s | 7.1 s, with outages of 4 s |
+
+### Findings
+
+| Finding | Cause | Fix and test |
+| --- | --- | --- |
+| On `cf656fe` and `affd3cd`, compactions silently lost rows: 10 of 12,000 in one table. | A counter that scans also use chose the buffer to reuse. Moving its increment let a file's eighth block overwrite the seventh. | The buffers rotate by themselves. Eight existing tests fail on those commits, among them `TestCompactionReusesItsInputBuffers`. |
+| A prune deleted older backups although a file of the kept one was truncated. | It compared only names. | It compares sizes. `TestPruneKeepsAnOlderBackupIfAFileOfTheNewestIsTruncated` |
+| A backup from a time when the clocks were ahead stayed the newest, so a prune would delete each later one. | Ids sort by cluster time. | A backup that would sort before an earlier one is refused. `TestBackupThatAPruneWouldTakeForTheOldestIsRefused` |
+| A revoked certificate got an empty table list, and still the list of servers. | The catalog checked only rights on tables. | It checks the certificate first. `TestRevokedCallerGetsAnErrorInsteadOfNoTables` |
+| After every disk had been full, a restore and an undrop waited for over 90 s. This failed one of the eight runs. | No server takes regions for a minute after its impairment. | A new table uses such servers if there are no others. `TestUndropSucceedsSoonAfterASharedImpairmentEnds` |
+
+The two defects of pruning and the list of servers came from reading.
+
+### Two changed tests
+
+- `TestRunningMemberStopsForTheComparisonOfLogs` erases a stop's announcement. That gives exactly its earlier state, and its assertions are unchanged. The model test and the runs above cover announced stops with an empty disk.
+- The test of fragments no longer overwrote a large payload, which the log now retains. That was weaker than the new contract: it now overwrites the payload in its callback. The engine's fake log retains payloads too, for `TestPayloadThatTheLogRetainsIsNotReused`.
+
+### Not covered
+
+Real S3, and files above 5 GiB; other languages' clients; a frozen gateway; wrong clocks, partial partitions, peak load and upgrades. The check of revocation opens connections within the time for session resumption, but does not observe that they resumed. A prune does not read files, so it misses damage that keeps their size. The simulated power loss still keeps `O_DIRECT` writes.
