@@ -48,6 +48,8 @@ test("console at laptop and phone widths", async (context) => {
   /** @type {{servers: {name: string, http_address: string}[]}} */
   const { servers } = JSON.parse((await runCommand("status", "--json")).stdout);
   const baseURL = `http://${servers[0].http_address}`;
+  // A moving region is listed in a table of its own, which disappears with any selection in it.
+  await runCommand("settings", "--balancer-paused");
   await runCommand("table", "create", "readings", "--family", "m");
   await runCommand("region", "split", "readings", "--key", `a@${"x".repeat(300)}`);
   const pages = await Promise.all([1366, 360].map((width) => browser.newPage({ baseURL, viewport: { width, height: 640 } })));
@@ -74,6 +76,7 @@ test("console at laptop and phone widths", async (context) => {
         await page.goto(path);
         await waitForHealth([page], /^healthy/);
         await page.locator("svg, .map").first().waitFor();
+        await page.locator(".transition").first().waitFor({ state: "detached" });
         await page.locator("nav a").first().focus();
         await page.locator("td").first().evaluate((cell) => {
           getSelection()?.selectAllChildren(cell);
@@ -89,6 +92,7 @@ test("console at laptop and phone widths", async (context) => {
   });
 
   await context.test("an isolated server and a write outage", async () => {
+    await runCommand("settings", "--balancer-paused=false");
     await runClusterCommand("isolate", "server-4");
     await waitForHealth(pages, /^degraded: server-4 .* is down\. Start or reconnect/);
     const isolatedPage = await browser.newPage();
