@@ -44,6 +44,10 @@ chunks of 1 MiB, and one converted them. JSON Lines now shares the [speculative 
 `bufio.Scanner` searches a line again from its start after every read. The text decoder returns 4 KiB at a time, so a
 400 MB line had not been refused after nine minutes. `bufio.Reader.ReadBytes` is linear.
 
+## Published with 0.1.0
+
+Single runs of 1 to 3 million rows, at a load average of 100 to 250: 355,000 to 509,000 CSV rows a second into 30 regions, and 142,000 to 161,000 JSON lines into one. With three rows, an import or export took 0.03 s or less.
+
 ## Keys without a template
 
 The first column is the obvious default, but for `meter_id,time,kwh` it keeps one reading per meter and reports

@@ -1,6 +1,8 @@
 # The main job on 60 machines
 
-Virtual machines on an overlay network with a 2 ms round trip, TLS on every port, 4,000 clients with 240,000 connections. [docs/performance.md](../docs/performance.md#the-main-job-on-60-machines) has the current figures.
+**Result.** Sixty four-core servers hold the full load on 1 TB through every fault, and their read latency is within 5% of that of echoes. A crash missed the target of 300 ms in both terabyte runs. [The latest runs](#with-echoes-in-the-same-run) come first, and those of earlier releases last.
+
+All ran on virtual machines, on an overlay network with a round trip of 2 to 4 ms. They had TLS on every port, and 4,000 clients with 240,000 connections.
 
 ## With echoes in the same run
 
