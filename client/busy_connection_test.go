@@ -68,3 +68,44 @@ func TestServerWithALongBacklogIsNotRedialedByEveryRequest(t *testing.T) {
 		}
 	})
 }
+
+// discardingNetwork discards the writes of the connections that were dialed before the last
+// increment of generation, as a proxy does that has lost their other half.
+type discardingNetwork struct {
+	Network
+	generation atomic.Int64
+}
+
+type discardingConn struct {
+	net.Conn
+	network    *discardingNetwork
+	generation int64
+}
+
+func (n *discardingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	return discardingConn{conn, n, n.generation.Load()}, err
+}
+
+func (c discardingConn) Write(data []byte) (int, error) {
+	if c.generation != c.network.generation.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestSilentConnectionIsReplacedAfterItsRequestsHaveExpired(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		network := &discardingNetwork{Network: cluster.fabric.GetHost("client")}
+		table := cluster.openTable("client", Config{Network: network})
+		requireValue(t, table, "a", "")
+		network.generation.Add(1)
+		for range 40 {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			_, err := table.Get(ctx, []byte("a"), nil)
+			cancel()
+			require.Error(t, err)
+		}
+		requireValue(t, table, "a", "")
+	})
+}

@@ -1,12 +1,18 @@
 package rpc
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 const (
 	// A connection with backloggedCallCount unanswered calls refuses further ones while
 	// its server needs over maxQueueDelay to read a request.
 	backloggedCallCount = 16
 	maxQueueDelay       = time.Second
+	// maxProbeSilence without a reply ends a connection that refuses calls. Its earlier
+	// calls may all have expired, and then no caller would replace it.
+	maxProbeSilence = 20 * time.Second
 )
 
 // ErrBacklog is the refusal of a client of NewLimitedPool.
@@ -24,6 +30,9 @@ type backlogLimit struct {
 	probeTime       time.Time
 	// refusalEndTime lets a slow probe count while the next one is in flight.
 	refusalEndTime time.Time
+	// The Client has had readCount since silenceStart.
+	readCount    uint64
+	silenceStart time.Time
 }
 
 func (l *backlogLimit) admitCall(now time.Time) (isAdmitted, needsProbe bool) {
@@ -31,9 +40,17 @@ func (l *backlogLimit) admitCall(now time.Time) (isAdmitted, needsProbe bool) {
 	isAdmitted = !now.Before(l.refusalEndTime) && (!l.isProbing || !isProbeOld)
 	needsProbe = isProbeOld && !l.isProbing
 	if needsProbe {
-		l.isProbing, l.probeTime = true, now
+		l.isProbing, l.probeTime, l.silenceStart = true, now, now
 	}
 	return isAdmitted, needsProbe
+}
+
+// measureSilence returns for how long the probe in flight has seen no change of readCount.
+func (l *backlogLimit) measureSilence(now time.Time, readCount uint64) time.Duration {
+	if readCount != l.readCount {
+		l.readCount, l.silenceStart = readCount, now
+	}
+	return now.Sub(l.silenceStart)
 }
 
 func (l *backlogLimit) finishProbe(now time.Time) {
@@ -48,7 +65,11 @@ func (c *clientConn) admitCallLocked() bool {
 	if !c.client.limitsBacklog || !c.established || c.backlog.unansweredCount < backloggedCallCount {
 		return true
 	}
-	isAdmitted, needsProbe := c.backlog.admitCall(time.Now())
+	now := time.Now()
+	isAdmitted, needsProbe := c.backlog.admitCall(now)
+	if silence := c.backlog.measureSilence(now, c.client.readCount); silence > maxProbeSilence {
+		c.failConnection(FailureTimeout, os.ErrDeadlineExceeded)
+	}
 	if needsProbe {
 		c.backlog.isProbing = c.enqueueCallLocked(header{kind: uint8(MethodProbe)}, nil, func([]byte, error) {
 			c.client.mutex.Lock()
