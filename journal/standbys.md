@@ -95,6 +95,29 @@ The first version broke the test that a restarted cluster keeps its assignment: 
 
 A single move keeps its final flush, because inheriting a live log would tie that log's truncation to another server. Its target holds a standby without a feed, so it opens only the last small file.
 
+### Why a clean stop misses 20 ms
+
+A write waits for five metastore calls in sequence, and a read for the last two. Log lines traced three stops under `kobalt-tenth.json` with three readings per meter, on 11 vCPUs. These are local figures: other work saturated the machine's remaining processors and its disk, so that the longest append of a calm second took 24 to 39 ms. They show the order of the steps, and are two to three times those of an idle machine.
+
+| Step | Metastore call | Done for the last of five successors, ms |
+| --- | --- | --- |
+| The log closes, from 0 ms | Commit its final state | 17, 9, 23 |
+| The successors prepare | Read the manifests | 23, 14, 26 |
+| They promote the standbys, and fetch the log's end once per region | Read the log's state | 31, 27, 35 |
+| Reads stop, and the routes change | One transaction per successor | 46, 40, 58 |
+| The successors see the routes | Read the manifests again | 59, 67, 58 |
+| The regions open | | 67, 77, 62 |
+
+No step dominates. Two changes were tried in alternating runs, with no failed request or wrong reply. Their ranges overlap the control's, so neither was committed; this noise would hide a gain of a few milliseconds.
+
+| Version | Data on disk: longest get; append, ms | On a memory file system |
+| --- | --- | --- |
+| Control | 61, 59, 34; 81, 91, 88 | 44, 95, 100; 73, 106, 79 |
+| The owner holds writes from the closing of its log. Otherwise it refuses them until the reads stop, and a client backs off for a quarter of the time that it has waited. | 40, 33, 68; 73, 59, 101 | 49, 65, 45; 115, 84, 65 |
+| The same, with one transaction for all successors | | 54, 61, 76; 65, 87, 76 |
+
+Not built: the owner could send the manifests and the log's final state with its request to prepare, which saves two reads. The second read of the manifests is what proves ownership, so removing it needs a new safety argument.
+
 ## Limits
 
 - Rolling restarts do not wait for standbys. `regiondb_regions_with_standby` shows when they are back.
