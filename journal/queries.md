@@ -35,6 +35,25 @@ The code of many ranges has also measured 19–24 ms, on 10 busier vCPUs. A rang
 
 With 10 million rows in 728 MiB of files, three servers of 128 MiB and `--bypass-page-cache`, the command line counts in 1.5–2.2 s (227–292 server ns a row) and aggregates in 2.4 s (274–283), in three runs. Each run reads nearly every block from the disk.
 
+### Profiles of four files and of disk reads
+
+One run each on 20 vCPUs of a saturated machine, with a 5 to 7 s profile of one server. The four files had compaction paused. The disk run had 8 million compacted rows, three servers of 128 MiB and `--bypass-page-cache`.
+
+| | Four files: count | Aggregate | Disk: count | Aggregate |
+| --- | --- | --- | --- | --- |
+| Server ns a row | 81 | 117 | 236 | 272 |
+| Decoding the row and reducing it, % | 21 | 44 | 11 | 20 |
+| Entering blocks, % | 25 | 20 | 59 | 56 |
+| The rest of the merge, % | 43 | 26 | 10 | 8 |
+| Outside the merge, % | 10 | 11 | 21 | 16 |
+
+Neither has a cheap bottleneck, so nothing was changed.
+
+- Four files stay on the fast path, but each group has 25 rows in each file. The merge orders its cursors for the first rows of every run, and then searches for the run's end. The largest single function, at 14–15%, loads a block into the processor cache.
+- From disk, reading blocks takes 23–25% and decoding them 30–31%, three quarters of that in S2. Those two take about 140 ns a row, where the goal allows 100 in all. A block has all eight cells of a row, and the query needs the key and at most one, so the goal needs a format that stores columns separately.
+
+The benchmark does not pause compaction. A 25 s run of four flushes without the pause gave 59 and 98 ns, as compacted data does; its files were not counted.
+
 ### Reducing inside the merge
 
 Two alternating runs on 11 vCPUs, with 128 KiB pages:
