@@ -67,8 +67,10 @@ func (r *router) callAnyServer(ctx context.Context, attemptTimeout time.Duration
 		isMisconfigured := !r.hasReachedCluster.Load()
 		for _, connection := range r.listCandidates() {
 			lastErr = runAttempt(ctx, attemptTimeout, connection, attempt)
-			if lastErr == nil {
+			if lastErr == nil || errors.Is(lastErr, ErrTableNotFound) || convertPermanentError(lastErr) != nil {
 				r.hasReachedCluster.Store(true)
+			}
+			if lastErr == nil {
 				return nil
 			}
 			if err := r.checkRetryable(ctx, lastErr); err != nil {

@@ -24,7 +24,7 @@ type router struct {
 	loadSlot     chan struct{} // admits one load at a time
 	poller       *poller
 	requestCount atomic.Uint64
-	// hasReachedCluster is set by the first successful call.
+	// hasReachedCluster is set by the first call that a server completes or refuses permanently.
 	hasReachedCluster atomic.Bool
 
 	mutex sync.Mutex // serializes cache updates and guards the fields below

@@ -219,6 +219,18 @@ func TestAdminClientWaitsForTheRestartOfAllServers(t *testing.T) {
 	})
 }
 
+func TestClientWithOnlyRefusedCallsWaitsForTheRestartOfAllServers(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
+		_, err := table.client.Table("absent").Get(t.Context(), []byte("a"), nil)
+		require.ErrorIs(t, err, ErrTableNotFound)
+		for serverID := range uint64(testServerCount) {
+			cluster.fabric.CrashHost(getHostName(serverID + 1))
+		}
+		time.AfterFunc(5*time.Second, func() { cluster.startServer(1) })
+		require.NoError(t, table.Compact(t.Context()))
+	})
+}
+
 func TestHandleFollowsTableName(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, cluster *fakeCluster, table *Table) {
 		cluster.putRows("a")

@@ -37,6 +37,9 @@ func TestGrantUnderFaultsBindsEveryServerWhenItReturns(t *testing.T) {
 		config := s.GetClientConfig()
 		config.TLS = credentials["clients/billing"].NewDialConfig()
 		table := s.openClient(config).Table(scriptTableName)
+		// A client's first call does not wait for servers that are down.
+		_, err := table.Get(s.t.Context(), formatScriptKey(0), nil)
+		require.ErrorIs(s.t, err, client.ErrPermissionDenied)
 		rights := []client.Right{client.RightNone, client.RightRead, client.RightWrite, client.RightAdmin}
 		s.repeatDuringRounds(200*time.Millisecond, func(ctx context.Context, random fault.Random) error {
 			grantedIndex := random.IntN(len(rights))
