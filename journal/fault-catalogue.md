@@ -45,3 +45,7 @@ The new checks were compiled with the product code of f1e074f, which behaves as 
 The simulation has no etcd, so only `verify` can find a fault of the start gate.
 
 The scripted tests were tried against edits of the product. The test of grants first passed although a grant did not wait for the servers: the catalog always arrived before the next call. One server now lags, and 3 seeds of 3 fail. With every schema change treated as an added family, 3 seeds of 3 fail the test of schema changes.
+
+## Sweeps for 0.3.0
+
+On dfe6e61, `verify` seeds 100001 to 100100 passed, as did 10,001 of 10,002 simulation seeds (100001 to 110000, 820958 and 20009). In seed 100204, two copies of a block were corrupt while the third one's disk returned errors for a second. The read reported corrupt data, which a client does not retry, although the third copy was intact. A disk error now leaves the outcome open, so the read is repeated; only a missing, short or mismatching copy counts as lost.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -57,7 +58,8 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 	if len(buffer) <= maxBlockReadBytes {
 		s.throttle.blockReads.addSample(time.Since(start))
 	}
-	hasDamagedCopy, mayHaveIntactCopy := failures == nil || errors.Is(failures, io.EOF), isProcessError(failures)
+	hasDamagedCopy := failures == nil || errors.Is(failures, io.EOF)
+	mayHaveIntactCopy := failures != nil && !isMissingOrShort(failures)
 	if failures == nil {
 		failures = verify(buffer)
 		if failures == nil {
@@ -88,6 +90,12 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v at offset %d: no replica is intact: %w", id, offset, failures)
 	}
 	return rpc.Errorf(rpc.CodeUnavailable, "read file %v at offset %d: no replica is readable: %w", id, offset, failures)
+}
+
+// isMissingOrShort reports whether err proves that a copy lacks the requested bytes.
+// Any other error, such as that of a failing disk, can hide an intact copy.
+func isMissingOrShort(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)
 }
 
 // ReadResident implements vfs.ResidentReader for the local copy.

@@ -97,10 +97,10 @@ func (s *Store) serveReadChunk(_ context.Context, request *pb.ReadChunkRequest) 
 		return nil, err
 	}
 	data := make([]byte, request.Length)
-	if err := s.disk.readCopy(getFileID(request.File), data, int64(request.Offset)); isProcessError(err) {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "%w", err)
-	} else if err != nil {
+	if err := s.disk.readCopy(getFileID(request.File), data, int64(request.Offset)); isMissingOrShort(err) {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "%w", err)
+	} else if err != nil {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "%w", err)
 	}
 	return &pb.ReadChunkResponse{Data: data}, nil
 }

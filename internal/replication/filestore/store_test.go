@@ -124,6 +124,22 @@ func TestUnreadableFileIsAnError(t *testing.T) {
 	})
 }
 
+func TestDiskErrorOfTheLastIntactCopyIsNotCorruption(t *testing.T) {
+	for _, intactID := range []uint64{1, 2} {
+		runCluster(t, 3, func(t *testing.T, c *testCluster) {
+			file := c.addRegion(1, 2, 3).flushFile(100, nil)
+			reader := c.nodes[1].store.OpenFile(file)
+			defer reader.Close()
+			c.corruptCopy(3-intactID, file, 0)
+			c.corruptCopy(3, file, 0)
+			c.nodes[intactID].disk.SetFault(func(memfs.Operation, string) error { return syscall.EIO })
+			require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(c.readRange(reader, file, 0, 100)))
+			c.nodes[intactID].disk.SetFault(nil)
+			require.NoError(t, c.readRange(reader, file, 0, 100))
+		})
+	}
+}
+
 func TestScrubRepairsCopiesThatNobodyReads(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		file := c.addRegion(1, 2, 3).flushFile(100_000, nil)
