@@ -64,6 +64,8 @@ func TestStatusLeadsThroughAPowerLossWithAbsentMachines(t *testing.T) {
 			return strings.Contains(status, command+"\n")
 		}, waitTimeout, 50*time.Millisecond)
 		require.Equal(t, name == "coordinator-1", statusErr != nil, "the status fails only without a leader")
+		// The status above may have come from a server that joined before server-2.
+		require.Eventually(t, func() bool { return !strings.Contains(f.readConsole("server-2"), "is joining") }, waitTimeout, 50*time.Millisecond)
 		require.Contains(t, f.readConsole("server-2"), command)
 		require.Contains(t, f.readConsole("coordinator-2"), command)
 		output, err := f.runCommand(command)
