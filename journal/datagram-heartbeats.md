@@ -71,6 +71,7 @@ These ran on d620c62, on otherwise idle virtual machines, and checked every repl
 | The separate machines above, with 1% loss and 0 to 20 ms of delay; 6,600 operations a second | 63 minutes | No fence, eviction, failed request or wrong reply among 25 million. Get p99 68 ms. |
 | Six servers and three coordinators on two cores, with 8 to 100 busy loops on those cores for 20 s of each minute; 990 operations a second | 61 minutes | None. The longest get took 84 ms, so Linux favored the waking servers over the loops. |
 | The same nodes on one core; `overload.json` at 0.15 of its rate, with bursts of twice the capacity | Failed after 80 s | Eight fences and 220,000 failed requests; no wrong reply. See [overload](overload.md). |
+| The same load on 626bea8, which fixes that, on one core of a busy shared machine | 61 minutes | No fence or eviction in any node's log, and no wrong reply. The bursts were at capacity at first and beyond it later: get p99 11.5 s, and 265 of 33 million requests reached their 30 s timeout. |
 
 ## Scale
 

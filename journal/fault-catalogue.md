@@ -49,3 +49,5 @@ The scripted tests were tried against edits of the product. The test of grants f
 ## Sweeps for 0.3.0
 
 On dfe6e61, `verify` seeds 100001 to 100100 passed, as did 10,001 of 10,002 simulation seeds (100001 to 110000, 820958 and 20009). In seed 100204, two copies of a block were corrupt while the third one's disk returned errors for a second. The read reported corrupt data, which a client does not retry, although the third copy was intact. A disk error now leaves the outcome open, so the read is repeated; only a missing, short or mismatching copy counts as lost.
+
+That seed passes with the fix applied to the same commit. On 9c6ae0f, `verify` seeds 200001 to 200100 and simulation seeds 200001 to 210000, 820958 and 20009 all passed.
