@@ -32,6 +32,7 @@ A restore decodes every row, although the digest shows that the bytes are intact
 | Files, 3 servers | 47, 48, 40 | 14.3, 16.6, 13.8 | 5.3, 5.5, 5.2 |
 | Files, 6 servers | 49, 48, 47 | 16.9, 15.4, 16.3 | 8.4, 8.1, 8.3 |
 | Files, 12 servers | 45, 44, 40 | 15.7, 15.5, 14.7 | 13.2, 13.0, 12.1 |
+| Files, 6 servers, in later runs of 140dae7 | 48, 42, 43 | 17.6, 14.8, 14.5 | 6.4, 6.1, 5.6 |
 
 An unpaced restore does not grow with the servers there. They write 900 MB/s to one disk, which is presumably the limit. Separate machines were not measured.
 
@@ -39,7 +40,7 @@ On a busy shared machine, 3 million rows in two regions restored at 1.8, 3.3 and
 
 ## Gets beside a restore
 
-In the runs above, the calm p99 was 0.42 to 0.64 ms. It was 0.80 to 1.25 ms during a backup. During a restore it was 1.8 to 2.2 ms with 3 servers, 3.2 to 4.2 with 6, and 4.1 to 4.7 with 12. The following runs have 6 servers on 11 cores of a shared machine, with a calm p99 of 0.5 to 1.4 ms:
+In c7169ca's runs above, the calm p99 was 0.42 to 0.64 ms. It was 0.80 to 1.25 ms during a backup. During a restore it was 1.8 to 2.2 ms with 3 servers, 3.2 to 4.2 with 6, and 4.1 to 4.7 with 12. The following runs have 6 servers on 11 cores of a shared machine, with a calm p99 of 0.5 to 1.4 ms:
 
 | Variant | p99 in ms | Million rows a second |
 | --- | --- | --- |
@@ -51,3 +52,5 @@ In the runs above, the calm p99 was 0.42 to 0.64 ms. It was 0.80 to 1.25 ms duri
 | That, undivided | 1.2, 1.7, 1.5, 5.1 | 6.7 to 7.1 |
 
 The slow gets clustered where the checks began, although Go had idle processors. Garbage was a wrong guess: those blocks' buffers are reused. The explanation that fits is that the kernel queues a waking thread behind a busy one; it was not traced. With the sleep, the p99 was 1.9, 1.9, 2.5, 1.9, 1.1, 1.8 and 2.5 times the calm one, so two runs miss the target of twice. One run each gave 1.4 times at 4.5 million rows a second with 3 servers, and 2.5 times at 7.7 million with 12.
+
+On the idle machine, 140dae7 has the sleep and a calm p99 of 0.56, 0.55 and 0.56 ms. During a restore it was 1.33, 1.33 and 1.37 ms, which is 2.4 times and misses the target in all three runs. During a backup, at 16 million rows a second, it was 1.06, 0.98 and 1.40 ms.

@@ -52,3 +52,12 @@ The last two rows isolate the steps. Two further causes were not measured by the
 - One large record carried the memtables past the threshold of the light tables too, whose writes then backed off. With 128 MiB and puts of 8 MB their p99 was 721 ms before 22077cf and 23 after, in single runs on the busy cores.
 
 Decoding a compressed value of 16 MB is still one call.
+
+Three alternating runs on an idle machine with 32 AMD EPYC vCPUs, in which no request was refused. One run of 140dae7 misses the 50 ms; its gets were not late, and it was not traced.
+
+| Load | Build | Other table's put p99, ms | Its get p99, ms | Peak MiB, of 512 |
+| --- | --- | --- | --- | --- |
+| Puts of 32 MB | 92a3a6c | 40, 52, 58 | 24, 39, 41 | 509, 507, 509 |
+| | 140dae7 | **91**, 18, 29 | 6.1, 6.9, 6.5 | 502, 504, 503 |
+| Gets of 48 MB | 92a3a6c | 137, 151, 18 | 132, 146, 11 | 500, 502, 500 |
+| | 140dae7 | 12, 14, 12 | 9.6, 10.9, 9.2 | 503, 501, 502 |

@@ -38,5 +38,13 @@ An idle machine with 32 AMD EPYC vCPUs ran the importer and all nodes. Rows have
 | Commit | Sorted, rows/s | Shuffled, rows/s | Beside reads, rows/s | Calm get p99 | Get p99 while ingesting |
 | --- | --- | --- | --- | --- | --- |
 | 9f1350b, one run on a fresh virtual machine | 1.68 million | 2.89 million | 1.24 million | 0.50 ms | 7.5 ms |
+| 92a3a6c, run 1, on a fresh virtual machine | 1.57 million | 2.49 million | 1.20 million | 0.66 ms | 3.05 ms |
+| 140dae7, run 1 | 3.74 million | 3.29 million | 1.33 million | 0.55 ms | 2.10 ms |
+| 92a3a6c, run 2 | 3.94 million | 3.22 million | 1.36 million | 0.48 ms | 2.09 ms |
+| 140dae7, run 2 | 3.49 million | 3.12 million | 1.14 million | 0.56 ms | 2.05 ms |
+| 92a3a6c, run 3 | 3.59 million | 2.99 million | 1.16 million | 0.61 ms | 2.30 ms |
+| 140dae7, run 3, on a contended host | 2.59 million | 2.31 million | 1.13 million | 0.65 ms | 2.79 ms |
 
-With the servers and the reader on 12 cores of their own and data in memory, on a shared machine, each second's p99 was 0.8 ms calm, 1.0 to 1.4 ms during uploads, and 2.3 to 3.6 ms while the files were finished and compacted. It followed the rate of garbage collections, each of which took 3 to 7 ms on a server's two processors. With upload payloads and file chunks reused (1794192), a server collected 3 times in that ingestion instead of about 10. That run was noisier: 0.9 to 2.3 ms calm, and 1.6 to 3.2 ms while ingesting. The idle machine's 7.5 ms is not explained. There the importer's 2 GB temporary file shared the servers' disk, and that run has not been repeated since.
+The ranges of those two commits overlap, so [the changes for reads beside an ingestion](ingestion.md#reads-beside-an-ingestion) show no gain on this machine. Both miss twice the calm p99. In the same runs, an export of 2 million rows rose from 0.77, 0.75 and 0.67 million rows a second to 1.42, 1.40 and 1.43 as CSV, and from 0.62, 0.59 and 0.51 to 2.20, 2.08 and 2.17 as `.jsonl.gz`.
+
+With the servers and the reader on 12 cores of their own and data in memory, on a shared machine, each second's p99 was 0.8 ms calm, 1.0 to 1.4 ms during uploads, and 2.3 to 3.6 ms while the files were finished and compacted. It followed the rate of garbage collections, each of which took 3 to 7 ms on a server's two processors. With upload payloads and file chunks reused (1794192), a server collected 3 times in that ingestion instead of about 10. That run was noisier: 0.9 to 2.3 ms calm, and 1.6 to 3.2 ms while ingesting. The idle machine's 7.5 ms is not explained. There the importer's 2 GB temporary file shared the servers' disk.

@@ -1,6 +1,6 @@
 # The whole workloads at production depth
 
-**Result.** On aged servers and on 500 MB regions, the longest read is 23 to 52 ms after a kill and 451 to 473 ms after a pause. An aged run with both has 2,200 to 2,600 slow reads, where [the baseline](baseline.md) had 20,000. The calm tail on 500 MB regions misses its targets.
+**Result.** [In release 0.3.0](#release-030), on aged servers and on 500 MB regions, the longest read is 21 to 58 ms after a kill and 418 to 486 ms after a pause. An aged run with both has about 2,100 slow reads, where [the baseline](baseline.md) had 20,000. One run on a contended host had 133 ms after the kill and 7,875 slow reads. The calm tail on 500 MB regions misses its targets.
 
 ## Problem
 
@@ -8,7 +8,7 @@ Standbys, the supervisor, datagram heartbeats and the faster merge were each mea
 
 ## Method
 
-An otherwise idle virtual machine with 32 AMD EPYC cores held six servers, three coordinators and three generators. In all 18 runs no reply was wrong, no request failed, no failover was false, and the final scan matched. That scan covered a tenth of the meters in the first aged and the first deep run, and all rows in the others. Times are in milliseconds, and a cell lists one value per run.
+An otherwise idle virtual machine with 32 AMD EPYC cores held six servers, three coordinators and three generators. In all 18 runs before the last section no reply was wrong, no request failed, no failover was false, and the final scan matched. That scan covered a tenth of the meters in the first aged and the first deep run, and all rows in the others. Times are in milliseconds, and a cell lists one value per run.
 
 ## Aged servers and deep regions
 
@@ -93,3 +93,39 @@ At 2833933, alternating. As in the baseline, the files' faults were replaced by 
 | Steal time, CPU-seconds | 0.1; 0.1; 0.2 | 2.0; 0.3; 0.4 |
 
 The [append p99 near 9 ms](asynchronous-journal.md#against-020) of an earlier generator did not recur in the calm runs.
+
+## Release 0.3.0
+
+Standbys now load the indexes of large files only after promotion, so the runs with a pause and a kill were repeated, alternating, on the code of 76563fb. The faults hit the same servers. The final scans covered a tenth of the meters. The young runs, 15 s without faults and with a whole final scan, are of 140dae7. In all nine no reply was wrong, no request failed, no failover was false, and the final scan matched.
+
+| | Aged: pause | Aged: kill | Deep: pause | Deep: kill |
+| --- | --- | --- | --- | --- |
+| Resident MiB | 6,037; 6,120; 6,011 | 6,213; 6,545; 6,439 | 670; 718; 680 | 867; 971; 926 |
+| Unflushed log, MiB | 257; 250; 251 | 255; 252; 258 | 19; 19; 19 | 4; 4; 4 |
+| Longest read | 418; 454; 449 | 58; 44; 133 | 454; 433; 486 | 21; 31; 22 |
+| Longest write | 422; 451; 450 | 56; 46; 132 | 447; 434; 487 | 21; 32; 24 |
+| Slow reads of the server's regions | 1,741; 1,969; 1,650 | 174; 147; **1,320** | 1,887; 1,684; 1,839 | 45; 75; 46 |
+| Reads a second of those regions | 4,322; 4,442; 3,918 | 4,738; 4,829; 4,827 | 4,261; 4,013; 4,033 | 4,525; 4,153; 4,119 |
+| Read p99 of the other regions | 2.24; **3.31**; 1.90 | 1.57; 1.65; **18.8** | 1.25; 1.26; 1.30 | 1.04; 1.88; 1.10 |
+| Catalog requests of 400 clients | 473; 473; 461 | 481; 477; 472 | 452; 460; 455 | 400; 400; 400 |
+
+| Whole run | Young | Aged | Deep |
+| --- | --- | --- | --- |
+| Load, seconds | | 69; 68; 76 | 72; 80; 82 |
+| Slow reads | 0; 0; 0 | 2,021; 2,150; 7,875 | 1,960; 1,789; 1,989 |
+| Calm read p50 | 0.22; 0.24; 0.20 | 0.25; 0.29; 0.47 | 0.25; 0.29; 0.27 |
+| Calm read p99 | 0.95; 1.00; 0.78 | 1.58; 1.70; 5.92 | 1.02; 1.36; 1.11 |
+| Calm read p99.9 | 2.6; 2.9; 2.2 | 4.9; 3.7; 11.4 | 2.7; 3.1; 2.6 |
+| Get p99 of the worst calm second | 1.19; 1.32; 0.94 | 3.5; 3.5; 14.0 | 1.7; 3.1; 1.7 |
+| That over the calm get p99 | 1.3; 1.3; 1.2 | 2.2; 2.1; 2.4 | 1.6; 2.3; 1.5 |
+| Calm append p99 | 4.38; 4.51; 3.89 | 6.4; 6.4; 19.6 | 4.3; 5.3; 4.5 |
+| Calm scan p99 | 10.4; 9.7; 9.0 | 23.7; 15.3; 37.4 | 12.2; 14.5; 12.6 |
+| Server cores | 3.82; 3.97; 3.67 | 5.04; 5.35; 6.27 | 4.37; 4.92; 4.55 |
+| Peak resident MiB | 261; 257; 259 | 7,029; 6,754; 6,923 | 1,012; 1,009; 1,002 |
+| Flushes | | 884; 914; 880 | 108; 118; 118 |
+| Compactions | | 0; 4; 1 | 0; 0; 0 |
+| Send lag p99 | 0.22; 0.09; 0.18 | 0.15; 0.30; 2.34 | 0.07; 0.11; 0.08 |
+| Steal time, CPU-seconds | 0.3; 0.9; 0.1 | 0.8; **26**; **202** | 0.6; 7.2; 0.5 |
+
+- The failovers' ranges overlap the earlier ones. The deep load is slower, 72 to 82 s against 63 to 68; the cause was not traced.
+- Each deep run requests one compaction of a 500 MB region, and each time the call ended with an unknown outcome. Either a fault or the benchmark's timeout could cause that; the rest of the error was not recorded. No such compaction completed in the earlier runs either.

@@ -20,7 +20,18 @@ A month's totals shipped every row to the client. The newest row of 5,000 prefix
 
 ### Goals
 
-On 20 vCPUs; four of the runs of many ranges had 11.
+Three runs of 140dae7 on an idle machine with 32 AMD EPYC vCPUs, with compacted regions and `-benchtime 700ms`:
+
+| Measure | Runs | Goal |
+| --- | --- | --- |
+| Count, server ns a row | 57, 58, 65 | 100 |
+| Aggregate | 89, 92, 103 | 100: **missed** in one |
+| The same from the command line | 104, 111, 101 | 100: **missed** |
+| Calm get p99, ms | 0.32, 0.33, 0.40 | |
+| Get p99 during an aggregate, ms | 1.47, 1.54, 1.63 | Twice the calm one: **missed**, not traced |
+| The newest row of 5,000 prefixes, ms | 13.7, 15.7, 15.2 | 15: **missed** in two |
+
+Earlier runs had 20 vCPUs of a shared machine; four of the runs of many ranges had 11.
 
 | Goal | Compacted | Four flushes a region, one run |
 | --- | --- | --- |
