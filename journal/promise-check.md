@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-030) found a compaction that lost rows in two unreleased commits, and four other defects. All are fixed, and it then found no violation of P1 to P5.
+**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-030) found a compaction that lost rows in two unreleased commits, and four other defects. All are fixed, and [its repetition on the final code](#the-repetition-for-030) found no wrong answer or lost write.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](../docs/verify.md#other-tests), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -279,6 +279,32 @@ The two defects of pruning and the list of servers came from reading.
 - `TestRunningMemberStopsForTheComparisonOfLogs` erases a stop's announcement. That gives exactly its earlier state, and its assertions are unchanged. The model test and the runs above cover announced stops with an empty disk.
 - The test of fragments no longer overwrote a large payload, which the log now retains. That was weaker than the new contract: it now overwrites the payload in its callback. The engine's fake log retains payloads too, for `TestPayloadThatTheLogRetainsIsNotReused`.
 
+### The repetition for 0.3.0
+
+A sixth model, which had written neither the code nor the recorder, ran every scenario again with new seeds, and added these faults.
+
+| Added | Faults | Result |
+| --- | --- | --- |
+| Partitions | 21, of 8 s or more: random and one-way links, servers from coordinators, the leader from servers, links among servers or coordinators together with a crash, and a minority with the leader | Ten regions were written and the whole loaded table counted while the cuts lasted, within 4.7 s of the cut or crash. That includes a delay of 2 s. |
+| A frozen gateway | Nine. In five, two servers crashed meanwhile; one of those lasted 82 s, longer than request ids are kept. | No write applied twice, with no exemption for resends. The client's deadline was 90 s, so this tests the gateway's own retries. |
+
+| `9c6ae0f` | One shared machine, 12 runs of one to three minutes | Nine machines, one run of four minutes |
+| --- | --- | --- |
+| Seeds | 9700 to 9707, 9712 to 9715 | 9720 |
+| Wrong answers and lost writes | 0 | 0 |
+| Acknowledged row writes, about half through the gateway | 1,842,867 | 239,168 |
+| Rows compared | 35.2 million | 6.0 million |
+| Faults | 106 | 10 power losses |
+| Snapshots; backups restored | 329; 322 | 40; 36 |
+| Longest write, in runs without a frozen gateway | 5.7 s | 7.4 s, with outages of 4 s |
+| Added wrong replies, all detected | 31,167 | 2,746 |
+
+The checks of commands passed with seeds 9708 to 9711. The three builds without a safety rule gave 397, 437 and 9 violations.
+
+- **One timeout is not fully explained.** In seed 9704, a `CompactRegion` and the scan after it used up their shared 90 s, during ten faults and at load averages of 56 to 120. The recorder ignored the compaction's result and tolerates a read's timeout, so the run passed and its logs were deleted. In a diagnostic run of that seed, not counted above, the compaction took 10 s and the scan under 1 s. The probable cause is that a requested compaction shares a sixteenth of a core with the others while its server has reads, and starts again whenever its owner, the leader or the forwarding server fails.
+- Seven temporary snapshots of killed backups remained after the power losses, the oldest for three minutes. Each new leader starts their minute again, as the docs now say.
+- The test changes in `9602002`, `df5f8d2`, `140dae7` and `627359f` keep every assertion; this was decided by reading. After `140dae7` the simulation no longer has a client's first call during an outage, and a new client test covers the defect that it found.
+
 ### Not covered
 
-Real S3, and files above 5 GiB; other languages' clients; a frozen gateway; wrong clocks, partial partitions, peak load and upgrades. The check of revocation opens connections within the time for session resumption, but does not observe that they resumed. A prune does not read files, so it misses damage that keeps their size. The simulated power loss still keeps `O_DIRECT` writes.
+Real S3, and files above 5 GiB; other languages' clients; a client's resend to a second gateway; cuts between clients and servers; wrong clocks, peak load and upgrades. Every failed write through the gateway counts as unknown, so its definite errors are not checked. The limit of 30 s is asserted only for probes during lasting faults. The check of revocation opens connections within the time for session resumption, but does not observe that they resumed. A prune does not read files, so it misses damage that keeps their size. The simulated power loss still keeps `O_DIRECT` writes.
