@@ -308,3 +308,11 @@ The checks of commands passed with seeds 9708 to 9711. The three builds without 
 ### Not covered
 
 Real S3, and files above 5 GiB; other languages' clients; a client's resend to a second gateway; cuts between clients and servers; wrong clocks, peak load and upgrades. Every failed write through the gateway counts as unknown, so its definite errors are not checked. The limit of 30 s is asserted only for probes during lasting faults. The check of revocation opens connections within the time for session resumption, but does not observe that they resumed. A prune does not read files, so it misses damage that keeps their size. The simulated power loss still keeps `O_DIRECT` writes.
+
+## Open points of a code review
+
+A review of the changes from d620c62 to 87113dd proved one lasting outage, which 1797362 fixes: a silent connection with 16 expired calls refused every later one. It also raised three points that no test has reproduced, and that are unchanged.
+
+- `RemoveLargeFile` truncates a file before its unlink is synced. If a file system reorders the two, a power loss leaves a short copy until it is collected or scrubbed. A directory sync would close the gap.
+- `newSourceSet` compares a file's replicas with those at its first opening, so it misses a return to exactly that set. That matters only after the file has been on more than eight servers.
+- After one slow probe, a client's next burst of over 16 calls can back off once although the server has recovered.
