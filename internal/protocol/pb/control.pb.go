@@ -739,6 +739,8 @@ type ServerReport struct {
 	IsLeaseLapsed bool `protobuf:"varint,11,opt,name=is_lease_lapsed,json=isLeaseLapsed,proto3" json:"is_lease_lapsed,omitempty"`
 	// Its log accepts no record.
 	IsReadOnly bool `protobuf:"varint,12,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// It is giving up its regions for a clean stop, and accepts no others.
+	IsStopping bool `protobuf:"varint,15,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// Of the snapshot parts that it repairs. Only a leader of release 0.3.0 reads it.
 	UnderReplicatedSnapshotFileCount uint64 `protobuf:"varint,13,opt,name=under_replicated_snapshot_file_count,json=underReplicatedSnapshotFileCount,proto3" json:"under_replicated_snapshot_file_count,omitempty"`
 	// Size of the file system that has disk_free_bytes; zero if unknown.
@@ -868,6 +870,13 @@ func (x *ServerReport) GetIsLeaseLapsed() bool {
 func (x *ServerReport) GetIsReadOnly() bool {
 	if x != nil {
 		return x.IsReadOnly
+	}
+	return false
+}
+
+func (x *ServerReport) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
 	}
 	return false
 }
@@ -1495,7 +1504,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13ServerReportRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12,\n" +
 	"\x12min_schema_version\x18\x02 \x01(\x04R\x10minSchemaVersion\x12.\n" +
-	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\x90\n" +
+	"\x13min_catalog_version\x18\x03 \x01(\x03R\x11minCatalogVersion\"\xb1\n" +
 	"\n" +
 	"\fServerReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x123\n" +
@@ -1514,7 +1523,9 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	" \x03(\tR\x14unreachableAddresses\x12&\n" +
 	"\x0fis_lease_lapsed\x18\v \x01(\bR\risLeaseLapsed\x12 \n" +
 	"\fis_read_only\x18\f \x01(\bR\n" +
-	"isReadOnly\x12N\n" +
+	"isReadOnly\x12\x1f\n" +
+	"\vis_stopping\x18\x0f \x01(\bR\n" +
+	"isStopping\x12N\n" +
 	"$under_replicated_snapshot_file_count\x18\r \x01(\x04R underReplicatedSnapshotFileCount\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x0e \x01(\x04R\x11diskCapacityBytes\x12?\n" +
 	"\x1crack_violation_segment_count\x18( \x01(\x04R\x19rackViolationSegmentCount\x12+\n" +
