@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coreos/go-semver/semver"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
-	"github.com/kobalt-grid/regiondb/internal/testing/localclustertest"
 )
 
 var sampleOutputDirectory = flag.String("write-sample", "", "write the data directories and the backup of this build into this new directory")
@@ -41,26 +41,44 @@ func TestSamplesOfEveryReleaseAreReadable(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, samples)
 	for _, sample := range samples {
-		t.Run(filepath.Base(sample), func(t *testing.T) {
-			archive, err := zip.OpenReader(filepath.Join(sample, "nodes.zip"))
-			require.NoError(t, err)
-			defer archive.Close()
-			directory := t.TempDir()
-			require.NoError(t, os.CopyFS(directory, archive))
-			f := startSampleCluster(t, directory)
-			requireSampleTable(t, f.table)
-			require.NoError(t, f.table.Compact(t.Context()))
-			requireSampleTable(t, f.table)
-
-			_, err = backup.Restore(t.Context(), f.client, "restored", objectstore.Directory(filepath.Join(sample, "backup")), backup.RestoreOptions{})
-			require.NoError(t, err)
-			requireSampleTable(t, f.client.Table("restored"))
-			if release := filepath.Base(sample); release != "v0.1.0" && release != "v0.2.0" {
-				requireSampleSnapshots(f)
-				requireIngestedSample(f)
-				requireAggregateSample(f)
-			}
+		t.Run(filepath.Base(sample), func(t *testing.T) { requireSample(openSample(t, sample), sample) })
+		t.Run(filepath.Base(sample)+" finalized and restarted", func(t *testing.T) {
+			f := openSample(t, sample)
+			require.NoError(t, f.client.FinalizeUpgrade(t.Context()))
+			require.NoError(t, f.KillAll())
+			f.restartAll()
+			requireSample(f, sample)
 		})
+	}
+}
+
+func openSample(t *testing.T, sampleDirectory string) *fixture {
+	archive, err := zip.OpenReader(filepath.Join(sampleDirectory, "nodes.zip"))
+	require.NoError(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	return startSampleCluster(t, directory)
+}
+
+func requireSample(f *fixture, sampleDirectory string) {
+	t := f.t
+	requireSampleTable(t, f.table)
+	require.NoError(t, f.table.Compact(t.Context()))
+	requireSampleTable(t, f.table)
+
+	_, err := backup.Restore(t.Context(), f.client, "restored", objectstore.Directory(filepath.Join(sampleDirectory, "backup")), backup.RestoreOptions{})
+	require.NoError(t, err)
+	requireSampleTable(t, f.client.Table("restored"))
+	release := semver.New(strings.TrimPrefix(filepath.Base(sampleDirectory), "v"))
+	if !release.LessThan(semver.Version{Minor: 3}) {
+		requireSampleSnapshots(f)
+		requireIngestedSample(f)
+		requireAggregateSample(f)
+	}
+	if !release.LessThan(semver.Version{Minor: 4}) {
+		requireChangeSample(f, sampleDirectory)
+		requireReplicaSample(f)
 	}
 }
 
@@ -80,7 +98,9 @@ func TestWriteSample(t *testing.T) {
 	writeSampleTable(f)
 	writeIngestedSample(f)
 	writeAggregateSample(f)
-	for _, name := range []string{ingestedTableName, aggregateTableName} {
+	writeReplicaSample(f)
+	writeChangeSample(f, *sampleOutputDirectory)
+	for _, name := range []string{ingestedTableName, aggregateTableName, changedTableName} {
 		regions, err := f.client.Table(name).ListRegions(t.Context())
 		require.NoError(t, err)
 		require.Positive(t, regions[0].MemtableBytes, name)
@@ -128,7 +148,8 @@ func startSampleCluster(t *testing.T, directory string) *fixture {
 	require.NoError(t, err)
 	description := strings.ReplaceAll(string(template), "$DIRECTORY", directory)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.json"), []byte(description), 0o644))
-	f := &fixture{Cluster: localclustertest.StartCluster(t, localcluster.Options{Directory: directory}), t: t}
+	f := &fixture{t: t, options: localcluster.Options{Directory: directory}}
+	f.restartAll()
 	f.client = f.openClient()
 	f.table = f.client.Table(tableName)
 	return f
