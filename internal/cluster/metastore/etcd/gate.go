@@ -185,20 +185,28 @@ func (m *Member) joinGroup(ctx context.Context, admission *pb.Admission, leader 
 	return learner, nil
 }
 
+// requestPromotion fails with rpc.CodeNotFound if memberID is not in the group of leader.
+// It changes no member unless isCaughtUp.
+func (m *Member) requestPromotion(ctx context.Context, leader *pb.Coordinator, memberID uint64, isCaughtUp bool) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := m.newRequest()
+	request.MemberId, request.CaughtUp = memberID, isCaughtUp
+	_, err := promoteProcedure.Call(ctx, m.pool.GetClient(leader.PeerAddress), request)
+	return err
+}
+
 // waitForPromotion outlasts elections and slow peers, since a new attempt would
 // load them with another snapshot.
 func (m *Member) waitForPromotion(ctx context.Context, learner *instance, admission *pb.Admission, leader *pb.Coordinator) error {
-	request, contactTime := m.newRequest(), time.Now()
-	request.MemberId = admission.MemberId
+	contactTime := time.Now()
 	for interval := minPollInterval; clock.Sleep(learner.ctx, interval) && ctx.Err() == nil; interval = min(interval+time.Millisecond, maxPollInterval) {
-		request.CaughtUp = learner.server.AppliedIndex() >= admission.CommitIndex
-		if self := learner.server.Cluster().Member(learner.server.MemberID()); request.CaughtUp && self != nil && !self.IsLearner {
+		isCaughtUp := learner.server.AppliedIndex() >= admission.CommitIndex
+		if self := learner.server.Cluster().Member(learner.server.MemberID()); isCaughtUp && self != nil && !self.IsLearner {
 			return nil
 		}
 		m.setBlockers([]string{answer{coordinator: leader}.describeSlot("has not yet sent the database to the Raft port")})
-		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		_, err := promoteProcedure.Call(callCtx, m.pool.GetClient(leader.PeerAddress), request)
-		cancel()
+		err := m.requestPromotion(ctx, leader, admission.MemberId, isCaughtUp)
 		if err == nil {
 			contactTime = time.Now()
 			continue

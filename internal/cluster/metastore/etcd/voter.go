@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -70,7 +71,8 @@ func (m *Member) superviseVoter(ctx context.Context, voter *instance) error {
 			m.setBlockers(nil)
 		} else if time.Since(readyTime) > leaderlessTimeout {
 			answers := m.pollUntilLeader(ctx)
-			if answers.requiresStop(voter, time.Since(readyTime) > stalledGroupTimeout) || !m.hasEnoughVoters(voter) && answers.hasLostPromises(m.slot) {
+			if answers.requiresStop(voter, time.Since(readyTime) > stalledGroupTimeout) || m.isRemoved(ctx, voter, answers.findLeader()) ||
+				!m.hasEnoughVoters(voter) && answers.hasLostPromises(m.slot) {
 				break
 			}
 			m.setBlockers(answers.describeWait())
@@ -82,6 +84,13 @@ func (m *Member) superviseVoter(ctx context.Context, voter *instance) error {
 	}
 	m.config.Logger.Info("metastore member returns to the start gate")
 	return nil
+}
+
+// isRemoved asks leader, which may be nil, whether voter has lost its membership. After a
+// partition, Raft's own notice waits for the retransmissions of its connections.
+func (m *Member) isRemoved(ctx context.Context, voter *instance, leader *answer) bool {
+	return leader != nil && voter.isSameGroup(leader.report) &&
+		rpc.GetCode(m.requestPromotion(ctx, leader.coordinator, uint64(voter.server.MemberID()), false)) == rpc.CodeNotFound
 }
 
 func (m *Member) hasEnoughVoters(voter *instance) bool {
