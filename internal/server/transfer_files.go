@@ -137,7 +137,7 @@ type partImport struct {
 // collected once the incarnation is fenced.
 func (i *partImport) releaseFiles() {
 	for _, writer := range i.writers {
-		if writer != nil && i.owner.ctx.Err() == nil {
+		if i.owner.ctx.Err() == nil {
 			writer.Release()
 		}
 	}
@@ -166,7 +166,7 @@ func (i *partImport) importParts() (*pb.TransferReply, error) {
 		} else if err != nil {
 			return nil, translateError(err)
 		}
-		part.Manifest, i.writers = adopted.Manifest, append(i.writers, adopted.Writer)
+		part.Manifest, i.writers = adopted.Manifest, append(i.writers, adopted.Writers...)
 		if err := s.metastore.ImportPart(i.owner.ctx, i.owner.id, snapshot, part); err != nil {
 			return nil, translateError(err)
 		}

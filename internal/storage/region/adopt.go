@@ -23,8 +23,8 @@ const minDividedBytes = 1 << 20
 // Adoption is a manifest of this cluster for files that another one may have written.
 type Adoption struct {
 	Manifest *pb.Manifest
-	// Writer is nil, or holds a rewritten file until the caller releases it.
-	Writer storedfile.Writer
+	// Writers hold the rewritten file, if there is one, until the caller releases them.
+	Writers []storedfile.Writer
 	AdoptedCounts
 }
 
@@ -58,14 +58,15 @@ func (e *Engine) AdoptManifest(ctx context.Context, source *pb.Manifest, keys ro
 		return adopted, err
 	}
 	// Under other limits, the files would show cells that were already gone.
-	writer := fileWriter{engine: e, keys: keys, getExpiryTime: func(_ *sourceSet, timestamp int64) int64 { return timestamp }}
-	output, err := writer.rewriteFiles(ctx, source, source.ReplicaServerIds)
-	adopted.Manifest.Files, adopted.Manifest.SchemaChange = output.listReferences(), nil
-	if output != nil {
-		output.file.releaseReference()
-		adopted.Writer = output.writer
+	rewrite := e.newJob(ctx, keys, source, pb.FilePurpose_FILE_PURPOSE_BULK)
+	defer rewrite.releaseFiles()
+	files, err := rewrite.rewriteFiles(source)
+	if err != nil {
+		return Adoption{}, err
 	}
-	return adopted, err
+	adopted.Manifest.Files, adopted.Manifest.SchemaChange = files, nil
+	adopted.Writers, rewrite.writers = rewrite.writers, nil
+	return adopted, nil
 }
 
 // CountExpiredCells decodes every row in keys of source, and returns how many cells exist at
@@ -100,8 +101,7 @@ func (e *Engine) checkRows(ctx context.Context, source, adopted *pb.Manifest, co
 			return e.checkHalves(ctx, source, adopted, key, concurrency/2)
 		}
 	}
-	checker := &rowChecker{rowSink: e.newRowSink(ctx, source, true), schema: adopted.Schema}
-	defer checker.abortFile()
+	checker := &rowChecker{pacer: output{job: e.newJob(ctx, row.Range{}, source, pb.FilePurpose_FILE_PURPOSE_BULK)}, schema: adopted.Schema}
 	if getShortestTTL(adopted.Schema) > 0 {
 		checker.expiryTime = getFlushedExpiryTime(adopted)
 	}
@@ -122,9 +122,9 @@ func (e *Engine) checkHalves(ctx context.Context, source, adopted *pb.Manifest, 
 	return AdoptedCounts{left.RowCount + right.RowCount, left.ExpiredCellCount + right.ExpiredCellCount}, err
 }
 
-// rowChecker is a rowSink that is paced like one, but writes nothing.
+// rowChecker is a merge.Output that is paced like a rowSink, but writes nothing.
 type rowChecker struct {
-	*rowSink
+	pacer  output
 	schema *pb.Schema
 	counts AdoptedCounts
 	// expiryTime is zero if no family has a TTL.
@@ -133,6 +133,11 @@ type rowChecker struct {
 	cells      row.CellReader
 	newerCount int
 }
+
+func (c *rowChecker) SetRangeTombstones([]row.Range) {}
+
+// SkipRow implements merge.SkipObserver.
+func (c *rowChecker) SkipRow() { c.pacer.paceBytes(skippedRowBytes) }
 
 func (c *rowChecker) Add(delta *row.Delta) error {
 	if bytes.Compare(delta.Key, c.lastKey) <= 0 {
@@ -155,8 +160,7 @@ func (c *rowChecker) Add(delta *row.Delta) error {
 }
 
 func (c *rowChecker) checkCells(cells *row.Row) error {
-	c.paceBytes(len(cells.Key) + len(cells.Layout) + len(cells.Data))
-	if c.slicedBytes == 0 && c.memory.engine.config.Background.HasReads() {
+	if c.pacer.paceBytes(len(cells.Key)+len(cells.Layout)+len(cells.Data)) && c.pacer.job.engine.config.Background.HasReads() {
 		// A check never waits for I/O, and the kernel queues waking threads behind a busy
 		// one for milliseconds. time.Sleep would last a millisecond. See journal/backups.md.
 		_, _ = unix.Select(0, nil, nil, nil, &unix.Timeval{Usec: 1})

@@ -95,15 +95,13 @@ func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdat
 	defer r.mutex.Unlock()
 	switch set := r.sources.Load(); {
 	case committed.setsClock:
-		r.changeClock.AddCommittedFile(log, committed.changes.getReference(), clusterTime)
+		r.changeClock.AddCommittedFile(log, committed.changes, clusterTime)
 		if !hasChangeLog(r.manifest) {
 			log.StartTime = log.TimeMark
 		}
 	case committed.isFlush && set != nil:
 		log.TimeMark = max(log.TimeMark, set.frozen.lastChangeTime)
-		changelog.ReplaceFiles(log, nil, committed.changes.getReference())
-	case committed.changes != nil:
-		changelog.ReplaceFiles(log, committed.changes.inputs, committed.changes.reference)
+		changelog.ReplaceFiles(log, nil, committed.changes)
 	}
 	if !isExpiryHeld {
 		changelog.DiscardFiles(log, clusterTime-manifest.Schema.GetChangeLifetime().Microseconds())

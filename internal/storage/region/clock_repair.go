@@ -50,25 +50,21 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	if !isInFuture(readPoint, now.clusterTime) {
 		return nil
 	}
-	job, err := newCompactionJob(set, compaction.SelectAllFiles(set.manifest), readPoint, horizon)
-	if err != nil {
-		return err
-	}
+	rewrite := r.engine.newJob(ctx, r.keys, set.manifest, pb.FilePurpose_FILE_PURPOSE_COMPACTION)
+	defer rewrite.releaseFiles()
+	rewrite.isPaced = false
 	// A client that shared the wrong time may have been slightly ahead of the region.
-	job.isPaced, job.rewriter = false, &timestampRewriter{futureTime: readPoint + pb.MaxClockLead.Microseconds(), now: now}
-	output, err := r.newFileWriter().writeFile(ctx, job)
+	rewriter, expiryTime := &timestampRewriter{futureTime: readPoint + pb.MaxClockLead.Microseconds(), now: now}, r.getExpiryTime(set, readPoint)
+	files, err := rewrite.compactFiles(compaction.SelectAllFiles(set.manifest), horizon, &sortedFile{set: set, expiryTime: expiryTime, rewriter: rewriter})
 	if err != nil {
 		return err
 	}
-	defer output.releaseFile()
-	changesJob := changeJob{region: r, manifest: set.manifest, class: job.class, purpose: job.purpose}
-	changes, err := changesJob.copyRows(ctx, []row.Range{r.keys}, output.listReferences(), merge.Retention{Schema: set.schema, Now: min(now.clusterTime, r.getExpiryTime(job.set, job.timestamp))})
+	changes, err := rewrite.writeRowChanges([]row.Range{r.keys}, files, merge.Retention{Schema: set.schema, Now: min(now.clusterTime, expiryTime)})
 	if err != nil {
 		return err
 	}
-	defer changes.releaseFile()
-	err = r.commitChange(ctx, manifestUpdate{output: output, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
-		manifest.Files, manifest.SchemaChange, manifest.TimestampMark = output.listReferences(), nil, now.clusterTime
+	err = r.commitChange(ctx, manifestUpdate{job: rewrite, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
+		manifest.Files, manifest.SchemaChange, manifest.TimestampMark = files, nil, now.clusterTime
 	}})
 	if err == nil {
 		r.mutex.Lock()

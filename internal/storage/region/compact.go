@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
@@ -80,21 +79,20 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	if inputs.IsEmpty() {
 		return nil
 	}
-	job, err := newCompactionJob(set, inputs, readPoint, horizon)
-	if err != nil {
-		return err
+	rewrite := r.engine.newJob(ctx, r.keys, set.manifest, pb.FilePurpose_FILE_PURPOSE_COMPACTION)
+	defer rewrite.releaseFiles()
+	if !compaction.SelectMarkedFiles(set.manifest).IsEmpty() || set.manifest.SchemaChange != nil {
+		rewrite.class = background.ClassBulk // An operator is waiting.
 	}
-	job.progress = &compactionProgress{inputBytes: compaction.SumReferencedBytes(set.manifest.Files[inputs.Start:inputs.End]), startTime: time.Now()}
-	r.counters.runningCompaction.Store(job.progress)
+	r.counters.runningCompaction.Store(&compactionProgress{rewrite, compaction.SumReferencedBytes(set.manifest.Files[inputs.Start:inputs.End])})
 	defer r.counters.runningCompaction.Store(nil)
-	output, err := r.newFileWriter().writeFile(ctx, job)
+	files, err := rewrite.compactFiles(inputs, horizon, &sortedFile{set: set, expiryTime: r.getExpiryTime(set, readPoint)})
 	if err != nil {
 		return err
 	}
-	defer output.releaseFile()
 	hasHeldRows := set.manifest.HasHeldRows || hasStoredRows(ctx, set)
-	err = r.commitChange(ctx, manifestUpdate{output: output, update: func(manifest *pb.Manifest) {
-		manifest.Files = slices.Replace(manifest.Files, inputs.Start, inputs.End, output.listReferences()...)
+	err = r.commitChange(ctx, manifestUpdate{job: rewrite, update: func(manifest *pb.Manifest) {
+		manifest.Files = slices.Replace(manifest.Files, inputs.Start, inputs.End, files...)
 		manifest.TimestampMark = max(manifest.TimestampMark, readPoint)
 		manifest.HasHeldRows = manifest.HasHeldRows || hasHeldRows
 		clearFinishedSchemaChange(manifest)
@@ -106,30 +104,24 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 		r.counters.avoidableReadCost.Store(0)
 	}
 	r.engine.counters.compactionCount.Add(1)
-	r.engine.counters.compactedBytes.Add(compaction.SumReferencedBytes(output.listReferences()))
+	r.engine.counters.compactedBytes.Add(compaction.SumReferencedBytes(files))
 	return nil
 }
 
-// newCompactionJob reads the request ids of inputs that horizon does not cover.
-func newCompactionJob(set *sourceSet, inputs compaction.Interval, readPoint int64, horizon dedup.Horizon) (*fileJob, error) {
-	job := &fileJob{
-		set: set, inputs: set.listFileSources(inputs.Start, inputs.End), olderCount: inputs.Start, timestamp: readPoint, isPaced: true,
-		class: background.ClassCompaction, purpose: pb.FilePurpose_FILE_PURPOSE_COMPACTION,
-	}
-	for _, reference := range set.manifest.Files[inputs.Start:inputs.End] {
-		job.hasDeletions = job.hasDeletions || reference.HiddenBytes > 0
-		if timestamp := reference.DeletionTimestamp; timestamp != 0 {
-			job.deletionTimestamp = min(cmp.Or(job.deletionTimestamp, timestamp), timestamp)
+// compactFiles merges inputs, which are files of next.set. The result keeps their oldest deletion
+// timestamp, and their request ids that horizon does not cover.
+func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, next *sortedFile) ([]*pb.FileReference, error) {
+	next.olderCount = inputs.Start
+	for _, reference := range next.set.manifest.Files[inputs.Start:inputs.End] {
+		if reference.DeletionTimestamp != 0 || reference.HiddenBytes > 0 {
+			next.deletionTimestamp = min(cmp.Or(next.deletionTimestamp, deletedNow), cmp.Or(reference.DeletionTimestamp, deletedNow))
 		}
 	}
-	if !compaction.SelectMarkedFiles(set.manifest).IsEmpty() || set.manifest.SchemaChange != nil {
-		job.class = background.ClassBulk // An operator is waiting.
-	}
-	addRequest := horizon.SkipForgotten(dedup.SkipDuplicateEntries(job.requestIDs.AddEntry))
-	for _, input := range set.files[inputs.Start:inputs.End] {
+	addRequest := horizon.SkipForgotten(dedup.SkipDuplicateEntries(next.requestIDs.AddEntry))
+	for _, input := range next.set.files[inputs.Start:inputs.End] {
 		if err := input.readRequestIDs(horizon.Floor, addRequest); err != nil {
 			return nil, err
 		}
 	}
-	return job, nil
+	return j.mergeRows(next.set.listFileSources(inputs.Start, inputs.End), next)
 }

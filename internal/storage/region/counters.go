@@ -42,9 +42,8 @@ type regionCounters struct {
 }
 
 type compactionProgress struct {
-	inputBytes   uint64
-	startTime    time.Time
-	writtenBytes atomic.Uint64
+	*job
+	inputBytes uint64
 }
 
 // getReport returns nil for a nil receiver.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 
-	"github.com/kobalt-grid/regiondb/internal/base/background"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
@@ -72,23 +72,15 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 	if err := r.waitUntilDurable(ctx); err != nil {
 		return err
 	}
-	var snapshot memtable.Snapshot
-	snapshot.Reset(&frozen.table, frozen.lastTimestamp)
-	job := fileJob{
-		set: set, inputs: []merge.Source{&snapshot}, olderCount: len(set.files), timestamp: frozen.lastTimestamp, isPaced: isPaced,
-		class: background.ClassFlush, purpose: pb.FilePurpose_FILE_PURPOSE_FLUSH, deletionTimestamp: frozen.deletionTimestamp,
-	}
-	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.Floor, horizon.SkipForgotten(job.requestIDs.AddEntry)); err != nil {
-		return err
-	}
-	output, changes, err := r.writeFlushedFiles(ctx, &job)
-	defer output.releaseFile()
-	defer changes.releaseFile()
+	flush := r.engine.newJob(ctx, r.keys, set.manifest, pb.FilePurpose_FILE_PURPOSE_FLUSH)
+	defer flush.releaseFiles()
+	flush.isPaced = isPaced
+	files, changes, err := flush.writeFrozenBuffer(set, r.getExpiryTime(set, frozen.lastTimestamp), horizon)
 	if err != nil {
 		return err
 	}
-	err = r.commitChange(ctx, manifestUpdate{output: output, changes: changes, isFlush: true, update: func(manifest *pb.Manifest) {
-		manifest.Files = append(manifest.Files, output.listReferences()...)
+	err = r.commitChange(ctx, manifestUpdate{job: flush, changes: changes, isFlush: true, update: func(manifest *pb.Manifest) {
+		manifest.Files = append(manifest.Files, files...)
 		manifest.HasHeldRows = manifest.HasHeldRows || frozen.hasCells
 		manifest.FlushedSequence = frozen.lastSequence
 		manifest.TimestampMark = max(manifest.TimestampMark, frozen.lastTimestamp)
@@ -97,25 +89,30 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 			manifest.Logs = manifest.Logs[len(manifest.Logs)-1:]
 		}
 	}})
-	if err == nil && output != nil {
+	if err == nil && len(files) > 0 {
 		r.engine.counters.flushCount.Add(1)
-		r.engine.counters.flushedBytes.Add(output.file.reference.File.SizeBytes)
+		r.engine.counters.flushedBytes.Add(files[0].File.SizeBytes)
 	}
 	return err
 }
 
-// writeFlushedFiles writes both files at once, because writes may be paused. The caller
-// releases them also after an error.
-func (r *Region) writeFlushedFiles(ctx context.Context, job *fileJob) (output *outputFile, changes *changeOutput, err error) {
-	var changesErr error
-	var writes sync.WaitGroup
-	if buffer := job.set.frozen.changes; buffer.GetSize() > 0 {
-		writes.Go(func() {
-			changesJob := changeJob{region: r, manifest: job.set.manifest, isPaced: job.isPaced, class: job.class, purpose: job.purpose}
-			changes, changesErr = changesJob.copyEntries(ctx, changelog.Sources{Buffers: [2]changelog.Buffer{buffer}})
+// writeFrozenBuffer writes the sorted file and the change file at once, because writes may be paused.
+func (j *job) writeFrozenBuffer(set *sourceSet, expiryTime int64, horizon dedup.Horizon) (files []*pb.FileReference, changes *pb.FileReference, err error) {
+	frozen := set.frozen
+	next := &sortedFile{set: set, olderCount: len(set.files), expiryTime: expiryTime, deletionTimestamp: frozen.deletionTimestamp}
+	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.Floor, horizon.SkipForgotten(next.requestIDs.AddEntry)); err != nil {
+		return nil, nil, err
+	}
+	var changeWrite errgroup.Group
+	if frozen.changes.GetSize() > 0 {
+		changeWrite.Go(func() (err error) {
+			changes, err = j.copyChanges(set.schema, changelog.Sources{Buffers: [2]changelog.Buffer{frozen.changes}})
+			return err
 		})
 	}
-	output, err = r.newFileWriter().writeFile(ctx, job)
-	writes.Wait()
-	return output, changes, cmp.Or(err, changesErr)
+	var snapshot memtable.Snapshot
+	snapshot.Reset(&frozen.table, frozen.lastTimestamp)
+	files, err = j.mergeRows([]merge.Source{&snapshot}, next)
+	err = cmp.Or(err, changeWrite.Wait())
+	return files, changes, err
 }

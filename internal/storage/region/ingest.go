@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
-	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -34,7 +32,7 @@ type Ingestion struct {
 	UploadID uint64
 
 	region *Region
-	ctx    context.Context
+	job    *job
 	cancel context.CancelFunc
 	// schema and beginTime are the rules under which the rows are validated and encoded.
 	schema    *pb.Schema
@@ -42,11 +40,9 @@ type Ingestion struct {
 	sink      *rowSink
 	combiner  merge.Combiner
 	lastKey   []byte
-	// chargedBytes is the ingestion's part of memoryLedger.ingestions.
-	chargedBytes, rowCount int64
-	// scratchBytes is the part of chargedBytes that the largest mutation has left in buffers.
-	scratchBytes int64
-	hasDeletions bool
+	rowCount  int64
+	// deletionTimestamp is deletedNow once a mutation has deleted its row.
+	deletionTimestamp int64
 }
 
 // BeginIngestion starts a file whose cells without a timestamp get the current one, so
@@ -64,25 +60,27 @@ func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
 	if now.clusterTime == 0 {
 		return nil, fmt.Errorf("ingest into region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
 	}
-	begun := &Ingestion{UploadID: rand.Uint64(), region: r, schema: manifest.Schema, beginTime: now}
-	begun.ctx, begun.cancel = syncutil.LinkContexts(ctx, r.lifetime)
-	begun.sink = r.engine.newRowSink(begun.ctx, manifest, true)
-	if otherBytes := begun.chargeMemory(ingestionBufferBytes); otherBytes > r.engine.memory.getIngestionLimitBytes(ingestionBeginPercent) {
+	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
+	begun := &Ingestion{UploadID: rand.Uint64(), region: r, cancel: cancel, schema: manifest.Schema, beginTime: now}
+	begun.job = r.engine.newJob(ctx, r.keys, manifest, pb.FilePurpose_FILE_PURPOSE_BULK)
+	begun.sink = begun.job.newRowSink(manifest.Schema, &r.engine.memory.ingestions, ingestionBufferBytes)
+	begun.sink.chargeBuffers()
+	if begun.exceedsMemory(ingestionBeginPercent, 0) {
 		begun.Release()
-		return nil, fmt.Errorf("ingest into region %d: other ingestions hold %d bytes: %w", r.id, otherBytes, ErrOverloaded)
+		return nil, fmt.Errorf("ingest into region %d: other ingestions hold %d bytes: %w", r.id, r.engine.memory.ingestions.Load(), ErrOverloaded)
 	}
-	if err := r.reserveTimestamp(begun.ctx, now); err != nil {
+	if err := r.reserveTimestamp(ctx, now); err != nil {
 		begun.Release()
 		return nil, fmt.Errorf("ingest into region %d: %s: %w", r.id, err.Error(), ErrUnavailable)
 	}
 	return begun, nil
 }
 
-// chargeMemory returns what the server's ingestions hold, less the buffers of one.
-func (i *Ingestion) chargeMemory(byteCount int64) int64 {
-	i.chargedBytes += byteCount
-	i.region.engine.cache.Reserve(byteCount)
-	return i.region.engine.memory.ingestions.Add(byteCount) - ingestionBufferBytes
+// exceedsMemory reports whether the server's ingestions hold over limitPercent of their limit
+// plus exemptBytes. The buffers of one are always exempt, so that it can run on any server.
+func (i *Ingestion) exceedsMemory(limitPercent, exemptBytes int64) bool {
+	memory := &i.region.engine.memory
+	return memory.ingestions.Load() > memory.getIngestionLimitBytes(limitPercent)+ingestionBufferBytes+exemptBytes
 }
 
 // GetTimestamp returns the timestamp of the cells that have none of their own.
@@ -90,17 +88,16 @@ func (i *Ingestion) GetTimestamp() int64 { return i.beginTime.cellTimestamp }
 
 // ShouldCommit reports whether more rows risk an abort for lack of memory.
 func (i *Ingestion) ShouldCommit() bool {
-	engine := i.region.engine
-	return engine.memory.ingestions.Load()-ingestionBufferBytes > engine.memory.getIngestionLimitBytes(ingestionCommitPercent)
+	return i.exceedsMemory(ingestionCommitPercent, 0)
 }
 
 // Done is closed when the ingestion can no longer commit.
-func (i *Ingestion) Done() <-chan struct{} { return i.ctx.Done() }
+func (i *Ingestion) Done() <-chan struct{} { return i.job.ctx.Done() }
 
 // Release frees the ingestion's memory, and its file unless that is committed.
 func (i *Ingestion) Release() {
-	i.sink.abortFile()
-	i.chargeMemory(-i.chargedBytes)
+	i.sink.memory.releaseAll()
+	i.job.releaseFiles()
 	i.cancel()
 }
 
@@ -129,23 +126,23 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	entry := dedup.NewEntry(id, result)
 	// The bounds of the file's reference clip its range tombstones to the region.
 	i.sink.SetRangeTombstones(merge.UniteRanges(deletedRanges))
-	output, err := i.finishFile(entry)
+	files, err := i.finishFile(entry)
 	if err != nil {
 		return nil, err
 	}
-	defer output.releaseFile()
-	changes, err := i.writeChanges(deletedRanges, slices.Concat(output.listReferences(), linked.references))
+	files = append(files, linked.references...)
+	// The commit fails under any other schema than the ingestion's.
+	changes, err := i.job.writeRowChanges(deletedRanges, files, i.getRetention())
 	if err != nil {
 		return nil, err
 	}
-	defer changes.releaseFile()
-	if err := r.acquirePauseLock(i.ctx); err != nil {
+	if err := r.acquirePauseLock(i.job.ctx); err != nil {
 		return nil, err
 	}
 	defer r.resumeWrites()
 	// Reads take every memtable for newer than every file. A compaction may go on, as it
 	// replaces only older files.
-	if err := r.pauseAndFlush(i.ctx, false); err != nil {
+	if err := r.pauseAndFlush(i.job.ctx, false); err != nil {
 		return nil, err
 	}
 	if original, err := r.findIngestionResult(id); !errors.Is(err, ErrIngestionAborted) {
@@ -156,8 +153,8 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 		return nil, err
 	}
 	now = now.advanceTo(row.RoundUp(linked.timestampMark, now.granularity))
-	err = r.commitChange(i.ctx, manifestUpdate{output: output, changes: changes, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
-		manifest.Files = slices.Concat(manifest.Files, output.listReferences(), linked.references)
+	err = r.commitChange(i.job.ctx, manifestUpdate{job: i.job, changes: changes, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
+		manifest.Files = append(manifest.Files, files...)
 		manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit
 		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: i.GetTimestamp()})
 	}})
@@ -172,22 +169,19 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	return result, nil
 }
 
-func (i *Ingestion) finishFile(entry dedup.Entry) (*outputFile, error) {
+func (i *Ingestion) finishFile(entry dedup.Entry) ([]*pb.FileReference, error) {
 	set, readPoint := i.region.acquireSources()
 	if set == nil {
 		return nil, ErrClosed
 	}
 	defer set.releaseReference()
-	job := fileJob{set: set, olderCount: len(set.files), timestamp: readPoint, hasDeletions: i.hasDeletions}
-	job.requestIDs.AddEntry(entry)
-	return i.region.newFileWriter().finishFile(i.ctx, &job, i.sink)
+	next := &sortedFile{set: set, olderCount: len(set.files), expiryTime: i.region.getExpiryTime(set, readPoint), deletionTimestamp: i.deletionTimestamp}
+	next.requestIDs.AddEntry(entry)
+	return i.sink.finishFile(next)
 }
 
-// writeChanges follows the ingestion's schema, as the commit fails under any other.
-func (i *Ingestion) writeChanges(deletedRanges []row.Range, files []*pb.FileReference) (*changeOutput, error) {
-	manifest := &pb.Manifest{Schema: i.schema, ReplicaServerIds: i.region.GetManifest().ReplicaServerIds}
-	job := changeJob{region: i.region, manifest: manifest, isPaced: true, class: background.ClassBulk, purpose: pb.FilePurpose_FILE_PURPOSE_BULK}
-	return job.copyRows(i.ctx, deletedRanges, files, merge.Retention{Schema: i.schema, Now: i.beginTime.getExpiryTime()})
+func (i *Ingestion) getRetention() merge.Retention {
+	return merge.Retention{Schema: i.schema, Now: i.beginTime.getExpiryTime()}
 }
 
 // getCommitTime fails if the rules under which the file was written no longer hold.

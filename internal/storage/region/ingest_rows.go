@@ -5,12 +5,11 @@ import (
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
 
-// chargedRowCount is the number of rows for which memory is charged at once.
-const chargedRowCount = 1 << 12
+// checkedRowCount is the number of rows between two checks of the ingestions' memory.
+const checkedRowCount = 1 << 12
 
 // MutationReader yields the mutations of an ingestion in key order. Mutations with
 // equal keys are the parts of one wide row: each after the first only sets cells,
@@ -47,11 +46,9 @@ func (i *Ingestion) AddRows(source MutationReader) error {
 // addRow consumes the mutations of i.lastKey.
 func (i *Ingestion) addRow(source MutationReader) error {
 	i.rowCount++
-	if i.rowCount%chargedRowCount == 0 {
-		heldBytes := i.chargeMemory(ingestionBufferBytes + i.scratchBytes + i.sink.GetIndexMemoryBytes() - i.chargedBytes)
-		if heldBytes > i.region.engine.memory.getIngestionLimitBytes(ingestionAbortPercent)+ingestionBufferBytes+i.scratchBytes {
-			return fmt.Errorf("ingestions hold %d bytes: %w", heldBytes, ErrIngestionAborted)
-		}
+	// Another attempt would need the same buffers, so they cause no abort.
+	if i.rowCount%checkedRowCount == 0 && i.exceedsMemory(ingestionAbortPercent, i.sink.bufferBytes) {
+		return fmt.Errorf("ingestions hold %d bytes: %w", i.region.engine.memory.ingestions.Load(), ErrIngestionAborted)
 	}
 	delta, err := i.readDelta(source)
 	if err != nil {
@@ -88,13 +85,15 @@ func (i *Ingestion) readDelta(source MutationReader) (*row.Delta, error) {
 	if err := checkTimestamps(i.schema, mutation, i.beginTime, true); err != nil {
 		return nil, err
 	}
-	retention := merge.Retention{Schema: i.schema, Now: i.beginTime.getExpiryTime()}
-	delta := i.combiner.BuildDelta(i.lastKey, mutation.Operations, i.beginTime.cellTimestamp, retention)
-	if scratchBytes := int64(row.OperationBytes*len(mutation.Operations) + 2*delta.GetSize()); scratchBytes > i.scratchBytes {
-		i.chargeMemory(scratchBytes - i.scratchBytes)
-		i.scratchBytes = scratchBytes
+	delta := i.combiner.BuildDelta(i.lastKey, mutation.Operations, i.beginTime.cellTimestamp, i.getRetention())
+	// The buffers keep the size of the largest mutation.
+	if bufferBytes := int64(ingestionBufferBytes + row.OperationBytes*len(mutation.Operations) + 2*delta.GetSize()); bufferBytes > i.sink.bufferBytes {
+		i.sink.bufferBytes = bufferBytes
+		i.sink.chargeBuffers()
 	}
-	i.hasDeletions = i.hasDeletions || delta.Flags&row.Complete != 0
+	if delta.Flags&row.Complete != 0 {
+		i.deletionTimestamp = deletedNow
+	}
 	return delta, nil
 }
 

@@ -3,6 +3,7 @@ package region
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 )
 
 const (
@@ -16,19 +17,21 @@ const (
 
 // jobMemory is what one flush, compaction or ingestion has taken from the block cache.
 type jobMemory struct {
-	engine                  *Engine
-	bufferBytes, largeBytes int64
+	engine *Engine
+	// bufferBytes is charged to bufferAccount, and cellBytes to the account of jobs.
+	bufferAccount          *atomic.Int64
+	bufferBytes, cellBytes int64
 }
 
-func (m *jobMemory) addBytes(byteCount int64) {
-	m.engine.memory.jobs.Add(byteCount)
+func (m *jobMemory) addBytes(account *atomic.Int64, byteCount int64) {
+	account.Add(byteCount)
 	m.engine.cache.Reserve(byteCount)
 }
 
 // setBufferBytes charges the memory that lasts until the file is finished.
 func (m *jobMemory) setBufferBytes(byteCount int64) {
 	if byteCount != m.bufferBytes {
-		m.addBytes(byteCount - m.bufferBytes)
+		m.addBytes(m.bufferAccount, byteCount-m.bufferBytes)
 		m.bufferBytes = byteCount
 	}
 }
@@ -44,17 +47,22 @@ func (m *jobMemory) reserveCells(ctx context.Context, cellBytes int) error {
 	if err := m.engine.largeCellsMemory.Acquire(ctx, min(byteCount, m.engine.memory.getShareBytes(largeCellsPercent))); err != nil {
 		return err
 	}
-	m.largeBytes = byteCount
-	m.addBytes(byteCount)
+	m.cellBytes = byteCount
+	m.addBytes(&m.engine.memory.jobs, byteCount)
 	return nil
 }
 
 func (m *jobMemory) releaseCells() {
-	if m.largeBytes > 0 {
-		m.addBytes(-m.largeBytes)
-		m.engine.largeCellsMemory.Release(min(m.largeBytes, m.engine.memory.getShareBytes(largeCellsPercent)))
-		m.largeBytes = 0
+	if m.cellBytes > 0 {
+		m.addBytes(&m.engine.memory.jobs, -m.cellBytes)
+		m.engine.largeCellsMemory.Release(min(m.cellBytes, m.engine.memory.getShareBytes(largeCellsPercent)))
+		m.cellBytes = 0
 	}
+}
+
+func (m *jobMemory) releaseAll() {
+	m.releaseCells()
+	m.setBufferBytes(0)
 }
 
 // retireBuffer releases a buffer that the region no longer lists. Its memory stays charged

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +15,10 @@ import (
 // manifestUpdate is one replacement of the manifest and of the sources with it.
 type manifestUpdate struct {
 	update func(*pb.Manifest)
-	// output is the file that update adds, if any.
-	output *outputFile
-	// changes is the change file that the commit adds, if any.
-	changes *changeOutput
+	// job has written the files that the commit adds. It is nil if there are none.
+	job *job
+	// changes is nil, or the change file of a commit with isFlush or setsClock.
+	changes *pb.FileReference
 	// isFlush removes the frozen buffer.
 	isFlush bool
 	// setsClock gives the region the clocks of the manifest. No record may be pending.
@@ -51,22 +52,18 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	manifest.RequestFloor, manifest.ForgottenRequests, manifest.ExpiryLimit = horizon.Floor, horizon.Forgotten, expiryLimit
 	committed.update(manifest)
 	r.updateChangeLog(manifest, &committed)
-	if committed.commit == nil {
-		committed.commit = r.commit
+	written, commit := cmp.Or(committed.job, &job{}), committed.commit
+	if commit == nil {
+		commit = r.commit
 	}
-	err = committed.commit(r.lifetime, manifest)
+	err = commit(r.lifetime, manifest)
 	if errors.Is(err, ErrIngestionAborted) {
 		return err
 	}
 
 	r.mutex.Lock()
 	if err != nil {
-		if committed.output != nil {
-			committed.output.mayBeCommittedLater = r.lifetime.Err() != nil
-		}
-		if committed.changes != nil {
-			committed.changes.mayBeCommittedLater = r.lifetime.Err() != nil
-		}
+		written.mayBeCommittedLater = r.lifetime.Err() != nil
 		r.failAndUnlock(err)
 		return fmt.Errorf("commit the manifest of region %d: %w: %w", r.id, ErrClosed, err)
 	}
@@ -84,11 +81,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 		r.engine.retireBuffer(frozen)
 		frozen = nil
 	}
-	if committed.output != nil {
-		r.replaceSources(manifest, set.active, frozen, committed.output.file)
-	} else {
-		r.replaceSources(manifest, set.active, frozen)
-	}
+	r.replaceSources(manifest, set.active, frozen, written.openFiles...)
 	if committed.setsClock {
 		r.timestamp, r.expiryLimit = manifest.TimestampMark, manifest.ExpiryLimit
 		r.minCellTimestamp, set.active.lastTimestamp = min(r.minCellTimestamp, row.RoundUp(r.timestamp, r.granularity)), r.timestamp

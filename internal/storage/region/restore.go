@@ -56,22 +56,16 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 		reference.NewestRequestTime = 0
 	}
 	linked := linkedFiles{references: source.Files, timestampMark: source.TimestampMark, commit: commit}
-	var rewritten *outputFile
 	hasTooManyFiles := len(source.Files) > 1 && len(r.GetManifest().Files)+len(source.Files) > maxRestoredFileCount
 	// Only the oldest files of a manifest can be read under other limits, or at a later TTL clock.
 	hasOtherLimits := source.SchemaChange != nil || !isExtension(source.Schema, ingestion.schema)
 	hasLaterExpiry := source.Schema.HasTTL() && getFlushedExpiryTime(source) > ingestion.beginTime.getExpiryTime()
 	if hasOtherLimits || hasLaterExpiry || hasTooManyFiles {
-		rewritten, err = r.newFileWriter().rewriteFiles(ingestion.ctx, source, r.GetManifest().ReplicaServerIds)
+		rewritten, err := ingestion.job.rewriteFiles(source)
 		if err != nil {
 			return nil, err
 		}
-		defer rewritten.releaseFile()
-		linked.references = clipManifest(&pb.Manifest{Files: rewritten.listReferences()}, keys).Files
+		linked.references = clipManifest(&pb.Manifest{Files: rewritten}, keys).Files
 	}
-	result, err := ingestion.commitFiles(id, encodeRangeEnd(keys), []row.Range{keys}, linked)
-	if rewritten != nil {
-		rewritten.mayBeCommittedLater = errors.Is(err, ErrOutcomeUnknown)
-	}
-	return result, err
+	return ingestion.commitFiles(id, encodeRangeEnd(keys), []row.Range{keys}, linked)
 }

@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // A restore that lists the files of the region's latest snapshot doubles their number.
@@ -23,5 +25,29 @@ func TestRepeatedRestoresDoNotMultiplyFiles(t *testing.T) {
 			require.Len(h.t, listKeys(t, h.region), 10)
 		}
 		require.Less(h.t, h.getFileCount(), 100)
+	})
+}
+
+func TestRestoreUnderHeldExpiryReturnsNoExpiredCell(t *testing.T) {
+	runWithRegion(t, region.Config{}, &pb.Family{MaxVersions: 1, TtlMicroseconds: 60 * second}, func(h *harness) {
+		source := h.region
+		h.applyOperations("expired", setCell("q", "v"))
+		h.flushRegion()
+		h.setRegion(h.CreateRegion(row.Range{}, source.GetManifest().Schema))
+		h.applyOperations("unaffected", setCell("q", "v"))
+		target := h.region
+
+		h.clock.SetMicroseconds(startTime + 90*second)
+		h.region = source
+		h.applyOperations("restored", setCell("q", "v"))
+		h.flushRegion()
+		require.Equal(h.t, []string{"restored"}, listKeys(h.t, source))
+
+		h.clusterClock.IsExpiryHeld.Store(true)
+		h.region = target
+		h.applyOperations("unaffected", setCell("q", "v")) // The TTL clock of target stays at startTime.
+		_, err := target.RestoreRange(h.t.Context(), newRequestID(startTime+90*second, 1), row.Range{End: []byte("s")}, source.GetManifest(), nil)
+		require.NoError(h.t, err)
+		require.Equal(h.t, []string{"restored", "unaffected"}, listKeys(h.t, target))
 	})
 }

@@ -1,61 +1,86 @@
 package region
 
 import (
-	"context"
-	"time"
+	"cmp"
+	"math"
+	"sync/atomic"
 
-	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
 
 const (
 	// skippedRowBytes is the size of a written row that costs as much as a dropped one.
 	skippedRowBytes = 64
-	// A job acquires its budget in slices of sliceBytes of rows, about 0.1 ms each.
-	sliceBytes = 32 << 10
-	// maxFlushDelay bounds the pacing of a flush, for which memory, a move or a snapshot may be waiting.
-	maxFlushDelay = 2 * time.Second
+	// deletedNow is the deletion timestamp of a deletion that counts from the creation of its file.
+	deletedNow = math.MaxInt64
 )
 
-// rowSink is a merge.Output that observes and paces what goes into a file.
+// sortedFile describes a new sorted file, apart from its rows.
+type sortedFile struct {
+	// The first olderCount files of set are older than the new one.
+	set        *sourceSet
+	olderCount int
+	// expiryTime is the TTL clock of a durable record.
+	expiryTime int64
+	requestIDs dedup.Block
+	// deletionTimestamp is that of the oldest deletion that may hide cells of older files, or zero.
+	deletionTimestamp int64
+	// rewriter is set only by RepairClock.
+	rewriter *timestampRewriter
+}
+
+// mergeRows writes the merge of sources as one file. It returns no reference if there is
+// nothing to store.
+func (j *job) mergeRows(sources []merge.Source, next *sortedFile) ([]*pb.FileReference, error) {
+	sink := j.newRowSink(next.set.schema, &j.engine.memory.jobs, jobBufferBytes)
+	defer sink.memory.releaseAll()
+	sink.rewriter = next.rewriter
+	retention := merge.Retention{Schema: next.set.schema, Now: next.expiryTime}
+	if err := merge.Compact(j.ctx, sources, next.set.listFileSources(0, next.olderCount), retention, sink); err != nil {
+		return nil, err
+	}
+	if sink.isEmpty() && len(next.requestIDs.Data) == 0 {
+		return nil, nil
+	}
+	return sink.finishFile(next)
+}
+
+// rewriteFiles merges all files of source, which need not be the manifest of an open region.
+func (j *job) rewriteFiles(source *pb.Manifest) ([]*pb.FileReference, error) {
+	set := j.engine.newSourceSet(source, nil, nil, nil)
+	defer set.releaseReference()
+	return j.mergeRows(set.fileSources, &sortedFile{set: set, expiryTime: getFlushedExpiryTime(source)})
+}
+
+// rowSink is a merge.Output that observes, paces and charges what goes into a sorted file.
 type rowSink struct {
 	*sstable.Writer
-	destination *lazyFile
-	rewriter    *timestampRewriter
-	expiries    *expiryTracker
-	memory      jobMemory
-	// chargesBuffers is false for an ingestion, which charges its own.
-	chargesBuffers  bool
-	isPaced         bool
-	class           background.Class
-	startTime       time.Time
-	slicedBytes     int
+	output   output
+	rewriter *timestampRewriter
+	expiries *expiryTracker
+	memory   jobMemory
+	// bufferBytes is the memory of the sink's buffers, without its index and filters.
+	bufferBytes     int64
 	hasRows         bool
 	rangeTombstones []row.Range
 }
 
-func (e *Engine) newRowSink(ctx context.Context, manifest *pb.Manifest, isPaced bool) *rowSink {
-	destination := &lazyFile{ctx: ctx, files: e.config.Files, replicaServerIDs: manifest.ReplicaServerIds, purpose: pb.FilePurpose_FILE_PURPOSE_BULK}
+// newRowSink returns a sink that charges its buffers to account until memory.releaseAll.
+func (j *job) newRowSink(schema *pb.Schema, account *atomic.Int64, bufferBytes int64) *rowSink {
 	sink := &rowSink{
-		Writer: sstable.NewWriter(destination, e.config.BlockBytes), destination: destination,
-		isPaced: isPaced, class: background.ClassBulk, startTime: time.Now(),
-		expiries: newExpiryTracker(manifest.Schema), memory: jobMemory{engine: e},
+		output: output{job: j}, expiries: newExpiryTracker(schema),
+		memory: jobMemory{engine: j.engine, bufferAccount: account}, bufferBytes: bufferBytes,
 	}
+	sink.Writer = sstable.NewWriter(&sink.output, j.engine.config.BlockBytes)
 	sink.OnFilterProgress = sink.paceBytes
 	return sink
 }
 
-// abortFile releases the memory of the sink. It lets the file be collected, unless finishFile
-// has passed it to an outputFile.
-func (s *rowSink) abortFile() {
-	s.memory.releaseCells()
-	s.memory.setBufferBytes(0)
-	if s.destination.writer != nil {
-		s.destination.writer.Release()
-	}
-}
+func (s *rowSink) isEmpty() bool { return !s.hasRows && len(s.rangeTombstones) == 0 }
 
 func (s *rowSink) Add(delta *row.Delta) error {
 	if s.rewriter != nil {
@@ -84,25 +109,49 @@ func (s *rowSink) admitCells(cells *row.Row, hasOneTimestamp bool) error {
 	byteCount := len(cells.Key) + len(cells.Layout) + len(cells.Data)
 	s.expiries.addCells(cells, hasOneTimestamp)
 	s.paceBytes(byteCount)
-	return s.memory.reserveCells(s.destination.ctx, byteCount)
+	return s.memory.reserveCells(s.output.job.ctx, byteCount)
 }
 
 func (s *rowSink) paceBytes(byteCount int) {
-	s.slicedBytes += byteCount
-	if s.slicedBytes < sliceBytes {
-		return
+	if s.output.paceBytes(byteCount) {
+		s.chargeBuffers()
 	}
-	byteCount, s.slicedBytes = s.slicedBytes, 0
-	if s.chargesBuffers {
-		s.memory.setBufferBytes(jobBufferBytes + s.GetIndexMemoryBytes())
+}
+
+func (s *rowSink) chargeBuffers() { s.memory.setBufferBytes(s.bufferBytes + s.GetIndexMemoryBytes()) }
+
+// finishFile syncs the file, loads its index and filter, and returns its one reference.
+func (s *rowSink) finishFile(next *sortedFile) ([]*pb.FileReference, error) {
+	j := s.output.job
+	s.SetSideBlock(next.requestIDs.Data)
+	properties, err := s.Finish()
+	if err != nil {
+		return nil, err
 	}
-	engine, class := s.memory.engine, s.class
-	if class == background.ClassCompaction && engine.isCompactionUrgent.Load() {
-		class = background.ClassBulk
+	stored, err := s.output.writer.Finish(j.ctx)
+	if err != nil {
+		return nil, err
 	}
-	if s.isPaced && engine.config.Background.HasReads() && (class != background.ClassFlush || time.Since(s.startTime) < maxFlushDelay) {
-		_ = engine.config.Background.AcquireBytes(s.destination.ctx, class, byteCount) // The job checks its context.
+	tombstoneCount := properties.TombstoneCount
+	if next.deletionTimestamp != 0 {
+		// A row that was deleted and written again has no tombstone.
+		tombstoneCount = max(tombstoneCount, min(properties.RowCount, 1))
 	}
+	reference := &pb.FileReference{
+		File: stored, StartKey: j.keys.Start, EndKey: j.keys.End, NewestRequestTime: next.requestIDs.NewestTime,
+		ReferencedBytes: stored.SizeBytes,
+		HiddenBytes:     estimateHiddenBytes(next.set.files[:next.olderCount], tombstoneCount, s.rangeTombstones),
+		ExpiryTimestamp: s.expiries.selectRewriteTime(next.expiryTime),
+		RequestBytes:    s.GetSideBlockBytes(),
+		HasOnlyRequests: s.isEmpty(),
+	}
+	if next.olderCount > 0 && (tombstoneCount > 0 || len(s.rangeTombstones) > 0) {
+		clusterTime, _ := j.engine.config.Clock.ReadTime()
+		reference.DeletionTimestamp = min(cmp.Or(next.deletionTimestamp, deletedNow), clusterTime)
+	}
+	opened := j.engine.openFile(reference)
+	j.openFiles = append(j.openFiles, opened)
+	return []*pb.FileReference{reference}, opened.reader.Warm(j.ctx)
 }
 
 // pacedFragments paces a job within one wide row.

@@ -32,11 +32,13 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	if err := r.compactSelectedFiles(ctx, compaction.SelectPrecedingFiles); err != nil {
 		return err
 	}
-	changes, err := changeJob{region: r, manifest: r.GetManifest()}.writeFamilies(ctx, schema)
+	// The change file has one small entry, so a full disk accepts it as it does a flush.
+	write := r.engine.newJob(ctx, r.keys, r.GetManifest(), pb.FilePurpose_FILE_PURPOSE_FLUSH)
+	defer write.releaseFiles()
+	changes, err := write.writeFamilyChange(r.GetManifest().Schema, schema)
 	if err != nil {
 		return err
 	}
-	defer changes.releaseFile()
 	if err := r.pauseWrites(ctx); err != nil {
 		return err
 	}
@@ -46,7 +48,7 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	if now.clusterTime == 0 && schema.ChangeRetentionMicroseconds > 0 {
 		return fmt.Errorf("change the schema of region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
 	}
-	return r.commitChange(ctx, manifestUpdate{changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
+	return r.commitChange(ctx, manifestUpdate{job: write, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
 		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.clusterTime), now.expiryLimit
 		if len(manifest.Files) > 0 && !isExtension(manifest.Schema, schema) {
 			manifest.SchemaChange = &pb.SchemaChange{PreviousSchema: manifest.Schema, Timestamp: getFlushedExpiryTime(manifest)}

@@ -5,12 +5,12 @@ func init() { mutants = append(mutants, ingestionMutants...) }
 var ingestionMutants = []mutant{
 	{
 		"ingestion: the memtable is flushed before the file is committed",
-		"storage/region/ingest.go", "r.pauseAndFlush(i.ctx, false)", "i.ctx.Err()",
+		"storage/region/ingest.go", "r.pauseAndFlush(i.job.ctx, false)", "i.job.ctx.Err()",
 		"server", "LateCommitOfIngestion",
 	},
 	{
 		"ingestion: the simulation sees a file behind an older memtable",
-		"storage/region/ingest.go", "r.pauseAndFlush(i.ctx, false)", "r.waitUntilDurable(i.ctx)",
+		"storage/region/ingest.go", "r.pauseAndFlush(i.job.ctx, false)", "r.waitUntilDurable(i.job.ctx)",
 		"testing/simulation", "Seed",
 	},
 	{
@@ -25,7 +25,7 @@ var ingestionMutants = []mutant{
 	},
 	{
 		"ingestion: the file holds its request id",
-		"storage/region/ingest.go", "job.requestIDs.AddEntry(entry)", "",
+		"storage/region/ingest.go", "next.requestIDs.AddEntry(entry)", "",
 		"server", "LateCommitOfIngestion",
 	},
 	{
@@ -82,5 +82,10 @@ var ingestionMutants = []mutant{
 		"ingestion: a repeated run omits its committed rows",
 		"../client/ingest.go", "bytes.Compare(lastKey, startKey) < 0", "false",
 		"server", "RepeatedUploadOmitsCommittedRows",
+	},
+	{
+		"restore: a rewrite uses the TTL clock of its source",
+		"storage/region/row_sink.go", "expiryTime: getFlushedExpiryTime(source)", "expiryTime: 1",
+		"storage/region", "RestoreUnderHeldExpiry",
 	},
 }
