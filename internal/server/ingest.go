@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -23,36 +21,11 @@ const uploadIdleTimeout = 30 * time.Second
 type ingestService struct {
 	server   *Server
 	lifetime context.Context
-	// uploads maps an uploadKey to its *upload.
-	uploads sync.Map
+	// The scope of an upload is its *ownedRegion, so that it ends with that ownership.
+	uploads sessionTable[clientrpc.IngestRequest]
 }
 
-// uploadKey has the region, so that an upload ends with that ownership.
-type uploadKey struct {
-	region *ownedRegion
-	id     uint64
-}
-
-type uploadStep struct {
-	clientrpc.IngestRequest
-	responder rpc.Responder
-	buffer    *stepBuffer
-}
-
-// stepBuffer holds the payload of a step of the usual size. Reuse saves garbage
-// collections, which reads would wait for.
-type stepBuffer [admission.MaxSmallBytes]byte
-
-var stepBufferPool = sync.Pool{New: func() any { return new(stepBuffer) }}
-
-// acquireStepBuffer returns nil for a small payload, which is not charged for a large buffer.
-func acquireStepBuffer(payloadBytes int) (*stepBuffer, []byte) {
-	if payloadBytes <= len(stepBuffer{})*3/4 || payloadBytes > len(stepBuffer{}) {
-		return nil, nil
-	}
-	pooled := stepBufferPool.Get().(*stepBuffer)
-	return pooled, pooled[:]
-}
+type uploadStep = step[clientrpc.IngestRequest]
 
 // serveIngestion registers the methods that move whole files. Its cleanup must run before
 // that of port, which waits for the uploads.
@@ -60,51 +33,35 @@ func (s *Server) serveIngestion(port *rpc.Server) {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	s.addCleanup(endLifetime)
 	service := &ingestService{server: s, lifetime: lifetime}
-	port.Handle(rpc.MethodIngest, s.limitRate(service.handleStep))
+	port.Handle(rpc.MethodIngest, s.limitRate(func(call *rpc.Call) { enqueueStep(s, call, service.serveStep) }))
 	s.serveTransfers(port)
 }
 
-func (s *ingestService) handleStep(call *rpc.Call) {
-	pooled, buffer := acquireStepBuffer(len(call.Payload))
-	s.server.enqueueCallInto(buffer, call, func(from caller, payload []byte, responder rpc.Responder) {
-		from.account.Charge(1 + len(payload)/usage.OperationBytes)
-		s.serveStep(from, payload, &uploadStep{responder: responder, buffer: pooled})
-	})
-}
-
-func (s *ingestService) serveStep(from caller, payload []byte, step *uploadStep) {
-	if err := step.Decode(payload); err != nil {
-		step.responder.ReplyError(err)
+func (s *ingestService) serveStep(from caller, payload []byte, next *uploadStep) {
+	from.account.Charge(1 + len(payload)/usage.OperationBytes)
+	request := &next.request
+	if err := request.Decode(payload); err != nil {
+		next.responder.ReplyError(err)
 		return
 	}
-	owned, err := s.server.admitWrite(&from, &step.Target, 0)
-	if err != nil {
-		step.responder.ReplyError(err)
-		return
-	}
-	if step.Step == clientrpc.IngestBegin {
-		s.runUpload(owned, step)
-		return
-	}
-	if found, exists := s.uploads.Load(uploadKey{owned, step.UploadID}); exists {
-		select {
-		case found.(*upload).steps <- step:
-			return
-		case <-found.(*upload).ended:
-		}
-	}
+	owned, err := s.server.admitWrite(&from, &request.Target, 0)
+	switch {
+	case err != nil:
+		next.responder.ReplyError(err)
+	case request.Step == clientrpc.IngestBegin:
+		s.runUpload(owned, next)
+	case s.uploads.deliverStep(sessionKey{owned, request.UploadID}, next):
 	// The upload has ended, here or with an earlier owner, so its outcome is final.
-	switch step.Step {
-	case clientrpc.IngestCommit:
-		step.sendFinalReply(owned, owned.FindIngestion(step.ID), 0)
-	case clientrpc.IngestAbort:
-		isCommitted, horizon, err := owned.FindReceipt(step.UploadID)
+	case request.Step == clientrpc.IngestCommit:
+		sendFinalReply(next, owned, owned.FindIngestion(request.ID), 0)
+	case request.Step == clientrpc.IngestAbort:
+		isCommitted, horizon, err := owned.FindReceipt(request.UploadID)
 		if err == nil && !isCommitted {
 			err = region.ErrIngestionAborted
 		}
-		step.sendFinalReply(owned, err, horizon)
+		sendFinalReply(next, owned, err, horizon)
 	default:
-		step.sendFinalReply(owned, region.ErrIngestionAborted, 0)
+		sendFinalReply(next, owned, region.ErrIngestionAborted, 0)
 	}
 }
 
@@ -116,12 +73,12 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 		return
 	}
 	defer s.server.beginBurst()() // Paced uploads wake at one timer tick, and would occupy both calm processors.
-	key := uploadKey{owned, ingestion.UploadID}
-	started := &upload{ingestion: ingestion, steps: make(chan *uploadStep), ended: make(chan struct{})}
-	s.uploads.Store(key, started)
-	begin.sendReply(clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: key.id, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey})
+	started := &upload{ingestion: ingestion}
+	closeSession := s.uploads.openSession(sessionKey{owned, ingestion.UploadID}, &started.session)
+	reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: ingestion.UploadID, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey}
+	begin.responder.Reply(reply.Append(nil))
 	err = ingestion.AddRows(started)
-	if err == nil && len(started.current.DeletedRanges) > 0 {
+	if err == nil && len(started.current.request.DeletedRanges) > 0 {
 		// A run commits one region at a time, so no commit shows whether it covers every row.
 		table := s.server.GetCatalog().GetTable(owned.route.TableId)
 		if refusal := protection.CheckOperation(table, "an ingestion that deletes key ranges"); refusal != nil {
@@ -129,42 +86,35 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep) {
 		}
 	}
 	if err == nil {
-		err = ingestion.Commit(started.current.ID, started.current.DeletedRanges)
+		err = ingestion.Commit(started.current.request.ID, started.current.request.DeletedRanges)
 	}
 	ingestion.Release()
-	s.uploads.Delete(key)
-	close(started.ended)
+	closeSession()
 	if started.current != nil {
-		started.current.sendFinalReply(owned, err, 0)
+		sendFinalReply(started.current, owned, err, 0)
 	}
 }
 
-func (s *uploadStep) sendReply(reply clientrpc.IngestReply) { s.responder.Reply(reply.Append(nil)) }
-
 // sendFinalReply reports the outcome of an upload that has ended. horizon is 0, or that of FindReceipt.
-func (s *uploadStep) sendFinalReply(owned *ownedRegion, err error, horizon int64) {
+func sendFinalReply(last *uploadStep, owned *ownedRegion, err error, horizon int64) {
 	reply := clientrpc.IngestReply{State: clientrpc.UploadCommitted}
 	if errors.Is(err, region.ErrIngestionAborted) {
 		reply, err = clientrpc.IngestReply{State: clientrpc.UploadAborted, Timestamp: horizon, Reason: err.Error()}, nil
 	}
 	if err := owned.checkWriteOutcome(err); err != nil {
-		s.responder.ReplyError(err)
+		last.responder.ReplyError(err)
 		return
 	}
-	s.sendReply(reply)
+	last.responder.Reply(reply.Append(nil))
 }
 
 // upload is the region.MutationReader of the steps that a client sends. A step is
-// answered when its rows are consumed, so its payload stays in the request budget.
+// answered when its rows are consumed. Those of the current step shrink as they are read.
 type upload struct {
+	session[clientrpc.IngestRequest]
 	ingestion *region.Ingestion
-	steps     chan *uploadStep
-	ended     chan struct{}
-
-	// current is nil, or the unanswered step, whose Rows shrink as they are read.
-	current   *uploadStep
 	lastIndex uint64
-	// key is nil, or that of the mutation at the start of current.Rows.
+	// key is nil, or that of the next mutation of the current step.
 	key      []byte
 	mutation row.Mutation
 }
@@ -172,12 +122,12 @@ type upload struct {
 func (u *upload) PeekKey() (_ []byte, err error) {
 	for u.key == nil && err == nil {
 		switch {
-		case u.current != nil && len(u.current.Rows) > 0:
-			u.key, u.current.Rows, err = clientrpc.CutIngestedKey(u.current.Rows)
+		case u.current != nil && len(u.current.request.Rows) > 0:
+			u.key, u.current.request.Rows, err = clientrpc.CutIngestedKey(u.current.request.Rows)
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", err, row.ErrInvalid)
 			}
-		case u.current != nil && u.current.Step == clientrpc.IngestCommit:
+		case u.current != nil && u.current.request.Step == clientrpc.IngestCommit:
 			return nil, nil
 		default:
 			err = u.receiveStep()
@@ -188,7 +138,7 @@ func (u *upload) PeekKey() (_ []byte, err error) {
 
 func (u *upload) ReadMutation() (_ *row.Mutation, err error) {
 	u.key = nil
-	u.current.Rows, err = u.mutation.Decode(u.current.Rows)
+	u.current.request.Rows, err = u.mutation.Decode(u.current.request.Rows)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", err, row.ErrInvalid)
 	}
@@ -198,15 +148,11 @@ func (u *upload) ReadMutation() (_ *row.Mutation, err error) {
 // receiveStep answers the current step and waits for another.
 func (u *upload) receiveStep() error {
 	if u.current != nil {
-		state := clientrpc.UploadOpen
+		reply := clientrpc.IngestReply{State: clientrpc.UploadOpen}
 		if u.ingestion.ShouldCommit() {
-			state = clientrpc.UploadFull
+			reply.State = clientrpc.UploadFull
 		}
-		u.current.sendReply(clientrpc.IngestReply{State: state})
-		if u.current.buffer != nil {
-			stepBufferPool.Put(u.current.buffer)
-		}
-		u.current = nil
+		u.sendReply(reply.Append(nil))
 	}
 	select {
 	case u.current = <-u.steps:
@@ -215,13 +161,13 @@ func (u *upload) receiveStep() error {
 	case <-time.After(uploadIdleTimeout):
 		return region.ErrIngestionAborted
 	}
-	switch index := u.current.Index; {
-	case u.current.Step == clientrpc.IngestAbort:
+	switch index := u.current.request.Index; {
+	case u.current.request.Step == clientrpc.IngestAbort:
 		return region.ErrIngestionAborted
 	case index == u.lastIndex+1:
 		u.lastIndex = index
-	case index <= u.lastIndex && u.current.Step == clientrpc.IngestRows:
-		u.current.Rows = nil // It is a duplicate.
+	case index <= u.lastIndex && u.current.request.Step == clientrpc.IngestRows:
+		u.current.request.Rows = nil // It is a duplicate.
 	default:
 		return fmt.Errorf("upload step has index=%d, expected %d: %w", index, u.lastIndex+1, row.ErrInvalid)
 	}

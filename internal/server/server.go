@@ -127,10 +127,8 @@ type Server struct {
 	scanLimiter, replayLimiter *processors.Limiter
 	usage                      usage.Ledger
 	slowRequestLimiter         *rate.Limiter
-	// burstCount counts the running transfers and cuts.
+	// burstCount counts the calls of beginBurst that have not ended.
 	burstCount atomic.Int32
-	// transitionTime is when the server last began to receive or to give up a region, or nil.
-	transitionTime atomic.Pointer[time.Time]
 
 	current atomic.Pointer[incarnation]
 	// changed fires when the catalog, the incarnation or its regions change.
@@ -193,31 +191,27 @@ func (s *Server) CheckHealth() error {
 }
 
 // GetMinProcessorCount returns the least GOMAXPROCS that the server needs now.
-// A region that changes its owner is flushed and loaded, and the requests that waited for it
-// arrive together and miss the cache. That is over before a measurement of the load could react.
 func (s *Server) GetMinProcessorCount() int {
 	// One processor of idleCount polls the network while a limiter is full.
-	const idleCount, busyCount, transitionDuration = 2, 8, 2 * time.Second
-	if start := s.transitionTime.Load(); start != nil && time.Since(*start) < transitionDuration || s.burstCount.Load() > 0 {
+	const idleCount, busyCount = 2, 8
+	if s.burstCount.Load() > 0 {
 		return busyCount
 	}
 	return idleCount
 }
 
-// recordTransition raises GetMinProcessorCount for a time.
-func (s *Server) recordTransition() {
-	s.transitionTime.Store(new(time.Now()))
-	processors.RequestUpdate()
-}
-
 // beginBurst raises GetMinProcessorCount until endBurst is called.
 func (s *Server) beginBurst() (endBurst func()) {
-	burstCount := s.burstCount.Add(1)
-	if burstCount == 1 {
+	if s.burstCount.Add(1) == 1 {
 		processors.RequestUpdate()
 	}
 	return func() { s.burstCount.Add(-1) }
 }
+
+// recordTransition begins a burst when the server receives or gives up a region. That region is
+// flushed and loaded, and the requests that waited for it arrive together and miss the cache. All
+// that is over before a measurement of the load could react.
+func (s *Server) recordTransition() { time.AfterFunc(2*time.Second, s.beginBurst()) }
 
 // GetCatalog returns the server's catalog replica.
 func (s *Server) GetCatalog() *catalog.Snapshot {

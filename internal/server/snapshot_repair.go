@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +20,8 @@ type partRepairer struct {
 	owner *incarnation
 	// repairer is separate from that of the regions, which never waits for a listing.
 	repairer *filestore.Repairer
-
-	mutex sync.Mutex
-	parts map[uint64]*repairedPart
+	// parts is the last listing, by id. It is replaced, never modified.
+	parts atomic.Pointer[map[uint64]*repairedPart]
 }
 
 // repairedPart is a snapshot part as a filestore.Region.
@@ -33,7 +31,8 @@ type repairedPart struct {
 }
 
 func newPartRepairer(owner *incarnation) *partRepairer {
-	r := &partRepairer{owner: owner, parts: map[uint64]*repairedPart{}}
+	r := &partRepairer{owner: owner}
+	r.parts.Store(new(map[uint64]*repairedPart))
 	r.repairer = filestore.NewRepairer(owner.server.files, r.listParts)
 	return r
 }
@@ -43,10 +42,9 @@ func (r *partRepairer) listParts() (parts []filestore.Region) {
 	if err := r.refreshParts(); err != nil {
 		r.owner.server.logger.Debug("list the snapshot parts to repair", "error", err)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, partID := range slices.Sorted(maps.Keys(r.parts)) {
-		parts = append(parts, r.parts[partID])
+	listed := *r.parts.Load()
+	for _, partID := range slices.Sorted(maps.Keys(listed)) {
+		parts = append(parts, listed[partID])
 	}
 	return parts
 }
@@ -59,11 +57,10 @@ func (r *partRepairer) refreshParts() error {
 	if err != nil {
 		return err
 	}
-	// Only this goroutine replaces c.parts, so it may read them without the mutex.
 	parts := make(map[uint64]*repairedPart, len(revisions))
 	var changedIDs []uint64
 	for partID, revision := range revisions {
-		if known := r.parts[partID]; known != nil && known.stored.Load().Revision >= revision {
+		if known := (*r.parts.Load())[partID]; known != nil && known.stored.Load().Revision >= revision {
 			parts[partID] = known
 		} else {
 			changedIDs = append(changedIDs, partID)
@@ -77,9 +74,7 @@ func (r *partRepairer) refreshParts() error {
 		parts[stored.GetID()] = &repairedPart{owner: r.owner}
 		parts[stored.GetID()].stored.Store(&stored)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.parts = parts
+	r.parts.Store(&parts)
 	return nil
 }
 

@@ -10,9 +10,7 @@ func (r *partRepairer) addV1Count(report *pb.ServerReport) {
 	if r.owner.server.GetClusterVersion() != clusterversion.V1 {
 		return
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, part := range r.parts {
+	for _, part := range *r.parts.Load() {
 		report.UnderReplicatedSnapshotFileCount += r.repairer.CountUnderReplicatedFiles(part.GetManifest())
 	}
 }

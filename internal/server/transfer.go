@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,51 +32,39 @@ const (
 type transferService struct {
 	server       *Server
 	runningCount atomic.Int32
-	// transfers maps a transferKey to its *transfer.
-	transfers sync.Map
-}
-
-// transferKey confines a transfer to the connection that was authorized to begin it.
-type transferKey struct {
-	connection context.Context
-	id         uint64
-}
-
-type transferStep struct {
-	data      []byte
-	buffer    *stepBuffer
-	responder rpc.Responder
+	// The scope of a transfer is the context of the connection that was authorized to begin it.
+	// The request of a later step is its data.
+	transfers sessionTable[[]byte]
 }
 
 // transfer runs on the goroutine of its first call, and ends with that call's connection.
 type transfer struct {
+	session[[]byte]
 	service *transferService
 	owner   *incarnation
 	ctx     context.Context
 	id      uint64
 	// bucket is nil if the objects pass through the client.
-	bucket   *objectstore.Bucket
-	watchdog *time.Timer
-	steps    chan *transferStep
-	// current is nil, or the unanswered call.
-	current      *transferStep
+	bucket       *objectstore.Bucket
+	watchdog     *time.Timer
 	encodedReply []byte
 }
 
 func (s *Server) serveTransfers(port *rpc.Server) {
 	service := &transferService{server: s}
 	port.Handle(rpc.MethodBeginTransfer, func(call *rpc.Call) { s.enqueueCall(call, service.serveTransfer) })
-	port.Handle(rpc.MethodContinueTransfer, service.handleStep)
+	port.Handle(rpc.MethodContinueTransfer, func(call *rpc.Call) { enqueueStep(s, call, service.serveStep) })
 }
 
 func (s *transferService) serveTransfer(from caller, payload []byte, responder rpc.Responder) {
-	t := &transfer{service: s, owner: s.server.current.Load(), id: rand.Uint64() | 1, steps: make(chan *transferStep), current: &transferStep{responder: responder}}
+	t := &transfer{service: s, owner: s.server.current.Load(), id: rand.Uint64() | 1}
+	t.current = &step[[]byte]{responder: responder}
 	reply, err := s.runTransfer(from, payload, t)
 	if t.current == nil {
 		return
 	}
 	if err == nil {
-		err = t.sendReply(reply)
+		err = t.sendMessage(reply)
 	}
 	if err != nil {
 		t.current.responder.ReplyError(err)
@@ -102,41 +89,27 @@ func (s *transferService) runTransfer(from caller, payload []byte, t *transfer) 
 	defer cancel()
 	t.ctx, t.watchdog = ctx, time.AfterFunc(transferStepTimeout, cancel)
 	defer t.watchdog.Stop()
-	key := transferKey{from.ctx, t.id}
-	s.transfers.Store(key, t)
-	defer s.transfers.Delete(key)
+	defer s.transfers.openSession(sessionKey{from.ctx, t.id}, &t.session)()
 	return t.executeRequest(request)
 }
 
-func (s *transferService) handleStep(call *rpc.Call) {
-	if len(call.Payload) < transferIDBytes {
-		call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "transfer step has %d bytes, expected at least %d", len(call.Payload), transferIDBytes))
+func (s *transferService) serveStep(from caller, payload []byte, next *step[[]byte]) {
+	if len(payload) < transferIDBytes {
+		next.responder.ReplyError(rpc.Errorf(rpc.CodeInvalid, "transfer step has %d bytes, expected at least %d", len(payload), transferIDBytes))
 		return
 	}
-	pooled, buffer := acquireStepBuffer(len(call.Payload))
-	s.server.enqueueCallInto(buffer, call, func(from caller, payload []byte, responder rpc.Responder) {
-		if found, exists := s.transfers.Load(transferKey{from.ctx, binary.BigEndian.Uint64(payload)}); exists {
-			select {
-			case found.(*transfer).steps <- &transferStep{payload[transferIDBytes:], pooled, responder}:
-				return
-			case <-found.(*transfer).ctx.Done():
-			}
-		}
-		responder.ReplyError(rpc.Errorf(rpc.CodeUnavailable, "the transfer has ended"))
-	})
+	next.request = payload[transferIDBytes:]
+	if !s.transfers.deliverStep(sessionKey{from.ctx, binary.BigEndian.Uint64(payload)}, next) {
+		next.responder.ReplyError(rpc.Errorf(rpc.CodeUnavailable, "the transfer has ended"))
+	}
 }
 
-func (t *transfer) sendReply(reply *pb.TransferReply) (err error) {
+func (t *transfer) sendMessage(reply *pb.TransferReply) (err error) {
 	t.encodedReply, err = (proto.MarshalOptions{}).MarshalAppend(t.encodedReply[:0], reply)
-	if err != nil {
-		return err
+	if err == nil {
+		t.sendReply(t.encodedReply)
 	}
-	t.current.responder.Reply(t.encodedReply)
-	if t.current.buffer != nil {
-		stepBufferPool.Put(t.current.buffer)
-	}
-	t.current = nil
-	return nil
+	return err
 }
 
 func (t *transfer) paceBytes(byteCount int) error {
@@ -148,13 +121,13 @@ func (t *transfer) awaitStep(byteCount int, data []byte) ([]byte, error) {
 	if err := t.paceBytes(byteCount); err != nil {
 		return nil, err
 	}
-	if err := t.sendReply(&pb.TransferReply{TransferId: t.id, StepBytes: uint32(byteCount), Data: data}); err != nil {
+	if err := t.sendMessage(&pb.TransferReply{TransferId: t.id, StepBytes: uint32(byteCount), Data: data}); err != nil {
 		return nil, err
 	}
 	select {
 	case t.current = <-t.steps:
 		t.watchdog.Reset(transferStepTimeout)
-		return t.current.data, nil
+		return t.current.request, nil
 	case <-t.ctx.Done():
 		return nil, t.ctx.Err()
 	}

@@ -55,7 +55,7 @@ var ingestionMutants = []mutant{
 	},
 	{
 		"ingestion: a repeated step adds no rows",
-		"server/ingest.go", "u.current.Rows = nil", "",
+		"server/ingest.go", "u.current.request.Rows = nil", "",
 		"server", "RepeatedUploadStep",
 	},
 	{
