@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // A backup copies a temporary snapshot out of the cluster. A restore has the servers store
@@ -31,13 +31,11 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 	if _, _, err := defineTable(request.Table, 0, nil); err != nil {
 		return err
 	}
-	snapshot := &pb.Snapshot{
-		Name: begin.GetSnapshotName(), Table: table, State: pb.Snapshot_STATE_IMPORTING, IsTemporary: true,
-		UnixMicroseconds: a.timeKeeper.ReadClock().ClusterMicroseconds,
+	now, err := a.readClusterTime()
+	if err != nil {
+		return err
 	}
-	if snapshot.UnixMicroseconds == 0 {
-		return rpc.Errorf(rpc.CodeUnavailable, "%w", errTimeUnknown)
-	}
+	snapshot := &pb.Snapshot{Name: begin.GetSnapshotName(), Table: table, State: pb.Snapshot_STATE_IMPORTING, IsTemporary: true, UnixMicroseconds: now.ClusterMicroseconds}
 	if target, err := a.findTable(request.Table); err == nil {
 		if err := checkRestorable(metastore.Snapshot{Snapshot: snapshot}, target); err != nil {
 			return err
@@ -62,17 +60,17 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 
 // finishImport makes a snapshot ready if its parts cover the key space exactly once.
 func (a *admin) finishImport(ctx context.Context, name string) error {
-	return retryOperation(ctx, func() error {
-		if err := a.tracker.mirror.Sync(ctx); err != nil {
-			return err
-		}
+	return a.retryOnCurrentState(ctx, func() error {
 		snapshot, err := a.findSnapshot(name)
 		if err != nil || snapshot.State != pb.Snapshot_STATE_IMPORTING {
 			return err
 		}
-		parts := queryCluster(a.tracker, func(c clusterView) []metastore.SnapshotPart { return c.listParts(snapshot.Id) })
-		if !coversKeySpace(sortParts(parts)) {
-			return rpc.Errorf(rpc.CodeInvalid, "the %d parts of snapshot %q do not cover the key space exactly once", len(parts), name)
+		var ranges []row.Range
+		for _, part := range queryCluster(a.tracker, func(c clusterView) []metastore.SnapshotPart { return c.listParts(snapshot.Id) }) {
+			ranges = append(ranges, part.GetKeys())
+		}
+		if !row.IsPartition(ranges) {
+			return rpc.Errorf(rpc.CodeInvalid, "the %d parts of snapshot %q do not cover the key space exactly once", len(ranges), name)
 		}
 		snapshot.Snapshot = proto.CloneOf(snapshot.Snapshot)
 		snapshot.State = pb.Snapshot_STATE_READY
@@ -81,23 +79,12 @@ func (a *admin) finishImport(ctx context.Context, name string) error {
 	})
 }
 
-func coversKeySpace(sortedParts []metastore.SnapshotPart) bool {
-	var nextKey []byte
-	for index, part := range sortedParts {
-		if !bytes.Equal(part.StartKey, nextKey) || part.GetKeys().IsEmpty() || (len(part.EndKey) == 0) != (index == len(sortedParts)-1) {
-			return false
-		}
-		nextKey = part.EndKey
-	}
-	return len(sortedParts) > 0
-}
-
 func (a *admin) renewSnapshot(renewal *pb.RenewSnapshot) (*pb.TemporarySnapshot, error) {
 	snapshot, err := a.findSnapshot(renewal.GetName())
 	if err != nil || !snapshot.IsTemporary {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "temporary snapshot %.200q was dropped, or was not renewed for %v", renewal.GetName(), temporarySnapshotTimeout)
 	}
-	a.recordProgress(snapshot.Id)
+	a.isRenewed.Set(snapshot.Id, true, temporarySnapshotTimeout)
 	response := &pb.TemporarySnapshot{ClusterVersion: uint32(a.GetClusterVersion())}
 	for _, server := range a.GetCatalog().ListServers() {
 		if server.Live {
@@ -122,7 +109,7 @@ func (a *admin) renewSnapshot(renewal *pb.RenewSnapshot) (*pb.TemporarySnapshot,
 
 // expireTemporarySnapshot deletes the snapshot of a command that has vanished.
 func (a *admin) expireTemporarySnapshot(ctx context.Context, snapshotID uint64) error {
-	if !a.awaitStall(ctx, snapshotID, temporarySnapshotTimeout, func(c clusterView) bool { return c.Snapshots[snapshotID].Snapshot != nil }) {
+	if !a.waitForExpiry(ctx, snapshotID, temporarySnapshotTimeout, func(c clusterView) bool { return c.Snapshots[snapshotID].Snapshot != nil }) {
 		return nil
 	}
 	return a.deleteSnapshot(ctx, snapshotID)

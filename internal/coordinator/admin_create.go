@@ -30,9 +30,9 @@ func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, creat
 	})
 }
 
-// buildTable stores the table as CREATING, repeats AddRegions until it succeeds, and
+// buildTable stores the table as CREATING, repeats addRegions until it succeeds, and
 // then makes the table visible.
-func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, definition *pb.Table, regionCount int, AddRegions func(metastore.Table) error) error {
+func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, definition *pb.Table, regionCount int, addRegions func(metastore.Table) error) error {
 	err := retryOperation(ctx, func() error {
 		if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil {
 			return err
@@ -41,7 +41,7 @@ func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, defini
 		if err != nil || table.State == pb.Table_STATE_READY {
 			return err
 		}
-		if err := AddRegions(table); err != nil {
+		if err := addRegions(table); err != nil {
 			return err
 		}
 		_, err = a.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
@@ -135,7 +135,7 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 	}
 	// One batch at a time leaves the metastore free for fences and flushes.
 	for _, batch := range divideIntoBatches(regions) {
-		a.recordProgress(table.Id)
+		a.renewCreation(table.Id)
 		replacement := metastore.Replacement{New: regions[batch.start:batch.end], Conditions: []*metastore.Condition{metastore.RequireTable(table)}}
 		if parts != nil {
 			replacement.Conditions = append(replacement.Conditions, sourceConditions[batch.start:batch.end]...)
@@ -147,21 +147,15 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 	return nil
 }
 
-func (a *admin) recordProgress(id uint64) { a.runLocked(func() { a.progressTimes[id] = time.Now() }) }
+func (a *admin) renewCreation(tableID uint64) { a.isRenewed.Set(tableID, true, creationTimeout) }
 
-// awaitStall returns true once id has had no recordProgress for timeout, and false
-// once isPending or ctx has ended.
-func (a *admin) awaitStall(ctx context.Context, id uint64, timeout time.Duration, isPending func(clusterView) bool) bool {
-	defer a.runLocked(func() { delete(a.progressTimes, id) })
-	for lastProgress := time.Now(); time.Since(lastProgress) < timeout; {
+// waitForExpiry returns true once id has not been renewed for timeout, and false once
+// isPending or ctx has ended.
+func (a *admin) waitForExpiry(ctx context.Context, id uint64, timeout time.Duration, isPending func(clusterView) bool) bool {
+	for a.isRenewed.Set(id, true, timeout); a.isRenewed.Get(id); {
 		if !clock.Sleep(ctx, reconcileInterval) || !queryCluster(a.tracker, isPending) {
 			return false
 		}
-		a.runLocked(func() {
-			if a.progressTimes[id].After(lastProgress) {
-				lastProgress = a.progressTimes[id]
-			}
-		})
 	}
 	return true
 }
@@ -171,7 +165,7 @@ func (a *admin) expireCreation(ctx context.Context, tableID uint64) error {
 	isCreating := func(c clusterView) bool {
 		return c.Tables[tableID].Table != nil && c.Tables[tableID].State == pb.Table_STATE_CREATING
 	}
-	if !a.awaitStall(ctx, tableID, creationTimeout, isCreating) {
+	if !a.waitForExpiry(ctx, tableID, creationTimeout, isCreating) {
 		return nil
 	}
 	_, err := a.store.UpdateTable(ctx, tableID, func(table *pb.Table) error {

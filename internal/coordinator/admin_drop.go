@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -84,20 +84,16 @@ func (a *admin) purgeDroppedTable(ctx context.Context, tableID uint64) error {
 // undropTable restores the table that was dropped last. It then deletes its snapshot,
 // unless that may be the only copy of cells that have expired since the drop.
 func (a *admin) undropTable(ctx context.Context, request *pb.AdminRequest) (*pb.RestoreResult, error) {
-	resolved, err := a.resolveRestore(ctx, request, func() (*pb.SnapshotResolution, error) { return a.resolveDroppedTable(request.Table) })
+	resolve := func() (*pb.SnapshotResolution, error) { return a.resolveDroppedTable(request.Table) }
+	resolved, err := a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {
+		err := a.restoreTable(ctx, request, resolved, func(*pb.Table) {})
+		if rpc.GetCode(err) == rpc.CodeAlreadyExists {
+			err = rpc.Errorf(rpc.CodeAlreadyExists, "%v; to restore the dropped table under another name, run: regiondb snapshot restore %s NEW_TABLE",
+				err, formatRetainedName(request.Table, resolved.SnapshotId))
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	isFinal, err := a.hasFinalOutcome(ctx, request)
-	if !isFinal && err == nil {
-		err = a.restoreTable(ctx, request, resolved, func(*pb.Table) {})
-	}
-	if rpc.GetCode(err) == rpc.CodeAlreadyExists {
-		err = rpc.Errorf(rpc.CodeAlreadyExists, "%v; to restore the dropped table under another name, run: regiondb snapshot restore %s NEW_TABLE",
-			err, formatRetainedName(request.Table, resolved.SnapshotId))
-	}
-	// The marker may be the refusal of another attempt, which has restored nothing.
-	if err := a.finalizeOutcome(ctx, request, err); err != nil {
 		return nil, err
 	}
 	if result := a.reportExpiredCells(ctx, request, resolved.SnapshotId, row.Range{}); result != nil {
@@ -131,10 +127,7 @@ func (a *admin) retainTable(ctx context.Context, tableID uint64) error {
 // table is acknowledged after its name is free.
 func (a *admin) deleteTable(ctx context.Context, tableID uint64) error {
 	name := queryCluster(a.tracker, func(c clusterView) string { return c.Tables[tableID].GetName() })
-	err := retryOperation(ctx, func() error {
-		if err := a.tracker.mirror.Sync(ctx); err != nil {
-			return err
-		}
+	err := a.retryOnCurrentState(ctx, func() error {
 		var regions []metastore.Region
 		a.tracker.viewCluster(func(c clusterView) {
 			for regionID := range c.regionsByTable[tableID] {
@@ -170,21 +163,16 @@ func (a *admin) checkClosed(ctx context.Context, regions []metastore.Region) err
 	for _, region := range regions {
 		routesByOwner[region.Route.Incarnation] = append(routesByOwner[region.Route.Incarnation], region.Route)
 	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCallCount)
-	for incarnation, routes := range routesByOwner {
+	return syncutil.RunEach(ctx, maps.All(routesByOwner), maxConcurrentCallCount, func(ctx context.Context, incarnation uint64, routes []*pb.Route) error {
 		if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
-			continue
+			return nil
 		}
-		group.Go(func() error {
-			sample, err := a.fetchSample(ctx, incarnation)
-			for _, route := range routes {
-				if sample.getRegion(route.RegionId, route.Epoch).RegionReport != nil {
-					return fmt.Errorf("region %d is still open", route.RegionId)
-				}
+		sample, err := a.fetchSample(ctx, incarnation)
+		for _, route := range routes {
+			if sample.getRegion(route.RegionId, route.Epoch).RegionReport != nil {
+				return fmt.Errorf("region %d is still open", route.RegionId)
 			}
-			return err
-		})
-	}
-	return group.Wait()
+		}
+		return err
+	})
 }

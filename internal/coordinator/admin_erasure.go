@@ -5,8 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -64,14 +63,10 @@ func isPartlyReferenced(reference *pb.FileReference) bool {
 
 // callLiveServers calls all at once, because each may wait for the others.
 func (a *admin) callLiveServers(ctx context.Context, servers []*pb.Server, request *pb.MaintainRegionsRequest) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, server := range servers {
+	return syncutil.RunEach(ctx, slices.All(servers), syncutil.Unlimited, func(ctx context.Context, _ int, server *pb.Server) (err error) {
 		if server.Live {
-			group.Go(func() error {
-				_, err := callServer(ctx, a.term, server.Incarnation, noderpc.MaintainRegions.Call, request)
-				return err
-			})
+			_, err = callServer(ctx, a.term, server.Incarnation, noderpc.MaintainRegions.Call, request)
 		}
-	}
-	return group.Wait()
+		return err
+	})
 }

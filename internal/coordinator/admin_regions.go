@@ -2,16 +2,17 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
@@ -71,7 +72,7 @@ func (a *admin) executeMove(ctx context.Context, request *pb.AdminRequest, move 
 		if err != nil {
 			return err
 		}
-		a.balancer.exemptRegion(region.Route.RegionId, operatorExemption)
+		a.balancer.exemptions.Set(region.Route.RegionId, true, operatorExemption)
 		ownerID := region.Route.ServerId
 		if a.getServerName(ownerID) == move.GetTargetServer() || (move.GetTargetServer() == "" && ownerID != original.ServerId) {
 			return nil
@@ -156,30 +157,25 @@ func (a *admin) removeBoundary(ctx context.Context, request *pb.AdminRequest, ke
 		if err != nil || !bytes.Equal(right.Route.StartKey, original.EndKey) {
 			return err
 		}
-		if left.Route.Incarnation == right.Route.Incarnation {
-			return a.coalesceRegions(ctx, left.Route, right.Route)
+		planner := a.newPlanner()
+		canReceive := func(route *pb.Route) bool {
+			owner := planner.Candidates[route.ServerId]
+			return owner != nil && owner.IsPreferred && owner.Incarnation == route.Incarnation
 		}
-		if err := a.colocateRegions(ctx, left, right); err != nil {
-			return err
+		switch {
+		case left.Route.Incarnation == right.Route.Incarnation, canReceive(left.Route):
+			err = a.coalesceRegions(ctx, planner, right, left.Route, "to be merged")
+		case canReceive(right.Route):
+			err = a.coalesceRegions(ctx, planner, left, right.Route, "to be merged")
+		default:
+			err = rpc.Errorf(rpc.CodeUnavailable, "neither owner of regions %d and %d is active", left.Route.RegionId, right.Route.RegionId)
 		}
-		return errRepeat
+		return cmp.Or(err, errRepeat)
 	})
 	if err != nil {
 		return err
 	}
 	return a.waitUntilOpen(ctx, original.TableId, 0, original.EndKey)
-}
-
-// colocateRegions moves one region to the owner of the other.
-func (a *admin) colocateRegions(ctx context.Context, left, right metastore.Region) error {
-	planner := a.newPlanner()
-	for _, pair := range [...][2]metastore.Region{{left, right}, {right, left}} {
-		stationary, moving := pair[0], pair[1]
-		if target := planner.Candidates[stationary.Route.ServerId]; target != nil && target.IsPreferred && target.Incarnation == stationary.Route.Incarnation {
-			return a.moveRegion(ctx, planner, moving, target.Server, "to be merged")
-		}
-	}
-	return rpc.Errorf(rpc.CodeUnavailable, "neither owner of regions %d and %d is active", left.Route.RegionId, right.Route.RegionId)
 }
 
 // maintainRegions flushes or compacts one region, or all regions of a table.
@@ -270,22 +266,16 @@ func (a *admin) visitOwners(ctx context.Context, tableID uint64, listRoutes rout
 				targetsByOwner[route.Incarnation] = append(targetsByOwner[route.Incarnation], newTarget(route))
 			}
 		}
-		var mutex sync.Mutex
-		var group errgroup.Group
-		for incarnation, targets := range targetsByOwner {
-			group.Go(func() error {
-				if err := visit(incarnation, targets); err != nil {
-					return err
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				for _, target := range targets {
-					isVisited[target.RegionId] = true
-				}
-				return nil
-			})
+		owners := slices.Sorted(maps.Keys(targetsByOwner))
+		_, errs := syncutil.CallEach(owners, syncutil.Unlimited, func(incarnation uint64) (struct{}, error) {
+			return struct{}{}, visit(incarnation, targetsByOwner[incarnation])
+		})
+		for index, incarnation := range owners {
+			for _, target := range targetsByOwner[incarnation] {
+				isVisited[target.RegionId] = errs[index] == nil
+			}
 		}
-		return group.Wait()
+		return cmp.Or(errs...)
 	})
 }
 

@@ -8,13 +8,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -27,15 +25,12 @@ import (
 // range applies at once.
 const restoredPartsPerServer = 16
 
-// copyCheckTimeout is the time after which a silent server counts as having its copies.
-const copyCheckTimeout = 2 * time.Second
-
 func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, restore *pb.RestoreSnapshot) (*pb.RestoreResult, error) {
 	keys := row.Range{Start: restore.GetStartKey(), End: restore.GetEndKey()}
 	if err := keys.Validate(); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%w", err)
 	}
-	resolved, err := a.resolveRestore(ctx, request, func() (*pb.SnapshotResolution, error) {
+	resolve := func() (*pb.SnapshotResolution, error) {
 		snapshot, err := a.findSnapshot(restore.GetName())
 		if err != nil || !restore.ReplacesRange {
 			return &pb.SnapshotResolution{SnapshotId: snapshot.GetId()}, err
@@ -46,42 +41,46 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 			err = rpc.Errorf(rpc.CodeInvalid, "table %q has a TTL, which applies to restored cells too; raise or remove it, or restore to a new table", table.Name)
 		}
 		return &pb.SnapshotResolution{SnapshotId: snapshot.Id, TableId: table.GetId()}, err
-	})
-	if err != nil {
-		return nil, err
 	}
-	switch isFinal, finalErr := a.hasFinalOutcome(ctx, request); {
-	case isFinal || finalErr != nil:
-		err = finalErr
-	case restore.ReplacesRange:
-		err = a.restoreRange(ctx, request.RequestId, resolved, keys)
-	default:
-		err = a.restoreTable(ctx, request, resolved, func(definition *pb.Table) {
+	resolved, err := a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {
+		if restore.ReplacesRange {
+			return a.restoreRange(ctx, request.RequestId, resolved, keys)
+		}
+		return a.restoreTable(ctx, request, resolved, func(definition *pb.Table) {
 			definition.Grants, definition.Schema.ChangeRetentionMicroseconds = nil, 0
 			delete(definition.Attributes, row.ProtectionAttribute)
 			definition.Follower = restore.Follower
 		})
-	}
-	// The marker may be the refusal of another attempt, which has restored nothing.
-	if err := a.finalizeOutcome(ctx, request, err); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
 	return a.reportExpiredCells(ctx, request, resolved.SnapshotId, keys), nil
 }
 
-// resolveRestore is resolveOnce that adds the issue time of the restore's writes.
-func (a *admin) resolveRestore(ctx context.Context, request *pb.AdminRequest, resolve func() (*pb.SnapshotResolution, error)) (*pb.SnapshotResolution, error) {
-	return resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
+// restoreOnce succeeds if this attempt or an earlier one has completed restore. It adds the
+// issue time of the restore's writes to the result of resolve.
+func (a *admin) restoreOnce(
+	ctx context.Context, request *pb.AdminRequest, resolve func() (*pb.SnapshotResolution, error), restore func(*pb.SnapshotResolution) error,
+) (*pb.SnapshotResolution, error) {
+	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
 		resolved, err := resolve()
 		if err != nil {
 			return nil, err
 		}
-		resolved.UnixMicroseconds = a.timeKeeper.ReadClock().ClusterMicroseconds
-		if resolved.UnixMicroseconds == 0 {
-			return nil, rpc.Errorf(rpc.CodeUnavailable, "%w", errTimeUnknown)
-		}
-		return resolved, nil
+		now, err := a.readClusterTime()
+		resolved.UnixMicroseconds = now.ClusterMicroseconds
+		return resolved, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	isFinal, err := a.hasFinalOutcome(ctx, request)
+	if !isFinal && err == nil {
+		err = restore(resolved)
+	}
+	// The marker may be the refusal of another attempt, which has restored nothing.
+	return resolved, a.finalizeOutcome(ctx, request, err)
 }
 
 func removesTTL(request *pb.AdminRequest) bool {
@@ -96,45 +95,19 @@ func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys r
 		return snapshot, nil, err
 	}
 	parts = slices.DeleteFunc(parts, func(part metastore.SnapshotPart) bool { return part.GetKeys().Intersect(keys).IsEmpty() })
-	isAbsent := a.findAbsentCopies(ctx, parts)
-	isLost := func(reference *pb.FileReference) bool {
-		return !slices.ContainsFunc(reference.File.ReplicaServerIds, func(serverID uint64) bool { return !isAbsent[copyID{getFileID(reference.File), serverID}] })
+	var files []*pb.StoredFile
+	for _, part := range parts {
+		files = append(files, listStoredFiles(part.Manifest)...)
 	}
-	lostIndex := slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool { return slices.ContainsFunc(part.Manifest.Files, isLost) })
+	survey, _ := a.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having its copies.
+	lostIndex := slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool {
+		return slices.ContainsFunc(listStoredFiles(part.Manifest), survey.isLost)
+	})
 	if lostIndex >= 0 {
 		err = rpc.Errorf(rpc.CodeInvalid, "every copy of a file of snapshot %q with keys in [%.64q, %.64q) is missing or was declared lost; other key ranges can be restored",
 			snapshot.Name, parts[lostIndex].StartKey, parts[lostIndex].EndKey)
 	}
 	return snapshot, parts, err
-}
-
-// findAbsentCopies asks each holder of the files of parts which of them it lacks.
-func (a *admin) findAbsentCopies(ctx context.Context, parts []metastore.SnapshotPart) map[copyID]bool {
-	filesByHolder := map[uint64][]*pb.StoredFile{}
-	for _, part := range parts {
-		for _, reference := range part.Manifest.Files {
-			for _, serverID := range reference.File.ReplicaServerIds {
-				filesByHolder[serverID] = append(filesByHolder[serverID], reference.File)
-			}
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, copyCheckTimeout)
-	defer cancel()
-	isAbsent := map[copyID]bool{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for serverID, files := range filesByHolder {
-		calls.Go(func() {
-			absent, _ := a.listAbsentFiles(ctx, a.tracker.directory.GetServer(serverID), files) // A failure proves no absence.
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, file := range absent {
-				isAbsent[copyID{getFileID(file), serverID}] = true
-			}
-		})
-	}
-	calls.Wait()
-	return isAbsent
 }
 
 // restoreTable creates the request's table with one region for each part of a snapshot.
@@ -164,9 +137,9 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		if err != nil {
 			return err
 		}
-		now := a.timeKeeper.ReadClock()
-		if now.ClusterMicroseconds == 0 {
-			return errTimeUnknown
+		now, err := a.readClusterTime()
+		if err != nil {
+			return err
 		}
 		startKeys := make([][]byte, len(parts))
 		for index, part := range parts {
@@ -182,24 +155,16 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		if err := cmp.Or(a.createRegions(ctx, table, startKeys, nil), a.tracker.mirror.Sync(ctx)); err != nil {
 			return err
 		}
-		defer a.postponeStall(ctx, table.Id)()
+		// One part can take longer than creationTimeout.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			for clock.Sleep(ctx, reconcileInterval) {
+				a.renewCreation(table.Id)
+			}
+		}()
 		return a.restoreParts(ctx, partRestore{request.RequestId, resolved.UnixMicroseconds, snapshot, table.Id}, parts, row.Range{})
 	})
-}
-
-// postponeStall records progress of id until its result is called.
-func (a *admin) postponeStall(ctx context.Context, id uint64) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var recorder sync.WaitGroup
-	recorder.Go(func() {
-		for clock.Sleep(ctx, reconcileInterval) {
-			a.recordProgress(id)
-		}
-	})
-	return func() {
-		cancel()
-		recorder.Wait()
-	}
 }
 
 // restoreRange replaces the rows in keys of a table by those of a snapshot.
@@ -236,30 +201,26 @@ type partRestore struct {
 
 // restoreParts has the table's owners replace their rows in keys by those of parts.
 func (a *admin) restoreParts(ctx context.Context, restore partRestore, parts []metastore.SnapshotPart, keys row.Range) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(restoredPartsPerServer * max(len(a.tracker.directory.ListServers()), 1))
-	for _, part := range parts {
-		group.Go(func() error {
-			remaining := part.GetKeys().Intersect(keys)
-			return retryOperation(ctx, func() error {
-				catalog := a.GetCatalog()
-				if err := a.checkRestorableRange(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
-					return err
-				}
-				route := catalog.FindRoute(restore.tableID, remaining.Start)
-				response, err := callServer(ctx, a.term, route.Incarnation, noderpc.RestoreRange.Call, &pb.RestoreRangeRequest{
-					Region: newTarget(route), PartId: part.GetID(), StartKey: remaining.Start, EndKey: remaining.End,
-					RequestId: deriveWriteID(restore.requestID, restore.issueTime, remaining.Start),
-				})
-				if err != nil || bytes.Equal(response.EndKey, remaining.End) {
-					return err
-				}
-				remaining.Start = response.EndKey
-				return errRepeat
+	limit := restoredPartsPerServer * max(len(a.tracker.directory.ListServers()), 1)
+	return syncutil.RunEach(ctx, slices.All(parts), limit, func(ctx context.Context, _ int, part metastore.SnapshotPart) error {
+		remaining := part.GetKeys().Intersect(keys)
+		return retryOperation(ctx, func() error {
+			catalog := a.GetCatalog()
+			if err := a.checkRestorableRange(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
+				return err
+			}
+			route := catalog.FindRoute(restore.tableID, remaining.Start)
+			response, err := callServer(ctx, a.term, route.Incarnation, noderpc.RestoreRange.Call, &pb.RestoreRangeRequest{
+				Region: newTarget(route), PartId: part.GetID(), StartKey: remaining.Start, EndKey: remaining.End,
+				RequestId: deriveWriteID(restore.requestID, restore.issueTime, remaining.Start),
 			})
+			if err != nil || bytes.Equal(response.EndKey, remaining.End) {
+				return err
+			}
+			remaining.Start = response.EndKey
+			return errRepeat
 		})
-	}
-	return group.Wait()
+	})
 }
 
 // deriveWriteID returns the row.RequestID of the write that restores the keys from startKey.

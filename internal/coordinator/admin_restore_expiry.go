@@ -6,8 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -52,23 +51,19 @@ func (a *admin) countExpiredCells(ctx context.Context, table *pb.Table, parts []
 	ctx, cancel := context.WithTimeout(ctx, expiryCountTimeout)
 	defer cancel()
 	var cellCount atomic.Uint64
-	var group errgroup.Group
-	group.SetLimit(countedPartsPerServer * max(len(a.tracker.directory.ListServers()), 1))
-	for _, part := range parts {
-		group.Go(func() error {
-			counted := part.GetKeys().Intersect(keys)
-			request := &pb.CountExpiredCellsRequest{PartId: part.GetID(), StartKey: counted.Start, EndKey: counted.End, Schema: table.Schema}
-			return retryOperation(ctx, func() error {
-				route := a.GetCatalog().FindRoute(table.Id, counted.Start)
-				if route == nil {
-					return newTableDroppedError(table.Id)
-				}
-				response, err := callServer(ctx, a.term, route.Incarnation, noderpc.CountExpiredCells.Call, request)
-				cellCount.Add(response.GetCellCount())
-				return err
-			})
+	limit := countedPartsPerServer * max(len(a.tracker.directory.ListServers()), 1)
+	err := syncutil.RunEach(ctx, slices.All(parts), limit, func(ctx context.Context, _ int, part metastore.SnapshotPart) error {
+		counted := part.GetKeys().Intersect(keys)
+		request := &pb.CountExpiredCellsRequest{PartId: part.GetID(), StartKey: counted.Start, EndKey: counted.End, Schema: table.Schema}
+		return retryOperation(ctx, func() error {
+			route := a.GetCatalog().FindRoute(table.Id, counted.Start)
+			if route == nil {
+				return newTableDroppedError(table.Id)
+			}
+			response, err := callServer(ctx, a.term, route.Incarnation, noderpc.CountExpiredCells.Call, request)
+			cellCount.Add(response.GetCellCount())
+			return err
 		})
-	}
-	err := group.Wait()
+	})
 	return cellCount.Load(), err
 }

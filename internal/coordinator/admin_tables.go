@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -16,8 +14,8 @@ import (
 )
 
 // findTable returns the complete table with name.
-func (a *admin) findTable(name string) (*pb.Table, error) {
-	if table := a.GetCatalog().GetTableByName(name); table.GetState() == pb.Table_STATE_READY {
+func (s *services) findTable(name string) (*pb.Table, error) {
+	if table := s.GetCatalog().GetTableByName(name); table.GetState() == pb.Table_STATE_READY {
 		return table, nil
 	}
 	return nil, rpc.Errorf(rpc.CodeNotFound, "table %.200q does not exist", name)
@@ -99,20 +97,16 @@ func (a *admin) waitForCatalogReplicas(ctx context.Context) error {
 		return err
 	}
 	request := &pb.ServerReportRequest{MinCatalogVersion: a.GetCatalog().GetVersion()}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCallCount)
-	for _, incarnation := range queryCluster(a.tracker, func(c clusterView) []uint64 { return slices.Collect(maps.Keys(c.Incarnations)) }) {
-		group.Go(func() error {
-			return retryOperation(ctx, func() error {
-				if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
-					return nil
-				}
-				_, err := a.fetchReport(ctx, incarnation, request)
-				return err
-			})
+	incarnations := queryCluster(a.tracker, func(c clusterView) map[uint64]*pb.Incarnation { return maps.Clone(c.Incarnations) })
+	return syncutil.RunEach(ctx, maps.All(incarnations), maxConcurrentCallCount, func(ctx context.Context, incarnation uint64, _ *pb.Incarnation) error {
+		return retryOperation(ctx, func() error {
+			if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
+				return nil
+			}
+			_, err := a.fetchReport(ctx, incarnation, request)
+			return err
 		})
-	}
-	return group.Wait()
+	})
 }
 
 func (a *admin) recordRangeDeletion(tableName string, deletion *pb.RangeDeletion) error {

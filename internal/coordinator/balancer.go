@@ -1,15 +1,13 @@
 package coordinator
 
 import (
-	"bytes"
-	"maps"
+	"context"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -25,42 +23,32 @@ const (
 	// attempt, and splitExemption how long after its owner found no split key.
 	failureExemption = 30 * time.Second
 	splitExemption   = 5 * time.Minute
+	// A load that moves through the key space, as that of ascending keys does, ends up in one half
+	// after every split. So for loadSplitMemory, a half is not split by load again while the
+	// other has under minSiblingShare of its requests.
+	loadSplitMemory = time.Hour
+	minSiblingShare = 0.1
+	// regionCapacityDivisor keeps a region so small that its compaction fits the reserve of a full disk.
+	regionCapacityDivisor = 64
 )
 
 // balancer moves, splits and coalesces the regions of live servers: to even out load, and to
 // drain servers.
 type balancer struct {
 	*term
-	// exemptions and splitFailureTimes are keyed by region id. A pass skips a
-	// region until its exemption ends.
-	exemptions        map[uint64]time.Time
-	splitFailureTimes map[uint64]time.Time
-	loadSplits        planning.LoadSplitHistory
+	// The keys are region ids. The passes skip an exempt region.
+	exemptions, lacksSplitKey syncutil.ExpiringMap[uint64, bool]
+	// siblingIDs holds the other half of each recent split by load.
+	siblingIDs syncutil.ExpiringMap[uint64, uint64]
 }
 
-func newBalancer(t *term) *balancer {
-	return &balancer{term: t, exemptions: map[uint64]time.Time{}, splitFailureTimes: map[uint64]time.Time{}}
-}
-
-// exemptRegion makes the passes skip regionID for duration.
-func (b *balancer) exemptRegion(regionID uint64, duration time.Duration) {
-	b.runLocked(func() { b.exemptions[regionID] = time.Now().Add(duration) })
-}
-
-func (b *balancer) isExempt(regionID uint64) (isExempt bool) {
-	b.runLocked(func() { isExempt = time.Now().Before(b.exemptions[regionID]) })
-	return isExempt
-}
+func (b *balancer) isExempt(regionID uint64) bool { return b.exemptions.Get(regionID) }
 
 // runPasses executes one balancing pass per report interval.
 func (b *balancer) runPasses() {
 	var plan planning.BalancePlan
 	var coalescer planning.CoalescePlanner
 	for clock.Sleep(b.ctx, b.getReportInterval()) {
-		b.runLocked(func() {
-			maps.DeleteFunc(b.exemptions, func(_ uint64, end time.Time) bool { return time.Now().After(end) })
-			maps.DeleteFunc(b.splitFailureTimes, func(_ uint64, failed time.Time) bool { return time.Since(failed) > splitExemption })
-		})
 		if queryCluster(b.tracker, func(c clusterView) bool {
 			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < membershipDelay
 		}) {
@@ -69,8 +57,7 @@ func (b *balancer) runPasses() {
 		planner := b.newPlanner()
 		servers, regions := b.collectBalanceInput(planner)
 		plan = planner.PlanBalance(servers, regions, b.getSplitBytes(servers), plan.IsEqualizing)
-		b.executeBalancePlan(plan)
-		b.coalesceEmptiedRegions(planner, slices.DeleteFunc(coalescer.PlanPairs(regions, time.Now()), func(pair planning.RegionPair) bool {
+		b.executePlan(planner, plan, slices.DeleteFunc(coalescer.PlanPairs(regions, time.Now()), func(pair planning.RegionPair) bool {
 			return plan.IsPlanned[pair.Emptied] || plan.IsPlanned[pair.Neighbor]
 		}))
 	}
@@ -79,12 +66,10 @@ func (b *balancer) runPasses() {
 // collectBalanceInput returns the preferred servers that answer, and those of
 // their regions that the balancer may change.
 func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*planning.Candidate, regions []*planning.MovableRegion) {
-	var exemptions, splitFailureTimes map[uint64]time.Time
-	b.runLocked(func() { exemptions, splitFailureTimes = maps.Clone(b.exemptions), maps.Clone(b.splitFailureTimes) })
 	snapshot, requestRates, isDisplaced := b.GetCatalog(), map[uint64]float64{}, b.chargeDisplacedRegions(planner)
 	for _, server := range planner.Preferred {
-		sample := b.reports.getSample(server.Incarnation)
-		if sample == nil || time.Since(sample.time) > 2*b.getReportInterval() || sample.report.Impairment != "" {
+		sample := b.getRecentSample(server.Incarnation)
+		if sample == nil || sample.report.Impairment != "" {
 			continue
 		}
 		servers, server.Disk.FreeBytes = append(servers, server), sample.report.DiskFreeBytes
@@ -93,120 +78,105 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 			open := sample.getRegion(route.RegionId, route.Epoch)
 			requestRates[route.RegionId] = region.RequestRate
 			planner.AddStoredBytes(region.Manifest)
-			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= stabilizationDelay && exemptions[route.RegionId].IsZero() &&
+			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= stabilizationDelay && !b.isExempt(route.RegionId) &&
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
 				regions = append(regions, &planning.MovableRegion{
-					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: splitFailureTimes[route.RegionId].IsZero(),
+					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: !b.lacksSplitKey.Get(route.RegionId),
 					IsEmptied: isEmptied(region.Manifest, open.RegionReport), IsUnderReplicated: open.UnderReplicatedFileCount > 0,
 					IsDisplaced: isDisplaced[route.RegionId],
 				})
 			}
 		}
 	}
-	b.runLocked(func() {
-		for _, region := range regions {
-			region.HasMovingLoad = b.loadSplits.HasMovingLoad(region.Route.RegionId, requestRates, time.Now())
-		}
-	})
+	for _, region := range regions {
+		siblingRate, hasSibling := requestRates[b.siblingIDs.Get(region.Route.RegionId)]
+		region.HasMovingLoad = hasSibling && siblingRate < minSiblingShare*region.RequestRate
+	}
 	return servers, regions
 }
 
-// executeBalancePlan returns when every step has ended. Each server splits or
-// receives moveStreamCount regions at a time, and no more after a failure.
-func (b *balancer) executeBalancePlan(plan planning.BalancePlan) {
-	type step struct {
-		regionID uint64
-		execute  func() error
-	}
-	stepsByServer := map[uint64][]step{}
-	for _, split := range plan.Splits {
-		route, reason := split.Region.Route, "it is large"
-		if split.ByLoad {
-			reason = "it is hot"
+// getSplitBytes lowers the configured limit if the median disk is small.
+func (b *balancer) getSplitBytes(servers []*planning.Candidate) uint64 {
+	var capacities []uint64
+	for _, server := range servers {
+		if sample := b.samples.Get(server.Incarnation); sample != nil && sample.report.DiskCapacityBytes > 0 {
+			capacities = append(capacities, sample.report.DiskCapacityBytes)
 		}
-		stepsByServer[route.ServerId] = append(stepsByServer[route.ServerId], step{route.RegionId, func() error {
-			err := b.splitRegion(b.ctx, route, &pb.SplitRegionRequest{ByLoad: split.ByLoad}, reason)
-			if rpc.GetCode(err) == rpc.CodeInvalid {
-				b.runLocked(func() { b.splitFailureTimes[route.RegionId] = time.Now() })
-				return nil
-			}
-			if err == nil && split.ByLoad {
-				b.recordLoadSplit(route)
-			}
-			return err
-		}})
+	}
+	if len(capacities) == 0 {
+		return b.config.SplitBytes
+	}
+	slices.Sort(capacities)
+	return min(b.config.SplitBytes, max(capacities[len(capacities)/2]/regionCapacityDivisor, 1<<20))
+}
+
+// balanceStep is one split, move or coalescing of a pass.
+type balanceStep struct {
+	regionID uint64
+	execute  func() error
+}
+
+// executePlan returns when every step has ended. The owner executes a split, and the
+// receiving server counts as executing any other step.
+func (b *balancer) executePlan(planner *planning.Planner, plan planning.BalancePlan, pairs []planning.RegionPair) {
+	stepsByServer := map[uint64][]balanceStep{}
+	addStep := func(serverID uint64, region *planning.MovableRegion, execute func() error) {
+		stepsByServer[serverID] = append(stepsByServer[serverID], balanceStep{region.Route.RegionId, execute})
+	}
+	for _, split := range plan.Splits {
+		addStep(split.Region.Route.ServerId, split.Region, func() error { return b.executePlannedSplit(split.Region.Route, split.ByLoad) })
 	}
 	for _, move := range plan.Moves {
-		stepsByServer[move.Target.Id] = append(stepsByServer[move.Target.Id], step{move.Region.Route.RegionId, func() error {
-			return b.relocateRegion(b.ctx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
-		}})
+		addStep(move.Target.Id, move.Region, func() error {
+			return b.moveToReplicaSet(b.ctx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
+		})
+	}
+	for _, pair := range pairs {
+		addStep(pair.Neighbor.Route.ServerId, pair.Emptied, func() error {
+			return b.coalesceRegions(b.ctx, planner, pair.Emptied.Region, pair.Neighbor.Route, "it is empty and will be merged")
+		})
 	}
 	var group sync.WaitGroup
 	for _, steps := range stepsByServer {
-		group.Go(func() {
-			streams, unfailed := errgroup.WithContext(b.ctx)
-			streams.SetLimit(moveStreamCount)
-			for _, step := range steps {
-				streams.Go(func() error {
-					if unfailed.Err() != nil || queryCluster(b.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
-						return nil
-					}
-					err := step.execute()
-					if err != nil && b.ctx.Err() == nil {
-						b.config.Logger.Info("a balancing step failed", "region", step.regionID, "error", err)
-						b.exemptRegion(step.regionID, failureExemption)
-					}
-					return err
-				})
-			}
-			_ = streams.Wait() // The failure is logged.
-		})
+		group.Go(func() { b.executeSteps(steps) })
 	}
 	group.Wait()
 }
 
-func (b *balancer) recordLoadSplit(parent *pb.Route) {
-	snapshot := b.GetCatalog()
-	left := snapshot.FindRoute(parent.TableId, parent.StartKey)
-	right := snapshot.FindRoute(parent.TableId, left.GetEndKey())
-	b.runLocked(func() { b.loadSplits.RecordSplit(left.GetRegionId(), right.GetRegionId(), time.Now()) })
+// executeSteps executes moveStreamCount steps of one server at a time. It starts no more
+// after a failure, or once the balancer is paused.
+func (b *balancer) executeSteps(steps []balanceStep) {
+	_ = syncutil.RunEach(b.ctx, slices.All(steps), moveStreamCount, func(unfailed context.Context, _ int, step balanceStep) error {
+		if unfailed.Err() != nil || queryCluster(b.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
+			return nil
+		}
+		err := step.execute()
+		if err != nil && b.ctx.Err() == nil {
+			b.config.Logger.Info("a balancing step failed", "region", step.regionID, "error", err)
+			b.exemptions.Set(step.regionID, true, failureExemption)
+		}
+		return err
+	})
 }
 
-// coalesceEmptiedRegions returns when every attempt has ended.
-func (b *balancer) coalesceEmptiedRegions(planner *planning.Planner, pairs []planning.RegionPair) {
-	var group errgroup.Group
-	for _, pair := range pairs {
-		group.Go(func() error {
-			err := b.coalesceEmptiedRegion(planner, pair)
-			if err != nil {
-				b.exemptRegion(pair.Emptied.Route.RegionId, failureExemption)
-			}
-			return err
-		})
+func (b *balancer) executePlannedSplit(route *pb.Route, byLoad bool) error {
+	reason := "it is large"
+	if byLoad {
+		reason = "it is hot"
 	}
-	if err := group.Wait(); err != nil && b.ctx.Err() == nil {
-		b.config.Logger.Info("a merge of an empty region failed", "error", err)
+	err := b.splitRegion(b.ctx, route, &pb.SplitRegionRequest{ByLoad: byLoad}, reason)
+	if rpc.GetCode(err) == rpc.CodeInvalid {
+		b.lacksSplitKey.Set(route.RegionId, true, splitExemption)
+		return nil
 	}
-}
-
-func (b *balancer) coalesceEmptiedRegion(planner *planning.Planner, pair planning.RegionPair) error {
-	left, right := pair.Emptied.Route, pair.Neighbor.Route
-	if left.Incarnation != right.Incarnation {
-		if err := b.moveRegion(b.ctx, planner, pair.Emptied.Region, planner.Candidates[right.ServerId].Server, "it is empty and will be merged"); err != nil {
-			return err
-		}
-		left = queryCluster(b.tracker, func(c clusterView) *pb.Route { return c.Regions[left.RegionId].Route })
-		if left.GetIncarnation() != right.Incarnation {
-			return nil // A later pass plans again.
-		}
-		if err := b.checkOpen(b.ctx, left.Incarnation, []*pb.RegionTarget{newTarget(left)}, 0); err != nil {
-			return err
-		}
+	if err == nil && byLoad {
+		snapshot := b.GetCatalog()
+		left := snapshot.FindRoute(route.TableId, route.StartKey)
+		right := snapshot.FindRoute(route.TableId, left.GetEndKey())
+		b.siblingIDs.Set(left.GetRegionId(), right.GetRegionId(), loadSplitMemory)
+		b.siblingIDs.Set(right.GetRegionId(), left.GetRegionId(), loadSplitMemory)
 	}
-	if bytes.Compare(left.StartKey, right.StartKey) > 0 {
-		left, right = right, left
-	}
-	return b.coalesceRegions(b.ctx, left, right)
+	return err
 }
 
 // isEmptied reports whether a region has lost all its rows. A region that never had one

@@ -22,13 +22,7 @@ func (a *admin) setClientLimit(ctx context.Context, request *pb.AdminRequest, li
 		return rpc.Errorf(rpc.CodeInvalid, "%d clients have a limit, which is the most", len(limits))
 	}
 	return a.getRequestStore(request).UpdateSettings(ctx, func(settings *pb.Settings) {
-		if settings.ClientLimits == nil {
-			settings.ClientLimits = map[string]uint32{}
-		}
-		settings.ClientLimits[limit.Name] = limit.OperationsPerSecond
-		if limit.OperationsPerSecond == 0 {
-			delete(settings.ClientLimits, limit.Name)
-		}
+		settings.ClientLimits = setEntry(settings.ClientLimits, limit.Name, limit.OperationsPerSecond, limit.OperationsPerSecond != 0)
 	})
 }
 

@@ -1,17 +1,34 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // maxClockError is the error of a wall clock above which the status names its node.
 const maxClockError = time.Second
+
+// readClusterTime fails until the leader has learned cluster time.
+func (s *services) readClusterTime() (*pb.ClockReading, error) {
+	reading := s.timeKeeper.ReadClock()
+	if reading.ClusterMicroseconds == 0 {
+		return reading, rpc.Errorf(rpc.CodeUnavailable, "the leader has not learned cluster time yet")
+	}
+	return reading, nil
+}
+
+// estimateTime returns cluster time, or wall time until that is known.
+func (s *services) estimateTime() (unixMicroseconds int64) {
+	reading := s.timeKeeper.ReadClock()
+	return cmp.Or(reading.ClusterMicroseconds, reading.WallMicroseconds)
+}
 
 func (a *admin) confirmTime(ctx context.Context) error {
 	if err := a.timeKeeper.ConfirmTime(ctx); err != nil {
@@ -22,8 +39,8 @@ func (a *admin) confirmTime(ctx context.Context) error {
 }
 
 // addClockStatus fills in cluster time and the clock warnings.
-func (a *admin) addClockStatus(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
-	reading := a.timeKeeper.ReadClock()
+func (r *statusReporter) addClockStatus(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
+	reading := r.timeKeeper.ReadClock()
 	status.ClusterMicroseconds, status.IsExpiryHeld = reading.ClusterMicroseconds, reading.IsExpiryHeld
 	addWarning := func(format string, arguments ...any) {
 		status.ClockWarnings = append(status.ClockWarnings, fmt.Sprintf(format, arguments...))
@@ -39,21 +56,21 @@ func (a *admin) addClockStatus(status *pb.ClusterStatus, samples map[uint64]*ser
 		return clockError.Abs()
 	}
 	steppedCount := 0
-	for slot, clockError := range a.timeKeeper.GetWallClockErrors() {
-		if checkWallClock(a.config.Coordinators[slot].Name, clockError) > clustertime.MaxStep {
+	for slot, clockError := range r.timeKeeper.GetWallClockErrors() {
+		if checkWallClock(r.config.Coordinators[slot].Name, clockError) > clustertime.MaxStep {
 			steppedCount++
 		}
 	}
 	for _, server := range status.Servers {
 		if sample := samples[server.Server.Incarnation]; sample != nil {
-			checkWallClock(a.describeServers([]uint64{server.Server.Id}), sample.report.ClockErrorMicroseconds)
+			checkWallClock(r.describeServers([]uint64{server.Server.Id}), sample.report.ClockErrorMicroseconds)
 			for _, tableID := range sample.report.FutureClockTableIds {
 				addWarning("table %[1]s has regions whose clock is in the future, which hides new writes; run: regiondb clock repair %[1]s",
-					a.GetCatalog().GetTable(tableID).GetName())
+					r.GetCatalog().GetTable(tableID).GetName())
 			}
 		}
 	}
-	if steppedCount > len(a.config.Coordinators)/2 {
+	if steppedCount > len(r.config.Coordinators)/2 {
 		addWarning("cluster time does not follow a step of the coordinators' clocks; if they are right, run: regiondb clock confirm")
 	} else if reading.IsExpiryHeld {
 		addWarning("expiry is held, because the clocks advanced by over %v while the cluster was stopped; if it is now %s, run: regiondb clock confirm",

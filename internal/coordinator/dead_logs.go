@@ -2,11 +2,10 @@ package coordinator
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
@@ -33,24 +32,14 @@ type logHealth struct {
 // deadLogKeeper maintains the logs of expired incarnations until no region needs them.
 type deadLogKeeper struct {
 	*term
-	// healthByIncarnation is guarded by the term's mutex.
-	healthByIncarnation map[uint64]logHealth
-}
-
-func newDeadLogKeeper(t *term) *deadLogKeeper {
-	return &deadLogKeeper{term: t, healthByIncarnation: map[uint64]logHealth{}}
-}
-
-// copyHealth returns the health of each log, by incarnation.
-func (k *deadLogKeeper) copyHealth() (health map[uint64]logHealth) {
-	k.runLocked(func() { health = maps.Clone(k.healthByIncarnation) })
-	return health
+	// health is keyed by incarnation.
+	health syncutil.Map[uint64, logHealth]
 }
 
 // maintainLog finalizes and repairs the log of an expired incarnation that owns no
 // regions while manifests reference it, and then deletes the log and the incarnation.
 func (k *deadLogKeeper) maintainLog(ctx context.Context, incarnation uint64) error {
-	defer k.runLocked(func() { delete(k.healthByIncarnation, incarnation) })
+	defer k.health.Delete(incarnation)
 	nextRepair := time.Now().Add(logRepairDelay)
 	health := logHealth{isUndecided: true}
 	// Only live incarnations gain references, so an unreferenced log stays so.
@@ -62,7 +51,7 @@ func (k *deadLogKeeper) maintainLog(ctx context.Context, incarnation uint64) err
 			health = k.repairLog(ctx, incarnation)
 			nextRepair = time.Now().Add(logRepairInterval)
 		}
-		k.runLocked(func() { k.healthByIncarnation[incarnation] = health })
+		k.health.Set(incarnation, health)
 		if !clock.WaitForSignal(ctx, membershipChanged, reconcileInterval) {
 			return ctx.Err()
 		}
@@ -73,25 +62,20 @@ func (k *deadLogKeeper) maintainLog(ctx context.Context, incarnation uint64) err
 	if err := k.store.DeleteIncarnation(ctx, incarnation); err != nil {
 		return err
 	}
-	k.reports.samples.Delete(incarnation)
+	k.samples.Delete(incarnation)
 	return k.tracker.mirror.Sync(ctx)
 }
 
 // decideTail completes a recovery that had fewer than three machines.
 func (k *deadLogKeeper) decideTail(ctx context.Context, incarnation uint64) logHealth {
 	err := wal.FinalizeLog(ctx, k.logs, incarnation)
-	if err == nil {
-		return logHealth{underReplicatedCount: 1} // The owner's copy counts as lost until a repair.
+	serverID := queryCluster(k.tracker, func(c clusterView) uint64 { return c.Incarnations[incarnation].GetServerId() })
+	return logHealth{
+		isUndecided:          err != nil,
+		underReplicatedCount: 1, // The owner's copy counts as lost until a repair.
+		blocker: k.convertLogError(ctx, incarnation, err,
+			"the rows of the last writes to %s are unreadable until those have three copies, and await", k.getServerName(serverID)),
 	}
-	health := logHealth{isUndecided: true, underReplicatedCount: 1}
-	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
-		serverID := queryCluster(k.tracker, func(c clusterView) uint64 { return c.Incarnations[incarnation].GetServerId() })
-		health.blocker = k.newBlocker(awaitError.ServerIDs,
-			"the rows of the last writes to %s are unreadable until those have three copies, and await", k.getServerName(serverID))
-	} else if ctx.Err() == nil {
-		k.config.Logger.Warn("log recovery failed and will be repeated", "incarnation", incarnation, "error", err)
-	}
-	return health
 }
 
 func (k *deadLogKeeper) repairLog(ctx context.Context, incarnation uint64) (health logHealth) {
@@ -107,10 +91,6 @@ func (k *deadLogKeeper) repairLog(ctx context.Context, incarnation uint64) (heal
 	if err != nil {
 		health.underReplicatedCount = max(health.underReplicatedCount, 1)
 	}
-	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
-		health.blocker = k.newBlocker(awaitError.ServerIDs, "the log of incarnation %d awaits", incarnation)
-	} else if err != nil && ctx.Err() == nil {
-		k.config.Logger.Warn("log repair failed and will be repeated", "incarnation", incarnation, "error", err)
-	}
+	health.blocker = k.convertLogError(ctx, incarnation, err, "the log of incarnation %d awaits", incarnation)
 	return health
 }

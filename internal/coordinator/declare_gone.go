@@ -35,7 +35,7 @@ func (a *admin) declareGone(ctx context.Context, request *pb.AdminRequest) (cons
 	if len(servers) == 0 {
 		return "Nothing was changed: the metastore serves, and awaits no coordinator.", nil
 	}
-	proposal, err := a.assessDeclaration(ctx, servers)
+	proposal, err := a.status.assessDeclaration(ctx, servers)
 	if err != nil {
 		return "", err
 	}
@@ -44,10 +44,10 @@ func (a *admin) declareGone(ctx context.Context, request *pb.AdminRequest) (cons
 	}
 	for index, server := range servers {
 		// A request id permits one update. The first is subject to a stored refusal of request.
-		if _, err := a.executeAdmin(ctx, &pb.AdminRequest{
+		if err := a.executeOnce(ctx, &pb.AdminRequest{
 			RequestId: request.RequestId + uint64(index),
 			Operation: &pb.AdminRequest_AcceptDataLoss{AcceptDataLoss: &pb.AcceptDataLoss{Server: server.Name}},
-		}); err != nil {
+		}, &pb.AdminResponse{}); err != nil {
 			return "", err
 		}
 	}
@@ -55,7 +55,7 @@ func (a *admin) declareGone(ctx context.Context, request *pb.AdminRequest) (cons
 }
 
 // addProposal proposes to declare gone those of awaitedIDs that are down.
-func (a *admin) addProposal(ctx context.Context, status *pb.ClusterStatus, awaitedIDs []uint64) {
+func (r *statusReporter) addProposal(ctx context.Context, status *pb.ClusterStatus, awaitedIDs []uint64) {
 	var servers []*pb.Server
 	for _, serverStatus := range status.Servers {
 		if server := serverStatus.Server; !server.Live && !server.DataLossAccepted && slices.Contains(awaitedIDs, server.Id) {
@@ -65,20 +65,20 @@ func (a *admin) addProposal(ctx context.Context, status *pb.ClusterStatus, await
 	if len(servers) == 0 {
 		return
 	}
-	proposal, err := a.assessDeclaration(ctx, servers)
+	proposal, err := r.assessDeclaration(ctx, servers)
 	if err != nil && ctx.Err() == nil {
-		a.config.Logger.Warn("the status omits the proposal", "error", err)
+		r.config.Logger.Warn("the status omits the proposal", "error", err)
 	}
 	status.Proposal = proposal
 }
 
 // assessDeclaration says what is lost if the copies on servers are gone.
-func (a *admin) assessDeclaration(ctx context.Context, servers []*pb.Server) (*pb.DeclarationProposal, error) {
+func (r *statusReporter) assessDeclaration(ctx context.Context, servers []*pb.Server) (*pb.DeclarationProposal, error) {
 	isGone := func(serverID uint64) bool {
-		server := a.tracker.directory.GetServer(serverID)
+		server := r.tracker.directory.GetServer(serverID)
 		return server == nil || server.DataLossAccepted || slices.ContainsFunc(servers, func(named *pb.Server) bool { return named.Id == serverID })
 	}
-	copies, err := a.countRemainingCopies(ctx, servers, isGone)
+	copies, err := r.countRemainingCopies(ctx, servers, isGone)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ type remainingCopies struct {
 	lostFileCount, lostLogCount int
 }
 
-func (a *admin) countRemainingCopies(ctx context.Context, servers []*pb.Server, isGone func(serverID uint64) bool) (remainingCopies, error) {
+func (r *statusReporter) countRemainingCopies(ctx context.Context, servers []*pb.Server, isGone func(serverID uint64) bool) (remainingCopies, error) {
 	copies := remainingCopies{minCount: placement.ReplicaCount}
 	isLost := func(holderIDs []uint64) bool {
 		count := len(slices.DeleteFunc(slices.Clone(holderIDs), isGone))
@@ -121,7 +121,7 @@ func (a *admin) countRemainingCopies(ctx context.Context, servers []*pb.Server, 
 		return count == 0
 	}
 	var incarnations []uint64
-	a.tracker.viewCluster(func(c clusterView) {
+	r.tracker.viewCluster(func(c clusterView) {
 		lostFiles := map[fileID]bool{}
 		for _, server := range servers {
 			for _, file := range c.listFiles(server.Id) {
@@ -132,9 +132,9 @@ func (a *admin) countRemainingCopies(ctx context.Context, servers []*pb.Server, 
 		}
 		copies.lostFileCount, incarnations = len(lostFiles), slices.Sorted(maps.Keys(c.regionsByLog))
 	})
-	deadLogs := a.deadLogs.copyHealth()
+	deadLogs := r.deadLogs.health.Clone()
 	for _, incarnation := range incarnations {
-		holders, err := wal.ListHolders(ctx, a.logs, incarnation)
+		holders, err := wal.ListHolders(ctx, r.logs, incarnation)
 		if err != nil {
 			return copies, err
 		}

@@ -1,9 +1,9 @@
 package coordinator
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,15 +22,25 @@ const (
 	eventStoreInterval = time.Second
 )
 
+// eventLog holds the recent events of this leader and of earlier ones.
+type eventLog struct {
+	mutex  sync.Mutex
+	events []*pb.Event
+}
+
+func (l *eventLog) listEvents() []*pb.Event {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.events)
+}
+
 // recordEvent logs a decision and keeps it for the status.
 func (t *term) recordEvent(kind, serverName, format string, arguments ...any) {
-	reading := t.timeKeeper.ReadClock()
-	event := &pb.Event{
-		UnixMicroseconds: cmp.Or(reading.ClusterMicroseconds, reading.WallMicroseconds),
-		Kind:             kind, Server: serverName, Message: fmt.Sprintf(format, arguments...),
-	}
+	event := &pb.Event{UnixMicroseconds: t.estimateTime(), Kind: kind, Server: serverName, Message: fmt.Sprintf(format, arguments...)}
 	t.config.Logger.Info(event.Message, "event", kind, "server", serverName)
-	t.runLocked(func() { t.events = t.trimEvents(append(t.events, event)) })
+	t.eventLog.mutex.Lock()
+	defer t.eventLog.mutex.Unlock()
+	t.eventLog.events = t.trimEvents(append(t.eventLog.events, event))
 }
 
 // trimEvents also keeps, for each server that is down, the event that says since when.
@@ -61,8 +71,7 @@ func (t *term) persistEvents() {
 	var revision int64
 	var storedEvents []*pb.Event
 	for clock.Sleep(t.ctx, eventStoreInterval) {
-		log := &pb.EventLog{}
-		t.runLocked(func() { log.Events = slices.Clone(t.events) })
+		log := &pb.EventLog{Events: t.eventLog.listEvents()}
 		if slices.Equal(log.Events, storedEvents) {
 			continue
 		}
@@ -89,12 +98,12 @@ func (t *term) prependEvents(entry *metastore.Entry) {
 	if err := metastore.DecodeValue(entry, log); err != nil {
 		t.config.Logger.Warn("the events of earlier leaders are unreadable", "error", err)
 	}
-	t.runLocked(func() {
-		missing := slices.DeleteFunc(log.Events, func(stored *pb.Event) bool {
-			return slices.ContainsFunc(t.events, func(event *pb.Event) bool {
-				return event.UnixMicroseconds == stored.UnixMicroseconds && proto.Equal(event, stored)
-			})
+	t.eventLog.mutex.Lock()
+	defer t.eventLog.mutex.Unlock()
+	missing := slices.DeleteFunc(log.Events, func(stored *pb.Event) bool {
+		return slices.ContainsFunc(t.eventLog.events, func(event *pb.Event) bool {
+			return event.UnixMicroseconds == stored.UnixMicroseconds && proto.Equal(event, stored)
 		})
-		t.events = t.trimEvents(append(missing, t.events...))
 	})
+	t.eventLog.events = t.trimEvents(append(missing, t.eventLog.events...))
 }

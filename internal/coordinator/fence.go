@@ -8,8 +8,8 @@ import (
 
 // fenceIncarnation returns when the mirror shows incarnation as fenced.
 func (t *term) fenceIncarnation(ctx context.Context, incarnation uint64, reason string) error {
-	server, _, err := t.getLiveServer(incarnation)
-	if err != nil {
+	server, _ := t.getLiveServer(incarnation)
+	if server == nil {
 		return nil // Already fenced.
 	}
 	if t.monitor.HasSurrendered(incarnation) {

@@ -49,7 +49,7 @@ func (c *Coordinator) handleAdmin(ctx context.Context, request *pb.AdminRequest)
 	}
 	ctx, cancel := syncutil.LinkContexts(ctx, leader.ctx)
 	defer cancel()
-	response, err := leader.admin.executeAudited(ctx, request)
+	response, err := leader.admin.executeRequest(ctx, request)
 	if err != nil && leader.ctx.Err() != nil {
 		return nil, c.newNotLeaderError()
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -30,14 +31,11 @@ type healthMonitor struct {
 	*term
 	recovery *recovery
 	balancer *balancer
-	// evidence is keyed by server id, and guarded by the term's mutex.
+	// mutex guards evidence, which is keyed by server id. It is taken after the mirror's lock.
+	mutex    sync.Mutex
 	evidence map[uint64]*serverhealth.Evidence
 	// changed fires when a symptom is recorded.
 	changed syncutil.Broadcast
-}
-
-func newHealthMonitor(t *term, r *recovery, b *balancer) *healthMonitor {
-	return &healthMonitor{term: t, recovery: r, balancer: b, evidence: map[uint64]*serverhealth.Evidence{}}
 }
 
 // runDecisions decides after each change of the evidence, until the term ends.
@@ -97,7 +95,7 @@ func (h *healthMonitor) lacksCopies(c clusterView, server *pb.Server) bool {
 	if !server.Live {
 		return len(c.regionsByHolder[server.Id])+len(c.partsByHolder[server.Id]) > 0
 	}
-	sample := h.reports.getSample(server.Incarnation)
+	sample := h.samples.Get(server.Incarnation)
 	return sample != nil && sample.underReplicatedFileCount > 0
 }
 
@@ -153,28 +151,22 @@ func (t *term) setDemotionCause(ctx context.Context, server *pb.Server, cause st
 
 // updateEvidence ignores a server that has taken another incarnation.
 func (h *healthMonitor) updateEvidence(server *pb.Server, update func(*serverhealth.Evidence)) {
-	h.runLocked(func() {
-		if e := h.evidence[server.Id]; e != nil && e.Server.Incarnation == server.Incarnation {
-			update(e)
-		}
-	})
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if e := h.evidence[server.Id]; e != nil && e.Server.Incarnation == server.Incarnation {
+		update(e)
+	}
 }
 
 // pollReports records the reports of a live incarnation until its fence. A server that the
 // leader alone cannot reach keeps its lease but can report nothing, so that is an impairment too.
-func (h *healthMonitor) pollReports(ctx context.Context, incarnation uint64) error {
-	server, unfenced, err := h.getLiveServer(incarnation)
-	if err != nil {
-		return nil // Fenced since the reconcile pass.
-	}
-	ctx, cancel := syncutil.LinkContexts(ctx, unfenced)
-	defer cancel()
+func (h *healthMonitor) pollReports(ctx context.Context, server *pb.Server) error {
 	replyTime := time.Now()
 	// The random first delay spreads the polls of all servers over the interval.
 	for delay := rand.N(h.getReportInterval()); clock.Sleep(ctx, delay); {
 		delay = h.getReportInterval()
 		impairment := "it does not answer the coordinator leader"
-		if sample, err := h.fetchSample(ctx, incarnation); err == nil {
+		if sample, err := h.fetchSample(ctx, server.Incarnation); err == nil {
 			impairment, replyTime = sample.report.Impairment, sample.time
 		} else if time.Since(replyTime) < delay+unreachableTimeout {
 			continue
@@ -187,7 +179,7 @@ func (h *healthMonitor) pollReports(ctx context.Context, incarnation uint64) err
 		})
 		if impairment != "" {
 			delay = impairedReportInterval
-			h.runLocked(func() { h.impairmentTimes[server.Id] = time.Now() })
+			h.wasImpaired.Set(server.Id, true, impairmentExclusion)
 			h.changed.NotifyAll()
 		}
 	}

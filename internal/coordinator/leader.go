@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -20,27 +23,26 @@ type leader struct {
 	balancer *balancer
 	health   *healthMonitor
 	speeds   *speedMonitor
+	status   *statusReporter
 	admin    *admin
 }
 
 func newLeader(ctx context.Context, s *services) *leader {
-	t := newTerm(ctx, s)
-	l := &leader{term: t, recovery: newRecovery(t), deadLogs: newDeadLogKeeper(t), balancer: newBalancer(t)}
-	l.health = newHealthMonitor(t, l.recovery, l.balancer)
-	l.speeds = newSpeedMonitor(t, l.health)
-	l.admin = newAdmin(t, l.recovery, l.deadLogs, l.balancer)
+	t := &term{services: s, ctx: ctx}
+	l := &leader{term: t, recovery: &recovery{term: t}, deadLogs: &deadLogKeeper{term: t}, balancer: &balancer{term: t}}
+	l.health = &healthMonitor{term: t, recovery: l.recovery, balancer: l.balancer}
+	l.speeds = &speedMonitor{term: t, health: l.health, comparisonSlots: semaphore.NewWeighted(maxComparisonCount)}
+	l.status = &statusReporter{term: t, deadLogs: l.deadLogs}
+	l.admin = &admin{term: t, status: l.status, balancer: l.balancer, serverStateLock: semaphore.NewWeighted(1)}
 	return l
 }
 
 // runTerm reconciles until the term ends, and then waits for its tasks.
 func (l *leader) runTerm() {
 	l.recordEvent("lead", "", "%s is the leader", l.config.Name)
-	l.goroutines.Go(l.health.runDecisions)
-	l.goroutines.Go(l.balancer.runPasses)
-	l.goroutines.Go(l.admin.expireRequests)
-	l.goroutines.Go(l.recordTraffic)
-	l.goroutines.Go(l.persistEvents)
-	l.goroutines.Go(l.admin.trimAuditLog)
+	for _, runLoop := range []func(){l.health.runDecisions, l.balancer.runPasses, l.admin.trimRecords, l.status.recordTraffic, l.persistEvents} {
+		l.goroutines.Go(runLoop)
+	}
 	for l.ctx.Err() == nil {
 		membershipChanged := l.tracker.membershipChanged.WatchNext()
 		now := l.timeKeeper.ReadClock()
@@ -48,11 +50,7 @@ func (l *leader) runTerm() {
 			l.startDueTasks(c)
 			l.startSnapshotTasks(c, now.ClusterMicroseconds, now.IsExpiryHeld)
 		})
-		select {
-		case <-membershipChanged:
-		case <-time.After(reconcileInterval):
-		case <-l.ctx.Done():
-		}
+		clock.WaitForSignal(l.ctx, membershipChanged, reconcileInterval)
 	}
 	l.goroutines.Wait()
 }
@@ -62,8 +60,8 @@ func (l *leader) startDueTasks(c clusterView) {
 	for id, incarnation := range c.Incarnations {
 		switch {
 		case incarnation.State == pb.Incarnation_STATE_LIVE:
-			l.startTask("poll reports", id, l.health.pollReports)
-			l.startTask("monitor speed", id, l.speeds.monitorSpeed)
+			l.startLiveTask(c, "poll reports", id, l.health.pollReports)
+			l.startLiveTask(c, "monitor speed", id, l.speeds.monitorSpeed)
 		case incarnation.State != pb.Incarnation_STATE_EXPIRED || len(c.regionsByOwner[id]) > 0:
 			l.startTask(recoveryTask, id, func(ctx context.Context, id uint64) error { return l.recovery.recoverIncarnation(ctx, id, "") })
 		default:

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -11,7 +10,7 @@ import (
 
 // listRatedRegions returns the regions of incarnation with their last rates.
 func (t *term) listRatedRegions(incarnation uint64) (rated []planning.RatedRegion) {
-	sample := t.reports.getSample(incarnation)
+	sample := t.samples.Get(incarnation)
 	for _, region := range t.tracker.listOwnedRegions(incarnation) {
 		rated = append(rated, planning.RatedRegion{Region: region, RequestRate: sample.getRegion(region.Route.RegionId, region.Route.Epoch).requestRate})
 	}
@@ -32,28 +31,17 @@ func (t *term) newPlanner() *planning.Planner {
 			}
 		}
 	})
-	addedLoads := map[uint64]planning.Load{}
-	addLoad := func(serverID uint64, added planning.Load) {
-		added.AddRegions(addedLoads[serverID].RegionCount, addedLoads[serverID].RequestRate)
-		addedLoads[serverID] = added
+	incomingCounts, recoveries := map[uint64]int{}, t.recoveries.Clone()
+	for _, transition := range t.transitions.Clone() {
+		incomingCounts[transition.targetID]++
 	}
-	t.runLocked(func() {
-		for _, loads := range t.recoveryLoads {
-			for serverID, added := range loads {
-				addLoad(serverID, added)
-			}
-		}
-		for _, transition := range t.transitions {
-			addLoad(transition.targetID, planning.Load{RegionCount: 1})
-		}
-		for _, candidate := range candidates {
-			candidate.IsPreferred = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsDemoted() &&
-				time.Since(t.impairmentTimes[candidate.Id]) > impairmentExclusion
-		}
-	})
 	for _, candidate := range candidates {
-		candidate.AddRegions(addedLoads[candidate.Id].RegionCount, addedLoads[candidate.Id].RequestRate)
-		if sample := t.reports.getSample(candidate.Incarnation); sample != nil {
+		candidate.IsPreferred = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsDemoted() && !t.wasImpaired.Get(candidate.Id)
+		candidate.AddRegions(incomingCounts[candidate.Id], 0)
+		for _, recovery := range recoveries {
+			candidate.AddRegions(recovery.addedLoads[candidate.Id].RegionCount, recovery.addedLoads[candidate.Id].RequestRate)
+		}
+		if sample := t.samples.Get(candidate.Incarnation); sample != nil {
 			candidate.AddRegions(0, sample.requestRate)
 			candidate.RateChange = sample.rateChange
 		}
@@ -70,7 +58,7 @@ func (t *term) newCreationPlanner() *planning.Planner {
 	}
 	for _, serverID := range slices.Sorted(maps.Keys(planner.Candidates)) {
 		candidate := planner.Candidates[serverID]
-		sample := t.reports.getSample(candidate.Incarnation)
+		sample := t.samples.Get(candidate.Incarnation)
 		if candidate.State == pb.Server_STATE_ACTIVE && sample != nil && sample.report.Impairment == "" {
 			candidate.IsPreferred, planner.Preferred = true, append(planner.Preferred, candidate)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/replication/filestore"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
@@ -54,9 +53,16 @@ func (a *admin) removeMissingFiles(ctx context.Context, serverID uint64, owners 
 	for _, regionID := range regionIDs {
 		// The swap below fails if a file has moved since this manifest.
 		region := queryCluster(a.tracker, func(c clusterView) metastore.Region { return c.Regions[regionID] })
-		missing, err := a.listMissingFiles(ctx, region.Manifest, serverID)
+		files := slices.DeleteFunc(listStoredFiles(region.Manifest), func(file *pb.StoredFile) bool { return !slices.Contains(file.ReplicaServerIds, serverID) })
+		survey, err := a.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive)
 		if err != nil {
 			return fileCount, err
+		}
+		missing := map[fileID]bool{}
+		for _, file := range files {
+			if survey.isLost(file) {
+				missing[getFileID(file)] = true
+			}
 		}
 		if len(missing) == 0 {
 			continue
@@ -69,41 +75,4 @@ func (a *admin) removeMissingFiles(ctx context.Context, serverID uint64, owners 
 		fileCount, owners[region.Route.Incarnation] = fileCount+len(missing), true
 	}
 	return fileCount, nil
-}
-
-// listMissingFiles returns the files of manifest that serverID should hold and no server has.
-func (a *admin) listMissingFiles(ctx context.Context, manifest *pb.Manifest, serverID uint64) (map[fileID]bool, error) {
-	missing, filesByHolder := map[fileID]bool{}, map[uint64][]*pb.StoredFile{}
-	for _, reference := range manifest.ListAllFiles() {
-		if file := reference.File; slices.Contains(file.ReplicaServerIds, serverID) {
-			missing[getFileID(file)] = true
-			for _, holderID := range file.ReplicaServerIds {
-				filesByHolder[holderID] = append(filesByHolder[holderID], file)
-			}
-		}
-	}
-	for holderID, files := range filesByHolder {
-		absent, err := a.listAbsentFiles(ctx, a.tracker.directory.GetServer(holderID), files)
-		if err != nil {
-			return nil, err
-		}
-		for _, file := range files {
-			if !slices.Contains(absent, file) {
-				delete(missing, getFileID(file))
-			}
-		}
-	}
-	return missing, nil
-}
-
-// listAbsentFiles returns those of files that holder, which may be nil, is known to lack.
-func (a *admin) listAbsentFiles(ctx context.Context, holder *pb.Server, files []*pb.StoredFile) ([]*pb.StoredFile, error) {
-	switch {
-	case holder.GetLive():
-		return filestore.ListAbsentFiles(ctx, a.pool.GetClient(holder.PeerAddress), holder.Id, files)
-	case holder == nil || holder.DataLossAccepted:
-		return files, nil
-	default:
-		return nil, nil
-	}
 }

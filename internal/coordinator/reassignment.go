@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -36,8 +35,7 @@ const (
 type reassignment struct {
 	term *term
 	// planMutex is shared by the reassignments of the term.
-	planMutex       *sync.Mutex
-	publishProgress func(recoveryProgress)
+	planMutex *sync.Mutex
 
 	incarnation uint64
 	serverName  string
@@ -48,7 +46,7 @@ type reassignment struct {
 
 // reassignRegions closes logRecovered when the log is final, and commits no route before expired is closed.
 func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- struct{}, expired <-chan struct{}) error {
-	r.publishProgress(r.progress)
+	r.term.recoveries.Set(r.incarnation, r.progress)
 	if err := r.repeatUntilDone(ctx, r.finalizeLog); err != nil {
 		return err
 	}
@@ -63,13 +61,13 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 	}
 }
 
-// setBlocker publishes current, and records an event if it is new.
+// setBlocker publishes the progress with current, and records an event if that is new.
 func (r *reassignment) setBlocker(current blocker) {
 	if current.description != r.progress.blocker.description && current.description != "" {
 		r.term.recordEvent("await", r.serverName, "%s", current.description)
 	}
 	r.progress.blocker = current
-	r.publishProgress(r.progress)
+	r.term.recoveries.Set(r.incarnation, r.progress)
 }
 
 // repeatUntilDone repeats attempt until it returns true or no region remains,
@@ -91,10 +89,8 @@ func (r *reassignment) finalizeLog(ctx context.Context) bool {
 		return true
 	}
 	err := wal.Recover(ctx, r.term.logs, r.incarnation)
-	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
-		r.setBlocker(r.term.newBlocker(awaitError.ServerIDs, "the log of %s awaits", r.serverName))
-	} else if err != nil && ctx.Err() == nil {
-		r.term.config.Logger.Warn("log recovery failed and will be repeated", "server", r.serverName, "error", err)
+	if current := r.term.convertLogError(ctx, r.incarnation, err, "the log of %s awaits", r.serverName); current.description != "" {
+		r.setBlocker(current)
 	}
 	return err == nil
 }
@@ -103,7 +99,8 @@ func (r *reassignment) finalizeLog(ctx context.Context) bool {
 func (r *reassignment) updatePlan() {
 	r.planMutex.Lock()
 	defer r.planMutex.Unlock()
-	r.term.runLocked(func() { delete(r.term.recoveryLoads, r.incarnation) })
+	r.progress.addedLoads = nil // The new plan replaces them.
+	r.term.recoveries.Set(r.incarnation, r.progress)
 	regions := r.term.listRatedRegions(r.incarnation)
 	planner := r.term.newPlanner()
 	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.term.tracker, clusterView.isRestarting) {
@@ -116,7 +113,7 @@ func (r *reassignment) updatePlan() {
 		returned.IsPreferred = false
 	}
 	r.plan = planner.PlanRecovery(regions, r.plan)
-	r.term.runLocked(func() { r.term.recoveryLoads[r.incarnation] = r.plan.AddedLoads })
+	r.progress.addedLoads = r.plan.AddedLoads
 	switch {
 	case len(planner.Candidates) == 0:
 		r.setBlocker(blocker{description: fmt.Sprintf("the regions of %s await a live server", r.serverName)})

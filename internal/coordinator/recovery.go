@@ -2,13 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
@@ -21,18 +22,14 @@ type recovery struct {
 	// planMutex makes concurrent reassignments plan one at a time, so that each
 	// counts the load that the others add.
 	planMutex sync.Mutex
-	// progressByIncarnation is guarded by the term's mutex.
-	progressByIncarnation map[uint64]recoveryProgress
 }
 
-func newRecovery(t *term) *recovery {
-	return &recovery{term: t, progressByIncarnation: map[uint64]recoveryProgress{}}
-}
-
-// recoveryProgress is what the status shows of a reassignment.
+// recoveryProgress is what the status and the planners know of a reassignment.
 type recoveryProgress struct {
 	startTime time.Time
 	blocker   blocker
+	// addedLoads is that of the current plan.
+	addedLoads map[uint64]planning.Load
 }
 
 // blocker says which absent servers a step waits for. The zero value means none.
@@ -46,10 +43,16 @@ func (t *term) newBlocker(serverIDs []uint64, format string, arguments ...any) b
 	return blocker{fmt.Sprintf(format, arguments...) + " " + t.describeServers(serverIDs), serverIDs}
 }
 
-// copyProgress returns the progress of each reassignment, by incarnation.
-func (r *recovery) copyProgress() (progress map[uint64]recoveryProgress) {
-	r.runLocked(func() { progress = maps.Clone(r.progressByIncarnation) })
-	return progress
+// convertLogError returns the blocker of an operation on the log of incarnation that waits for
+// absent servers. It logs any other error.
+func (t *term) convertLogError(ctx context.Context, incarnation uint64, err error, format string, arguments ...any) blocker {
+	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
+		return t.newBlocker(awaitError.ServerIDs, format, arguments...)
+	}
+	if err != nil && ctx.Err() == nil {
+		t.config.Logger.Warn("log recovery or repair failed and will be repeated", "incarnation", incarnation, "error", err)
+	}
+	return blocker{}
 }
 
 // recoverIncarnation fences incarnation for cause if it is live, and gives its regions to
@@ -61,12 +64,9 @@ func (r *recovery) copyProgress() (progress map[uint64]recoveryProgress) {
 // A seal is irreversible, so it precedes the fence only after a surrender.
 func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64, cause string) error {
 	progress := recoveryProgress{startTime: time.Now()}
-	defer r.runLocked(func() {
-		delete(r.progressByIncarnation, incarnation)
-		delete(r.recoveryLoads, incarnation)
-	})
-	_, _, notLiveErr := r.getLiveServer(incarnation)
-	maySealDuringFence := notLiveErr == nil && r.monitor.HasSurrendered(incarnation)
+	defer r.recoveries.Delete(incarnation)
+	liveServer, _ := r.getLiveServer(incarnation)
+	maySealDuringFence := liveServer != nil && r.monitor.HasSurrendered(incarnation)
 	group, ctx := errgroup.WithContext(ctx)
 	fenced, logRecovered, expired := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	group.Go(func() error {
@@ -89,9 +89,8 @@ func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64, c
 	// The mirror includes the fence, so these regions and manifests are final.
 	if regions := r.tracker.listOwnedRegions(incarnation); len(regions) > 0 {
 		reassignment := &reassignment{
-			term: r.term, planMutex: &r.planMutex,
-			publishProgress: func(current recoveryProgress) { r.runLocked(func() { r.progressByIncarnation[incarnation] = current }) },
-			incarnation:     incarnation, serverName: r.getServerName(regions[0].Route.ServerId), progress: progress, isLogFinal: isLogFinal,
+			term: r.term, planMutex: &r.planMutex, incarnation: incarnation, serverName: r.getServerName(regions[0].Route.ServerId),
+			progress: progress, isLogFinal: isLogFinal,
 		}
 		group.Go(func() error { return reassignment.reassignRegions(ctx, logRecovered, expired) })
 	} else {

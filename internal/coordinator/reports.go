@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
@@ -126,37 +123,31 @@ func (s *serverSample) getRegion(regionID, epoch uint64) regionSample {
 	return s.regions[regionID]
 }
 
-// reportCache holds the latest sample of each incarnation that has a record.
-// A fenced incarnation's sample supplies the request rates for its recovery.
-type reportCache struct {
-	samples sync.Map
-	files   atomic.Pointer[fileAssessment]
-}
-
-// getSample returns the sample of incarnation, or nil.
-func (r *reportCache) getSample(incarnation uint64) *serverSample {
-	value, _ := r.samples.Load(incarnation)
-	sample, _ := value.(*serverSample)
-	return sample
-}
-
 func (t *term) getReportInterval() time.Duration {
 	return t.tracker.directory.ScaleInterval(minReportInterval, reportSpacing)
+}
+
+// getRecentSample returns nil if the server has missed a report.
+func (t *term) getRecentSample(incarnation uint64) *serverSample {
+	if sample := t.samples.Get(incarnation); sample != nil && time.Since(sample.time) <= 2*t.getReportInterval() {
+		return sample
+	}
+	return nil
 }
 
 // fetchSample requests a full report and caches its digest.
 func (t *term) fetchSample(ctx context.Context, incarnation uint64) (*serverSample, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	revision := queryCluster(t.tracker, func(c clusterView) int64 { return c.Revision })
+	revision := t.tracker.getRevision()
 	owned := t.tracker.listOwnedRegions(incarnation)
 	report, err := t.fetchReport(ctx, incarnation, &pb.ServerReportRequest{})
 	if err != nil {
 		return nil, err
 	}
-	sample := buildSample(report, owned, t.reports.getSample(incarnation), time.Now())
+	sample := buildSample(report, owned, t.samples.Get(incarnation), time.Now())
 	sample.revision = revision
-	t.reports.samples.Store(incarnation, sample)
+	t.samples.Set(incarnation, sample)
 	return sample, nil
 }
 
@@ -175,7 +166,7 @@ func (t *term) collectSamples(ctx context.Context, maxAge time.Duration) map[uin
 	var outdated []uint64
 	t.tracker.viewCluster(func(c clusterView) {
 		for incarnation, current := range c.lifetimes {
-			sample := t.reports.getSample(incarnation)
+			sample := t.samples.Get(incarnation)
 			if sample != nil && time.Since(sample.time) < maxAge && sample.revision >= current.routeRevision && len(sample.closedRegions) == 0 {
 				samples[incarnation] = sample
 			} else {
@@ -183,16 +174,8 @@ func (t *term) collectSamples(ctx context.Context, maxAge time.Duration) map[uin
 			}
 		}
 	})
-	fetched := make([]*serverSample, len(outdated))
-	group := errgroup.Group{}
-	group.SetLimit(maxConcurrentCallCount)
-	for index, incarnation := range outdated {
-		group.Go(func() error {
-			fetched[index], _ = t.fetchSample(ctx, incarnation) // A server that fails has no sample.
-			return nil
-		})
-	}
-	_ = group.Wait()
+	// A server that fails has no sample.
+	fetched, _ := syncutil.CallEach(outdated, maxConcurrentCallCount, func(incarnation uint64) (*serverSample, error) { return t.fetchSample(ctx, incarnation) })
 	for index, sample := range fetched {
 		if sample != nil {
 			samples[outdated[index]] = sample

@@ -29,6 +29,16 @@ func retryOperation(ctx context.Context, attempt func() error) error {
 	}
 }
 
+// retryOnCurrentState is retryOperation whose attempts see all earlier writes in the mirror.
+func (s *services) retryOnCurrentState(ctx context.Context, attempt func() error) error {
+	return retryOperation(ctx, func() error {
+		if err := s.tracker.mirror.Sync(ctx); err != nil {
+			return err
+		}
+		return attempt()
+	})
+}
+
 // isRefusal reports whether err is permanent, and caused by the request.
 func isRefusal(err error) bool {
 	code := rpc.GetCode(err)

@@ -2,14 +2,14 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -22,15 +22,10 @@ const (
 	cutAbortTimeout = time.Second
 )
 
-var errTimeUnknown = errors.New("the leader has not learned cluster time yet")
-
 // completeSnapshots cuts a table for each of its incomplete snapshots, one at a time.
 func (a *admin) completeSnapshots(ctx context.Context, tableID uint64) error {
 	deadline, lastError := time.Now().Add(snapshotTimeout), ""
-	return retryOperation(ctx, func() error {
-		if err := a.tracker.mirror.Sync(ctx); err != nil {
-			return err
-		}
+	return a.retryOnCurrentState(ctx, func() error {
 		snapshot := queryCluster(a.tracker, func(c clusterView) metastore.Snapshot { return c.getOldestIncompleteSnapshot(tableID) })
 		if snapshot.Snapshot == nil {
 			return nil
@@ -66,11 +61,12 @@ func (c clusterView) getOldestIncompleteSnapshot(tableID uint64) (oldest metasto
 // attemptSnapshot modifies snapshot. It first rewrites the record, whose new revision
 // keeps every earlier attempt from storing a part or completing.
 func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot) error {
-	snapshot.UnixMicroseconds = a.timeKeeper.ReadClock().ClusterMicroseconds
-	if snapshot.UnixMicroseconds == 0 {
-		return errTimeUnknown
+	now, err := a.readClusterTime()
+	if err != nil {
+		return err
 	}
-	snapshot, err := a.store.SwapSnapshot(ctx, snapshot)
+	snapshot.UnixMicroseconds = now.ClusterMicroseconds
+	snapshot, err = a.store.SwapSnapshot(ctx, snapshot)
 	if err != nil {
 		return err
 	}
@@ -143,18 +139,13 @@ func (a *admin) planCut(ctx context.Context, snapshot metastore.Snapshot) (map[u
 func (a *admin) runCutStep(ctx context.Context, requests map[uint64]*pb.CutRegionsRequest, step pb.CutRegionsRequest_Step, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	group := &errgroup.Group{}
-	if step != pb.CutRegionsRequest_STEP_ABORT {
-		group, ctx = errgroup.WithContext(ctx)
-	}
-	for incarnation, request := range requests {
+	return syncutil.RunEach(ctx, maps.All(requests), syncutil.Unlimited, func(ctx context.Context, incarnation uint64, request *pb.CutRegionsRequest) error {
 		if step != request.Step {
 			request = &pb.CutRegionsRequest{Step: step, SnapshotRevision: request.SnapshotRevision}
 		}
-		group.Go(func() error {
-			_, err := callServer(ctx, a.term, incarnation, noderpc.CutRegions.Call, request)
+		if _, err := callServer(ctx, a.term, incarnation, noderpc.CutRegions.Call, request); step != pb.CutRegionsRequest_STEP_ABORT {
 			return err
-		})
-	}
-	return group.Wait()
+		}
+		return nil
+	})
 }

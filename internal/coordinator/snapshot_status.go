@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,12 +25,6 @@ type retentionReport struct {
 	expiryTime          time.Time
 }
 
-// retentionCache holds the last report, which costs a pass over all file references.
-type retentionCache struct {
-	mutex  sync.Mutex
-	report retentionReport
-}
-
 // copyID names one server's copy of a file.
 type copyID struct {
 	file     fileID
@@ -47,12 +40,12 @@ func addCopies(sizes map[copyID]uint64, manifest *pb.Manifest) {
 	}
 }
 
-func (a *admin) buildRetentionReport() retentionReport {
-	report := retentionReport{pinnedBytesByServer: map[uint64]uint64{}}
+func (r *statusReporter) buildRetentionReport() *retentionReport {
+	report := &retentionReport{pinnedBytesByServer: map[uint64]uint64{}}
 	partsBySnapshot := map[metastore.Snapshot][]metastore.SnapshotPart{}
 	var regions []metastore.Region
 	var servers map[uint64]*pb.Server
-	a.tracker.viewCluster(func(c clusterView) {
+	r.tracker.viewCluster(func(c clusterView) {
 		report.expiryTime = time.Now().Add(time.Duration(len(c.Parts)/partsPerReportSecond) * time.Second)
 		for _, snapshot := range c.Snapshots {
 			partsBySnapshot[snapshot] = c.listParts(snapshot.Id)
@@ -110,13 +103,12 @@ func describeSnapshot(snapshot metastore.Snapshot, parts []metastore.SnapshotPar
 }
 
 // addRetentionStatus needs the servers of status.
-func (a *admin) addRetentionStatus(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
-	a.retention.mutex.Lock()
-	defer a.retention.mutex.Unlock()
-	if !time.Now().Before(a.retention.report.expiryTime) {
-		a.retention.report = a.buildRetentionReport()
+func (r *statusReporter) addRetentionStatus(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
+	report, summary := r.retention.Load(), &pb.RetentionStatus{}
+	if report == nil || !time.Now().Before(report.expiryTime) {
+		report = r.buildRetentionReport()
+		r.retention.Store(report)
 	}
-	report, summary := a.retention.report, &pb.RetentionStatus{}
 	addWarning := func(format string, arguments ...any) {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf(format, arguments...))
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/health"
@@ -18,57 +18,78 @@ import (
 // status uses, which bounds the reports that frequent status requests cause.
 const statusAgePerServer = 5 * time.Millisecond
 
-func (a *admin) buildStatus(ctx context.Context) *pb.ClusterStatus {
-	samples := a.collectSamples(ctx, time.Duration(len(a.tracker.directory.ListServers()))*statusAgePerServer)
-	status := &pb.ClusterStatus{Leader: a.config.Name, Coordinators: a.listCoordinators(ctx), BusiestClients: listBusiestClients(samples)}
-	if sizer, ok := a.config.Metastore.(interface{ GetSizeBytes() int64 }); ok {
+// statusReporter describes the cluster to operators. It changes nothing.
+type statusReporter struct {
+	*term
+	deadLogs *deadLogKeeper
+	// files and retention hold the last results of the passes over all file references.
+	files     atomic.Pointer[fileAssessment]
+	retention atomic.Pointer[retentionReport]
+	// traffic is nil until recordTraffic has a sample.
+	traffic atomic.Pointer[[]*pb.TrafficSample]
+}
+
+func (r *statusReporter) buildStatus(ctx context.Context) *pb.ClusterStatus {
+	samples := r.collectSamples(ctx, time.Duration(len(r.tracker.directory.ListServers()))*statusAgePerServer)
+	status := &pb.ClusterStatus{
+		Leader: r.config.Name, Coordinators: r.listCoordinators(ctx), Events: r.eventLog.listEvents(), BusiestClients: listBusiestClients(samples),
+	}
+	if sizer, ok := r.config.Metastore.(interface{ GetSizeBytes() int64 }); ok {
 		status.MetastoreBytes = uint64(sizer.GetSizeBytes())
 	}
-	var transitions map[uint64]transition
-	a.runLocked(func() { status.Events, transitions = slices.Clone(a.events), maps.Clone(a.transitions) })
-	a.tracker.viewCluster(func(c clusterView) {
-		status.Settings, status.DamagedRegions = c.Settings, c.listDamagedRegions(samples)
-		addUnavailableCounts(status, c, samples, transitions)
-		addServerStatus(status, c, samples)
-		status.Compaction = describeCompactions(c, samples)
-	})
-	awaitedIDs := a.addReplicationStatus(ctx, status, samples)
-	a.addClockStatus(status, samples)
-	status.Consumers = listConsumers(a.GetCatalog(), samples, status.ClusterMicroseconds)
-	a.addCuts(status, samples)
-	a.addRetentionStatus(status, samples)
-	if machineCount := placement.CountMachines(a.tracker.directory.ListServers(), (*pb.Server).GetLive); machineCount < placement.ReplicaCount {
-		status.Blockers = append(status.Blockers,
-			fmt.Sprintf("writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount))
+	if traffic := r.traffic.Load(); traffic != nil {
+		status.Traffic = *traffic
 	}
-	if len(awaitedIDs) > 0 {
-		status.Blockers = append(status.Blockers, "files without a live copy await "+a.describeServers(awaitedIDs))
-	}
-	a.runLocked(func() { status.Traffic = slices.Clone(a.traffic) })
-	addBlocker := func(added blocker) {
-		if added.description != "" {
-			status.Blockers, awaitedIDs = append(status.Blockers, added.description), append(awaitedIDs, added.serverIDs...)
+	var blockers []blocker
+	r.tracker.viewCluster(func(c clusterView) {
+		machineCount := placement.CountMachines(c.catalog.ListServers(), (*pb.Server).GetLive)
+		canWrite := machineCount >= placement.ReplicaCount
+		if !canWrite {
+			blockers = append(blockers, blocker{description: fmt.Sprintf(
+				"writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount)})
 		}
+		status.Settings, status.DamagedRegions, status.Compaction = c.Settings, c.listDamagedRegions(samples), describeCompactions(c, samples)
+		addUnavailableCounts(status, c, samples, r.transitions.Clone(), canWrite)
+		addServerStatus(status, c, samples, canWrite)
+	})
+	if awaitedIDs := r.addReplicationStatus(ctx, status, samples); len(awaitedIDs) > 0 {
+		blockers = append(blockers, r.newBlocker(awaitedIDs, "files without a live copy await"))
 	}
-	for _, progress := range a.recovery.copyProgress() {
-		addBlocker(progress.blocker)
-	}
-	for _, deadLog := range a.deadLogs.copyHealth() {
-		addBlocker(deadLog.blocker)
-	}
-	slices.Sort(status.Blockers)
-	a.addProposal(ctx, status, awaitedIDs)
+	r.addClockStatus(status, samples)
+	status.Consumers = listConsumers(r.GetCatalog(), samples, status.ClusterMicroseconds)
+	r.addCuts(status, samples)
+	r.addRetentionStatus(status, samples)
+	r.addBlockers(ctx, status, blockers)
 	return status
 }
 
-func (a *admin) listCoordinators(ctx context.Context) (coordinators []*pb.CoordinatorStatus) {
-	for slot, address := range a.config.CoordinatorDirectory.GetAddresses() {
-		coordinators = append(coordinators,
-			&pb.CoordinatorStatus{Name: a.config.Coordinators[slot].Name, PeerAddress: address, Reachable: a.monitor.IsReachable(slot)})
+// addBlockers adds blockers and those of the recoveries and the dead logs, with the
+// declaration that would end them.
+func (r *statusReporter) addBlockers(ctx context.Context, status *pb.ClusterStatus, blockers []blocker) {
+	for _, progress := range r.recoveries.Clone() {
+		blockers = append(blockers, progress.blocker)
 	}
-	noderpc.AddOwnStatuses(ctx, a.pool, coordinators)
+	for _, deadLog := range r.deadLogs.health.Clone() {
+		blockers = append(blockers, deadLog.blocker)
+	}
+	var awaitedIDs []uint64
+	for _, current := range blockers {
+		if current.description != "" {
+			status.Blockers, awaitedIDs = append(status.Blockers, current.description), append(awaitedIDs, current.serverIDs...)
+		}
+	}
+	slices.Sort(status.Blockers)
+	r.addProposal(ctx, status, awaitedIDs)
+}
+
+func (s *services) listCoordinators(ctx context.Context) (coordinators []*pb.CoordinatorStatus) {
+	for slot, address := range s.config.CoordinatorDirectory.GetAddresses() {
+		coordinators = append(coordinators,
+			&pb.CoordinatorStatus{Name: s.config.Coordinators[slot].Name, PeerAddress: address, Reachable: s.monitor.IsReachable(slot)})
+	}
+	noderpc.AddOwnStatuses(ctx, s.pool, coordinators)
 	// One that lost its vote while it was cut off or paused may not know that yet.
-	if group, ok := a.config.Metastore.(interface{ IsVoter(name string) bool }); ok {
+	if group, ok := s.config.Metastore.(interface{ IsVoter(name string) bool }); ok {
 		for _, coordinator := range coordinators {
 			coordinator.IsJoining = coordinator.IsJoining || coordinator.Reachable && !group.IsVoter(coordinator.Name)
 		}
@@ -77,15 +98,14 @@ func (a *admin) listCoordinators(ctx context.Context) (coordinators []*pb.Coordi
 }
 
 // addServerStatus fills in the servers and the counts of regions.
-func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample) {
+func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample, canWrite bool) {
 	status.RegionCount = uint64(len(c.Regions))
-	hasEnoughMachines := placement.CountMachines(c.catalog.ListServers(), (*pb.Server).GetLive) >= placement.ReplicaCount
 	for _, server := range c.catalog.ListServers() {
 		serverStatus := &pb.ServerStatus{Server: server, RegionCount: uint64(len(c.regionsByOwner[server.Incarnation]))}
 		serverStatus.DownMicroseconds = findDownEvent(status.Events, server).GetUnixMicroseconds()
 		if sample := samples[server.Incarnation]; sample != nil {
 			serverStatus.RequestRate = sample.operationRate
-			if hasEnoughMachines { // Otherwise no server can write, and that is not its fault.
+			if canWrite { // Otherwise no server can write, and that is not its fault.
 				serverStatus.Impairment = health.ShortenText(sample.report.Impairment)
 			}
 			serverStatus.DiskFreeBytes, serverStatus.DiskCapacityBytes = sample.report.DiskFreeBytes, sample.report.DiskCapacityBytes
@@ -99,20 +119,18 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 }
 
 // listRegions describes the regions of a table, in key order, from new reports.
-func (a *admin) listRegions(ctx context.Context, tableName string) (regions []*pb.RegionStatus, err error) {
-	table, err := a.findTable(tableName)
+func (r *statusReporter) listRegions(ctx context.Context, tableName string) (regions []*pb.RegionStatus, err error) {
+	table, err := r.findTable(tableName)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := a.GetCatalog()
-	samples := a.collectSamples(ctx, 0)
-	var transitions map[uint64]transition
-	a.runLocked(func() { transitions = maps.Clone(a.transitions) })
-	recoveries := a.recovery.copyProgress()
+	snapshot := r.GetCatalog()
+	samples := r.collectSamples(ctx, 0)
+	transitions, recoveries := r.transitions.Clone(), r.recoveries.Clone()
 	for route := range snapshot.IterateRoutes(table.Id) {
 		sample := samples[route.Incarnation]
 		open := sample.getRegion(route.RegionId, route.Epoch)
-		region := &pb.RegionStatus{Route: route, Server: a.getServerName(route.ServerId), Report: open.RegionReport}
+		region := &pb.RegionStatus{Route: route, Server: r.getServerName(route.ServerId), Report: open.RegionReport}
 		region.RequestRate, region.ScannedRowRate = open.operationRate, open.scannedRowRate
 		if progress, isRecovering := recoveries[route.Incarnation]; isRecovering {
 			region.Transition, region.TransitionMilliseconds = cmp.Or(progress.blocker.description, "recovering"), time.Since(progress.startTime).Milliseconds()

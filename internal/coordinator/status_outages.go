@@ -11,7 +11,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 // maxTransitionPause is how long a move, split or merge may keep a region closed before
@@ -33,8 +32,7 @@ func (c clusterView) countClosedRegions(sample *serverSample, transitions map[ui
 }
 
 // addUnavailableCounts counts the regions that cannot be read or written.
-func addUnavailableCounts(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample, transitions map[uint64]transition) {
-	hasEnoughMachines := placement.CountMachines(c.catalog.ListServers(), func(*pb.Server) bool { return true }) >= placement.ReplicaCount
+func addUnavailableCounts(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample, transitions map[uint64]transition, canWrite bool) {
 	incompleteCounts := map[uint64]int{}
 	for regionID := range c.findRegionsWithUnreadableFiles() {
 		if route := c.Regions[regionID].Route; samples[route.Incarnation].getRegion(regionID, route.Epoch).RegionReport != nil {
@@ -45,7 +43,7 @@ func addUnavailableCounts(status *pb.ClusterStatus, c clusterView, samples map[u
 		sample, unreadableCount := samples[incarnation], len(regionIDs)
 		if sample != nil && c.lifetimes[incarnation] != nil && !sample.report.IsLeaseLapsed {
 			unreadableCount = min(c.countClosedRegions(sample, transitions)+incompleteCounts[incarnation], len(regionIDs))
-			if sample.report.IsReadOnly || !hasEnoughMachines {
+			if sample.report.IsReadOnly || !canWrite {
 				status.ReadOnlyRegionCount += uint64(len(regionIDs) - unreadableCount)
 			}
 		}
@@ -75,13 +73,13 @@ func (c clusterView) findRegionsWithUnreadableFiles() map[uint64]bool {
 }
 
 // addCuts names the failed links of the leader and of the servers that answer it.
-func (a *admin) addCuts(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
+func (r *statusReporter) addCuts(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
 	namesByAddress := map[string]string{}
 	for _, coordinator := range status.Coordinators {
 		namesByAddress[coordinator.PeerAddress] = coordinator.Name
 	}
-	relayed := map[string][]string{a.config.Name: a.network.ListAddresses(overlay.StateRelayed)}
-	unreachable := map[string][]string{a.config.Name: a.network.ListAddresses(overlay.StateUnreachable)}
+	relayed := map[string][]string{r.config.Name: r.network.ListAddresses(overlay.StateRelayed)}
+	unreachable := map[string][]string{r.config.Name: r.network.ListAddresses(overlay.StateUnreachable)}
 	for _, serverStatus := range status.Servers {
 		server := serverStatus.Server
 		namesByAddress[server.PeerAddress] = server.Name
@@ -112,4 +110,16 @@ func describeCuts(format string, addressesBySource map[string][]string, namesByA
 		lines = append(lines, fmt.Sprintf(format, sources, strings.Join(targetsBySources[sources], ", ")))
 	}
 	return lines
+}
+
+func (c clusterView) listDamagedRegions(samples map[uint64]*serverSample) (descriptions []string) {
+	for _, sample := range samples {
+		for regionID, region := range sample.regions {
+			if route := c.Regions[regionID].Route; region.HasUnreadableFile && route != nil {
+				descriptions = append(descriptions, fmt.Sprintf("region %d of table %s", regionID, c.catalog.GetTable(route.TableId).GetName()))
+			}
+		}
+	}
+	slices.Sort(descriptions)
+	return descriptions
 }

@@ -16,7 +16,7 @@ import (
 const maxListedCompactionCount = 10
 
 // describeRepair sums the servers' reports. Each owner has its own grace period, and the longest is shown.
-func (a *admin) describeRepair(remainingBytes uint64, samples map[uint64]*serverSample) *pb.RepairStatus {
+func (r *statusReporter) describeRepair(remainingBytes uint64, samples map[uint64]*serverSample) *pb.RepairStatus {
 	repair, waits := &pb.RepairStatus{RemainingBytes: remainingBytes}, map[uint64]int64{}
 	if remainingBytes == 0 {
 		return repair
@@ -34,7 +34,7 @@ func (a *admin) describeRepair(remainingBytes uint64, samples map[uint64]*server
 	if len(waits) > 0 {
 		var names []string
 		for serverID := range waits {
-			names = append(names, a.getServerName(serverID))
+			names = append(names, r.getServerName(serverID))
 		}
 		slices.Sort(names)
 		longest := time.Duration(slices.Max(slices.Collect(maps.Values(waits)))) * time.Millisecond

@@ -4,17 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/replication/filestore"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
@@ -36,25 +31,24 @@ type fileAssessment struct {
 
 // addReplicationStatus fills in the counts of badly replicated files and log segments, and
 // returns the servers that files wait for.
-func (a *admin) addReplicationStatus(ctx context.Context, status *pb.ClusterStatus, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
-	files := a.reports.files.Load()
-	if files == nil || !time.Now().Before(files.expiryTime) || !slices.Equal(files.servers, a.tracker.directory.ListServers()) {
-		files = a.assessFiles(ctx, samples)
-		a.reports.files.Store(files)
+func (r *statusReporter) addReplicationStatus(ctx context.Context, status *pb.ClusterStatus, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
+	files := r.files.Load()
+	if files == nil || !time.Now().Before(files.expiryTime) || !slices.Equal(files.servers, r.tracker.directory.ListServers()) {
+		files = r.assessFiles(ctx, samples)
+		r.files.Store(files)
 	}
 	status.UnderReplicatedCount, status.RackViolationCount = files.underReplicatedCount, files.rackViolationCount
-	status.Repair = a.describeRepair(files.underReplicatedBytes, samples)
-	a.addLogCounts(status, samples)
+	status.Repair = r.describeRepair(files.underReplicatedBytes, samples)
+	r.addLogCounts(status, samples)
 	status.RackWarnings = listRackWarnings(status)
-	return slices.Clone(files.awaitedIDs)
+	return files.awaitedIDs
 }
 
-func (a *admin) assessFiles(ctx context.Context, samples map[uint64]*serverSample) *fileAssessment {
+func (r *statusReporter) assessFiles(ctx context.Context, samples map[uint64]*serverSample) *fileAssessment {
 	result := &fileAssessment{}
 	var manifests []*pb.Manifest
-	var serversByID map[uint64]*pb.Server
-	a.tracker.viewCluster(func(c clusterView) {
-		result.servers, serversByID = a.tracker.directory.ListServers(), maps.Clone(c.Servers)
+	r.tracker.viewCluster(func(c clusterView) {
+		result.servers = r.tracker.directory.ListServers()
 		for _, region := range c.Regions {
 			manifests = append(manifests, region.Manifest)
 		}
@@ -62,26 +56,20 @@ func (a *admin) assessFiles(ctx context.Context, samples map[uint64]*serverSampl
 			manifests = append(manifests, part.Manifest)
 		}
 	})
-	var files []*pb.StoredFile
-	for _, manifest := range manifests {
-		for _, reference := range manifest.ListAllFiles() {
-			files = append(files, reference.File)
-		}
-	}
-	missingByHolder := a.checkCopies(ctx, files, slices.DeleteFunc(slices.Clone(result.servers), func(server *pb.Server) bool {
-		return samples[server.Incarnation] == nil
-	}))
+	files := listStoredFiles(manifests...)
+	// A holder that does not answer counts as dead.
+	survey, _ := r.surveyCopies(ctx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
+	isSilent := func(serverID uint64) bool { return survey.defects[serverID] == nil }
 	ring, underReplicated, violating := placement.NewRing(result.servers), map[fileID]bool{}, map[fileID]bool{}
 	// Files share few replica sets, so each set of actual holders is assessed once.
 	assessments := map[[placement.ReplicaCount]uint64]placement.Placement{}
 	for _, file := range files {
 		id := getFileID(file)
-		serverIDs := slices.DeleteFunc(slices.Clone(file.ReplicaServerIds), func(serverID uint64) bool { return missingByHolder[serverID][id] })
+		serverIDs := slices.DeleteFunc(slices.Clone(file.ReplicaServerIds), func(serverID uint64) bool { return survey.defects[serverID][id] != 0 })
 		var key [placement.ReplicaCount]uint64
 		fitsKey := len(serverIDs) == copy(key[:], serverIDs)
 		assessment, isKnown := assessments[key]
 		if !isKnown || !fitsKey {
-			isSilent := func(serverID uint64) bool { return missingByHolder[serverID] == nil }
 			assessment = ring.PlaceReplicas(placement.Request{CurrentIDs: serverIDs, IsExcluded: isSilent})
 			if fitsKey {
 				assessments[key] = assessment
@@ -92,7 +80,7 @@ func (a *admin) assessFiles(ctx context.Context, samples map[uint64]*serverSampl
 				result.underReplicatedBytes += file.SizeBytes
 			}
 			underReplicated[id] = true
-			_, holderIDs := planning.InspectCopies(file, serversByID)
+			_, holderIDs := planning.InspectCopies(file, survey.servers)
 			result.awaitedIDs = append(result.awaitedIDs, holderIDs...)
 		}
 		if assessment.ViolatesRacks {
@@ -106,50 +94,12 @@ func (a *admin) assessFiles(ctx context.Context, samples map[uint64]*serverSampl
 	return result
 }
 
-// checkCopies returns, for each of holders that answers, the files of which it lacks the listed copy.
-func (a *admin) checkCopies(ctx context.Context, files []*pb.StoredFile, holders []*pb.Server) map[uint64]map[fileID]bool {
-	keysByHolder := map[uint64][]*pb.FileKey{}
-	for _, file := range files {
-		key := &pb.FileKey{Incarnation: file.Incarnation, Number: file.Number}
-		for _, serverID := range file.ReplicaServerIds {
-			keysByHolder[serverID] = append(keysByHolder[serverID], key)
-		}
-	}
-	var mutex sync.Mutex
-	missingByHolder := map[uint64]map[fileID]bool{}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCallCount)
-	for _, holder := range holders {
-		keys := keysByHolder[holder.Id]
-		if len(keys) == 0 {
-			continue
-		}
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-			defer cancel()
-			response, err := callServer(ctx, a.term, holder.Incarnation, filestore.CheckCopies, &pb.CheckCopiesRequest{ServerId: holder.Id, Files: keys})
-			missing := map[fileID]bool{}
-			for _, key := range response.GetMissingFiles() {
-				missing[fileID{key.Incarnation, key.Number}] = true
-			}
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				missingByHolder[holder.Id] = missing
-			}
-			return nil
-		})
-	}
-	_ = group.Wait()
-	return missingByHolder
-}
-
 // addLogCounts adds the segments of the logs that are live or that a manifest names. A log
 // counts as under-replicated unless it has been assessed since the last registration.
-func (a *admin) addLogCounts(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
-	logs := a.deadLogs.copyHealth()
-	a.tracker.viewCluster(func(c clusterView) {
-		digest := membership.ComputeDigest(a.tracker.directory.ListServers())
+func (r *statusReporter) addLogCounts(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
+	logs := r.deadLogs.health.Clone()
+	r.tracker.viewCluster(func(c clusterView) {
+		digest := membership.ComputeDigest(r.tracker.directory.ListServers())
 		for incarnation := range c.Incarnations {
 			health := logs[incarnation]
 			if sample := samples[incarnation]; sample != nil {

@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
-	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -21,21 +19,17 @@ type term struct {
 	// ctx ends with the term.
 	ctx        context.Context
 	goroutines sync.WaitGroup
-	reports    reportCache
-
-	// mutex guards the fields below, and the maps of the components. Never call
-	// tracker.viewCluster while holding it.
-	mutex sync.Mutex
-	tasks map[taskID]bool
-	// recoveryLoads holds, by dead incarnation, the load that its recovery plans
-	// to add to each server.
-	recoveryLoads map[uint64]map[uint64]planning.Load
-	// transitions is keyed by region id.
-	transitions map[uint64]transition
-	// impairmentTimes holds, by server id, when it last reported an impairment.
-	impairmentTimes map[uint64]time.Time
-	events          []*pb.Event
-	traffic         []*pb.TrafficSample
+	isRunning  syncutil.Map[taskID, bool]
+	eventLog   eventLog
+	// samples holds the latest sample of each incarnation that has a record. That of a
+	// fenced one supplies the request rates for its recovery.
+	samples syncutil.Map[uint64, *serverSample]
+	// recoveries, by dead incarnation, and transitions, by region id, are the work in progress.
+	// The planners count the load that it will add, and the status shows it.
+	recoveries  syncutil.Map[uint64, recoveryProgress]
+	transitions syncutil.Map[uint64, transition]
+	// wasImpaired holds, by server id, those that must not receive regions yet.
+	wasImpaired syncutil.ExpiringMap[uint64, bool]
 }
 
 // taskID names a background task. At most one task runs per id.
@@ -44,36 +38,32 @@ type taskID struct {
 	id   uint64
 }
 
-func newTerm(ctx context.Context, s *services) *term {
-	return &term{
-		services: s, ctx: ctx, tasks: map[taskID]bool{}, recoveryLoads: map[uint64]map[uint64]planning.Load{},
-		transitions: map[uint64]transition{}, impairmentTimes: map[uint64]time.Time{},
-	}
-}
-
 // startTask calls run in a goroutine, unless that task is running. A task that
 // ends is started again by the next reconcile pass that calls for it.
 func (t *term) startTask(kind string, id uint64, run func(ctx context.Context, id uint64) error) {
 	task := taskID{kind, id}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.tasks[task] {
+	if _, wasRunning := t.isRunning.SetIfAbsent(task, true); wasRunning {
 		return
 	}
-	t.tasks[task] = true
 	t.goroutines.Go(func() {
+		defer t.isRunning.Delete(task)
 		if err := run(t.ctx, id); err != nil && t.ctx.Err() == nil {
 			t.config.Logger.Warn("task failed and will be repeated", "task", kind, "id", id, "error", err)
 		}
-		t.runLocked(func() { delete(t.tasks, task) })
 	})
 }
 
-// runLocked calls change under the term's mutex.
-func (t *term) runLocked(change func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	change()
+// startLiveTask is startTask for work on a live incarnation, which ends at its fence.
+func (t *term) startLiveTask(c clusterView, kind string, incarnation uint64, run func(context.Context, *pb.Server) error) {
+	server, unfenced := c.getLiveServer(incarnation)
+	t.startTask(kind, incarnation, func(ctx context.Context, _ uint64) error {
+		ctx, cancel := syncutil.LinkContexts(ctx, unfenced)
+		defer cancel()
+		if err := run(ctx, server); unfenced.Err() == nil {
+			return err
+		}
+		return nil
+	})
 }
 
 // getServerName returns the name of serverID, also for a removed server.
@@ -97,18 +87,18 @@ func (t *term) describeServers(serverIDs []uint64) string {
 	return strings.Join(descriptions, ", ")
 }
 
-// getLiveServer returns the server of a live incarnation and a context that
-// ends at its fence.
-func (t *term) getLiveServer(incarnation uint64) (server *pb.Server, unfenced context.Context, err error) {
-	t.tracker.viewCluster(func(c clusterView) {
-		if current := c.lifetimes[incarnation]; current != nil {
-			server, unfenced = c.Servers[c.Incarnations[incarnation].ServerId], current.ctx
-		}
-	})
-	if server == nil {
-		return nil, nil, rpc.Errorf(rpc.CodeUnavailable, "incarnation %d is fenced and awaits recovery", incarnation)
+// getLiveServer returns the server of incarnation and a context that ends at its fence, or
+// nil for both if it is not live.
+func (c clusterView) getLiveServer(incarnation uint64) (server *pb.Server, unfenced context.Context) {
+	if current := c.lifetimes[incarnation]; current != nil {
+		return c.Servers[c.Incarnations[incarnation].ServerId], current.ctx
 	}
-	return server, unfenced, nil
+	return nil, nil
+}
+
+func (t *term) getLiveServer(incarnation uint64) (server *pb.Server, unfenced context.Context) {
+	t.tracker.viewCluster(func(c clusterView) { server, unfenced = c.getLiveServer(incarnation) })
+	return server, unfenced
 }
 
 // callServer calls the server of incarnation. The fence cancels the call, since
@@ -116,9 +106,9 @@ func (t *term) getLiveServer(incarnation uint64) (server *pb.Server, unfenced co
 func callServer[Request, Response any](ctx context.Context, t *term, incarnation uint64,
 	call func(context.Context, *rpc.Client, Request) (Response, error), request Request,
 ) (response Response, err error) {
-	server, unfenced, err := t.getLiveServer(incarnation)
-	if err != nil {
-		return response, err
+	server, unfenced := t.getLiveServer(incarnation)
+	if server == nil {
+		return response, rpc.Errorf(rpc.CodeUnavailable, "incarnation %d is fenced and awaits recovery", incarnation)
 	}
 	ctx, cancel := syncutil.LinkContexts(ctx, unfenced)
 	defer cancel()

@@ -100,6 +100,10 @@ func queryCluster[Result any](t *tracker, read func(clusterView) Result) (result
 	return result
 }
 
+func (t *tracker) getRevision() int64 {
+	return queryCluster(t, func(c clusterView) int64 { return c.Revision })
+}
+
 // waitUntil returns when isDone holds. isDone runs after every manifest commit,
 // so it must be cheap.
 func (t *tracker) waitUntil(ctx context.Context, isDone func(clusterView) bool) error {
@@ -135,7 +139,3 @@ func (c clusterView) listFiles(serverID uint64) (files []*pb.StoredFile) {
 	}
 	return files
 }
-
-type fileID struct{ incarnation, number uint64 }
-
-func getFileID(file *pb.StoredFile) fileID { return fileID{file.Incarnation, file.Number} }

@@ -48,16 +48,17 @@ func (w trafficWindow) advanceWindow(counts map[string]*pb.LatencyHistogram, now
 }
 
 // recordTraffic samples the cluster's traffic from the cached reports until the term ends.
-func (t *term) recordTraffic() {
-	for clock.Sleep(t.ctx, trafficInterval) {
+func (r *statusReporter) recordTraffic() {
+	var history []*pb.TrafficSample
+	for clock.Sleep(r.ctx, trafficInterval) {
 		var windows []trafficWindow
-		for _, server := range t.tracker.directory.ListServers() {
-			if sample := t.reports.getSample(server.Incarnation); server.Live && sample != nil && time.Since(sample.time) < 2*t.getReportInterval() {
+		for _, server := range r.tracker.directory.ListServers() {
+			if sample := r.getRecentSample(server.Incarnation); server.Live && sample != nil {
 				windows = append(windows, sample.traffic)
 			}
 		}
-		sample := sumTraffic(windows)
-		t.runLocked(func() { t.traffic = append(t.traffic[max(0, len(t.traffic)+1-maxTrafficSampleCount):], sample) })
+		history = append(history[max(0, len(history)+1-maxTrafficSampleCount):], sumTraffic(windows))
+		r.traffic.Store(new(slices.Clip(history)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -34,27 +35,14 @@ func newTarget(route *pb.Route) *pb.RegionTarget {
 
 // runTransition calls execute while routes are marked as in transition, and
 // returns when the mirror shows its outcome.
-func (t *term) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) (err error) {
+func (t *term) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) error {
 	started.startTime = time.Now()
-	t.runLocked(func() {
-		for _, route := range routes {
-			if other, exists := t.transitions[route.RegionId]; exists {
-				err = rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
-				return
-			}
+	for _, route := range routes {
+		if other, isBusy := t.transitions.SetIfAbsent(route.RegionId, started); isBusy {
+			return rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
 		}
-		for _, route := range routes {
-			t.transitions[route.RegionId] = started
-		}
-	})
-	if err != nil {
-		return err
+		defer t.transitions.Delete(route.RegionId)
 	}
-	defer t.runLocked(func() {
-		for _, route := range routes {
-			delete(t.transitions, route.RegionId)
-		}
-	})
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 	defer cancel()
 	if err := execute(ctx); err != nil {
@@ -66,12 +54,12 @@ func (t *term) runTransition(ctx context.Context, started transition, routes []*
 // moveRegion makes one attempt to move region to target.
 func (t *term) moveRegion(ctx context.Context, planner *planning.Planner, region metastore.Region, target *pb.Server, reason string) error {
 	replicaIDs := planner.SelectCopyset(target.Id, region.Manifest.ReplicaServerIds, region.Route.RegionId)
-	return t.relocateRegion(ctx, region.Route, target, replicaIDs, reason)
+	return t.moveToReplicaSet(ctx, region.Route, target, replicaIDs, reason)
 }
 
-// relocateRegion makes one attempt to give a region to target, which may be its owner, and
+// moveToReplicaSet makes one attempt to give a region to target, which may be its owner, and
 // its files to replicaIDs.
-func (t *term) relocateRegion(ctx context.Context, route *pb.Route, target *pb.Server, replicaIDs []uint64, reason string) error {
+func (t *term) moveToReplicaSet(ctx context.Context, route *pb.Route, target *pb.Server, replicaIDs []uint64, reason string) error {
 	request := &pb.MoveRegionRequest{Region: newTarget(route), TargetServerId: target.Id, ReplicaServerIds: replicaIDs}
 	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id}, "to "+target.Name
 	if target.Id == route.ServerId {
@@ -100,8 +88,25 @@ func (t *term) splitRegion(ctx context.Context, route *pb.Route, request *pb.Spl
 	})
 }
 
-// coalesceRegions makes one attempt to coalesce two adjacent regions of one owner.
-func (t *term) coalesceRegions(ctx context.Context, left, right *pb.Route) error {
+// coalesceRegions makes one attempt to coalesce region with an adjacent one. It first moves
+// region to the neighbor's owner, which must then be a candidate of planner.
+func (t *term) coalesceRegions(ctx context.Context, planner *planning.Planner, region metastore.Region, neighbor *pb.Route, reason string) error {
+	left, right := region.Route, neighbor
+	if left.Incarnation != right.Incarnation {
+		if err := t.moveRegion(ctx, planner, region, planner.Candidates[right.ServerId].Server, reason); err != nil {
+			return err
+		}
+		left = queryCluster(t.tracker, func(c clusterView) *pb.Route { return c.Regions[left.RegionId].Route })
+		if left.GetIncarnation() != right.Incarnation {
+			return nil // The caller plans again.
+		}
+		if err := t.checkOpen(ctx, left.Incarnation, []*pb.RegionTarget{newTarget(left)}, 0); err != nil {
+			return err
+		}
+	}
+	if bytes.Compare(left.StartKey, right.StartKey) > 0 {
+		left, right = right, left
+	}
 	request := &pb.CoalesceRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
 	return t.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
 		if _, err := callServer(ctx, t, left.Incarnation, noderpc.CoalesceRegions.Call, request); err != nil {

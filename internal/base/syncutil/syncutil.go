@@ -1,5 +1,5 @@
-// Package syncutil holds the wake-up and cancellation primitives that packages
-// sync and context lack.
+// Package syncutil holds the primitives for wake-ups, cancellation, concurrent calls and
+// shared maps that packages sync and context lack.
 package syncutil
 
 import (

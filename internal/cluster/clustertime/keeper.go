@@ -4,11 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -128,21 +128,16 @@ func (k *Keeper) ConfirmTime(ctx context.Context) error {
 func (k *Keeper) pollClocks(ctx context.Context) pollResult {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	addresses := k.config.CoordinatorDirectory.GetAddresses()
-	replies := make(pollResult, len(addresses))
-	var calls sync.WaitGroup
-	for slot, address := range addresses {
-		calls.Go(func() {
-			sendUptime := clock.GetUptime()
-			if reading, err := k.fetchReading(ctx, slot, address); err == nil {
-				replies[slot] = pollReply{
-					slot, reading, measureOffset(reading.WallMicroseconds, sendUptime), measureOffset(reading.ClusterMicroseconds, sendUptime),
-				}
-			}
-		})
-	}
-	calls.Wait()
-	replies = slices.DeleteFunc(replies, func(reply pollReply) bool { return reply.reading == nil })
+	coordinators := k.config.CoordinatorDirectory.GetCoordinators()
+	results, _ := syncutil.CallEach(coordinators, syncutil.Unlimited, func(coordinator *pb.Coordinator) (pollReply, error) {
+		slot, sendUptime := slices.Index(coordinators, coordinator), clock.GetUptime()
+		reading, err := k.fetchReading(ctx, slot, coordinator.PeerAddress)
+		if err != nil {
+			return pollReply{}, err
+		}
+		return pollReply{slot, reading, measureOffset(reading.WallMicroseconds, sendUptime), measureOffset(reading.ClusterMicroseconds, sendUptime)}, nil
+	})
+	replies := slices.DeleteFunc(pollResult(results), func(reply pollReply) bool { return reply.reading == nil })
 	k.lastPoll.Store(&replies)
 	return replies
 }
@@ -199,12 +194,9 @@ func (k *Keeper) followWallClocks(ctx context.Context, walls offsetBounds) error
 // readCheckpoint sets checkpointTime, to zero if there is no checkpoint.
 func (k *Keeper) readCheckpoint(ctx context.Context) (revision int64, err error) {
 	checkpoint := &pb.TimeCheckpoint{}
-	entry, err := metastore.GetEntry(ctx, k.config.Metastore, checkpointKey)
-	if err == nil && entry.Revision != 0 {
-		err = metastore.DecodeValue(entry, checkpoint)
-	}
+	revision, err = metastore.ReadRecord(ctx, k.config.Metastore, checkpointKey, checkpoint)
 	k.checkpointTime = checkpoint.UnixMicroseconds
-	return entry.GetRevision(), err
+	return revision, err
 }
 
 func (k *Keeper) writeCheckpoint(ctx context.Context, microseconds int64, conditions ...*metastore.Condition) error {

@@ -1,7 +1,6 @@
 package metastore
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
@@ -63,22 +62,9 @@ func (s *State) assertCoverage() {
 		snapshotRanges[part.SnapshotId] = append(snapshotRanges[part.SnapshotId], part.GetKeys())
 	}
 	for id, table := range s.Tables {
-		invariants.Assert(table.State != pb.Table_STATE_READY || isPartition(tableRanges[id]), "regions of table %d cover %q", id, tableRanges[id])
+		invariants.Assert(table.State != pb.Table_STATE_READY || row.IsPartition(tableRanges[id]), "regions of table %d cover %q", id, tableRanges[id])
 	}
 	for id, snapshot := range s.Snapshots {
-		invariants.Assert(snapshot.State != pb.Snapshot_STATE_READY || isPartition(snapshotRanges[id]), "parts of snapshot %d cover %q", id, snapshotRanges[id])
+		invariants.Assert(snapshot.State != pb.Snapshot_STATE_READY || row.IsPartition(snapshotRanges[id]), "parts of snapshot %d cover %q", id, snapshotRanges[id])
 	}
-}
-
-// isPartition sorts ranges, and reports whether they cover every key exactly once.
-func isPartition(ranges []row.Range) bool {
-	slices.SortFunc(ranges, func(a, b row.Range) int { return bytes.Compare(a.Start, b.Start) })
-	var end []byte
-	for index, keys := range ranges {
-		if !bytes.Equal(keys.Start, end) || index > 0 && len(end) == 0 {
-			return false
-		}
-		end = keys.End
-	}
-	return len(ranges) > 0 && len(end) == 0
 }

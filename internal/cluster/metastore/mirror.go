@@ -32,15 +32,9 @@ type Mirror struct {
 // called under the write lock whenever the revision advances, even if no
 // mirrored record changed. It must not block or call the mirror.
 func NewMirror(kv WatchableKV, logger *slog.Logger, onChange func(*State, *Changes)) *Mirror {
-	return &Mirror{kv: kv, logger: logger, onChange: onChange, state: State{
-		Settings:     &pb.Settings{},
-		Tables:       map[uint64]Table{},
-		Servers:      map[uint64]*pb.Server{},
-		Incarnations: map[uint64]*pb.Incarnation{},
-		Regions:      map[uint64]Region{},
-		Snapshots:    map[uint64]Snapshot{},
-		Parts:        map[uint64]SnapshotPart{},
-	}}
+	m := &Mirror{kv: kv, logger: logger, onChange: onChange, state: *newState()}
+	m.state.Settings = &pb.Settings{}
+	return m
 }
 
 // Run follows the store until ctx ends. It returns an error only for a record

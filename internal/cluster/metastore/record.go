@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -112,4 +113,26 @@ func decodeRecord[Message any, Record record[Message]](entry *Entry) (Record, er
 		return nil, err
 	}
 	return message, nil
+}
+
+// ReadRecord sets message to the record at key, and returns its revision. For an absent key
+// it returns zero, and leaves message as it is.
+func ReadRecord(ctx context.Context, kv KV, key string, message proto.Message) (revision int64, err error) {
+	entry, err := GetEntry(ctx, kv, key)
+	if entry.GetRevision() == 0 {
+		return 0, err
+	}
+	return entry.Revision, DecodeValue(entry, message)
+}
+
+// SwapRecord stores message at key if key has expectedRevision. In either case it then sets
+// message to the stored record, and returns its revision.
+func SwapRecord(ctx context.Context, kv KV, key string, expectedRevision int64, message proto.Message) (revision int64, err error) {
+	result, err := CommitTxn(ctx, kv, &Txn{
+		Conditions: []*Condition{RequireRevision(key, expectedRevision)}, Puts: []*Entry{NewPut(key, message)}, Reads: []string{key},
+	})
+	if err != nil {
+		return 0, err
+	}
+	return result.Entries[0].Revision, DecodeValue(result.Entries[0], message)
 }

@@ -22,7 +22,7 @@ func RequireFenced(incarnation uint64) *Condition {
 
 // RegisterServer gives the server named server.Name a new live incarnation,
 // fences its previous one, and returns the stored record. A known name keeps
-// its id, state, slowness and disk state.
+// its id, state, demotion and disk state.
 //
 // A process passes Incarnation zero at first, and afterwards the record of its
 // last registration. A later call returns ErrSuperseded if the server was
@@ -129,25 +129,16 @@ func (s *Store) UpdateServer(ctx context.Context, serverID uint64, update func(*
 // which the caller found the server REMOVING and without regions or copies.
 func (s *Store) DeleteServer(ctx context.Context, serverID uint64, unusedRevision int64) error {
 	key := FormatKey(serverPrefix, serverID)
-	for {
-		server, revision, err := getRecord[pb.Server](ctx, s.kv, key)
-		if errors.Is(err, ErrNotFound) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
+	return changeRecord(ctx, s.kv, key, func(server *pb.Server, revision int64) (*Txn, error) {
 		if revision > unusedRevision {
-			return fmt.Errorf("delete server %q: revision=%d, expected at most %d: %w", server.Name, revision, unusedRevision, ErrRejected)
+			return nil, fmt.Errorf("delete server %q: revision=%d, expected at most %d: %w", server.Name, revision, unusedRevision, ErrRejected)
 		}
-		txn := &Txn{Conditions: []*Condition{RequireRevision(key, revision)}, Deletes: []string{key}}
+		txn := &Txn{Deletes: []string{key}}
 		if server.Live {
 			addFence(txn, server)
 		}
-		if result, err := CommitTxn(ctx, s.kv, txn); err != nil || result.Committed {
-			return err
-		}
-	}
+		return txn, nil
+	})
 }
 
 // GetIncarnation returns the incarnation with id, or ErrNotFound.
@@ -167,7 +158,7 @@ func (s *Store) FenceIncarnation(ctx context.Context, id uint64) error {
 		return err
 	}
 	key := FormatKey(serverPrefix, incarnation.ServerId)
-	return changeRecord(ctx, s.kv, key, func(server *pb.Server) (*Txn, error) {
+	return changeRecord(ctx, s.kv, key, func(server *pb.Server, _ int64) (*Txn, error) {
 		if !server.Live || server.Incarnation != id {
 			return nil, nil
 		}
@@ -182,7 +173,7 @@ func (s *Store) FenceIncarnation(ctx context.Context, id uint64) error {
 // expired. It is idempotent, and returns ErrRejected for a live incarnation.
 func (s *Store) MarkExpired(ctx context.Context, id uint64) error {
 	key := FormatKey(incarnationPrefix, id)
-	return changeRecord(ctx, s.kv, key, func(incarnation *pb.Incarnation) (*Txn, error) {
+	return changeRecord(ctx, s.kv, key, func(incarnation *pb.Incarnation, _ int64) (*Txn, error) {
 		switch incarnation.State {
 		case pb.Incarnation_STATE_LIVE:
 			return nil, fmt.Errorf("mark incarnation %d expired: it is live: %w", id, ErrRejected)
@@ -198,35 +189,10 @@ func (s *Store) MarkExpired(ctx context.Context, id uint64) error {
 // and returns ErrRejected for an incarnation that has not expired.
 func (s *Store) DeleteIncarnation(ctx context.Context, id uint64) error {
 	key := FormatKey(incarnationPrefix, id)
-	return changeRecord(ctx, s.kv, key, func(incarnation *pb.Incarnation) (*Txn, error) {
+	return changeRecord(ctx, s.kv, key, func(incarnation *pb.Incarnation, _ int64) (*Txn, error) {
 		if incarnation.State != pb.Incarnation_STATE_EXPIRED {
 			return nil, fmt.Errorf("delete incarnation %d: state=%v: %w", id, incarnation.State, ErrRejected)
 		}
 		return &Txn{Deletes: []string{key}}, nil
 	})
-}
-
-// changeRecord commits the transaction that prepare derives from the record at
-// key, on the condition that the record is unchanged. It does nothing if the
-// record is absent or prepare returns nil.
-func changeRecord[Message any, Record record[Message]](
-	ctx context.Context, kv KV, key string, prepare func(Record) (*Txn, error),
-) error {
-	for {
-		message, revision, err := getRecord[Message, Record](ctx, kv, key)
-		if errors.Is(err, ErrNotFound) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		txn, err := prepare(message)
-		if txn == nil {
-			return err
-		}
-		txn.Conditions = append(txn.Conditions, RequireRevision(key, revision))
-		if result, err := CommitTxn(ctx, kv, txn); err != nil || result.Committed {
-			return err
-		}
-	}
 }

@@ -10,7 +10,7 @@ import (
 // version 1, unless it is fenced. It returns the rule that the incarnation's record then has.
 func (s *Store) AdoptReplicaLeases(ctx context.Context, serverID, incarnation uint64) (pb.LeaseRule, error) {
 	key := FormatKey(serverPrefix, serverID)
-	err := changeRecord(ctx, s.kv, key, func(server *pb.Server) (*Txn, error) {
+	err := changeRecord(ctx, s.kv, key, func(server *pb.Server, _ int64) (*Txn, error) {
 		if !server.Live || server.Incarnation != incarnation || server.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS {
 			return nil, nil
 		}

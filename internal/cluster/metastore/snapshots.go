@@ -74,8 +74,7 @@ func (s *Store) CreateSnapshot(ctx context.Context, snapshot *pb.Snapshot) error
 			if marker, err := GetEntry(ctx, s.kv, s.markerKey); err != nil || marker.Revision != 0 {
 				return err
 			}
-			txn.Conditions = append(txn.Conditions, RequireRevision(s.markerKey, 0))
-			txn.Puts = append(txn.Puts, NewPut(s.markerKey, &pb.Empty{}))
+			s.addMarker(txn)
 		}
 		if binding.recordEntry.Revision != 0 {
 			return fmt.Errorf("snapshot %q %w", snapshot.Name, ErrAlreadyExists)
@@ -90,9 +89,6 @@ func (s *Store) CreateSnapshot(ctx context.Context, snapshot *pb.Snapshot) error
 // GetSnapshot returns ErrNotFound if no snapshot has snapshotID.
 func (s *Store) GetSnapshot(ctx context.Context, snapshotID uint64) (Snapshot, error) {
 	snapshot, revision, err := getRecord[pb.Snapshot](ctx, s.kv, FormatKey(snapshotPrefix, snapshotID))
-	if err == nil && snapshot == nil {
-		err = fmt.Errorf("snapshot %d: %w", snapshotID, ErrNotFound)
-	}
 	return Snapshot{snapshot, revision}, err
 }
 

@@ -39,43 +39,32 @@ type Changes struct {
 	Parts     []Change[SnapshotPart]
 }
 
-// stateUpdate holds decoded events: the new version of each affected record,
-// with the zero value for a deleted one.
-type stateUpdate struct {
-	settings     *pb.Settings
-	tables       map[uint64]Table
-	servers      map[uint64]*pb.Server
-	incarnations map[uint64]*pb.Incarnation
-	regions      map[uint64]Region
-	snapshots    map[uint64]Snapshot
-	parts        map[uint64]SnapshotPart
+func newState() *State {
+	return &State{
+		Tables: map[uint64]Table{}, Servers: map[uint64]*pb.Server{}, Incarnations: map[uint64]*pb.Incarnation{},
+		Regions: map[uint64]Region{}, Snapshots: map[uint64]Snapshot{}, Parts: map[uint64]SnapshotPart{},
+	}
 }
 
-// decodeEvents reads s but does not change it.
-func (s *State) decodeEvents(events []Event) (*stateUpdate, error) {
-	update := &stateUpdate{
-		tables:       map[uint64]Table{},
-		servers:      map[uint64]*pb.Server{},
-		incarnations: map[uint64]*pb.Incarnation{},
-		regions:      map[uint64]Region{},
-		snapshots:    map[uint64]Snapshot{},
-		parts:        map[uint64]SnapshotPart{},
-	}
+// decodeEvents returns the new version of each record that events affect, with the zero
+// value for a deleted one. It reads s but does not change it.
+func (s *State) decodeEvents(events []Event) (*State, error) {
+	update := newState()
 	for _, event := range events {
 		var err error
 		switch prefix, id := parseKey(event.Entry.Key); prefix {
 		case tablePrefix:
-			update.tables[id], err = decodeEvent(event, decodeTable)
+			update.Tables[id], err = decodeEvent(event, decodeTable)
 		case snapshotPrefix:
-			update.snapshots[id], err = decodeEvent(event, decodeSnapshot)
+			update.Snapshots[id], err = decodeEvent(event, decodeSnapshot)
 		case snapshotPartPrefix:
-			update.parts[id], err = decodeEvent(event, decodePart)
+			update.Parts[id], err = decodeEvent(event, decodePart)
 		case serverPrefix:
-			update.servers[id], err = decodeEvent(event, decodeRecord[pb.Server])
+			update.Servers[id], err = decodeEvent(event, decodeRecord[pb.Server])
 		case incarnationPrefix:
-			update.incarnations[id], err = decodeEvent(event, decodeRecord[pb.Incarnation])
+			update.Incarnations[id], err = decodeEvent(event, decodeRecord[pb.Incarnation])
 		case routePrefix, manifestPrefix:
-			region, found := update.regions[id]
+			region, found := update.Regions[id]
 			if !found {
 				region = s.Regions[id]
 			}
@@ -87,10 +76,10 @@ func (s *State) decodeEvents(events []Event) (*stateUpdate, error) {
 			default:
 				err = region.setManifest(event.Entry)
 			}
-			update.regions[id] = region
+			update.Regions[id] = region
 		default:
 			if event.Entry.Key == settingsKey {
-				update.settings, err = decodeRecord[pb.Settings](event.Entry)
+				update.Settings, err = decodeRecord[pb.Settings](event.Entry)
 			}
 		}
 		if err != nil {
@@ -107,17 +96,17 @@ func decodeEvent[Record any](event Event, decode func(*Entry) (Record, error)) (
 	return decode(event.Entry)
 }
 
-func (s *State) applyUpdate(update *stateUpdate, revision int64) *Changes {
+func (s *State) applyUpdate(update *State, revision int64) *Changes {
 	changes := &Changes{
-		SettingsChanged: update.settings != nil,
-		Tables:          applyRecords(s.Tables, update.tables),
-		Servers:         applyRecords(s.Servers, update.servers),
-		Incarnations:    applyRecords(s.Incarnations, update.incarnations),
-		Regions:         applyRecords(s.Regions, update.regions),
-		Snapshots:       applyRecords(s.Snapshots, update.snapshots),
-		Parts:           applyRecords(s.Parts, update.parts),
+		SettingsChanged: update.Settings != nil,
+		Tables:          applyRecords(s.Tables, update.Tables),
+		Servers:         applyRecords(s.Servers, update.Servers),
+		Incarnations:    applyRecords(s.Incarnations, update.Incarnations),
+		Regions:         applyRecords(s.Regions, update.Regions),
+		Snapshots:       applyRecords(s.Snapshots, update.Snapshots),
+		Parts:           applyRecords(s.Parts, update.Parts),
 	}
-	s.Revision, s.Settings = revision, cmp.Or(update.settings, s.Settings)
+	s.Revision, s.Settings = revision, cmp.Or(update.Settings, s.Settings)
 	return changes
 }
 

@@ -32,6 +32,12 @@ func (s *Store) WithMarker(markerKey string) *Store {
 	return &Store{kv: s.kv, markerKey: markerKey}
 }
 
+// addMarker makes txn create the marker, and fail if it exists.
+func (s *Store) addMarker(txn *Txn) {
+	txn.Conditions = append(txn.Conditions, RequireRevision(s.markerKey, 0))
+	txn.Puts = append(txn.Puts, NewPut(s.markerKey, &pb.Empty{}))
+}
+
 // GetKV returns the underlying store.
 func (s *Store) GetKV() KV {
 	return s.kv
@@ -140,10 +146,34 @@ func updateRecord[Message any, Record record[Message]](
 		put, writeCount = NewPut(key, message), writeCount+1
 		txn = &Txn{Conditions: []*Condition{RequireRevision(key, entry.Revision)}, Puts: []*Entry{put}, Reads: reads}
 		if hasMarker {
-			txn.Conditions = append(txn.Conditions, RequireRevision(s.markerKey, 0))
-			txn.Puts = append(txn.Puts, NewPut(s.markerKey, &pb.Empty{}))
+			s.addMarker(txn)
 		} else if bytes.Equal(put.Value, entry.Value) {
 			return message, entry.Revision, nil
+		}
+	}
+}
+
+// changeRecord commits the transaction that prepare derives from the record at
+// key, on the condition that the record is unchanged. It does nothing if the
+// record is absent or prepare returns nil.
+func changeRecord[Message any, Record record[Message]](
+	ctx context.Context, kv KV, key string, prepare func(message Record, revision int64) (*Txn, error),
+) error {
+	for {
+		message, revision, err := getRecord[Message, Record](ctx, kv, key)
+		if errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		txn, err := prepare(message, revision)
+		if txn == nil {
+			return err
+		}
+		txn.Conditions = append(txn.Conditions, RequireRevision(key, revision))
+		if result, err := CommitTxn(ctx, kv, txn); err != nil || result.Committed {
+			return err
 		}
 	}
 }

@@ -13,7 +13,7 @@ const (
 	// maxCoalescedRate requests a second.
 	coalesceDelay    = 15 * time.Second
 	maxCoalescedRate = 100
-	// maxPairsPerPass run at once.
+	// maxPairsPerPass bounds the time by which coalescing delays the next pass.
 	maxPairsPerPass = 32
 )
 

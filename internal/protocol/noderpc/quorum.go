@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -71,11 +71,7 @@ func (c *Client) callEach(
 ) ([]*pb.AdminResponse, []error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+callTimeout/2)
 	defer cancel()
-	responses, errs := make([]*pb.AdminResponse, len(addresses)), make([]error, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() { responses[index], errs[index] = called.Call(ctx, c.pool.GetClient(address), request) })
-	}
-	calls.Wait()
-	return responses, errs
+	return syncutil.CallEach(addresses, syncutil.Unlimited, func(address string) (*pb.AdminResponse, error) {
+		return called.Call(ctx, c.pool.GetClient(address), request)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // Range is the half-open interval [Start, End) of keys or qualifiers. An empty
@@ -60,6 +61,19 @@ func (r Range) Intersect(other Range) Range {
 		r.End = other.End
 	}
 	return r
+}
+
+// IsPartition sorts ranges, and reports whether none is empty and they cover every key exactly once.
+func IsPartition(ranges []Range) bool {
+	slices.SortFunc(ranges, func(a, b Range) int { return bytes.Compare(a.Start, b.Start) })
+	var end []byte
+	for index, keys := range ranges {
+		if !bytes.Equal(keys.Start, end) || keys.IsEmpty() || (len(keys.End) == 0) != (index == len(ranges)-1) {
+			return false
+		}
+		end = keys.End
+	}
+	return len(ranges) > 0
 }
 
 // Clone returns a copy that shares no memory with the range.

@@ -135,19 +135,6 @@ func (s *Store) serveCheckCopies(ctx context.Context, request *pb.CheckCopiesReq
 	return response, nil
 }
 
-// ListAbsentFiles returns those of files of which the server behind client has no copy.
-func ListAbsentFiles(ctx context.Context, client *rpc.Client, serverID uint64, files []*pb.StoredFile) ([]*pb.StoredFile, error) {
-	request := &pb.CheckCopiesRequest{ServerId: serverID}
-	for _, file := range files {
-		request.Files = append(request.Files, getFileID(file).encodeKey())
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	response, err := checkCopies.remote.Call(ctx, client, request)
-	isAbsent := indexFiles(response.GetAbsentFiles())
-	return slices.DeleteFunc(slices.Clone(files), func(file *pb.StoredFile) bool { return !isAbsent[getFileID(file)] }), err
-}
-
 // recordHolder is durable after the next sync of the directory.
 func (s *Store) recordHolder(ctx context.Context, id fileID, holder uint64) error {
 	e, err := s.lockEntry(ctx, id)

@@ -26,7 +26,7 @@ var placementMutants = []mutant{
 	},
 	{
 		"the status counts only the copies that their servers confirm",
-		"coordinator/status_replication.go", "return missingByHolder[serverID][id]", "return false",
+		"coordinator/status_replication.go", "return survey.defects[serverID][id] != 0", "return false",
 		"coordinator", "HealthyStatusImpliesThreeCopies",
 	},
 	{

@@ -80,7 +80,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"a refused undrop keeps the snapshot",
-		"coordinator/admin_drop.go", "err := a.finalizeOutcome(ctx, request, err); err != nil", "err != nil",
+		"coordinator/admin_restore.go", "return resolved, a.finalizeOutcome(ctx, request, err)", "return resolved, err",
 		"coordinator", "DroppedTablesShareTheirName",
 	},
 }

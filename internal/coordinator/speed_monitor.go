@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -51,51 +50,34 @@ type speedMonitor struct {
 	*term
 	health          *healthMonitor
 	comparisonSlots *semaphore.Weighted
-	peerLatencies   map[*latencyMetric]timedLatency
+	peerLatencies   syncutil.ExpiringMap[*latencyMetric, time.Duration]
 	// readmissionCounts is keyed by server id.
-	readmissionCounts map[uint64]int
-}
-
-type timedLatency struct {
-	latency time.Duration
-	time    time.Time
-}
-
-func newSpeedMonitor(t *term, health *healthMonitor) *speedMonitor {
-	return &speedMonitor{
-		term: t, health: health, comparisonSlots: semaphore.NewWeighted(maxComparisonCount),
-		peerLatencies: map[*latencyMetric]timedLatency{}, readmissionCounts: map[uint64]int{},
-	}
+	readmissionCounts syncutil.Map[uint64, int]
 }
 
 // monitorSpeed probes a live incarnation until its fence.
-func (m *speedMonitor) monitorSpeed(ctx context.Context, incarnation uint64) error {
+func (m *speedMonitor) monitorSpeed(ctx context.Context, server *pb.Server) error {
 	for ctx.Err() == nil {
-		server, unfenced, err := m.getLiveServer(incarnation)
-		if err != nil {
-			return nil // Fenced.
-		}
-		liveContext, cancel := syncutil.LinkContexts(ctx, unfenced)
-		if !server.IsDemoted() {
-			err = m.monitorLatency(liveContext, server)
-		} else {
-			err = m.runReadmissionChecks(liveContext, server)
-		}
-		cancel()
-		if err != nil && unfenced.Err() == nil {
+		if !m.isDemoted(server) {
+			m.monitorLatency(ctx, server)
+		} else if err := m.runReadmissionChecks(ctx, server); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (m *speedMonitor) isDemoted(server *pb.Server) bool {
+	return m.tracker.directory.GetServer(server.Id).IsDemoted()
+}
+
 // monitorLatency compares server with its peers after each slow probe, until it is demoted or ctx ends.
-func (m *speedMonitor) monitorLatency(ctx context.Context, server *pb.Server) error {
+func (m *speedMonitor) monitorLatency(ctx context.Context, server *pb.Server) {
 	defer m.recordHighLatency(server, "")
 	for lastSyncTime := time.Now(); ; {
 		interval := m.tracker.directory.ScaleInterval(minProbeInterval, probeSpacing)
-		if !clock.Sleep(ctx, interval/2+rand.N(interval)) || m.tracker.directory.GetServer(server.Id).IsDemoted() {
-			return nil
+		if !clock.Sleep(ctx, interval/2+rand.N(interval)) || m.isDemoted(server) {
+			return
 		}
 		m.recordHighLatency(server, "") // A verdict holds for one interval.
 		metric := slowResponses
@@ -127,12 +109,7 @@ func (m *speedMonitor) connectForRecovery(ctx context.Context, server *pb.Server
 // getProbeThreshold rises with the peers' latency, so that a cluster that is slow
 // everywhere leaves the comparison slots to the servers that are slower still.
 func (m *speedMonitor) getProbeThreshold(metric *latencyMetric) time.Duration {
-	var peers timedLatency
-	m.runLocked(func() { peers = m.peerLatencies[metric] })
-	if time.Since(peers.time) > peerLatencyLifetime {
-		peers.latency = 0
-	}
-	return metric.getThreshold(peers.latency/2, slowFactor)
+	return metric.getThreshold(m.peerLatencies.Get(metric)/2, slowFactor)
 }
 
 // compareWithPeers describes the slowness if every round shows it, and otherwise returns "".
@@ -168,22 +145,21 @@ func (m *speedMonitor) runRound(ctx context.Context, server *pb.Server, metric *
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), comparedPeerCount)]
+	results, errs := syncutil.CallEach(append(others, server), syncutil.Unlimited, func(measured *pb.Server) (measurement, error) {
+		return m.measureServer(ctx, measured, metric)
+	})
+	own, err = results[len(others)], errs[len(others)]
 	var answered []measurement
-	var group sync.WaitGroup
-	for _, other := range others {
-		group.Go(func() {
-			if result, err := m.measureServer(ctx, other, metric); err == nil {
-				m.runLocked(func() { answered = append(answered, result) })
-			}
-		})
+	for index := range others {
+		if errs[index] == nil {
+			answered = append(answered, results[index])
+		}
 	}
-	own, err = m.measureServer(ctx, server, metric)
-	group.Wait()
 	if 2*len(answered) < len(others) {
 		return own, peers, fmt.Errorf("%d of %d peers answered their probes", len(answered), len(others))
 	}
 	peers = combinePeers(answered)
-	m.runLocked(func() { m.peerLatencies[metric] = timedLatency{peers.latency, time.Now()} })
+	m.peerLatencies.Set(metric, peers.latency, peerLatencyLifetime)
 	return own, peers, err
 }
 
@@ -220,12 +196,9 @@ func (m *speedMonitor) probeServer(ctx context.Context, server *pb.Server, reque
 
 // runReadmissionChecks returns when a slow server has been marked as healthy, or ctx ends.
 func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Server) error {
-	var requiredScore time.Duration
-	m.runLocked(func() {
-		requiredScore = minReadmissionScore << min(m.readmissionCounts[server.Id], maxScoreDoublingCount)
-	})
+	requiredScore := minReadmissionScore << min(m.readmissionCounts.Get(server.Id), maxScoreDoublingCount)
 	for score := time.Duration(0); score < requiredScore; {
-		if !clock.WaitForTick(ctx, readmissionCheckInterval) || !m.tracker.directory.GetServer(server.Id).IsDemoted() {
+		if !clock.WaitForTick(ctx, readmissionCheckInterval) || !m.isDemoted(server) {
 			return nil
 		}
 		if m.checkHealth(ctx, server, slowResponses) && m.checkHealth(ctx, server, slowSyncs) {
@@ -234,7 +207,7 @@ func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Serv
 			score = max(0, score-failedCheckPenalty)
 		}
 	}
-	m.runLocked(func() { m.readmissionCounts[server.Id]++ })
+	m.readmissionCounts.Set(server.Id, m.readmissionCounts.Get(server.Id)+1)
 	m.recordEvent("healthy", server.Name, "%s is no longer slow", server.Name)
 	return m.setDemotionCause(ctx, server, "")
 }
