@@ -18,11 +18,11 @@ import (
 
 const (
 	// A server is probed every minProbeInterval, or less often so that the leader sends
-	// at most one probe per probeSpacing. One probe per syncProbeInterval has a sync.
-	minProbeInterval  = 125 * time.Millisecond
-	probeSpacing      = 400 * time.Microsecond
-	syncProbeInterval = time.Second
-	probeTimeout      = 2 * time.Second
+	// at most one probe per probeSpacing. One in probesPerSync has a sync.
+	minProbeInterval = 125 * time.Millisecond
+	probeSpacing     = 2 * time.Millisecond
+	probesPerSync    = 8
+	probeTimeout     = 2 * time.Second
 
 	// A round probes a server and comparedPeerCount others for roundDuration, with
 	// random pauses of up to maxProbePause.
@@ -74,17 +74,17 @@ func (m *speedMonitor) isDemoted(server *pb.Server) bool {
 // monitorLatency compares server with its peers after each slow probe, until it is demoted or ctx ends.
 func (m *speedMonitor) monitorLatency(ctx context.Context, server *pb.Server) {
 	defer m.recordHighLatency(server, "")
-	for lastSyncTime := time.Now(); ; {
+	for probeCount := 1; ; probeCount++ {
 		interval := m.tracker.directory.ScaleInterval(minProbeInterval, probeSpacing)
 		if !clock.Sleep(ctx, interval/2+rand.N(interval)) || m.isDemoted(server) {
 			return
 		}
 		m.recordHighLatency(server, "") // A verdict holds for one interval.
 		metric := slowResponses
-		if time.Since(lastSyncTime) > syncProbeInterval {
-			metric, lastSyncTime = slowSyncs, time.Now()
-			m.connectForRecovery(ctx, server)
+		if probeCount%probesPerSync == 0 {
+			metric = slowSyncs
 		}
+		m.connectForRecovery(ctx, server)
 		latency, _, err := m.probeServer(ctx, server, &pb.ProbeServerRequest{IncludesSync: metric.includesSync})
 		if err == nil && latency > m.getProbeThreshold(metric) {
 			m.recordHighLatency(server, m.compareWithPeers(ctx, server, metric))

@@ -63,7 +63,7 @@ func StartAgent(config AgentConfig) *Agent {
 	config.Shared = cmp.Or(config.Shared, &SharedState{})
 	a := &Agent{
 		config: config, pool: rpc.NewPool(config.Network),
-		grantor: newReplicaGrantor(), timeout: silenceTimeout{grantTime: clock.GetUptime(), peakDelay: assumedPeakDelay},
+		grantor: newReplicaGrantor(), timeout: silenceTimeout{grantTime: clock.GetUptime(), tickTime: clock.GetUptime(), peakDelay: assumedPeakDelay},
 	}
 	a.timeout.addTick(a.timeout.grantTime)
 	a.startTicks()

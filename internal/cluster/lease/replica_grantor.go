@@ -80,7 +80,7 @@ func (g *replicaGrantor) answerDatagram(datagram []byte, decoded heartbeat) []by
 func (g *replicaGrantor) grantLease(grantee *replicaGrantee, request heartbeat) (isGranted bool) {
 	grantee.receiveTime = clock.GetUptime()
 	if g.sealed[request.incarnation] {
-		g.takeoverSilence, grantee.silence = max(g.takeoverSilence, grantee.silence), 0
+		g.takeoverSilence, grantee.silence = max(g.takeoverSilence, grantee.silence+tickInterval-getHeartbeatInterval(grantee.timeout)), 0
 		return false
 	}
 	// An earlier grant may be longer.

@@ -8,8 +8,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// replicaLink is a holder's state for one process that stores its log. Each tick it sends a
-// datagram. It also uses the connection when a grant is half over: at first, after a stall,
+// replicaLink is a holder's state for one process that stores its log. It sends
+// datagrams, and also uses the connection when a grant is half over: at first, after a stall,
 // and where datagrams do not pass. Agent.mutex guards it.
 type replicaLink struct {
 	holder              *Holder
@@ -23,6 +23,10 @@ type replicaLink struct {
 	grantTime time.Duration
 	// datagramTime is the same for datagrams alone.
 	datagramTime time.Duration
+	// grantedTimeout is the timeout that the replica is known to have received.
+	grantedTimeout time.Duration
+	// sendTime is that of the latest datagram.
+	sendTime time.Duration
 	// callTime is when a heartbeat on the connection is due.
 	callTime  time.Duration
 	isCalling bool
@@ -45,7 +49,7 @@ func (h *Holder) addReplica(replica *pb.SegmentReplica) *replicaLink {
 	if link == nil {
 		link = &replicaLink{
 			holder: h, serverID: replica.ServerId, processID: replica.ProcessId,
-			grantTime: never, datagramTime: never, expiry: never, callTime: never, releaseTime: never,
+			sendTime: never, grantTime: never, datagramTime: never, expiry: never, callTime: never, releaseTime: never,
 		}
 		h.replicas = append(h.replicas, link)
 	}
@@ -74,7 +78,9 @@ func (l *replicaLink) sendHeartbeats(now time.Duration) {
 	if !l.isReleased() {
 		request.lease, request.timeout = agent.timeout.getLease(), agent.timeout.duration
 	}
-	if l.address.IsValid() {
+	interval := getHeartbeatInterval(min(request.timeout, l.grantedTimeout))
+	if l.address.IsValid() && (interval == tickInterval || now-l.sendTime+tickInterval/2 >= interval) {
+		l.sendTime = now
 		agent.config.Socket.SendDatagram(l.codec.encodeDatagram(kindHeartbeat, request), l.address)
 	}
 	if now >= l.callTime && !l.isCalling {
@@ -135,7 +141,7 @@ func (h *Holder) handleDatagram(datagram []byte, granted heartbeat) {
 func (l *replicaLink) applyGrant(granted heartbeat) {
 	l.expiry = max(l.expiry, getExpiry(granted.sendTime, granted.lease))
 	if granted.sendTime > l.grantTime {
-		l.grantTime, l.callTime = granted.sendTime, granted.sendTime+granted.lease/2
+		l.grantTime, l.callTime, l.grantedTimeout = granted.sendTime, granted.sendTime+granted.lease/2, granted.timeout
 		l.holder.agent.timeout.recordGrant(granted.sendTime)
 	}
 }

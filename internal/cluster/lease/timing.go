@@ -18,8 +18,10 @@ const (
 
 // No safety rule depends on these values (journal/replica-leases.md).
 const (
-	// tickInterval is the period of an Agent, and of its datagrams.
+	// tickInterval is the period of an Agent, and the shortest one of its datagrams.
 	tickInterval = 10 * time.Millisecond
+	// heartbeatsPerTimeout makes a noisy or saturated machine send fewer datagrams.
+	heartbeatsPerTimeout = 5
 	// checkInterval is the period at which coordinators check their timeouts.
 	checkInterval = 50 * time.Millisecond
 	// slowHeartbeatInterval applies to a holder that requests no lease from the coordinators.
@@ -50,12 +52,18 @@ func getExpiry(sendTime, lease time.Duration) time.Duration {
 	return sendTime + lease - lease*driftMarginPercent/100
 }
 
+// getHeartbeatInterval returns the period of the datagrams to a replica that has timeout.
+func getHeartbeatInterval(timeout time.Duration) time.Duration {
+	return max(min(timeout, maxReplicaLease)/heartbeatsPerTimeout, tickInterval).Truncate(tickInterval)
+}
+
 // silenceTimeout adapts to the delays of one server: its own stalls, and the latency and
 // loss of its links. It measures the fastest replica, so that failed ones do not count.
 type silenceTimeout struct {
 	duration time.Duration
 	// grantTime is the send time of the latest heartbeat that any replica has answered.
 	grantTime time.Duration
+	tickTime  time.Duration
 	peakDelay time.Duration
 	// cautionTime is what remains of cautionPeriod.
 	cautionTime time.Duration
@@ -74,8 +82,9 @@ func (t *silenceTimeout) recordTakeover(silence time.Duration) {
 }
 
 func (t *silenceTimeout) addTick(now time.Duration) {
-	// Each side reads its datagrams once a tick.
-	delay := min(now-t.grantTime-2*tickInterval, (maxSilenceTimeout-minSilenceTimeout)/delayFactor)
+	// A grant is late from a tick after the next heartbeat. A stall can also fall between two.
+	delay := max(now-t.grantTime-getHeartbeatInterval(t.duration), now-t.tickTime) - tickInterval
+	delay, t.tickTime = min(delay, (maxSilenceTimeout-minSilenceTimeout)/delayFactor), now
 	if t.cautionTime > 0 {
 		delay, t.cautionTime = max(delay, assumedPeakDelay), t.cautionTime-tickInterval
 	}
