@@ -84,7 +84,7 @@ func (e *Engine) CountExpiredCells(ctx context.Context, source *pb.Manifest, key
 func (e *Engine) advanceManifestClock(manifest *pb.Manifest) error {
 	clusterTime, isExpiryHeld := e.config.Clock.ReadTime()
 	if clusterTime == 0 {
-		return fmt.Errorf("no coordinator has sent cluster time yet: %w", ErrUnavailable)
+		return errNoClusterTime
 	}
 	manifest.AdvanceClock(clusterTime, isExpiryHeld)
 	return nil

@@ -15,8 +15,11 @@ import (
 // rises from none to all; for the tables that write little, from there to writeBufferPercent.
 const flushPercent, refusalPercent, memtablePercent = 20, 30, 40
 
-// writeLoad is a region's part in filling the memtables.
+// writeLoad is a region's part in filling the memtables and the disk. It refuses the region's writes
+// when they are nearly full.
 type writeLoad struct {
+	engine   *Engine
+	regionID uint64
 	// recentBytes decays with the bytes that the server writes, not with time, so a
 	// table stays heavy while its writes are refused.
 	recentBytes atomic.Int64
@@ -25,10 +28,6 @@ type writeLoad struct {
 	// exceedsFreeSpace is set if the disk could not hold a rewrite of the region's files.
 	exceedsFreeSpace atomic.Bool
 }
-
-// maxIngestedFileCount is the number of files at which a region's ingestions wait for its
-// compactions. Each one adds a file, and stores the whole manifest again.
-const maxIngestedFileCount = 80
 
 // SetSpaceError makes all writes but deletions fail with err, and purges urgent. Nil ends that.
 func (e *Engine) SetSpaceError(err error) { e.spaceError.Store(&err) }
@@ -57,21 +56,21 @@ func (e *Engine) compareWithFreeSpace(regions []*Region) {
 }
 
 // checkGrowth returns an error if the region may not store more.
-func (r *Region) checkGrowth() error {
-	if err := r.engine.checkSpace(); err != nil || !r.writeLoad.exceedsFreeSpace.Load() {
+func (l *writeLoad) checkGrowth() error {
+	if err := l.engine.checkSpace(); err != nil || !l.exceedsFreeSpace.Load() {
 		return err
 	}
-	return fmt.Errorf("region %d is larger than the free space of its disk, and is waiting for a split: %w", r.id, ErrOverloaded)
+	return fmt.Errorf("region %d is larger than the free space of its disk, and is waiting for a split: %w", l.regionID, ErrOverloaded)
 }
 
 // admitWrite refuses a write for lack of memory, or of disk space unless it only deletes.
 // mutation is nil for the deletion of a range.
-func (r *Region) admitWrite(set *sourceSet, mutation *row.Mutation) error {
-	if err := r.checkGrowth(); err != nil && mutation != nil && slices.ContainsFunc(mutation.Operations, addsCell) {
+func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation) error {
+	if err := l.checkGrowth(); err != nil && mutation != nil && slices.ContainsFunc(mutation.Operations, addsCell) {
 		return err
 	}
-	if set.active.chargedBytes >= memtable.MaxBytes || r.shouldRefuseWrite() {
-		return fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", r.id, ErrOverloaded)
+	if set.active.chargedBytes >= memtable.MaxBytes || l.shouldRefuseWrite() {
+		return fmt.Errorf("write to region %d: memtables are waiting for a flush: %w", l.regionID, ErrOverloaded)
 	}
 	return nil
 }
@@ -80,17 +79,10 @@ func addsCell(operation row.Operation) bool {
 	return operation.Kind != row.DeleteColumn && operation.Kind != row.DeleteFamily && operation.Kind != row.DeleteRow
 }
 
-func (r *Region) admitIngestion() error {
-	if fileCount := len(r.GetManifest().Files); fileCount >= maxIngestedFileCount {
-		return fmt.Errorf("ingest into region %d: its %d files are waiting for a compaction: %w", r.id, fileCount, ErrOverloaded)
-	}
-	return r.checkGrowth()
-}
-
-// addWriteLoad counts a logged record.
-func (r *Region) addWriteLoad(recordBytes int64) {
-	r.writeLoad.recentBytes.Add(recordBytes)
-	if largest := &r.engine.largestRecordBytes; recordBytes > largeCellsBytes && recordBytes > largest.Load() {
+// addRecord counts a logged record.
+func (l *writeLoad) addRecord(recordBytes int64) {
+	l.recentBytes.Add(recordBytes)
+	if largest := &l.engine.largestRecordBytes; recordBytes > largeCellsBytes && recordBytes > largest.Load() {
 		largest.Store(recordBytes)
 	}
 }
@@ -116,10 +108,10 @@ func (e *Engine) classifyTables(regions []*Region) {
 // shouldRefuseWrite applies back-pressure, at random so that it rises smoothly. It
 // reaches a light table only when every write of the heavy ones is refused, and not
 // because their last one was large.
-func (r *Region) shouldRefuseWrite() bool {
-	e := r.engine
+func (l *writeLoad) shouldRefuseWrite() bool {
+	e := l.engine
 	startBytes, endBytes := e.memory.getShareBytes(refusalPercent), e.memory.getShareBytes(memtablePercent)
-	if r.writeLoad.isLight.Load() {
+	if l.isLight.Load() {
 		overshootBytes := e.largestRecordBytes.Load()
 		startBytes, endBytes = endBytes+overshootBytes, e.memory.getShareBytes(writeBufferPercent)+overshootBytes
 	}

@@ -24,7 +24,7 @@ func (v *View) ReadChanges(query change.Query, mayBlock bool) (change.Page, erro
 	r := v.region
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	if clusterTime == 0 {
-		return change.Page{}, fmt.Errorf("read the changes of region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
+		return change.Page{}, fmt.Errorf("read the changes of region %d: %w", r.id, errNoClusterTime)
 	}
 	r.mutex.Lock()
 	set := r.sources.Load()
@@ -72,7 +72,7 @@ func (r *Region) detectLostChanges(ctx context.Context, logs LogReader) (err err
 	}
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	if clusterTime == 0 {
-		return fmt.Errorf("no coordinator has sent cluster time yet: %w", ErrUnavailable)
+		return errNoClusterTime
 	}
 	r.changeClock.RecordLoss(clusterTime)
 	return nil

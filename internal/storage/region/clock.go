@@ -53,18 +53,36 @@ func isInFuture(timestamp, clusterTime int64) bool {
 	return clusterTime != 0 && timestamp-clusterTime > pb.MaxClockLead.Microseconds()
 }
 
-// getWriteTime requires the mutex.
-func (r *Region) getWriteTime() writeTime {
-	clusterTime, isExpiryHeld := r.engine.config.Clock.ReadTime()
+// recordClock assigns the clocks of a region's records. The region's mutex guards it.
+type recordClock struct {
+	clusterClock Clock
+	// timestamp and expiryLimit are those of the last record, durable or not.
+	timestamp, expiryLimit int64
+	// minCellTimestamp keeps a new cell from being rounded down below one that was
+	// written before granularity applied.
+	granularity, minCellTimestamp int64
+	// minTimestamp keeps the next record above the cells of every open ingestion.
+	// RepairClock resets it, and counts that in clockRepairCount.
+	minTimestamp, clockRepairCount int64
+}
+
+func (c *recordClock) getWriteTime() writeTime {
+	clusterTime, isExpiryHeld := c.clusterClock.ReadTime()
 	next := writeTime{
-		clusterTime: clusterTime, timestamp: max(r.timestamp+1, r.minTimestamp, clusterTime),
-		granularity: r.granularity, clockRepairCount: r.clockRepairCount,
+		clusterTime: clusterTime, timestamp: max(c.timestamp+1, c.minTimestamp, clusterTime),
+		granularity: c.granularity, clockRepairCount: c.clockRepairCount,
 	}
-	next.cellTimestamp = max(row.RoundDown(next.timestamp, r.granularity), r.minCellTimestamp)
+	next.cellTimestamp = max(row.RoundDown(next.timestamp, c.granularity), c.minCellTimestamp)
 	if isExpiryHeld || isInFuture(next.timestamp, clusterTime) {
-		next.expiryLimit = max(limitExpiry(r.timestamp, r.expiryLimit), 1)
+		next.expiryLimit = max(limitExpiry(c.timestamp, c.expiryLimit), 1)
 	}
 	return next
+}
+
+// adoptClock takes the clocks of a manifest that holds every record. They may be earlier.
+func (c *recordClock) adoptClock(manifest *pb.Manifest) {
+	c.timestamp, c.expiryLimit = manifest.TimestampMark, manifest.ExpiryLimit
+	c.minCellTimestamp = min(c.minCellTimestamp, row.RoundUp(c.timestamp, c.granularity))
 }
 
 // reserveTimestamp gives every write that is acknowledged after it returns a cell timestamp
@@ -81,18 +99,6 @@ func (r *Region) reserveTimestamp(ctx context.Context, reserved writeTime) error
 	}
 	r.mutex.Unlock()
 	return r.waitUntilDurable(ctx)
-}
-
-// getExpiryTime returns the TTL clock of a read of set. Load readPoint first.
-func (r *Region) getExpiryTime(set *sourceSet, readPoint int64) int64 {
-	// The mark exceeds readPoint while RepairClock replaces set.
-	return limitExpiry(max(readPoint, set.manifest.TimestampMark), r.durableExpiryLimit.Load())
-}
-
-// publishReadPoint takes the clocks of a durable record. The caller holds the mutex.
-func (r *Region) publishReadPoint(timestamp, expiryLimit int64) {
-	r.durableExpiryLimit.Store(expiryLimit)
-	r.readPoint.Store(timestamp)
 }
 
 // SetGranularity makes the timestamp of every new cell a multiple of microseconds.

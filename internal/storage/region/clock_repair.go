@@ -27,17 +27,17 @@ func (r *Region) RepairClock(ctx context.Context) error {
 	if err := r.pauseWrites(ctx); err != nil {
 		return err
 	}
-	if err := r.acquireLock(ctx, r.compactionLock); err != nil {
+	if err := r.acquireLock(ctx, r.compactor.lock); err != nil {
 		return err
 	}
-	defer r.compactionLock.releaseLock()
+	defer r.compactor.lock.releaseLock()
 	if err := r.rewriteFutureTimestamps(ctx); err != nil {
 		return fmt.Errorf("repair the clock of region %d: %w", r.id, err)
 	}
 	return nil
 }
 
-// rewriteFutureTimestamps requires empty memtables and compactionLock.
+// rewriteFutureTimestamps requires empty memtables and the compactor's lock.
 func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	set, readPoint := r.acquireSources()
 	if set == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
@@ -13,12 +14,25 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
+// compactor runs the compactions of one region, one at a time.
+type compactor struct {
+	region *Region
+	// Only the holder of lock removes files, so their indexes in the manifest stay valid.
+	lock cancelableLock
+	// cancel interrupts the last compaction. The region's mutex guards it.
+	cancel context.CancelFunc
+	// progress is nil between compactions.
+	progress atomic.Pointer[compactionProgress]
+	// avoidableReadCost is the argument of compaction.SelectPlan.
+	avoidableReadCost atomic.Uint64
+}
+
 // Compact flushes, and then rewrites all files as one.
 func (r *Region) Compact(ctx context.Context) error {
 	if err := r.Flush(ctx); err != nil {
 		return err
 	}
-	return r.compactSelectedFiles(ctx, compaction.SelectAllFiles)
+	return r.compactor.compactSelectedFiles(ctx, compaction.SelectAllFiles)
 }
 
 // MarkForCompaction flushes, and stores a request for a full compaction with every file. So
@@ -37,27 +51,27 @@ func (r *Region) MarkForCompaction(ctx context.Context) error {
 // CompactMarkedFiles returns when no file is marked. It has no context, so that a caller's
 // timeout discards no work.
 func (r *Region) CompactMarkedFiles() error {
-	return r.compactSelectedFiles(r.engine.lifetime, compaction.SelectMarkedFiles)
+	return r.compactor.compactSelectedFiles(r.engine.lifetime, compaction.SelectMarkedFiles)
 }
 
-// compactSelectedFiles replaces the files that selectFiles returns by one file. Only the
-// holder of compactionLock removes files, so their indexes stay valid.
-func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) compaction.Interval) error {
+// compactSelectedFiles replaces the files that selectFiles returns by one file.
+func (c *compactor) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.Manifest) compaction.Interval) error {
+	r := c.region
 	if selectFiles(r.GetManifest()).IsEmpty() {
 		return nil
 	}
-	if err := r.acquireLock(ctx, r.compactionLock); err != nil {
+	if err := r.acquireLock(ctx, c.lock); err != nil {
 		return err
 	}
-	defer r.compactionLock.releaseLock()
+	defer c.lock.releaseLock()
 	jobContext, cancel := syncutil.LinkContexts(ctx, r.lifetime)
 	defer cancel()
 	r.mutex.Lock()
-	r.cancelCompaction = cancel
+	c.cancel = cancel
 	horizon, err := r.requestIDs.Horizon, r.checkWritable()
 	r.mutex.Unlock()
 	if err == nil {
-		err = r.replaceFiles(jobContext, selectFiles, horizon)
+		err = c.replaceFiles(jobContext, selectFiles, horizon)
 	}
 	switch {
 	case err == nil:
@@ -69,7 +83,8 @@ func (r *Region) compactSelectedFiles(ctx context.Context, selectFiles func(*pb.
 	}
 }
 
-func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) compaction.Interval, horizon dedup.Horizon) error {
+func (c *compactor) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest) compaction.Interval, horizon dedup.Horizon) error {
+	r := c.region
 	set, readPoint := r.acquireFiles()
 	if set == nil {
 		return ErrClosed
@@ -84,8 +99,8 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 	if !compaction.SelectMarkedFiles(set.manifest).IsEmpty() || set.manifest.SchemaChange != nil {
 		rewrite.class = background.ClassBulk // An operator is waiting.
 	}
-	r.counters.runningCompaction.Store(&compactionProgress{rewrite, compaction.SumReferencedBytes(set.manifest.Files[inputs.Start:inputs.End])})
-	defer r.counters.runningCompaction.Store(nil)
+	c.progress.Store(&compactionProgress{rewrite, compaction.SumReferencedBytes(set.manifest.Files[inputs.Start:inputs.End])})
+	defer c.progress.Store(nil)
 	files, err := rewrite.compactFiles(inputs, horizon, &sortedFile{set: set, expiryTime: r.getExpiryTime(set, readPoint)})
 	if err != nil {
 		return err
@@ -101,7 +116,7 @@ func (r *Region) replaceFiles(ctx context.Context, selectFiles func(*pb.Manifest
 		return err
 	}
 	if inputs == compaction.SelectAllFiles(set.manifest) {
-		r.counters.avoidableReadCost.Store(0)
+		c.avoidableReadCost.Store(0)
 	}
 	r.engine.counters.compactionCount.Add(1)
 	r.engine.counters.compactedBytes.Add(compaction.SumReferencedBytes(files))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -35,10 +36,8 @@ type engineCounters struct {
 
 // regionCounters are per region, so that requests share no cache line.
 type regionCounters struct {
-	readCount, mergedSourceCount, skippedEntryCount    atomic.Uint64
-	scannedRowCount, avoidableReadCost                 atomic.Uint64
-	writeCount, duplicateWriteCount, refusedWriteCount atomic.Uint64
-	runningCompaction                                  atomic.Pointer[compactionProgress]
+	readCount, mergedSourceCount, skippedEntryCount, scannedRowCount atomic.Uint64
+	writeCount, duplicateWriteCount, refusedWriteCount               atomic.Uint64
 }
 
 type compactionProgress struct {
@@ -82,7 +81,7 @@ func (e *Engine) GetCounters() Counters {
 	for _, r := range regions {
 		r.counters.addTo(&totals)
 		manifest := r.GetManifest()
-		totals.CompactionDebtBytes += r.getCompactionDebt(manifest)
+		totals.CompactionDebtBytes += r.compactor.getDebtBytes(manifest)
 		totals.FileCount += uint64(len(manifest.Files))
 		totals.FileBytes += compaction.SumReferencedBytes(manifest.Files)
 	}
@@ -99,7 +98,7 @@ func (e *Engine) GetCounters() Counters {
 // GetReport describes the region to the balancer. The caller knows about
 // replicas and sets UnderReplicatedFileCount.
 func (r *Region) GetReport() *pb.RegionReport {
-	buffers, hasUnreadableFile := r.getBufferState(), r.hasUnreadableFile(r.GetManifest())
+	buffers, hasUnreadableFile := r.getBufferState(), r.findNewestDamage(r.GetManifest(), storedfile.DamageUnreadable) >= 0
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return &pb.RegionReport{
@@ -107,7 +106,7 @@ func (r *Region) GetReport() *pb.RegionReport {
 		FileCount: uint64(len(r.manifest.Files)), FileBytes: compaction.SumReferencedBytes(r.manifest.Files),
 		MemtableBytes: uint64(buffers.activeBytes + buffers.frozenBytes),
 		ReadCount:     r.counters.readCount.Load(), WriteCount: r.counters.writeCount.Load(),
-		ScannedRowCount: r.counters.scannedRowCount.Load(), HasUnreadableFile: hasUnreadableFile, Compaction: r.counters.runningCompaction.Load().getReport(),
+		ScannedRowCount: r.counters.scannedRowCount.Load(), HasUnreadableFile: hasUnreadableFile, Compaction: r.compactor.progress.Load().getReport(),
 		MarkedBytes: compaction.SumReferencedBytes(r.manifest.Files[:compaction.SelectMarkedFiles(r.manifest).End]),
 	}
 }
@@ -117,7 +116,7 @@ func (r *Region) countRead(key []byte, stats merge.Stats) {
 	r.counters.mergedSourceCount.Add(uint64(stats.SourceCount))
 	if cost := compaction.EstimateAvoidableCost(stats.SourceCount, stats.SkippedCount); cost > 0 {
 		r.counters.skippedEntryCount.Add(uint64(stats.SkippedCount))
-		r.counters.avoidableReadCost.Add(cost)
+		r.compactor.avoidableReadCost.Add(cost)
 	}
 	r.engine.config.Background.RecordRead()
 }

@@ -61,7 +61,7 @@ func (c *Cut) HoldWrites() {
 // FreezeMemtable separates the logged writes from later ones, and ends the hold.
 func (c *Cut) FreezeMemtable() {
 	c.region.freezeActiveBuffer()
-	c.region.endWriteHold()
+	c.endWriteHold()
 }
 
 // FlushMemtable commits the writes that precede FreezeMemtable.
@@ -77,14 +77,15 @@ func (c *Cut) FlushMemtable(ctx context.Context) error {
 // Release ends the cut at any step. It does nothing on a zero or released Cut.
 func (c *Cut) Release() {
 	if r := c.region; r != nil {
-		r.endWriteHold()
+		c.endWriteHold()
 		r.flushLock.releaseLock()
 		r.pauseLock.releaseLock()
 		c.region = nil
 	}
 }
 
-func (r *Region) endWriteHold() {
+func (c *Cut) endWriteHold() {
+	r := c.region
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.writeHold != nil {

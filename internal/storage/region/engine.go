@@ -17,7 +17,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
-	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 const maxDefaultFlushBytes = 64 << 20
@@ -175,38 +174,3 @@ func (e *Engine) removeRegion(r *Region) {
 		r.counters.addTo(&e.closedTotals)
 	}
 }
-
-// selectRequestWindow returns how long to remember request ids that take requestBytes.
-func (e *Engine) selectRequestWindow(requestBytes int64) time.Duration {
-	if requestBytes > e.memory.getShareBytes(requestIDPercent) {
-		return dedup.MinWindow
-	}
-	return dedup.Window
-}
-
-// chargeBuffer accounts for the growth of buffer, and wakes the scheduler when
-// the buffer or the total crosses its flush threshold.
-func (e *Engine) chargeBuffer(buffer *writeBuffer) {
-	growth := buffer.table.GetSize() + buffer.changes.GetSize() + int64(cap(buffer.requestIDs.Data)) - buffer.chargedBytes
-	if growth == 0 {
-		return
-	}
-	buffer.chargedBytes += growth
-	totalBytes := buffer.account.Add(growth)
-	if buffer.account != &e.memory.memtables {
-		return
-	}
-	hasCrossed := func(size, threshold int64) bool { return size >= threshold && size-growth < threshold }
-	if hasCrossed(totalBytes, e.memory.getShareBytes(flushPercent)) || hasCrossed(buffer.chargedBytes, e.config.FlushBytes) {
-		syncutil.SendSignal(e.wakeups)
-	}
-}
-
-func (e *Engine) releaseBuffer(buffer *writeBuffer) {
-	if buffer != nil {
-		buffer.account.Add(-buffer.chargedBytes)
-	}
-}
-
-// getOverdrawnBytes returns what very large requests hold beyond Config.Budget.
-func (e *Engine) getOverdrawnBytes() int64 { return e.config.Budget.GetOverdrawnBytes() }

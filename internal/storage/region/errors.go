@@ -2,6 +2,7 @@ package region
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -27,3 +28,5 @@ var (
 	// ErrWouldBlock is returned instead of performing I/O when mayBlock is false.
 	ErrWouldBlock = merge.ErrWouldBlock
 )
+
+var errNoClusterTime = fmt.Errorf("no coordinator has sent cluster time yet: %w", ErrUnavailable)

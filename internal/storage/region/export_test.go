@@ -12,7 +12,7 @@ import (
 // skippedCount and any that precede a schema change. Tiering would not choose
 // such an interval among files as small as a test's.
 func (r *Region) CompactNewerFiles(ctx context.Context, skippedCount, count int) error {
-	return r.compactSelectedFiles(ctx, func(manifest *pb.Manifest) compaction.Interval {
+	return r.compactor.compactSelectedFiles(ctx, func(manifest *pb.Manifest) compaction.Interval {
 		start := min(max(skippedCount, compaction.SelectPrecedingFiles(manifest).End), len(manifest.Files))
 		return compaction.Interval{Start: start, End: min(start+count, len(manifest.Files))}
 	})

@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ const (
 	// When a server's ingestions hold these shares of their limit, no other
 	// begins, then they are asked to commit, and then they are aborted.
 	ingestionBeginPercent, ingestionCommitPercent, ingestionAbortPercent = 60, 80, 100
+	// maxIngestedFileCount is the number of files at which a region's ingestions wait for its
+	// compactions. Each one adds a file, and stores the whole manifest again.
+	maxIngestedFileCount = 80
 )
 
 // ErrIngestionAborted means that an ingestion has applied nothing and never will. A
@@ -48,17 +52,16 @@ type Ingestion struct {
 // BeginIngestion starts a file whose cells without a timestamp get the current one, so
 // they replace no write that is acknowledged later. The caller must Release the result.
 func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
-	if err := r.admitIngestion(); err != nil {
-		return nil, err
-	}
 	r.mutex.Lock()
-	manifest, now, err := r.manifest, r.getWriteTime(), r.state.checkOwned()
+	manifest, now, err := r.manifest, r.getWriteTime(), cmp.Or(r.state.checkOwned(), r.writeLoad.checkGrowth())
 	r.mutex.Unlock()
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if now.clusterTime == 0 {
-		return nil, fmt.Errorf("ingest into region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
+	case len(manifest.Files) >= maxIngestedFileCount:
+		return nil, fmt.Errorf("ingest into region %d: its %d files are waiting for a compaction: %w", r.id, len(manifest.Files), ErrOverloaded)
+	case now.clusterTime == 0:
+		return nil, fmt.Errorf("ingest into region %d: %w", r.id, errNoClusterTime)
 	}
 	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
 	begun := &Ingestion{UploadID: rand.Uint64(), region: r, cancel: cancel, schema: manifest.Schema, beginTime: now}

@@ -2,7 +2,6 @@ package region
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 )
 
@@ -25,7 +24,7 @@ type jobMemory struct {
 
 func (m *jobMemory) addBytes(account *atomic.Int64, byteCount int64) {
 	account.Add(byteCount)
-	m.engine.cache.Reserve(byteCount)
+	m.engine.memory.updateCache(m.engine.cache)
 }
 
 // setBufferBytes charges the memory that lasts until the file is finished.
@@ -63,45 +62,4 @@ func (m *jobMemory) releaseCells() {
 func (m *jobMemory) releaseAll() {
 	m.releaseCells()
 	m.setBufferBytes(0)
-}
-
-// retireBuffer releases a buffer that the region no longer lists. Its memory stays charged
-// until no view has it. The caller holds a reference to a sourceSet with buffer.
-func (e *Engine) retireBuffer(buffer *writeBuffer) {
-	if buffer != nil {
-		e.releaseBuffer(buffer)
-		buffer.retiredAccount = &e.memory.retired
-		e.memory.retired.Add(buffer.chargedBytes)
-	}
-}
-
-func (b *writeBuffer) addReferences(count int32) {
-	if b != nil && b.referenceCount.Add(count) == 0 && b.retiredAccount != nil {
-		b.retiredAccount.Add(-b.chargedBytes)
-	}
-}
-
-// CheckPinMemory returns ErrOverloaded if views keep so many flushed memtables alive that
-// no further view may outlive its request.
-func (e *Engine) CheckPinMemory() error {
-	if retiredBytes, limitBytes := e.memory.retired.Load(), e.memory.getShareBytes(retiredPercent); retiredBytes > limitBytes {
-		return fmt.Errorf("pinned rows hold %d bytes of flushed memtables, limit %d: %w", retiredBytes, limitBytes, ErrOverloaded)
-	}
-	return nil
-}
-
-// acquireFiles is acquireSources without the memtables, which a long job would keep alive
-// after their flush.
-func (r *Region) acquireFiles() (*sourceSet, int64) {
-	set, readPoint := r.acquireSources()
-	if set == nil {
-		return nil, 0
-	}
-	defer set.releaseReference()
-	files := &sourceSet{manifest: set.manifest, schema: set.schema, files: set.files}
-	files.referenceCount.Store(1)
-	for _, listed := range files.files {
-		listed.referenceCount.Add(1)
-	}
-	return files, readPoint
 }

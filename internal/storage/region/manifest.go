@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // manifestUpdate is one replacement of the manifest and of the sources with it.
@@ -78,13 +77,13 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	}
 	frozen := set.frozen
 	if committed.isFlush {
-		r.engine.retireBuffer(frozen)
+		frozen.moveCharge(&r.engine.memory.retired)
 		frozen = nil
 	}
 	r.replaceSources(manifest, set.active, frozen, written.openFiles...)
 	if committed.setsClock {
-		r.timestamp, r.expiryLimit = manifest.TimestampMark, manifest.ExpiryLimit
-		r.minCellTimestamp, set.active.lastTimestamp = min(r.minCellTimestamp, row.RoundUp(r.timestamp, r.granularity)), r.timestamp
+		r.adoptClock(manifest)
+		set.active.lastTimestamp = r.timestamp
 		r.publishReadPoint(r.timestamp, r.expiryLimit)
 	}
 	return nil

@@ -1,6 +1,14 @@
 package region
 
-import "sync/atomic"
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
+)
 
 // The shares of Config.MemoryBytes, in percent. They sum to 100, and the block cache has
 // whatever the accounts do not use. See journal/memory-ledger.md.
@@ -20,21 +28,45 @@ const (
 	maxIngestionPercent = 25
 )
 
-// memoryLedger counts the bytes in each account of an engine's memory.
+// memoryLedger counts the bytes in each account of an engine's memory. Each account keeps to
+// its share by its own means:
+//
+//	memtables   flushes, and then refused writes (back_pressure.go)
+//	standbys    the larger standbys are discarded (Standbys.checkMemory)
+//	feeds       the feed that would exceed it stops (Feed.addRecord)
+//	requestIDs  a shorter window (selectRequestWindow)
+//	results     the oldest are evicted (resultCache)
+//	retired     no further row is pinned (CheckPinMemory)
+//	jobs        a job waits before it writes a large cell (jobMemory)
+//	ingestions  none begins, then they commit, and then they abort (Ingestion.exceedsMemory)
+//
+// The block cache gives up their sum, at each call of updateCache.
 type memoryLedger struct {
 	totalBytes int64
 
-	memtables, standbys, feeds, requestIDs, results atomic.Int64
-	// retired counts the flushed memtables that only views hold.
+	memtables, standbys, feeds, requestIDs, results, jobs, ingestions atomic.Int64
+	// retired counts the memtables that no region has any more, and that views still hold.
 	retired atomic.Int64
-	// jobs sums every jobMemory. It and ingestions are reserved in the block cache when they
-	// are charged; the scheduler reserves the other accounts.
-	jobs, ingestions atomic.Int64
+	// overdrafts is a recent peak of what very large requests hold beyond Config.Budget. It has no share.
+	overdrafts atomic.Int64
+
+	cacheMutex    sync.Mutex
+	reservedBytes int64
+}
+
+// updateCache takes the memory of all accounts from cache. The scheduler calls it in each pass,
+// and a job before it allocates.
+func (l *memoryLedger) updateCache(cache *blockcache.Cache) {
+	l.cacheMutex.Lock()
+	defer l.cacheMutex.Unlock()
+	usedBytes := l.sumResidentBytes() + l.jobs.Load() + l.ingestions.Load() + l.overdrafts.Load()
+	cache.Reserve(usedBytes - l.reservedBytes)
+	l.reservedBytes = usedBytes
 }
 
 func (l *memoryLedger) getShareBytes(percent int64) int64 { return l.totalBytes * percent / 100 }
 
-// sumResidentBytes sums the accounts other than jobs and ingestions.
+// sumResidentBytes sums the accounts with a share, other than jobs and ingestions.
 func (l *memoryLedger) sumResidentBytes() int64 {
 	return l.memtables.Load() + l.standbys.Load() + l.feeds.Load() + l.requestIDs.Load() + l.results.Load() + l.retired.Load()
 }
@@ -43,4 +75,21 @@ func (l *memoryLedger) sumResidentBytes() int64 {
 func (l *memoryLedger) getIngestionLimitBytes(limitPercent int64) int64 {
 	unusedBytes := l.totalBytes - l.sumResidentBytes() - l.jobs.Load()
 	return min(max(unusedBytes, l.getShareBytes(ingestionPercent)), l.getShareBytes(maxIngestionPercent)) * limitPercent / 100
+}
+
+// selectRequestWindow returns how long to remember request ids that take requestBytes.
+func (e *Engine) selectRequestWindow(requestBytes int64) time.Duration {
+	if requestBytes > e.memory.getShareBytes(requestIDPercent) {
+		return dedup.MinWindow
+	}
+	return dedup.Window
+}
+
+// CheckPinMemory returns ErrOverloaded if views keep so many flushed memtables alive that
+// no further view may outlive its request.
+func (e *Engine) CheckPinMemory() error {
+	if retiredBytes, limitBytes := e.memory.retired.Load(), e.memory.getShareBytes(retiredPercent); retiredBytes > limitBytes {
+		return fmt.Errorf("pinned rows hold %d bytes of flushed memtables, limit %d: %w", retiredBytes, limitBytes, ErrOverloaded)
+	}
+	return nil
 }

@@ -57,13 +57,16 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 	}
 	r := &Region{
 		engine: e, id: route.RegionId, tableID: route.TableId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
-		pauseLock: make(cancelableLock, 1), compactionLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
+		pauseLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
 		manifest: manifest, epoch: route.Epoch, bufferAccount: bufferAccount,
-		sequence: manifest.FlushedSequence, timestamp: manifest.TimestampMark, expiryLimit: manifest.ExpiryLimit, granularity: 1,
+		sequence: manifest.FlushedSequence, recordClock: recordClock{clusterClock: e.config.Clock, granularity: 1},
+		writeLoad:  writeLoad{engine: e, regionID: route.RegionId},
 		requestIDs: dedup.Table{Horizon: dedup.GetHorizon(manifest)},
 	}
 	r.lifetime, r.endLifetime = context.WithCancel(e.lifetime)
 	r.onDurable = r.completeRecord
+	r.compactor.region, r.compactor.lock = r, make(cancelableLock, 1)
+	r.adoptClock(manifest)
 	r.changeClock.AdoptLog(manifest.ChangeLog)
 	r.sources.Store(e.newSourceSet(manifest, r.newWriteBuffer(), nil, nil))
 	if err := r.loadRequests(r.sources.Load().files); err != nil {

@@ -92,8 +92,8 @@ func (r *Region) pauseAndFlush(ctx context.Context, cancelsCompaction bool) erro
 	defer r.flushLock.releaseLock()
 	r.mutex.Lock()
 	r.changeState(stateWritable, statePaused)
-	if cancelsCompaction && r.cancelCompaction != nil {
-		r.cancelCompaction()
+	if cancelsCompaction && r.compactor.cancel != nil {
+		r.compactor.cancel()
 	}
 	r.mutex.Unlock()
 	return r.flushBuffers(ctx, false)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,40 +44,30 @@ type Region struct {
 	// onDurable is r.completeRecord, bound once so that a write allocates nothing.
 	onDurable func(error)
 
-	// sources and readPoint are stored under the mutex and loaded without it.
-	sources   atomic.Pointer[sourceSet]
-	readPoint atomic.Int64
-	// durableExpiryLimit is that of the record at readPoint.
-	durableExpiryLimit atomic.Int64
-	counters           regionCounters
-	keySample          keySample
-	writeLoad          writeLoad
+	readState
+	counters  regionCounters
+	keySample keySample
+	writeLoad writeLoad
 
-	// These locks are acquired in this order.
-	pauseLock, compactionLock, flushLock, commitLock cancelableLock
+	// These locks are acquired in this order, and compactor.lock after the first.
+	pauseLock, flushLock, commitLock cancelableLock
+	compactor                        compactor
 
 	// schedule belongs to the engine's scheduler.
 	schedule regionSchedule
 
-	mutex            sync.Mutex
-	manifest         *pb.Manifest
-	epoch            uint64
-	log              Log
-	commit           ManifestCommitter
-	state            state
-	cancelCompaction context.CancelFunc
-	// sequence, timestamp and expiryLimit are those of the last record, durable or not.
-	sequence               uint64
-	timestamp, expiryLimit int64
-	// minCellTimestamp keeps a new cell from being rounded down below one that was
-	// written before granularity applied.
-	granularity, minCellTimestamp int64
-	// minTimestamp keeps the next record above the cells of every open ingestion.
-	// RepairClock resets it, and counts that in clockRepairCount.
-	minTimestamp, clockRepairCount int64
-	requestIDs                     dedup.Table
-	changeClock                    changelog.Clock
-	pending                        pendingQueue
+	mutex    sync.Mutex
+	manifest *pb.Manifest
+	epoch    uint64
+	log      Log
+	commit   ManifestCommitter
+	state    state
+	// sequence is that of the last record, durable or not.
+	sequence uint64
+	recordClock
+	requestIDs  dedup.Table
+	changeClock changelog.Clock
+	pending     pendingQueue
 	// deferred holds the writes behind a read-modify-write that reads a file.
 	deferred      []*write
 	deferredBytes int
@@ -128,8 +117,8 @@ func (r *Region) Close() {
 		r.mutex.Unlock()
 		return
 	}
-	r.engine.retireBuffer(set.active)
-	r.engine.retireBuffer(set.frozen)
+	set.active.moveCharge(&r.engine.memory.retired)
+	set.frozen.moveCharge(&r.engine.memory.retired)
 	r.requestIDs = dedup.Table{}
 	r.failAndUnlock(ErrClosed)
 	r.endLifetime()
@@ -154,21 +143,6 @@ func (r *Region) GetManifest() *pb.Manifest {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.manifest
-}
-
-// Warm loads the indexes and filters of every file.
-func (r *Region) Warm(ctx context.Context) error {
-	set, _ := r.acquireSources()
-	if set == nil {
-		return ErrClosed
-	}
-	defer set.releaseReference()
-	for _, listed := range slices.Backward(set.files) {
-		if err := listed.reader.Warm(ctx); err != nil {
-			return fmt.Errorf("warm region %d: %w", r.id, err)
-		}
-	}
-	return nil
 }
 
 func (r *Region) checkKey(key []byte) error {

@@ -3,11 +3,9 @@ package region
 import (
 	"errors"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 )
 
@@ -37,9 +35,6 @@ type scheduler struct {
 	engine        *Engine
 	results       chan jobResult
 	runningCounts [jobKindCount]int
-	reservedBytes int64
-	// overdrawnBytes is a recent peak of what requests hold beyond their budget.
-	overdrawnBytes int64
 }
 
 func newScheduler(engine *Engine) *scheduler {
@@ -179,7 +174,7 @@ func (s *scheduler) advanceTime() {
 	}
 	s.engine.memory.requestIDs.Store(requestBytes)
 	s.engine.results.expireResults(tickInterval)
-	s.overdrawnBytes = s.overdrawnBytes * 15 / 16
+	s.engine.memory.overdrafts.Store(s.engine.memory.overdrafts.Load() * 15 / 16)
 }
 
 // needsUrgentCompaction reports whether compactions must use what the reads leave free, to keep up.
@@ -190,20 +185,15 @@ func (e *Engine) needsUrgentCompaction() bool {
 		if len(manifest.Files) >= urgentFileCount {
 			return true
 		}
-		debtBytes += r.getCompactionDebt(manifest)
+		debtBytes += r.compactor.getDebtBytes(manifest)
 	}
 	return debtBytes >= urgentDebtBytes || e.checkSpace() != nil
 }
 
-// reserveMemory takes the memory of memtables, request ids, results,
-// standbys and large requests from the cache.
 func (s *scheduler) reserveMemory() {
-	s.overdrawnBytes = max(s.overdrawnBytes, s.engine.getOverdrawnBytes())
-	usedBytes := s.overdrawnBytes + s.engine.memory.sumResidentBytes()
-	if usedBytes != s.reservedBytes {
-		s.engine.cache.Reserve(usedBytes - s.reservedBytes)
-		s.reservedBytes = usedBytes
-	}
+	memory := &s.engine.memory
+	memory.overdrafts.Store(max(memory.overdrafts.Load(), s.engine.config.Budget.GetOverdrawnBytes()))
+	memory.updateCache(s.engine.cache)
 }
 
 func (s *scheduler) updateImpairment(regions []*Region) {
@@ -225,8 +215,8 @@ func (s *scheduler) startCompactions(regions []*Region) {
 		var chosen *Region
 		var best compaction.Plan
 		for _, r := range regions {
-			if set := r.sources.Load(); set != nil && r.schedule.jobs[compactionJob].canStart(now) && len(r.compactionLock) == 0 {
-				if plan := r.planCompaction(set.manifest); plan.Priority > best.Priority && r.getBufferState().isWritable && !r.awaitsReplica(set.manifest) {
+			if set := r.sources.Load(); set != nil && r.schedule.jobs[compactionJob].canStart(now) && len(r.compactor.lock) == 0 {
+				if plan := r.compactor.selectPlan(set.manifest); plan.Priority > best.Priority && r.getBufferState().isWritable && !r.compactor.awaitsReplica(set.manifest) {
 					chosen, best = r, plan
 				}
 			}
@@ -234,17 +224,8 @@ func (s *scheduler) startCompactions(regions []*Region) {
 		if chosen == nil {
 			return
 		}
-		s.startJob(chosen, compactionJob, func() error { return chosen.runCompaction(best.NeedsFlush) })
+		s.startJob(chosen, compactionJob, func() error { return chosen.compactor.runPlan(best.NeedsFlush) })
 	}
-}
-
-// awaitsReplica reports whether the region's compactions should wait for a server that is
-// expected back, to which their outputs would have to be copied. Those that a command or a
-// full disk needs do not wait.
-func (r *Region) awaitsReplica(manifest *pb.Manifest) bool {
-	isDown := r.engine.config.IsServerDown
-	return isDown != nil && slices.ContainsFunc(manifest.ReplicaServerIds, isDown) && len(manifest.Files) < maxDeferredFileCount &&
-		r.engine.checkSpace() == nil && manifest.SchemaChange == nil && compaction.SelectMarkedFiles(manifest).IsEmpty()
 }
 
 // startWarming saves each get a read per cold file for its index and filter.
@@ -257,42 +238,6 @@ func (s *scheduler) startWarming(regions []*Region) {
 			s.startJob(r, warmJob, func() error { return r.Warm(r.lifetime) })
 		}
 	}
-}
-
-func (r *Region) planCompaction(manifest *pb.Manifest) compaction.Plan {
-	r.mutex.Lock()
-	requestFloor := r.requestIDs.Floor
-	r.mutex.Unlock()
-	now := limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load())
-	if index := r.findNewestDamage(manifest, storedfile.DamageUnreadable); index >= 0 {
-		return compaction.SelectPlanAbove(manifest, index, now, requestFloor)
-	}
-	plan := compaction.SelectPlan(manifest, now, requestFloor, r.counters.avoidableReadCost.Load())
-	if purge := r.planPurge(manifest); purge.Priority > 0 && manifest.SchemaChange == nil {
-		purge.NeedsFlush, purge.Priority = purge.NeedsFlush || plan.NeedsFlush, max(purge.Priority, plan.Priority)
-		return purge
-	}
-	if index := r.findNewestDamage(manifest, storedfile.DamageInEveryCopy); index >= 0 && plan.Priority == 0 {
-		return compaction.Plan{Inputs: compaction.Interval{Start: index, End: index + 1}, Priority: 1}
-	}
-	return plan
-}
-
-// getCompactionDebt returns the input bytes of the compaction that is due.
-func (r *Region) getCompactionDebt(manifest *pb.Manifest) uint64 {
-	inputs := r.planCompaction(manifest).Inputs
-	return compaction.SumReferencedBytes(manifest.Files[inputs.Start:inputs.End])
-}
-
-func (r *Region) runCompaction(needsFlush bool) error {
-	if needsFlush {
-		if err := r.flushMemtables(r.engine.lifetime, true); err != nil {
-			return err
-		}
-		defer r.counters.avoidableReadCost.Store(0)
-	}
-	// The files may have changed, so the plan is made again under compactionLock.
-	return r.compactSelectedFiles(r.engine.lifetime, func(manifest *pb.Manifest) compaction.Interval { return r.planCompaction(manifest).Inputs })
 }
 
 func (s *scheduler) startJob(r *Region, kind jobKind, run func() error) {

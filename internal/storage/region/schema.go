@@ -29,7 +29,7 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 		return nil
 	}
 	// The manifest has room for one group.
-	if err := r.compactSelectedFiles(ctx, compaction.SelectPrecedingFiles); err != nil {
+	if err := r.compactor.compactSelectedFiles(ctx, compaction.SelectPrecedingFiles); err != nil {
 		return err
 	}
 	// The change file has one small entry, so a full disk accepts it as it does a flush.
@@ -46,7 +46,7 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	now := r.getWriteTime()
 	r.mutex.Unlock()
 	if now.clusterTime == 0 && schema.ChangeRetentionMicroseconds > 0 {
-		return fmt.Errorf("change the schema of region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
+		return fmt.Errorf("change the schema of region %d: %w", r.id, errNoClusterTime)
 	}
 	return r.commitChange(ctx, manifestUpdate{job: write, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
 		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.clusterTime), now.expiryLimit

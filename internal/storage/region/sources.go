@@ -8,9 +8,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
-	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
-	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
 )
@@ -36,39 +34,6 @@ type sourceSet struct {
 // With minTailedFileCount files or more, a short scan first tries the newest
 // headFileCount and one description of the others.
 const minTailedFileCount, headFileCount = 12, 3
-
-// writeBuffer holds consecutive log records until they are flushed. Apart from
-// reads of table, it is guarded by the region's mutex until it is frozen.
-type writeBuffer struct {
-	table      memtable.Memtable
-	requestIDs dedup.Block
-	// firstPosition is the first record's position in this owner's log, or
-	// noPosition.
-	firstPosition uint64
-	lastSequence  uint64
-	lastTimestamp int64
-	// changes and lastChangeTime are zero unless the table has a change retention.
-	changes        changelog.Buffer
-	lastChangeTime int64
-	// chargedBytes is the buffer's part of account.
-	chargedBytes int64
-	account      *atomic.Int64
-	// referenceCount counts the sourceSets with the buffer. The last one releases it from
-	// retiredAccount, which retireBuffer sets.
-	referenceCount atomic.Int32
-	retiredAccount *atomic.Int64
-	// trackRecordEffects sets these.
-	hasCells            bool
-	hasUnmeasuredRanges atomic.Bool
-	deletionCount       atomic.Uint64
-	deletionTimestamp   int64
-	// measuredCount is deletionCount at the last measurement. It belongs to the scheduler.
-	measuredCount uint64
-	// hiddenBytes is what the deletions hid of the files at the last measurement.
-	hiddenBytes atomic.Uint64
-}
-
-const noPosition = ^uint64(0)
 
 // file is an open sorted file. Each sourceSet that lists it holds a reference.
 type file struct {
@@ -99,22 +64,6 @@ func (f *file) releaseReference() {
 func (f *file) canServe(reference *pb.FileReference) bool {
 	return f.reference.File.Number == reference.File.Number && f.reference.File.Incarnation == reference.File.Incarnation &&
 		bytes.Equal(f.reference.StartKey, reference.StartKey) && bytes.Equal(f.reference.EndKey, reference.EndKey)
-}
-
-// findNewestDamage returns the index in manifest of the newest open file with damage, or -1.
-func (r *Region) findNewestDamage(manifest *pb.Manifest, damage storedfile.Damage) int {
-	if set := r.sources.Load(); set != nil {
-		for _, listed := range slices.Backward(set.files) {
-			if listed.stored.GetDamage() == damage {
-				return slices.IndexFunc(manifest.Files, listed.canServe)
-			}
-		}
-	}
-	return -1
-}
-
-func (r *Region) hasUnreadableFile(manifest *pb.Manifest) bool {
-	return r.findNewestDamage(manifest, storedfile.DamageUnreadable) >= 0
 }
 
 // readRequestIDs calls visit for the file's request ids at or above floor.
@@ -186,35 +135,6 @@ func (s *sourceSet) releaseReference() {
 			listed.releaseReference()
 		}
 	}
-}
-
-// acquireSources pins the current set and returns it with a read point that
-// was current at the same moment. The set is nil after Close.
-func (r *Region) acquireSources() (*sourceSet, int64) {
-	for {
-		set := r.sources.Load()
-		if set == nil {
-			return nil, 0
-		}
-		if readPoint, isPinned := r.tryPinSources(set); isPinned {
-			return set, readPoint
-		}
-	}
-}
-
-// tryPinSources fails if set has been replaced: the read point may then cover
-// writes that are only in the memtable of its successor.
-func (r *Region) tryPinSources(set *sourceSet) (readPoint int64, isPinned bool) {
-	count := set.referenceCount.Load()
-	if count == 0 || !set.referenceCount.CompareAndSwap(count, count+1) {
-		return 0, false
-	}
-	readPoint = r.readPoint.Load()
-	if r.sources.Load() != set {
-		set.releaseReference()
-		return 0, false
-	}
-	return readPoint, true
 }
 
 // replaceSources publishes a new set. The caller holds the mutex.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const (
@@ -55,7 +57,7 @@ type weightedKey struct {
 // one row takes all the load. It may read indexes.
 func (r *Region) FindSplitKey(byLoad bool) ([]byte, error) {
 	if byLoad {
-		return r.findMedianKey(r.listRequestedKeys()), nil
+		return findMedianKey(r.keys, r.keySample.listWeightedKeys()), nil
 	}
 	set, _ := r.acquireSources()
 	if set == nil {
@@ -72,15 +74,15 @@ func (r *Region) FindSplitKey(byLoad bool) ([]byte, error) {
 		}
 		candidates = append(candidates, weightedKey{key, listed.reference.ReferencedBytes})
 	}
-	return r.findMedianKey(candidates), nil
+	return findMedianKey(r.keys, candidates), nil
 }
 
-// listRequestedKeys returns nil unless the sample has two different keys. The
+// listWeightedKeys returns nil unless the sample has two different keys. The
 // lowest key counts as its successor, so that the lower half gets its load.
-func (r *Region) listRequestedKeys() (candidates []weightedKey) {
-	r.keySample.mutex.Lock()
-	defer r.keySample.mutex.Unlock()
-	keys := slices.SortedFunc(slices.Values(r.keySample.keys), bytes.Compare)
+func (s *keySample) listWeightedKeys() (candidates []weightedKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	keys := slices.SortedFunc(slices.Values(s.keys), bytes.Compare)
 	second := slices.IndexFunc(keys, func(key []byte) bool { return !bytes.Equal(key, keys[0]) })
 	if second < 0 {
 		return nil
@@ -91,9 +93,9 @@ func (r *Region) listRequestedKeys() (candidates []weightedKey) {
 	return candidates
 }
 
-func (r *Region) findMedianKey(candidates []weightedKey) []byte {
+func findMedianKey(keys row.Range, candidates []weightedKey) []byte {
 	candidates = slices.DeleteFunc(candidates, func(candidate weightedKey) bool {
-		return !r.keys.Contains(candidate.key) || bytes.Equal(candidate.key, r.keys.Start)
+		return !keys.Contains(candidate.key) || bytes.Equal(candidate.key, keys.Start)
 	})
 	slices.SortFunc(candidates, func(left, right weightedKey) int { return bytes.Compare(left.key, right.key) })
 	var totalWeight, lowerWeight uint64

@@ -69,12 +69,13 @@ func (s *standby) adoptManifest(manifest *pb.Manifest) error {
 	switch {
 	case flushedSequence >= r.sequence:
 		// Only such a manifest can have a new schema, an earlier clock or an ingested file.
-		r.engine.releaseBuffer(active)
-		r.engine.releaseBuffer(frozen)
-		r.sequence, r.timestamp, r.expiryLimit = flushedSequence, manifest.TimestampMark, manifest.ExpiryLimit
+		active.moveCharge(&r.engine.memory.retired)
+		frozen.moveCharge(&r.engine.memory.retired)
+		r.sequence = flushedSequence
+		r.adoptClock(manifest)
 		active, frozen = r.newWriteBuffer(), nil
 	case frozen != nil && flushedSequence == frozen.lastSequence:
-		r.engine.releaseBuffer(frozen)
+		frozen.moveCharge(&r.engine.memory.retired)
 		frozen = nil
 	case flushedSequence != r.manifest.FlushedSequence:
 		return fmt.Errorf("manifest has flushedSequence=%d, which ends no buffer of the records (%d, %d]",
@@ -111,54 +112,9 @@ func (s *standby) catchUp(ctx context.Context, route *pb.Route, manifest *pb.Man
 	if err != nil {
 		return err
 	}
-	s.region.epoch = route.Epoch
-	s.region.chargeAsMemtables()
-	return s.region.finishOpening(ctx, logs)
-}
-
-// chargeAsMemtables moves a standby's buffers to the account of the engine's own regions.
-func (r *Region) chargeAsMemtables() {
-	set := r.sources.Load()
-	r.bufferAccount = &r.engine.memory.memtables
-	for _, buffer := range [...]*writeBuffer{set.active, set.frozen} {
-		if buffer != nil {
-			r.engine.releaseBuffer(buffer)
-			buffer.account, buffer.chargedBytes = r.bufferAccount, 0
-			r.engine.chargeBuffer(buffer)
-		}
-	}
-}
-
-// WarmPartly is Warm without the indexes and filters of large files. In standbys they would
-// double a server's, and in a takeover they would delay it. The scheduler loads them after
-// Start, and reads load what is missing.
-func (r *Region) WarmPartly(ctx context.Context) {
-	set, _ := r.acquireSources()
-	if set == nil {
-		return
-	}
-	defer set.releaseReference()
-	for _, listed := range set.files {
-		_ = listed.reader.WarmPartly(ctx)
-	}
-}
-
-// warmKeys loads the blocks of the files that hold keys. It reads no memtable, so it may
-// run beside an update.
-func (r *Region) warmKeys(keys [][]byte) {
-	set, _ := r.acquireSources()
-	if set == nil {
-		return
-	}
-	defer set.releaseReference()
-	request := merge.Request{Selection: &row.Selection{}, Access: merge.AccessPoint, MayBlock: true, RefusesWideRow: true, BypassesIndexCache: true}
-	for _, key := range keys {
-		request.SetKey(key)
-		for _, listed := range slices.Backward(set.files) {
-			deltas, err := listed.reader.Get(&request, nil)
-			if err != nil || len(deltas) > 0 && deltas[len(deltas)-1].Flags&row.Complete != 0 {
-				break
-			}
-		}
-	}
+	r, set := s.region, s.region.sources.Load()
+	r.epoch, r.bufferAccount = route.Epoch, &r.engine.memory.memtables
+	set.active.moveCharge(r.bufferAccount)
+	set.frozen.moveCharge(r.bufferAccount)
+	return r.finishOpening(ctx, logs)
 }

@@ -31,7 +31,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	}
 	id, now := executed.id, r.getWriteTime()
 	if now.clusterTime == 0 {
-		return pendingReply{}, fmt.Errorf("write to region %d: no coordinator has sent cluster time yet: %w", r.id, ErrUnavailable)
+		return pendingReply{}, fmt.Errorf("write to region %d: %w", r.id, errNoClusterTime)
 	}
 	if !id.IsZero() {
 		r.requestIDs.FollowTime(now.clusterTime)
@@ -52,7 +52,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 		}
 	}
 	set := r.sources.Load()
-	if err := r.admitWrite(set, executed.mutation); err != nil {
+	if err := r.writeLoad.admitWrite(set, executed.mutation); err != nil {
 		return pendingReply{}, err
 	}
 	built := &scratch.record
@@ -150,7 +150,7 @@ func (r *Region) appendRecord(scratch *writeScratch, clusterTime int64) error {
 		return fmt.Errorf("append to the log of region %d: %w: %w", r.id, ErrUnavailable, err)
 	}
 	active := r.sources.Load().active
-	r.addWriteLoad(int64(len(scratch.payload)))
+	r.writeLoad.addRecord(int64(len(scratch.payload)))
 	active.firstPosition = min(active.firstPosition, position)
 	if r.feed != nil {
 		r.feed.addRecord(position, r.sequence+1, scratch.payload)

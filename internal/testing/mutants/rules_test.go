@@ -23,7 +23,7 @@ var mutants = []mutant{
 	},
 	{
 		"sources and read point are current together",
-		"storage/region/sources.go", "if r.sources.Load() != set {", "if false {",
+		"storage/region/read_state.go", "if r.sources.Load() != set {", "if false {",
 		"storage/region", "ReplacedSources",
 	},
 	{

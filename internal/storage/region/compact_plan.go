@@ -1,0 +1,57 @@
+package region
+
+import (
+	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
+	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
+)
+
+// This file chooses the compactions that nobody has requested.
+
+func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
+	r := c.region
+	r.mutex.Lock()
+	requestFloor := r.requestIDs.Floor
+	r.mutex.Unlock()
+	now := limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load())
+	if index := r.findNewestDamage(manifest, storedfile.DamageUnreadable); index >= 0 {
+		return compaction.SelectPlanAbove(manifest, index, now, requestFloor)
+	}
+	plan := compaction.SelectPlan(manifest, now, requestFloor, c.avoidableReadCost.Load())
+	if purge := r.planPurge(manifest); purge.Priority > 0 && manifest.SchemaChange == nil {
+		purge.NeedsFlush, purge.Priority = purge.NeedsFlush || plan.NeedsFlush, max(purge.Priority, plan.Priority)
+		return purge
+	}
+	if index := r.findNewestDamage(manifest, storedfile.DamageInEveryCopy); index >= 0 && plan.Priority == 0 {
+		return compaction.Plan{Inputs: compaction.Interval{Start: index, End: index + 1}, Priority: 1}
+	}
+	return plan
+}
+
+// getDebtBytes returns the input bytes of the compaction that is due.
+func (c *compactor) getDebtBytes(manifest *pb.Manifest) uint64 {
+	inputs := c.selectPlan(manifest).Inputs
+	return compaction.SumReferencedBytes(manifest.Files[inputs.Start:inputs.End])
+}
+
+// awaitsReplica reports whether the region's compactions should wait for a server that is
+// expected back, to which their outputs would have to be copied. Those that a command or a
+// full disk needs do not wait.
+func (c *compactor) awaitsReplica(manifest *pb.Manifest) bool {
+	isDown := c.region.engine.config.IsServerDown
+	return isDown != nil && slices.ContainsFunc(manifest.ReplicaServerIds, isDown) && len(manifest.Files) < maxDeferredFileCount &&
+		c.region.engine.checkSpace() == nil && manifest.SchemaChange == nil && compaction.SelectMarkedFiles(manifest).IsEmpty()
+}
+
+func (c *compactor) runPlan(needsFlush bool) error {
+	if needsFlush {
+		if err := c.region.Flush(c.region.engine.lifetime); err != nil {
+			return err
+		}
+		defer c.avoidableReadCost.Store(0)
+	}
+	// The files may have changed, so the plan is made again under the lock.
+	return c.compactSelectedFiles(c.region.engine.lifetime, func(manifest *pb.Manifest) compaction.Interval { return c.selectPlan(manifest).Inputs })
+}
