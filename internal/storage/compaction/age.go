@@ -13,6 +13,9 @@ const (
 	ageCreditPerSecond = 200
 	// minRewriteBytes is what the commit and the syncs of a rewrite count as.
 	minRewriteBytes = 8 << 10
+	// An age earns credit only beyond purgeSpacing for each other region of the server. So age
+	// causes at most one purge per purgeSpacing, however many small regions have deletions.
+	purgeSpacing = time.Minute
 )
 
 // Deletions describes the deletions of a region since its last full compaction.
@@ -23,9 +26,11 @@ type Deletions struct {
 	Age time.Duration
 }
 
-// IsPurgeDue reports whether the deletions justify the rewrite of a region of regionBytes.
-func (d Deletions) IsPurgeDue(regionBytes uint64) bool {
-	creditBytes := deletedByteCredit*d.HiddenBytes + uint64(ageCreditPerSecond*d.Age.Seconds())
+// IsPurgeDue reports whether the deletions justify the rewrite of a region of regionBytes,
+// on a server with regionCount regions.
+func (d Deletions) IsPurgeDue(regionBytes uint64, regionCount int) bool {
+	creditedAge := max(d.Age-time.Duration(max(regionCount-1, 0))*purgeSpacing, 0)
+	creditBytes := deletedByteCredit*d.HiddenBytes + uint64(ageCreditPerSecond*creditedAge.Seconds())
 	return creditBytes >= max(regionBytes, minRewriteBytes) || d.Age >= MaxObsoleteAge
 }
 

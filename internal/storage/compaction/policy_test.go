@@ -82,9 +82,10 @@ func TestRegionsOfEqualAgeCompactInDifferentCycles(t *testing.T) {
 }
 
 func TestDeletionOfAnySizeIsPurgedWithinTheMaximumAge(t *testing.T) {
-	require.False(t, Deletions{}.IsPurgeDue(0))
-	require.False(t, Deletions{HiddenBytes: 100, Age: MaxObsoleteAge - time.Hour}.IsPurgeDue(1<<30))
-	require.True(t, Deletions{Age: MaxObsoleteAge}.IsPurgeDue(1<<40))
-	require.True(t, Deletions{Age: time.Minute}.IsPurgeDue(1000))
+	require.False(t, Deletions{}.IsPurgeDue(0, 1))
+	require.False(t, Deletions{HiddenBytes: 100, Age: MaxObsoleteAge - time.Hour}.IsPurgeDue(1<<30, 1))
+	require.True(t, Deletions{Age: MaxObsoleteAge}.IsPurgeDue(1<<40, 1))
+	require.True(t, Deletions{Age: MaxObsoleteAge}.IsPurgeDue(1000, 100_000))
+	require.True(t, Deletions{Age: time.Minute}.IsPurgeDue(1000, 1))
 	require.Equal(t, MaxObsoleteAge.Microseconds(), GetMaxExpiredAge((365 * 24 * time.Hour).Microseconds()))
 }

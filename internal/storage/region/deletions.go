@@ -97,7 +97,7 @@ func (r *Region) planPurge(manifest *pb.Manifest) compaction.Plan {
 		addDeletions(set.active.hiddenBytes.Load(), set.active.deletionTimestamp)
 	}
 	r.mutex.Unlock()
-	if !deletions.IsPurgeDue(regionBytes) && (deletions.Age < fullDiskPurgeAge || r.engine.checkSpace() == nil) {
+	if !deletions.IsPurgeDue(regionBytes, len(r.engine.listRegions())) && (deletions.Age < fullDiskPurgeAge || r.engine.checkSpace() == nil) {
 		return compaction.Plan{}
 	}
 	plan.Priority = float64(len(manifest.Files)) * (1 + 10*min(float64(deletions.HiddenBytes)/float64(regionBytes+1), 1))

@@ -205,6 +205,30 @@ func TestScatteredDeletionsArePurgedByTheAgeOfTheOldest(t *testing.T) {
 	})
 }
 
+func TestDeletionsInManySmallRegionsCauseOnePurgeAMinute(t *testing.T) {
+	const regionCount, minuteCount = 20, 60
+	runWithDefaultRegion(t, func(h *harness) {
+		var regions []*regiontest.Region
+		for range regionCount {
+			h.setRegion(h.CreateRegion(row.Range{}, newSchema(1, &pb.Family{MaxVersions: 1})))
+			for index := range 400 {
+				h.applyOperations(formatKey(index), setCell("q", generateValue(50)))
+			}
+			h.flushRegion()
+			regions = append(regions, h.region)
+		}
+		for index := range minuteCount {
+			for _, h.region = range regions {
+				h.applyOperations(formatKey(index), deleteRow())
+			}
+			h.runScheduler(time.Minute)
+		}
+		purgeCount := h.Engine.GetCounters().CompactionCount
+		require.LessOrEqual(t, purgeCount, uint64(minuteCount))
+		require.GreaterOrEqual(t, purgeCount, uint64(regionCount))
+	})
+}
+
 func TestLargeDeletionIsPurgedAtOnce(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.createFilledRegions(1)
