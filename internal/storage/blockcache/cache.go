@@ -122,15 +122,13 @@ func (c *Cache) Prefetch(keys []Key) {
 	}
 }
 
-// AdmitBlock reports whether a missed block is worth a Put with priority: that is High,
-// the Put evicts nothing of equal value, or the same block was missed recently. Every Put
-// into a full cache turns as many bytes into garbage.
+// AdmitBlock reports whether a missed block is worth a Put with priority: that is High, or Low
+// and evicts nothing of equal value, or the same block was missed recently. Every Put costs
+// either the first use of as many bytes of memory, or their collection.
 func (c *Cache) AdmitBlock(key Key, priority Priority) bool {
 	shard, limit := c.getShard(key), c.getSegmentLimit()
-	if priority == Low {
-		limit += max(shard.derivedSegmentCount.Load()-limit/derivedShare, 0)
-	}
-	return priority == High || shard.segmentCount.Load() < limit || shard.recordMiss(key.computeHash())
+	limit += max(shard.derivedSegmentCount.Load()-limit/derivedShare, 0)
+	return priority == High || priority == Low && shard.segmentCount.Load() < limit || shard.recordMiss(key.computeHash())
 }
 
 // Put returns an immutable copy of block, and caches it unless it is larger than

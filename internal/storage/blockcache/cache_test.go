@@ -116,6 +116,12 @@ func TestConcurrentEvictionNeverReturnsWrongBlock(t *testing.T) {
 	}
 }
 
+func TestEmptyCacheAdmitsDerivedBlockAtItsSecondMiss(t *testing.T) {
+	blocks := blockcache.New(capacityBytes)
+	require.False(t, blocks.AdmitBlock(newKey(1), blockcache.Derived))
+	require.True(t, blocks.AdmitBlock(newKey(1), blockcache.Derived))
+}
+
 func TestFullCacheAdmitsScanBlockAtItsSecondMiss(t *testing.T) {
 	const blockCount = 200
 	blocks := blockcache.New(capacityBytes)

@@ -10,7 +10,8 @@
 //     frees an evicted one when its last reader is done, so reads pin nothing.
 //   - Get takes no lock and does not allocate.
 //   - Low blocks displace at most a tenth of the High blocks, and Derived blocks an
-//     eighth of both. A full cache admits either only at its second miss.
+//     eighth of both. A Derived block is admitted at its second miss, as is a Low
+//     block by a full cache.
 //   - Segments plus reserved bytes stay within the capacity, except that blocks
 //     always keep an eighth of it and each queue keeps its newest segment.
 package blockcache

@@ -6,8 +6,8 @@ import (
 )
 
 // The cache holds a data block as stored, which is up to five times smaller than its payload.
-// It also holds the payload, as a blockcache.Derived block, if it has free memory or the
-// block is read often. See journal/block-cache.md.
+// It also holds the payload, as a blockcache.Derived block, from the second time that it
+// supplies the stored block: keeping a payload costs more than decoding it twice. See journal/block-cache.md.
 
 // storedKeyBit distinguishes the cache key of a stored block from that of its payload.
 const storedKeyBit = 1 << 63
@@ -28,21 +28,23 @@ func (r *Reader) findDataBlock(location handle, access merge.Access) (payload, s
 	return nil, r.cache.Get(r.getStoredKey(location), getPriority(access))
 }
 
-// cacheStoredBlock offers a verified data block to the cache.
-func (r *Reader) cacheStoredBlock(stored []byte, location handle, access merge.Access) {
-	if key, priority := r.getStoredKey(location), getPriority(access); access != merge.AccessBulk && r.cache.AdmitBlock(key, priority) {
-		r.cache.Put(key, stored, priority)
-	}
-}
-
-// decodeDataBlock returns the payload of a verified data block in the memory of buffer, and
+// decodeCachedBlock returns the payload of a cached stored block in the memory of buffer, and
 // offers it to the cache.
-func (r *Reader) decodeDataBlock(buffer *[]byte, stored []byte, location handle, access merge.Access) ([]byte, error) {
+func (r *Reader) decodeCachedBlock(buffer *[]byte, stored []byte, location handle) ([]byte, error) {
 	payload, err := r.decodePayload(buffer, stored, location, validateBlock)
-	if key := r.getCacheKey(location); err == nil && access != merge.AccessBulk && r.cache.AdmitBlock(key, blockcache.Derived) {
+	if key := r.getCacheKey(location); err == nil && r.cache.AdmitBlock(key, blockcache.Derived) {
 		r.cache.Put(key, payload, blockcache.Derived)
 	}
 	return payload, err
+}
+
+// decodeMissedBlock returns the payload of a verified block in the memory of buffer, and offers
+// the stored block to the cache.
+func (r *Reader) decodeMissedBlock(buffer *[]byte, stored []byte, location handle, access merge.Access) ([]byte, error) {
+	if key, priority := r.getStoredKey(location), getPriority(access); access != merge.AccessBulk && r.cache.AdmitBlock(key, priority) {
+		r.cache.Put(key, stored, priority)
+	}
+	return r.decodePayload(buffer, stored, location, validateBlock)
 }
 
 // loadDataBlock returns a payload that is valid until the next SetKey of request.
@@ -51,17 +53,16 @@ func (r *Reader) loadDataBlock(location handle, request *merge.Request) (payload
 	if payload != nil {
 		return payload, nil
 	}
-	if stored == nil {
-		buffers := loadBufferPool.Get().(*loadBuffers)
-		defer loadBufferPool.Put(buffers)
-		buffers.stored, err = r.readStoredBlock(buffers.stored, location, request.MayBlock)
-		if err != nil {
-			return nil, err
-		}
-		stored = buffers.stored
-		r.cacheStoredBlock(stored, location, request.Access)
+	if stored != nil {
+		return r.decodeCachedBlock(request.LendBuffer(), stored, location)
 	}
-	return r.decodeDataBlock(request.LendBuffer(), stored, location, request.Access)
+	buffers := loadBufferPool.Get().(*loadBuffers)
+	defer loadBufferPool.Put(buffers)
+	buffers.stored, err = r.readStoredBlock(buffers.stored, location, request.MayBlock)
+	if err != nil {
+		return nil, err
+	}
+	return r.decodeMissedBlock(request.LendBuffer(), buffers.stored, location, request.Access)
 }
 
 // Preload caches the data blocks within the bounds as stored. It calls acquireBytes before each read.

@@ -227,11 +227,10 @@ func (i *iterator) loadPartition() error {
 func (i *iterator) loadBlock() (err error) {
 	location := i.partition.getHandle(i.blockPosition)
 	payload, stored := i.reader.findDataBlock(location, i.request.Access)
-	if payload == nil && stored == nil {
-		stored, err = i.readMissedBlock(location)
-	}
-	if payload == nil && err == nil {
-		payload, err = i.reader.decodeDataBlock(i.borrowBuffer(), stored, location, i.request.Access)
+	if stored != nil {
+		payload, err = i.reader.decodeCachedBlock(i.borrowBuffer(), stored, location)
+	} else if payload == nil {
+		payload, err = i.readMissedBlock(location)
 	}
 	if err != nil {
 		return err
@@ -241,8 +240,8 @@ func (i *iterator) loadBlock() (err error) {
 	return nil
 }
 
-// readMissedBlock returns the stored form of the current block, in the window.
-func (i *iterator) readMissedBlock(location handle) (stored []byte, err error) {
+// readMissedBlock returns the payload of the current block.
+func (i *iterator) readMissedBlock(location handle) (payload []byte, err error) {
 	switch {
 	case slices.Contains(i.locations, location):
 	case i.request.MayBlock:
@@ -257,9 +256,7 @@ func (i *iterator) readMissedBlock(location handle) (stored []byte, err error) {
 		i.locations = i.locations[:0]
 		return nil, err
 	}
-	stored = i.getStoredBlock(location)
-	i.reader.cacheStoredBlock(stored, location, i.request.Access)
-	return stored, nil
+	return i.reader.decodeMissedBlock(i.borrowBuffer(), i.getStoredBlock(location), location, i.request.Access)
 }
 
 // borrowBuffer returns memory that is valid for as long as merge.Source promises.
