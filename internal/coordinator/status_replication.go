@@ -34,7 +34,7 @@ type fileAssessment struct {
 func (r *statusReporter) addReplicationStatus(ctx context.Context, status *pb.ClusterStatus, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
 	files := r.files.Load()
 	if files == nil || !time.Now().Before(files.expiryTime) || !slices.Equal(files.servers, r.tracker.directory.ListServers()) {
-		files = r.assessFiles(ctx, samples)
+		files = r.surveyAllFiles(ctx, samples)
 		r.files.Store(files)
 	}
 	status.UnderReplicatedCount, status.RackViolationCount = files.underReplicatedCount, files.rackViolationCount
@@ -44,11 +44,11 @@ func (r *statusReporter) addReplicationStatus(ctx context.Context, status *pb.Cl
 	return files.awaitedIDs
 }
 
-func (r *statusReporter) assessFiles(ctx context.Context, samples map[uint64]*serverSample) *fileAssessment {
-	result := &fileAssessment{}
+func (r *statusReporter) surveyAllFiles(ctx context.Context, samples map[uint64]*serverSample) *fileAssessment {
+	var servers []*pb.Server
 	var manifests []*pb.Manifest
 	r.tracker.viewCluster(func(c clusterView) {
-		result.servers = r.tracker.directory.ListServers()
+		servers = r.tracker.directory.ListServers()
 		for _, region := range c.Regions {
 			manifests = append(manifests, region.Manifest)
 		}
@@ -57,10 +57,17 @@ func (r *statusReporter) assessFiles(ctx context.Context, samples map[uint64]*se
 		}
 	})
 	files := listStoredFiles(manifests...)
-	// A holder that does not answer counts as dead.
 	survey, _ := r.surveyCopies(ctx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
+	result := assessFiles(files, placement.NewRing(servers), survey)
+	result.servers, result.expiryTime = servers, time.Now().Add(time.Duration(len(files))*assessmentAgePerFile)
+	return result
+}
+
+// assessFiles counts a holder that has not answered as dead, and so its rack still counts.
+// The rack of a holder that lacks its copy does not.
+func assessFiles(files []*pb.StoredFile, ring *placement.Ring, survey copySurvey) *fileAssessment {
+	result, underReplicated, violating := &fileAssessment{}, map[fileID]bool{}, map[fileID]bool{}
 	isSilent := func(serverID uint64) bool { return survey.defects[serverID] == nil }
-	ring, underReplicated, violating := placement.NewRing(result.servers), map[fileID]bool{}, map[fileID]bool{}
 	// Files share few replica sets, so each set of actual holders is assessed once.
 	assessments := map[[placement.ReplicaCount]uint64]placement.Placement{}
 	for _, file := range files {
@@ -90,7 +97,6 @@ func (r *statusReporter) assessFiles(ctx context.Context, samples map[uint64]*se
 	slices.Sort(result.awaitedIDs)
 	result.awaitedIDs = slices.Compact(result.awaitedIDs)
 	result.underReplicatedCount, result.rackViolationCount = uint64(len(underReplicated)), uint64(len(violating))
-	result.expiryTime = time.Now().Add(time.Duration(len(files)) * assessmentAgePerFile)
 	return result
 }
 
