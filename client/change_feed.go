@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -84,6 +85,12 @@ func (t *Table) ReadChanges(ctx context.Context, cursor ChangeCursor, options Ch
 		}
 		yield(nil, fmt.Errorf("read the changes of table %q: %w", t.name, err))
 	}
+}
+
+// ForgetConsumer removes a consumer that has stopped for good from the status and the metrics.
+// name is that in the status.
+func (t *Table) ForgetConsumer(ctx context.Context, name string) error {
+	return t.applyChange(ctx, "forget a consumer of", &pb.AdminRequest{Operation: &pb.AdminRequest_ForgetConsumer{ForgetConsumer: name}})
 }
 
 // changeFeed is the state of one ReadChanges.

@@ -18,7 +18,7 @@ type admin struct {
 	*term
 	status   *statusReporter
 	balancer *balancer
-	// isRenewed holds, by id, the tables in creation and the temporary snapshots that a request has used recently.
+	// isRenewed holds, by id, the tables in creation and the temporary tables and snapshots that a request has used recently.
 	isRenewed       syncutil.ExpiringMap[uint64, bool]
 	serverStateLock *semaphore.Weighted
 }
@@ -49,6 +49,8 @@ func (a *admin) executeRequest(ctx context.Context, request *pb.AdminRequest) (*
 		response.SnapshotCursor, err = a.getSnapshotCursor(ctx, request.Table, operation.GetSnapshotCursor)
 	case *pb.AdminRequest_RenewSnapshot:
 		response.TemporarySnapshot, err = a.renewSnapshot(operation.RenewSnapshot)
+	case *pb.AdminRequest_RenewTable:
+		err = a.renewTable(request.Table)
 	case *pb.AdminRequest_FinishImport:
 		err = a.finishImport(ctx, operation.FinishImport)
 	case *pb.AdminRequest_RecordRangeDeletion:
@@ -79,6 +81,8 @@ func (a *admin) executeChange(ctx context.Context, request *pb.AdminRequest, res
 		return a.purgeDeleted(ctx, request, operation.PurgeDeleted)
 	case *pb.AdminRequest_MaintainRegions:
 		return a.maintainRegions(ctx, request, operation.MaintainRegions)
+	case *pb.AdminRequest_ForgetConsumer:
+		return a.forgetConsumer(ctx, request, operation.ForgetConsumer)
 	case *pb.AdminRequest_ConfirmTime:
 		return a.confirmTime(ctx)
 	default:

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,11 +14,7 @@ import (
 // A backup copies a temporary snapshot out of the cluster. A restore has the servers store
 // the parts of one, and then restores it like any other.
 
-const (
-	// temporarySnapshotTimeout is how long a leader keeps a temporary snapshot without a renewal.
-	temporarySnapshotTimeout = time.Minute
-	maxPartPageBytes         = 1 << 20
-)
+const maxPartPageBytes = 1 << 20
 
 // beginRestore creates a snapshot without parts.
 func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begin *pb.BeginRestore) error {
@@ -82,9 +77,9 @@ func (a *admin) finishImport(ctx context.Context, name string) error {
 func (a *admin) renewSnapshot(renewal *pb.RenewSnapshot) (*pb.TemporarySnapshot, error) {
 	snapshot, err := a.findSnapshot(renewal.GetName())
 	if err != nil || !snapshot.IsTemporary {
-		return nil, rpc.Errorf(rpc.CodeNotFound, "temporary snapshot %.200q was dropped, or was not renewed for %v", renewal.GetName(), temporarySnapshotTimeout)
+		return nil, rpc.Errorf(rpc.CodeNotFound, "temporary snapshot %.200q was dropped, or was not renewed for %v", renewal.GetName(), temporaryTimeout)
 	}
-	a.isRenewed.Set(snapshot.Id, true, temporarySnapshotTimeout)
+	a.isRenewed.Set(snapshot.Id, true, temporaryTimeout)
 	response := &pb.TemporarySnapshot{ClusterVersion: uint32(a.GetClusterVersion())}
 	for _, server := range a.GetCatalog().ListServers() {
 		if server.Live {
@@ -105,12 +100,4 @@ func (a *admin) renewSnapshot(renewal *pb.RenewSnapshot) (*pb.TemporarySnapshot,
 		byteCount += proto.Size(parts[index].SnapshotPart)
 	}
 	return response, nil
-}
-
-// expireTemporarySnapshot deletes the snapshot of a command that has vanished.
-func (a *admin) expireTemporarySnapshot(ctx context.Context, snapshotID uint64) error {
-	if !a.waitForExpiry(ctx, snapshotID, temporarySnapshotTimeout, func(c clusterView) bool { return c.Snapshots[snapshotID].Snapshot != nil }) {
-		return nil
-	}
-	return a.deleteSnapshot(ctx, snapshotID)
 }

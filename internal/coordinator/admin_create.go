@@ -6,19 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
-
-// creationTimeout is how long a partly created table waits for a retry of its
-// request, which carries the split keys, before it is dropped.
-const creationTimeout = 30 * time.Second
 
 func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, create *pb.CreateTable) error {
 	definition, startKeys, err := defineTable(request.Table, request.RequestId, create)
@@ -145,34 +139,4 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 		}
 	}
 	return nil
-}
-
-func (a *admin) renewCreation(tableID uint64) { a.isRenewed.Set(tableID, true, creationTimeout) }
-
-// waitForExpiry returns true once id has not been renewed for timeout, and false once
-// isPending or ctx has ended.
-func (a *admin) waitForExpiry(ctx context.Context, id uint64, timeout time.Duration, isPending func(clusterView) bool) bool {
-	for a.isRenewed.Set(id, true, timeout); a.isRenewed.Get(id); {
-		if !clock.Sleep(ctx, reconcileInterval) || !queryCluster(a.tracker, isPending) {
-			return false
-		}
-	}
-	return true
-}
-
-// expireCreation drops a table whose creation stopped making progress.
-func (a *admin) expireCreation(ctx context.Context, tableID uint64) error {
-	isCreating := func(c clusterView) bool {
-		return c.Tables[tableID].Table != nil && c.Tables[tableID].State == pb.Table_STATE_CREATING
-	}
-	if !a.waitForExpiry(ctx, tableID, creationTimeout, isCreating) {
-		return nil
-	}
-	_, err := a.store.UpdateTable(ctx, tableID, func(table *pb.Table) error {
-		if table.State == pb.Table_STATE_CREATING {
-			table.State = pb.Table_STATE_DROPPING
-		}
-		return nil
-	})
-	return err
 }

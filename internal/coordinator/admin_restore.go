@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -50,6 +51,7 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 			definition.Grants, definition.Schema.ChangeRetentionMicroseconds = nil, 0
 			delete(definition.Attributes, row.ProtectionAttribute)
 			definition.Follower = restore.Follower
+			definition.IsTemporary = restore.IsTemporary && a.GetClusterVersion() >= clusterversion.V2 // Release 0.3.0 knows no renewal.
 		})
 	})
 	if err != nil {
@@ -156,13 +158,7 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 			return err
 		}
 		// One part can take longer than creationTimeout.
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go func() {
-			for clock.Sleep(ctx, reconcileInterval) {
-				a.renewCreation(table.Id)
-			}
-		}()
+		defer clock.StartRepeating(ctx, reconcileInterval, func(context.Context) { a.renewCreation(table.Id) })()
 		return a.restoreParts(ctx, partRestore{request.RequestId, resolved.UnixMicroseconds, snapshot, table.Id}, parts, row.Range{})
 	})
 }

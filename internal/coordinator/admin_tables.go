@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -115,4 +116,23 @@ func (a *admin) recordRangeDeletion(tableName string, deletion *pb.RangeDeletion
 		a.recordEvent("delete", "", "deleted the rows of table %s in [%.64q, %.64q)", table.Name, deletion.GetStartKey(), deletion.GetEndKey())
 	}
 	return err
+}
+
+// forgetConsumer has every server delete its report of a consumer of changes.
+func (a *admin) forgetConsumer(ctx context.Context, request *pb.AdminRequest, name string) error {
+	forgotten, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.ConsumerReport, error) {
+		table, err := a.findTable(request.Table)
+		if err == nil && !slices.ContainsFunc(listConsumers(a.GetCatalog(), a.collectSamples(ctx, 0), 0), func(consumer *pb.ConsumerStatus) bool {
+			return consumer.Table == table.Name && consumer.Name == name
+		}) {
+			err = rpc.Errorf(rpc.CodeNotFound, "the status lists no consumer %.200q of table %q", name, table.Name)
+		}
+		return &pb.ConsumerReport{TableId: table.GetId(), Name: name}, err
+	})
+	if err != nil {
+		return err
+	}
+	return retryOperation(ctx, func() error {
+		return a.callLiveServers(ctx, a.GetCatalog().ListServers(), &pb.MaintainRegionsRequest{ForgottenConsumer: forgotten})
+	})
 }

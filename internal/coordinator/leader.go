@@ -84,6 +84,10 @@ func (l *leader) startDueTasks(c clusterView) {
 	}
 	for id, table := range c.Tables {
 		switch table.State {
+		case pb.Table_STATE_READY:
+			if table.IsTemporary {
+				l.startTask("expire temporary table", id, l.admin.expireTemporaryTable)
+			}
 		case pb.Table_STATE_CREATING:
 			l.startTask("expire table creation", id, l.admin.expireCreation)
 		case pb.Table_STATE_RETAINING:

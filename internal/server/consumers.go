@@ -51,6 +51,12 @@ func (c *consumerRegistry) recordRequest(request *clientrpc.ChangesRequest, clus
 	c.reports[key] = &pb.ConsumerReport{TableId: key.tableID, Name: key.name, WatermarkMicroseconds: request.Watermark, RequestMicroseconds: clusterTime}
 }
 
+func (c *consumerRegistry) removeReport(report *pb.ConsumerReport) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.reports, consumerKey{report.TableId, report.Name})
+}
+
 func (c *consumerRegistry) listReports(clusterTime int64) []*pb.ConsumerReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -65,6 +65,8 @@ func (s *Server) maintainRegions(ctx context.Context, request *pb.MaintainRegion
 		return &pb.Empty{}, s.segments.ExpireFiles(ctx)
 	} else if request.DeleteObsolete {
 		return &pb.Empty{}, s.deleteObsolete(ctx)
+	} else if request.ForgottenConsumer != nil {
+		s.consumers.removeReport(request.ForgottenConsumer)
 	}
 	regions, err := s.current.Load().getRegions(request.Regions)
 	if err != nil {

@@ -103,6 +103,12 @@ func TestLagOfAStoppedConsumerGrowsAcrossFailovers(t *testing.T) {
 		require.Regexp(t, `cluster_consumer_lag_seconds\[\{table meters\} \{consumer billing\?\}\] 12[01]`, strings.Join(samples, " "))
 
 		require.Less(t, followChanges().Consumers[0].LagMilliseconds, int64(1500))
+		require.ErrorIs(t, f.table.ForgetConsumer(t.Context(), "billing"), client.ErrNotFound)
+		require.NoError(t, f.table.ForgetConsumer(t.Context(), "billing?"))
+		time.Sleep(time.Second)
+		require.Empty(t, f.getStatus().Consumers)
+
+		require.Len(t, followChanges().Consumers, 1)
 		f.setChangeRetention(0)
 		require.Empty(t, f.getStatus().Consumers)
 	})

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -41,4 +42,19 @@ func GetTimeUntilTick(interval time.Duration) time.Duration {
 	// time depend on when the process started.
 	phase := (time.Duration(tickOrigin.UnixNano()) + time.Since(tickOrigin)) % interval
 	return interval - phase
+}
+
+// StartRepeating runs action after each interval. The result stops it, and waits for it.
+func StartRepeating(ctx context.Context, interval time.Duration, action func(context.Context)) (stopRepeating func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var repeater sync.WaitGroup
+	repeater.Go(func() {
+		for Sleep(ctx, interval) {
+			action(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		repeater.Wait()
+	}
 }

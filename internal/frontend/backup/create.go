@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/backupfile"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
@@ -139,7 +140,7 @@ func (s *session) copyMissingFiles(ctx context.Context, manifest *pb.BackupManif
 	if err := writeManifest(ctx, s.store, runningDirectory, manifest); err != nil {
 		return err
 	}
-	defer startRepeating(ctx, claimTimeout/4, func(ctx context.Context) { _ = writeManifest(ctx, s.store, runningDirectory, manifest) })()
+	defer clock.StartRepeating(ctx, claimTimeout/4, func(ctx context.Context) { _ = writeManifest(ctx, s.store, runningDirectory, manifest) })()
 	for roundCount := 0; ; roundCount++ {
 		stored, err := readInventory(ctx, s.store, "")
 		if err != nil {

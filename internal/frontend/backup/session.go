@@ -86,7 +86,7 @@ func (s *session) holdSnapshot(ctx context.Context, begin *pb.AdminRequest, use 
 		return err
 	}
 	s.clusterVersion = clusterversion.Version(renewed.ClusterVersion)
-	defer startRepeating(ctx, renewalInterval, func(ctx context.Context) {
+	defer clock.StartRepeating(ctx, renewalInterval, func(ctx context.Context) {
 		_, _ = s.renewSnapshot(ctx, nil) // If the snapshot expires, its next use fails.
 	})()
 	return use(ctx, renewed.Snapshot)
@@ -97,21 +97,6 @@ func runCleanup(ctx context.Context, remove func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	_ = remove(ctx)
-}
-
-// startRepeating runs action after each interval. The result stops it, and waits for it.
-func startRepeating(ctx context.Context, interval time.Duration, action func(context.Context)) (stopRepeating func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var repeater sync.WaitGroup
-	repeater.Go(func() {
-		for clock.Sleep(ctx, interval) {
-			action(ctx)
-		}
-	})
-	return func() {
-		cancel()
-		repeater.Wait()
-	}
 }
 
 func (s *session) renewSnapshot(ctx context.Context, firstPartIndex *uint32) (*pb.TemporarySnapshot, error) {

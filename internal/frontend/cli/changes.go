@@ -29,7 +29,12 @@ func newChangesCommand() *cobra.Command {
 	sinceText := flags.String("since", "", "start at `TIME` (RFC 3339); by default at the oldest retained change")
 	cursorPath := flags.String("cursor", "", "resume from `FILE` if it exists, and keep it current")
 	shouldFollow := flags.Bool("follow", false, "go on until interrupted")
+	forgottenName := flags.String("forget", "", "print nothing, and stop reporting the lag of `CONSUMER`, as named in the status")
+	command.MarkFlagsMutuallyExclusive("forget", "follow")
 	return newClientCommand(command, client.DefaultTimeout, func(run *invocation, arguments []string) error {
+		if flags.Changed("forget") {
+			return run.client.Table(arguments[0]).ForgetConsumer(run.ctx, *forgottenName)
+		}
 		keys, err := bounds.parseRange(format.byteNotation)
 		if err != nil {
 			return err

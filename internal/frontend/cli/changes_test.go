@@ -36,6 +36,7 @@ func checkChangeCommands(t *testing.T) {
 	require.Equal(t, resumed, requireSuccess(t, "changes logged --json --since "+instant))
 	require.Empty(t, requireSuccess(t, "changes logged --cursor "+cursorPath))
 	requireFailure(t, "changes logged --since 2020-01-01T00:00:00Z", "not retained")
+	requireFailure(t, "changes logged --forget billing", "no consumer")
 	requireFailure(t, "changes logged --since yesterday", "RFC 3339")
 	require.NoError(t, os.WriteFile(cursorPath, []byte("{}"), 0o600))
 	requireFailure(t, "changes logged --cursor "+cursorPath, "no position")

@@ -19,7 +19,10 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // ErrNotCovered marks an instant to which a table cannot be restored.
@@ -28,16 +31,20 @@ var ErrNotCovered = errors.New("the time is not covered")
 // cleanupTimeout bounds the removal of a Staging, which must outlast a canceled restore.
 const cleanupTimeout = time.Minute
 
+const renewalInterval = 2 * time.Second
+
 // Staging is a table and a snapshot of it, both named Name, whose rows in Keys are those of
-// the instant. The caller must Discard it.
+// the instant. The caller must Discard it. Otherwise the cluster does, a minute after the end
+// of the process or of the context that created it.
 type Staging struct {
 	Name string
 	Keys client.Range
 	// BaseResult describes the cells of the snapshot before the instant that have expired by now.
 	BaseResult client.RestoreResult
 	// ChangeCount changes were applied to that snapshot.
-	ChangeCount int
-	cluster     *client.Client
+	ChangeCount  int
+	cluster      *client.Client
+	stopRenewals func()
 }
 
 // Stage waits until the changes of source are complete up to instant.
@@ -137,17 +144,24 @@ func readChanges(
 // Replay stages a snapshot with the changes of keys that follow it.
 func Replay(ctx context.Context, cluster *client.Client, baseName string, keys client.Range, batches iter.Seq2[[]client.Change, error]) (*Staging, error) {
 	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, cluster: cluster}
+	staging.stopRenewals = clock.StartRepeating(ctx, renewalInterval, func(ctx context.Context) {
+		// If the table expires, its next use fails.
+		_, _ = extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: staging.Name, Operation: &pb.AdminRequest_RenewTable{RenewTable: &pb.Empty{}}})
+	})
 	if err := staging.buildRows(ctx, baseName, batches); err != nil {
 		return nil, errors.Join(err, staging.Discard(ctx))
 	}
 	return staging, nil
 }
 
-func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.Seq2[[]client.Change, error]) (err error) {
-	clone := s.cluster.Table(s.Name)
-	if s.BaseResult, err = clone.Restore(ctx, client.RestoreOptions{Snapshot: baseName}); err != nil {
-		return err
+func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.Seq2[[]client.Change, error]) error {
+	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true}
+	response, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
+	if err != nil {
+		return fmt.Errorf("clone snapshot %q: %w", baseName, err)
 	}
+	clone, result := s.cluster.Table(s.Name), response.RestoreResult
+	s.BaseResult = client.RestoreResult{Snapshot: result.GetSnapshotName(), ExpiredCellCount: result.GetExpiredCellCount(), IsCountPartial: result.GetIsCountPartial()}
 	for changes, err := range batches {
 		if err != nil {
 			return err
@@ -183,6 +197,7 @@ func checkBatch(batch *client.ChangeBatch, instant int64) error {
 
 // Discard deletes the table and the snapshot, even if ctx has ended.
 func (s *Staging) Discard(ctx context.Context) error {
+	s.stopRenewals()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	var failure error
@@ -192,7 +207,7 @@ func (s *Staging) Discard(ctx context.Context) error {
 		}
 	}
 	if failure != nil {
-		return fmt.Errorf("the table and the snapshot %q may remain: %w", s.Name, failure)
+		return fmt.Errorf("the table and the snapshot %q may remain for a minute: %w", s.Name, failure)
 	}
 	return nil
 }

@@ -265,3 +265,34 @@ func TestSnapshotOfIdleRegionsWaitsUntilItsCursorIsCurrent(t *testing.T) {
 		require.GreaterOrEqual(t, cursor.GetWatermark(), startTime.Add(-100*time.Millisecond).UnixMicro())
 	})
 }
+
+func TestStagingExpiresOnlyAfterItsProcess(t *testing.T) {
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		f.putRow("row1", "1")
+		expectedRows := f.scanRows(tableName, client.Range{})
+		ctx, endProcess := context.WithCancel(t.Context())
+		defer endProcess()
+		staging, err := pointintime.Stage(ctx, f.client, tableName, client.Range{}, getInstant())
+		require.NoError(t, err)
+		time.Sleep(2 * time.Minute)
+		f.SetLeader("coordinator-2")
+		time.Sleep(2 * time.Minute)
+		require.NoError(t, f.client.Table("restored").RestoreSnapshot(t.Context(), staging.Name))
+		require.NoError(t, f.client.Table(staging.Name).CreateSnapshot(t.Context(), "of-a-user"))
+
+		endProcess()
+		time.Sleep(3 * time.Minute)
+		_, err = f.client.Table(staging.Name).Describe(t.Context())
+		require.ErrorIs(t, err, client.ErrTableNotFound)
+		snapshots, err := f.client.ListSnapshots(t.Context())
+		require.NoError(t, err)
+		var names []string
+		for _, snapshot := range snapshots {
+			if !snapshot.IsRestoreBase {
+				names = append(names, snapshot.Name)
+			}
+		}
+		require.Equal(t, []string{"of-a-user"}, names)
+		require.Equal(t, expectedRows, f.scanRows("restored", client.Range{}))
+	})
+}

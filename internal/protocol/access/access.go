@@ -47,7 +47,7 @@ func AuthorizeAdmin(identity transport.Identity, request *pb.AdminRequest, table
 		return Authorize(identity, pb.Right_RIGHT_WRITE, table)
 	case *pb.AdminRequest_AlterTable, *pb.AdminRequest_DropTable, *pb.AdminRequest_PurgeTable, *pb.AdminRequest_SetGrant,
 		*pb.AdminRequest_MoveRegion, *pb.AdminRequest_SplitRegion, *pb.AdminRequest_MergeRegion,
-		*pb.AdminRequest_MaintainRegions:
+		*pb.AdminRequest_MaintainRegions, *pb.AdminRequest_ForgetConsumer:
 		return Authorize(identity, pb.Right_RIGHT_ADMIN, table)
 	}
 	return Authorize(identity, pb.Right_RIGHT_ADMIN, nil)

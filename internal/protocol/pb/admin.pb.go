@@ -10,11 +10,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -69,6 +70,8 @@ type AdminRequest struct {
 	//	*AdminRequest_SetClientLimit
 	//	*AdminRequest_GetSnapshotCursor
 	//	*AdminRequest_PurgeDeleted
+	//	*AdminRequest_RenewTable
+	//	*AdminRequest_ForgetConsumer
 	//	*AdminRequest_GetQuorumStatus
 	//	*AdminRequest_DeclareGone
 	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
@@ -447,6 +450,24 @@ func (x *AdminRequest) GetPurgeDeleted() *PurgeDeleted {
 	return nil
 }
 
+func (x *AdminRequest) GetRenewTable() *Empty {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_RenewTable); ok {
+			return x.RenewTable
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetForgetConsumer() string {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ForgetConsumer); ok {
+			return x.ForgetConsumer
+		}
+	}
+	return ""
+}
+
 func (x *AdminRequest) GetGetQuorumStatus() *Empty {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_GetQuorumStatus); ok {
@@ -609,6 +630,16 @@ type AdminRequest_PurgeDeleted struct {
 	PurgeDeleted *PurgeDeleted `protobuf:"bytes,75,opt,name=purge_deleted,json=purgeDeleted,proto3,oneof"`
 }
 
+type AdminRequest_RenewTable struct {
+	// Postpones the expiry of a temporary table.
+	RenewTable *Empty `protobuf:"bytes,76,opt,name=renew_table,json=renewTable,proto3,oneof"`
+}
+
+type AdminRequest_ForgetConsumer struct {
+	// Holds the name of a consumer of the table's changes.
+	ForgetConsumer string `protobuf:"bytes,77,opt,name=forget_consumer,json=forgetConsumer,proto3,oneof"`
+}
+
 type AdminRequest_GetQuorumStatus struct {
 	// These two need no leader.
 	GetQuorumStatus *Empty `protobuf:"bytes,17,opt,name=get_quorum_status,json=getQuorumStatus,proto3,oneof"`
@@ -685,6 +716,10 @@ func (*AdminRequest_SetClientLimit) isAdminRequest_Operation() {}
 func (*AdminRequest_GetSnapshotCursor) isAdminRequest_Operation() {}
 
 func (*AdminRequest_PurgeDeleted) isAdminRequest_Operation() {}
+
+func (*AdminRequest_RenewTable) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ForgetConsumer) isAdminRequest_Operation() {}
 
 func (*AdminRequest_GetQuorumStatus) isAdminRequest_Operation() {}
 
@@ -2696,7 +2731,7 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xe9\x12\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xcb\x13\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
@@ -2742,7 +2777,10 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x10finalize_upgrade\x18< \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0ffinalizeUpgrade\x12D\n" +
 	"\x10set_client_limit\x18A \x01(\v2\x18.regiondb.v1.ClientLimitH\x00R\x0esetClientLimit\x120\n" +
 	"\x13get_snapshot_cursor\x18F \x01(\tH\x00R\x11getSnapshotCursor\x12@\n" +
-	"\rpurge_deleted\x18K \x01(\v2\x19.regiondb.v1.PurgeDeletedH\x00R\fpurgeDeleted\x12@\n" +
+	"\rpurge_deleted\x18K \x01(\v2\x19.regiondb.v1.PurgeDeletedH\x00R\fpurgeDeleted\x125\n" +
+	"\vrenew_table\x18L \x01(\v2\x12.regiondb.v1.EmptyH\x00R\n" +
+	"renewTable\x12)\n" +
+	"\x0fforget_consumer\x18M \x01(\tH\x00R\x0eforgetConsumer\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
 	"\toperation\"\x95\x04\n" +
@@ -3025,48 +3063,49 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	33, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
 	24, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
 	9,  // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
-	33, // 29: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	12, // 30: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	15, // 31: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	20, // 32: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	40, // 33: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	41, // 34: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	42, // 35: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	43, // 36: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
-	44, // 37: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
-	45, // 38: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	28, // 39: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	45, // 40: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	29, // 41: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	30, // 42: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	46, // 43: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	12, // 44: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
-	47, // 45: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	48, // 46: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	49, // 47: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	50, // 48: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	51, // 49: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
-	18, // 50: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
-	17, // 51: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	16, // 52: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	18, // 53: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	34, // 54: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	13, // 55: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
-	52, // 56: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	25, // 57: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	53, // 58: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	21, // 59: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
-	22, // 60: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
-	23, // 61: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
-	31, // 62: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
-	26, // 63: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	32, // 64: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	54, // 65: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	33, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
+	33, // 30: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	12, // 31: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	15, // 32: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	20, // 33: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	40, // 34: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	41, // 35: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	42, // 36: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	43, // 37: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
+	44, // 38: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
+	45, // 39: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	28, // 40: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	45, // 41: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	29, // 42: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	30, // 43: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	46, // 44: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	12, // 45: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
+	47, // 46: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	48, // 47: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	49, // 48: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	50, // 49: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	51, // 50: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
+	18, // 51: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
+	17, // 52: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	16, // 53: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	18, // 54: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	34, // 55: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	13, // 56: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
+	52, // 57: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	25, // 58: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	53, // 59: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	21, // 60: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
+	22, // 61: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
+	23, // 62: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
+	31, // 63: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
+	26, // 64: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	32, // 65: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	54, // 66: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }
@@ -3114,6 +3153,8 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_SetClientLimit)(nil),
 		(*AdminRequest_GetSnapshotCursor)(nil),
 		(*AdminRequest_PurgeDeleted)(nil),
+		(*AdminRequest_RenewTable)(nil),
+		(*AdminRequest_ForgetConsumer)(nil),
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}

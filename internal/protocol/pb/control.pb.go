@@ -9,11 +9,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -423,8 +424,10 @@ type MaintainRegionsRequest struct {
 	RetireJournal bool `protobuf:"varint,6,opt,name=retire_journal,json=retireJournal,proto3" json:"retire_journal,omitempty"`
 	// Flushes its log, and returns when those files and its obsolete copies are deleted.
 	DeleteObsolete bool `protobuf:"varint,7,opt,name=delete_obsolete,json=deleteObsolete,proto3" json:"delete_obsolete,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Has no regions either. Removes the report with this table and name.
+	ForgottenConsumer *ConsumerReport `protobuf:"bytes,8,opt,name=forgotten_consumer,json=forgottenConsumer,proto3" json:"forgotten_consumer,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MaintainRegionsRequest) Reset() {
@@ -504,6 +507,13 @@ func (x *MaintainRegionsRequest) GetDeleteObsolete() bool {
 		return x.DeleteObsolete
 	}
 	return false
+}
+
+func (x *MaintainRegionsRequest) GetForgottenConsumer() *ConsumerReport {
+	if x != nil {
+		return x.ForgottenConsumer
+	}
+	return nil
 }
 
 // RegionReport describes one open region. Counts are cumulative per epoch.
@@ -1471,7 +1481,7 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\aby_load\x18\x03 \x01(\bR\x06byLoad\"x\n" +
 	"\x16CoalesceRegionsRequest\x12-\n" +
 	"\x04left\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x04left\x12/\n" +
-	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"\xb1\x02\n" +
+	"\x05right\x18\x02 \x01(\v2\x19.regiondb.v1.RegionTargetR\x05right\"\xfd\x02\n" +
 	"\x16MaintainRegionsRequest\x123\n" +
 	"\aregions\x18\x01 \x03(\v2\x19.regiondb.v1.RegionTargetR\aregions\x12\x18\n" +
 	"\acompact\x18\x02 \x01(\bR\acompact\x12!\n" +
@@ -1479,7 +1489,8 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x13mark_for_compaction\x18\x04 \x01(\bR\x11markForCompaction\x12%\n" +
 	"\x0ecompact_marked\x18\x05 \x01(\bR\rcompactMarked\x12%\n" +
 	"\x0eretire_journal\x18\x06 \x01(\bR\rretireJournal\x12'\n" +
-	"\x0fdelete_obsolete\x18\a \x01(\bR\x0edeleteObsolete\"\x8a\x04\n" +
+	"\x0fdelete_obsolete\x18\a \x01(\bR\x0edeleteObsolete\x12J\n" +
+	"\x12forgotten_consumer\x18\b \x01(\v2\x1b.regiondb.v1.ConsumerReportR\x11forgottenConsumer\"\x8a\x04\n" +
 	"\fRegionReport\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1626,22 +1637,23 @@ var file_regiondb_v1_control_proto_depIdxs = []int32{
 	2,  // 3: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
 	2,  // 4: regiondb.v1.CoalesceRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
 	2,  // 5: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	13, // 6: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
-	2,  // 7: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
-	8,  // 8: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	19, // 9: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	20, // 10: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
-	23, // 11: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	11, // 12: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
-	12, // 13: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
-	21, // 14: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	24, // 15: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
-	14, // 16: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 6: regiondb.v1.MaintainRegionsRequest.forgotten_consumer:type_name -> regiondb.v1.ConsumerReport
+	13, // 7: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
+	2,  // 8: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
+	8,  // 9: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
+	19, // 10: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	20, // 11: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
+	23, // 12: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	11, // 13: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
+	12, // 14: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
+	21, // 15: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	24, // 16: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	14, // 17: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_control_proto_init() }

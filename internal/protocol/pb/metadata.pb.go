@@ -9,11 +9,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -601,7 +602,9 @@ type Table struct {
 	// The admin request that created the table, to recognize its retries.
 	CreationRequestId uint64 `protobuf:"fixed64,9,opt,name=creation_request_id,json=creationRequestId,proto3" json:"creation_request_id,omitempty"`
 	// Only the creation of a table sets it, and a promotion removes it.
-	Follower      *Follower `protobuf:"bytes,10,opt,name=follower,proto3" json:"follower,omitempty"`
+	Follower *Follower `protobuf:"bytes,10,opt,name=follower,proto3" json:"follower,omitempty"`
+	// The leader deletes such a table, and its snapshot of the same name, unless it is renewed.
+	IsTemporary   bool `protobuf:"varint,11,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +700,13 @@ func (x *Table) GetFollower() *Follower {
 		return x.Follower
 	}
 	return nil
+}
+
+func (x *Table) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
 }
 
 // Follower marks a table that `replicate` keeps equal to one of another cluster.
@@ -1566,7 +1576,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
-	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\"\xfa\x04\n" +
+	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\"\x9d\x05\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1579,7 +1589,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x0ffirst_region_id\x18\b \x01(\x04R\rfirstRegionId\x12.\n" +
 	"\x13creation_request_id\x18\t \x01(\x06R\x11creationRequestId\x121\n" +
 	"\bfollower\x18\n" +
-	" \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\x1aM\n" +
+	" \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\x12!\n" +
+	"\fis_temporary\x18\v \x01(\bR\visTemporary\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +

@@ -9,11 +9,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -952,6 +953,7 @@ type RestoreSnapshot struct {
 	EndKey        []byte                 `protobuf:"bytes,4,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// Of the created table.
 	Follower      *Follower `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
+	IsTemporary   bool      `protobuf:"varint,6,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1021,13 @@ func (x *RestoreSnapshot) GetFollower() *Follower {
 		return x.Follower
 	}
 	return nil
+}
+
+func (x *RestoreSnapshot) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
 }
 
 type SetSnapshotExpiry struct {
@@ -1321,13 +1330,14 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\x01 \x01(\x04R\n" +
 	"snapshotId\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12+\n" +
-	"\x11unix_microseconds\x18\x03 \x01(\x03R\x10unixMicroseconds\"\xb5\x01\n" +
+	"\x11unix_microseconds\x18\x03 \x01(\x03R\x10unixMicroseconds\"\xd8\x01\n" +
 	"\x0fRestoreSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ereplaces_range\x18\x02 \x01(\bR\rreplacesRange\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x121\n" +
-	"\bfollower\x18\x05 \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\"X\n" +
+	"\bfollower\x18\x05 \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\x12!\n" +
+	"\fis_temporary\x18\x06 \x01(\bR\visTemporary\"X\n" +
 	"\x11SetSnapshotExpiry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x13expiry_microseconds\x18\x02 \x01(\x03R\x12expiryMicroseconds\"\xa6\x02\n" +
