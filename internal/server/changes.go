@@ -1,12 +1,9 @@
 package server
 
 import (
-	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 )
-
-func (s *Server) handleReadChanges(call *rpc.Call) { s.serveRead(call, (*reader).appendChangePages) }
 
 func (r *reader) appendChangePages(reply, payload []byte) ([]byte, error) {
 	return r.appendReadBatch(reply, payload, (*reader).appendChangePage)

@@ -39,15 +39,18 @@ func (s *Server) serveClients() {
 		Authorize:   access.Authorize,
 	})
 	port := s.clientServer
-	port.Handle(rpc.MethodGet, s.limitRate(s.handleGet))
-	port.Handle(rpc.MethodMultiGet, s.limitRate(s.handleMultiGet))
-	port.Handle(rpc.MethodScan, s.limitRate(s.handleScan))
+	handleRead := func(method rpc.Method, read readMethod) {
+		port.Handle(method, s.limitRate(func(call *rpc.Call) { s.serveRead(call, read) }))
+	}
+	handleRead(rpc.MethodGet, (*reader).appendGet)
+	handleRead(rpc.MethodMultiGet, (*reader).appendMultiGet)
+	handleRead(rpc.MethodScan, (*reader).appendScan)
+	handleRead(rpc.MethodMultiScan, (*reader).appendMultiScan)
+	handleRead(rpc.MethodAggregate, (*reader).appendAggregate)
+	handleRead(rpc.MethodSampleKeys, (*reader).appendKeySamples)
+	handleRead(rpc.MethodReadChanges, (*reader).appendChangePages)
+	handleRead(rpc.MethodExplainGet, (*reader).appendExplainedGet)
 	port.Handle(rpc.MethodCompactScan, s.limitRate(s.handleCompactScan))
-	port.Handle(rpc.MethodMultiScan, s.limitRate(s.handleMultiScan))
-	port.Handle(rpc.MethodAggregate, s.limitRate(s.handleAggregate))
-	port.Handle(rpc.MethodSampleKeys, s.limitRate(s.handleSampleKeys))
-	port.Handle(rpc.MethodReadChanges, s.limitRate(s.handleReadChanges))
-	port.Handle(rpc.MethodExplainGet, s.limitRate(s.handleExplainGet))
 	port.Handle(rpc.MethodMutate, s.limitRate(s.handleMutate))
 	port.Handle(rpc.MethodMutateBatch, s.limitRate(s.newBatchHandler()))
 	port.Handle(rpc.MethodDeleteRange, s.limitRate(s.handleDeleteRange))

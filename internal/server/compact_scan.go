@@ -9,7 +9,7 @@ import (
 // see journal/compact-pages.md.
 func (s *Server) handleCompactScan(call *rpc.Call) {
 	if call.IsLoopback() {
-		s.handleScan(call)
+		s.serveRead(call, (*reader).appendScan)
 	} else {
 		s.serveRead(call, (*reader).appendCompactScan)
 	}

@@ -19,8 +19,8 @@
 //
 // client_port.go lists every method. The main ones call, in this order:
 //
-//	get    read.go   handleGet, serveRead, appendGet, pinView, region.View.Get
-//	scan   read.go   handleScan, serveRead, appendScan, appendScanPage, pinView, region.View.Scan
+//	get    read.go   serveRead, appendGet, pinView, region.View.Get
+//	scan   read.go   serveRead, appendScan, appendScanPage, pinView, region.View.Scan
 //	write  write.go  handleMutate, submitMutation, admitWrite, region.Region.Mutate,
 //	                 and sendReply once the write is durable
 package server

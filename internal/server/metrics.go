@@ -137,7 +137,7 @@ func (s *Server) sampleComponents(emit metrics.Emit) {
 	emit("log_appended_bytes_total", log.AppendedBytes, "Bytes appended to the current incarnation's log.")
 	emit("log_repaired_bytes_total", log.RepairedBytes, "Bytes copied to restore replicas of the current incarnation's log.")
 	emit("log_batches_total", log.BatchCount, "Group commits of the current incarnation's log.")
-	emit("log_switches_total", log.SwitchCount, "Switches of the current incarnation's log to a standby segment.")
+	emit("log_switches_total", log.SwitchCount, "Switches of the current incarnation's log to a spare segment.")
 	emit("journal_syncs_total", segments.SyncCount, "Syncs of the journal that holds the local log replicas.")
 	emit("journal_bytes", segments.DiskBytes, "Size of the journal.")
 	backgroundRate, backgroundBytes := s.background.GetCounters()

@@ -44,13 +44,6 @@ var readerPool = sync.Pool{New: func() any { return new(reader) }}
 // readMethod appends the answer to payload to reply.
 type readMethod func(r *reader, reply, payload []byte) ([]byte, error)
 
-func (s *Server) handleGet(call *rpc.Call)        { s.serveRead(call, (*reader).appendGet) }
-func (s *Server) handleMultiGet(call *rpc.Call)   { s.serveRead(call, (*reader).appendMultiGet) }
-func (s *Server) handleScan(call *rpc.Call)       { s.serveRead(call, (*reader).appendScan) }
-func (s *Server) handleMultiScan(call *rpc.Call)  { s.serveRead(call, (*reader).appendMultiScan) }
-func (s *Server) handleAggregate(call *rpc.Call)  { s.serveRead(call, (*reader).appendAggregate) }
-func (s *Server) handleExplainGet(call *rpc.Call) { s.serveRead(call, (*reader).appendExplainedGet) }
-
 // serveRead answers from memory, straight into the connection's buffer. A read
 // that would block, or needs much memory, starts again from the queue.
 func (s *Server) serveRead(call *rpc.Call, method readMethod) {

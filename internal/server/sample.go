@@ -10,8 +10,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
-func (s *Server) handleSampleKeys(call *rpc.Call) { s.serveRead(call, (*reader).appendKeySamples) }
-
 // appendKeySamples answers a forward scan request with the samples of one region in
 // place of a page.
 func (r *reader) appendKeySamples(reply, payload []byte) ([]byte, error) {

@@ -70,8 +70,8 @@ type Budget struct {
 }
 
 type classState struct {
-	// turn admits one waiter, so that no grant is scheduled far ahead at an old rate.
-	turn chan struct{}
+	// waiterSlot admits one waiter, so that no grant is scheduled far ahead at an old rate.
+	waiterSlot chan struct{}
 	// nextTime is when the previous grant is paid for.
 	nextTime time.Time
 	// busyTime is what the grants of the current window cost.
@@ -83,7 +83,7 @@ type classState struct {
 func NewBudget(maxBytesPerSecond int) *Budget {
 	b := &Budget{maxRate: float64(cmp.Or(maxBytesPerSecond, MaxBytesPerSecond)), rate: initialBytesPerSecond, demands: make(chan struct{}, 1)}
 	for class := range b.classes {
-		b.classes[class].turn = make(chan struct{}, 1)
+		b.classes[class].waiterSlot = make(chan struct{}, 1)
 	}
 	return b
 }
@@ -96,12 +96,12 @@ func (b *Budget) AcquireBytes(ctx context.Context, class Class, byteCount int) e
 	}
 	state := &b.classes[class]
 	select {
-	case state.turn <- struct{}{}:
-		defer func() { <-state.turn }()
+	case state.waiterSlot <- struct{}{}:
+		defer func() { <-state.waiterSlot }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	// Only the holder of the turn writes nextTime.
+	// Only the goroutine in waiterSlot writes nextTime.
 	if delay := time.Until(state.nextTime); delay > 0 && !clock.Sleep(ctx, delay) {
 		return ctx.Err()
 	}

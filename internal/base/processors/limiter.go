@@ -23,52 +23,52 @@ func NewLimiter() *Limiter { return &Limiter{} }
 
 // Acquire waits for a slot. Waiters with different first keys take turns, as do those with
 // the same first and different second keys, and so on. All callers pass as many keys.
-func (g *Limiter) Acquire(keys ...any) {
+func (l *Limiter) Acquire(keys ...any) {
 	admitted := make(chan struct{})
-	g.mutex.Lock()
-	g.waiters.pushWaiter(keys, admitted)
-	g.waitingCount++
-	g.admitWaiters()
-	g.mutex.Unlock()
+	l.mutex.Lock()
+	l.waiters.pushWaiter(keys, admitted)
+	l.waitingCount++
+	l.admitWaiters()
+	l.mutex.Unlock()
 	<-admitted
 }
 
 // TryAcquire takes a slot only if that needs no wait.
-func (g *Limiter) TryAcquire() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	isAcquired := g.waitingCount == 0 && g.hasFreeSlot()
+func (l *Limiter) TryAcquire() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isAcquired := l.waitingCount == 0 && l.hasFreeSlot()
 	if isAcquired {
-		g.runningCount++
+		l.runningCount++
 	}
 	return isAcquired
 }
 
 // Release frees a slot.
-func (g *Limiter) Release() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.runningCount--
-	g.admitWaiters()
+func (l *Limiter) Release() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.runningCount--
+	l.admitWaiters()
 }
 
 // admitWaiters may admit several, since the number of processors can have grown.
-func (g *Limiter) admitWaiters() {
-	for g.waitingCount > 0 && g.hasFreeSlot() {
-		g.waitingCount--
-		g.runningCount++
-		close(g.waiters.popWaiter())
+func (l *Limiter) admitWaiters() {
+	for l.waitingCount > 0 && l.hasFreeSlot() {
+		l.waitingCount--
+		l.runningCount++
+		close(l.waiters.popWaiter())
 	}
-	if hasBacklog := g.waitingCount > g.runningCount; hasBacklog && !g.hasBacklog {
-		g.hasBacklog = true
+	if hasBacklog := l.waitingCount > l.runningCount; hasBacklog && !l.hasBacklog {
+		l.hasBacklog = true
 		backloggedLimiterCount.Add(1)
-	} else if !hasBacklog && g.hasBacklog {
-		g.hasBacklog = false
+	} else if !hasBacklog && l.hasBacklog {
+		l.hasBacklog = false
 		backloggedLimiterCount.Add(-1)
 	}
 }
 
-func (g *Limiter) hasFreeSlot() bool { return g.runningCount < max(1, runtime.GOMAXPROCS(0)/2) }
+func (l *Limiter) hasFreeSlot() bool { return l.runningCount < max(1, runtime.GOMAXPROCS(0)/2) }
 
 // fairQueue is a FIFO of waiters, or a round-robin of queues that are not empty.
 type fairQueue struct {

@@ -10,11 +10,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -381,9 +382,9 @@ type CheckCopiesRequest struct {
 	Files    []*FileKey             `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// If not zero, the server first records that this incarnation may commit
 	// its present and future copies of the files.
-	HolderIncarnation uint64 `protobuf:"varint,3,opt,name=holder_incarnation,json=holderIncarnation,proto3" json:"holder_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	CommitterIncarnation uint64 `protobuf:"varint,3,opt,name=committer_incarnation,json=committerIncarnation,proto3" json:"committer_incarnation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CheckCopiesRequest) Reset() {
@@ -430,9 +431,9 @@ func (x *CheckCopiesRequest) GetFiles() []*FileKey {
 	return nil
 }
 
-func (x *CheckCopiesRequest) GetHolderIncarnation() uint64 {
+func (x *CheckCopiesRequest) GetCommitterIncarnation() uint64 {
 	if x != nil {
-		return x.HolderIncarnation
+		return x.CommitterIncarnation
 	}
 	return 0
 }
@@ -622,11 +623,11 @@ const file_regiondb_v1_filestore_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\"'\n" +
 	"\x11ReadChunkResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x8c\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x92\x01\n" +
 	"\x12CheckCopiesRequest\x12\x1b\n" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12*\n" +
-	"\x05files\x18\x02 \x03(\v2\x14.regiondb.v1.FileKeyR\x05files\x12-\n" +
-	"\x12holder_incarnation\x18\x03 \x01(\x04R\x11holderIncarnation\"\xaa\x01\n" +
+	"\x05files\x18\x02 \x03(\v2\x14.regiondb.v1.FileKeyR\x05files\x123\n" +
+	"\x15committer_incarnation\x18\x03 \x01(\x04R\x14committerIncarnation\"\xaa\x01\n" +
 	"\x13CheckCopiesResponse\x129\n" +
 	"\rmissing_files\x18\x01 \x03(\v2\x14.regiondb.v1.FileKeyR\fmissingFiles\x12\x1f\n" +
 	"\vis_impaired\x18\x02 \x01(\bR\n" +

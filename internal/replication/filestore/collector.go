@@ -68,11 +68,11 @@ func (s *Store) DeleteGarbage(ctx context.Context) error {
 type candidate struct {
 	id         fileID
 	generation uint64
-	holders    []uint64
+	committers []uint64
 }
 
 // collectGarbage deletes the copies that nobody needs. The order of its steps
-// makes it safe: a holder releases a file only after its commit has ended, so
+// makes it safe: a committer releases a file only after its commit has ended, so
 // the later listing includes that commit, and a hold that is recorded after
 // the first step changes the entry's generation.
 func (s *Store) collectGarbage(ctx context.Context) error {
@@ -103,12 +103,12 @@ func (s *Store) listCandidates() (candidates []candidate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, e := range s.entries {
-		candidates = append(candidates, candidate{id, e.generation, slices.Clone(e.holders)})
+		candidates = append(candidates, candidate{id, e.generation, slices.Clone(e.committers)})
 	}
 	return candidates
 }
 
-// removeHeldCandidates asks each holder once. One that does not answer keeps all its holds.
+// removeHeldCandidates asks each committer once. One that does not answer keeps all its holds.
 func (s *Store) removeHeldCandidates(ctx context.Context, candidates []candidate) []candidate {
 	type answer struct {
 		isHeld map[fileID]bool
@@ -116,11 +116,11 @@ func (s *Store) removeHeldCandidates(ctx context.Context, candidates []candidate
 	}
 	answers := map[uint64]answer{}
 	return slices.DeleteFunc(candidates, func(c candidate) bool {
-		return slices.ContainsFunc(c.holders, func(holder uint64) bool {
-			a, found := answers[holder]
+		return slices.ContainsFunc(c.committers, func(committer uint64) bool {
+			a, found := answers[committer]
 			if !found {
-				a.isHeld, a.err = s.fetchHolds(ctx, holder)
-				answers[holder] = a
+				a.isHeld, a.err = s.fetchHolds(ctx, committer)
+				answers[committer] = a
 			}
 			return a.err != nil || a.isHeld[c.id]
 		})
@@ -148,7 +148,7 @@ func (s *Store) fetchHolds(ctx context.Context, incarnation uint64) (map[fileID]
 // collectEntry removes the holds and uploads of a released file, and its copy
 // unless that is referenced or pinned.
 func (s *Store) collectEntry(ctx context.Context, c candidate, isReferenced bool) error {
-	if isReferenced && len(c.holders) == 0 {
+	if isReferenced && len(c.committers) == 0 {
 		return nil
 	}
 	e, err := s.lockEntry(ctx, c.id)
@@ -162,12 +162,12 @@ func (s *Store) collectEntry(ctx context.Context, c candidate, isReferenced bool
 	for uploadID := range e.uploads {
 		err = errors.Join(err, s.removeUpload(e, uploadID))
 	}
-	for _, holder := range e.holders {
-		if holder != e.id.incarnation {
-			err = errors.Join(err, s.disk.removeFile(e.id.formatHoldName(holder)))
+	for _, committer := range e.committers {
+		if committer != e.id.incarnation {
+			err = errors.Join(err, s.disk.removeFile(e.id.formatHoldName(committer)))
 		}
 	}
-	s.runLocked(func() { e.holders = nil })
+	s.runLocked(func() { e.committers = nil })
 	if isReferenced {
 		return err
 	}

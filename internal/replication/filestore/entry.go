@@ -49,8 +49,8 @@ func (id fileID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 
 func (id fileID) formatCopyName() string { return id.String() + "." + copyExtension }
 
-func (id fileID) formatHoldName(holder uint64) string {
-	return fmt.Sprintf("%v-%d.%s", id, holder, holdExtension)
+func (id fileID) formatHoldName(committer uint64) string {
+	return fmt.Sprintf("%v-%d.%s", id, committer, holdExtension)
 }
 
 func (id fileID) formatUploadName(uploadID uint64) string {
@@ -80,14 +80,14 @@ const (
 )
 
 // entry is what a store knows about one file. Store.mutex guards it. The
-// entry's lock is also needed to change its names on disk, state, holders or
+// entry's lock is also needed to change its names on disk, state, committers or
 // uploads, so whoever has the lock may read those without the mutex.
 type entry struct {
 	id    fileID
 	state copyState
-	// holders are the incarnations that may still commit the local copy.
-	holders []uint64
-	// generation changes whenever a holder is added or added again. No value recurs in one store.
+	// committers are the incarnations that may still commit the local copy.
+	committers []uint64
+	// generation changes whenever a committer is added or added again. No value recurs in one store.
 	generation uint64
 	uploads    map[uint64]uploadProgress
 
@@ -107,11 +107,11 @@ type uploadProgress struct {
 	checksum  uint32
 }
 
-func (s *Store) addHolderLocked(e *entry, incarnation uint64) {
+func (s *Store) addCommitterLocked(e *entry, incarnation uint64) {
 	s.lastGeneration++
 	e.generation = s.lastGeneration
-	if !slices.Contains(e.holders, incarnation) {
-		e.holders = append(e.holders, incarnation)
+	if !slices.Contains(e.committers, incarnation) {
+		e.committers = append(e.committers, incarnation)
 	}
 }
 
@@ -128,11 +128,11 @@ func (s *Store) loadEntries() error {
 				return err
 			}
 		case extension == holdExtension && len(numbers) == 3:
-			s.addHolderLocked(s.getEntryLocked(fileID{numbers[0], numbers[1]}), numbers[2])
+			s.addCommitterLocked(s.getEntryLocked(fileID{numbers[0], numbers[1]}), numbers[2])
 		case extension == copyExtension && len(numbers) == 2:
 			e := s.getEntryLocked(fileID{numbers[0], numbers[1]})
 			e.state = copyIntact
-			s.addHolderLocked(e, e.id.incarnation)
+			s.addCommitterLocked(e, e.id.incarnation)
 		case len(numbers) == 2 && strings.HasPrefix(extension, "v") && !strings.Contains(extension, "."):
 			return fmt.Errorf("%s has format %s, expected %s", name, extension, copyExtension)
 		}
@@ -148,7 +148,7 @@ func (s *Store) getEntryLocked(id fileID) *entry {
 }
 
 func (s *Store) dropUnusedEntryLocked(e *entry) {
-	if e.state == copyAbsent && len(e.holders) == 0 && len(e.uploads) == 0 && e.pinCount == 0 && e.unlocked == nil {
+	if e.state == copyAbsent && len(e.committers) == 0 && len(e.uploads) == 0 && e.pinCount == 0 && e.unlocked == nil {
 		delete(s.entries, e.id)
 	}
 }

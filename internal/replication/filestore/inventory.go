@@ -48,16 +48,16 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region) *inve
 	}
 	var calls sync.WaitGroup
 	for _, server := range r.store.config.Membership.ListServers() {
-		a := &serverInventory{processID: server.ProcessId, hasAnswered: server.Live, storedBytes: storedBytes[server.Id]}
-		result.servers[server.Id] = a
+		reported := &serverInventory{processID: server.ProcessId, hasAnswered: server.Live, storedBytes: storedBytes[server.Id]}
+		result.servers[server.Id] = reported
 		recordAvailability := func(isImpaired bool) {
-			a.isUnavailable = !a.hasAnswered || isImpaired || r.store.isSuspected(server.Id)
-			if !a.isUnavailable && !r.store.isAvoided(server.Id) {
+			reported.isUnavailable = !reported.hasAnswered || isImpaired || r.store.isSuspected(server.Id)
+			if !reported.isUnavailable && !r.store.isAvoided(server.Id) {
 				return
 			}
-			a.degradedSince = time.Now()
+			reported.degradedSince = time.Now()
 			if earlier := previous.servers[server.Id]; earlier != nil && !earlier.degradedSince.IsZero() {
-				a.degradedSince = earlier.degradedSince
+				reported.degradedSince = earlier.degradedSince
 			}
 		}
 		files := expectedFiles[server.Id]
@@ -67,7 +67,7 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region) *inve
 		}
 		calls.Go(func() {
 			response, err := checkCopies.callWithTimeout(ctx, r.store, readTimeout, &pb.CheckCopiesRequest{ServerId: server.Id, Files: files})
-			a.hasAnswered, a.isMissing = err == nil, indexFiles(response.GetMissingFiles())
+			reported.hasAnswered, reported.isMissing = err == nil, indexFiles(response.GetMissingFiles())
 			if rpc.IsStarting(err) {
 				syncutil.SendSignal(r.inventoryRequests)
 			}
@@ -79,19 +79,19 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region) *inve
 	return result
 }
 
-func (a *inventory) isUnavailable(serverID uint64) bool {
-	server := a.servers[serverID]
+func (known *inventory) isUnavailable(serverID uint64) bool {
+	server := known.servers[serverID]
 	return server == nil || server.isUnavailable
 }
 
-func (a *inventory) isMissing(serverID uint64, file *pb.StoredFile) bool {
-	server := a.servers[serverID]
+func (known *inventory) isMissing(serverID uint64, file *pb.StoredFile) bool {
+	server := known.servers[serverID]
 	return server != nil && server.isMissing[getFileID(file)]
 }
 
 // countIntactCopies counts the machines with a copy on a live process that
 // answered the inventory and did not report it missing.
-func (r *Repairer) countIntactCopies(a *inventory, file *pb.StoredFile) int {
+func (r *Repairer) countIntactCopies(known *inventory, file *pb.StoredFile) int {
 	var servers []*pb.Server
 	for _, serverID := range file.ReplicaServerIds {
 		if server := r.store.config.Membership.GetServer(serverID); server != nil {
@@ -99,20 +99,20 @@ func (r *Repairer) countIntactCopies(a *inventory, file *pb.StoredFile) int {
 		}
 	}
 	return placement.CountMachines(servers, func(server *pb.Server) bool {
-		reported := a.servers[server.Id]
-		return reported != nil && reported.hasAnswered && reported.processID == server.ProcessId && !a.isMissing(server.Id, file)
+		reported := known.servers[server.Id]
+		return reported != nil && reported.hasAnswered && reported.processID == server.ProcessId && !known.isMissing(server.Id, file)
 	})
 }
 
 // CountUnderReplicatedFiles returns the number of files in manifest that are
 // not known to be intact on three machines. It performs no I/O.
 func (r *Repairer) CountUnderReplicatedFiles(manifest *pb.Manifest) (fileCount uint64) {
-	a := r.lastInventory.Load()
-	if !a.regionIDs[manifest.RegionId] {
+	known := r.lastInventory.Load()
+	if !known.regionIDs[manifest.RegionId] {
 		syncutil.SendSignal(r.inventoryRequests)
 	}
 	for _, reference := range manifest.ListAllFiles() {
-		if r.countIntactCopies(a, reference.File) < placement.ReplicaCount {
+		if r.countIntactCopies(known, reference.File) < placement.ReplicaCount {
 			fileCount++
 		}
 	}

@@ -112,15 +112,15 @@ func (p *plan) updateManifest(manifest *pb.Manifest, changes []filePlan, setChan
 	}
 }
 
-// ensureCopies records holder on each target and copies the file to those that
+// ensureCopies records committer on each target and copies the file to those that
 // lack it. failedIDs collects the targets that did not answer, to try each only once.
-func (s *Store) ensureCopies(ctx context.Context, f filePlan, purpose pb.FilePurpose, holder uint64, failedIDs map[uint64]bool) (failures error) {
+func (s *Store) ensureCopies(ctx context.Context, f filePlan, purpose pb.FilePurpose, committer uint64, failedIDs map[uint64]bool) (failures error) {
 	for _, targetID := range f.targetIDs {
 		if failedIDs[targetID] {
 			failures = errors.Join(failures, errTimeout)
 			continue
 		}
-		request := &pb.CheckCopiesRequest{ServerId: targetID, Files: []*pb.FileKey{getFileID(f.file).encodeKey()}, HolderIncarnation: holder}
+		request := &pb.CheckCopiesRequest{ServerId: targetID, Files: []*pb.FileKey{getFileID(f.file).encodeKey()}, CommitterIncarnation: committer}
 		response, err := checkCopies.callWithTimeout(ctx, s, holdTimeout, request)
 		failedIDs[targetID] = err != nil
 		if len(response.GetMissingFiles()) > 0 {

@@ -3,10 +3,10 @@ package filestore
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -18,7 +18,8 @@ const repairDelayAfterRelocation = 30 * time.Second
 
 // Relocate copies a region's files to replicaServerIDs, which need not include
 // this server, and commits them as its replica set. A file that is being
-// written meanwhile may stay behind; the next owner's repair moves it.
+// written meanwhile may stay behind; the next owner's repair moves it. The
+// calls for one region must not overlap.
 func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs []uint64) error {
 	machineCount := placement.CountMachines(r.store.config.Membership.ListServers(), func(server *pb.Server) bool {
 		return slices.Contains(replicaServerIDs, server.Id)
@@ -27,7 +28,9 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 		return rpc.Errorf(rpc.CodeUnavailable, "relocate: servers %v are on %d live machines, need %d", replicaServerIDs, machineCount, placement.ReplicaCount)
 	}
 	regionID := region.GetManifest().RegionId
-	r.addRelocations(regionID, 1)
+	var repairDelay time.Duration
+	r.isRelocating.Set(regionID, true, math.MaxInt64)
+	defer func() { r.isRelocating.Set(regionID, true, repairDelay) }()
 	// The second pass copies the files that were committed during the first.
 	for range 2 {
 		p := &plan{region: region, manifest: region.GetManifest(), replicaServerIDs: replicaServerIDs, minCopyCount: placement.ReplicaCount}
@@ -37,30 +40,11 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 			p.addFile(reference.File, replicaServerIDs, func(uint64) bool { return isChanged })
 		}
 		if err := r.store.executePlan(ctx, p); err != nil {
-			r.addRelocations(regionID, -1)
 			return fmt.Errorf("relocate region %d to servers %v: %w", regionID, replicaServerIDs, err)
 		}
 	}
-	r.store.startGoroutine(func() {
-		if !slices.Contains(replicaServerIDs, r.store.config.ServerID) {
-			clock.Sleep(r.store.ctx, repairDelayAfterRelocation)
-		}
-		r.addRelocations(regionID, -1)
-	})
-	return nil
-}
-
-func (r *Repairer) addRelocations(regionID uint64, count int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.relocationCounts[regionID] += count
-	if r.relocationCounts[regionID] == 0 {
-		delete(r.relocationCounts, regionID)
+	if !slices.Contains(replicaServerIDs, r.store.config.ServerID) {
+		repairDelay = repairDelayAfterRelocation
 	}
-}
-
-func (r *Repairer) isRelocating(regionID uint64) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.relocationCounts[regionID] > 0
+	return nil
 }

@@ -5,11 +5,11 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
@@ -51,18 +51,13 @@ type Repairer struct {
 	inventoryRequests chan struct{}
 	// lastError is that of the current round, or else of the previous one.
 	lastError atomic.Pointer[error]
-
-	mutex sync.Mutex
-	// relocationCounts has the regions that are moving away, which repair would move back.
-	relocationCounts map[uint64]int
+	// isRelocating has the regions that are moving away, which repair would move back.
+	isRelocating syncutil.ExpiringMap[uint64, bool]
 }
 
 // NewRepairer returns a repairer for the regions that listRegions returns.
 func NewRepairer(store *Store, listRegions func() []Region) *Repairer {
-	r := &Repairer{
-		store: store, listRegions: listRegions,
-		inventoryRequests: make(chan struct{}, 1), relocationCounts: map[uint64]int{},
-	}
+	r := &Repairer{store: store, listRegions: listRegions, inventoryRequests: make(chan struct{}, 1)}
 	r.lastInventory.Store(&inventory{})
 	return r
 }
@@ -89,12 +84,12 @@ func (r *Repairer) Run(ctx context.Context) {
 // delay before the next round.
 func (r *Repairer) runRound(ctx context.Context) time.Duration {
 	regions := r.listRegions()
-	a := r.collectInventory(ctx, regions)
+	known := r.collectInventory(ctx, regions)
 	ring := placement.NewRing(r.store.config.Membership.ListServers())
 	interval := idleInventoryInterval
 	var plans []*plan
 	for _, region := range regions {
-		p := r.planRepair(a, ring, region, a.isUnavailable)
+		p := r.planRepair(known, ring, region, known.isUnavailable)
 		if !p.isEmpty() {
 			plans = append(plans, p)
 		}
@@ -102,9 +97,9 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 			interval = busyInventoryInterval
 		}
 	}
-	slices.SortStableFunc(plans, func(a, b *plan) int { return cmp.Compare(a.minCopyCount, b.minCopyCount) })
+	slices.SortStableFunc(plans, func(left, right *plan) int { return cmp.Compare(left.minCopyCount, right.minCopyCount) })
 	previousError := r.lastError.Load()
-	hasSucceeded := r.executePlans(ctx, a, ring, plans)
+	hasSucceeded := r.executePlans(ctx, known, ring, plans)
 	r.lastError.CompareAndSwap(previousError, nil)
 	if hasSucceeded {
 		return 0
@@ -115,17 +110,17 @@ func (r *Repairer) runRound(ctx context.Context) time.Duration {
 // planRepair moves a region's files to the best set of available servers. While a
 // replica is in its grace period, it only restores missing copies and gives
 // the owner its own.
-func (r *Repairer) planRepair(a *inventory, ring *placement.Ring, region Region, isExcluded func(serverID uint64) bool) *plan {
+func (r *Repairer) planRepair(known *inventory, ring *placement.Ring, region Region, isExcluded func(serverID uint64) bool) *plan {
 	manifest, ownerID := region.GetManifest(), r.store.config.ServerID
 	p := &plan{region: region, manifest: manifest, minCopyCount: placement.ReplicaCount}
 	knownIDs := manifest.ReplicaServerIds
 	for _, reference := range manifest.ListAllFiles() {
 		knownIDs = joinServerIDs(knownIDs, reference.File.ReplicaServerIds)
-		p.minCopyCount = min(p.minCopyCount, r.countIntactCopies(a, reference.File))
+		p.minCopyCount = min(p.minCopyCount, r.countIntactCopies(known, reference.File))
 	}
 	request := placement.Request{OwnerID: ownerID, CurrentIDs: knownIDs, IsExcluded: isExcluded, Seed: placement.HashID(manifest.RegionId)}
 	targetIDs := ring.PlaceReplicas(request).ServerIDs
-	if slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.isAwaited(a, serverID, p.minCopyCount) }) {
+	if slices.ContainsFunc(knownIDs, func(serverID uint64) bool { return r.getRemainingGrace(known, serverID, p.minCopyCount) > 0 }) {
 		targetIDs = slices.DeleteFunc(targetIDs, func(serverID uint64) bool { return serverID != ownerID })
 	}
 	if len(targetIDs) == placement.ReplicaCount {
@@ -139,7 +134,7 @@ func (r *Repairer) planRepair(a *inventory, ring *placement.Ring, region Region,
 		file, serverIDs := reference.File, targetIDs
 		// A full disk accepts no copy, so a file that it lacks has a replica set of its own.
 		request.IsExcluded = func(serverID uint64) bool {
-			lacksCopy := !slices.Contains(file.ReplicaServerIds, serverID) || a.isMissing(serverID, file)
+			lacksCopy := !slices.Contains(file.ReplicaServerIds, serverID) || known.isMissing(serverID, file)
 			return isExcluded(serverID) || lacksCopy && isFull(r.store.config.Membership.GetServer(serverID))
 		}
 		if slices.ContainsFunc(serverIDs, request.IsExcluded) {
@@ -152,19 +147,15 @@ func (r *Repairer) planRepair(a *inventory, ring *placement.Ring, region Region,
 			// No listed server is dropped without a full set: it may return with its copy.
 			serverIDs = joinServerIDs(serverIDs, file.ReplicaServerIds)
 		}
-		p.addFile(file, serverIDs, func(serverID uint64) bool { return a.isMissing(serverID, file) && !a.isUnavailable(serverID) })
+		p.addFile(file, serverIDs, func(serverID uint64) bool { return known.isMissing(serverID, file) && !known.isUnavailable(serverID) })
 	}
 	return p
 }
 
-// isAwaited reports whether serverID is in its grace period for a region with minCopyCount.
-func (r *Repairer) isAwaited(a *inventory, serverID uint64, minCopyCount int) bool {
-	return r.getRemainingGrace(a, serverID, minCopyCount) > 0
-}
-
-func (r *Repairer) getRemainingGrace(a *inventory, serverID uint64, minCopyCount int) time.Duration {
-	server, reported := r.store.config.Membership.GetServer(serverID), a.servers[serverID]
-	if server == nil || server.DataLossAccepted || r.store.isRemoving(serverID) || reported == nil || reported.degradedSince.IsZero() {
+// getRemainingGrace is positive while serverID is in its grace period for a region with minCopyCount.
+func (r *Repairer) getRemainingGrace(known *inventory, serverID uint64, minCopyCount int) time.Duration {
+	server, reported := r.store.config.Membership.GetServer(serverID), known.servers[serverID]
+	if server == nil || server.DataLossAccepted || server.State == pb.Server_STATE_REMOVING || reported == nil || reported.degradedSince.IsZero() {
 		return 0
 	}
 	gracePeriod := min(max(time.Duration(reported.storedBytes/graceBytesPerSecond)*time.Second, repairGracePeriod), maxRepairGracePeriod)
@@ -176,9 +167,9 @@ func (r *Repairer) getRemainingGrace(a *inventory, serverID uint64, minCopyCount
 
 // GetReport describes the progress of repair. It performs no I/O.
 func (r *Repairer) GetReport() *pb.RepairReport {
-	report, a := &pb.RepairReport{CopiedBytes: r.store.repairedBytes.Load(), WaitMillisecondsByServerId: map[uint64]int64{}}, r.lastInventory.Load()
-	for serverID, reported := range a.servers {
-		if remaining := r.getRemainingGrace(a, serverID, placement.ReplicaCount); remaining > 0 && reported.storedBytes > 0 {
+	report, known := &pb.RepairReport{CopiedBytes: r.store.repairedBytes.Load(), WaitMillisecondsByServerId: map[uint64]int64{}}, r.lastInventory.Load()
+	for serverID, reported := range known.servers {
+		if remaining := r.getRemainingGrace(known, serverID, placement.ReplicaCount); remaining > 0 && reported.storedBytes > 0 {
 			report.WaitMillisecondsByServerId[serverID] = remaining.Milliseconds()
 		}
 	}
@@ -186,8 +177,4 @@ func (r *Repairer) GetReport() *pb.RepairReport {
 		report.Error = strings.ToValidUTF8((*err).Error(), "?")
 	}
 	return report
-}
-
-func (s *Store) isRemoving(serverID uint64) bool {
-	return s.config.Membership.GetServer(serverID).GetState() == pb.Server_STATE_REMOVING
 }

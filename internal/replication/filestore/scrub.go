@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -68,15 +69,12 @@ func (s *Store) scheduleReadRepair(file *pb.StoredFile, sourceIDs []uint64) {
 }
 
 func (s *Store) runReadRepair() {
-	recent, resetTime := map[fileID]bool{}, time.Now()
+	var isRecent syncutil.ExpiringMap[fileID, bool]
 	for {
 		select {
 		case file := <-s.suspectFiles:
-			if time.Since(resetTime) > readRepairInterval {
-				recent, resetTime = map[fileID]bool{}, time.Now()
-			}
-			if id := getFileID(file); !recent[id] {
-				recent[id] = true
+			if id := getFileID(file); !isRecent.Get(id) {
+				isRecent.Set(id, true, readRepairInterval)
 				s.scrubCopy(file, func(int) {})
 			}
 		case <-s.ctx.Done():

@@ -76,7 +76,7 @@ func (s *Store) appendChunk(e *entry, request *pb.WriteChunkRequest) error {
 			e.uploads = map[uint64]uploadProgress{}
 		}
 		e.uploads[request.UploadId] = progress
-		s.addHolderLocked(e, e.id.incarnation)
+		s.addCommitterLocked(e, e.id.incarnation)
 	})
 	name := e.id.formatUploadName(request.UploadId)
 	if err := s.disk.writeFile(name, request.Data, int64(request.Offset)); err != nil || !request.IsLast {
@@ -116,8 +116,8 @@ func (s *Store) serveReadChunk(_ context.Context, request *pb.ReadChunkRequest) 
 func (s *Store) serveCheckCopies(ctx context.Context, request *pb.CheckCopiesRequest) (*pb.CheckCopiesResponse, error) {
 	response := &pb.CheckCopiesResponse{IsImpaired: s.GetImpairment() != ""}
 	for _, file := range request.Files {
-		if request.HolderIncarnation != 0 {
-			if err := s.recordHolder(ctx, getFileID(file), request.HolderIncarnation); err != nil {
+		if request.CommitterIncarnation != 0 {
+			if err := s.recordCommitter(ctx, getFileID(file), request.CommitterIncarnation); err != nil {
 				return nil, err
 			}
 		}
@@ -129,25 +129,25 @@ func (s *Store) serveCheckCopies(ctx context.Context, request *pb.CheckCopiesReq
 			response.AbsentFiles = append(response.AbsentFiles, file)
 		}
 	}
-	if request.HolderIncarnation != 0 {
+	if request.CommitterIncarnation != 0 {
 		return response, s.disk.syncDirectory()
 	}
 	return response, nil
 }
 
-// recordHolder is durable after the next sync of the directory.
-func (s *Store) recordHolder(ctx context.Context, id fileID, holder uint64) error {
+// recordCommitter is durable after the next sync of the directory.
+func (s *Store) recordCommitter(ctx context.Context, id fileID, committer uint64) error {
 	e, err := s.lockEntry(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer s.unlockEntry(e)
-	if holder != id.incarnation && !slices.Contains(e.holders, holder) {
-		if err := s.disk.writeFile(id.formatHoldName(holder), nil, 0); err != nil {
+	if committer != id.incarnation && !slices.Contains(e.committers, committer) {
+		if err := s.disk.writeFile(id.formatHoldName(committer), nil, 0); err != nil {
 			return err
 		}
 	}
-	s.runLocked(func() { s.addHolderLocked(e, holder) })
+	s.runLocked(func() { s.addCommitterLocked(e, committer) })
 	return nil
 }
 

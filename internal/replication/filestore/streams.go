@@ -38,9 +38,9 @@ type planResult struct {
 }
 
 // executePlans takes plans with the fewest copies first, and reports whether one succeeded.
-func (r *Repairer) executePlans(ctx context.Context, a *inventory, ring *placement.Ring, plans []*plan) bool {
+func (r *Repairer) executePlans(ctx context.Context, known *inventory, ring *placement.Ring, plans []*plan) bool {
 	round := repairRound{
-		Repairer: r, inventory: a, ring: ring,
+		Repairer: r, inventory: known, ring: ring,
 		results: make(chan planResult), streamCounts: map[uint64]int{}, waitingBytes: map[uint64]uint64{},
 	}
 	for _, p := range plans {
@@ -61,7 +61,7 @@ func (r *Repairer) executePlans(ctx context.Context, a *inventory, ring *placeme
 		for targetID, byteCount := range p.sumBytesByTarget() {
 			round.waitingBytes[targetID] -= byteCount
 		}
-		if !r.isRelocating(p.manifest.RegionId) {
+		if !r.isRelocating.Get(p.manifest.RegionId) {
 			round.startStream(ctx, round.retargetPlan(p))
 		}
 	}

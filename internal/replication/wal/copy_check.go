@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +27,7 @@ func (w *Writer) runCopyChecks(ctx context.Context) {
 	for {
 		directoryChanged := w.config.Directory.WatchServers()
 		if age := time.Since(lastCheckTime); age >= copyCheckInterval || age >= copyCheckRetryInterval && w.needsRepair() {
-			silentSince = w.checkCopies(ctx, silentSince)
+			w.checkCopies(ctx, silentSince)
 			lastCheckTime = time.Now()
 		}
 		if !clock.WaitForSignal(ctx, directoryChanged, copyCheckRetryInterval-time.Since(lastCheckTime)%copyCheckRetryInterval) {
@@ -70,29 +72,24 @@ func (w *Writer) needsRepair() bool {
 	})
 }
 
-// checkCopies checks and repairs the closed segments. It takes and returns
-// the time since which each server has not answered.
-func (w *Writer) checkCopies(ctx context.Context, previousSilentSince map[uint64]time.Time) map[uint64]time.Time {
+// checkCopies checks and repairs the closed segments. It updates silentSince, the
+// time since which each server has not answered.
+func (w *Writer) checkCopies(ctx context.Context, silentSince map[uint64]time.Time) {
 	w.mutex.Lock()
 	segments := w.closed.buildState().ClosedSegments
 	w.mutex.Unlock()
 	copies := newCopySet(w.config.Environment, w.config.Incarnation)
 	copies.inspectSegments(ctx, segments)
 
-	silentSince := map[uint64]time.Time{}
-	for _, serverID := range slices.DeleteFunc(listServerIDs(segments, nil), copies.hasAnswered) {
-		silentSince[serverID] = previousSilentSince[serverID]
-		if silentSince[serverID].IsZero() {
-			silentSince[serverID] = time.Now()
-		}
+	silentIDs := slices.DeleteFunc(listServerIDs(segments, nil), copies.hasAnswered)
+	maps.DeleteFunc(silentSince, func(serverID uint64, _ time.Time) bool { return !slices.Contains(silentIDs, serverID) })
+	for _, serverID := range silentIDs {
+		silentSince[serverID] = cmp.Or(silentSince[serverID], time.Now())
 	}
-	mayReturn := func(serverID uint64) bool {
-		since, isSilent := silentSince[serverID]
-		return isSilent && time.Since(since) < repairGracePeriod
-	}
+	mayReturn := func(serverID uint64) bool { return time.Since(silentSince[serverID]) < repairGracePeriod }
 
 	for _, segment := range segments {
-		w.recordAudit(copies, segment)
+		w.recordHolders(copies, segment)
 	}
 	for _, segment := range copies.sortByPriority(segments) {
 		holderCount := len(copies.listHolders(segment.ServerIds, getSpan(segment)))
@@ -103,9 +100,8 @@ func (w *Writer) checkCopies(ctx context.Context, previousSilentSince map[uint64
 			w.config.Logger.Warn("log segment is not repaired", "position", segment.StartPosition, "error", err)
 			continue
 		}
-		w.recordAudit(copies, segment)
+		w.recordHolders(copies, segment)
 	}
-	return silentSince
 }
 
 func (w *Writer) isTruncated(segment *pb.ClosedSegment) bool {
@@ -114,8 +110,8 @@ func (w *Writer) isTruncated(segment *pb.ClosedSegment) bool {
 	return segment.EndPosition <= w.closed.startPosition
 }
 
-// recordAudit stores which processes hold segment.
-func (w *Writer) recordAudit(copies *copySet, segment *pb.ClosedSegment) {
+// recordHolders stores which processes hold segment.
+func (w *Writer) recordHolders(copies *copySet, segment *pb.ClosedSegment) {
 	holders := make([]*pb.SegmentReplica, len(segment.ServerIds))
 	for index, serverID := range segment.ServerIds {
 		holders[index] = &pb.SegmentReplica{ServerId: serverID}

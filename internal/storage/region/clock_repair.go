@@ -20,13 +20,10 @@ func (r *Region) RepairClock(ctx context.Context) error {
 	}
 	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
 	defer cancel()
-	if err := r.acquirePauseLock(ctx); err != nil {
+	if err := r.pauseWrites(ctx, true); err != nil {
 		return err
 	}
 	defer r.resumeWrites()
-	if err := r.pauseWrites(ctx); err != nil {
-		return err
-	}
 	if err := r.acquireLock(ctx, r.compactor.lock); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package region
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -20,7 +21,7 @@ func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
 		return compaction.SelectPlanAbove(manifest, index, now, requestFloor)
 	}
 	plan := compaction.SelectPlan(manifest, now, requestFloor, c.avoidableReadCost.Load())
-	if purge := r.planPurge(manifest); purge.Priority > 0 && manifest.SchemaChange == nil {
+	if purge := c.planPurge(manifest); purge.Priority > 0 && manifest.SchemaChange == nil {
 		purge.NeedsFlush, purge.Priority = purge.NeedsFlush || plan.NeedsFlush, max(purge.Priority, plan.Priority)
 		return purge
 	}
@@ -54,4 +55,35 @@ func (c *compactor) runPlan(needsFlush bool) error {
 	}
 	// The files may have changed, so the plan is made again under the lock.
 	return c.compactSelectedFiles(c.region.engine.lifetime, func(manifest *pb.Manifest) compaction.Interval { return c.selectPlan(manifest).Inputs })
+}
+
+// planPurge returns a full compaction if the age rule makes one due for the deletions in
+// manifest and in the memtable. Those that free the largest share have the highest priority.
+func (c *compactor) planPurge(manifest *pb.Manifest) compaction.Plan {
+	r := c.region
+	var deletions compaction.Deletions
+	clusterTime, _ := r.engine.config.Clock.ReadTime()
+	addDeletions := func(hiddenBytes uint64, timestamp int64) {
+		deletions.HiddenBytes += hiddenBytes
+		if timestamp != 0 {
+			deletions.Age = max(deletions.Age, time.Duration(min(clusterTime-timestamp, compaction.MaxObsoleteAge.Microseconds()))*time.Microsecond)
+		} else if hiddenBytes > 0 { // a file of release 0.3.0
+			deletions.Age = max(deletions.Age, time.Since(r.engine.startTime))
+		}
+	}
+	for _, reference := range manifest.Files {
+		addDeletions(reference.HiddenBytes, reference.DeletionTimestamp)
+	}
+	plan, regionBytes := compaction.Plan{Inputs: compaction.SelectAllFiles(manifest)}, compaction.SumReferencedBytes(manifest.Files)
+	r.mutex.Lock()
+	if set := r.sources.Load(); set != nil && set.active.deletionTimestamp != 0 && !plan.Inputs.IsEmpty() {
+		plan.NeedsFlush = true
+		addDeletions(set.active.hiddenBytes.Load(), set.active.deletionTimestamp)
+	}
+	r.mutex.Unlock()
+	if !deletions.IsPurgeDue(regionBytes, len(r.engine.listRegions())) && (deletions.Age < fullDiskPurgeAge || r.engine.checkSpace() == nil) {
+		return compaction.Plan{}
+	}
+	plan.Priority = float64(len(manifest.Files)) * (1 + 10*min(float64(deletions.HiddenBytes)/float64(regionBytes+1), 1))
+	return plan
 }

@@ -7,9 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
@@ -21,16 +19,16 @@ const (
 	fullDiskPurgeAge = 2 * time.Second
 )
 
-// trackRecordEffects tells the scheduler and the next flush what a record does to active.
-func (r *Region) trackRecordEffects(active *writeBuffer, applied *record) {
+// trackRecordEffects tells the scheduler and the next flush what a record does to the buffer.
+func (b *writeBuffer) trackRecordEffects(applied *record) {
 	delta, isDelta := &applied.delta, applied.kind == recordDelta
-	active.hasCells = active.hasCells || isDelta && delta.HasCells()
+	b.hasCells = b.hasCells || isDelta && delta.HasCells()
 	if applied.kind == recordDeleteRange {
-		active.hasUnmeasuredRanges.Store(true)
+		b.hasUnmeasuredRanges.Store(true)
 	}
 	if applied.kind == recordDeleteRange || isDelta && (delta.Flags&row.Complete != 0 || len(delta.Tombstones) > 0) {
-		active.deletionCount.Add(1)
-		active.deletionTimestamp = cmp.Or(active.deletionTimestamp, applied.timestamp)
+		b.deletionCount.Add(1)
+		b.deletionTimestamp = cmp.Or(b.deletionTimestamp, applied.timestamp)
 	}
 }
 
@@ -72,36 +70,6 @@ func (r *Region) measureDeletions() error {
 	}
 	set.active.hiddenBytes.Store(estimateHiddenBytes(set.files, set.active.deletionCount.Load(), properties.RangeTombstones))
 	return nil
-}
-
-// planPurge returns a full compaction if the age rule makes one due for the deletions in
-// manifest and in the memtable. Those that free the largest share have the highest priority.
-func (r *Region) planPurge(manifest *pb.Manifest) compaction.Plan {
-	var deletions compaction.Deletions
-	clusterTime, _ := r.engine.config.Clock.ReadTime()
-	addDeletions := func(hiddenBytes uint64, timestamp int64) {
-		deletions.HiddenBytes += hiddenBytes
-		if timestamp != 0 {
-			deletions.Age = max(deletions.Age, time.Duration(min(clusterTime-timestamp, compaction.MaxObsoleteAge.Microseconds()))*time.Microsecond)
-		} else if hiddenBytes > 0 { // a file of release 0.3.0
-			deletions.Age = max(deletions.Age, time.Since(r.engine.startTime))
-		}
-	}
-	for _, reference := range manifest.Files {
-		addDeletions(reference.HiddenBytes, reference.DeletionTimestamp)
-	}
-	plan, regionBytes := compaction.Plan{Inputs: compaction.SelectAllFiles(manifest)}, compaction.SumReferencedBytes(manifest.Files)
-	r.mutex.Lock()
-	if set := r.sources.Load(); set != nil && set.active.deletionTimestamp != 0 && !plan.Inputs.IsEmpty() {
-		plan.NeedsFlush = true
-		addDeletions(set.active.hiddenBytes.Load(), set.active.deletionTimestamp)
-	}
-	r.mutex.Unlock()
-	if !deletions.IsPurgeDue(regionBytes, len(r.engine.listRegions())) && (deletions.Age < fullDiskPurgeAge || r.engine.checkSpace() == nil) {
-		return compaction.Plan{}
-	}
-	plan.Priority = float64(len(manifest.Files)) * (1 + 10*min(float64(deletions.HiddenBytes)/float64(regionBytes+1), 1))
-	return plan
 }
 
 // hasStoredRows reports whether the files of set have a row within their bounds, even a

@@ -20,6 +20,10 @@
 // A write that depends on its row reads it in write_resolve.go. If that needs a file,
 // it and the writes behind it continue from the queue of write_deferred.go.
 //
+// Whatever else changes a region writes its files through a job (job.go), and then calls
+// commitChange (manifest.go). If it must be ordered with the writes, it first calls
+// pauseWrites (quiesce.go). memory_ledger.go lists all that takes memory.
+//
 // Invariants:
 //   - A row's update is one log record. The read point passes it after it is
 //     durable and before it is acknowledged.

@@ -139,15 +139,12 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 	if err != nil {
 		return nil, err
 	}
-	if err := r.acquirePauseLock(i.job.ctx); err != nil {
+	// Reads take every memtable for newer than every file. A compaction may go on, as it
+	// replaces only older files.
+	if err := r.pauseWrites(i.job.ctx, false); err != nil {
 		return nil, err
 	}
 	defer r.resumeWrites()
-	// Reads take every memtable for newer than every file. A compaction may go on, as it
-	// replaces only older files.
-	if err := r.pauseAndFlush(i.job.ctx, false); err != nil {
-		return nil, err
-	}
 	if original, err := r.findIngestionResult(id); !errors.Is(err, ErrIngestionAborted) {
 		return original, err
 	}

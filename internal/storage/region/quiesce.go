@@ -13,14 +13,10 @@ import (
 // without logs, and commits nothing more until Resume. After an error the
 // region is not quiesced.
 func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
-	if err := r.acquirePauseLock(ctx); err != nil {
+	if err := r.pauseWrites(ctx, true); err != nil {
 		return nil, err
 	}
-	err := r.pauseWrites(ctx)
-	if err == nil {
-		err = r.acquireLock(ctx, r.commitLock)
-	}
-	if err != nil {
+	if err := r.acquireLock(ctx, r.commitLock); err != nil {
 		r.resumeWrites()
 		return nil, err
 	}
@@ -59,7 +55,6 @@ func (r *Region) Resume() {
 	}
 }
 
-// acquirePauseLock must be followed by resumeWrites unless it fails.
 func (r *Region) acquirePauseLock(ctx context.Context) error {
 	r.mutex.Lock()
 	err := r.state.checkCommittable()
@@ -70,12 +65,18 @@ func (r *Region) acquirePauseLock(ctx context.Context) error {
 	return r.acquireLock(ctx, r.pauseLock)
 }
 
-// pauseWrites leaves the memtables empty and no compaction able to commit.
-func (r *Region) pauseWrites(ctx context.Context) error { return r.pauseAndFlush(ctx, true) }
-
-// pauseAndFlush flushes while it still accepts writes until little is left, so that
-// the pause lasts one small flush.
-func (r *Region) pauseAndFlush(ctx context.Context, cancelsCompaction bool) error {
+// pauseWrites refuses writes until resumeWrites, which must follow unless it fails. It leaves
+// the memtables empty and, with cancelsCompaction, no compaction able to commit. It flushes while
+// it still accepts writes until little is left, so that the pause lasts one small flush.
+func (r *Region) pauseWrites(ctx context.Context, cancelsCompaction bool) (err error) {
+	if err := r.acquirePauseLock(ctx); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			r.resumeWrites()
+		}
+	}()
 	const smallFlushBytes, maxEarlyFlushCount = 256 << 10, 3
 	for range maxEarlyFlushCount {
 		if state := r.getBufferState(); !state.hasFrozen && state.activeBytes <= smallFlushBytes {

@@ -18,14 +18,8 @@ import (
 // on merged as a group under the previous limits, until a compaction has
 // rewritten them. So a raised limit or a recreated family restores no cell.
 func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
-	if schema.Version <= r.GetManifest().Schema.Version {
-		return nil
-	}
-	if err := r.acquirePauseLock(ctx); err != nil {
-		return err
-	}
-	defer r.resumeWrites()
-	if schema.Version <= r.GetManifest().Schema.Version {
+	previous := r.GetManifest().Schema
+	if schema.Version <= previous.Version {
 		return nil
 	}
 	// The manifest has room for one group.
@@ -35,16 +29,20 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	// The change file has one small entry, so a full disk accepts it as it does a flush.
 	write := r.engine.newJob(ctx, r.keys, r.GetManifest(), pb.FilePurpose_FILE_PURPOSE_FLUSH)
 	defer write.releaseFiles()
-	changes, err := write.writeFamilyChange(r.GetManifest().Schema, schema)
+	changes, err := write.writeFamilyChange(previous, schema)
 	if err != nil {
 		return err
 	}
-	if err := r.pauseWrites(ctx); err != nil {
+	if err := r.pauseWrites(ctx, true); err != nil {
 		return err
 	}
+	defer r.resumeWrites()
 	r.mutex.Lock()
-	now := r.getWriteTime()
+	now, version := r.getWriteTime(), r.manifest.Schema.Version
 	r.mutex.Unlock()
+	if version != previous.Version {
+		return fmt.Errorf("change the schema of region %d: a concurrent call has set version=%d: %w", r.id, version, ErrUnavailable)
+	}
 	if now.clusterTime == 0 && schema.ChangeRetentionMicroseconds > 0 {
 		return fmt.Errorf("change the schema of region %d: %w", r.id, errNoClusterTime)
 	}

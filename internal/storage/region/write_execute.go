@@ -169,7 +169,7 @@ func (r *Region) applyRecord(sequence uint64, applied *record, combiner *merge.C
 	case recordDeleteRange:
 		active.table.DeleteRange(applied.keys, applied.timestamp)
 	}
-	r.trackRecordEffects(active, applied)
+	active.trackRecordEffects(applied)
 	if applied.change.Time != 0 {
 		r.changeClock.RecordStamp(applied.change)
 		active.addChange(applied)

@@ -5,12 +5,12 @@ func init() { mutants = append(mutants, ingestionMutants...) }
 var ingestionMutants = []mutant{
 	{
 		"ingestion: the memtable is flushed before the file is committed",
-		"storage/region/ingest.go", "r.pauseAndFlush(i.job.ctx, false)", "i.job.ctx.Err()",
+		"storage/region/ingest.go", "r.pauseWrites(i.job.ctx, false)", "r.acquirePauseLock(i.job.ctx)",
 		"server", "LateCommitOfIngestion",
 	},
 	{
 		"ingestion: the simulation sees a file behind an older memtable",
-		"storage/region/ingest.go", "r.pauseAndFlush(i.job.ctx, false)", "r.waitUntilDurable(i.job.ctx)",
+		"storage/region/ingest.go", "r.pauseWrites(i.job.ctx, false)", "cmp.Or(r.acquirePauseLock(i.job.ctx), r.waitUntilDurable(i.job.ctx))",
 		"testing/simulation", "Seed",
 	},
 	{

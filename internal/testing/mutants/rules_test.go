@@ -248,7 +248,7 @@ var mutants = []mutant{
 	},
 	{
 		"a hold is stored",
-		"replication/filestore/service.go", "holder != id.incarnation &&", "false &&",
+		"replication/filestore/service.go", "committer != id.incarnation &&", "false &&",
 		"replication/filestore", ".",
 	},
 	{

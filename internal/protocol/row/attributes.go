@@ -1,5 +1,9 @@
 package row
 
+// ProtectionAttribute is the table attribute under which the cluster refuses to drop or
+// empty the table, or to drop one of its families.
+const ProtectionAttribute = "bigtable.v1.deletion_protection"
+
 // MillisecondsAttribute is the table attribute that restricts new cells to
 // timestamps in whole milliseconds: Bigtable's granularity MILLIS.
 const MillisecondsAttribute = "bigtable.v1.milliseconds"
