@@ -125,6 +125,11 @@ func (s *Store) syncAndReadFile(file *journalFile, buffer []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
+	// The kernel's readahead would queue megabytes ahead of the syncs of all that shares the disk.
+	if uncached, err := s.config.FS.OpenUncachedFile(s.getPath(file)); err == nil {
+		defer uncached.Close()
+		return readFileRange(uncached, 0, sizeBytes, buffer)
+	}
 	return readFileRange(handle, 0, sizeBytes, buffer)
 }
 
