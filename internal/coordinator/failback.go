@@ -75,15 +75,15 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 	if target == nil || !target.IsPreferred {
 		return nil
 	}
-	if sample, err := b.fetchSample(ctx, target.Incarnation); err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed {
-		return nil //nolint:nilerr // It is still starting.
+	if sample, err := b.fetchSample(ctx, target.Incarnation); err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed || sample.report.IsStopping {
+		return nil //nolint:nilerr // It is still starting, or it has handed the regions over.
 	}
 	samples := map[uint64]*serverSample{}
 	var moves errgroup.Group
 	moves.SetLimit(max(moveStreamCount, len(regions)/regionsPerFailbackStream))
 	for _, region := range regions {
 		route := region.Route
-		if slices.ContainsFunc(region.Manifest.ReplicaServerIds, planner.IsUnreachable) || b.isExempt(route.RegionId) {
+		if slices.ContainsFunc(region.Manifest.ReplicaServerIds, planner.IsUnreachable) {
 			continue
 		}
 		if _, isFetched := samples[route.Incarnation]; !isFetched {

@@ -1,16 +1,19 @@
 package coordinator_test
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
@@ -120,21 +123,43 @@ func TestMoveChangesThePreferredOwner(t *testing.T) {
 	})
 }
 
-func TestReturningServerReceivesOnlyTheFlushesThatItMissed(t *testing.T) {
-	const valueBytes, roundCount = 8 << 10, 3
-	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
-		// One more file makes a compaction of each whole region due.
-		var keys [][]byte
-		for round := range roundCount {
-			for index := range f.keyCount {
-				value := make([]byte, valueBytes)
-				rand.Read(value)
-				keys = append(keys, fmt.Appendf(formatKey(index), "-%d", round))
-				_, err := f.table.Mutate(t.Context(), client.NewMutation(keys[len(keys)-1]).Set(family, "q", value))
-				require.NoError(t, err)
-			}
-			require.NoError(t, f.table.Flush(t.Context()))
+func TestRegionReturnsPromptlyAfterARequestedMove(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 4, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		require.NoError(t, f.table.MoveRegion(t.Context(), formatKey(0), ""))
+		expectedOwners := f.listOwners()
+		require.NoError(t, f.StopServer(expectedOwners[0]))
+		f.StartServer(expectedOwners[0])
+		require.Less(t, f.waitForOwners(expectedOwners), 3*time.Second)
+	})
+}
+
+// flushRandomValues adds fileCount files to each region, and returns the size of their values.
+func (f *fixture) flushRandomValues(fileCount, valueBytes int) (tableBytes int) {
+	for round := range fileCount {
+		for index := range f.keyCount {
+			value := make([]byte, valueBytes)
+			rand.Read(value)
+			_, err := f.table.Mutate(f.t.Context(), client.NewMutation(fmt.Appendf(formatKey(index), "-%d", round)).Set(family, "q", value))
+			require.NoError(f.t, err)
 		}
+		require.NoError(f.t, f.table.Flush(f.t.Context()))
+	}
+	return fileCount * f.keyCount * valueBytes
+}
+
+func (f *fixture) sumServerCounters(counterName string) (sum float64) {
+	for name := range f.Disks {
+		counters, err := f.client.GetServerCounters(f.t.Context(), name+memcluster.ClientPort)
+		require.NoError(f.t, err)
+		sum += counters[counterName]
+	}
+	return sum
+}
+
+func TestReturningServerReceivesOnlyTheFlushesThatItMissed(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 8, func(t *testing.T, f *fixture) {
+		tableBytes := f.flushRandomValues(3, 8<<10) // One more file makes a compaction of each whole region due.
 		expectedOwners := f.listOwners()
 		require.NoError(t, f.StopServer("server-2"))
 		f.writeRows("missed")
@@ -143,15 +168,33 @@ func TestReturningServerReceivesOnlyTheFlushesThatItMissed(t *testing.T) {
 		f.StartServer("server-2")
 		f.waitForOwners(expectedOwners)
 		time.Sleep(10 * time.Second)
-		var copiedBytes, compactionCount float64
-		for name := range f.Disks {
-			counters, err := f.client.GetServerCounters(t.Context(), name+memcluster.ClientPort)
-			require.NoError(t, err)
-			copiedBytes += counters["regiondb_file_copied_bytes_total"]
-			compactionCount += counters["regiondb_compactions_total"]
-		}
+		copiedBytes := f.sumServerCounters("regiondb_file_copied_bytes_total")
 		require.Positive(t, copiedBytes)
-		require.Less(t, copiedBytes, float64(len(keys)*valueBytes/100))
-		require.GreaterOrEqual(t, compactionCount, 8.0)
+		require.Less(t, copiedBytes, float64(tableBytes/100))
+		require.GreaterOrEqual(t, f.sumServerCounters("regiondb_compactions_total"), 8.0)
+	})
+}
+
+func TestRestartCopiesNoOutputOfARunningCompaction(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 4, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{CompactionPaused: true}))
+		f.flushRandomValues(4, 2<<20*4/f.keyCount)
+		// Reads make the servers pace the compactions, which then take a second each.
+		ctx, cancel := context.WithCancel(t.Context())
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			for index := 0; clock.Sleep(ctx, 5*time.Millisecond); index++ {
+				_, _ = f.table.Get(ctx, formatKey(index%f.keyCount), nil)
+			}
+		})
+		time.Sleep(time.Second)
+		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{}))
+		require.NoError(t, f.StopServer("server-2"))
+		f.StartServer("server-2")
+		time.Sleep(20 * time.Second)
+		cancel()
+		reader.Wait()
+		require.Zero(t, f.sumServerCounters("regiondb_file_copied_bytes_total"))
+		require.GreaterOrEqual(t, f.sumServerCounters("regiondb_compactions_total"), 4.0)
 	})
 }

@@ -163,6 +163,7 @@ func (s *Server) followCatalog(ctx context.Context) {
 		if delta.SinceVersion == 0 || len(delta.Servers)+len(delta.RemovedServerIds) > 0 {
 			s.directory.SetServers(snapshot.ListServers())
 			s.engine.SetSpaceError(checkSpace(snapshot.ListServers()))
+			s.engine.CancelDeferrableCompactions()
 			if record := snapshot.GetServer(s.serverID); record != nil {
 				s.isRemoving.Store(record.State == pb.Server_STATE_REMOVING)
 			}

@@ -87,3 +87,16 @@ func (c *compactor) planPurge(manifest *pb.Manifest) compaction.Plan {
 	plan.Priority = float64(len(manifest.Files)) * (1 + 10*min(float64(deletions.HiddenBytes)/float64(regionBytes+1), 1))
 	return plan
 }
+
+// CancelDeferrableCompactions ends the compactions that would not start now, because a replica
+// has gone down. Each output would be copied whole to a substitute, and back at the replica's return.
+func (e *Engine) CancelDeferrableCompactions() {
+	for _, r := range e.listRegions() {
+		r.mutex.Lock()
+		cancel, manifest := r.compactor.cancel, r.manifest
+		r.mutex.Unlock()
+		if cancel != nil && r.compactor.awaitsReplica(manifest) {
+			cancel()
+		}
+	}
+}
