@@ -114,8 +114,9 @@ func (e *Engine) Close() {
 
 // SetCompactionPaused stops or resumes the start of automatic compactions.
 func (e *Engine) SetCompactionPaused(isPaused bool) {
-	e.isCompactionPaused.Store(isPaused)
-	syncutil.SendSignal(e.wakeups)
+	if e.isCompactionPaused.Swap(isPaused) != isPaused {
+		syncutil.SendSignal(e.wakeups)
+	}
 }
 
 // GetOldestUnflushedPosition returns the lowest log position that an open

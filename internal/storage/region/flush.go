@@ -18,6 +18,9 @@ import (
 // Flush returns when every earlier write is in a committed file.
 func (r *Region) Flush(ctx context.Context) error { return r.flushMemtables(ctx, true) }
 
+// FlushUnpaced is Flush without the background budget, for a server that is waiting to stop.
+func (r *Region) FlushUnpaced(ctx context.Context) error { return r.flushMemtables(ctx, false) }
+
 func (r *Region) flushMemtables(ctx context.Context, isPaced bool) error {
 	if err := r.acquireLock(ctx, r.flushLock); err != nil {
 		return err
