@@ -116,7 +116,7 @@ func (a *admin) retainTable(ctx context.Context, tableID uint64) error {
 	if err := a.store.CreateSnapshot(ctx, &pb.Snapshot{Id: tableID, Name: formatRetainedName(table.Name, tableID), Table: table}); err != nil {
 		return err
 	}
-	if _, _, err := a.awaitSnapshot(ctx, tableID); err != nil {
+	if _, _, err := a.waitForSnapshot(ctx, tableID); err != nil {
 		return err
 	}
 	return a.markDropped(ctx, a.store, tableID, pb.Table_STATE_DROPPING)

@@ -92,7 +92,7 @@ func removesTTL(request *pb.AdminRequest) bool {
 // loadRestoredParts returns a snapshot and its parts that overlap keys. It refuses parts
 // with lost files, whose rows would be missing or outdated.
 func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys row.Range) (metastore.Snapshot, []metastore.SnapshotPart, error) {
-	snapshot, parts, err := a.awaitSnapshot(ctx, snapshotID)
+	snapshot, parts, err := a.waitForSnapshot(ctx, snapshotID)
 	if err != nil {
 		return snapshot, nil, err
 	}

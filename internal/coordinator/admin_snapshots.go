@@ -45,8 +45,8 @@ func (a *admin) findSnapshot(name string) (metastore.Snapshot, error) {
 	return snapshot, nil
 }
 
-// awaitSnapshot returns a snapshot once it is ready, with its parts in key order.
-func (a *admin) awaitSnapshot(ctx context.Context, snapshotID uint64) (snapshot metastore.Snapshot, parts []metastore.SnapshotPart, err error) {
+// waitForSnapshot returns a snapshot once it is ready, with its parts in key order.
+func (a *admin) waitForSnapshot(ctx context.Context, snapshotID uint64) (snapshot metastore.Snapshot, parts []metastore.SnapshotPart, err error) {
 	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return snapshot, nil, err
 	}
@@ -93,7 +93,7 @@ func (a *admin) createSnapshot(ctx context.Context, request *pb.AdminRequest, na
 	if err := a.storeSnapshot(ctx, request, snapshot); err != nil {
 		return err
 	}
-	_, _, err = a.awaitSnapshot(ctx, snapshot.Id)
+	_, _, err = a.waitForSnapshot(ctx, snapshot.Id)
 	return err
 }
 

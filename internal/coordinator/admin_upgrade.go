@@ -29,13 +29,3 @@ func (a *admin) finalizeUpgrade(ctx context.Context, request *pb.AdminRequest) e
 	}
 	return err
 }
-
-func (t *tracker) getClusterVersion() clusterversion.Version {
-	return clusterversion.Get(t.catalog.GetSnapshot().GetSettings())
-}
-
-// getOwnStatus serves noderpc.GetOwnStatus.
-func (c *Coordinator) getOwnStatus(context.Context, *pb.Empty) (*pb.CoordinatorStatus, error) {
-	member, hasGate := c.config.Metastore.(interface{ IsReady() bool })
-	return &pb.CoordinatorStatus{Version: clusterversion.GetOwnVersion(), IsJoining: hasGate && !member.IsReady(), Rack: c.config.Rack}, nil
-}

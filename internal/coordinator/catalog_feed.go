@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,19 +11,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// maxCachedDeltaCount bounds the encoded deltas that are kept for one catalog
-// version. Nearly all servers ask for the same one.
-const maxCachedDeltaCount = 16
-
-// catalogFeed answers the servers' long polls, and encodes each delta once.
+// catalogFeed answers the servers' long polls.
 type catalogFeed struct {
 	tracker  *tracker
 	counters *counters
-
-	mutex sync.Mutex
-	// encoders holds the deltas that end at version, by their start version.
-	version  int64
-	encoders map[int64]func() ([]byte, error)
 }
 
 func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, error) {
@@ -39,7 +29,7 @@ func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, e
 		return proto.Marshal(&pb.CatalogDelta{SinceVersion: request.SinceVersion, Version: request.SinceVersion})
 	}
 	f.delayUnlessUrgent(ctx, request)
-	return f.getEncoder(request.SinceVersion)()
+	return f.tracker.catalog.GetSnapshot().EncodeDeltaSince(request.SinceVersion)
 }
 
 // delayUnlessUrgent holds a delta for a time that grows with the cluster, so that the
@@ -52,7 +42,7 @@ func (f *catalogFeed) delayUnlessUrgent(ctx context.Context, request *pb.PollCat
 	ctx, cancel := context.WithTimeout(ctx, maxDelay-maxDelay/2*time.Duration(request.ServerId%slotCount)/slotCount)
 	defer cancel()
 	isUrgent := func(c clusterView) bool {
-		caller := c.lifetimes[c.catalog.GetServer(request.ServerId).GetIncarnation()]
+		caller := c.liveIncarnations[c.catalog.GetServer(request.ServerId).GetIncarnation()]
 		return !request.IsHedge && c.failoverRevision > request.SinceVersion || caller != nil && caller.routeRevision > request.SinceVersion
 	}
 	for version := request.SinceVersion; ctx.Err() == nil; {
@@ -62,19 +52,4 @@ func (f *catalogFeed) delayUnlessUrgent(ctx context.Context, request *pb.PollCat
 		}
 		version = snapshot.GetVersion()
 	}
-}
-
-func (f *catalogFeed) getEncoder(sinceVersion int64) func() ([]byte, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	snapshot := f.tracker.catalog.GetSnapshot()
-	if snapshot.GetVersion() != f.version || len(f.encoders) > maxCachedDeltaCount {
-		f.version, f.encoders = snapshot.GetVersion(), map[int64]func() ([]byte, error){}
-	}
-	if f.encoders[sinceVersion] == nil {
-		f.encoders[sinceVersion] = sync.OnceValues(func() ([]byte, error) {
-			return proto.Marshal(snapshot.GetDeltaSince(sinceVersion))
-		})
-	}
-	return f.encoders[sinceVersion]
 }

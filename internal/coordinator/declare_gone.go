@@ -54,11 +54,11 @@ func (a *admin) declareGone(ctx context.Context, request *pb.AdminRequest) (cons
 	return proposal.Consequence, nil
 }
 
-// addProposal proposes to declare gone those of awaitedIDs that are down.
-func (r *statusReporter) addProposal(ctx context.Context, status *pb.ClusterStatus, awaitedIDs []uint64) {
+// addProposal proposes to declare gone those of absentHolderIDs that are down.
+func (r *statusReporter) addProposal(ctx context.Context, status *pb.ClusterStatus, absentHolderIDs []uint64) {
 	var servers []*pb.Server
 	for _, serverStatus := range status.Servers {
-		if server := serverStatus.Server; !server.Live && !server.DataLossAccepted && slices.Contains(awaitedIDs, server.Id) {
+		if server := serverStatus.Server; !server.Live && !server.DataLossAccepted && slices.Contains(absentHolderIDs, server.Id) {
 			servers = append(servers, server)
 		}
 	}

@@ -20,7 +20,7 @@ func (t *term) fenceIncarnation(ctx context.Context, incarnation uint64, reason 
 	}
 	t.counters.fences.Add(1)
 	t.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
-	return t.tracker.waitUntil(ctx, func(c clusterView) bool { return c.lifetimes[incarnation] == nil })
+	return t.tracker.waitUntil(ctx, func(c clusterView) bool { return c.liveIncarnations[incarnation] == nil })
 }
 
 // confirmExpiry returns when a fenced incarnation can no longer serve. The coordinators

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -69,4 +70,10 @@ func (c *Coordinator) handleListFileReferences(ctx context.Context, request *pb.
 	}
 	files := queryCluster(c.tracker, func(c clusterView) []*pb.StoredFile { return c.listFiles(request.ServerId) })
 	return &pb.ListFileReferencesResponse{Files: files}, nil
+}
+
+// getOwnStatus serves noderpc.GetOwnStatus.
+func (c *Coordinator) getOwnStatus(context.Context, *pb.Empty) (*pb.CoordinatorStatus, error) {
+	member, hasGate := c.config.Metastore.(interface{ IsReady() bool })
+	return &pb.CoordinatorStatus{Version: clusterversion.GetOwnVersion(), IsJoining: hasGate && !member.IsReady(), Rack: c.config.Rack}, nil
 }

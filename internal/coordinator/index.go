@@ -14,21 +14,20 @@ import (
 // regions. The cost of an update follows the size of the change.
 type index struct {
 	// regionsByOwner holds the regions whose route names an incarnation.
-	regionsByOwner regionSets
+	regionsByOwner idSets
 	// regionsByHolder holds the regions that have a file on a server.
-	regionsByHolder regionSets
+	regionsByHolder idSets
 	// displacedRegions holds, by preferred owner, the regions that another server owns.
-	displacedRegions regionSets
+	displacedRegions idSets
 	// regionsByLog holds the regions whose manifest names an incarnation's log.
-	regionsByLog regionSets
+	regionsByLog idSets
 	// regionsByTable holds the regions of a table.
-	regionsByTable regionSets
+	regionsByTable idSets
 	// partsByHolder and partsBySnapshot hold the ids of snapshot parts.
-	partsByHolder, partsBySnapshot regionSets
+	partsByHolder, partsBySnapshot idSets
 	// schemaCounts counts the manifests at each version of a table's schema.
-	schemaCounts map[schemaID]int
-	// lifetimes has an entry for each live incarnation.
-	lifetimes map[uint64]*lifetime
+	schemaCounts     map[schemaID]int
+	liveIncarnations map[uint64]*liveIncarnation
 	// restartTimes holds, by server id, when it last replaced an incarnation.
 	restartTimes map[uint64]time.Time
 	// restartCounts counts, by server id, the restarts since it last ran for flapWindow.
@@ -42,8 +41,8 @@ type index struct {
 
 type schemaID struct{ tableID, version uint64 }
 
-// lifetime is the part of an incarnation's existence before its fence.
-type lifetime struct {
+// liveIncarnation is what the leader keeps of an incarnation until its fence.
+type liveIncarnation struct {
 	// ctx ends at the fence.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -51,12 +50,12 @@ type lifetime struct {
 	routeRevision int64
 }
 
-// regionSets maps a key to a non-empty set of region ids.
-type regionSets map[uint64]map[uint64]struct{}
+// idSets maps a key to a non-empty set of ids of regions or of snapshot parts.
+type idSets map[uint64]map[uint64]struct{}
 
-func (s regionSets) setMembership(key, regionID uint64, isMember bool) {
+func (s idSets) setMembership(key, id uint64, isMember bool) {
 	if !isMember {
-		delete(s[key], regionID)
+		delete(s[key], id)
 		if len(s[key]) == 0 {
 			delete(s, key)
 		}
@@ -65,11 +64,11 @@ func (s regionSets) setMembership(key, regionID uint64, isMember bool) {
 	if s[key] == nil {
 		s[key] = map[uint64]struct{}{}
 	}
-	s[key][regionID] = struct{}{}
+	s[key][id] = struct{}{}
 }
 
 // setHolders sets the membership of id for each server with a file of manifest.
-func (s regionSets) setHolders(manifest *pb.Manifest, id uint64, isMember bool) {
+func (s idSets) setHolders(manifest *pb.Manifest, id uint64, isMember bool) {
 	for _, reference := range manifest.ListAllFiles() {
 		for _, serverID := range reference.File.ReplicaServerIds {
 			s.setMembership(serverID, id, isMember)
@@ -79,21 +78,21 @@ func (s regionSets) setHolders(manifest *pb.Manifest, id uint64, isMember bool) 
 
 func newIndex() *index {
 	return &index{
-		regionsByOwner: regionSets{}, regionsByHolder: regionSets{}, regionsByLog: regionSets{}, regionsByTable: regionSets{},
-		partsByHolder: regionSets{}, partsBySnapshot: regionSets{}, displacedRegions: regionSets{}, restartCounts: map[uint64]int{},
-		schemaCounts: map[schemaID]int{}, lifetimes: map[uint64]*lifetime{}, restartTimes: map[uint64]time.Time{},
+		regionsByOwner: idSets{}, regionsByHolder: idSets{}, regionsByLog: idSets{}, regionsByTable: idSets{},
+		partsByHolder: idSets{}, partsBySnapshot: idSets{}, displacedRegions: idSets{}, restartCounts: map[uint64]int{},
+		schemaCounts: map[schemaID]int{}, liveIncarnations: map[uint64]*liveIncarnation{}, restartTimes: map[uint64]time.Time{},
 	}
 }
 
 func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes, now time.Time) {
 	for _, change := range changes.Incarnations {
 		isLive := change.New != nil && change.New.State == pb.Incarnation_STATE_LIVE
-		if current := x.lifetimes[change.ID]; current == nil && isLive {
+		if current := x.liveIncarnations[change.ID]; current == nil && isLive {
 			ctx, cancel := context.WithCancel(context.Background())
-			x.lifetimes[change.ID] = &lifetime{ctx: ctx, cancel: cancel}
+			x.liveIncarnations[change.ID] = &liveIncarnation{ctx: ctx, cancel: cancel}
 		} else if current != nil && !isLive {
 			current.cancel()
-			delete(x.lifetimes, change.ID)
+			delete(x.liveIncarnations, change.ID)
 			if len(x.regionsByOwner[change.ID]) == 0 {
 				x.failoverRevision = state.Revision
 			}
@@ -126,7 +125,7 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 			continue
 		}
 		for _, route := range [...]*pb.Route{change.Old.Route, change.New.Route} {
-			if owner := x.lifetimes[route.GetIncarnation()]; owner != nil {
+			if owner := x.liveIncarnations[route.GetIncarnation()]; owner != nil {
 				owner.routeRevision = state.Revision
 			} else if route != nil {
 				x.failoverRevision = state.Revision

@@ -40,8 +40,9 @@ type reassignment struct {
 	incarnation uint64
 	serverName  string
 	progress    recoveryProgress
-	isLogFinal  bool
-	plan        planning.RecoveryPlan
+	// isLogFinal is set if the log was recovered during the fence.
+	isLogFinal bool
+	plan       planning.RecoveryPlan
 }
 
 // reassignRegions closes logRecovered when the log is final, and commits no route before expired is closed.
@@ -104,6 +105,7 @@ func (r *reassignment) updatePlan() {
 	regions := r.term.listRatedRegions(r.incarnation)
 	planner := r.term.newPlanner()
 	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.term.tracker, clusterView.isRestarting) {
+		// The regions stay out of the plan while their own server is down.
 		regions = slices.DeleteFunc(regions, func(region planning.RatedRegion) bool { return planner.IsUnreachable(region.Route.ServerId) })
 	}
 	// A process that was only stalled may be back already. It would replay the whole log,
@@ -117,8 +119,8 @@ func (r *reassignment) updatePlan() {
 	switch {
 	case len(planner.Candidates) == 0:
 		r.setBlocker(blocker{description: fmt.Sprintf("the regions of %s await a live server", r.serverName)})
-	case len(r.plan.AwaitedIDs) > 0:
-		r.setBlocker(r.term.newBlocker(r.plan.AwaitedIDs, "files of the regions of %s await", r.serverName))
+	case len(r.plan.AbsentHolderIDs) > 0:
+		r.setBlocker(r.term.newBlocker(r.plan.AbsentHolderIDs, "files of the regions of %s await", r.serverName))
 	default:
 		r.setBlocker(blocker{})
 	}
@@ -133,18 +135,18 @@ func (c clusterView) isRestarting() bool {
 			restartCount++
 		}
 	}
-	return restartCount >= min(placement.ReplicaCount, len(c.lifetimes))
+	return restartCount >= min(placement.ReplicaCount, len(c.liveIncarnations))
 }
 
 // prepareOwners lets the planned owners replay during the lease wait.
 func (r *reassignment) prepareOwners() {
 	requests := map[uint64]*pb.PrepareRegionsRequest{}
-	for index, region := range r.plan.Replacements {
+	for index, region := range r.plan.NewRegions {
 		owner := region.Route.Incarnation
 		if requests[owner] == nil {
 			requests[owner] = &pb.PrepareRegionsRequest{}
 		}
-		requests[owner].Routes = append(requests[owner].Routes, r.plan.Assigned[index].Route)
+		requests[owner].Routes = append(requests[owner].Routes, r.plan.OldRegions[index].Route)
 	}
 	for owner, request := range requests {
 		r.term.goroutines.Go(func() {
@@ -160,13 +162,13 @@ func (r *reassignment) prepareOwners() {
 // assignRegions commits the plan after the expiry, and reports whether no region remains.
 func (r *reassignment) assignRegions(ctx context.Context) bool {
 	r.updatePlan()
-	if len(r.plan.Assigned) == 0 {
+	if len(r.plan.OldRegions) == 0 {
 		return false
 	}
 	var group errgroup.Group
-	for _, batch := range divideIntoBatches(r.plan.Assigned) {
+	for _, batch := range divideIntoBatches(r.plan.OldRegions) {
 		replacement := metastore.Replacement{
-			Old: r.plan.Assigned[batch.start:batch.end], New: r.plan.Replacements[batch.start:batch.end], ConfirmedExpiry: r.incarnation,
+			Old: r.plan.OldRegions[batch.start:batch.end], New: r.plan.NewRegions[batch.start:batch.end], ConfirmedExpiry: r.incarnation,
 		}
 		group.Go(func() error {
 			if _, err := r.term.store.ReplaceRegions(ctx, replacement); err != nil {

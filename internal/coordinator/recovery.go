@@ -68,6 +68,8 @@ func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64, c
 	liveServer, _ := r.getLiveServer(incarnation)
 	maySealDuringFence := liveServer != nil && r.monitor.HasSurrendered(incarnation)
 	group, ctx := errgroup.WithContext(ctx)
+	// The first goroutine is the upper branch. It closes fenced and expired, and the lower
+	// branch closes logRecovered.
 	fenced, logRecovered, expired := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	group.Go(func() error {
 		if err := r.fenceIncarnation(ctx, incarnation, cause); err != nil {

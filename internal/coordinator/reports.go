@@ -165,7 +165,7 @@ func (t *term) collectSamples(ctx context.Context, maxAge time.Duration) map[uin
 	samples := map[uint64]*serverSample{}
 	var outdated []uint64
 	t.tracker.viewCluster(func(c clusterView) {
-		for incarnation, current := range c.lifetimes {
+		for incarnation, current := range c.liveIncarnations {
 			sample := t.samples.Get(incarnation)
 			if sample != nil && time.Since(sample.time) < maxAge && sample.revision >= current.routeRevision && len(sample.closedRegions) == 0 {
 				samples[incarnation] = sample

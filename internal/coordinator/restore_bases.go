@@ -100,7 +100,7 @@ func (a *admin) getSnapshotCursor(ctx context.Context, tableName, snapshotName s
 	if err != nil || snapshot.Table.Id != table.Id {
 		return nil, rpc.Errorf(rpc.CodeNotFound, "table %q has no snapshot %.200q", tableName, snapshotName)
 	}
-	_, parts, err := a.awaitSnapshot(ctx, snapshot.Id)
+	_, parts, err := a.waitForSnapshot(ctx, snapshot.Id)
 	return newSnapshotCursor(table.Id, parts), err
 }
 

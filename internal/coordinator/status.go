@@ -52,8 +52,8 @@ func (r *statusReporter) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		addUnavailableCounts(status, c, samples, r.transitions.Clone(), canWrite)
 		addServerStatus(status, c, samples, canWrite)
 	})
-	if awaitedIDs := r.addReplicationStatus(ctx, status, samples); len(awaitedIDs) > 0 {
-		blockers = append(blockers, r.newBlocker(awaitedIDs, "files without a live copy await"))
+	if absentHolderIDs := r.addReplicationStatus(ctx, status, samples); len(absentHolderIDs) > 0 {
+		blockers = append(blockers, r.newBlocker(absentHolderIDs, "files without a live copy await"))
 	}
 	r.addClockStatus(status, samples)
 	status.Consumers = listConsumers(r.GetCatalog(), samples, status.ClusterMicroseconds)
@@ -72,14 +72,14 @@ func (r *statusReporter) addBlockers(ctx context.Context, status *pb.ClusterStat
 	for _, deadLog := range r.deadLogs.health.Clone() {
 		blockers = append(blockers, deadLog.blocker)
 	}
-	var awaitedIDs []uint64
+	var absentHolderIDs []uint64
 	for _, current := range blockers {
 		if current.description != "" {
-			status.Blockers, awaitedIDs = append(status.Blockers, current.description), append(awaitedIDs, current.serverIDs...)
+			status.Blockers, absentHolderIDs = append(status.Blockers, current.description), append(absentHolderIDs, current.serverIDs...)
 		}
 	}
 	slices.Sort(status.Blockers)
-	r.addProposal(ctx, status, awaitedIDs)
+	r.addProposal(ctx, status, absentHolderIDs)
 }
 
 func (s *services) listCoordinators(ctx context.Context) (coordinators []*pb.CoordinatorStatus) {

@@ -41,7 +41,7 @@ func addUnavailableCounts(status *pb.ClusterStatus, c clusterView, samples map[u
 	}
 	for incarnation, regionIDs := range c.regionsByOwner {
 		sample, unreadableCount := samples[incarnation], len(regionIDs)
-		if sample != nil && c.lifetimes[incarnation] != nil && !sample.report.IsLeaseLapsed {
+		if sample != nil && c.liveIncarnations[incarnation] != nil && !sample.report.IsLeaseLapsed {
 			unreadableCount = min(c.countClosedRegions(sample, transitions)+incompleteCounts[incarnation], len(regionIDs))
 			if sample.report.IsReadOnly || !canWrite {
 				status.ReadOnlyRegionCount += uint64(len(regionIDs) - unreadableCount)

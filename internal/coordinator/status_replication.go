@@ -22,8 +22,8 @@ const assessmentAgePerFile = 50 * time.Microsecond
 // not depend on which server repairs a file, or on what that one knows.
 type fileAssessment struct {
 	underReplicatedCount, underReplicatedBytes, rackViolationCount uint64
-	// awaitedIDs are the holders of the files without a live copy.
-	awaitedIDs []uint64
+	// absentHolderIDs are the holders of the files without a live copy.
+	absentHolderIDs []uint64
 
 	servers    []*pb.Server
 	expiryTime time.Time
@@ -31,7 +31,7 @@ type fileAssessment struct {
 
 // addReplicationStatus fills in the counts of badly replicated files and log segments, and
 // returns the servers that files wait for.
-func (r *statusReporter) addReplicationStatus(ctx context.Context, status *pb.ClusterStatus, samples map[uint64]*serverSample) (awaitedIDs []uint64) {
+func (r *statusReporter) addReplicationStatus(ctx context.Context, status *pb.ClusterStatus, samples map[uint64]*serverSample) (absentHolderIDs []uint64) {
 	files := r.files.Load()
 	if files == nil || !time.Now().Before(files.expiryTime) || !slices.Equal(files.servers, r.tracker.directory.ListServers()) {
 		files = r.surveyAllFiles(ctx, samples)
@@ -41,7 +41,7 @@ func (r *statusReporter) addReplicationStatus(ctx context.Context, status *pb.Cl
 	status.Repair = r.describeRepair(files.underReplicatedBytes, samples)
 	r.addLogCounts(status, samples)
 	status.RackWarnings = listRackWarnings(status)
-	return files.awaitedIDs
+	return files.absentHolderIDs
 }
 
 func (r *statusReporter) surveyAllFiles(ctx context.Context, samples map[uint64]*serverSample) *fileAssessment {
@@ -68,34 +68,24 @@ func (r *statusReporter) surveyAllFiles(ctx context.Context, samples map[uint64]
 func assessFiles(files []*pb.StoredFile, ring *placement.Ring, survey copySurvey) *fileAssessment {
 	result, underReplicated, violating := &fileAssessment{}, map[fileID]bool{}, map[fileID]bool{}
 	isSilent := func(serverID uint64) bool { return survey.defects[serverID] == nil }
-	// Files share few replica sets, so each set of actual holders is assessed once.
-	assessments := map[[placement.ReplicaCount]uint64]placement.Placement{}
 	for _, file := range files {
 		id := getFileID(file)
 		serverIDs := slices.DeleteFunc(slices.Clone(file.ReplicaServerIds), func(serverID uint64) bool { return survey.defects[serverID][id] != 0 })
-		var key [placement.ReplicaCount]uint64
-		fitsKey := len(serverIDs) == copy(key[:], serverIDs)
-		assessment, isKnown := assessments[key]
-		if !isKnown || !fitsKey {
-			assessment = ring.PlaceReplicas(placement.Request{CurrentIDs: serverIDs, IsExcluded: isSilent})
-			if fitsKey {
-				assessments[key] = assessment
-			}
-		}
+		assessment := ring.AssessReplicas(placement.Request{CurrentIDs: serverIDs, IsExcluded: isSilent})
 		if assessment.IsUnderReplicated {
 			if !underReplicated[id] {
 				result.underReplicatedBytes += file.SizeBytes
 			}
 			underReplicated[id] = true
 			_, holderIDs := planning.InspectCopies(file, survey.servers)
-			result.awaitedIDs = append(result.awaitedIDs, holderIDs...)
+			result.absentHolderIDs = append(result.absentHolderIDs, holderIDs...)
 		}
 		if assessment.ViolatesRacks {
 			violating[id] = true
 		}
 	}
-	slices.Sort(result.awaitedIDs)
-	result.awaitedIDs = slices.Compact(result.awaitedIDs)
+	slices.Sort(result.absentHolderIDs)
+	result.absentHolderIDs = slices.Compact(result.absentHolderIDs)
 	result.underReplicatedCount, result.rackViolationCount = uint64(len(underReplicated)), uint64(len(violating))
 	return result
 }
@@ -112,7 +102,7 @@ func (r *statusReporter) addLogCounts(status *pb.ClusterStatus, samples map[uint
 				report := sample.report
 				health.underReplicatedCount, health.rackViolationCount = int(report.UnderReplicatedSegmentCount), int(report.RackViolationSegmentCount)
 				health.membershipDigest = cmp.Or(report.MembershipDigest, digest)
-			} else if c.lifetimes[incarnation] == nil && len(c.regionsByLog[incarnation]) == 0 {
+			} else if c.liveIncarnations[incarnation] == nil && len(c.regionsByLog[incarnation]) == 0 {
 				continue
 			}
 			if health.membershipDigest != digest {

@@ -90,7 +90,7 @@ func (t *term) describeServers(serverIDs []uint64) string {
 // getLiveServer returns the server of incarnation and a context that ends at its fence, or
 // nil for both if it is not live.
 func (c clusterView) getLiveServer(incarnation uint64) (server *pb.Server, unfenced context.Context) {
-	if current := c.lifetimes[incarnation]; current != nil {
+	if current := c.liveIncarnations[incarnation]; current != nil {
 		return c.Servers[c.Incarnations[incarnation].ServerId], current.ctx
 	}
 	return nil, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -138,4 +139,8 @@ func (c clusterView) listFiles(serverID uint64) (files []*pb.StoredFile) {
 		addFiles(c.Parts[partID].Manifest)
 	}
 	return files
+}
+
+func (t *tracker) getClusterVersion() clusterversion.Version {
+	return clusterversion.Get(t.catalog.GetSnapshot().GetSettings())
 }

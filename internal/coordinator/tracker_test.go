@@ -117,7 +117,7 @@ func BenchmarkLargeCluster(b *testing.B) {
 		{"load", func() { loadTracker(servers, regions) }},
 		{"manifest commit", func() { replaceRegions(tracker, state, regions[7].Region) }},
 		{"plan and apply recovery", func() {
-			replaceRegions(tracker, state, planningtest.MakePlanner(dead, owned).PlanRecovery(owned, planning.RecoveryPlan{}).Replacements...)
+			replaceRegions(tracker, state, planningtest.MakePlanner(dead, owned).PlanRecovery(owned, planning.RecoveryPlan{}).NewRegions...)
 		}},
 		{"file references", func() { clusterView{State: state, index: tracker.index}.listFiles(2) }},
 		{"balance when even", func() {

@@ -29,7 +29,7 @@ func newEmptySnapshot(version int64) *Snapshot {
 	return &Snapshot{
 		version: version, baseVersion: version, tablesVersion: version, settingsVersion: version, departureVersion: version,
 		servers: map[uint64]*pb.Server{}, serverVersions: map[uint64]int64{},
-		settings: &pb.Settings{}, replaced: make(chan struct{}),
+		settings: &pb.Settings{}, replaced: make(chan struct{}), shared: &sharedAnswers{},
 	}
 }
 
@@ -67,7 +67,7 @@ func (r *Replica) Apply(delta *pb.CatalogDelta) error {
 	if delta.SinceVersion == 0 {
 		next = *newEmptySnapshot(delta.Version)
 	}
-	next.version, next.replaced = delta.Version, make(chan struct{})
+	next.version, next.replaced, next.shared = delta.Version, make(chan struct{}), &sharedAnswers{}
 	next.applyTables(delta)
 	next.applyServers(delta)
 	if err := next.applyRoutes(delta.Routes); err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,9 +54,6 @@ type Service struct {
 	config               ServiceConfig
 	loadCount, pollCount atomic.Uint64
 	orphans              orphanTracker
-
-	mutex  sync.Mutex
-	shared *sharedAnswers
 }
 
 // NewService returns a service over config.Replica.
@@ -129,7 +125,7 @@ func (s *Service) loadRoutes(ctx context.Context, request *pb.LoadRoutesRequest)
 	}
 	batch := routeSubset{tableID: table.Id}
 	batch.firstChunk, batch.endChunk = snapshot.routes[table.Id].findBatch(request.Key, request.Before, loadChunkCount)
-	return s.newUpdate(snapshot, map[uint64][]byte{table.Id: s.getSharedAnswers(snapshot).packRoutes(batch)}), nil
+	return s.newUpdate(snapshot, map[uint64][]byte{table.Id: snapshot.packRoutes(batch)}), nil
 }
 
 func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest) (*pb.RouteUpdate, error) {
@@ -153,11 +149,11 @@ func (s *Service) pollRoutes(ctx context.Context, request *pb.PollRoutesRequest)
 		// A revoked right on one table must not stop the others from rerouting.
 		if table := snapshot.tables[tableID]; table != nil && s.checkReadRight(ctx, table) == nil {
 			delta := routeSubset{tableID: tableID, endChunk: len(snapshot.routes[tableID].chunks), sinceVersion: version}
-			routes[tableID] = s.getSharedAnswers(snapshot).packRoutes(delta)
+			routes[tableID] = snapshot.packRoutes(delta)
 		}
 	}
 	update := s.newUpdate(snapshot, routes)
-	update.Servers, update.HasServerDelta = s.getSharedAnswers(snapshot).listServersSince(request.ServersVersion)
+	update.Servers, update.HasServerDelta = snapshot.listServersSince(request.ServersVersion)
 	return update, nil
 }
 
@@ -224,15 +220,6 @@ func (s *Service) getCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
 
 func (s *Service) newUpdate(snapshot *Snapshot, routes map[uint64][]byte) *pb.RouteUpdate {
 	return &pb.RouteUpdate{
-		ClusterId: s.config.ClusterID, Version: snapshot.version, Routes: routes, Servers: s.getSharedAnswers(snapshot).listServers(),
+		ClusterId: s.config.ClusterID, Version: snapshot.version, Routes: routes, Servers: snapshot.listReducedServers(),
 	}
-}
-
-func (s *Service) getSharedAnswers(snapshot *Snapshot) *sharedAnswers {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.shared == nil || s.shared.snapshot != snapshot {
-		s.shared = newSharedAnswers(snapshot)
-	}
-	return s.shared
 }

@@ -35,6 +35,7 @@ type Snapshot struct {
 
 	// replaced is closed when the replica has a newer snapshot.
 	replaced chan struct{}
+	shared   *sharedAnswers
 }
 
 // assignment is a route without its table and bounds.
@@ -136,17 +137,25 @@ func (s *Snapshot) GetDeltaSince(sinceVersion int64) *pb.CatalogDelta {
 	if s.tablesVersion > sinceVersion {
 		delta.HasTables, delta.Tables = true, s.ListTables()
 	}
-	for serverID, version := range s.serverVersions {
-		if server := s.servers[serverID]; version > sinceVersion && server != nil {
-			delta.Servers = append(delta.Servers, server)
-		} else if version > sinceVersion {
-			delta.RemovedServerIds = append(delta.RemovedServerIds, serverID)
-		}
-	}
+	delta.Servers, delta.RemovedServerIds = s.listServerChanges(sinceVersion)
 	if s.settingsVersion > sinceVersion {
 		delta.Settings = s.settings
 	}
 	return delta
+}
+
+func (s *Snapshot) listServerChanges(sinceVersion int64) (changed []*pb.Server, removedIDs []uint64) {
+	for serverID, version := range s.serverVersions {
+		if version <= sinceVersion {
+			continue
+		}
+		if server := s.servers[serverID]; server != nil {
+			changed = append(changed, server)
+		} else {
+			removedIDs = append(removedIDs, serverID)
+		}
+	}
+	return changed, removedIDs
 }
 
 func (s *Snapshot) getRoutes(tableID uint64) *RangeMap[assignment] {

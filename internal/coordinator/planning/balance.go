@@ -96,8 +96,9 @@ type balancePass struct {
 	meanUtilization float64
 }
 
-// PlanBalance plans one pass over servers and their movable regions. wasEqualizing
-// is IsEqualizing of the previous pass.
+// PlanBalance plans one pass over servers and their movable regions: splits, and then moves
+// for request rates, for region counts and for disks. Each step sees the loads that the earlier
+// ones leave, and skips their regions. wasEqualizing is IsEqualizing of the previous pass.
 func (p *Planner) PlanBalance(servers []*Candidate, regions []*MovableRegion, splitBytes uint64, wasEqualizing bool) BalancePlan {
 	if len(servers) == 0 {
 		return BalancePlan{}

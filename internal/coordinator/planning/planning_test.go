@@ -40,12 +40,12 @@ func TestRecoverySpreadsOverTwelveSuccessors(t *testing.T) {
 	servers[0].Live = false
 	owned := planningtest.SelectOwnedRegions(regions, 1)
 	plan := planningtest.MakePlanner(servers, regions).PlanRecovery(owned, planning.RecoveryPlan{})
-	require.Len(t, plan.Replacements, len(owned))
+	require.Len(t, plan.NewRegions, len(owned))
 	require.Len(t, plan.AddedLoads, 12)
 	for _, added := range plan.AddedLoads {
 		require.LessOrEqual(t, added.RegionCount, 15, "the mean is 11")
 	}
-	for _, region := range plan.Replacements {
+	for _, region := range plan.NewRegions {
 		require.Contains(t, region.Manifest.Files[0].File.ReplicaServerIds, region.Route.ServerId)
 		require.Equal(t, uint64(2), region.Route.Epoch)
 		replicas := slices.DeleteFunc(slices.Clone(servers), func(server *pb.Server) bool { return !slices.Contains(region.Manifest.ReplicaServerIds, server.Id) })
@@ -57,7 +57,7 @@ func TestRecoverySpreadsOverTwelveSuccessors(t *testing.T) {
 	for _, region := range owned {
 		region.Manifest.ReplicaServerIds = nil
 	}
-	busyID := plan.Replacements[0].Route.ServerId
+	busyID := plan.NewRegions[0].Route.ServerId
 	regions[busyID-1].RequestRate = 50_000
 	require.Equal(t, plan.AddedLoads, planningtest.MakePlanner(servers, regions).PlanRecovery(owned, plan).AddedLoads, "prepared owners are kept")
 	require.NotContains(t, planningtest.MakePlanner(servers, regions).PlanRecovery(owned, planning.RecoveryPlan{}).AddedLoads, busyID)
@@ -72,11 +72,11 @@ func TestRecoveryWaitsForFilesUnlessEveryHolderIsDeclaredLost(t *testing.T) {
 	}
 	for index, serverID := range holderIDs {
 		plan := planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{})
-		require.Empty(t, plan.Replacements)
-		require.ElementsMatch(t, holderIDs[index:], plan.AwaitedIDs)
+		require.Empty(t, plan.NewRegions)
+		require.ElementsMatch(t, holderIDs[index:], plan.AbsentHolderIDs)
 		servers[serverID-1].DataLossAccepted = true
 	}
-	replacement := planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{}).Replacements[0]
+	replacement := planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{}).NewRegions[0]
 	require.Empty(t, replacement.Manifest.Files)
 	require.Equal(t, replacement.Route.ServerId, replacement.Manifest.ReplicaServerIds[0])
 	require.Len(t, regions[0].Manifest.Files, 1, "the mirror's record is not modified")
@@ -87,7 +87,7 @@ func TestRecoveryUsesDrainingServerOnlyWithoutAlternative(t *testing.T) {
 	regions := planningtest.MakeRegions(servers, 1)
 	servers[0].Live, servers[1].State = false, pb.Server_STATE_DRAINING
 	getOwner := func() uint64 {
-		return planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{}).Replacements[0].Route.ServerId
+		return planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{}).NewRegions[0].Route.ServerId
 	}
 	require.Equal(t, uint64(3), getOwner())
 	servers[2].Live = false
@@ -130,7 +130,7 @@ func TestBalancerToleratesOneFailureAndRefillsFromLocalFiles(t *testing.T) {
 	regions := planningtest.MakeRegions(servers, 8000)
 	servers[0].Live = false
 	plan := planningtest.MakePlanner(servers, regions).PlanRecovery(planningtest.SelectOwnedRegions(regions, 1), planning.RecoveryPlan{})
-	for _, region := range plan.Replacements {
+	for _, region := range plan.NewRegions {
 		regions[region.Route.RegionId-1].Region = region
 	}
 	require.Zero(t, runBalancePasses(t, servers, regions))

@@ -2,6 +2,7 @@ package planning
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,32 +14,29 @@ import (
 
 // RecoveryPlan is the outcome of planning the recovery of one incarnation.
 type RecoveryPlan struct {
-	// Assigned and Replacements correspond by index.
-	Assigned, Replacements []metastore.Region
+	// NewRegions replace OldRegions, index by index. A region that can have no owner yet is in neither.
+	OldRegions, NewRegions []metastore.Region
 	// AddedLoads holds the load that each server receives.
 	AddedLoads map[uint64]Load
-	// AwaitedIDs lists the servers whose files the other regions wait for.
-	AwaitedIDs []uint64
+	// AbsentHolderIDs lists the servers whose files the other regions wait for.
+	AbsentHolderIDs []uint64
 }
 
-// PlanRecovery chooses new owners for the regions of a dead incarnation, busiest
-// first. A region keeps its owner of the previous plan, which may have replayed
-// it already. Otherwise a preferred server that has restarted takes its own
-// regions back, and any other region goes to the server that has its standby.
+// PlanRecovery chooses new owners for the regions of a dead incarnation, busiest first.
 func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) RecoveryPlan {
 	previousOwners := map[uint64]*pb.Route{}
-	for _, region := range previous.Replacements {
+	for _, region := range previous.NewRegions {
 		previousOwners[region.Route.RegionId] = region.Route
 	}
 	slices.SortStableFunc(regions, func(a, b RatedRegion) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
 	plan := RecoveryPlan{AddedLoads: map[uint64]Load{}}
 	for _, region := range regions {
-		manifest, awaitedIDs := removeLostFiles(region.Manifest, p.servers)
-		if len(awaitedIDs) > 0 {
-			plan.AwaitedIDs = append(plan.AwaitedIDs, awaitedIDs...)
+		manifest, absentHolderIDs := removeLostFiles(region.Manifest, p.servers)
+		if len(absentHolderIDs) > 0 {
+			plan.AbsentHolderIDs = append(plan.AbsentHolderIDs, absentHolderIDs...)
 			continue
 		}
-		owner := p.selectSuccessor(region.Route, manifest, previousOwners[region.Route.RegionId])
+		owner := p.selectRecoveryOwner(region.Route, manifest, previousOwners[region.Route.RegionId])
 		if owner == nil {
 			continue
 		}
@@ -53,17 +51,22 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 		if !slices.Contains(manifest.ReplicaServerIds, owner.Id) {
 			manifest.ReplicaServerIds = p.selectReplicas(owner.Id, manifest.ReplicaServerIds, route.RegionId)
 		}
-		plan.Assigned = append(plan.Assigned, region.Region)
-		plan.Replacements = append(plan.Replacements, metastore.Region{Route: route, Manifest: manifest})
+		plan.OldRegions = append(plan.OldRegions, region.Region)
+		plan.NewRegions = append(plan.NewRegions, metastore.Region{Route: route, Manifest: manifest})
 	}
-	slices.Sort(plan.AwaitedIDs)
-	plan.AwaitedIDs = slices.Compact(plan.AwaitedIDs)
+	slices.Sort(plan.AbsentHolderIDs)
+	plan.AbsentHolderIDs = slices.Compact(plan.AbsentHolderIDs)
 	return plan
 }
 
-// selectSuccessor returns the next owner of a dead incarnation's region, or nil
-// when no server is live. planned may be nil.
-func (p *Planner) selectSuccessor(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *Candidate {
+// selectRecoveryOwner returns the first of these that exists, or nil when no server is live:
+//
+//  1. The owner in the previous plan, which may have replayed the region already. planned may be nil.
+//  2. The region's own server, if it has restarted and is eligible.
+//  3. The server with the standby, if it also has most of the files.
+//  4. The choice of SelectOwner.
+//  5. The least loaded candidate that is not eligible.
+func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *Candidate {
 	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
 	}
@@ -79,46 +82,40 @@ func (p *Planner) selectSuccessor(route *pb.Route, manifest *pb.Manifest, planne
 	if serverID := placement.SelectSuccessor(p.version, route.RegionId, p.servers[route.ServerId], replicas); slices.Contains(listHolders(manifest), serverID) {
 		return p.Candidates[serverID]
 	}
-	owner := p.SelectOwner(manifest, 0)
-	if owner != nil {
+	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {
 		return owner
 	}
-	for _, candidate := range p.Candidates {
-		if owner == nil || cmp.Or(p.compareLoads(candidate, owner), cmp.Compare(candidate.Id, owner.Id)) < 0 {
-			owner = candidate
-		}
-	}
-	return owner
+	return slices.MinFunc(slices.Collect(maps.Values(p.Candidates)), func(a, b *Candidate) int { return cmp.Or(p.compareLoads(a, b), cmp.Compare(a.Id, b.Id)) })
 }
 
 // removeLostFiles returns a copy of manifest without the files whose loss an
 // operator accepted, and the servers that must return before the other files
 // can be read.
-func removeLostFiles(manifest *pb.Manifest, servers map[uint64]*pb.Server) (remaining *pb.Manifest, awaitedIDs []uint64) {
+func removeLostFiles(manifest *pb.Manifest, servers map[uint64]*pb.Server) (remaining *pb.Manifest, absentHolderIDs []uint64) {
 	remaining = proto.CloneOf(manifest)
 	remaining.RemoveLostFiles(func(reference *pb.FileReference) bool {
 		isReadable, holderIDs := InspectCopies(reference.File, servers)
-		awaitedIDs = append(awaitedIDs, holderIDs...)
+		absentHolderIDs = append(absentHolderIDs, holderIDs...)
 		return !isReadable && len(holderIDs) == 0
 	})
-	return remaining, awaitedIDs
+	return remaining, absentHolderIDs
 }
 
 // InspectCopies reports whether a live server holds file. If none does, it also
 // returns the holders that may still return.
-func InspectCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (isReadable bool, awaitedIDs []uint64) {
+func InspectCopies(file *pb.StoredFile, servers map[uint64]*pb.Server) (isReadable bool, absentHolderIDs []uint64) {
 	for _, serverID := range file.ReplicaServerIds {
 		if server := servers[serverID]; server.GetLive() {
 			return true, nil
 		} else if server != nil && !server.DataLossAccepted {
-			awaitedIDs = append(awaitedIDs, serverID)
+			absentHolderIDs = append(absentHolderIDs, serverID)
 		}
 	}
-	return false, awaitedIDs
+	return false, absentHolderIDs
 }
 
 // IsFileLost reports whether every copy of file was declared lost.
 func IsFileLost(file *pb.StoredFile, servers map[uint64]*pb.Server) bool {
-	isReadable, awaitedIDs := InspectCopies(file, servers)
-	return !isReadable && len(awaitedIDs) == 0
+	isReadable, absentHolderIDs := InspectCopies(file, servers)
+	return !isReadable && len(absentHolderIDs) == 0
 }

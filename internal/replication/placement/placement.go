@@ -34,15 +34,30 @@ type Request struct {
 	Seed uint64
 }
 
+// isAvailable accepts a nil server.
+func (r Request) isAvailable(server *pb.Server) bool {
+	return server.GetLive() && (r.IsExcluded == nil || !r.IsExcluded(server.Id))
+}
+
+func (r Request) isSuspected(server *pb.Server) bool {
+	return r.IsSuspected != nil && r.IsSuspected(server.Id)
+}
+
+// Assessment says what is wrong with the servers that have a copy.
+type Assessment struct {
+	// IsUnderReplicated is set if they are on fewer than ReplicaCount live machines.
+	IsUnderReplicated bool
+	// ViolatesRacks is set if two of their machines share a rack while the cluster has a rack
+	// without a copy. The copy of a dead server counts for its rack.
+	ViolatesRacks bool
+}
+
 // Placement is the assessment of Request.CurrentIDs, and their replacement.
 type Placement struct {
+	Assessment
 	// ServerIDs is the best replica set. The current servers that it retains keep their order.
+	// It cannot remove a violation of the racks while the rack without a copy is down.
 	ServerIDs []uint64
-	// IsUnderReplicated is set if the current servers are on fewer than ReplicaCount live machines.
-	IsUnderReplicated bool
-	// ViolatesRacks is set if the current servers share a rack while the cluster has a rack
-	// without a copy. That rack may be down, and then ServerIDs cannot remove the violation.
-	ViolatesRacks bool
 	// RackCount is the number of racks of ServerIDs.
 	RackCount int
 }
@@ -65,12 +80,23 @@ const (
 	penaltyIneligible
 )
 
-// PlaceReplicas assesses request.CurrentIDs, and selects the replica set that should replace
-// them. It copies as little as possible: a current server is replaced only by a better one.
+// AssessReplicas uses only CurrentIDs and IsExcluded of request.
+func (r *Ring) AssessReplicas(request Request) Assessment {
+	current := r.listServers(request.CurrentIDs)
+	possibleRackCount := min(countDistinct(current, (*pb.Server).GetMachineId), r.rackCount)
+	return Assessment{
+		IsUnderReplicated: CountMachines(current, request.isAvailable) < ReplicaCount,
+		ViolatesRacks:     countDistinct(current, GetFailureDomain) < possibleRackCount,
+	}
+}
+
+// PlaceReplicas selects the replica set that should replace request.CurrentIDs. After the owner,
+// it adds one member at a time: the server with the lowest penalty beside those before it.
+// That copies as little as possible, since a current server is replaced only by a better one.
 func (r *Ring) PlaceReplicas(request Request) Placement {
 	s := selection{ring: r, request: request, members: make([]*pb.Server, 0, ReplicaCount)}
 	current := r.listServers(request.CurrentIDs)
-	if owner := r.getServer(request.OwnerID); s.isAvailable(owner) && !s.isSuspected(owner) {
+	if owner := r.getServer(request.OwnerID); request.isAvailable(owner) && !request.isSuspected(owner) {
 		s.members = append(s.members, owner)
 	}
 	for len(s.members) < ReplicaCount {
@@ -81,11 +107,7 @@ func (r *Ring) PlaceReplicas(request Request) Placement {
 		s.members = append(s.members, next)
 	}
 	slices.SortStableFunc(s.members, func(a, b *pb.Server) int { return cmp.Compare(s.getOrder(a), s.getOrder(b)) })
-	result := Placement{
-		ViolatesRacks:     countDistinct(current, GetFailureDomain) < min(countDistinct(current, (*pb.Server).GetMachineId), r.rackCount),
-		IsUnderReplicated: CountMachines(current, s.isAvailable) < ReplicaCount,
-		RackCount:         countDistinct(s.members, GetFailureDomain),
-	}
+	result := Placement{Assessment: r.AssessReplicas(request), RackCount: countDistinct(s.members, GetFailureDomain)}
 	for _, member := range s.members {
 		result.ServerIDs = append(result.ServerIDs, member.Id)
 	}
@@ -97,15 +119,6 @@ type selection struct {
 	ring    *Ring
 	request Request
 	members []*pb.Server
-}
-
-// isAvailable accepts a nil server.
-func (s *selection) isAvailable(server *pb.Server) bool {
-	return server.GetLive() && (s.request.IsExcluded == nil || !s.request.IsExcluded(server.Id))
-}
-
-func (s *selection) isSuspected(server *pb.Server) bool {
-	return s.request.IsSuspected != nil && s.request.IsSuspected(server.Id)
 }
 
 // getOrder sorts the owner first, then the current servers, and then the new ones.
@@ -132,7 +145,7 @@ func (s *selection) selectMember(current []*pb.Server) (best *pb.Server) {
 	}
 	for server := range s.ring.iterateCandidates(s.members, s.request.OwnerID, s.request.Seed) {
 		if bestPenalty <= penaltyNewCopy {
-			break
+			break // No server without a copy can be better.
 		}
 		considerServer(server)
 	}
@@ -153,9 +166,9 @@ func (s *selection) getPenalty(server *pb.Server) (sum penalty) {
 	if s.hasAllRacks() {
 		sum &^= penaltySharedRack // Every candidate would have it, and the search could not end early.
 	}
-	addPenalty(!s.isAvailable(server), penaltyIneligible)
+	addPenalty(!s.request.isAvailable(server), penaltyIneligible)
 	addPenalty(server.State == pb.Server_STATE_REMOVING, penaltyRemoving)
-	addPenalty(s.isSuspected(server), penaltySuspected)
+	addPenalty(s.request.isSuspected(server), penaltySuspected)
 	addPenalty(server.IsDemoted() && (!hasCopy || !isLog), penaltySlow)
 	addPenalty(!hasCopy, penaltyNewCopy)
 	// A copy leaves a full disk only for a normal one. Otherwise nearly full disks would exchange copies for ever.

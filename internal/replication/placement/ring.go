@@ -122,6 +122,7 @@ func (r *Ring) iterateCandidates(members []*pb.Server, ownerID, seed uint64) ite
 			return
 		}
 		getServerAt := func(offset int) *pb.Server { return r.servers[((origin+offset)%count+count)%count] }
+		// The last member completes a copyset that has the origin and the second member.
 		isLast := len(members) == ReplicaCount-1
 		for number := range uint64(CopysetCount) {
 			offsets := copysetOffsets[(seed+number)%CopysetCount]
