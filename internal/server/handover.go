@@ -3,76 +3,81 @@ package server
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/storage/region"
+	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
 
 const (
 	// handoverDelay lets servers that are stopped together refuse each other's regions, so
 	// that a restarted cluster keeps its assignment. The server works as usual meanwhile.
 	handoverDelay = 100 * time.Millisecond
-	// handoverTimeout bounds each step of a handover other than closing the log.
-	handoverTimeout = 500 * time.Millisecond
-	// promotionTimeout bounds the wait for a successor that has to replay.
-	promotionTimeout = 50 * time.Millisecond
-	// handoverBatchSize bounds the regions of one transaction.
-	handoverBatchSize = 64
+	// handoverTimeout bounds all moves of a handover together.
+	handoverTimeout = 10 * time.Second
+	// findLeaderTimeout bounds the check that the metastore can commit those moves.
+	findLeaderTimeout = 500 * time.Millisecond
+	// handoverStreamCount is the number of concurrent moves. Each flushes one memtable.
+	handoverStreamCount = 3
 	// lingerTimeout covers the fence, and the renewal of a client's poll that reports it.
 	lingerTimeout      = 300 * time.Millisecond
 	lingerPollInterval = 10 * time.Millisecond
 )
 
-// handover is the regions that go to one successor.
-type handover struct {
-	successor *pb.Server
-	regions   []*ownedRegion
-	feeds     []*region.Feed
+var errStopping = errors.New("the server is stopping")
+
+// stopCleanly moves the regions to their successors, and ends the incarnation. The
+// coordinators recover any region that remains, as after a crash.
+func (n *incarnation) stopCleanly() {
+	n.isStopping.Store(true)
+	defer n.abort(errStopping)
+	// A commit whose outcome is unknown returns only when the incarnation ends.
+	defer time.AfterFunc(handoverTimeout, func() { n.abort(errStopping) }).Stop()
+	clock.Sleep(n.ctx, handoverDelay)
+	startTime := time.Now()
+	err := n.handOverRegions()
+	n.server.logger.Info("handed regions over",
+		"remaining_region_count", len(n.index.Load().sorted), "duration", time.Since(startTime), "error", err)
 }
 
-// handOverRegions gives the regions to their successors without a flush: it makes the
-// log final while reads go on, and then commits routes whose manifests inherit that log.
-// The incarnation must end next, and the coordinators recover any region that remains.
-func (n *incarnation) handOverRegions() {
-	n.isEnding.Store(true)
-	n.server.recordTransition()
-	clock.Sleep(n.ctx, handoverDelay)
-	handovers := n.planHandovers()
-	startTime := time.Now()
-	if len(handovers) == 0 || n.closeLog() != nil {
-		return
-	}
-	closeDuration := time.Since(startTime)
-	ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
+// handOverRegions repeats its pass while that moves a region, because a transition that
+// was in progress may have left or added one. It returns the first error of the last pass.
+func (n *incarnation) handOverRegions() error {
+	ctx, cancel := context.WithTimeout(n.ctx, findLeaderTimeout)
 	defer cancel()
-	var commits sync.WaitGroup
-	for _, planned := range handovers {
-		commits.Go(func() {
-			// With the last records, the successor need not read the log.
-			updateCtx, cancel := context.WithTimeout(ctx, promotionTimeout)
-			n.feeder.updateSuccessor(updateCtx, planned.successor.Id, planned.feeds)
-			cancel()
-			for batch := range slices.Chunk(planned.regions, handoverBatchSize) {
-				commits.Go(func() {
-					if err := n.commitHandover(ctx, planned.successor, batch); err != nil {
-						n.server.logger.Warn("hand regions over", "successor", planned.successor.Name, "error", err)
-					}
-				})
-			}
-		})
+	if _, err := n.server.coordinators.FindLeader(ctx); err != nil {
+		return err // The whole cluster may be stopping.
 	}
-	commits.Wait()
-	n.server.logger.Info("handed regions over", "remaining_region_count", len(n.index.Load().sorted),
-		"log_close_duration", closeDuration, "duration", time.Since(startTime))
+	for {
+		before := n.index.Load()
+		var moves errgroup.Group
+		moves.SetLimit(handoverStreamCount)
+		for _, owned := range before.sorted {
+			moves.Go(func() error { return n.handOverRegion(owned) })
+		}
+		if err := moves.Wait(); n.index.Load() == before {
+			return err
+		}
+	}
+}
+
+// handOverRegion keeps the preferred owner, so that the region returns after a restart.
+func (n *incarnation) handOverRegion(owned *ownedRegion) error {
+	s := n.server
+	successor := s.directory.GetServer(s.selectSuccessor(owned))
+	if successor == nil || !n.log.GetHealth().IsWritable {
+		return errors.New("too few servers are live and active")
+	}
+	_, err := s.runTransition([]*pb.RegionTarget{{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}}, func([]*ownedRegion) error {
+		if err := owned.FlushUnpaced(n.ctx); err != nil {
+			return err
+		}
+		return owned.transferOwnership(n.ctx, successor, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
+	})
+	return err
 }
 
 // waitForClientsToLeave keeps the ports open after the last incarnation has ended. A client
@@ -87,90 +92,4 @@ func (s *Server) waitForClientsToLeave() {
 			return
 		}
 	}
-}
-
-// planHandovers omits the successors that do not answer, or that are stopping too.
-// Without a leader the whole cluster may be stopping, so it plans nothing.
-func (n *incarnation) planHandovers() []handover {
-	planned := map[uint64]handover{}
-	for _, owned := range n.index.Load().sorted {
-		if feed := n.feeder.reconcileFeed(owned); feed.Feed != nil {
-			previous := planned[feed.successorID]
-			planned[feed.successorID] = handover{regions: append(previous.regions, owned), feeds: append(previous.feeds, feed.Feed)}
-		}
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, handoverTimeout)
-	defer cancel()
-	if _, err := n.server.coordinators.FindLeader(ctx); err != nil {
-		return nil
-	}
-	handovers := make([]handover, len(planned))
-	var calls sync.WaitGroup
-	for index, successorID := range slices.Sorted(maps.Keys(planned)) {
-		if successor := n.server.directory.GetServer(successorID); successor != nil {
-			calls.Go(func() {
-				peer := n.server.feedPool.GetClient(successor.PeerAddress)
-				if _, err := noderpc.UpdateStandbys.Call(ctx, peer, &pb.UpdateStandbysRequest{}); err == nil {
-					handovers[index] = handover{successor, planned[successorID].regions, planned[successorID].feeds}
-				}
-			})
-		}
-	}
-	calls.Wait()
-	return slices.DeleteFunc(handovers, func(planned handover) bool { return planned.successor == nil })
-}
-
-// commitHandover returns when the catalog replica can redirect the waiting requests.
-// Whatever the outcome, a region that it retires never serves here again.
-func (n *incarnation) commitHandover(ctx context.Context, successor *pb.Server, regions []*ownedRegion) error {
-	regions = slices.DeleteFunc(regions, func(owned *ownedRegion) bool {
-		// A failing move, split or merge would resume the region.
-		return !owned.isInTransition.CompareAndSwap(false, true) || owned.EndCommits(ctx) != nil
-	})
-	if len(regions) == 0 {
-		return nil
-	}
-	n.server.promoteStandbys(ctx, successor, regions)
-	replacement := metastore.Replacement{Caller: n.id}
-	for _, owned := range regions {
-		route := deriveRoute(owned.route, owned.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
-		route.ServerId, route.Incarnation = successor.Id, successor.Incarnation
-		replacement.Old = append(replacement.Old, owned.retireRegion())
-		replacement.New = append(replacement.New, metastore.Region{Route: route, Manifest: proto.CloneOf(owned.GetManifest())})
-	}
-	stored, err := n.server.metastore.ReplaceRegions(ctx, replacement)
-	if err != nil {
-		return err
-	}
-	// The final log is never truncated, so these regions may close unflushed.
-	n.removeRegions(regions...)
-	_, err = n.server.catalog.WaitForVersion(ctx, stored[0].Route.Version)
-	return err
-}
-
-// promoteStandbys lets the successor catch up while this server still answers reads.
-func (s *Server) promoteStandbys(ctx context.Context, successor *pb.Server, regions []*ownedRegion) {
-	request := &pb.PrepareRegionsRequest{}
-	for _, owned := range regions {
-		request.Routes = append(request.Routes, owned.route)
-	}
-	ctx, cancel := context.WithTimeout(ctx, promotionTimeout)
-	defer cancel()
-	// After an error, the successor catches up when it sees the routes.
-	_, _ = noderpc.PrepareRegions.Call(ctx, s.feedPool.GetClient(successor.PeerAddress), request)
-}
-
-// finalizeLog runs once, as closeLog.
-func (n *incarnation) finalizeLog() error {
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	isFenced := errors.Is(context.Cause(n.ctx), metastore.ErrFenced)
-	if isFenced {
-		cancel() // The coordinators decide the end of a fenced log.
-	}
-	err := n.log.Close(ctx)
-	if err != nil && !isFenced {
-		n.server.logger.Warn("close log", "incarnation", n.id, "error", err)
-	}
-	return err
 }

@@ -41,6 +41,7 @@ func (s *Server) getReport(ctx context.Context, request *pb.ServerReportRequest)
 	membershipDigest := membership.ComputeDigest(s.directory.ListServers())
 	report := &pb.ServerReport{
 		Incarnation:                 n.id,
+		IsStopping:                  n.isStopping.Load(),
 		Impairment:                  cmp.Or(s.getImpairment(n), s.getLinkImpairment()),
 		OpenErrors:                  n.listOpenErrors(),
 		UnderReplicatedSegmentCount: uint64(n.log.GetHealth().UnderReplicatedCount),

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
+// The count leaves out the flush of the handover, which the stopped process performed.
 func TestRestartFlushesARegionOnce(t *testing.T) {
 	for _, role := range []string{"owner", "successor"} {
 		t.Run(role, func(t *testing.T) {
@@ -53,8 +54,7 @@ func TestServerRegistersOnlyAfterItHasReadItsJournal(t *testing.T) {
 	})
 }
 
-// A final log has no replicas that grant, so the coordinators must do so at once, whenever
-// their last heartbeat was.
+// The log must stay open while the server has regions, because a final log has no replicas that grant.
 func TestCleanStopDelaysNoReadAtAnyHeartbeatPhase(t *testing.T) {
 	delayLogCommits := func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
 		if len(txn.Puts) > 0 && strings.HasPrefix(txn.Puts[0].Key, "log/") {

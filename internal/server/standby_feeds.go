@@ -67,10 +67,8 @@ func newStandbyFeeder(owner *incarnation) *standbyFeeder {
 	return &standbyFeeder{owner: owner, flushSignals: make(chan struct{}, 1), links: map[uint64]successorLink{}}
 }
 
-// reconcileFeed starts a new feed if the successor has changed or the feed has stopped.
-// A feed that starts before the region's first write needs no flush.
-func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
-	s := f.owner.server
+// selectSuccessor returns the id of the server that is to take owned over, or zero.
+func (s *Server) selectSuccessor(owned *ownedRegion) uint64 {
 	snapshot := s.catalog.GetSnapshot() // The leader does not know the directory's relayed peers.
 	candidates := make([]*pb.Server, 0, placement.ReplicaCount)
 	for _, serverID := range owned.GetManifest().ReplicaServerIds {
@@ -78,7 +76,14 @@ func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
 			candidates = append(candidates, server)
 		}
 	}
-	successorID := placement.SelectSuccessor(s.GetClusterVersion(), owned.route.RegionId, snapshot.GetServer(s.serverID), candidates)
+	return placement.SelectSuccessor(s.GetClusterVersion(), owned.route.RegionId, snapshot.GetServer(s.serverID), candidates)
+}
+
+// reconcileFeed starts a new feed if the successor has changed or the feed has stopped.
+// A feed that starts before the region's first write needs no flush.
+func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
+	s := f.owner.server
+	snapshot, successorID := s.catalog.GetSnapshot(), s.selectSuccessor(owned)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	isDown := func(serverID uint64) bool { return !snapshot.GetServer(serverID).GetLive() }

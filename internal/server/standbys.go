@@ -11,8 +11,8 @@ import (
 
 // updateStandbys receives the calls of another server's standbyFeeder.
 func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysRequest) (*pb.UpdateStandbysResponse, error) {
-	if n := s.current.Load(); n.isEnding.Load() {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "incarnation %d is ending", n.id)
+	if n := s.current.Load(); n.isStopping.Load() {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "incarnation %d is stopping", n.id)
 	}
 	response := &pb.UpdateStandbysResponse{}
 	for _, update := range request.Updates {

@@ -44,18 +44,24 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 		if err := owned.owner.repairer.Relocate(ctx, owned.Region, replicaIDs); err != nil || target.Id == s.serverID {
 			return err
 		}
-		if err := s.warmTarget(ctx, target, owned.route); err != nil {
-			return err
-		}
-		if err := s.checkLinkToTarget(target); err != nil {
-			return err
-		}
-		return owned.owner.replaceRegions(ctx, regions, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
-			route := deriveRoute(owned.route, owned.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
-			route.ServerId, route.Incarnation = target.Id, target.Incarnation
-			manifests[0].ReplicaServerIds = placement.SetPreferredOwner(manifests[0].ReplicaServerIds, target.Id)
-			return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
-		})
+		return owned.transferOwnership(ctx, target, target.Id)
+	})
+}
+
+// transferOwnership gives a region in transition to target, which holds its files.
+func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, preferredOwnerID uint64) error {
+	s := o.owner.server
+	if err := s.warmTarget(ctx, target, o.route); err != nil {
+		return err
+	}
+	if err := s.checkLinkToTarget(target); err != nil {
+		return err
+	}
+	return o.owner.replaceRegions(ctx, []*ownedRegion{o}, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
+		route := deriveRoute(o.route, o.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
+		route.ServerId, route.Incarnation = target.Id, target.Incarnation
+		manifests[0].ReplicaServerIds = placement.SetPreferredOwner(manifests[0].ReplicaServerIds, preferredOwnerID)
+		return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
 	})
 }
 
@@ -69,21 +75,17 @@ func (s *Server) checkLinkToTarget(target *pb.Server) error {
 	return nil
 }
 
-// warmTarget fails only if target is unreachable. It would then miss the final
-// flush of the move, and could not read that file from here either.
+// warmTarget fails only if target refuses an empty update of its standbys. It is then stopping,
+// or it is unreachable, and would miss the final flush of the move.
 func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Route) error {
+	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	defer cancel()
 	peer := s.controlPool.GetClient(target.PeerAddress)
-	warmCtx, cancelWarm := context.WithTimeout(ctx, warmTimeout)
-	defer cancelWarm()
-	_, err := noderpc.PrepareRegions.Call(warmCtx, peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true})
-	if err == nil {
-		return nil
-	}
-	s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
-	reportCtx, cancelReport := context.WithTimeout(ctx, warmTimeout)
-	defer cancelReport()
-	if _, err := noderpc.GetServerReport.Call(reportCtx, peer, &pb.ServerReportRequest{}); err != nil {
+	if _, err := noderpc.UpdateStandbys.Call(ctx, peer, &pb.UpdateStandbysRequest{}); err != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "move region %d to %s: %v", route.RegionId, target.Name, err)
+	}
+	if _, err := noderpc.PrepareRegions.Call(ctx, peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true}); err != nil {
+		s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
 	}
 	return nil
 }
@@ -181,7 +183,8 @@ func (n *incarnation) replaceRegions(
 		successor.Manifest.RegionId = successor.Route.RegionId
 	}
 	for _, owned := range regions {
-		replacement.Old = append(replacement.Old, owned.retireRegion())
+		owned.isRetired.Store(true)
+		replacement.Old = append(replacement.Old, metastore.Region{Route: owned.route, ManifestRevision: owned.manifestRevision.Load()})
 	}
 	// Only the end of the incarnation may leave the outcome unknown.
 	_, err = n.server.metastore.ReplaceRegions(n.ctx, replacement)
@@ -197,13 +200,6 @@ func (n *incarnation) replaceRegions(
 		}
 	}
 	return err
-}
-
-// retireRegion stops serving a region that commits nothing more, and returns what
-// metastore.Replacement.Old needs of it.
-func (o *ownedRegion) retireRegion() metastore.Region {
-	o.isRetired.Store(true)
-	return metastore.Region{Route: o.route, ManifestRevision: o.manifestRevision.Load()}
 }
 
 func quiesceRegions(ctx context.Context, regions []*ownedRegion) ([]*pb.Manifest, error) {

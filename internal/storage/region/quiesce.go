@@ -32,19 +32,6 @@ func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
 	return manifest, nil
 }
 
-// EndCommits makes the manifest final, so that another owner can inherit it with the
-// log. The region refuses writes from now on, and reads go on.
-func (r *Region) EndCommits(ctx context.Context) error {
-	if err := r.acquireLock(ctx, r.commitLock); err != nil {
-		return err
-	}
-	defer r.commitLock.releaseLock()
-	r.mutex.Lock()
-	err := r.state.checkOwned()
-	r.failAndUnlock(ErrClosed)
-	return err
-}
-
 // Resume undoes Quiesce. It does nothing if the region is not quiesced.
 func (r *Region) Resume() {
 	r.mutex.Lock()

@@ -1,0 +1,63 @@
+package coordinator_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+func countRoutePuts(txn *metastore.Txn) int {
+	return len(slices.DeleteFunc(slices.Clone(txn.Puts), func(put *metastore.Entry) bool { return !strings.HasPrefix(put.Key, "route/") }))
+}
+
+func TestStoppingServerStallsFewRegionsAtATime(t *testing.T) {
+	var isStopping atomic.Bool
+	var stalledCount, routeCount atomic.Int64
+	delayRoutes := func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+		if count := int64(countRoutePuts(txn)); count > 0 && isStopping.Load() {
+			assert.LessOrEqual(t, stalledCount.Add(count), int64(3))
+			defer stalledCount.Add(-count)
+			routeCount.Add(count)
+			time.Sleep(100 * time.Millisecond) // The leader has time to try to return regions.
+		}
+		return apply()
+	}
+	runCluster(t, memcluster.Options{ServerCount: 4, Interceptor: delayRoutes}, 4*40, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		regionCount := f.countRegionsByServer()["server-2"]
+		isStopping.Store(true)
+		require.NoError(t, f.StopServer("server-2"))
+		f.requireRows()
+		require.EqualValues(t, regionCount, routeCount.Load())
+		require.Zero(t, f.getLeaderCounters().RecoveredRegionCount)
+	})
+}
+
+func TestRegionsAreRecoveredAfterAHandoverThatCannotCommit(t *testing.T) {
+	var isStopping atomic.Bool
+	dropRoutes := func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+		if countRoutePuts(txn) > 0 && isStopping.Load() {
+			return nil, context.DeadlineExceeded
+		}
+		return apply()
+	}
+	runCluster(t, memcluster.Options{ServerCount: 4, Interceptor: dropRoutes}, 4*8, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		isStopping.Store(true)
+		startTime := time.Now()
+		require.NoError(t, f.StopServer("server-2"))
+		require.Less(t, time.Since(startTime), 11*time.Second)
+		isStopping.Store(false)
+		f.requireRows()
+		require.Zero(t, f.countRegionsByServer()["server-2"])
+	})
+}
