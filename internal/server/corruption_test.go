@@ -10,12 +10,13 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
 // corruptCopies overwrites every copy of every file, at its start or entirely.
-func (f *fixture) corruptCopies(isEntire bool) (copyCount int) {
+func (f *fixture) corruptCopies(disks map[string]*memfs.FS, isEntire bool) (copyCount int) {
 	directory := path.Join(memcluster.DataDirectory, "files")
-	for _, disk := range f.Disks {
+	for _, disk := range disks {
 		names, err := disk.ListDirectory(directory)
 		require.NoError(f.t, err)
 		for _, name := range names {
@@ -49,7 +50,7 @@ func TestThreeCorruptCopiesFailAtOnce(t *testing.T) {
 				f.putRows(10, "value")
 				require.NoError(t, f.table.Flush(ctx))
 				time.Sleep(3 * time.Minute)
-				require.Equal(t, 3, f.corruptCopies(testCase.isEntire))
+				require.Equal(t, 3, f.corruptCopies(f.Disks, testCase.isEntire))
 				if testCase.shouldReopen {
 					owner := f.findOwner("row000")
 					require.NoError(t, f.StopServer(owner))

@@ -28,7 +28,7 @@ func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Res
 		return
 	}
 	s.deletions.addDeletion(deletionSource{from.identity, s.GetCatalog().GetTable(owned.route.TableId).GetName()}, request.Range)
-	owned.DeleteGuardedRange(request.ID, request.Range, s.newWriterGuard(owned.route.TableId, request.WriterToken), func(endKey []byte, err error) {
+	owned.DeleteRange(request.ID, request.Range, s.newWriterGuard(owned.route.TableId, request.WriterToken), func(endKey []byte, err error) {
 		if err := owned.checkWriteOutcome(err); err != nil {
 			responder.ReplyError(err)
 			return

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
 // prepareMove leaves the table with an unflushed row, and returns a server that
@@ -46,5 +47,17 @@ func TestOwnerKeepsRegionWhenItCannotReachTheTargetOfAMove(t *testing.T) {
 		require.Error(t, f.table.MoveRegion(ctx, []byte("r"), target))
 		require.NotEqual(t, target, f.findOwner("r"))
 		f.requireValueWithin(time.Second, "r", "new")
+	})
+}
+
+func TestOwnerWithoutACopyReadsAcrossAPartitionFromItsReplicas(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.putRows(10, "value")
+		require.NoError(t, f.table.Flush(t.Context()))
+		owner := f.findOwner("row000")
+		f.partitionFromPeers(owner)
+		require.Equal(t, 1, f.corruptCopies(map[string]*memfs.FS{owner: f.Disks[owner]}, true))
+		f.requireValueWithin(10*time.Second, "row000", "value")
+		require.Equal(t, owner, f.findOwner("row000"))
 	})
 }

@@ -88,9 +88,6 @@ func (r *reader) ReadVerified(buffer []byte, offset int64, verify func([]byte) e
 		}
 		failures = errors.Join(failures, err)
 	}
-	if errors.Is(failures, errTimeout) {
-		s.runLocked(s.partition.recordFailure)
-	}
 	if hasDamagedCopy && !mayHaveIntactCopy {
 		r.hasLostBlock.Store(true)
 		return rpc.Errorf(rpc.CodeCorrupt, "read file %v at offset %d: no replica is intact: %w", id, offset, failures)

@@ -89,7 +89,6 @@ type Store struct {
 	holdCounts     map[fileID]int // files that this process may still commit
 	entries        map[fileID]*entry
 	references     []*pb.StoredFile // of the last collection
-	partition      partitionDetector
 }
 
 // Open loads the directory and starts garbage collection and scrubbing.
@@ -126,12 +125,8 @@ func (s *Store) SetIncarnation(incarnation uint64) {
 	s.incarnation = incarnation
 }
 
-// GetImpairment returns why this server cannot store or read files, or "".
-func (s *Store) GetImpairment() string {
-	var impairment string
-	s.runLocked(func() { impairment = s.partition.getImpairment() })
-	return cmp.Or(s.disk.getImpairment(), impairment)
-}
+// GetImpairment returns why this server's disk cannot store or read files, or "".
+func (s *Store) GetImpairment() string { return s.disk.getImpairment() }
 
 // GetCounters returns the current counters.
 func (s *Store) GetCounters() Counters {

@@ -116,7 +116,7 @@ func (c *comparison) getRegion(key []byte) *regiontest.Region {
 func (c *comparison) sendRequest(sent *request) <-chan string {
 	replies := make(chan string, 1)
 	if sent.mutation == nil {
-		c.getRegion(sent.keys.Start).DeleteRange(sent.id, sent.keys, func(endKey []byte, err error) {
+		c.getRegion(sent.keys.Start).DeleteRange(sent.id, sent.keys, nil, func(endKey []byte, err error) {
 			replies <- formatReply(string(endKey), err)
 		})
 	} else {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
 )
@@ -256,7 +257,7 @@ func (s *scheduler) finishJob(result jobResult) {
 	s.runningCounts[result.kind]--
 	job, retryDelay := &result.region.schedule.jobs[result.kind], compactionRetryDelay
 	if result.kind == flushJob {
-		retryDelay = min(tickInterval*time.Duration(job.failureCount+1), maxFlushRetryDelay)
+		retryDelay = clock.ComputeBackoff(tickInterval*time.Duration(job.failureCount+1), maxFlushRetryDelay)
 	}
 	if result.err == nil || result.region.lifetime.Err() != nil || errors.Is(result.err, ErrUnavailable) {
 		*job = jobSchedule{}

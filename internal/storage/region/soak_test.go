@@ -140,7 +140,7 @@ func (s *soak) writeStep() {
 		case index < 35:
 			write(target, append(key[:bytes.IndexByte(key, '#')], "#status"...), drawCells(2*rand.IntN(4), 2)...)
 		case index == 35 && rand.IntN(10) == 0:
-			target.DeleteRange(row.RequestID{}, row.Range{Start: key, End: formatSoakKey(meter, reading+20)}, func([]byte, error) {})
+			target.DeleteRange(row.RequestID{}, row.Range{Start: key, End: formatSoakKey(meter, reading+20)}, nil, func([]byte, error) {})
 		default:
 			write(target, key, deleteRow())
 		}

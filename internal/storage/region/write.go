@@ -82,12 +82,7 @@ func (r *Region) newRowWrite(id row.RequestID, key []byte, mutation *row.Mutatio
 // DeleteRange deletes the part of keys in the region, which must contain
 // keys.Start. done runs as for Mutate, with the end of the deleted range. For a
 // duplicate that is the original's end, which may predate a split or merge.
-func (r *Region) DeleteRange(id row.RequestID, keys row.Range, done func(endKey []byte, err error)) {
-	r.DeleteGuardedRange(id, keys, nil, done)
-}
-
-// DeleteGuardedRange is DeleteRange with a Guard.
-func (r *Region) DeleteGuardedRange(id row.RequestID, keys row.Range, guard Guard, done func(endKey []byte, err error)) {
+func (r *Region) DeleteRange(id row.RequestID, keys row.Range, guard Guard, done func(endKey []byte, err error)) {
 	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
 		done(nil, err)
 		return

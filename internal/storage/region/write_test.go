@@ -45,7 +45,7 @@ func TestGuardRefusesAHeldWrite(t *testing.T) {
 		cut.HoldWrites()
 		var isRevoked atomic.Bool
 		outcome := make(chan error, 1)
-		h.region.DeleteGuardedRange(row.RequestID{}, row.Range{}, func() error {
+		h.region.DeleteRange(row.RequestID{}, row.Range{}, func() error {
 			if isRevoked.Load() {
 				return errInjected
 			}
@@ -62,7 +62,7 @@ func TestReadModifyWriteSeesPendingWritesAndWaitsForThem(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.applyOperations("r", appendValue("deleted"))
 		h.Log.Suspend()
-		h.region.DeleteRange(row.RequestID{}, row.Range{}, func([]byte, error) {})
+		h.region.DeleteRange(row.RequestID{}, row.Range{}, nil, func([]byte, error) {})
 		h.submitMutation(row.RequestID{}, "r", appendValue("a"))
 		appended := h.submitMutation(row.RequestID{}, "r", appendValue("b"))
 		rejected := h.submitMutation(row.RequestID{}, "r", incrementValue())

@@ -45,17 +45,17 @@ var changeMutants = []mutant{
 	},
 	{
 		"an ingestion is a change",
-		"storage/region/ingest.go", "changes: changes, setsClock", "setsClock",
+		"storage/region/ingest.go", "changes: changes, setsClock", "changes: []*pb.FileReference{changes, nil}[1], setsClock",
 		"server", "EveryKindOfWriteIsAChange",
 	},
 	{
 		"a clock repair is a change",
-		"storage/region/clock_repair.go", "changes: changes, setsClock", "setsClock",
+		"storage/region/clock_repair.go", "changes: changes, setsClock", "changes: []*pb.FileReference{changes, nil}[1], setsClock",
 		"server", "ClockRepairIsAChange",
 	},
 	{
 		"a change of families is a change",
-		"storage/region/schema.go", "changes: changes, setsClock", "setsClock",
+		"storage/region/schema.go", "changes: changes, setsClock", "changes: []*pb.FileReference{changes, nil}[1], setsClock",
 		"server", "EveryKindOfWriteIsAChange",
 	},
 	{

@@ -234,7 +234,7 @@ func (r *Region) Apply(id row.RequestID, key []byte, mutation *row.Mutation) (re
 // ApplyDeleteRange is DeleteRange that waits for the reply.
 func (r *Region) ApplyDeleteRange(id row.RequestID, keys row.Range) (endKey []byte, err error) {
 	replied := make(chan struct{})
-	r.DeleteRange(id, keys, func(replyEndKey []byte, replyErr error) {
+	r.DeleteRange(id, keys, nil, func(replyEndKey []byte, replyErr error) {
 		endKey, err = replyEndKey, replyErr
 		close(replied)
 	})
