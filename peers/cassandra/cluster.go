@@ -113,14 +113,18 @@ func (c *cluster) CreateTable(ctx context.Context, _ string, splitKeys [][]byte)
 	for _, qualifier := range dataset.New(c.workload).Qualifiers {
 		columnDefinitions += string(qualifier) + " blob, "
 	}
-	for _, statement := range []string{
+	statements := []string{
 		fmt.Sprintf("CREATE KEYSPACE bench WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': %d}", replicationFactor),
 		fmt.Sprintf(`CREATE TABLE bench.readings (meter int, suffix blob, %s PRIMARY KEY (meter, suffix))
-			WITH CLUSTERING ORDER BY (suffix DESC) AND speculative_retry = '%s' AND read_repair = '%s'
+			WITH CLUSTERING ORDER BY (suffix DESC) AND speculative_retry = 'MAX(50p,2ms)' AND read_repair = 'NONE'
 			AND compression = {'enabled': false}
 			AND compaction = {'class': 'UnifiedCompactionStrategy', 'scaling_parameters': 'L10'}`,
-			columnDefinitions, c.speculativeRetry, c.readRepair),
-	} {
+			columnDefinitions),
+	}
+	for _, option := range c.tableOptions {
+		statements = append(statements, "ALTER TABLE bench.readings WITH "+option)
+	}
+	for _, statement := range statements {
 		if err := session.Query(statement).Idempotent(false).ExecContext(ctx); err != nil {
 			return err
 		}

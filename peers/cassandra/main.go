@@ -25,7 +25,7 @@ type options struct {
 	peerDirectory, dataDirectory, workloadPath string
 	heapMiB, sessionCount                      int
 	settings, collectorFlags, serverFlags      []string
-	speculativeRetry, readRepair               string
+	tableOptions                               []string
 	readSpeculationDelay, jitWarmupDuration    time.Duration
 	timerSlack                                 time.Duration
 }
@@ -77,15 +77,14 @@ func main() {
 	flags.StringVar(&b.peerDirectory, "peer-directory", "", "the `DIRECTORY` that contains conf and target")
 	flags.StringVar(&b.dataDirectory, "dir", "", "keep the cluster's data and logs in this new `DIRECTORY` (default: a temporary one)")
 	flags.IntVar(&b.heapMiB, "heap-mib", 4096, "heap size of each node")
-	flags.IntVar(&b.sessionCount, "sessions", 0, "`COUNT` of driver sessions over all generators (default: one per client)")
+	flags.IntVar(&b.sessionCount, "sessions", 4, "`COUNT` of driver sessions over all generators; 0 is one per client")
 	flags.StringArrayVar(&b.settings, "set", nil, "override a setting of conf/cassandra.yaml with `NAME=VALUE`; repeatable")
 	flags.StringSliceVar(&b.collectorFlags, "collector", []string{"-XX:+UseShenandoahGC", "-XX:ConcGCThreads=2"}, "JVM `FLAGS` that select the garbage collector")
 	flags.StringArrayVar(&b.serverFlags, "server-flag", nil, "pass `FLAG` to each node's JVM; repeatable")
-	flags.StringVar(&b.speculativeRetry, "speculative-retry", "MAX(50p,2ms)", "the table's speculative_retry")
-	flags.StringVar(&b.readRepair, "read-repair", "NONE", "the table's read_repair: NONE or BLOCKING")
+	flags.StringArrayVar(&b.tableOptions, "table-option", nil, "override an option of the table with `NAME=VALUE` in CQL; repeatable")
 	flags.DurationVar(&b.readSpeculationDelay, "speculation-delay", 4*time.Millisecond, "delay of the driver's speculative executions of a single-row read; 0 disables all speculative executions")
-	flags.DurationVar(&b.jitWarmupDuration, "jit-warmup", 20*time.Second, "minimum duration of the closed-loop reads that precede the warm-up")
-	flags.DurationVar(&b.timerSlack, "timer-slack", 50*time.Microsecond, "timer slack of the nodes; a larger one makes Cassandra's idle workers poll less often")
+	flags.DurationVar(&b.jitWarmupDuration, "jit-warmup", 15*time.Second, "minimum duration of the closed-loop reads that precede the warm-up")
+	flags.DurationVar(&b.timerSlack, "timer-slack", 500*time.Microsecond, "timer slack of the nodes; a larger one makes Cassandra's idle workers poll less often")
 	flags.StringVar(&b.workloadPath, "generator-workload", "", "the workload `FILE`, for a generator")
 	flags.Lookup("generator-workload").Hidden = true
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -85,8 +86,15 @@ func openSession(nodeCount int, keyspace string) (*gocql.Session, error) {
 	config.ReconnectInterval = 5 * time.Second
 	config.RetryPolicy = &gocql.SimpleRetryPolicy{NumRetries: replicationFactor - 1}
 	config.Metadata.CacheMode = gocql.KeyspaceOnly
-	config.PoolConfig.HostSelectionPolicy = gocql.ShuffledTokenAwareHostPolicy(gocql.RoundRobinHostPolicy())
-	return config.CreateSession()
+	tracker := &silenceTracker{states: map[netip.Addr]hostState{}}
+	config.QueryObserver = tracker
+	config.PoolConfig.HostSelectionPolicy = avoidingPolicy{gocql.ShuffledTokenAwareHostPolicy(gocql.RoundRobinHostPolicy()), tracker}
+	session, err := config.CreateSession()
+	if err == nil && keyspace != "" {
+		// gocql passes the initial replica map only to its own policy types.
+		config.PoolConfig.HostSelectionPolicy.KeyspaceChanged(gocql.KeyspaceUpdateEvent{Keyspace: keyspace})
+	}
+	return session, err
 }
 
 func (s *store) OpenClient(string) (driver.Client, error) {
@@ -134,7 +142,7 @@ func splitKey(key []byte) (meter int, clusteringKey []byte) {
 
 func encodeRoutingKey(meter int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(meter)) }
 
-// client implements driver.Client.
+// client implements driver.Client and driver.UnsyncedWriter.
 type client struct {
 	*store
 	session *gocql.Session

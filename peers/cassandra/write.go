@@ -47,14 +47,31 @@ func (c *client) Write(ctx context.Context, mutations []driver.Mutation) error {
 	return group.Wait()
 }
 
+// WriteUnsynced ingests the complete rows, and sends deletions and partial rows through CQL.
+func (c *client) WriteUnsynced(ctx context.Context, mutations []driver.Mutation) error {
+	var completeRows, otherMutations []driver.Mutation
+	for _, mutation := range mutations {
+		if len(mutation.Cells) == len(c.qualifiers) {
+			completeRows = append(completeRows, mutation)
+		} else {
+			otherMutations = append(otherMutations, mutation)
+		}
+	}
+	if err := c.Ingest(ctx, c, slices.Values(completeRows)); err != nil {
+		return err
+	}
+	return c.Write(ctx, otherMutations)
+}
+
 // Ingest sends complete rows to every node, which applies those it replicates without
-// CQL or the commit log. A flush follows. CassandraNode.ingestRows decodes the body.
+// CQL or the commit log. CassandraNode.ingestRows decodes the body.
 func (s *store) Ingest(ctx context.Context, _ driver.Client, mutations iter.Seq[driver.Mutation]) error {
-	body := binary.BigEndian.AppendUint64(nil, uint64(s.allocateTimestamp()))
+	var body []byte
 	appendField := func(field []byte) { body = append(binary.BigEndian.AppendUint32(body, uint32(len(field))), field...) }
 	for mutation := range mutations {
 		meter, clusteringKey := splitKey(mutation.Key)
 		body = binary.BigEndian.AppendUint32(body, uint32(meter))
+		body = binary.BigEndian.AppendUint64(body, uint64(s.allocateTimestamp()))
 		appendField(clusteringKey)
 		for _, cell := range mutation.Cells {
 			appendField(cell.Value)

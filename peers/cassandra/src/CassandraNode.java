@@ -61,12 +61,11 @@ public final class CassandraNode {
   }
 
   /**
-   * Applies the local replicas in input: a timestamp, then per row the meter, the clustering key
-   * and each column's value.
+   * Applies the local replicas in input: per row the meter, the timestamp, the clustering key and
+   * each column's value.
    */
   private static void ingestRows(ColumnFamilyStore table, ByteBuffer input) {
     TableMetadata metadata = table.metadata();
-    long timestamp = input.getLong();
     List<ColumnMetadata> columns = new ArrayList<>(metadata.regularColumns());
     Row.Builder row = BTreeRow.sortedBuilder();
     while (input.hasRemaining()) {
@@ -81,6 +80,7 @@ public final class CassandraNode {
           new PartitionUpdate.Builder(metadata, key, metadata.regularAndStaticColumns(), 32);
       while (input.hasRemaining() && input.getInt(input.position()) == meter) {
         input.getInt();
+        long timestamp = input.getLong();
         if (!isReplica) {
           for (int fieldIndex = 0; fieldIndex <= columns.size(); fieldIndex++) {
             int length = input.getInt();

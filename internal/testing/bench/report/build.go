@@ -126,6 +126,7 @@ func (r *Report) addFaults(trial *Trial) {
 
 			ResidentMiB:           prior.RSSBytes / (1 << 20),
 			UnflushedLogMiB:       prior.UnflushedLogBytes / (1 << 20),
+			PriorServerCPUSeconds: trial.History.GetIncreases(0, start)[driver.CPUSeconds],
 			AffectedSlowReadCount: window.AffectedSlowReadCount,
 
 			ReadUnavailableMilliseconds:   toMilliseconds(window.MaxReadLatency),

@@ -112,6 +112,8 @@ type Fault struct {
 	// ResidentMiB and UnflushedLogMiB describe the server just before a node fault.
 	ResidentMiB     float64 `json:"resident_mib"`
 	UnflushedLogMiB float64 `json:"unflushed_log_mib"`
+	// PriorServerCPUSeconds is the part of the report's ServerCPUSeconds that precedes the fault.
+	PriorServerCPUSeconds float64 `json:"prior_server_cpu_seconds"`
 	// AffectedSlowReadCount covers the faulted nodes' regions until the end of the
 	// window or of the fault, whichever is later.
 	AffectedSlowReadCount int64 `json:"affected_slow_read_count"`
