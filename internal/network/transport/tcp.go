@@ -17,27 +17,38 @@ const keepAliveIdle = 10 * time.Second
 type TCP struct {
 	// Resolver is nil for the default one.
 	Resolver *net.Resolver
+	// Poller is nil, or reads the accepted connections.
+	Poller *Poller
 }
 
 // Listen implements Network.
-func (TCP) Listen(address string) (net.Listener, error) {
+func (n TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: keepAliveIdle}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return tcpListener{listener}, nil
+	return tcpListener{listener, n.Poller}, nil
 }
 
-type tcpListener struct{ net.Listener }
+type tcpListener struct {
+	net.Listener
+	poller *Poller
+}
 
 func (l tcpListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return newTCPConn(conn.(*net.TCPConn))
+	if conn, err = newTCPConn(conn.(*net.TCPConn)); err == nil && l.poller != nil {
+		// Without a spare descriptor, the connection stays with the runtime's poller.
+		if polled, err := l.poller.adoptConnection(conn.(*tcpConn)); err == nil {
+			return polled, nil
+		}
+	}
+	return conn, err
 }
 
 type tcpConn struct {
@@ -62,7 +73,7 @@ func newTCPConn(conn *net.TCPConn) (net.Conn, error) {
 	}
 	c := &tcpConn{TCPConn: conn, raw: raw}
 	c.writeOnce = func(descriptor uintptr) bool {
-		c.writtenBytes = writeSocket(descriptor, c.writeData)
+		c.writtenBytes, _ = writeSocket(descriptor, c.writeData)
 		return true
 	}
 	return c, nil
@@ -80,9 +91,11 @@ func (c *tcpConn) WatchReadable(onReadable func() error) (err error) {
 }
 
 // TryRead implements NonBlockingReader.
-func (c *tcpConn) TryRead(buffer []byte) (int, error) {
+func (c *tcpConn) TryRead(buffer []byte) (int, error) { return tryReadSocket(c.descriptor, buffer) }
+
+func tryReadSocket(descriptor uintptr, buffer []byte) (int, error) {
 	for {
-		switch byteCount, errno := readSocket(c.descriptor, buffer); {
+		switch byteCount, errno := readSocket(descriptor, buffer); {
 		case errno == 0 && byteCount == 0:
 			return 0, io.EOF
 		case errno == 0:
