@@ -38,7 +38,7 @@ func (a *admin) executeRequest(ctx context.Context, request *pb.AdminRequest) (*
 	case nil:
 		err = errUnknownOperation
 	case *pb.AdminRequest_GetStatus:
-		response.Status = a.status.buildStatus(ctx)
+		response.Status, err = a.status.buildStatus(ctx)
 	case *pb.AdminRequest_ListRegions:
 		response.Regions, err = a.status.listRegions(ctx, request.Table)
 	case *pb.AdminRequest_ListSnapshots:

@@ -32,6 +32,8 @@ type index struct {
 	restartTimes map[uint64]time.Time
 	// restartCounts counts, by server id, the restarts since it last ran for flapWindow.
 	restartCounts map[uint64]int
+	// serverRevision is that of the last change of a server record.
+	serverRevision int64
 	// lastMembershipChange is when a server record last changed, other than in its disk state.
 	lastMembershipChange time.Time
 	// failoverRevision is the last revision at which a region of a fenced incarnation was
@@ -99,6 +101,7 @@ func (x *index) applyChanges(state *metastore.State, changes *metastore.Changes,
 		}
 	}
 	for _, change := range changes.Servers {
+		x.serverRevision = state.Revision
 		// A filling disk is when splits and moves are needed most.
 		if change.Old == nil || change.New == nil || change.Old.DiskState == change.New.DiskState {
 			x.lastMembershipChange = now

@@ -178,3 +178,22 @@ func TestStatusWarnsOfARackWithAMajorityOfCoordinators(t *testing.T) {
 		})
 	}
 }
+
+func TestAbandonedStatusRequestLeavesNoWrongCounts(t *testing.T) {
+	// With this many files, the status reuses their assessment for 20 ms.
+	runCluster(t, memcluster.Options{ServerCount: 4}, 400, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		f.waitForHealthyStatus()
+		for name := range f.Servers {
+			f.Fabric.SetLinkDelay(name, "coordinator-1", 5*time.Millisecond, 5*time.Millisecond)
+		}
+		for timeout := time.Millisecond; timeout < 10*time.Millisecond; timeout += time.Millisecond {
+			time.Sleep(100 * time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			_, err := f.getCoordinator().GetStatus(ctx)
+			cancel()
+			require.Error(t, err)
+			require.Zero(t, f.getStatus().UnderReplicatedCount, "timeout=%v", timeout)
+		}
+	})
+}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -21,7 +23,8 @@ const statusAgePerServer = 5 * time.Millisecond
 // statusReporter describes the cluster to operators. It changes nothing.
 type statusReporter struct {
 	*term
-	deadLogs *deadLogKeeper
+	deadLogs    *deadLogKeeper
+	inspections singleflight.Group
 	// files and retention hold the last results of the passes over all file references.
 	files     atomic.Pointer[fileAssessment]
 	retention atomic.Pointer[retentionReport]
@@ -29,8 +32,34 @@ type statusReporter struct {
 	traffic atomic.Pointer[[]*pb.TrafficSample]
 }
 
-func (r *statusReporter) buildStatus(ctx context.Context) *pb.ClusterStatus {
-	samples := r.collectSamples(ctx, time.Duration(len(r.tracker.directory.ListServers()))*statusAgePerServer)
+// inspection is what the servers have answered for a status.
+type inspection struct {
+	samples map[uint64]*serverSample
+	files   *fileAssessment
+}
+
+// inspectServers shares one inspection among the concurrent callers that have the same server
+// records. It outlasts ctx, because canceled calls would make every server count as silent.
+func (r *statusReporter) inspectServers(ctx context.Context) (inspection, error) {
+	serverRevision := queryCluster(r.tracker, func(c clusterView) int64 { return c.serverRevision })
+	results := r.inspections.DoChan(fmt.Sprint(serverRevision), func() (any, error) {
+		samples := r.collectSamples(r.ctx, time.Duration(len(r.tracker.directory.ListServers()))*statusAgePerServer)
+		return inspection{samples, r.getFileAssessment(samples, serverRevision)}, nil
+	})
+	select {
+	case result := <-results:
+		return result.Val.(inspection), r.ctx.Err()
+	case <-ctx.Done():
+		return inspection{}, ctx.Err()
+	}
+}
+
+func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, error) {
+	inspected, err := r.inspectServers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	samples, files := inspected.samples, inspected.files
 	status := &pb.ClusterStatus{
 		Leader: r.config.Name, Coordinators: r.listCoordinators(ctx), Events: r.eventLog.listEvents(), BusiestClients: listBusiestClients(samples),
 	}
@@ -52,15 +81,18 @@ func (r *statusReporter) buildStatus(ctx context.Context) *pb.ClusterStatus {
 		addUnavailableCounts(status, c, samples, r.transitions.Clone(), canWrite)
 		addServerStatus(status, c, samples, canWrite)
 	})
-	if absentHolderIDs := r.addReplicationStatus(ctx, status, samples); len(absentHolderIDs) > 0 {
-		blockers = append(blockers, r.newBlocker(absentHolderIDs, "files without a live copy await"))
+	if len(files.absentHolderIDs) > 0 {
+		blockers = append(blockers, r.newBlocker(files.absentHolderIDs, "files without a live copy await"))
 	}
+	status.UnderReplicatedCount, status.RackViolationCount = files.underReplicatedCount, files.rackViolationCount
+	status.Repair, status.RackWarnings = r.describeRepair(files.underReplicatedBytes, samples), listRackWarnings(status)
+	r.addLogCounts(status, samples)
 	r.addClockStatus(status, samples)
 	status.Consumers = listConsumers(r.GetCatalog(), samples, status.ClusterMicroseconds)
 	r.addCuts(status, samples)
 	r.addRetentionStatus(status, samples)
 	r.addBlockers(ctx, status, blockers)
-	return status
+	return status, nil
 }
 
 // addBlockers adds blockers and those of the recoveries and the dead logs, with the

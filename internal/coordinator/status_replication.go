@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +13,7 @@ import (
 )
 
 // assessmentAgePerFile times the number of file references is the time for which the status
-// reuses a fileAssessment, unless a server record changes. That bounds its share of a core.
+// reuses a fileAssessment. That bounds its share of a core.
 const assessmentAgePerFile = 50 * time.Microsecond
 
 // fileAssessment counts the defects of the files of all regions and snapshot parts. A copy
@@ -25,26 +24,17 @@ type fileAssessment struct {
 	// absentHolderIDs are the holders of the files without a live copy.
 	absentHolderIDs []uint64
 
-	servers    []*pb.Server
-	expiryTime time.Time
+	// It is reused until expiryTime, unless a server record changes after serverRevision.
+	serverRevision int64
+	expiryTime     time.Time
 }
 
-// addReplicationStatus fills in the counts of badly replicated files and log segments, and
-// returns the servers that files wait for.
-func (r *statusReporter) addReplicationStatus(ctx context.Context, status *pb.ClusterStatus, samples map[uint64]*serverSample) (absentHolderIDs []uint64) {
-	files := r.files.Load()
-	if files == nil || !time.Now().Before(files.expiryTime) || !slices.Equal(files.servers, r.tracker.directory.ListServers()) {
-		files = r.surveyAllFiles(ctx, samples)
-		r.files.Store(files)
+// getFileAssessment asks the servers that have a sample. serverRevision must precede the samples.
+func (r *statusReporter) getFileAssessment(samples map[uint64]*serverSample, serverRevision int64) *fileAssessment {
+	currentRevision := queryCluster(r.tracker, func(c clusterView) int64 { return c.serverRevision })
+	if cached := r.files.Load(); cached != nil && cached.serverRevision == currentRevision && time.Now().Before(cached.expiryTime) {
+		return cached
 	}
-	status.UnderReplicatedCount, status.RackViolationCount = files.underReplicatedCount, files.rackViolationCount
-	status.Repair = r.describeRepair(files.underReplicatedBytes, samples)
-	r.addLogCounts(status, samples)
-	status.RackWarnings = listRackWarnings(status)
-	return files.absentHolderIDs
-}
-
-func (r *statusReporter) surveyAllFiles(ctx context.Context, samples map[uint64]*serverSample) *fileAssessment {
 	var servers []*pb.Server
 	var manifests []*pb.Manifest
 	r.tracker.viewCluster(func(c clusterView) {
@@ -57,9 +47,10 @@ func (r *statusReporter) surveyAllFiles(ctx context.Context, samples map[uint64]
 		}
 	})
 	files := listStoredFiles(manifests...)
-	survey, _ := r.surveyCopies(ctx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
+	survey, _ := r.surveyCopies(r.ctx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
 	result := assessFiles(files, placement.NewRing(servers), survey)
-	result.servers, result.expiryTime = servers, time.Now().Add(time.Duration(len(files))*assessmentAgePerFile)
+	result.serverRevision, result.expiryTime = serverRevision, time.Now().Add(time.Duration(len(files))*assessmentAgePerFile)
+	r.files.Store(result)
 	return result
 }
 
