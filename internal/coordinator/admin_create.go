@@ -113,7 +113,7 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 		}
 	}
 	planner := a.newCreationPlanner()
-	if len(planner.Preferred) == 0 {
+	if len(planner.Eligible) == 0 {
 		return rpc.Errorf(rpc.CodeUnavailable, "no active server can take the regions of table %q", table.Name)
 	}
 	var regions []metastore.Region

@@ -160,7 +160,7 @@ func (a *admin) removeBoundary(ctx context.Context, request *pb.AdminRequest, ke
 		planner := a.newPlanner()
 		canReceive := func(route *pb.Route) bool {
 			owner := planner.Candidates[route.ServerId]
-			return owner != nil && owner.IsPreferred && owner.Incarnation == route.Incarnation
+			return owner != nil && owner.IsEligible && owner.Incarnation == route.Incarnation
 		}
 		switch {
 		case left.Route.Incarnation == right.Route.Incarnation, canReceive(left.Route):

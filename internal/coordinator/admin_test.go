@@ -382,13 +382,13 @@ func TestRemovedServersLeaveThreeCopies(t *testing.T) {
 func TestCoordinatorCountsAndRefusesClients(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
 		f.writeRows("value")
-		require.Zero(t, f.getLeaderCounters().ClientRequestCount)
+		require.Zero(t, f.getLeaderCounters().ClientRequestCount.Load())
 		misdirected, err := client.Open(client.Config{Seeds: []string{"coordinator-1:1"}, Network: f.Fabric.GetHost("client")})
 		require.NoError(t, err)
 		defer misdirected.Close()
 		_, err = misdirected.ListTables(t.Context())
 		require.ErrorContains(t, err, "is a coordinator")
-		require.NotZero(t, f.getLeaderCounters().ClientRequestCount)
+		require.NotZero(t, f.getLeaderCounters().ClientRequestCount.Load())
 	})
 }
 

@@ -63,11 +63,11 @@ func (b *balancer) runPasses() {
 	}
 }
 
-// collectBalanceInput returns the preferred servers that answer, and those of
+// collectBalanceInput returns the eligible servers that answer, and those of
 // their regions that the balancer may change.
 func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*planning.Candidate, regions []*planning.MovableRegion) {
 	snapshot, requestRates, isDisplaced := b.GetCatalog(), map[uint64]float64{}, b.chargeDisplacedRegions(planner)
-	for _, server := range planner.Preferred {
+	for _, server := range planner.Eligible {
 		sample := b.getRecentSample(server.Incarnation)
 		if sample == nil || sample.report.Impairment != "" {
 			continue

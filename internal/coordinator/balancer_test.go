@@ -20,12 +20,12 @@ func TestBalancerFillsNewServerAndThenRests(t *testing.T) {
 		f.pauseBalancer()
 		f.StartServer("server-4")
 		time.Sleep(20 * time.Second)
-		require.Zero(t, f.getLeaderCounters().MoveCount)
+		require.Zero(t, f.getLeaderCounters().MoveCount.Load())
 
 		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{}))
 		time.Sleep(time.Minute)
 		require.Equal(t, map[string]int{"server-1": 12, "server-2": 12, "server-3": 12, "server-4": 12}, f.countRegionsByServer())
-		require.Equal(t, uint64(12), f.getLeaderCounters().MoveCount)
+		require.Equal(t, uint64(12), f.getLeaderCounters().MoveCount.Load())
 		f.requireRows()
 	})
 }
@@ -79,9 +79,9 @@ func TestBalancerMergesRegionsWhoseUnflushedRowsExpired(t *testing.T) {
 			require.NoError(t, err)
 		}
 		time.Sleep(time.Minute)
-		require.Zero(t, f.getLeaderCounters().MergeCount)
+		require.Zero(t, f.getLeaderCounters().MergeCount.Load())
 		time.Sleep(2 * time.Minute)
-		require.EqualValues(t, 2, f.getLeaderCounters().MergeCount)
+		require.EqualValues(t, 2, f.getLeaderCounters().MergeCount.Load())
 	})
 }
 
@@ -100,7 +100,7 @@ func TestBalancerSpreadsHotRange(t *testing.T) {
 		for _, server := range f.getStatus().Servers {
 			require.Less(t, server.RequestRate, 3600.0, "%s of 6,000 requests per second", server.Server.Name)
 		}
-		require.NotZero(t, f.getLeaderCounters().SplitCount)
+		require.NotZero(t, f.getLeaderCounters().SplitCount.Load())
 		f.requireRows()
 	})
 }
@@ -122,7 +122,7 @@ func TestBalancerIgnoresBurstThatHasEnded(t *testing.T) {
 		require.NoError(t, f.client.SetSettings(t.Context(), client.Settings{}))
 		time.Sleep(time.Minute)
 		counters := f.getLeaderCounters()
-		require.Zero(t, counters.MoveCount+counters.SplitCount)
+		require.Zero(t, counters.MoveCount.Load()+counters.SplitCount.Load())
 	})
 }
 
@@ -137,7 +137,7 @@ func TestBalancerStopsSplittingAscendingKeys(t *testing.T) {
 			require.NoError(t, err)
 			time.Sleep(250 * time.Millisecond)
 		}
-		require.EqualValues(t, 1, f.getLeaderCounters().SplitCount)
+		require.EqualValues(t, 1, f.getLeaderCounters().SplitCount.Load())
 	})
 }
 

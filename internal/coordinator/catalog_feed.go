@@ -14,11 +14,11 @@ import (
 // catalogFeed answers the servers' long polls.
 type catalogFeed struct {
 	tracker  *tracker
-	counters *counters
+	counters *Counters
 }
 
 func (f *catalogFeed) handlePoll(ctx context.Context, payload []byte) ([]byte, error) {
-	f.counters.catalogPolls.Add(1)
+	f.counters.CatalogPollCount.Add(1)
 	request := &pb.PollCatalogRequest{}
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "decode catalog poll: %w", err)

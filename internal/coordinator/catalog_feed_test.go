@@ -40,7 +40,7 @@ func TestDepartureFromALargeClusterSendsEachServerOneUrgentDelta(t *testing.T) {
 				regions := planningtest.MakeRegions(servers, serverCount)
 				tracker, state := loadTracker(servers, regions)
 				setIncarnationState(tracker, state, pb.Incarnation_STATE_LIVE, servers...)
-				feed := &catalogFeed{tracker: tracker, counters: &counters{}}
+				feed := &catalogFeed{tracker: tracker, counters: &Counters{}}
 				var pollers sync.WaitGroup
 				var replyCount, hedgeReplyCount atomic.Int64
 				for _, server := range servers[1:] {

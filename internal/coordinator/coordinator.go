@@ -68,7 +68,7 @@ type services struct {
 	monitor    *lease.Monitor
 	pool       *rpc.Pool
 	logs       wal.Environment
-	counters   counters
+	counters   Counters
 	timeKeeper *clustertime.Keeper
 }
 

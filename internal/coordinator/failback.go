@@ -72,7 +72,7 @@ func (b *balancer) returnRegions(ctx context.Context, serverID uint64) error {
 func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regions []metastore.Region) error {
 	planner := b.newPlanner()
 	target := planner.Candidates[serverID]
-	if target == nil || !target.IsPreferred {
+	if target == nil || !target.IsEligible {
 		return nil
 	}
 	if sample, err := b.fetchSample(ctx, target.Incarnation); err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed || sample.report.IsStopping {

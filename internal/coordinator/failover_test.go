@@ -29,7 +29,7 @@ func TestSilentMinorityIsFencedAtOnceAndAMajorityOnlyIfItLasts(t *testing.T) {
 				time.Sleep(testCase.duration)
 				f.Fabric.Heal()
 				time.Sleep(10 * time.Second)
-				require.Equal(t, testCase.expectedFenceCount, f.getLeaderCounters().FenceCount)
+				require.Equal(t, testCase.expectedFenceCount, f.getLeaderCounters().FenceCount.Load())
 				f.requireRows()
 			})
 		})

@@ -18,7 +18,7 @@ func (t *term) fenceIncarnation(ctx context.Context, incarnation uint64, reason 
 	if err := t.store.FenceIncarnation(ctx, incarnation); err != nil {
 		return err
 	}
-	t.counters.fences.Add(1)
+	t.counters.FenceCount.Add(1)
 	t.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
 	return t.tracker.waitUntil(ctx, func(c clusterView) bool { return c.liveIncarnations[incarnation] == nil })
 }

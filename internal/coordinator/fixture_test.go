@@ -91,7 +91,7 @@ func (f *fixture) countRegionsByServer() map[string]int {
 	return counts
 }
 
-func (f *fixture) getLeaderCounters() coordinator.Counters {
+func (f *fixture) getLeaderCounters() *coordinator.Counters {
 	return f.Coordinators["coordinator-1"].GetCounters()
 }
 

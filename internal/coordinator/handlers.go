@@ -25,7 +25,7 @@ func (c *Coordinator) registerHandlers(server *rpc.Server) {
 	// The methods of the client port precede those of package noderpc.
 	for method := rpc.Method(1); method < noderpc.PollCatalog.Method; method++ {
 		server.Handle(method, func(call *rpc.Call) {
-			c.counters.clientRequests.Add(1)
+			c.counters.ClientRequestCount.Add(1)
 			call.ReplyError(rpc.Errorf(rpc.CodeInvalid, "%s is a coordinator; clients connect to region servers", c.config.Name))
 		})
 	}
@@ -43,7 +43,7 @@ func (c *Coordinator) newNotLeaderError() error {
 }
 
 func (c *Coordinator) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
-	c.counters.adminRequests.Add(1)
+	c.counters.AdminRequestCount.Add(1)
 	leader, err := c.getLeader()
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func TestStoppingServerStallsFewRegionsAtATime(t *testing.T) {
 		require.NoError(t, f.StopServer("server-2"))
 		f.requireRows()
 		require.EqualValues(t, regionCount, routeCount.Load())
-		require.Zero(t, f.getLeaderCounters().RecoveredRegionCount)
+		require.Zero(t, f.getLeaderCounters().RecoveredRegionCount.Load())
 	})
 }
 

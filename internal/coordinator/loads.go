@@ -36,7 +36,7 @@ func (t *term) newPlanner() *planning.Planner {
 		incomingCounts[transition.targetID]++
 	}
 	for _, candidate := range candidates {
-		candidate.IsPreferred = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsDemoted() && !t.wasImpaired.Get(candidate.Id)
+		candidate.IsEligible = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsDemoted() && !t.wasImpaired.Get(candidate.Id)
 		candidate.AddRegions(incomingCounts[candidate.Id], 0)
 		for _, recovery := range recoveries {
 			candidate.AddRegions(recovery.addedLoads[candidate.Id].RegionCount, recovery.addedLoads[candidate.Id].RequestRate)
@@ -50,17 +50,17 @@ func (t *term) newPlanner() *planning.Planner {
 }
 
 // newCreationPlanner is newPlanner for the regions of a new table. If no server is
-// preferred, it prefers the active ones whose impairment has ended.
+// eligible, the active ones whose impairment has ended become so.
 func (t *term) newCreationPlanner() *planning.Planner {
 	planner := t.newPlanner()
-	if len(planner.Preferred) > 0 {
+	if len(planner.Eligible) > 0 {
 		return planner
 	}
 	for _, serverID := range slices.Sorted(maps.Keys(planner.Candidates)) {
 		candidate := planner.Candidates[serverID]
 		sample := t.samples.Get(candidate.Incarnation)
 		if candidate.State == pb.Server_STATE_ACTIVE && sample != nil && sample.report.Impairment == "" {
-			candidate.IsPreferred, planner.Preferred = true, append(planner.Preferred, candidate)
+			candidate.IsEligible, planner.Eligible = true, append(planner.Eligible, candidate)
 		}
 	}
 	return planner

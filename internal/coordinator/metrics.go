@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/metrics"
@@ -9,18 +10,36 @@ import (
 
 const scrapeTimeout = 2 * time.Second
 
+// Counters are a coordinator's cumulative counts.
+type Counters struct {
+	// ClientRequestCount counts the data and location requests that clients
+	// sent to this coordinator. It refuses them all.
+	ClientRequestCount atomic.Uint64
+	// AdminRequestCount counts administrative requests, which servers forward.
+	AdminRequestCount atomic.Uint64
+	// CatalogPollCount counts the servers' polls.
+	CatalogPollCount atomic.Uint64
+	// FenceCount counts the incarnations that this coordinator fenced.
+	FenceCount                        atomic.Uint64
+	RecoveredRegionCount              atomic.Uint64
+	MoveCount, SplitCount, MergeCount atomic.Uint64
+}
+
+// GetCounters returns the counters, which keep changing.
+func (c *Coordinator) GetCounters() *Counters { return &c.counters }
+
 // SampleMetrics reports the coordinator's counters. The leader also reports the
 // state of the cluster.
 func (c *Coordinator) SampleMetrics(emit metrics.Emit) {
 	counters := c.GetCounters()
-	emit("coordinator_client_requests_total", counters.ClientRequestCount, "Data and location requests sent here by mistake.")
-	emit("coordinator_admin_requests_total", counters.AdminRequestCount, "Administrative requests.")
-	emit("coordinator_catalog_polls_total", counters.CatalogPollCount, "Catalog polls from servers.")
-	emit("fences_total", counters.FenceCount, "Incarnations fenced by this coordinator.")
-	emit("recovered_regions_total", counters.RecoveredRegionCount, "Regions reassigned after a failure.")
-	emit("moves_total", counters.MoveCount, "Completed region moves.")
-	emit("splits_total", counters.SplitCount, "Completed region splits.")
-	emit("merges_total", counters.MergeCount, "Completed region merges.")
+	emit("coordinator_client_requests_total", counters.ClientRequestCount.Load(), "Data and location requests sent here by mistake.")
+	emit("coordinator_admin_requests_total", counters.AdminRequestCount.Load(), "Administrative requests.")
+	emit("coordinator_catalog_polls_total", counters.CatalogPollCount.Load(), "Catalog polls from servers.")
+	emit("fences_total", counters.FenceCount.Load(), "Incarnations fenced by this coordinator.")
+	emit("recovered_regions_total", counters.RecoveredRegionCount.Load(), "Regions reassigned after a failure.")
+	emit("moves_total", counters.MoveCount.Load(), "Completed region moves.")
+	emit("splits_total", counters.SplitCount.Load(), "Completed region splits.")
+	emit("merges_total", counters.MergeCount.Load(), "Completed region merges.")
 	emit("catalog_version", uint64(c.GetCatalog().GetVersion()), "Version of the catalog replica.")
 	if _, err := c.getLeader(); err != nil {
 		return

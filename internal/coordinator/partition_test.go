@@ -45,7 +45,7 @@ func TestEveryRegionServesInPartialPartition(t *testing.T) {
 				testCase.injectFaults(m)
 				status := m.requireAvailabilityRule()
 				require.Zero(t, status.UnavailableRegionCount)
-				require.Equal(t, testCase.expectedFenceCount, m.getLeaderCounters().FenceCount)
+				require.Equal(t, testCase.expectedFenceCount, m.getLeaderCounters().FenceCount.Load())
 				m.writeFilesAndLog()
 				m.requireRows()
 			})

@@ -112,7 +112,7 @@ func (r *reassignment) updatePlan() {
 	// so its regions go to their standbys and return by moves.
 	fenced := queryCluster(r.term.tracker, func(c clusterView) *pb.Incarnation { return c.Incarnations[r.incarnation] })
 	if returned := planner.Candidates[fenced.GetServerId()]; returned != nil && returned.ProcessId == fenced.ProcessId {
-		returned.IsPreferred = false
+		returned.IsEligible = false
 	}
 	r.plan = planner.PlanRecovery(regions, r.plan)
 	r.progress.addedLoads = r.plan.AddedLoads
@@ -174,7 +174,7 @@ func (r *reassignment) assignRegions(ctx context.Context) bool {
 			if _, err := r.term.store.ReplaceRegions(ctx, replacement); err != nil {
 				return err
 			}
-			r.term.counters.recoveredRegions.Add(uint64(len(replacement.New)))
+			r.term.counters.RecoveredRegionCount.Add(uint64(len(replacement.New)))
 			r.term.recordEvent("assign", r.serverName, "reassigned %s %d ms after the start of recovery",
 				english.Plural(len(replacement.New), "region", ""), time.Since(r.progress.startTime).Milliseconds())
 			return nil

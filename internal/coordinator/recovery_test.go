@@ -53,7 +53,7 @@ func TestKilledServersRegionsMoveTogetherAfterItsLease(t *testing.T) {
 		f.waitUntilHealthy()
 		f.waitUntil("the dead incarnation is deleted", func() bool { return f.countKeys("incarnation/") == 5 })
 		f.requireRows()
-		require.Equal(t, uint64(1), f.getLeaderCounters().FenceCount)
+		require.Equal(t, uint64(1), f.getLeaderCounters().FenceCount.Load())
 	})
 }
 
@@ -76,7 +76,7 @@ func TestIsolatedLeaderFencesNobody(t *testing.T) {
 		f.writeRows("value")
 		f.Fabric.Heal()
 		time.Sleep(3 * time.Second)
-		require.Zero(t, f.getLeaderCounters().FenceCount)
+		require.Zero(t, f.getLeaderCounters().FenceCount.Load())
 	})
 }
 
@@ -180,7 +180,7 @@ func TestAwaitedRegionsDoNotDelayOthers(t *testing.T) {
 		first := f.listRegions()[0]
 		require.Nil(t, first.Report)
 		require.Contains(t, first.Transition, "await")
-		require.NotZero(t, f.getLeaderCounters().RecoveredRegionCount)
+		require.NotZero(t, f.getLeaderCounters().RecoveredRegionCount.Load())
 		lostRegions := slices.DeleteFunc(f.listRegions(), func(region *pb.RegionStatus) bool {
 			return slices.ContainsFunc(f.listFileHolders(region), func(holder string) bool { return !slices.Contains(names, holder) })
 		})
@@ -268,7 +268,7 @@ func TestServerWithoutRouteToPeersGivesUpItsRegions(t *testing.T) {
 		f.writeRows("during the partition")
 		time.Sleep(20 * time.Second)
 		require.Zero(t, f.countRegionsByServer()["server-1"])
-		require.LessOrEqual(t, f.getLeaderCounters().FenceCount, uint64(1))
+		require.LessOrEqual(t, f.getLeaderCounters().FenceCount.Load(), uint64(1))
 		f.requireRows()
 	})
 }
@@ -282,7 +282,7 @@ func TestServerWithoutRouteToPeersAndLeaderGivesUpItsRegions(t *testing.T) {
 		require.Less(t, time.Since(start), 30*time.Second)
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, f.countRegionsByServer()["server-1"])
-		require.Zero(t, f.getLeaderCounters().FenceCount)
+		require.Zero(t, f.getLeaderCounters().FenceCount.Load())
 		f.requireRows()
 	})
 }
@@ -294,7 +294,7 @@ func TestLeaderWithoutRouteToMostServersFencesNobody(t *testing.T) {
 		f.writeRows("during the partition")
 		f.Fabric.Heal()
 		time.Sleep(10 * time.Second)
-		require.Zero(t, f.getLeaderCounters().FenceCount)
+		require.Zero(t, f.getLeaderCounters().FenceCount.Load())
 	})
 }
 
@@ -322,7 +322,7 @@ func TestSharedImpairmentFencesNobody(t *testing.T) {
 		for _, server := range f.getStatus().Servers {
 			require.NotEmpty(t, server.Impairment)
 		}
-		require.Zero(t, f.getLeaderCounters().FenceCount)
+		require.Zero(t, f.getLeaderCounters().FenceCount.Load())
 		f.requireRows()
 	})
 }

@@ -92,7 +92,7 @@ func (f *fixture) countStoredFiles(name string) int {
 func TestSlowServerLosesItsDutiesUntilItIsHealthy(t *testing.T) {
 	runWithEachSlowness(t, memcluster.Options{ServerCount: 6}, func(t *testing.T, f *fixture, fault slownessFault) {
 		endSlowness, start := f.beginSlowness(fault, "server-2"), time.Now()
-		f.waitUntil("its regions are reassigned", func() bool { return f.getLeaderCounters().RecoveredRegionCount == 2 })
+		f.waitUntil("its regions are reassigned", func() bool { return f.getLeaderCounters().RecoveredRegionCount.Load() == 2 })
 		t.Log("simulated time to the reassignment:", time.Since(start))
 		require.Less(t, time.Since(start), 5*time.Second)
 		f.requireRows()

@@ -74,7 +74,7 @@ func TestDeltaIsEncodedOnceForAllPollers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		regions := planningtest.MakeRegions(planningtest.MakeServers(3), 9)
 		tracker, state := loadTracker(planningtest.MakeServers(3), regions)
-		feed := &catalogFeed{tracker: tracker, counters: &counters{}}
+		feed := &catalogFeed{tracker: tracker, counters: &Counters{}}
 		request, err := proto.Marshal(&pb.PollCatalogRequest{SinceVersion: 1})
 		require.NoError(t, err)
 		replies := make([][]byte, 1000)
@@ -122,11 +122,11 @@ func BenchmarkLargeCluster(b *testing.B) {
 		{"file references", func() { clusterView{State: state, index: tracker.index}.listFiles(2) }},
 		{"balance when even", func() {
 			planner := planningtest.MakePlanner(servers, regions)
-			planner.PlanBalance(planner.Preferred, movable, defaultSplitBytes, false)
+			planner.PlanBalance(planner.Eligible, movable, defaultSplitBytes, false)
 		}},
 		{"balance with 20 new servers", func() {
 			planner := planningtest.MakePlanner(joined, regions)
-			planner.PlanBalance(planner.Preferred, movable, defaultSplitBytes, false)
+			planner.PlanBalance(planner.Eligible, movable, defaultSplitBytes, false)
 		}},
 	} {
 		b.Run(step.name, func(b *testing.B) {

@@ -69,7 +69,7 @@ func (t *term) moveToReplicaSet(ctx context.Context, route *pb.Route, target *pb
 		if _, err := callServer(ctx, t, route.Incarnation, noderpc.MoveRegion.Call, request); err != nil {
 			return err
 		}
-		t.counters.moves.Add(1)
+		t.counters.MoveCount.Add(1)
 		t.recordEvent("move", t.getServerName(route.ServerId), "moved region %d %s: %s", route.RegionId, outcome, reason)
 		return nil
 	})
@@ -82,7 +82,7 @@ func (t *term) splitRegion(ctx context.Context, route *pb.Route, request *pb.Spl
 		if _, err := callServer(ctx, t, route.Incarnation, noderpc.SplitRegion.Call, request); err != nil {
 			return err
 		}
-		t.counters.splits.Add(1)
+		t.counters.SplitCount.Add(1)
 		t.recordEvent("split", t.getServerName(route.ServerId), "split region %d: %s", route.RegionId, reason)
 		return nil
 	})
@@ -112,7 +112,7 @@ func (t *term) coalesceRegions(ctx context.Context, planner *planning.Planner, r
 		if _, err := callServer(ctx, t, left.Incarnation, noderpc.CoalesceRegions.Call, request); err != nil {
 			return err
 		}
-		t.counters.merges.Add(1)
+		t.counters.MergeCount.Add(1)
 		t.recordEvent("merge", t.getServerName(left.ServerId), "merged regions %d and %d", left.RegionId, right.RegionId)
 		return nil
 	})

@@ -69,7 +69,7 @@ type BalancePlan struct {
 	IsEqualizing bool
 }
 
-// balanceServer is a preferred server during planning.
+// balanceServer is an eligible server during planning.
 type balanceServer struct {
 	*Candidate
 	// owned holds its movable regions, busiest first, and held the movable

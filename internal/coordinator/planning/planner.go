@@ -32,10 +32,10 @@ type Candidate struct {
 	RateChange float64
 	// Disk is zero if it is unknown.
 	Disk DiskUsage
-	// IsPreferred is false for a server that is draining or was recently
+	// IsEligible is false for a server that is draining, demoted or was recently
 	// impaired. Such a server receives a region only in a recovery or a table's
 	// creation that has no alternative.
-	IsPreferred bool
+	IsEligible bool
 }
 
 // Planner chooses owners and replica sets from a snapshot of the servers. Each
@@ -45,8 +45,8 @@ type Planner struct {
 	servers    map[uint64]*pb.Server
 	ring       *placement.Ring
 	Candidates map[uint64]*Candidate
-	// Preferred holds the preferred candidates, sorted by id.
-	Preferred []*Candidate
+	// Eligible holds the eligible candidates, sorted by id.
+	Eligible []*Candidate
 	// total is the load of all candidates.
 	total Load
 }
@@ -60,8 +60,8 @@ func NewPlanner(version clusterversion.Version, servers []*pb.Server, candidates
 	for _, candidate := range candidates {
 		p.Candidates[candidate.Id] = candidate
 		p.total.AddRegions(candidate.RegionCount, candidate.RequestRate)
-		if candidate.IsPreferred {
-			p.Preferred = append(p.Preferred, candidate)
+		if candidate.IsEligible {
+			p.Eligible = append(p.Eligible, candidate)
 		}
 	}
 	return p
@@ -78,10 +78,10 @@ func (p *Planner) compareLoads(a, b *Candidate) int {
 }
 
 // SelectOwner returns the least loaded candidate other than the excluded
-// server, or nil. Its preferences, in order, are a preferred server that has
-// most of the region's data on its disk, and any preferred server.
+// server, or nil. Its preferences, in order, are an eligible server that has
+// most of the region's data on its disk, and any eligible server.
 func (p *Planner) SelectOwner(manifest *pb.Manifest, excludedID uint64) *Candidate {
-	isExcluded := func(c *Candidate) bool { return c == nil || !c.IsPreferred || c.Id == excludedID }
+	isExcluded := func(c *Candidate) bool { return c == nil || !c.IsEligible || c.Id == excludedID }
 	var choices []*Candidate
 	for _, serverID := range listHolders(manifest) {
 		if holder := p.Candidates[serverID]; !isExcluded(holder) {
@@ -89,7 +89,7 @@ func (p *Planner) SelectOwner(manifest *pb.Manifest, excludedID uint64) *Candida
 		}
 	}
 	if len(choices) == 0 {
-		choices = slices.DeleteFunc(slices.Clone(p.Preferred), isExcluded)
+		choices = slices.DeleteFunc(slices.Clone(p.Eligible), isExcluded)
 	}
 	if len(choices) == 0 {
 		return nil
@@ -162,8 +162,8 @@ func countCommon(first, second []uint64) (count int) {
 // Consecutive routes go to different servers, so that a hot key range spans
 // servers, and the servers with the fewest regions take the remainder.
 func (p *Planner) PlanCreation(routes []*pb.Route, schema *pb.Schema) []metastore.Region {
-	leastFull := slices.MinFunc(p.Preferred, compareFullness)
-	owners := slices.DeleteFunc(slices.Clone(p.Preferred), func(c *Candidate) bool { return compareFullness(c, leastFull) > 0 })
+	leastFull := slices.MinFunc(p.Eligible, compareFullness)
+	owners := slices.DeleteFunc(slices.Clone(p.Eligible), func(c *Candidate) bool { return compareFullness(c, leastFull) > 0 })
 	slices.SortStableFunc(owners, func(a, b *Candidate) int { return cmp.Compare(a.RegionCount, b.RegionCount) })
 	regions := make([]metastore.Region, len(routes))
 	for index, route := range routes {

@@ -70,12 +70,12 @@ func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, pl
 	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
 	}
-	if owner := p.Candidates[route.ServerId]; owner != nil && owner.IsPreferred {
+	if owner := p.Candidates[route.ServerId]; owner != nil && owner.IsEligible {
 		return owner
 	}
 	var replicas []*pb.Server
 	for _, serverID := range manifest.ReplicaServerIds {
-		if replica := p.Candidates[serverID]; replica != nil && replica.IsPreferred {
+		if replica := p.Candidates[serverID]; replica != nil && replica.IsEligible {
 			replicas = append(replicas, replica.Server)
 		}
 	}

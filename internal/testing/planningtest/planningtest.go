@@ -27,7 +27,7 @@ func MakePlanner(servers []*pb.Server, regions []planning.RatedRegion) *planning
 	var candidates []*planning.Candidate
 	for _, server := range servers {
 		if server.Live {
-			candidates = append(candidates, &planning.Candidate{Server: server, Load: loads[server.Id], IsPreferred: server.State == pb.Server_STATE_ACTIVE})
+			candidates = append(candidates, &planning.Candidate{Server: server, Load: loads[server.Id], IsEligible: server.State == pb.Server_STATE_ACTIVE})
 		}
 	}
 	return planning.NewPlanner(clusterversion.Latest, servers, candidates)
