@@ -27,8 +27,7 @@ import (
 
 const (
 	defaultSplitBytes = 1 << 30
-	// leadershipPollInterval bounds the delay between an election and the start
-	// of the new leader's work.
+	// leadershipPollInterval bounds the delay of a change of leadership that follows no election.
 	leadershipPollInterval = 50 * time.Millisecond
 )
 
@@ -37,6 +36,8 @@ type Metastore interface {
 	metastore.WatchableKV
 	// IsLeader reports whether this member believes that it leads.
 	IsLeader() bool
+	// WatchElection returns a channel that the next election closes, or nil.
+	WatchElection() <-chan struct{}
 }
 
 // Config holds a coordinator's identity and dependencies.
@@ -133,6 +134,7 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 		SlotCount:   len(config.Coordinators),
 		Coordinator: &pb.Coordinator{Name: config.Name, PeerAddress: config.Coordinators[slot].PeerAddress, MachineId: config.MachineID},
 		Metastore:   c.remote,
+		LocalMember: config.Metastore,
 		Logger:      config.Logger,
 	})
 	grantor.Register(config.PeerServer)
@@ -213,8 +215,12 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 // waitForLeadership returns true when IsLeader equals expected, and false when
 // ctx ends.
 func (c *Coordinator) waitForLeadership(ctx context.Context, expected bool) bool {
-	for c.config.Metastore.IsLeader() != expected && ctx.Err() == nil {
-		clock.WaitForTick(ctx, leadershipPollInterval)
+	for ctx.Err() == nil {
+		elected := c.config.Metastore.WatchElection()
+		if c.config.Metastore.IsLeader() == expected {
+			return true
+		}
+		clock.WaitForSignal(ctx, elected, clock.GetTimeUntilTick(leadershipPollInterval))
 	}
-	return ctx.Err() == nil
+	return false
 }

@@ -105,7 +105,8 @@ func (c *testCluster) startGrantor(slot int, host string) {
 	remote := metastore.NewRemote(network, metastore.NewCoordinatorDirectory([]string{"metastore:1"}))
 	grantor := NewGrantor(GrantorConfig{
 		Slot: slot, SlotCount: 3, Coordinator: &pb.Coordinator{PeerAddress: host + ":1", MachineId: host},
-		ReadClock: func() *pb.ClockReading { return &pb.ClockReading{ClusterMicroseconds: time.Now().UnixMicro()} }, Metastore: remote, Logger: logger,
+		ReadClock: func() *pb.ClockReading { return &pb.ClockReading{ClusterMicroseconds: time.Now().UnixMicro()} },
+		Metastore: remote, LocalMember: remote, Logger: logger,
 	})
 	c.startProcess(host, func(server *rpc.Server) func(context.Context) {
 		grantor.Register(server)

@@ -29,6 +29,9 @@ type GrantorConfig struct {
 	// Metastore should be a metastore.Remote, so that the grantor works while
 	// the local metastore member rejoins.
 	Metastore metastore.KV
+	// LocalMember answers the reads of confirmations, which a Remote may send to the silent
+	// rack. The majority that has committed a fence can also confirm its expiry.
+	LocalMember metastore.KV
 	// ReadClock supplies the clock reading of each grant. It must not block.
 	ReadClock func() *pb.ClockReading
 	Logger    *slog.Logger
@@ -182,7 +185,7 @@ func (g *Grantor) confirmExpiry(ctx context.Context, request *pb.IncarnationList
 
 	// The read proves that the fence precedes any claim by a replacement,
 	// which therefore never grants to these incarnations.
-	result, err := metastore.CommitTxn(ctx, g.config.Metastore, txn)
+	result, err := metastore.CommitTxn(ctx, g.config.LocalMember, txn)
 	if err != nil {
 		return nil, err
 	}

@@ -268,14 +268,35 @@ func TestReplacedGrantorStopsGranting(t *testing.T) {
 	})
 }
 
+// newRefreshedGrantor returns a grantor that has claimed slot 0, and does not run.
+func (c *testCluster) newRefreshedGrantor() *Grantor {
+	kv := c.store.GetKV()
+	grantor := NewGrantor(GrantorConfig{SlotCount: 1, Metastore: kv, LocalMember: kv, ReadClock: func() *pb.ClockReading { return nil }})
+	_, revision, err := grantor.readClaim(c.Context())
+	require.NoError(c, err)
+	require.NoError(c, grantor.writeClaim(c.Context(), &pb.SlotClaim{ProcessId: grantor.processID}, revision))
+	require.NoError(c, grantor.refreshAllowList(c.Context()))
+	return grantor
+}
+
+func TestConfirmationCallsNoOtherCoordinator(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		grantor := c.newRefreshedGrantor()
+		silent := metastore.NewRemote(c.fabric.GetHost("c0"), metastore.NewCoordinatorDirectory([]string{"metastore:1"}))
+		defer silent.Close()
+		grantor.config.Metastore = silent
+		c.fabric.Isolate("metastore")
+		ctx, cancel := context.WithTimeout(c.Context(), time.Millisecond)
+		defer cancel()
+		_, err := grantor.confirmExpiry(ctx, &pb.IncarnationList{Incarnations: []uint64{99}})
+		require.NoError(c, err)
+	})
+}
+
 func TestRefreshFromBeforeTheFenceRevivesNoConfirmedIncarnation(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
-		grantor := NewGrantor(GrantorConfig{SlotCount: 1, Metastore: c.store.GetKV(), ReadClock: func() *pb.ClockReading { return nil }})
-		_, revision, err := grantor.readClaim(c.Context())
-		require.NoError(c, err)
-		require.NoError(c, grantor.writeClaim(c.Context(), &pb.SlotClaim{ProcessId: grantor.processID}, revision))
-		require.NoError(c, grantor.refreshAllowList(c.Context()))
-		_, err = grantor.confirmExpiry(c.Context(), &pb.IncarnationList{Incarnations: []uint64{99}})
+		grantor := c.newRefreshedGrantor()
+		_, err := grantor.confirmExpiry(c.Context(), &pb.IncarnationList{Incarnations: []uint64{99}})
 		require.NoError(c, err)
 
 		grantor.applyRefresh(&refresh{startUptime: grantor.refreshUptime}, time.Now(), []*pb.Server{{Incarnation: 99}})

@@ -45,6 +45,8 @@ type member struct {
 
 func (m member) IsLeader() bool { return slices.Contains(*m.cluster.leaderNames.Load(), m.name) }
 
+func (m member) WatchElection() <-chan struct{} { return nil }
+
 func (m member) awaitMetastore(ctx context.Context) error {
 	if await := m.cluster.options.AwaitMetastore; await != nil {
 		return await(ctx, m.name)

@@ -115,17 +115,19 @@ func (m *Member) buildEtcdConfig(directory string) (*embed.Config, error) {
 }
 
 func (i *instance) followLeaderChanges() {
-	for i.ctx.Err() == nil {
+	for cancelPrevious := func() {}; i.ctx.Err() == nil; {
 		changed := i.server.LeaderChangedNotify()
 		ctx, cancel := context.WithCancel(i.ctx)
 		i.leaderContext.Store(&ctx)
+		// A call that the election wakes or ends must find the new context.
+		cancelPrevious()
+		cancelPrevious = cancel
 		select {
 		case <-changed:
 		case <-i.server.StoppingNotify():
 			i.cancel()
 		case <-ctx.Done():
 		}
-		cancel()
 	}
 }
 

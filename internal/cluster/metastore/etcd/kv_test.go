@@ -131,6 +131,20 @@ func TestCallTowardADeadLeaderEndsWithTheElection(t *testing.T) {
 	c.writeKeys((leader+1)%3, 1)
 }
 
+func TestElectionSignalsTheFollowers(t *testing.T) {
+	c := startCluster(t, 3)
+	leader := c.findLeader()
+	follower := c.nodes[(leader+1)%3]
+	elected := follower.WatchElection()
+	c.stopNodes(leader)
+	select {
+	case <-elected:
+	case <-c.getContext().Done():
+		require.Fail(t, "the election has not closed the channel")
+	}
+	require.NotEqual(t, elected, follower.WatchElection())
+}
+
 func TestMirrorFollowsAMemberThroughANewGroup(t *testing.T) {
 	c := startCluster(t, 3)
 	ctx, cancel := context.WithCancel(c.getContext())

@@ -128,6 +128,14 @@ func (m *Member) IsLeader() bool {
 	return serving != nil && serving.isLeader()
 }
 
+// WatchElection returns a channel that the next election closes, or nil unless the member serves.
+func (m *Member) WatchElection() <-chan struct{} {
+	if serving := m.serving.Load(); serving != nil && serving.ctx.Err() == nil {
+		return (*serving.leaderContext.Load()).Done()
+	}
+	return nil
+}
+
 // IsVoter reports whether the coordinator with name has a vote in the member's group.
 func (m *Member) IsVoter(name string) bool {
 	serving := m.serving.Load()
