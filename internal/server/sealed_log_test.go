@@ -103,19 +103,23 @@ func TestSuspicionWithoutAFenceSealsNothing(t *testing.T) {
 // A leader of release 0.3.0 may seal a log and then never fence its owner.
 func TestOwnerOfASealedLogTakesANewIncarnation(t *testing.T) {
 	for _, version := range []clusterversion.Version{clusterversion.V1, clusterversion.V2} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkOwnerOfSealedLog(t, version) })
+		for _, sealsOwnReplica := range []bool{false, true} {
+			t.Run(fmt.Sprintf("version=%d sealsOwnReplica=%t", version, sealsOwnReplica), func(t *testing.T) {
+				checkOwnerOfSealedLog(t, version, sealsOwnReplica)
+			})
+		}
 	}
 }
 
-func checkOwnerOfSealedLog(t *testing.T, version clusterversion.Version) {
+func checkOwnerOfSealedLog(t *testing.T, version clusterversion.Version, sealsOwnReplica bool) {
 	runCluster(t, memcluster.Options{ClusterVersion: version}, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "old"))
 		owner := f.findServerRecord(f.findOwner("r"))
 		pool := rpc.NewPool(f.Fabric.GetHost(coordinatorNames[0]))
 		defer pool.Close()
 		for name := range f.Servers {
-			if name == owner.Name {
-				continue // The seal of its own replica would end its lease directly.
+			if name == owner.Name && !sealsOwnReplica {
+				continue // The seal of its own replica ends its lease directly.
 			}
 			replica := f.findServerRecord(name)
 			_, err := logstore.InspectLog(t.Context(), pool.GetClient(replica.PeerAddress),
