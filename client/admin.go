@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -26,9 +27,12 @@ func callLookup[Request, Response proto.Message](ctx context.Context, c *Client,
 	return response, err
 }
 
-func (c *Client) applyChange(ctx context.Context, request *pb.AdminRequest) error {
-	_, err := c.requestChange(ctx, request)
-	return err
+// applyChange is requestChange without a response. action precedes the cause in an error.
+func (c *Client) applyChange(ctx context.Context, action string, request *pb.AdminRequest) error {
+	if _, err := c.requestChange(ctx, request); err != nil {
+		return fmt.Errorf("%s: %w", action, err)
+	}
+	return nil
 }
 
 // requestChange has any server forward request to the coordinator leader, and

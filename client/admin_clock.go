@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -10,10 +9,7 @@ import (
 // ConfirmTime declares the coordinators' wall clocks correct. Cluster time steps
 // to them, and every cell that is older than its TTL by that time expires for good.
 func (c *Client) ConfirmTime(ctx context.Context) error {
-	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_ConfirmTime{ConfirmTime: &pb.Empty{}}}); err != nil {
-		return fmt.Errorf("confirm time: %w", err)
-	}
-	return nil
+	return c.applyChange(ctx, "confirm time", &pb.AdminRequest{Operation: &pb.AdminRequest_ConfirmTime{ConfirmTime: &pb.Empty{}}})
 }
 
 // RepairClocks sets back each region whose clock is ahead of cluster time. Its cells

@@ -253,20 +253,14 @@ func decodeServerStatus(status *pb.ServerStatus) ServerStatus {
 // SetSettings replaces all settings.
 func (c *Client) SetSettings(ctx context.Context, settings Settings) error {
 	encoded := &pb.Settings{CompactionPaused: settings.CompactionPaused, BalancerPaused: settings.BalancerPaused}
-	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_SetSettings{SetSettings: encoded}}); err != nil {
-		return fmt.Errorf("set settings: %w", err)
-	}
-	return nil
+	return c.applyChange(ctx, "set settings", &pb.AdminRequest{Operation: &pb.AdminRequest_SetSettings{SetSettings: encoded}})
 }
 
 // SetClientLimit limits the Usage.OperationRate of the client with name on each server.
 // Its calls then wait and retry. Zero removes the limit.
 func (c *Client) SetClientLimit(ctx context.Context, name string, operationsPerSecond uint32) error {
 	limit := &pb.ClientLimit{Name: name, OperationsPerSecond: operationsPerSecond}
-	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_SetClientLimit{SetClientLimit: limit}}); err != nil {
-		return fmt.Errorf("limit client %q: %w", name, err)
-	}
-	return nil
+	return c.applyChange(ctx, fmt.Sprintf("limit client %q", name), &pb.AdminRequest{Operation: &pb.AdminRequest_SetClientLimit{SetClientLimit: limit}})
 }
 
 // DrainServer moves every region off a server and assigns it no new ones. The
@@ -288,20 +282,14 @@ func (c *Client) RemoveServer(ctx context.Context, name string) error {
 
 func (c *Client) setServerState(ctx context.Context, action, name string, state pb.Server_State) error {
 	operation := &pb.AdminRequest_SetServerState{SetServerState: &pb.SetServerState{Server: name, State: state}}
-	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: operation}); err != nil {
-		return fmt.Errorf("%s server %q: %w", action, name, err)
-	}
-	return nil
+	return c.applyChange(ctx, fmt.Sprintf("%s server %q", action, name), &pb.AdminRequest{Operation: operation})
 }
 
 // AcceptDataLoss lets recovery proceed without the copies on a server that will
 // not return. Acknowledged writes that only it holds are lost.
 func (c *Client) AcceptDataLoss(ctx context.Context, name string) error {
 	operation := &pb.AdminRequest_AcceptDataLoss{AcceptDataLoss: &pb.AcceptDataLoss{Server: name}}
-	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: operation}); err != nil {
-		return fmt.Errorf("accept data loss of server %q: %w", name, err)
-	}
-	return nil
+	return c.applyChange(ctx, fmt.Sprintf("accept data loss of server %q", name), &pb.AdminRequest{Operation: operation})
 }
 
 // GetServerCounters returns the cumulative counters, by metric name, of the

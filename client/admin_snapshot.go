@@ -104,10 +104,7 @@ func (t *Table) RestoreRange(ctx context.Context, name string, keys Range) error
 
 // DropSnapshot deletes a snapshot. The tables that were restored from it keep their rows.
 func (c *Client) DropSnapshot(ctx context.Context, name string) error {
-	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_DropSnapshot{DropSnapshot: name}}); err != nil {
-		return fmt.Errorf("drop snapshot %q: %w", name, err)
-	}
-	return nil
+	return c.applyChange(ctx, fmt.Sprintf("drop snapshot %q", name), &pb.AdminRequest{Operation: &pb.AdminRequest_DropSnapshot{DropSnapshot: name}})
 }
 
 // SetSnapshotExpiry makes the cluster delete a snapshot at expiryTime. The zero time keeps it.
@@ -116,10 +113,7 @@ func (c *Client) SetSnapshotExpiry(ctx context.Context, name string, expiryTime 
 	if !expiryTime.IsZero() {
 		expiry.ExpiryMicroseconds = expiryTime.UnixMicro()
 	}
-	if err := c.applyChange(ctx, &pb.AdminRequest{Operation: &pb.AdminRequest_SetSnapshotExpiry{SetSnapshotExpiry: expiry}}); err != nil {
-		return fmt.Errorf("set the expiry of snapshot %q: %w", name, err)
-	}
-	return nil
+	return c.applyChange(ctx, fmt.Sprintf("set the expiry of snapshot %q", name), &pb.AdminRequest{Operation: &pb.AdminRequest_SetSnapshotExpiry{SetSnapshotExpiry: expiry}})
 }
 
 // ListSnapshots returns the snapshots, those of dropped tables included.

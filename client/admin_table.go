@@ -203,10 +203,7 @@ func (t *Table) describeTable(ctx context.Context, request *pb.ListTablesRequest
 // applyChange runs request on the table. action precedes the table in an error.
 func (t *Table) applyChange(ctx context.Context, action string, request *pb.AdminRequest) error {
 	request.Table = t.name
-	if err := t.client.applyChange(ctx, request); err != nil {
-		return fmt.Errorf("%s table %q: %w", action, t.name, err)
-	}
-	return nil
+	return t.client.applyChange(ctx, fmt.Sprintf("%s table %q", action, t.name), request)
 }
 
 func encodeFamilies(families []Family) ([]*pb.Family, error) {

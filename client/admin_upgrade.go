@@ -12,7 +12,7 @@ import (
 // no node can return to an earlier release.
 func (c *Client) FinalizeUpgrade(ctx context.Context) error {
 	request := &pb.AdminRequest{Operation: &pb.AdminRequest_FinalizeUpgrade{FinalizeUpgrade: &pb.Empty{}}}
-	if err := c.applyChange(ctx, request); err != nil {
+	if _, err := c.requestChange(ctx, request); err != nil {
 		return fmt.Errorf("finalize the upgrade: %w", explainV1Refusal(err))
 	}
 	return nil

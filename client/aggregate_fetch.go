@@ -66,11 +66,12 @@ func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2
 		var queue []chan groupChunk
 		for hasRest := true; hasRest || len(queue) > 0; queue = queue[1:] {
 			for hasRest && len(queue) < maxConcurrentPartitionCount {
-				serverID, err := p.findOwner(ctx, keys.Start)
+				destination, err := p.table.findRoute(ctx, keys.Start)
 				if err != nil {
 					yield(nil, err)
 					return
 				}
+				serverID := destination.location.ServerID
 				if slots[serverID] == nil {
 					slots[serverID] = make(serverSlot, 1)
 				}
@@ -95,14 +96,6 @@ func (p *partitionedRead) fetchChunks(ctx context.Context, keys Range) iter.Seq2
 			}
 		}
 	}
-}
-
-// findOwner caches the region of key, and returns its server.
-func (p *partitionedRead) findOwner(ctx context.Context, key []byte) (serverID uint64, _ error) {
-	lookup := operation{table: p.table, ctx: ctx}
-	defer lookup.releaseContext()
-	destination, err := lookup.findRoute(clientrpc.Target{Key: key})
-	return destination.location.ServerID, err
 }
 
 // readPartition sends the groups of cursor's keys to chunks, and closes it.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -44,35 +43,24 @@ func (t *Table) StartMutate(ctx context.Context, mutation *Mutation, onDone func
 	a.startRequest(a.mutate.Validate())
 }
 
-func (t *Table) startEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(Row, error)) {
-	a := t.acquireAsyncCall(ctx, rpc.MethodEcho, clientrpc.Target{Key: key})
-	a.echo, a.onRow = echoRequest{requestBytes, replyBytes}, onDone
-	a.startRequest(nil)
-}
-
 // asyncCall is the reusable state of a request with a callback. The first
-// attempt needs no goroutine. If it has no cached route, fails or is slow, a
-// goroutine continues the request as a blocking one.
+// attempt needs no goroutine. If it has no cached route or fails, a goroutine
+// continues the request as a blocking one.
 type asyncCall struct {
 	asyncRequest
-	call   *call
+	first  call
 	buffer Buffer
-
-	// sendMutex is held while the first attempt starts, so that its reply and
-	// silenceTimer see call.pending.
-	sendMutex sync.Mutex
-	// silenceTimer runs resumeSilentRequest. A reply that stops it owns the call.
-	silenceTimer *time.Timer
-	onReply      func(payload []byte, err error)
 }
+
+// asyncCalls is shared by all clients, so that an idle one holds no call.
+var asyncCalls sync.Pool
 
 // asyncRequest holds the arguments of the method in use.
 type asyncRequest struct {
 	operation
-	method      rpc.Method
-	target      clientrpc.Target
-	destination route
-	write       writeState
+	method rpc.Method
+	target clientrpc.Target
+	write  writeState
 
 	get    clientrpc.GetRequest
 	scan   clientrpc.ScanRequest
@@ -85,13 +73,11 @@ type asyncRequest struct {
 	onResult func(Result, error)
 }
 
-func (t *Table) acquireAsyncCall(ctx context.Context, method rpc.Method, target clientrpc.Target) (a *asyncCall) {
-	a = t.client.idleAsyncCalls.takeItem()
-	if a == nil {
-		a = &asyncCall{call: newCall()}
-		a.onReply = a.handleFirstReply
-		a.silenceTimer = time.AfterFunc(time.Hour, a.resumeSilentRequest)
-		a.silenceTimer.Stop()
+func (t *Table) acquireAsyncCall(ctx context.Context, method rpc.Method, target clientrpc.Target) *asyncCall {
+	a, found := asyncCalls.Get().(*asyncCall)
+	if !found {
+		a = &asyncCall{}
+		a.first.onReply, a.first.onResult = a.first.handleReply, a.handleFirstResult
 	}
 	a.table, a.ctx, a.method, a.target = t, ctx, method, target
 	return a
@@ -102,18 +88,13 @@ func (a *asyncCall) startRequest(validationErr error) {
 		go a.finishRequest(nil, validationErr)
 		return
 	}
-	client := a.table.client
-	a.destination, _ = client.router.cache.Load().findRoute(a.table.name, a.target)
-	connection := a.destination.server.connection
-	if connection == nil || a.ctx.Err() != nil {
+	destination, _ := a.table.client.router.cache.Load().findRoute(a.table.name, a.target)
+	if destination.server.connection == nil || a.ctx.Err() != nil {
 		go a.retryRequest()
 		return
 	}
-	a.call.request = a.encodeRequest(a.call.request[:0], a.destination.target)
-	a.sendMutex.Lock()
-	defer a.sendMutex.Unlock()
-	a.silenceTimer.Reset(min(client.router.poller.recordRequest(), client.timeout))
-	a.call.pending = connection.Send(a.method, a.call.request, a.onReply)
+	a.first.request = a.encodeRequest(a.first.request[:0], destination.target)
+	a.first.sendRequest(&a.operation, a.method, &destination)
 }
 
 func (a *asyncCall) encodeRequest(payload []byte, target clientrpc.Target) []byte {
@@ -132,33 +113,17 @@ func (a *asyncCall) encodeRequest(payload []byte, target clientrpc.Target) []byt
 	}
 }
 
-func (a *asyncCall) handleFirstReply(payload []byte, err error) {
-	a.sendMutex.Lock()
-	isOwner := a.silenceTimer.Stop()
-	a.sendMutex.Unlock()
-	switch {
-	case !isOwner:
-		a.call.onReply(payload, err)
-	case err == nil:
+func (a *asyncCall) handleFirstResult(payload []byte, err error) {
+	if err == nil {
 		a.finishRequest(payload, nil)
-	default:
+	} else {
 		go a.resumeFailedRequest(err)
 	}
 }
 
-func (a *asyncCall) resumeSilentRequest() {
-	a.sendMutex.Lock()
-	connection := a.destination.server.connection
-	a.sendMutex.Unlock()
-	if err := a.awaitSilentServer(a.call, connection, &a.destination); err != nil {
-		a.resumeFailedRequest(err)
-	} else {
-		a.finishRequest(a.call.reply, nil)
-	}
-}
-
 func (a *asyncCall) resumeFailedRequest(attemptErr error) {
-	if err := a.prepareRetry(&a.destination, a.getWriteState(), attemptErr); err != nil {
+	a.recordFailedAttempt(&a.first.attempt, attemptErr)
+	if err := a.prepareRetry(&a.first.destination, a.getWriteState(), attemptErr); err != nil {
 		a.finishRequest(nil, err)
 	} else {
 		a.retryRequest()
@@ -166,8 +131,8 @@ func (a *asyncCall) resumeFailedRequest(attemptErr error) {
 }
 
 func (a *asyncCall) retryRequest() {
-	_, err := a.sendUntilAnswered(a.call, a.method, a.target, a.getWriteState(), a.encodeRequest)
-	a.finishRequest(a.call.reply, err)
+	reply, _, err := a.sendUntilAnswered(a.method, a.target, a.getWriteState(), nil, a.encodeRequest)
+	a.finishRequest(reply, err)
 }
 
 func (a *asyncCall) getWriteState() *writeState {
@@ -221,10 +186,9 @@ func (a *asyncCall) scanFirstRow() {
 }
 
 func (a *asyncCall) releaseAsyncCall() {
-	client := a.table.client
 	a.releaseContext()
 	a.asyncRequest = asyncRequest{}
-	a.call.dropReferences()
+	a.first.dropReferences()
 	clear(a.buffer.cells)
-	client.idleAsyncCalls.addItem(a)
+	asyncCalls.Put(a)
 }

@@ -34,7 +34,7 @@ type batchEntry struct {
 
 // batchFrame is one request to one server.
 type batchFrame struct {
-	call    *call
+	call    *blockingCall
 	entries []*batchEntry
 }
 
@@ -178,8 +178,8 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
 	b.retryRoute = nil
 	if shouldSend {
-		for connection, frame := range frames {
-			frame.call.sendRequest(connection, b.method)
+		for _, frame := range frames {
+			frame.call.sendRequest(&b.operation, b.method, &frame.entries[0].route)
 		}
 		for _, frame := range frames {
 			b.receiveFrame(frame)
@@ -192,7 +192,7 @@ func (b *batch) runRound(frames map[*rpc.Client]*batchFrame, shouldSend bool) {
 
 func (b *batch) receiveFrame(frame *batchFrame) {
 	var outcomes [][]byte
-	frameErr := b.awaitReply(frame.call, &frame.entries[0].route)
+	frameErr := frame.call.awaitReply(&b.operation)
 	if frameErr == nil {
 		outcomes, frameErr = decodeOutcomes(frame)
 	}
@@ -238,7 +238,7 @@ func (b *batch) scheduleRetry(entry *batchEntry, attemptErr error) {
 		return
 	}
 	// The round may wait for another entry, whose plan starts no poll.
-	if router := b.table.client.router; plan.shouldPoll && !router.cache.Load().isRerouted(b.table.name, &entry.route) {
+	if router := &b.table.client.router; plan.shouldPoll && !router.cache.Load().isRerouted(b.table.name, &entry.route) {
 		router.poller.recordStall(entry.route.server.connection)
 	}
 	if b.retryRoute == nil || plan.delay < b.retry.delay {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -9,92 +10,122 @@ import (
 )
 
 const (
-	// maxIdleCallCount and maxIdleBufferBytes bound what a client keeps for reuse.
+	// maxIdleCallCount and maxIdleBufferBytes bound what is kept for reuse.
 	maxIdleCallCount   = 128
 	maxIdleBufferBytes = 8 << 10
 )
 
-// call is the reusable state of one request in flight.
+// call is the reusable state of one request in flight, whether its caller blocks or not.
 type call struct {
-	// request and reply are the payloads. The reply belongs to the operation that
-	// holds the call, which lends its buffer.
-	request, reply []byte
-	err            error
-	pending        rpc.PendingCall
-	onReply        func(payload []byte, err error)
-	done           chan struct{} // receives one value per request that is not canceled
-	timer          *time.Timer
+	attempt
+	request []byte
+	// onResult runs exactly once per attempt, and must not block. onReply is handleReply.
+	onResult, onReply func(payload []byte, err error)
+	// sendMutex is held while an attempt starts, so that its reply follows addCall.
+	sendMutex sync.Mutex
 }
 
-func newCall() *call {
-	created := &call{done: make(chan struct{}, 1), timer: time.NewTimer(time.Hour)}
-	created.timer.Stop()
-	created.onReply = func(payload []byte, err error) {
-		created.reply, created.err = bytesutil.Append(created.reply[:0], payload), err
-		created.done <- struct{}{}
+// attempt is the part of a call that each send replaces.
+type attempt struct {
+	table       *Table
+	ctx         context.Context
+	destination route
+	pending     rpc.PendingCall
+	// replyTimeoutCount counts the operation's earlier attempts that ended with errSilent.
+	replyTimeoutCount int
+
+	// The watchdog sets these fields.
+	previous, next *call
+	sendTime       time.Time
+	// silenceStart is zero until the call stalls. The connection has had readCount since then.
+	silenceStart time.Time
+	readCount    uint64
+}
+
+// sendRequest starts an attempt of o to destination.
+func (c *call) sendRequest(o *operation, method rpc.Method, destination *route) {
+	c.attempt = attempt{table: o.table, ctx: o.ctx, destination: *destination, replyTimeoutCount: o.replyTimeoutCount}
+	if destination.server.connection == nil {
+		c.onResult(nil, &rpc.TransportError{Address: "the owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved})
+		return
 	}
-	return created
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.pending = destination.server.connection.Send(method, c.request, c.onReply)
+	o.table.client.router.watchdog.addCall(c)
 }
 
-func (c *Client) acquireCall() *call {
-	if idle := c.idleCalls.takeItem(); idle != nil {
-		return idle
+func (c *call) handleReply(payload []byte, err error) {
+	c.sendMutex.Lock()
+	c.table.client.router.watchdog.removeCall(c, err)
+	c.sendMutex.Unlock()
+	c.onResult(payload, err)
+}
+
+// cancelRequest returns nil if the attempt has another result. Otherwise the caller must
+// pass the returned error to handleReply.
+func (c *call) cancelRequest(reason error) error {
+	canceled, sent := c.pending.CancelCall()
+	if !canceled {
+		return nil
 	}
-	return newCall()
-}
-
-// releaseCall keeps a call that is not in flight for reuse.
-func (c *Client) releaseCall(finished *call) {
-	finished.dropReferences()
-	c.idleCalls.addItem(finished)
+	return &rpc.TransportError{Address: c.destination.server.connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: sent, Err: reason}
 }
 
 func (c *call) dropReferences() {
-	c.reply, c.err, c.pending = nil, nil, rpc.PendingCall{}
+	c.attempt = attempt{}
 	if cap(c.request) > maxIdleBufferBytes {
 		c.request = nil
 	}
 }
 
-// idleList is a bounded stack of reusable items. Unlike a sync.Pool, it survives
-// garbage collections and is not shared between clients.
-type idleList[Item any] struct {
-	mutex sync.Mutex
-	items []*Item
+// blockingCall is a call for which a goroutine waits.
+type blockingCall struct {
+	call
+	// reply belongs to the operation that holds the call, which lends its buffer.
+	reply []byte
+	done  chan error
 }
 
-// takeItem returns nil if the list is empty.
-func (l *idleList[Item]) takeItem() (item *Item) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if last := len(l.items) - 1; last >= 0 {
-		item, l.items = l.items[last], l.items[:last]
+// awaitReply returns the result of the attempt of o that is in flight.
+func (c *blockingCall) awaitReply(o *operation) (err error) {
+	select {
+	case err = <-c.done:
+	case <-c.ctx.Done():
+		if err := c.cancelRequest(c.ctx.Err()); err != nil {
+			c.handleReply(nil, err)
+		}
+		err = <-c.done
 	}
-	return item
+	if err != nil {
+		o.recordFailedAttempt(&c.attempt, err)
+	}
+	return err
 }
 
-func (l *idleList[Item]) addItem(item *Item) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.items) < maxIdleCallCount {
-		l.items = append(l.items, item)
+// acquireCall reuses the client's own calls, because a channel cannot be shared by tests that
+// run in separate simulated times.
+func (c *Client) acquireCall() *blockingCall {
+	select {
+	case idle := <-c.idleCalls:
+		return idle
+	default:
 	}
+	created := &blockingCall{done: make(chan error, 1)}
+	created.onReply = created.handleReply
+	created.onResult = func(payload []byte, err error) {
+		created.reply = bytesutil.Append(created.reply[:0], payload)
+		created.done <- err
+	}
+	return created
 }
 
-// sendRequest starts the call, unless connection is nil because the route's
-// owner has left the cluster.
-func (c *call) sendRequest(connection *rpc.Client, method rpc.Method) {
-	if connection != nil {
-		c.pending = connection.Send(method, c.request, c.onReply)
+// releaseCall keeps a call that is not in flight for reuse.
+func (c *Client) releaseCall(finished *blockingCall) {
+	finished.dropReferences()
+	finished.reply = nil
+	select {
+	case c.idleCalls <- finished:
+	default:
 	}
-}
-
-// abandonRequest ends the call with reason, unless its reply has arrived.
-func (c *call) abandonRequest(connection *rpc.Client, reason error) error {
-	canceled, sent := c.pending.CancelCall()
-	if !canceled {
-		<-c.done
-		return c.err
-	}
-	return &rpc.TransportError{Address: connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: sent, Err: reason}
 }

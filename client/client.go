@@ -51,11 +51,10 @@ type Client struct {
 	extensionCarrier
 
 	timeout    time.Duration
-	router     *router
+	router     router
 	requestIDs requestIDSource
 
-	idleCalls      idleList[call]
-	idleAsyncCalls idleList[asyncCall]
+	idleCalls chan *blockingCall
 
 	redirectCount, retryCount atomic.Uint64
 	reroutedScanCounts        [pb.RouteCause_ROUTE_CAUSE_FAILURE + 1]atomic.Uint64
@@ -75,11 +74,13 @@ func Open(config Config) (*Client, error) {
 	if config.TLS != nil {
 		network = &transport.ResumingTLS{TLS: transport.TLS{Base: network, DialConfig: config.TLS}}
 	}
-	return &Client{
+	opened := &Client{
 		timeout:    cmp.Or(config.Timeout, DefaultTimeout),
-		router:     newRouter(network, config.Seeds),
 		requestIDs: requestIDSource{clock: cmp.Or[Clock](config.Clock, clock.System{})},
-	}, nil
+		idleCalls:  make(chan *blockingCall, maxIdleCallCount),
+	}
+	opened.router.initialize(network, config.Seeds, opened.timeout)
+	return opened, nil
 }
 
 // Close closes the connections. Operations in progress fail with [ErrClosed].

@@ -11,7 +11,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -40,11 +39,6 @@ func (t *Table) DeleteRange(ctx context.Context, keys Range) error {
 		})
 	}
 	return parts.Wait()
-}
-
-func (t *Table) recordRangeDeletion(ctx context.Context, keys Range) error {
-	deletion := &pb.RangeDeletion{StartKey: keys.Start, EndKey: keys.End}
-	return t.applyChange(ctx, "record a deletion from", &pb.AdminRequest{Operation: &pb.AdminRequest_RecordRangeDeletion{RecordRangeDeletion: deletion}})
 }
 
 // deleteInFirstRegion deletes the part of keys in the region of keys.Start.

@@ -36,7 +36,8 @@ func (extensions) GetClusterID(t *Table, ctx context.Context) (uint64, error) {
 }
 
 func (extensions) RecordRangeDeletion(t *Table, ctx context.Context, keys Range) error {
-	return t.recordRangeDeletion(ctx, keys)
+	deletion := &pb.RangeDeletion{StartKey: keys.Start, EndKey: keys.End}
+	return t.applyChange(ctx, "record a deletion from", &pb.AdminRequest{Operation: &pb.AdminRequest_RecordRangeDeletion{RecordRangeDeletion: deletion}})
 }
 
 func (extensions) GetFollower(info TableInfo) (id, writerToken uint64) {
@@ -55,18 +56,31 @@ func (extensions) DecodeChanges(entries []byte) ([]Change, error) {
 	return batch.Changes, err
 }
 
-func (extensions) Echo(t *Table, ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) error {
-	return t.sendEcho(ctx, key, requestBytes, replyBytes, buffer)
+type echoRequest struct {
+	requestBytes int
+	replyBytes   uint16
+}
+
+func (r echoRequest) encodeRequest(payload []byte, _ clientrpc.Target) []byte {
+	return append(clientrpc.AppendEchoRequest(payload, r.replyBytes), make([]byte, max(r.requestBytes, 0))...)
+}
+
+func (extensions) Echo(t *Table, ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) (err error) {
+	buffer.reply, _, err = t.sendRouted(ctx, rpc.MethodEcho, clientrpc.Target{Key: key}, nil, buffer.reply,
+		echoRequest{requestBytes, replyBytes}.encodeRequest)
+	return t.wrapError("echo to the owner of", key, err)
 }
 
 func (extensions) StartEcho(t *Table, ctx context.Context, key []byte, requestBytes int, replyBytes uint16, onDone func(Row, error)) {
-	t.startEcho(ctx, key, requestBytes, replyBytes, onDone)
+	a := t.acquireAsyncCall(ctx, rpc.MethodEcho, clientrpc.Target{Key: key})
+	a.echo, a.onRow = echoRequest{requestBytes, replyBytes}, onDone
+	a.startRequest(nil)
 }
 
 func (extensions) ConvertCells(cells []Cell) []row.Cell { return castSlice[row.Cell](cells) }
 
 func (extensions) WithRowAdmission(t *Table, admitRow func(cellCount, encodedBytes int) error) *Table {
-	return t.withRowAdmission(admitRow)
+	return &Table{client: t.client, name: t.name, admitRow: admitRow}
 }
 
 func (extensions) GetBufferedBytes(stored RangeRow) int { return stored.bufferedBytes }
@@ -84,8 +98,6 @@ func (extensions) NewFingerprintCondition() Condition {
 func (extensions) RoundToMilliseconds(m *Mutation) *Mutation { return m.roundToMilliseconds() }
 
 func (t *Table) getClusterID(ctx context.Context) (uint64, error) {
-	o := operation{table: t, ctx: ctx}
-	defer o.releaseContext()
-	found, err := o.findRoute(clientrpc.Target{})
+	found, err := t.findRoute(ctx, nil)
 	return found.target.ClusterID, t.wrapError("locate row", nil, err)
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +40,7 @@ type fakeCluster struct {
 	// cutOffServers keep the catalog that they find at their start.
 	cutOffServers map[uint64]bool
 	services      map[uint64]*catalog.Service
+	probeCount    atomic.Int64
 
 	mutex    sync.Mutex
 	tableID  uint64
@@ -82,7 +84,7 @@ func (c *fakeCluster) openTable(host string, config Config) *Table {
 
 func (c *fakeCluster) startServer(serverID uint64) {
 	server := rpc.NewServer(slog.New(slog.DiscardHandler))
-	config := catalog.ServiceConfig{Replica: c.replica, ClusterID: c.clusterID}
+	config := catalog.ServiceConfig{Replica: c.replica, ClusterID: c.clusterID, IsFollowing: func() bool { return c.probeCount.Add(1) > 0 }}
 	if c.cutOffServers[serverID] {
 		config.Replica, config.IsFollowing = catalog.NewReplica(), func() bool { return false }
 		require.NoError(c.t, config.Replica.Apply(c.replica.GetSnapshot().GetDeltaSince(0)))

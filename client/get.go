@@ -115,18 +115,3 @@ func (t *Table) ExplainGet(ctx context.Context, key []byte, selection *Selection
 	result, err := buffer.decodeFirstRow(page, nil)
 	return result, explanation, t.wrapError("explain row", key, err)
 }
-
-func (t *Table) sendEcho(ctx context.Context, key []byte, requestBytes int, replyBytes uint16, buffer *Buffer) (err error) {
-	buffer.reply, _, err = t.sendRouted(ctx, rpc.MethodEcho, clientrpc.Target{Key: key}, nil, buffer.reply,
-		echoRequest{requestBytes, replyBytes}.encodeRequest)
-	return t.wrapError("echo to the owner of", key, err)
-}
-
-type echoRequest struct {
-	requestBytes int
-	replyBytes   uint16
-}
-
-func (r echoRequest) encodeRequest(payload []byte, _ clientrpc.Target) []byte {
-	return append(clientrpc.AppendEchoRequest(payload, r.replyBytes), make([]byte, max(r.requestBytes, 0))...)
-}

@@ -28,7 +28,7 @@ type cachedTable struct {
 	// version is a catalog version all of whose changes are in the loaded ranges.
 	// A redirect that lacks some changes adds newer routes without advancing it.
 	version   int64
-	locations *catalog.RangeMap[catalog.Location]
+	locations catalog.RangeMap[catalog.Location]
 }
 
 type cachedServer struct {
@@ -76,7 +76,7 @@ func (c *locationCache) addTable(name string, update *pb.RouteUpdate) {
 	for tableID := range update.Routes {
 		if c.tables[name].id != tableID {
 			c.tables = maps.Clone(c.tables)
-			c.tables[name] = cachedTable{tableID, update.Version, &catalog.RangeMap[catalog.Location]{}}
+			c.tables[name] = cachedTable{tableID, update.Version, catalog.RangeMap[catalog.Location]{}}
 		}
 	}
 }
@@ -98,11 +98,11 @@ func (c *locationCache) updateTable(name string, update *pb.RouteUpdate, isCompl
 		}
 		return nil
 	}
-	locations, err := catalog.UpdateLocations(table.locations, packed)
+	locations, err := catalog.UpdateLocations(&table.locations, packed)
 	if err != nil {
 		return err
 	}
-	table.locations = locations
+	table.locations = *locations
 	if isCompleteDelta {
 		table.version = max(table.version, update.Version)
 	}

@@ -19,13 +19,6 @@ const (
 	// redialInterval paces the attempts on an unreachable server that keeps its
 	// regions, as when only this client is cut off from it.
 	redialInterval = time.Second
-	// firstReplyTimeout is the silence after which a connection is replaced. It
-	// doubles each time, so that a large request on a slow link completes.
-	firstReplyTimeout = 5 * time.Second
-	// slowReplyTimeout is the least such silence for slownessDuration after a late or missing
-	// reply. On an overloaded server, a new connection waits at the end of the backlog.
-	slowReplyTimeout = 20 * time.Second
-	slownessDuration = time.Minute
 	// minBacklogBackoff is half of the least backlog at which a request is not sent.
 	minBacklogBackoff = 500 * time.Millisecond
 )
@@ -37,7 +30,7 @@ var (
 )
 
 // operation routes and retries the requests of one API call. Until a request
-// misses the cache, fails or is slow, it allocates nothing and reads no clock.
+// misses the cache or fails, it allocates nothing.
 type operation struct {
 	table *Table
 	ctx   context.Context
@@ -59,8 +52,14 @@ type retryPlan struct {
 
 func (o *operation) beginStall() {
 	if o.cancel == nil {
-		o.ctx, o.cancel = o.table.client.applyTimeout(o.ctx)
-		o.stallTime = time.Now()
+		o.beginStallAt(time.Now())
+	}
+}
+
+func (o *operation) beginStallAt(start time.Time) {
+	o.stallTime, o.cancel = start, func() {}
+	if _, found := o.ctx.Deadline(); !found {
+		o.ctx, o.cancel = context.WithDeadline(o.ctx, start.Add(o.table.client.timeout))
 	}
 }
 
@@ -78,19 +77,15 @@ func (t *Table) sendRouted(ctx context.Context, method rpc.Method, target client
 ) (reply []byte, destination route, err error) {
 	o := operation{table: t, ctx: ctx}
 	defer o.releaseContext()
-	current := t.client.acquireCall()
-	defer t.client.releaseCall(current)
-	current.reply = buffer
-	destination, err = o.sendUntilAnswered(current, method, target, write, encode)
-	if err != nil {
-		return nil, destination, write.markOutcome(err)
-	}
-	return current.reply, destination, nil
+	return o.sendUntilAnswered(method, target, write, buffer, encode)
 }
 
-func (o *operation) sendUntilAnswered(current *call, method rpc.Method, target clientrpc.Target, write *writeState,
-	encode func(request []byte, target clientrpc.Target) []byte,
-) (destination route, err error) {
+func (o *operation) sendUntilAnswered(method rpc.Method, target clientrpc.Target, write *writeState,
+	buffer []byte, encode func(request []byte, target clientrpc.Target) []byte,
+) (reply []byte, destination route, err error) {
+	current := o.table.client.acquireCall()
+	defer o.table.client.releaseCall(current)
+	current.reply = buffer
 	for err == nil {
 		destination, err = o.findRoute(target)
 		if err != nil {
@@ -101,14 +96,14 @@ func (o *operation) sendUntilAnswered(current *call, method rpc.Method, target c
 			break
 		}
 		current.request = encode(current.request[:0], destination.target)
-		current.sendRequest(destination.server.connection, method)
-		err = o.awaitReply(current, &destination)
+		current.sendRequest(o, method, &destination)
+		err = current.awaitReply(o)
 		if err == nil {
-			break
+			return current.reply, destination, nil
 		}
 		err = o.prepareRetry(&destination, write, err)
 	}
-	return destination, err
+	return nil, destination, write.markOutcome(err)
 }
 
 // prepareRetry waits until the next attempt is due, or returns the error that
@@ -121,13 +116,20 @@ func (o *operation) prepareRetry(destination *route, write *writeState, attemptE
 	return err
 }
 
+// findRoute returns the route of key, which it loads if necessary.
+func (t *Table) findRoute(ctx context.Context, key []byte) (route, error) {
+	lookup := operation{table: t, ctx: ctx}
+	defer lookup.releaseContext()
+	return lookup.findRoute(clientrpc.Target{Key: key})
+}
+
 // findRoute returns the route of the next attempt, or the error that ends the
 // operation.
 func (o *operation) findRoute(target clientrpc.Target) (result route, err error) {
 	if o.ctx.Err() != nil {
 		return result, newContextError(o.ctx, o.lastErr)
 	}
-	router := o.table.client.router
+	router := &o.table.client.router
 	result, found := router.cache.Load().findRoute(o.table.name, target)
 	if !found {
 		o.beginStall()
@@ -139,66 +141,13 @@ func (o *operation) findRoute(target clientrpc.Target) (result route, err error)
 	return result, err
 }
 
-// awaitReply returns the result of a sent call.
-func (o *operation) awaitReply(current *call, destination *route) error {
-	connection := destination.server.connection
-	if connection == nil {
-		return &rpc.TransportError{Address: "the owner", Failure: rpc.FailureUnreachable, Err: errOwnerRemoved}
+// recordFailedAttempt makes the default timeout count from the first attempt.
+func (o *operation) recordFailedAttempt(failed *attempt, err error) {
+	if o.cancel == nil && !failed.sendTime.IsZero() {
+		o.beginStallAt(failed.sendTime)
 	}
-	defer current.timer.Stop()
-	current.timer.Reset(min(o.table.client.router.poller.recordRequest(), o.table.client.timeout))
-	select {
-	case <-current.done:
-		return current.err
-	case <-o.ctx.Done():
-		return current.abandonRequest(connection, o.ctx.Err())
-	case <-current.timer.C:
-		return o.awaitSilentServer(current, connection, destination)
-	}
-}
-
-// awaitSilentServer is awaitReply after the stall timeout. It abandons the call as
-// soon as the poll finds a new route.
-func (o *operation) awaitSilentServer(current *call, connection *rpc.Client, destination *route) error {
-	o.beginStall()
-	defer current.timer.Stop()
-	readCount, silenceStart := connection.GetReadCount(), time.Now()
-	current.timer.Reset(firstReplyTimeout << o.replyTimeoutCount)
-	router := o.table.client.router
-	router.poller.waiterCount.Add(1)
-	defer router.poller.waiterCount.Add(-1)
-	for {
-		cache := router.cache.Load()
-		if cache.isRerouted(o.table.name, destination) {
-			return current.abandonRequest(connection, errRerouted)
-		}
-		router.poller.recordStall(connection)
-		select {
-		case <-current.done:
-			if current.err == nil {
-				router.failedServers.RecordSuccess(connection)
-				if time.Since(silenceStart) > firstReplyTimeout/2 {
-					router.slowServers.RecordFailure(connection)
-				}
-			}
-			return current.err
-		case <-o.ctx.Done():
-			return current.abandonRequest(connection, o.ctx.Err())
-		case <-current.timer.C:
-			if latestReadCount := connection.GetReadCount(); latestReadCount != readCount {
-				// The connection is busy, not silent. Replacing it would repeat all its calls.
-				readCount, silenceStart = latestReadCount, time.Now()
-			}
-			if time.Since(silenceStart) < router.getReplyTimeout(connection) {
-				current.timer.Reset(firstReplyTimeout)
-				continue
-			}
-			router.slowServers.RecordFailure(connection)
-			o.replyTimeoutCount++
-			defer connection.Disconnect()
-			return current.abandonRequest(connection, errSilent)
-		case <-cache.replaced:
-		}
+	if errors.Is(err, errSilent) {
+		o.replyTimeoutCount++
 	}
 }
 
@@ -250,7 +199,7 @@ func (o *operation) planRetry(destination *route, write *writeState, attemptErr 
 // applyRedirect updates the cache, unless an earlier redirect has already
 // replaced the route, as it has for most entries of a batch.
 func (o *operation) applyRedirect(destination *route, update *pb.RouteUpdate) error {
-	router := o.table.client.router
+	router := &o.table.client.router
 	if router.cache.Load().isRerouted(o.table.name, destination) {
 		return nil
 	}
@@ -263,7 +212,7 @@ func (o *operation) waitForRetry(destination *route, plan retryPlan) {
 	if plan.delay == 0 {
 		return
 	}
-	router, timeout := o.table.client.router, time.After(plan.delay)
+	router, timeout := &o.table.client.router, time.After(plan.delay)
 	if plan.shouldPoll {
 		router.poller.waiterCount.Add(1)
 		defer router.poller.waiterCount.Add(-1)

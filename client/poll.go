@@ -47,11 +47,10 @@ type poller struct {
 	cancelPoll context.CancelFunc
 }
 
-func newPoller(r *router) *poller {
-	p := &poller{router: r, stalled: make(chan struct{}, 1)}
+func (p *poller) initialize(r *router) {
+	p.router, p.stalled = r, make(chan struct{}, 1)
 	p.stallTimeout.Store(int64(silenceTimeout))
 	p.dueTimer = time.AfterFunc(drawFirstPollDelay(), func() { p.isDue.Store(true) })
-	return p
 }
 
 // waitUntilStopped follows the end of the router's context.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 )
@@ -19,8 +20,9 @@ const (
 	// The stall timeout is stallRoundTripCount round trips, between minStallTimeout and silenceTimeout.
 	minStallTimeout     = 20 * time.Millisecond
 	stallRoundTripCount = 4
-	// minProbeInterval separates the probes of the poll's server, however many requests stall.
-	minProbeInterval = 100 * time.Millisecond
+	// probePauseFactor stall timeouts, up to probeInterval, separate the probes of the poll's server
+	// however many requests stall. Probes thus become rarer as an overload makes them slower.
+	probePauseFactor = 5
 	// roundTripInterval separates them while no request is stalled, and the stall timeout is raised.
 	roundTripInterval = 2 * time.Second
 	// hedgeCount servers are probed in each round of a selection. With a third of the
@@ -39,12 +41,28 @@ func (p *poller) recordRoundTrip(duration time.Duration) {
 	p.stallTimeout.Store(int64(min(max(stallRoundTripCount*duration, minStallTimeout), 2*p.getStallTimeout(), silenceTimeout)))
 }
 
+func (p *poller) getProbePause() time.Duration {
+	return min(probePauseFactor*p.getStallTimeout(), probeInterval)
+}
+
+// pauseProbes discards the signal of a stall that ends during the pause.
+func (p *poller) pauseProbes(ctx context.Context) {
+	clock.Sleep(ctx, p.getProbePause())
+	select {
+	case <-p.stalled:
+		if p.waiterCount.Load() > 0 {
+			syncutil.SendSignal(p.stalled)
+		}
+	default:
+	}
+}
+
 // monitorServer probes the poll's server while requests stall. It returns the server to which
 // the poll should move, or nil when ctx ends. It returns connection itself if a stall outlasts
 // any failover: that may need the routes of a move, which only the timeout of a poll delivers.
 func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, moveCount int, isStanding bool) *rpc.Client {
-	for stallStart := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, minProbeInterval) {
-		interval := probeInterval - minProbeInterval
+	for stallStart := time.Now(); ctx.Err() == nil; p.pauseProbes(ctx) {
+		interval := probeInterval - p.getProbePause()
 		wasStalled := p.waiterCount.Load() > 0
 		if !wasStalled && p.getStallTimeout() > minStallTimeout {
 			interval = roundTripInterval
@@ -92,7 +110,8 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 		}()
 	}
 	startProbe(preferred)
-	roundEnd := time.After(p.getStallTimeout() << min(moveCount, maxDoublingCount))
+	start, headStart := time.Now(), p.getStallTimeout()<<min(moveCount, maxDoublingCount)
+	roundEnd := time.After(headStart / stallRoundTripCount)
 	backoff := clock.Backoff{Min: p.getStallTimeout(), Max: probeInterval}
 	for roundCount := 0; ; {
 		select {
@@ -107,6 +126,11 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 				continue // Servers that refuse at once must not shorten the later rounds and moves.
 			}
 		case <-roundEnd:
+			// In a fast cluster, a server that has stalled a request has had its head start.
+			if time.Since(start) < headStart && roundCount == 0 && (headStart > minStallTimeout || !p.router.failedServers.IsSuspected(preferred)) {
+				roundEnd = time.After(headStart / stallRoundTripCount)
+				continue
+			}
 		case <-ctx.Done():
 			return nil
 		}

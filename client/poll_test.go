@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -30,7 +31,7 @@ func openPollingTables(t *testing.T, cluster *fakeCluster, clientCount int) []*T
 }
 
 func isPolling(table *Table) bool {
-	poller := table.client.router.poller
+	poller := &table.client.router.poller
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
 	return poller.cancelPoll != nil
@@ -216,4 +217,32 @@ func TestNewClientWorksWhileNoServerFollowsTheCoordinators(t *testing.T) {
 		}
 		require.EqualValues(t, 1, table.client.GetCounters().CatalogRequestCount)
 	})
+}
+
+// A killed process keeps its sockets open while the kernel frees its memory. A slow request
+// to another server may have begun a selection by then.
+func TestPollLeavesTheServerOfAStalledRequestWithoutASecondTimeout(t *testing.T) {
+	for _, hasEarlierStall := range []bool{false, true} {
+		runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+			tables := openPollingTables(t, cluster, 40)
+			cluster.fabric.Isolate("server-2")
+			cluster.recoverServer(2)
+			cluster.setIntercept(func(_ uint64, method rpc.Method, serve func() ([]byte, error)) ([]byte, error) {
+				if method == rpc.MethodMutate {
+					time.Sleep(3 * minStallTimeout)
+				}
+				return serve()
+			})
+			for _, table := range tables {
+				if hasEarlierStall {
+					table.StartMutate(t.Context(), NewMutation([]byte("a")).Set("f", "q", nil), func(_ Result, err error) { assert.NoError(t, err) })
+					time.Sleep(time.Millisecond)
+				}
+				start := time.Now()
+				requireValue(t, table, "b", "b")
+				require.Less(t, time.Since(start), minStallTimeout*7/4)
+			}
+			time.Sleep(time.Second)
+		})
+	}
 }

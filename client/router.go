@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ type router struct {
 	cancel       context.CancelFunc
 	cache        atomic.Pointer[locationCache]
 	loadSlot     chan struct{} // admits one load at a time
-	poller       *poller
+	watchdog     watchdog
+	poller       poller
 	requestCount atomic.Uint64
 	// hasReachedCluster is set by the first call that a server completes or refuses permanently.
 	hasReachedCluster atomic.Bool
@@ -34,32 +36,23 @@ type router struct {
 	mutex sync.Mutex // serializes cache updates
 }
 
-func newRouter(network Network, seeds []string) *router {
-	r := &router{
-		pool: rpc.NewLimitedPool(network), seeds: append([]string(nil), seeds...),
-		loadSlot:      make(chan struct{}, 1),
-		failedServers: suspects.NewTable[*rpc.Client](suspicionDuration), slowServers: suspects.NewTable[*rpc.Client](slownessDuration),
-	}
+func (r *router) initialize(network Network, seeds []string, timeout time.Duration) {
+	r.pool, r.seeds, r.loadSlot = rpc.NewLimitedPool(network), slices.Clone(seeds), make(chan struct{}, 1)
+	r.failedServers, r.slowServers = suspects.NewTable[*rpc.Client](suspicionDuration), suspects.NewTable[*rpc.Client](slownessDuration)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.cache.Store(&locationCache{
 		tables: map[string]cachedTable{}, servers: map[uint64]cachedServer{}, replaced: make(chan struct{}),
 	})
-	r.poller = newPoller(r)
-	return r
+	r.watchdog.router, r.watchdog.timeout = r, timeout
+	r.watchdog.timer = time.AfterFunc(time.Hour, r.watchdog.checkCalls)
+	r.watchdog.timer.Stop()
+	r.poller.initialize(r)
 }
 
 func (r *router) closeConnections() {
 	r.cancel()
 	r.pool.Close()
 	r.poller.waitUntilStopped()
-}
-
-// getReplyTimeout returns the least silence after which connection is replaced.
-func (r *router) getReplyTimeout(connection *rpc.Client) time.Duration {
-	if r.slowServers.IsSuspected(connection) {
-		return slowReplyTimeout
-	}
-	return firstReplyTimeout
 }
 
 // updateCache publishes the result of update and wakes the waiting requests.
@@ -73,6 +66,7 @@ func (r *router) updateCache(update func(next *locationCache) error) error {
 	err := update(&next)
 	r.cache.Store(&next)
 	close(previous.replaced)
+	r.watchdog.recordNewCache()
 	return err
 }
 

@@ -13,10 +13,6 @@ const minAdmittedRowBytes = 4 << 10
 // cell however short the cell is. Its error ends the read.
 type rowAdmission func(cellCount, encodedBytes int) error
 
-func (t *Table) withRowAdmission(admitRow func(cellCount, encodedBytes int) error) *Table {
-	return &Table{client: t.client, name: t.name, admitRow: admitRow}
-}
-
 // reserveCells returns an empty slice to decode source into, reusing cells.
 func (admitRow rowAdmission) reserveCells(source *row.Row, cells []row.Cell) ([]row.Cell, error) {
 	if len(source.Data) < minAdmittedRowBytes {

@@ -74,7 +74,7 @@ func UpdateLocations(locations *RangeMap[Location], packed []byte) (*RangeMap[Lo
 		entriesPool.Put(entries)
 	}()
 	err := unpackLocations(packed, func(entry Entry[Location]) { *entries = append(*entries, entry) })
-	return locations.Update(*entries), err
+	return locations.overlayEntries(*entries), err
 }
 
 // unpackLocations visits the routes, which are ascending and disjoint. Their keys

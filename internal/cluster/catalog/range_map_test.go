@@ -111,21 +111,29 @@ func BenchmarkUpdate(b *testing.B) {
 	}
 }
 
-// BenchmarkFailoverUpdate moves the regions of one of 60 servers.
+// BenchmarkFailoverUpdate moves the regions of one server, in a map that the processor has not cached.
 func BenchmarkFailoverUpdate(b *testing.B) {
-	var all, moved []Entry[Location]
-	for index := range 8000 {
-		entry := Entry[Location]{fmt.Appendf(nil, "%010d", index), fmt.Appendf(nil, "%010d", index+1), newLocation(uint64(index%60), 1, 0)}
-		all = append(all, entry)
-		entry.Value = newLocation(1, 2, 0)
-		if index%60 == 0 {
-			moved = append(moved, entry)
-		}
-	}
-	initial := new(RangeMap[Location]).Update(all)
-	b.ReportAllocs()
-	for b.Loop() {
-		initial.Update(moved)
+	for _, size := range []struct{ routeCount, serverCount int }{{8000, 60}, {4000, 6}} {
+		b.Run(fmt.Sprint(size.serverCount, " servers"), func(b *testing.B) {
+			var all, moved []Entry[assignment]
+			for index := range size.routeCount {
+				start, end := fmt.Appendf(nil, "%010d", 375*index), fmt.Appendf(nil, "%010d", 375*(index+1))
+				all = append(all, Entry[assignment]{start, end, assignment{serverID: uint64(index % size.serverCount), version: 1}})
+				if index%size.serverCount == 0 {
+					moved = append(moved, Entry[assignment]{start, end, assignment{serverID: 1, version: 2}})
+				}
+			}
+			load, delta := packLocations(slices.Values(all)), packLocations(slices.Values(moved))
+			rangeMaps := make([]*RangeMap[Location], 1000)
+			for index := range rangeMaps {
+				rangeMaps[index], _ = UpdateLocations(&RangeMap[Location]{}, load)
+			}
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index++ {
+				_, err := UpdateLocations(rangeMaps[index%len(rangeMaps)], delta)
+				require.NoError(b, err)
+			}
+		})
 	}
 }
 
