@@ -112,18 +112,19 @@ func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]b
 	if !conn.admitCallLocked() {
 		return PendingCall{}, writer, ErrBacklog
 	}
-	if !conn.enqueueCallLocked(request, payload, onReply) {
+	callID, isQueued := conn.enqueueCallLocked(request, payload, onReply)
+	if !isQueued {
 		return PendingCall{}, writer, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
-			c.address, len(conn.pending), conn.writer.unwrittenBytes.Load())
+			c.address, conn.pending.callCount, conn.writer.unwrittenBytes.Load())
 	}
-	return PendingCall{conn, conn.lastCallID}, writer, nil
+	return PendingCall{conn, callID}, writer, nil
 }
 
 func (c *Client) getConnLocked() (*clientConn, error) {
 	if c.closed {
 		return nil, &TransportError{Address: c.address, Failure: FailureCanceled, Err: net.ErrClosed}
 	}
-	if c.current == nil || c.current.ctx.Err() != nil {
+	if c.current == nil || c.current.hasFailed.Load() {
 		c.current = startClientConn(c)
 	}
 	return c.current, nil

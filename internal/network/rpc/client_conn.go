@@ -1,13 +1,10 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"net"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,19 +22,20 @@ type clientConn struct {
 	ready    chan struct{} // closed after the handshake
 	writer   frameWriter
 	isDialed atomic.Bool
+	// hasFailed precedes the end of ctx, whose Err costs a cache miss for each request.
+	hasFailed atomic.Bool
 	// batchReplyCount belongs to the reader.
 	batchReplyCount int
 
 	// client.mutex guards these fields.
 	established bool
 	isWatched   bool // by a caller of Connect
-	lastCallID  uint32
-	pending     map[uint32]func([]byte, error)
+	pending     callTable
 	backlog     backlogLimit
 }
 
 func startClientConn(client *Client) *clientConn {
-	c := &clientConn{client: client, ready: make(chan struct{}), pending: map[uint32]func([]byte, error){}}
+	c := &clientConn{client: client, ready: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	go func() {
 		c.runConnection()
@@ -76,36 +74,26 @@ func (c *clientConn) runConnection() {
 func (c *clientConn) markEstablished() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.writer.retainFrames(func(h header) bool { return c.pending[h.callID] != nil })
-	c.established, c.backlog.unansweredCount = true, len(c.pending)
+	c.writer.retainFrames(func(h header) bool { return c.pending.containsCall(h.callID) })
+	c.established, c.backlog.unansweredCount = true, c.pending.callCount
 	close(c.ready)
 }
 
-// allocateCallID skips ids that are still pending after a wrap-around.
-func (c *clientConn) allocateCallID() uint32 {
-	for c.lastCallID++; c.pending[c.lastCallID] != nil; {
-		c.lastCallID++
+// enqueueCallLocked reports false if the queue is full.
+func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply replyHandler) (callID uint32, isQueued bool) {
+	request.callID = c.pending.addCall(onReply)
+	if c.pending.callCount > maxPendingCalls || !c.writer.enqueueFrame(request, payload) {
+		c.pending.removeCall(request.callID)
+		return 0, false
 	}
-	return c.lastCallID
-}
-
-// enqueueCallLocked gives the call lastCallID. It reports false if the queue is full.
-func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply func([]byte, error)) bool {
-	request.callID = c.allocateCallID()
-	if len(c.pending) >= maxPendingCalls || !c.writer.enqueueFrame(request, payload) {
-		return false
-	}
-	c.pending[request.callID] = onReply
 	c.backlog.unansweredCount++
-	return true
+	return request.callID, true
 }
 
-func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), established bool) {
+func (c *clientConn) removeCall(callID uint32) (onReply replyHandler, established bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	onReply = c.pending[callID]
-	delete(c.pending, callID)
-	return onReply, c.established
+	return c.pending.removeCall(callID), c.established
 }
 
 func (c *clientConn) handleFrame(h header, payload []byte) error {
@@ -130,7 +118,7 @@ func (c *clientConn) finishBatch() (needsEnd bool) {
 	c.client.readCount++
 	c.backlog.unansweredCount -= c.batchReplyCount
 	c.batchReplyCount = 0
-	return len(c.pending) > 0 || c.isWatched
+	return c.pending.callCount > 0 || c.isWatched
 }
 
 // failConnection ends the connection. The first failure is the one reported.
@@ -139,6 +127,7 @@ func (c *clientConn) failConnection(failure Failure, err error) {
 	if codedError, ok := errors.AsType[*Error](err); ok {
 		err = errors.New(codedError.Message)
 	}
+	c.hasFailed.Store(true)
 	c.cancel(&TransportError{Address: c.client.address, Failure: failure, Err: err})
 }
 
@@ -157,12 +146,10 @@ func (c *clientConn) newTransportError(sent bool) error {
 
 func (c *clientConn) failPendingCalls() {
 	c.client.mutex.Lock()
-	pending, lastCallID, err := c.pending, c.lastCallID, c.newTransportError(c.established)
-	c.pending = nil
+	calls, err := c.pending.removeAllCalls(), c.newTransportError(c.established)
 	c.client.mutex.Unlock()
-	byDescendingAge := func(a, b uint32) int { return cmp.Compare(lastCallID-b, lastCallID-a) }
-	for _, callID := range slices.SortedFunc(maps.Keys(pending), byDescendingAge) {
-		pending[callID](nil, err)
+	for _, failed := range calls {
+		failed.onReply(nil, err)
 	}
 }
 

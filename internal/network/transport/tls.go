@@ -105,8 +105,8 @@ type recordConn struct {
 func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tls.Config) *tls.Conn, limiter *processors.Limiter) net.Conn {
 	c := &tlsConn{Conn: base, records: recordConn{Conn: base, limiter: limiter}}
 	c.session, c.ensureHandshake = newSession(&c.records, config), sync.OnceValue(c.runHandshake)
-	if reader, ok := base.(NonBlockingReader); ok {
-		return nonBlockingTLSConn{c, reader}
+	if _, ok := base.(NonBlockingReader); ok {
+		return nonBlockingTLSConn{c}
 	}
 	return c
 }

@@ -9,18 +9,15 @@ import (
 var errWouldBlock error = syscall.EAGAIN
 
 // nonBlockingTLSConn is a tlsConn whose base is a NonBlockingReader.
-type nonBlockingTLSConn struct {
-	*tlsConn
-	base NonBlockingReader
-}
+type nonBlockingTLSConn struct{ *tlsConn }
 
 // WatchReadable implements NonBlockingReader.
 func (c nonBlockingTLSConn) WatchReadable(onReadable func() error) error {
 	if err := c.ensureHandshake(); err != nil {
 		return err
 	}
-	c.records.nonBlocking = c.base
-	return c.base.WatchReadable(onReadable)
+	c.records.nonBlocking = c.Conn.(NonBlockingReader)
+	return c.records.nonBlocking.WatchReadable(onReadable)
 }
 
 // TryRead implements NonBlockingReader.
