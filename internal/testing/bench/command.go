@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -61,7 +60,6 @@ func NewCommand(backend Backend) *cobra.Command {
 		Short: "Run a workload file, check every reply and report latencies",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			debug.SetGCPercent(generatorGCPercent)
 			if own, isOwn := backend.(CallbackBackend); isOwn {
 				f.usesGateways, f.hasCallbackClients = own.UsesGateways(), !own.UsesGateways()
 			}
@@ -103,6 +101,11 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxGeneratorThreadCount))
+	}
+	if f.isChild {
+		collectOnGrowthOnly(minLocalMemoryBytes)
+	} else {
+		collectOnGrowthOnly(minRemoteMemoryBytes)
 	}
 	store, err := backend.OpenStore(ctx)
 	if err != nil {

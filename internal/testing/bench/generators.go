@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// generatorGCPercent trades memory for rarer collections, which delay sends.
-	generatorGCPercent = 400
 	// A generator with several threads needs up to coresPerGenerator cores for
 	// ratePerGenerator requests a second.
 	coresPerGenerator = 4

@@ -21,8 +21,8 @@ const (
 	maxWorkerCount = 100_000
 	// maxBurstSize bounds the late requests that are sent before replies are read.
 	maxBurstSize = 32
-	// minSingleThreadedSleep lets requests share a timer, which costs a fifth of
-	// a request on a virtual machine. The delay counts in their latencies.
+	// minSingleThreadedSleep lets requests and replies share a wake-up, which costs a fifth
+	// of a request on a virtual machine. The delay counts in their latencies.
 	minSingleThreadedSleep = 150 * time.Microsecond
 	// cohortDuration is the precision of timeouts and of the oracle's horizon.
 	cohortDuration = 50 * time.Millisecond
@@ -37,6 +37,9 @@ const (
 	coldStartDuration = 3 * time.Second
 	catchUpDuration   = 200 * time.Millisecond
 	maxCalmLag        = 8 * time.Millisecond
+	// Those threads also send the requests that are over maxInlineLag late. The dispatcher alone
+	// would not catch up, because a server's thread that a send wakes often preempts the sender.
+	maxInlineLag = time.Millisecond
 )
 
 var errDropped = errors.New("not sent: the generator has too many requests in flight")
@@ -97,8 +100,8 @@ func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule
 		}
 		// Long gaps are slept in steps, to notice a cancellation.
 		for wakeAt := d.clock.GetTime(); wakeAt < request.At && err == nil && ctx.Err() == nil; {
-			wakeAt = min(max(request.At, wakeAt+d.getMinSleep()), wakeAt+cohortDuration)
-			err, burstSize = d.timer.sleepUntil(d.clock.Origin.Add(wakeAt)), 0
+			wakeAt, err = d.sleepToward(request.At, wakeAt)
+			burstSize = 0
 		}
 		burstSize++
 		if burstSize%maxBurstSize == 0 && !d.isBursting { // Otherwise other threads read the replies.
@@ -128,8 +131,7 @@ func (d *dispatcher) checkLag(dueAt time.Duration) error {
 }
 
 // recordSendTime is called by the goroutine that sends the worker's request.
-func (d *dispatcher) recordSendTime(w *worker) {
-	now := d.clock.GetTime()
+func (d *dispatcher) recordSendTime(w *worker, now time.Duration) {
 	w.outcome.SentAt = now
 	switch isLate, wasLate := now-w.request.At > maxLag, d.lagStart.Load() != nil; {
 	case isLate && !wasLate:
@@ -139,11 +141,16 @@ func (d *dispatcher) recordSendTime(w *worker) {
 	}
 }
 
-func (d *dispatcher) getMinSleep() time.Duration {
+// sleepToward sleeps for one step from now toward dueAt, and returns the end of that step.
+func (d *dispatcher) sleepToward(dueAt, now time.Duration) (wakeAt time.Duration, _ error) {
+	wakeAt, sleepUntil := min(dueAt, now+cohortDuration), timer.sleepUntil
 	if d.isSingleThreaded {
-		return minSingleThreadedSleep
+		wakeAt = max(wakeAt, now+minSingleThreadedSleep)
+		if !d.isBursting && wakeAt <= now+2*minSingleThreadedSleep {
+			sleepUntil = timer.blockUntil
+		}
 	}
-	return 0
+	return wakeAt, sleepUntil(d.timer, d.clock.Origin.Add(wakeAt))
 }
 
 func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Request) {
@@ -161,14 +168,25 @@ func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Reques
 	current.inFlightCount.Add(1)
 	d.inFlight.Add(1)
 	selected.assignTask(task{request, current, d.samplers[request.OperationIndex]})
-	if d.isSingleThreaded || d.config.IsBusyWaiting {
-		d.recordSendTime(selected)
-		d.updateThreadCount(request.At, selected.outcome.SentAt)
-		if selected.startWithCallback(current.ctx) {
-			return
-		}
+	if !d.isSingleThreaded && !d.config.IsBusyWaiting {
+		d.wakeGoroutine(ctx, selected)
+		return
 	}
-	d.wakeGoroutine(ctx, selected)
+	now := d.clock.GetTime()
+	d.updateThreadCount(request.At, now)
+	if d.isBursting && now-request.At > maxInlineLag {
+		go func() { d.startTask(ctx, selected, d.clock.GetTime()) }()
+	} else {
+		d.startTask(ctx, selected, now)
+	}
+}
+
+// startTask sends the worker's request without blocking.
+func (d *dispatcher) startTask(ctx context.Context, w *worker, now time.Duration) {
+	d.recordSendTime(w, now)
+	if !w.startWithCallback(w.cohort.ctx) {
+		d.wakeGoroutine(ctx, w)
+	}
 }
 
 // startCohort begins a cohort and retires the finished ones.
@@ -257,7 +275,7 @@ func (d *dispatcher) wakeGoroutine(ctx context.Context, w *worker) {
 }
 
 func (d *dispatcher) runBlockingTask(ctx context.Context, w *worker) {
-	d.recordSendTime(w)
+	d.recordSendTime(w, d.clock.GetTime())
 	requestContext, cancel := w.cohort.ctx, func() {}
 	if operation := w.sampler.Operation; operation.RowDelayMicroseconds > 0 {
 		requestContext, cancel = context.WithDeadline(ctx, d.clock.Origin.Add(w.request.At+operation.GetTimeout(w.request.RowCount)))

@@ -15,7 +15,7 @@ func TestOnlyLastingLagEndsATrial(t *testing.T) {
 		d := &dispatcher{clock: traffic.Clock{Origin: time.Now()}}
 		sendFor := func(duration, lag time.Duration) error {
 			for start := time.Now(); time.Since(start) < duration; time.Sleep(100 * time.Millisecond) {
-				d.recordSendTime(&worker{task: task{request: traffic.Request{At: d.clock.GetTime() - lag}}})
+				d.recordSendTime(&worker{task: task{request: traffic.Request{At: d.clock.GetTime() - lag}}}, d.clock.GetTime())
 			}
 			return d.checkLag(d.clock.GetTime() - lag)
 		}

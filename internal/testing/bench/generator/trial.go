@@ -67,6 +67,9 @@ func (s *clientSet) closeClients(yieldThread func()) {
 func (g *Generator) RunTrial(ctx context.Context, trial Trial) (Usage, error) {
 	w := trial.Workload
 	origin := time.Now().Add(trial.StartDelay + w.WarmupSeconds.ToDuration())
+	if !g.config.IsVirtualTime {
+		runtime.GC() // The garbage of earlier phases must not bring on a collection in the trial.
+	}
 	recorder := measure.NewRecorder(w)
 	g.recorder.Store(recorder)
 	clientSets, err := g.openClientSets(w)
