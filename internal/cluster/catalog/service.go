@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -22,6 +24,9 @@ const (
 	// failoverBatchTimeout bounds how long a poll withholds the first reassigned
 	// regions of a failure while others still lack an owner.
 	failoverBatchTimeout = 200 * time.Millisecond
+	// departureSpread is the time over which waiting polls report a clean stop. The stopping
+	// server redirects requests for longer than that.
+	departureSpread = 200 * time.Millisecond
 	// loadChunkCount chunks of a RangeMap answer one load.
 	loadChunkCount = 256
 )
@@ -165,10 +170,17 @@ func (s *Service) waitForFailover(ctx context.Context, sinceVersion int64, timeo
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var batchTimeout <-chan time.Time
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		snapshot := s.config.Replica.GetSnapshot()
 		if snapshot.HasFailureSince(sinceVersion) && s.orphans.isFullyAssigned(snapshot) {
-			return snapshot
+			// No request waits for the report of a clean stop, and all replies at once would delay
+			// the clients' requests. A server of release 0.3.0 does not stay to redirect.
+			if !hasWaited || snapshot.failoverVersion > sinceVersion || clusterversion.Get(snapshot.settings) < clusterversion.V2 {
+				return snapshot
+			}
+			if batchTimeout == nil {
+				batchTimeout = time.After(rand.N(departureSpread))
+			}
 		}
 		if snapshot.failoverVersion > sinceVersion && batchTimeout == nil {
 			batchTimeout = time.After(failoverBatchTimeout)

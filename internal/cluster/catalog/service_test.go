@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -107,6 +109,47 @@ func TestPollEndsOnlyWithDepartureOrTimeout(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, testCase.expectedDuration, time.Since(start))
 				require.Len(t, listLocations(t, update), testCase.expectedRouteCount)
+			})
+		})
+	}
+}
+
+func TestWaitingPollsReportACleanStopAtDifferentTimes(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		version  clusterversion.Version
+		cause    pb.RouteCause
+		isSpread bool
+	}{
+		"clean stop":              {clusterversion.V2, pb.RouteCause_ROUTE_CAUSE_MOVE, true},
+		"clean stop at version 1": {clusterversion.V1, pb.RouteCause_ROUTE_CAUSE_MOVE, false},
+		"failover":                {clusterversion.V2, pb.RouteCause_ROUTE_CAUSE_FAILURE, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				replica, start := newTestReplica(t), time.Now()
+				service, durations := NewService(ServiceConfig{Replica: replica}), make([]time.Duration, 100)
+				var polls errgroup.Group
+				for index := range durations {
+					polls.Go(func() error {
+						_, err := service.pollRoutes(t.Context(), &pb.PollRoutesRequest{SinceVersions: map[uint64]int64{testTableID: 10}})
+						durations[index] = time.Since(start)
+						return err
+					})
+				}
+				synctest.Wait()
+				route := newRoute(1, "", "b", 2, 11)
+				route.Cause = testCase.cause
+				require.NoError(t, replica.Apply(&pb.CatalogDelta{
+					SinceVersion: 10, Version: 11, Routes: []*pb.Route{route}, Servers: []*pb.Server{newServer(1, false)},
+					Settings: &pb.Settings{ClusterVersion: uint32(testCase.version)},
+				}))
+				require.NoError(t, polls.Wait())
+				if testCase.isSpread {
+					require.Greater(t, slices.Max(durations)-slices.Min(durations), departureSpread/2)
+					require.Less(t, slices.Max(durations), departureSpread)
+				} else {
+					require.Zero(t, slices.Max(durations))
+				}
 			})
 		})
 	}
