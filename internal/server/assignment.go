@@ -42,27 +42,37 @@ func (n *incarnation) openAssignedRegions(snapshot *catalog.Snapshot, sinceVersi
 	routes := snapshot.ListRoutesOf(n.id, sinceVersion)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	var regionIDs []uint64
-	for _, route := range routes {
-		owned := n.index.Load().byID[route.RegionId]
-		_, isOpening := n.opening[route.RegionId]
-		if !isOpening && (owned == nil || owned.route.Epoch < route.Epoch) {
-			n.opening[route.RegionId] = nil
-			regionIDs = append(regionIDs, route.RegionId)
-		}
-	}
-	for batch := range slices.Chunk(regionIDs, manifestBatchSize) {
+	startOpening := func(regionIDs []uint64, stored []metastore.Region) {
 		n.startTask(func() {
-			n.openRegions(batch)
+			n.openRegions(regionIDs, stored)
 			// A route may have changed while its region counted as opening.
 			n.openAssignedRegions(n.server.catalog.GetSnapshot(), snapshot.GetVersion())
 		})
 	}
+	var regionIDs []uint64
+	for _, route := range routes {
+		owned := n.index.Load().byID[route.RegionId]
+		if _, isOpening := n.opening[route.RegionId]; isOpening || owned != nil && owned.route.Epoch >= route.Epoch {
+			continue
+		}
+		n.opening[route.RegionId] = nil
+		if moved, isFound := n.findMovedRegion(route); isFound {
+			startOpening([]uint64{route.RegionId}, []metastore.Region{moved})
+		} else {
+			regionIDs = append(regionIDs, route.RegionId)
+		}
+	}
+	for batch := range slices.Chunk(regionIDs, manifestBatchSize) {
+		startOpening(batch, nil)
+	}
 }
 
-// openRegions returns when each region is open, or is known to belong to
-// another owner and the catalog replica knows that too.
-func (n *incarnation) openRegions(regionIDs []uint64) {
+// openRegions returns when each region is open, or is known to belong to another owner and
+// the catalog replica knows that too. stored, unless nil, saves the first read of the metastore.
+func (n *incarnation) openRegions(regionIDs []uint64, stored []metastore.Region) {
+	if stored != nil {
+		regionIDs = n.attemptToOpenRegions(regionIDs, stored)
+	}
 	for len(regionIDs) > 0 {
 		stored, err := n.server.metastore.GetRegions(n.ctx, regionIDs)
 		if err == nil {
@@ -128,7 +138,7 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 		return err
 	}
 	// Start refuses a prepared region whose manifest has changed since.
-	if prepared := n.takePreparedRegion(stored.Route.RegionId); prepared == nil || start(prepared) != nil {
+	if prepared := n.takePreparedRegion(stored.Route); prepared == nil || start(prepared) != nil {
 		opened, err := n.server.loadRegion(n.ctx, stored.Route, stored.Manifest)
 		if err != nil {
 			return err

@@ -7,9 +7,9 @@
 // Invariants:
 //   - A read pins its view first and checks the lease and the ownership of that
 //     exact region afterwards, so no newer owner existed when the view was taken.
-//   - A region is served only after its manifest was read from the metastore and
-//     all its logs were replayed. The local disk and the catalog replica never
-//     decide ownership.
+//   - A region is served only with its stored manifest, after all its logs were
+//     replayed. That is read from the metastore, or was announced by the move whose
+//     id the route has. The local disk never decides ownership.
 //   - A region stops answering before the transaction that hands it over is sent,
 //     and resumes only when that transaction can no longer commit.
 //   - An incarnation opens a region at most once per epoch, because its own live

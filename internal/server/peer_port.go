@@ -43,6 +43,10 @@ func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, er
 }
 
 func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsRequest) (*pb.Empty, error) {
+	if request.MovedManifest != nil && len(request.Routes) == 1 {
+		s.current.Load().prepareMovedRegion(request.Routes[0], request.MovedManifest)
+		return &pb.Empty{}, nil
+	}
 	regionIDs := make([]uint64, len(request.Routes))
 	for index, route := range request.Routes {
 		regionIDs[index] = route.RegionId

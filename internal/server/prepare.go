@@ -2,21 +2,26 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // preparedLifetime is how long a speculative replay waits for its assignment.
 const preparedLifetime = 5 * time.Second
 
-// preparedRegion is a replay that started before the region was assigned.
+// preparedRegion is a region that began to load before it was assigned.
 type preparedRegion struct {
-	// opened is valid once loaded is closed, and nil if the replay failed.
+	// moveID is zero for a recovery. Otherwise the move with that id stores manifest.
+	moveID   uint64
+	manifest *pb.Manifest
+	// opened is valid once loaded is closed, and nil if the load failed.
 	opened *region.Region
 	loaded chan struct{}
 }
@@ -28,28 +33,41 @@ func (n *incarnation) prepareRegions(stored []metastore.Region) (started []*prep
 	defer n.mutex.Unlock()
 	slots := make(chan struct{}, openConcurrency)
 	for _, candidate := range stored {
-		if candidate.Route == nil || candidate.Route.Incarnation == n.id || n.prepared[candidate.Route.RegionId] != nil {
-			continue
-		}
-		// The assignment may have overtaken this request, and consumed the standby.
-		if _, isOpening := n.opening[candidate.Route.RegionId]; isOpening || n.index.Load().byID[candidate.Route.RegionId] != nil {
-			continue
-		}
-		prepared := &preparedRegion{loaded: make(chan struct{})}
-		n.startTask(func() { n.holdPreparedRegion(prepared, candidate, slots) })
-		if n.ctx.Err() == nil {
-			n.prepared[candidate.Route.RegionId] = prepared
-			started = append(started, prepared)
+		if candidate.Route != nil && candidate.Route.Incarnation != n.id {
+			started = append(started, n.startPreparation(&preparedRegion{manifest: candidate.Manifest}, candidate.Route, slots))
 		}
 	}
-	return started
+	return slices.DeleteFunc(started, func(prepared *preparedRegion) bool { return prepared == nil })
 }
 
-func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metastore.Region, slots chan struct{}) {
-	ownerless := proto.CloneOf(stored.Route)
+// prepareMovedRegion starts to load a region whose owner is committing route and manifest. It
+// ignores a request that the catalog has overtaken: the region may have opened and left since.
+func (n *incarnation) prepareMovedRegion(route *pb.Route, manifest *pb.Manifest) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
+	if listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch {
+		n.startPreparation(&preparedRegion{moveID: route.MoveId, manifest: manifest}, route, make(chan struct{}, 1))
+	}
+}
+
+// startPreparation returns prepared, or nil if it does not start. The caller holds n.mutex.
+func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, slots chan struct{}) *preparedRegion {
+	// The assignment may have overtaken the request, and consumed the standby.
+	_, isOpening := n.opening[route.RegionId]
+	if isOpening || n.index.Load().byID[route.RegionId] != nil || n.prepared[route.RegionId] != nil || n.ctx.Err() != nil {
+		return nil
+	}
+	n.prepared[route.RegionId], prepared.loaded = prepared, make(chan struct{})
+	n.tasks.Go(func() { n.holdPreparedRegion(prepared, route, slots) })
+	return prepared
+}
+
+func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, route *pb.Route, slots chan struct{}) {
+	ownerless := proto.CloneOf(route)
 	ownerless.Incarnation = 0
 	slots <- struct{}{}
-	opened, err := n.server.loadRegion(n.ctx, ownerless, stored.Manifest)
+	opened, err := n.server.loadRegion(n.ctx, ownerless, prepared.manifest)
 	<-slots
 	prepared.opened = opened
 	close(prepared.loaded)
@@ -59,24 +77,42 @@ func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, stored metast
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.prepared[stored.Route.RegionId] == prepared {
-		delete(n.prepared, stored.Route.RegionId)
+	if n.prepared[route.RegionId] == prepared {
+		delete(n.prepared, route.RegionId)
 		if err == nil {
 			opened.Close()
 		}
 	}
 }
 
-// takePreparedRegion waits for the region's speculative replay, if it has one.
-func (n *incarnation) takePreparedRegion(regionID uint64) *region.Region {
+// findMovedRegion returns what the metastore stored with route, if the move that did so was
+// announced. Only this incarnation can have changed that, after takePreparedRegion. The caller
+// holds n.mutex.
+func (n *incarnation) findMovedRegion(route *pb.Route) (stored metastore.Region, isFound bool) {
+	prepared := n.prepared[route.RegionId]
+	if prepared == nil || prepared.moveID == 0 || prepared.moveID != route.MoveId {
+		return stored, false
+	}
+	manifest := proto.CloneOf(prepared.manifest)
+	manifest.Logs = []*pb.LogSource{{Incarnation: n.id, Epoch: route.Epoch}}
+	return metastore.Region{Route: route, Manifest: manifest, ManifestRevision: route.Version}, true
+}
+
+// takePreparedRegion waits for the region of route to load, if it was prepared. It discards
+// that of a move that failed.
+func (n *incarnation) takePreparedRegion(route *pb.Route) *region.Region {
 	n.mutex.Lock()
-	prepared := n.prepared[regionID]
-	delete(n.prepared, regionID)
+	prepared := n.prepared[route.RegionId]
+	delete(n.prepared, route.RegionId)
 	n.mutex.Unlock()
 	if prepared == nil {
 		return nil
 	}
 	<-prepared.loaded
+	if prepared.opened != nil && prepared.moveID != 0 && prepared.moveID != route.MoveId {
+		prepared.opened.Close()
+		return nil
+	}
 	return prepared.opened
 }
 

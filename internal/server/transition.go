@@ -2,8 +2,10 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
@@ -54,14 +57,32 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 	if err := s.warmTarget(ctx, target, o.route); err != nil {
 		return err
 	}
-	if err := s.checkLinkToTarget(target); err != nil {
-		return err
+	// The flush for which writes pause then has nothing to write, unless the region is busy.
+	if err := cmp.Or(s.checkLinkToTarget(target), o.Flush(ctx)); err != nil {
+		return translateError(err)
 	}
 	return o.owner.replaceRegions(ctx, []*ownedRegion{o}, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
 		route := deriveRoute(o.route, o.route.RegionId, pb.RouteCause_ROUTE_CAUSE_MOVE)
 		route.ServerId, route.Incarnation = target.Id, target.Incarnation
 		manifests[0].ReplicaServerIds = placement.SetPreferredOwner(manifests[0].ReplicaServerIds, preferredOwnerID)
+		if s.GetClusterVersion() >= clusterversion.V2 {
+			route.MoveId = rand.Uint64() | 1
+			o.owner.announceMove(target, route, proto.CloneOf(manifests[0]))
+		}
 		return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
+	})
+}
+
+// announceMove lets target load the region while the move commits, and open it without
+// reading the metastore. After an error, target does both when it sees the route.
+func (n *incarnation) announceMove(target *pb.Server, route *pb.Route, manifest *pb.Manifest) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.startTask(func() {
+		ctx, cancel := context.WithTimeout(n.ctx, warmTimeout)
+		defer cancel()
+		request := &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, MovedManifest: manifest}
+		_, _ = noderpc.PrepareRegions.Call(ctx, n.server.controlPool.GetClient(target.PeerAddress), request)
 	})
 }
 
@@ -144,7 +165,7 @@ func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegion
 
 func deriveRoute(parent *pb.Route, regionID uint64, cause pb.RouteCause) *pb.Route {
 	route := proto.CloneOf(parent)
-	route.RegionId, route.Epoch, route.Cause = regionID, parent.Epoch+1, cause
+	route.RegionId, route.Epoch, route.Cause, route.MoveId = regionID, parent.Epoch+1, cause, 0
 	return route
 }
 

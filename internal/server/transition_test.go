@@ -7,12 +7,15 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -20,7 +23,7 @@ func TestOwnerAnswersNothingWhileItsHandoverHasAnUnknownOutcome(t *testing.T) {
 	var losesReplies atomic.Bool
 	interceptor := func(_ context.Context, txn *metastore.Txn, commit func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
 		result, err := commit()
-		if losesReplies.Load() && slices.ContainsFunc(txn.Puts, func(put *metastore.Entry) bool { return strings.HasPrefix(put.Key, "route/") }) {
+		if losesReplies.Load() && isRouteCommit(txn) {
 			return nil, errors.New("lost reply")
 		}
 		return result, err
@@ -98,5 +101,79 @@ func TestOwnerOnAnEmptyDiskReusesNoFileID(t *testing.T) {
 		}
 		require.Len(t, fileIDs, 2)
 		require.Equal(t, []string{"row000=first", "z=second"}, f.scanTable())
+	})
+}
+
+func isRouteCommit(txn *metastore.Txn) bool {
+	return slices.ContainsFunc(txn.Puts, func(put *metastore.Entry) bool { return strings.HasPrefix(put.Key, "route/") })
+}
+
+func TestMovedRegionOpensWithoutAReadOfTheMetastore(t *testing.T) {
+	var isCommitted atomic.Bool
+	interceptor := func(_ context.Context, txn *metastore.Txn, commit func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+		if isCommitted.Load() && slices.ContainsFunc(txn.Reads, func(key string) bool { return strings.HasPrefix(key, "manifest/") }) {
+			return nil, errors.New("the test refuses reads of manifests")
+		}
+		if isRouteCommit(txn) && len(txn.Conditions) > 0 && strings.HasPrefix(txn.Conditions[0].Key, "manifest/") && txn.Conditions[0].Revision > 0 {
+			isCommitted.Store(true)
+			time.Sleep(time.Millisecond)
+		}
+		return commit()
+	}
+	runCluster(t, memcluster.Options{Interceptor: interceptor}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("r", "old"))
+		require.NoError(t, f.table.MoveRegion(t.Context(), []byte("r"), ""))
+		require.True(t, isCommitted.Load())
+		require.Equal(t, "old", f.getValue("r"))
+		// The commit needs the revision of the stored manifest.
+		f.mutateRow(newPut("r", "new"))
+		require.NoError(t, f.table.Flush(t.Context()))
+		require.Equal(t, "new", f.getValue("r"))
+	})
+}
+
+func TestTargetDiscardsTheManifestOfAFailedMove(t *testing.T) {
+	var refusesMoves atomic.Bool
+	interceptor := func(_ context.Context, txn *metastore.Txn, commit func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+		if isRouteCommit(txn) && refusesMoves.Load() {
+			time.Sleep(time.Millisecond)
+			return nil, metastore.ErrInvalid
+		}
+		return commit()
+	}
+	runCluster(t, memcluster.Options{Interceptor: interceptor}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("r", "old"))
+		owner, target := f.findOwner("r"), f.waitForSuccessor()
+		refusesMoves.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		require.Error(t, f.table.MoveRegion(ctx, []byte("r"), target))
+		require.Equal(t, owner, f.findOwner("r"))
+		f.mutateRow(newPut("r", "new"))
+		refusesMoves.Store(false)
+		require.NoError(t, f.table.MoveRegion(t.Context(), []byte("r"), target))
+		require.Equal(t, "new", f.getValue("r"))
+	})
+}
+
+func TestTargetIgnoresTheAnnouncementOfACompletedMove(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		f.mutateRow(newPut("r", "value"))
+		owner, target := f.findOwner("r"), f.waitForSuccessor()
+		require.NoError(t, f.table.MoveRegion(t.Context(), []byte("r"), target))
+		route := f.Servers[target].GetCatalog().FindTargetRoute(f.newTarget("r"))
+		stored, err := metastore.NewStore(f.Metastore).GetRegions(t.Context(), []uint64{route.RegionId})
+		require.NoError(t, err)
+		stored[0].Manifest.Logs = nil
+		require.NoError(t, f.table.MoveRegion(t.Context(), []byte("r"), owner))
+		require.Equal(t, target, f.waitForSuccessor())
+
+		// A server that loaded the region would consume its standby.
+		peer := rpc.NewClient(f.Fabric.GetHost(memcluster.ClientHost), f.Servers[target].GetCatalog().GetServer(route.ServerId).PeerAddress)
+		defer peer.Close()
+		_, err = noderpc.PrepareRegions.Call(t.Context(), peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, MovedManifest: stored[0].Manifest})
+		require.NoError(t, err)
+		time.Sleep(time.Millisecond)
+		require.Equal(t, 1, f.getMetric(target, "standbys"))
 	})
 }

@@ -43,13 +43,14 @@ type assignment struct {
 	regionID, epoch, serverID, incarnation uint64
 	version                                int64
 	cause                                  pb.RouteCause
+	moveID                                 uint64
 }
 
 func (a assignment) GetVersion() int64 { return a.version }
 
 func convertToEntry(route *pb.Route) Entry[assignment] {
 	return Entry[assignment]{route.StartKey, route.EndKey, assignment{
-		route.RegionId, route.Epoch, route.ServerId, route.Incarnation, route.Version, route.Cause,
+		route.RegionId, route.Epoch, route.ServerId, route.Incarnation, route.Version, route.Cause, route.MoveId,
 	}}
 }
 
@@ -57,7 +58,7 @@ func convertToRoute(tableID uint64, entry Entry[assignment]) *pb.Route {
 	value := entry.Value
 	return &pb.Route{
 		RegionId: value.regionID, TableId: tableID, StartKey: entry.Start, EndKey: entry.End, Epoch: value.epoch,
-		ServerId: value.serverID, Incarnation: value.incarnation, Version: value.version, Cause: value.cause,
+		ServerId: value.serverID, Incarnation: value.incarnation, Version: value.version, Cause: value.cause, MoveId: value.moveID,
 	}
 }
 

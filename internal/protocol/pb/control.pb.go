@@ -9,12 +9,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -182,7 +181,10 @@ type PrepareRegionsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Set by the owner of a region that is about to move: only warm its files.
-	WarmOnly      bool `protobuf:"varint,2,opt,name=warm_only,json=warmOnly,proto3" json:"warm_only,omitempty"`
+	WarmOnly bool `protobuf:"varint,2,opt,name=warm_only,json=warmOnly,proto3" json:"warm_only,omitempty"`
+	// Set by an owner that is committing a move, as the only one of routes with this manifest.
+	// It lacks the receiver's log.
+	MovedManifest *Manifest `protobuf:"bytes,3,opt,name=moved_manifest,json=movedManifest,proto3" json:"moved_manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *PrepareRegionsRequest) GetWarmOnly() bool {
 		return x.WarmOnly
 	}
 	return false
+}
+
+func (x *PrepareRegionsRequest) GetMovedManifest() *Manifest {
+	if x != nil {
+		return x.MovedManifest
+	}
+	return nil
 }
 
 // MoveRegionRequest asks the owner to hand a region to another server.
@@ -1459,7 +1468,7 @@ var File_regiondb_v1_control_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x19regiondb/v1/control.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\a\n" +
+	"\x19regiondb/v1/control.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\a\n" +
 	"\x05Empty\"q\n" +
 	"\x12PollCatalogRequest\x12#\n" +
 	"\rsince_version\x18\x01 \x01(\x03R\fsinceVersion\x12\x1b\n" +
@@ -1467,10 +1476,11 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\bis_hedge\x18\x03 \x01(\bR\aisHedge\"A\n" +
 	"\fRegionTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"`\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9e\x01\n" +
 	"\x15PrepareRegionsRequest\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x12\x1b\n" +
-	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\"\x9e\x01\n" +
+	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\x12<\n" +
+	"\x0emoved_manifest\x18\x03 \x01(\v2\x15.regiondb.v1.ManifestR\rmovedManifest\"\x9e\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
@@ -1627,33 +1637,35 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 	nil,                                // 20: regiondb.v1.ServerReport.LatenciesEntry
 	nil,                                // 21: regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
 	(*Route)(nil),                      // 22: regiondb.v1.Route
-	(*ClientUsage)(nil),                // 23: regiondb.v1.ClientUsage
-	(*StoredFile)(nil),                 // 24: regiondb.v1.StoredFile
+	(*Manifest)(nil),                   // 23: regiondb.v1.Manifest
+	(*ClientUsage)(nil),                // 24: regiondb.v1.ClientUsage
+	(*StoredFile)(nil),                 // 25: regiondb.v1.StoredFile
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
 	22, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
-	2,  // 1: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
-	2,  // 2: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
-	2,  // 3: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
-	2,  // 4: regiondb.v1.CoalesceRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
-	2,  // 5: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	12, // 6: regiondb.v1.MaintainRegionsRequest.forgotten_consumer:type_name -> regiondb.v1.ConsumerReport
-	13, // 7: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
-	2,  // 8: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
-	8,  // 9: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
-	19, // 10: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
-	20, // 11: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
-	23, // 12: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	11, // 13: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
-	12, // 14: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
-	21, // 15: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
-	24, // 16: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
-	14, // 17: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 1: regiondb.v1.PrepareRegionsRequest.moved_manifest:type_name -> regiondb.v1.Manifest
+	2,  // 2: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
+	2,  // 3: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
+	2,  // 4: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
+	2,  // 5: regiondb.v1.CoalesceRegionsRequest.right:type_name -> regiondb.v1.RegionTarget
+	2,  // 6: regiondb.v1.MaintainRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
+	12, // 7: regiondb.v1.MaintainRegionsRequest.forgotten_consumer:type_name -> regiondb.v1.ConsumerReport
+	13, // 8: regiondb.v1.RegionReport.compaction:type_name -> regiondb.v1.CompactionReport
+	2,  // 9: regiondb.v1.ServerReportRequest.regions:type_name -> regiondb.v1.RegionTarget
+	8,  // 10: regiondb.v1.ServerReport.regions:type_name -> regiondb.v1.RegionReport
+	19, // 11: regiondb.v1.ServerReport.open_errors:type_name -> regiondb.v1.ServerReport.OpenErrorsEntry
+	20, // 12: regiondb.v1.ServerReport.latencies:type_name -> regiondb.v1.ServerReport.LatenciesEntry
+	24, // 13: regiondb.v1.ServerReport.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	11, // 14: regiondb.v1.ServerReport.repair:type_name -> regiondb.v1.RepairReport
+	12, // 15: regiondb.v1.ServerReport.consumers:type_name -> regiondb.v1.ConsumerReport
+	21, // 16: regiondb.v1.RepairReport.wait_milliseconds_by_server_id:type_name -> regiondb.v1.RepairReport.WaitMillisecondsByServerIdEntry
+	25, // 17: regiondb.v1.ListFileReferencesResponse.files:type_name -> regiondb.v1.StoredFile
+	14, // 18: regiondb.v1.ServerReport.LatenciesEntry.value:type_name -> regiondb.v1.LatencyHistogram
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_control_proto_init() }
@@ -1661,6 +1673,7 @@ func file_regiondb_v1_control_proto_init() {
 	if File_regiondb_v1_control_proto != nil {
 		return
 	}
+	file_regiondb_v1_manifest_proto_init()
 	file_regiondb_v1_metadata_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

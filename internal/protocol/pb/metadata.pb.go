@@ -9,12 +9,11 @@
 package pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1090,8 +1089,10 @@ type Route struct {
 	ServerId    uint64 `protobuf:"varint,6,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	Incarnation uint64 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Metastore revision of the last change. Set when read, not stored.
-	Version       int64      `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	Cause         RouteCause `protobuf:"varint,9,opt,name=cause,proto3,enum=regiondb.v1.RouteCause" json:"cause,omitempty"`
+	Version int64      `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	Cause   RouteCause `protobuf:"varint,9,opt,name=cause,proto3,enum=regiondb.v1.RouteCause" json:"cause,omitempty"`
+	// Random; identifies the attempt of the move that stored this route. Zero at cluster version 1.
+	MoveId        uint64 `protobuf:"fixed64,10,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1188,13 @@ func (x *Route) GetCause() RouteCause {
 		return x.Cause
 	}
 	return RouteCause_ROUTE_CAUSE_CREATE
+}
+
+func (x *Route) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
 }
 
 // Settings are the cluster-wide operator switches.
@@ -1647,7 +1655,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\n" +
 	"STATE_LIVE\x10\x00\x12\x10\n" +
 	"\fSTATE_FENCED\x10\x01\x12\x11\n" +
-	"\rSTATE_EXPIRED\x10\x02\"\x93\x02\n" +
+	"\rSTATE_EXPIRED\x10\x02\"\xac\x02\n" +
 	"\x05Route\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1b\n" +
@@ -1657,7 +1665,9 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\tserver_id\x18\x06 \x01(\x04R\bserverId\x12 \n" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aversion\x18\b \x01(\x03R\aversion\x12-\n" +
-	"\x05cause\x18\t \x01(\x0e2\x17.regiondb.v1.RouteCauseR\x05cause\"\x98\x02\n" +
+	"\x05cause\x18\t \x01(\x0e2\x17.regiondb.v1.RouteCauseR\x05cause\x12\x17\n" +
+	"\amove_id\x18\n" +
+	" \x01(\x06R\x06moveId\"\x98\x02\n" +
 	"\bSettings\x12+\n" +
 	"\x11compaction_paused\x18\x01 \x01(\bR\x10compactionPaused\x12'\n" +
 	"\x0fbalancer_paused\x18\x02 \x01(\bR\x0ebalancerPaused\x12'\n" +

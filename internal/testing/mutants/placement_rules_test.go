@@ -34,4 +34,14 @@ var placementMutants = []mutant{
 		"replication/filestore/repairer.go", "|| lacksCopy && isFull(", "|| false && lacksCopy && isFull(",
 		"replication/filestore", "FullRack",
 	},
+	{
+		"a moved region opens with the manifest of the attempt that committed",
+		"server/prepare.go", "prepared.moveID == 0 || prepared.moveID != route.MoveId", "prepared.moveID == 0",
+		"server", "DiscardsTheManifestOfAFailedMove",
+	},
+	{
+		"the announcement of a move precedes its route",
+		"server/prepare.go", "listed.GetEpoch() < route.Epoch", "true",
+		"server", "IgnoresTheAnnouncementOfACompletedMove",
+	},
 }
