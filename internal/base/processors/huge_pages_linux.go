@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -55,7 +56,10 @@ func canUseHugePages() bool {
 // reserveHeapRange returns the aligned addresses of a heap object that is garbage and was never
 // touched. The runtime unmaps no heap, and allocates at the lowest free address.
 func reserveHeapRange(sizeBytes int) (start, end uintptr) {
-	address := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, sizeBytes))))
+	var object strings.Builder // make would clear all of it if any part had been used before.
+	object.Grow(sizeBytes)
+	object.WriteByte(0)
+	address := uintptr(unsafe.Pointer(unsafe.StringData(object.String())))
 	return (address + hugePageBytes - 1) &^ (hugePageBytes - 1), (address + uintptr(sizeBytes)) &^ (hugePageBytes - 1)
 }
 

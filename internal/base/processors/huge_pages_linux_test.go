@@ -1,6 +1,7 @@
 package processors
 
 import (
+	"bytes"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -12,9 +13,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestHeapDoesNotGrowBeyondTheReservedRange(t *testing.T) {
-	const rangeBytes, objectBytes = 1 << 30, 64 << 20
+const rangeBytes, objectBytes = 1 << 30, 64 << 20
+
+func getResidentBytes() int {
+	process, _ := procfs.NewProc(os.Getpid())
+	status, _ := process.Stat()
+	return status.ResidentMemory()
+}
+
+func TestReservedRangeIsUntouchedAndReused(t *testing.T) {
+	// The range then starts in memory that was used before.
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, objectBytes))
+	runtime.GC()
+	initialBytes := getResidentBytes()
 	_, end := reserveHeapRange(rangeBytes)
+	require.Less(t, getResidentBytes(), initialBytes+rangeBytes/2)
+
 	debug.FreeOSMemory()
 	object := make([]byte, objectBytes)
 	require.Less(t, uint64(uintptr(unsafe.Pointer(&object[objectBytes-1]))), uint64(end))
@@ -24,16 +38,10 @@ func TestHugePagesArePopulatedOnlyNearTheHeap(t *testing.T) {
 	if !canUseHugePages() {
 		t.Skip("the kernel does not leave the page size to the process")
 	}
-	const rangeBytes, objectBytes = 1 << 30, 64 << 20
 	UseHugePages(t.Context(), rangeBytes)
-	process, err := procfs.NewProc(os.Getpid())
-	require.NoError(t, err)
-	getResidentBytes := func() int {
-		status, _ := process.Stat()
-		return status.ResidentMemory()
-	}
-	object, initialBytes := make([]byte, objectBytes), getResidentBytes()
-	require.Eventually(t, func() bool { return getResidentBytes() >= initialBytes+objectBytes/lookaheadDivisor/2 }, time.Minute, 10*time.Millisecond)
-	require.Less(t, getResidentBytes(), initialBytes+objectBytes+maxLookaheadBytes)
+	initialBytes := getResidentBytes()
+	object := make([]byte, objectBytes)
+	require.Eventually(t, func() bool { return getResidentBytes() > initialBytes+objectBytes+hugePageBytes }, time.Minute, 10*time.Millisecond)
+	require.Less(t, getResidentBytes(), initialBytes+rangeBytes/2)
 	runtime.KeepAlive(object)
 }
