@@ -3,7 +3,8 @@
 //
 // Every coordinator grants leases and serves the metastore and the catalog from
 // an in-memory mirror. The leader also reconciles: it compares the mirror with
-// the expected state and starts a task for each difference.
+// the expected state and starts a task for each difference. Its components
+// are in the type leader, and share only a term.
 //
 // Invariants:
 //   - Every decision takes effect in a guarded metastore transaction, so a stale
@@ -13,6 +14,7 @@
 //   - Recovery assigns a region only after its owner is fenced, the owner's log
 //     is final, and a majority confirmed that the owner's lease expired.
 //   - A log is deleted only when no manifest references it.
-//   - Data is abandoned only on a server whose record has DataLossAccepted.
+//   - Data is abandoned only after an operator's declaration, and only if each of its
+//     holders has DataLossAccepted, was removed, or answers that it lacks it.
 //   - No event causes a pass over all regions.
 package coordinator

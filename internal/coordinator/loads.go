@@ -31,15 +31,19 @@ func (t *term) newPlanner() *planning.Planner {
 			}
 		}
 	})
-	incomingCounts, recoveries := map[uint64]int{}, t.recoveries.Clone()
+	addedLoads := map[uint64][]planning.Load{}
+	for _, recovery := range t.recoveries.Clone() {
+		for serverID, added := range recovery.addedLoads {
+			addedLoads[serverID] = append(addedLoads[serverID], added)
+		}
+	}
 	for _, transition := range t.transitions.Clone() {
-		incomingCounts[transition.targetID]++
+		addedLoads[transition.targetID] = append(addedLoads[transition.targetID], planning.Load{RegionCount: 1})
 	}
 	for _, candidate := range candidates {
 		candidate.IsEligible = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsDemoted() && !t.wasImpaired.Get(candidate.Id)
-		candidate.AddRegions(incomingCounts[candidate.Id], 0)
-		for _, recovery := range recoveries {
-			candidate.AddRegions(recovery.addedLoads[candidate.Id].RegionCount, recovery.addedLoads[candidate.Id].RequestRate)
+		for _, added := range addedLoads[candidate.Id] {
+			candidate.AddRegions(added.RegionCount, added.RequestRate)
 		}
 		if sample := t.samples.Get(candidate.Incarnation); sample != nil {
 			candidate.AddRegions(0, sample.requestRate)

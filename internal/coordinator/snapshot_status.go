@@ -102,13 +102,16 @@ func describeSnapshot(snapshot metastore.Snapshot, parts []metastore.SnapshotPar
 	return status
 }
 
-// addRetentionStatus needs the servers of status.
-func (r *statusReporter) addRetentionStatus(status *pb.ClusterStatus, samples map[uint64]*serverSample) {
-	report, summary := r.retention.Load(), &pb.RetentionStatus{}
-	if report == nil || !time.Now().Before(report.expiryTime) {
-		report = r.buildRetentionReport()
-		r.retention.Store(report)
+func (r *statusReporter) getRetentionReport() *retentionReport {
+	if cached := r.retention.Load(); cached == nil || !time.Now().Before(cached.expiryTime) {
+		r.retention.Store(r.buildRetentionReport())
 	}
+	return r.retention.Load()
+}
+
+// addRetentionStatus needs the servers of status.
+func addRetentionStatus(status *pb.ClusterStatus, report *retentionReport, samples map[uint64]*serverSample) {
+	summary := &pb.RetentionStatus{}
 	addWarning := func(format string, arguments ...any) {
 		summary.Warnings = append(summary.Warnings, fmt.Sprintf(format, arguments...))
 	}

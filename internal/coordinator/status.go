@@ -32,10 +32,11 @@ type statusReporter struct {
 	traffic atomic.Pointer[[]*pb.TrafficSample]
 }
 
-// inspection is what the servers have answered for a status.
+// inspection holds the parts of a status that cost calls to all servers, or a pass over all files.
 type inspection struct {
-	samples map[uint64]*serverSample
-	files   *fileAssessment
+	samples   map[uint64]*serverSample
+	files     *fileAssessment
+	retention *retentionReport
 }
 
 // inspectServers shares one inspection among the concurrent callers that have the same server
@@ -44,7 +45,7 @@ func (r *statusReporter) inspectServers(ctx context.Context) (inspection, error)
 	serverRevision := queryCluster(r.tracker, func(c clusterView) int64 { return c.serverRevision })
 	results := r.inspections.DoChan(fmt.Sprint(serverRevision), func() (any, error) {
 		samples := r.collectSamples(r.ctx, time.Duration(len(r.tracker.directory.ListServers()))*statusAgePerServer)
-		return inspection{samples, r.getFileAssessment(samples, serverRevision)}, nil
+		return inspection{samples, r.getFileAssessment(samples, serverRevision), r.getRetentionReport()}, nil
 	})
 	select {
 	case result := <-results:
@@ -90,7 +91,7 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 	r.addClockStatus(status, samples)
 	status.Consumers = listConsumers(r.GetCatalog(), samples, status.ClusterMicroseconds)
 	r.addCuts(status, samples)
-	r.addRetentionStatus(status, samples)
+	addRetentionStatus(status, inspected.retention, samples)
 	r.addBlockers(ctx, status, blockers)
 	return status, nil
 }

@@ -44,3 +44,18 @@ func TestRackOfALostCopyDoesNotCount(t *testing.T) {
 		})
 	}
 }
+
+// BenchmarkAssessFiles uses 100,000 files on 1,000 servers.
+func BenchmarkAssessFiles(b *testing.B) {
+	servers, survey := planningtest.MakeServers(1000), copySurvey{map[uint64]*pb.Server{}, map[uint64]map[fileID]copyDefect{}}
+	for _, server := range servers {
+		survey.servers[server.Id], survey.defects[server.Id] = server, map[fileID]copyDefect{}
+	}
+	var files []*pb.StoredFile
+	for _, region := range planningtest.MakeRegions(servers, 100_000) {
+		files = append(files, listStoredFiles(region.Manifest)...)
+	}
+	for b.Loop() {
+		assessFiles(files, placement.NewRing(servers), survey)
+	}
+}
