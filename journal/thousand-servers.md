@@ -86,6 +86,29 @@ No request failed or was wrong, and a final scan of 1 in 10 meters was right. Th
 - **Two paused servers and a crashed one formed a copyset.** 68 regions waited for the end of the pause, which is the 10.5 s.
 - All servers were live 7 s after their start. The table took 20 s to create and 135 s to load, at about 3,000 commits a second. The clients' cold start had a read p99 of 5 to 9 s for 10 s.
 
+## Rehearsals with leases from replicas
+
+**320 servers on ten four-core machines**, with three two-core coordinators, 43,000 regions and TLS. One run each; the server machines were saturated while the table loaded. The leader never changed.
+
+| | ce58265 | 83631cc |
+| --- | --- | --- |
+| Datagrams that a server sends a second | 1,280 | 440 |
+| Needless takeovers | 42 in 4.5 minutes | 9 in 4.3 minutes, which also had load and faults |
+| Load | 224 s | 128 s |
+
+A server had sent to about six replicas every 10 ms, however long its timeout. Now it sends five heartbeats per timeout, so a saturated machine sends fewer; a calm one is unchanged. The same commit limits the leader to 500 probes a second instead of 2,500, which were a third of its idle CPU. Among 1,000 servers a slow one is therefore noticed about 2 s later. At 11,000 operations a second these machines had no idle time, and a silent server cost 1.7 s: 32 servers on four cores measure the machine. 38 of 65 status requests took over 900 ms, and each began its own survey of all copies. They now share one.
+
+**100 separate one-core machines** at 55de9c1, with 13,000 regions and 3,300 operations a second; one run. The calm read p99 was 26 ms, and the silence timeout 65 ms in the median and 122 ms at the 90th percentile.
+
+| Fault | Longest read, ms |
+| --- | --- |
+| A crash | 160 |
+| One silent machine, three times | 214, 220, 273 |
+| Five at once | 528 |
+| Three needless takeovers in 160 s; the host withheld 20 to 40% of two of those machines | Up to 799 |
+
+The 799 ms were a defect. The stall that causes an accusation also raises the server's timeout, so its next heartbeats obtain grants of 500 ms. It learned of the seal 10 ms later and stopped serving, but the seal waited for those grants. A holder whose lease ends now tells its replicas in a datagram.
+
 ## What breaks first at 10,000 servers
 
 By extrapolation, the coordinators, in this order:

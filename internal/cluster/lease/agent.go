@@ -91,6 +91,7 @@ func (a *Agent) Register(server *rpc.Server) {
 func (a *Agent) Close() {
 	a.mutex.Lock()
 	if a.holder != nil {
+		a.holder.replicas = nil // They receive no surrender.
 		a.holder.endLease()
 	}
 	a.mutex.Unlock()
@@ -146,6 +147,8 @@ func (a *Agent) receiveDatagrams() {
 			if grant := a.grantor.answerDatagram(datagram, decoded); grant != nil {
 				a.config.Socket.SendDatagram(grant, source)
 			}
+		case kind == kindSurrender:
+			a.grantor.handleSurrender(datagram, decoded)
 		case kind == kindGrant && a.holder != nil:
 			a.holder.handleDatagram(datagram, decoded)
 		}

@@ -14,6 +14,7 @@ const (
 	datagramVersion = 2
 	kindHeartbeat   = 'H'
 	kindGrant       = 'G'
+	kindSurrender   = 'S'
 	tagOffset       = 2 + 5*8
 	tagBytes        = 16
 	datagramBytes   = tagOffset + tagBytes

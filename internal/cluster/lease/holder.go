@@ -301,10 +301,14 @@ func callCoordinators(ctx context.Context, pool *rpc.Pool, addresses []string, h
 	return errors.Join(errs...)
 }
 
-// endLease requires Agent.mutex.
+// endLease requires Agent.mutex. It tells the replicas, because a stall that causes a
+// takeover also lengthens the grants for which the seal would wait.
 func (h *Holder) endLease() {
 	h.expiry.Store(int64(never))
 	h.cancel()
+	for _, link := range h.replicas {
+		link.sendDatagram(kindSurrender, heartbeat{incarnation: h.incarnation, replicaProcessID: link.processID})
+	}
 	if h.agent.holder == h {
 		h.agent.holder = nil
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -24,7 +25,8 @@ type replicaGrantor struct {
 	// takeoverSilence is the longest silence that a holder of a sealed log has ended in this tick.
 	takeoverSilence time.Duration
 	// accused is sorted.
-	accused []uint64
+	accused     []uint64
+	surrendered syncutil.Broadcast
 }
 
 // replicaGrantee is a replica's state for one incarnation.
@@ -77,6 +79,14 @@ func (g *replicaGrantor) answerDatagram(datagram []byte, decoded heartbeat) []by
 	return grantee.codec.encodeDatagram(kindGrant, decoded)
 }
 
+// handleSurrender ends the grants to a holder whose lease has ended for ever, so a replay is harmless.
+func (g *replicaGrantor) handleSurrender(datagram []byte, decoded heartbeat) {
+	if grantee := g.grantees[decoded.incarnation]; grantee != nil && grantee.codec.isAuthentic(datagram) {
+		grantee.expiry = time.Time{}
+		g.surrendered.NotifyAll()
+	}
+}
+
 func (g *replicaGrantor) grantLease(grantee *replicaGrantee, request heartbeat) (isGranted bool) {
 	grantee.receiveTime = clock.GetUptime()
 	if g.sealed[request.incarnation] {
@@ -101,10 +111,15 @@ func (a *Agent) SealLease(ctx context.Context, incarnation uint64, hasSurrendere
 		// The holder needs no grant from its own replica.
 		a.holder.endLease()
 	}
-	expiry := a.grantor.sealGrants(incarnation, hasSurrendered)
-	a.mutex.Unlock()
-	if delay := time.Until(expiry); delay > 0 {
-		clock.Sleep(ctx, delay)
+	defer a.mutex.Unlock()
+	for ctx.Err() == nil {
+		surrendered, delay := a.grantor.surrendered.WatchNext(), time.Until(a.grantor.sealGrants(incarnation, hasSurrendered))
+		if delay <= 0 {
+			break
+		}
+		a.mutex.Unlock()
+		clock.WaitForSignal(ctx, surrendered, delay)
+		a.mutex.Lock()
 	}
 	return ctx.Err()
 }

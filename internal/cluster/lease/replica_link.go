@@ -81,10 +81,16 @@ func (l *replicaLink) sendHeartbeats(now time.Duration) {
 	interval := getHeartbeatInterval(min(request.timeout, l.grantedTimeout))
 	if l.address.IsValid() && (interval == tickInterval || now-l.sendTime+tickInterval/2 >= interval) {
 		l.sendTime = now
-		agent.config.Socket.SendDatagram(l.codec.encodeDatagram(kindHeartbeat, request), l.address)
+		l.sendDatagram(kindHeartbeat, request)
 	}
 	if now >= l.callTime && !l.isCalling {
 		l.startCall(request)
+	}
+}
+
+func (l *replicaLink) sendDatagram(kind byte, content heartbeat) {
+	if l.address.IsValid() {
+		l.holder.agent.config.Socket.SendDatagram(l.codec.encodeDatagram(kind, content), l.address)
 	}
 }
 

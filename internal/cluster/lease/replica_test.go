@@ -106,6 +106,32 @@ func TestSealAfterASurrenderWaitsForNoGrant(t *testing.T) {
 	})
 }
 
+func TestSealEndsWhenAHolderThatWasStalledLearnsOfIt(t *testing.T) {
+	runCluster(t, func(c *testCluster) {
+		servers := c.startOwner()
+		resume := servers[0].stopTicks()
+		time.Sleep(200 * time.Millisecond)
+		resume()
+		time.Sleep(50 * time.Millisecond)
+		require.Greater(c, servers[0].GetRemainingTime(), 300*time.Millisecond)
+		time.AfterFunc(30*time.Millisecond, func() { c.sealLease(servers[0], servers[0]) })
+		require.LessOrEqual(c, c.sealLease(servers[0], servers[1]), 30*time.Millisecond+2*tickInterval)
+		require.False(c, servers[0].IsValid())
+	})
+}
+
+func TestForgedSurrenderEndsNoGrant(t *testing.T) {
+	codec, grantor := newDatagramCodec([]byte("key")), newReplicaGrantor()
+	request := heartbeat{incarnation: 7, sendTime: 1, lease: maxReplicaLease}
+	grantee := &replicaGrantee{codec: codec}
+	grantor.grantees[request.incarnation] = grantee
+	grantor.grantLease(grantee, request)
+	grantor.handleSurrender(newDatagramCodec([]byte("other key")).encodeDatagram(kindSurrender, request), request)
+	require.NotZero(t, grantee.expiry)
+	grantor.handleSurrender(bytes.Clone(codec.encodeDatagram(kindSurrender, request)), request)
+	require.Zero(t, grantee.expiry)
+}
+
 func TestSealOfTheHoldersOwnReplicaEndsItsLease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startOwner()[0]

@@ -149,6 +149,11 @@ var leaseMutants = []mutant{
 		"cluster/lease", "ReplicaIgnoresForged",
 	},
 	{
+		"datagrams: a surrender is authenticated",
+		"cluster/lease/replica_grantor.go", "&& grantee.codec.isAuthentic(datagram)", "",
+		"cluster/lease", "ForgedSurrender",
+	},
+	{
 		"datagrams: a grant is authenticated",
 		"cluster/lease/replica_link.go", "&& link.codec.isAuthentic(datagram)", "",
 		"cluster/lease", "HolderGetsNoLease",
