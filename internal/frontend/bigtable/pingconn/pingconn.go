@@ -63,7 +63,7 @@ type Ack struct {
 }
 
 func newConn(base net.Conn) *Conn {
-	return &Conn{Conn: base, received: frameScanner{skipBytes: len(http2.ClientPreface)}}
+	return &Conn{Conn: wrapSocket(base), received: frameScanner{skipBytes: len(http2.ClientPreface)}}
 }
 
 // localAddress carries a Conn into the contexts of its calls.
