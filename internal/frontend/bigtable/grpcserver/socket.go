@@ -1,4 +1,4 @@
-package pingconn
+package grpcserver
 
 import (
 	"cmp"
@@ -11,7 +11,6 @@ import (
 // rawSocket reads and writes a plaintext TCP connection without telling the scheduler. These
 // system calls cannot block, and an ordinary one wakes the runtime's monitor thread.
 type rawSocket struct {
-	net.Conn
 	descriptor    syscall.RawConn
 	reads, writes transfer
 }
@@ -31,20 +30,20 @@ func (t *transfer) bindCall(trap uintptr, mayWait bool) {
 	}
 }
 
-// wrapSocket returns another kind of connection as it is.
-func wrapSocket(conn net.Conn) net.Conn {
+// newRawSocket returns nil for another kind of connection.
+func newRawSocket(conn net.Conn) *rawSocket {
 	socket, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
-		return conn
+		return nil
 	}
-	s := &rawSocket{Conn: conn}
+	s := &rawSocket{}
 	s.descriptor, _ = socket.SyscallConn() // It fails only for a nil socket.
 	s.reads.bindCall(syscall.SYS_READ, true)
 	s.writes.bindCall(syscall.SYS_WRITE, false)
 	return s
 }
 
-// Read implements net.Conn.
+// Read implements io.Reader.
 func (s *rawSocket) Read(buffer []byte) (int, error) {
 	s.reads.buffer = buffer
 	if err := s.descriptor.Read(s.reads.run); err != nil || s.reads.errno != 0 {
@@ -56,16 +55,15 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 	return int(s.reads.byteCount), nil
 }
 
-// Write implements net.Conn. An ordinary write sends what the socket does not accept at once, and reports any error.
-func (s *rawSocket) Write(data []byte) (int, error) {
+// tryWrite returns the number of bytes that the socket accepted at once, which is zero if s
+// is nil. The write of the rest reports any error.
+func (s *rawSocket) tryWrite(data []byte) int {
+	if s == nil {
+		return 0
+	}
 	s.writes.buffer = data
 	if err := s.descriptor.Write(s.writes.run); err != nil || s.writes.errno != 0 {
-		return s.Conn.Write(data)
+		return 0
 	}
-	sentBytes := int(s.writes.byteCount)
-	if sentBytes == len(data) {
-		return sentBytes, nil
-	}
-	byteCount, err := s.Conn.Write(data[sentBytes:])
-	return sentBytes + byteCount, err
+	return int(s.writes.byteCount)
 }
