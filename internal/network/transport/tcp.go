@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -51,39 +52,42 @@ func (l tcpListener) Accept() (net.Conn, error) {
 	return conn, err
 }
 
+// tcpConn makes its non-blocking system calls itself. The path through RawConn has four more
+// objects, which a mostly idle connection finds in no cache.
 type tcpConn struct {
 	*net.TCPConn
 	raw syscall.RawConn
-	// descriptor is valid during WatchReadable, which keeps it open.
+	// descriptor is valid until isClosed is set, and during WatchReadable, which keeps it open.
 	descriptor uintptr
 
-	// The state of TryWrite is kept in fields so that it allocates no closure.
-	writeOnce    func(descriptor uintptr) bool
-	writeData    []byte
-	writtenBytes int
+	mutex    sync.Mutex
+	isClosed bool
 }
 
-func newTCPConn(conn *net.TCPConn) (net.Conn, error) {
-	raw, err := conn.SyscallConn()
-	if err == nil {
-		err = raw.Control(limitRetransmission)
+func newTCPConn(conn *net.TCPConn) (_ net.Conn, err error) {
+	c := &tcpConn{TCPConn: conn}
+	if c.raw, err = conn.SyscallConn(); err == nil {
+		err = c.raw.Control(func(descriptor uintptr) { c.descriptor = descriptor })
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	c := &tcpConn{TCPConn: conn, raw: raw}
-	c.writeOnce = func(descriptor uintptr) bool {
-		c.writtenBytes, _ = writeSocket(descriptor, c.writeData)
-		return true
-	}
+	limitRetransmission(c.descriptor)
 	return c, nil
+}
+
+// Close implements net.Conn.
+func (c *tcpConn) Close() error {
+	c.mutex.Lock()
+	c.isClosed = true
+	c.mutex.Unlock()
+	return c.TCPConn.Close()
 }
 
 // WatchReadable implements NonBlockingReader. It stays inside one RawConn.Read,
 // because each call of that discards a readiness event that is pending.
 func (c *tcpConn) WatchReadable(onReadable func() error) (err error) {
-	watchErr := c.raw.Read(func(descriptor uintptr) bool {
-		c.descriptor = descriptor
+	watchErr := c.raw.Read(func(uintptr) bool {
 		err = onReadable()
 		return err != nil
 	})
@@ -110,8 +114,10 @@ func tryReadSocket(descriptor uintptr, buffer []byte) (int, error) {
 
 // TryWrite implements NonBlockingWriter.
 func (c *tcpConn) TryWrite(data []byte) (byteCount int, done bool) {
-	c.writeData, c.writtenBytes = data, 0
-	_ = c.raw.Write(c.writeOnce) // the following Write reports a failure
-	c.writeData = nil
-	return c.writtenBytes, c.writtenBytes == len(data)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		byteCount, _ = writeSocket(c.descriptor, data) // The following Write reports a failure.
+	}
+	return byteCount, byteCount == len(data)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/fleet"
@@ -102,11 +103,12 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxGeneratorThreadCount))
 	}
+	minMemoryBytes := minRemoteMemoryBytes
 	if f.isChild {
-		collectOnGrowthOnly(minLocalMemoryBytes)
-	} else {
-		collectOnGrowthOnly(minRemoteMemoryBytes)
+		minMemoryBytes = minLocalMemoryBytes
 	}
+	processors.UseHugePages(ctx, minMemoryBytes) // The clients of separate machines would not share one TLB.
+	collectOnGrowthOnly(int64(minMemoryBytes))
 	store, err := backend.OpenStore(ctx)
 	if err != nil {
 		return err
