@@ -101,10 +101,10 @@ func runAttempt(ctx context.Context, timeout time.Duration, connection *rpc.Clie
 // probeServer returns nil if the server answers within timeout and follows the
 // catalog.
 func probeServer(ctx context.Context, connection *rpc.Client, timeout time.Duration) error {
-	return runAttempt(ctx, timeout, connection, func(ctx context.Context, connection *rpc.Client) error {
-		_, err := connection.Call(ctx, rpc.MethodProbe, nil)
-		return err
-	})
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := connection.Call(ctx, rpc.MethodProbe, nil)
+	return err
 }
 
 // callWhileResponsive runs call, and cancels it once the periodic isResponsive fails.

@@ -90,7 +90,7 @@ func (a *asyncCall) startRequest(validationErr error) {
 	}
 	destination, _ := a.table.client.router.cache.Load().findRoute(a.table.name, a.target)
 	if destination.server.connection == nil || a.ctx.Err() != nil {
-		go a.retryRequest()
+		go a.retryRequest(nil)
 		return
 	}
 	a.first.request = a.encodeRequest(a.first.request[:0], destination.target)
@@ -117,29 +117,25 @@ func (a *asyncCall) handleFirstResult(payload []byte, err error) {
 	if err == nil {
 		a.finishRequest(payload, nil)
 	} else {
-		go a.resumeFailedRequest(err)
+		go a.retryRequest(err)
 	}
 }
 
-func (a *asyncCall) resumeFailedRequest(attemptErr error) {
-	a.recordFailedAttempt(&a.first.attempt, attemptErr)
-	if err := a.prepareRetry(&a.first.destination, a.getWriteState(), attemptErr); err != nil {
-		a.finishRequest(nil, err)
-	} else {
-		a.retryRequest()
-	}
-}
-
-func (a *asyncCall) retryRequest() {
-	reply, _, err := a.sendUntilAnswered(a.method, a.target, a.getWriteState(), nil, a.encodeRequest)
-	a.finishRequest(reply, err)
-}
-
-func (a *asyncCall) getWriteState() *writeState {
+// retryRequest continues after the first attempt has failed with err, or with nil was not sent.
+func (a *asyncCall) retryRequest(err error) {
+	var write *writeState
 	if a.method == rpc.MethodMutate {
-		return &a.write
+		write = &a.write
 	}
-	return nil
+	if err != nil {
+		a.recordFailedAttempt(&a.first.attempt, err)
+		err = a.prepareRetry(&a.first.destination, write, err)
+	}
+	var reply []byte
+	if err == nil {
+		reply, _, err = a.sendUntilAnswered(a.method, a.target, write, nil, a.encodeRequest)
+	}
+	a.finishRequest(reply, err)
 }
 
 // finishRequest runs the callback and releases the call.

@@ -62,14 +62,11 @@ func (c *call) handleReply(payload []byte, err error) {
 	c.onResult(payload, err)
 }
 
-// cancelRequest returns nil if the attempt has another result. Otherwise the caller must
-// pass the returned error to handleReply.
-func (c *call) cancelRequest(reason error) error {
-	canceled, sent := c.pending.CancelCall()
-	if !canceled {
-		return nil
+// cancelRequest ends the attempt with reason, unless it has another result.
+func (c *call) cancelRequest(reason error) {
+	if canceled, sent := c.pending.CancelCall(); canceled {
+		go c.handleReply(nil, &rpc.TransportError{Address: c.destination.server.connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: sent, Err: reason})
 	}
-	return &rpc.TransportError{Address: c.destination.server.connection.GetAddress(), Failure: rpc.FailureTimeout, Sent: sent, Err: reason}
 }
 
 func (c *call) dropReferences() {
@@ -92,9 +89,7 @@ func (c *blockingCall) awaitReply(o *operation) (err error) {
 	select {
 	case err = <-c.done:
 	case <-c.ctx.Done():
-		if err := c.cancelRequest(c.ctx.Err()); err != nil {
-			c.handleReply(nil, err)
-		}
+		c.cancelRequest(c.ctx.Err())
 		err = <-c.done
 	}
 	if err != nil {

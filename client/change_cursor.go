@@ -74,7 +74,7 @@ func (t *Table) GetSnapshotCursor(ctx context.Context, snapshotName string) (cur
 	request := &pb.AdminRequest{Table: t.name, Operation: &pb.AdminRequest_GetSnapshotCursor{GetSnapshotCursor: snapshotName}}
 	response, err := callLookup(ctx, t.client, clientrpc.Admin, request)
 	if err == nil {
-		cursor.ClusterID, err = t.getClusterID(ctx)
+		cursor.ClusterID, err = extensions{}.GetClusterID(t, ctx)
 	}
 	if err != nil {
 		return ChangeCursor{}, fmt.Errorf("get the cursor of snapshot %q: %w", snapshotName, err)

@@ -32,7 +32,8 @@ func (extensions) CallServer(c *Client, ctx context.Context, address string, cal
 }
 
 func (extensions) GetClusterID(t *Table, ctx context.Context) (uint64, error) {
-	return t.getClusterID(ctx)
+	found, err := t.findRoute(ctx, nil)
+	return found.target.ClusterID, t.wrapError("locate row", nil, err)
 }
 
 func (extensions) RecordRangeDeletion(t *Table, ctx context.Context, keys Range) error {
@@ -95,9 +96,11 @@ func (extensions) NewFingerprintCondition() Condition {
 	return Condition{row.Condition{Kind: row.ConditionNewFingerprint}}
 }
 
-func (extensions) RoundToMilliseconds(m *Mutation) *Mutation { return m.roundToMilliseconds() }
-
-func (t *Table) getClusterID(ctx context.Context) (uint64, error) {
-	found, err := t.findRoute(ctx, nil)
-	return found.target.ClusterID, t.wrapError("locate row", nil, err)
+func (extensions) RoundToMilliseconds(m *Mutation) *Mutation {
+	for _, operations := range [][]row.Operation{m.mutation.Operations, m.mutation.ElseOperations} {
+		for index := range operations {
+			operations[index].RoundsTimestamp = true
+		}
+	}
+	return m
 }

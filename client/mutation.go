@@ -76,15 +76,6 @@ func (m *Mutation) Append(family, qualifier string, suffix []byte) *Mutation {
 	return m.addOperation(family, qualifier, row.Operation{Kind: row.Append, Value: suffix})
 }
 
-func (m *Mutation) roundToMilliseconds() *Mutation {
-	for _, operations := range [][]row.Operation{m.mutation.Operations, m.mutation.ElseOperations} {
-		for index := range operations {
-			operations[index].RoundsTimestamp = true
-		}
-	}
-	return m
-}
-
 // AddToCell combines input with the version at timestamp, in Unix microseconds, by the
 // family's [Aggregator]. If that version is absent, its value becomes input.
 func (m *Mutation) AddToCell(family, qualifier string, timestamp, input int64) *Mutation {

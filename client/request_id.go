@@ -62,15 +62,15 @@ type writeState struct {
 	isCallerID bool
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
 	mayHaveApplied bool
-	// clusterID and tableID are those of the latest attempt that failed.
-	clusterID, tableID uint64
+	// identity is that of the latest attempt that failed.
+	identity tableIdentity
 }
 
 // checkTarget refuses another attempt on a new table of the same name, because
 // only the dropped table knew whether the write had applied. A nil writeState is
 // a read.
 func (w *writeState) checkTarget(target clientrpc.Target) error {
-	if w != nil && w.mayHaveApplied && (target.ClusterID != w.clusterID || target.TableID != w.tableID) {
+	if w != nil && w.mayHaveApplied && getTableIdentity(target) != w.identity {
 		return errTableReplaced
 	}
 	return nil
@@ -102,7 +102,7 @@ func (w *writeState) discardUnusedID() {
 // An id that the region finds too old is replaced only if no attempt with it
 // can have applied.
 func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requestIDSource) (mayRetry bool) {
-	w.clusterID, w.tableID = target.ClusterID, target.TableID
+	w.identity = getTableIdentity(target)
 	if acceptedMicroseconds, found := clientrpc.ParseRequestIDError(err); found {
 		if w.isCallerID {
 			w.mayHaveApplied = true

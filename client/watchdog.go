@@ -87,20 +87,8 @@ func (w *watchdog) recordNewCache() {
 	}
 }
 
-// checkCalls runs when the timer expires.
+// checkCalls runs when the timer expires, and at least once per stall timeout while a call is stalled.
 func (w *watchdog) checkCalls() {
-	for _, canceled := range w.cancelStalledCalls() {
-		canceled.call.handleReply(nil, canceled.err)
-	}
-}
-
-type canceledCall struct {
-	call *call
-	err  error
-}
-
-// cancelStalledCalls also sets the timer. Stalled calls are checked at least once per stall timeout.
-func (w *watchdog) cancelStalledCalls() (canceled []canceledCall) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now, stallTimeout := time.Now(), min(w.router.poller.getStallTimeout(), w.timeout)
@@ -115,9 +103,7 @@ func (w *watchdog) cancelStalledCalls() (canceled []canceledCall) {
 			break
 		}
 		if reason := w.checkStalledCall(c, now); reason != nil {
-			if err := c.cancelRequest(reason); err != nil {
-				canceled = append(canceled, canceledCall{c, err})
-			}
+			c.cancelRequest(reason)
 			if errors.Is(reason, errSilent) {
 				c.destination.server.connection.Disconnect()
 			}
@@ -129,7 +115,6 @@ func (w *watchdog) cancelStalledCalls() (canceled []canceledCall) {
 	if w.oldest != nil {
 		w.timer.Reset(delay)
 	}
-	return canceled
 }
 
 // checkStalledCall returns the reason to cancel c, or nil.

@@ -71,7 +71,7 @@ func (c *clientConn) admitCallLocked() bool {
 		c.failConnection(FailureTimeout, os.ErrDeadlineExceeded)
 	}
 	if needsProbe {
-		_, c.backlog.isProbing = c.enqueueCallLocked(header{kind: uint8(MethodProbe)}, nil, func([]byte, error) {
+		c.backlog.isProbing = c.enqueueCallLocked(header{kind: uint8(MethodProbe)}, nil, func([]byte, error) {
 			c.client.mutex.Lock()
 			defer c.client.mutex.Unlock()
 			c.backlog.finishProbe(time.Now())

@@ -112,12 +112,11 @@ func (c *Client) enqueueRequest(request header, payload []byte, onReply func([]b
 	if !conn.admitCallLocked() {
 		return PendingCall{}, writer, ErrBacklog
 	}
-	callID, isQueued := conn.enqueueCallLocked(request, payload, onReply)
-	if !isQueued {
+	if !conn.enqueueCallLocked(request, payload, onReply) {
 		return PendingCall{}, writer, Errorf(CodeOverloaded, "call %s: send queue is full with %d calls and %d bytes",
-			c.address, conn.pending.callCount, conn.writer.unwrittenBytes.Load())
+			c.address, len(conn.pending), conn.writer.unwrittenBytes.Load())
 	}
-	return PendingCall{conn, callID}, writer, nil
+	return PendingCall{conn, conn.lastCallID}, writer, nil
 }
 
 func (c *Client) getConnLocked() (*clientConn, error) {

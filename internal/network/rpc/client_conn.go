@@ -1,10 +1,13 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,12 +33,13 @@ type clientConn struct {
 	// client.mutex guards these fields.
 	established bool
 	isWatched   bool // by a caller of Connect
-	pending     callTable
+	lastCallID  uint32
+	pending     map[uint32]func([]byte, error)
 	backlog     backlogLimit
 }
 
 func startClientConn(client *Client) *clientConn {
-	c := &clientConn{client: client, ready: make(chan struct{})}
+	c := &clientConn{client: client, ready: make(chan struct{}), pending: map[uint32]func([]byte, error){}}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	go func() {
 		c.runConnection()
@@ -74,26 +78,36 @@ func (c *clientConn) runConnection() {
 func (c *clientConn) markEstablished() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.writer.retainFrames(func(h header) bool { return c.pending.containsCall(h.callID) })
-	c.established, c.backlog.unansweredCount = true, c.pending.callCount
+	c.writer.retainFrames(func(h header) bool { return c.pending[h.callID] != nil })
+	c.established, c.backlog.unansweredCount = true, len(c.pending)
 	close(c.ready)
 }
 
-// enqueueCallLocked reports false if the queue is full.
-func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply replyHandler) (callID uint32, isQueued bool) {
-	request.callID = c.pending.addCall(onReply)
-	if c.pending.callCount > maxPendingCalls || !c.writer.enqueueFrame(request, payload) {
-		c.pending.removeCall(request.callID)
-		return 0, false
+// allocateCallID skips ids that are still pending after a wrap-around.
+func (c *clientConn) allocateCallID() uint32 {
+	for c.lastCallID++; c.pending[c.lastCallID] != nil; {
+		c.lastCallID++
 	}
-	c.backlog.unansweredCount++
-	return request.callID, true
+	return c.lastCallID
 }
 
-func (c *clientConn) removeCall(callID uint32) (onReply replyHandler, established bool) {
+// enqueueCallLocked gives the call lastCallID. It reports false if the queue is full.
+func (c *clientConn) enqueueCallLocked(request header, payload []byte, onReply func([]byte, error)) bool {
+	request.callID = c.allocateCallID()
+	if len(c.pending) >= maxPendingCalls || !c.writer.enqueueFrame(request, payload) {
+		return false
+	}
+	c.pending[request.callID] = onReply
+	c.backlog.unansweredCount++
+	return true
+}
+
+func (c *clientConn) removeCall(callID uint32) (onReply func([]byte, error), established bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	return c.pending.removeCall(callID), c.established
+	onReply = c.pending[callID]
+	delete(c.pending, callID)
+	return onReply, c.established
 }
 
 func (c *clientConn) handleFrame(h header, payload []byte) error {
@@ -118,7 +132,7 @@ func (c *clientConn) finishBatch() (needsEnd bool) {
 	c.client.readCount++
 	c.backlog.unansweredCount -= c.batchReplyCount
 	c.batchReplyCount = 0
-	return c.pending.callCount > 0 || c.isWatched
+	return len(c.pending) > 0 || c.isWatched
 }
 
 // failConnection ends the connection. The first failure is the one reported.
@@ -146,10 +160,12 @@ func (c *clientConn) newTransportError(sent bool) error {
 
 func (c *clientConn) failPendingCalls() {
 	c.client.mutex.Lock()
-	calls, err := c.pending.removeAllCalls(), c.newTransportError(c.established)
+	pending, lastCallID, err := c.pending, c.lastCallID, c.newTransportError(c.established)
+	c.pending = nil
 	c.client.mutex.Unlock()
-	for _, failed := range calls {
-		failed.onReply(nil, err)
+	byDescendingAge := func(a, b uint32) int { return cmp.Compare(lastCallID-b, lastCallID-a) }
+	for _, callID := range slices.SortedFunc(maps.Keys(pending), byDescendingAge) {
+		pending[callID](nil, err)
 	}
 }
 
