@@ -42,28 +42,6 @@ func (n *incarnation) getRegions(targets []*pb.RegionTarget) ([]*ownedRegion, er
 	return regions, nil
 }
 
-func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsRequest) (*pb.Empty, error) {
-	if request.MovedManifest != nil && len(request.Routes) == 1 {
-		s.current.Load().prepareMovedRegion(request.Routes[0], request.MovedManifest)
-		return &pb.Empty{}, nil
-	}
-	regionIDs := make([]uint64, len(request.Routes))
-	for index, route := range request.Routes {
-		regionIDs[index] = route.RegionId
-	}
-	stored, err := s.metastore.GetRegions(ctx, regionIDs)
-	if err != nil {
-		return nil, err
-	}
-	if request.WarmOnly {
-		return &pb.Empty{}, s.current.Load().warmRegions(ctx, stored)
-	}
-	for _, prepared := range s.current.Load().prepareRegions(stored) {
-		<-prepared.loaded
-	}
-	return &pb.Empty{}, nil
-}
-
 func (s *Server) maintainRegions(ctx context.Context, request *pb.MaintainRegionsRequest) (*pb.Empty, error) {
 	if request.RetireJournal {
 		return &pb.Empty{}, s.segments.ExpireFiles(ctx)

@@ -26,18 +26,49 @@ type preparedRegion struct {
 	loaded chan struct{}
 }
 
-// prepareRegions starts to load regions whose log is final, ahead of their assignment.
-func (n *incarnation) prepareRegions(stored []metastore.Region) (started []*preparedRegion) {
-	n.server.recordTransition()
+// prepareRegions receives the calls of a move's owner, and those of a recovery.
+func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsRequest) (*pb.Empty, error) {
+	s.recordTransition()
+	n := s.current.Load()
+	if request.Manifest != nil && len(request.Routes) == 1 {
+		if request.WarmOnly {
+			return &pb.Empty{}, s.standbys.WarmRegion(ctx, request.Routes[0], request.Manifest)
+		}
+		n.prepareMovedRegion(request.Routes[0], request.Manifest)
+		return &pb.Empty{}, nil
+	}
+	regionIDs := make([]uint64, len(request.Routes))
+	for index, route := range request.Routes {
+		regionIDs[index] = route.RegionId
+	}
+	stored, err := s.metastore.GetRegions(ctx, regionIDs)
+	if err != nil {
+		return nil, err
+	}
+	stored = slices.DeleteFunc(stored, func(candidate metastore.Region) bool {
+		return candidate.Route == nil || candidate.Route.Incarnation == n.id
+	})
+	// An owner of release 0.3.0 sends no manifest, and warms one region at a time.
+	if request.WarmOnly && len(stored) > 0 {
+		return &pb.Empty{}, s.standbys.WarmRegion(ctx, stored[0].Route, stored[0].Manifest)
+	}
+	for _, prepared := range n.prepareRecoveredRegions(stored) {
+		<-prepared.loaded
+	}
+	return &pb.Empty{}, nil
+}
+
+// prepareRecoveredRegions starts to load regions whose log is final, ahead of their assignment.
+func (n *incarnation) prepareRecoveredRegions(stored []metastore.Region) (started []*preparedRegion) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	slots := make(chan struct{}, openConcurrency)
 	for _, candidate := range stored {
-		if candidate.Route != nil && candidate.Route.Incarnation != n.id {
-			started = append(started, n.startPreparation(&preparedRegion{manifest: candidate.Manifest}, candidate.Route, slots))
+		if prepared := (&preparedRegion{manifest: candidate.Manifest}); n.startPreparation(prepared, candidate.Route, slots) {
+			started = append(started, prepared)
 		}
 	}
-	return slices.DeleteFunc(started, func(prepared *preparedRegion) bool { return prepared == nil })
+	return started
 }
 
 // prepareMovedRegion starts to load a region whose owner is committing route and manifest. It
@@ -51,16 +82,16 @@ func (n *incarnation) prepareMovedRegion(route *pb.Route, manifest *pb.Manifest)
 	}
 }
 
-// startPreparation returns prepared, or nil if it does not start. The caller holds n.mutex.
-func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, slots chan struct{}) *preparedRegion {
+// startPreparation reports whether it has started. The caller holds n.mutex.
+func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, slots chan struct{}) bool {
 	// The assignment may have overtaken the request, and consumed the standby.
 	_, isOpening := n.opening[route.RegionId]
 	if isOpening || n.index.Load().byID[route.RegionId] != nil || n.prepared[route.RegionId] != nil || n.ctx.Err() != nil {
-		return nil
+		return false
 	}
 	n.prepared[route.RegionId], prepared.loaded = prepared, make(chan struct{})
 	n.tasks.Go(func() { n.holdPreparedRegion(prepared, route, slots) })
-	return prepared
+	return true
 }
 
 func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, route *pb.Route, slots chan struct{}) {
@@ -114,18 +145,4 @@ func (n *incarnation) takePreparedRegion(route *pb.Route) *region.Region {
 		return nil
 	}
 	return prepared.opened
-}
-
-// warmRegions gives a warm standby to each region that is about to move here.
-func (n *incarnation) warmRegions(ctx context.Context, stored []metastore.Region) error {
-	n.server.recordTransition()
-	for _, candidate := range stored {
-		if candidate.Route == nil {
-			continue
-		}
-		if err := n.server.standbys.WarmRegion(ctx, candidate.Route, candidate.Manifest); err != nil {
-			return err
-		}
-	}
-	return nil
 }

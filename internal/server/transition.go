@@ -54,7 +54,7 @@ func (s *Server) moveRegion(ctx context.Context, request *pb.MoveRegionRequest) 
 // transferOwnership gives a region in transition to target, which holds its files.
 func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, preferredOwnerID uint64) error {
 	s := o.owner.server
-	if err := s.warmTarget(ctx, target, o.route); err != nil {
+	if err := s.warmTarget(ctx, target, o.route, o.GetManifest()); err != nil {
 		return err
 	}
 	// The flush for which writes pause then has nothing to write, unless the region is busy.
@@ -81,7 +81,7 @@ func (n *incarnation) announceMove(target *pb.Server, route *pb.Route, manifest 
 	n.startTask(func() {
 		ctx, cancel := context.WithTimeout(n.ctx, warmTimeout)
 		defer cancel()
-		request := &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, MovedManifest: manifest}
+		request := &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, Manifest: manifest}
 		_, _ = noderpc.PrepareRegions.Call(ctx, n.server.controlPool.GetClient(target.PeerAddress), request)
 	})
 }
@@ -98,14 +98,15 @@ func (s *Server) checkLinkToTarget(target *pb.Server) error {
 
 // warmTarget fails only if target refuses an empty update of its standbys. It is then stopping,
 // or it is unreachable, and would miss the final flush of the move.
-func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Route) error {
+func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Route, manifest *pb.Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
 	defer cancel()
 	peer := s.controlPool.GetClient(target.PeerAddress)
 	if _, err := noderpc.UpdateStandbys.Call(ctx, peer, &pb.UpdateStandbysRequest{}); err != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "move region %d to %s: %v", route.RegionId, target.Name, err)
 	}
-	if _, err := noderpc.PrepareRegions.Call(ctx, peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, WarmOnly: true}); err != nil {
+	request := &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, Manifest: manifest, WarmOnly: true}
+	if _, err := noderpc.PrepareRegions.Call(ctx, peer, request); err != nil {
 		s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
 	}
 	return nil

@@ -171,7 +171,7 @@ func TestTargetIgnoresTheAnnouncementOfACompletedMove(t *testing.T) {
 		// A server that loaded the region would consume its standby.
 		peer := rpc.NewClient(f.Fabric.GetHost(memcluster.ClientHost), f.Servers[target].GetCatalog().GetServer(route.ServerId).PeerAddress)
 		defer peer.Close()
-		_, err = noderpc.PrepareRegions.Call(t.Context(), peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, MovedManifest: stored[0].Manifest})
+		_, err = noderpc.PrepareRegions.Call(t.Context(), peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, Manifest: stored[0].Manifest})
 		require.NoError(t, err)
 		time.Sleep(time.Millisecond)
 		require.Equal(t, 1, f.getMetric(target, "standbys"))

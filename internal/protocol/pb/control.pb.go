@@ -182,9 +182,9 @@ type PrepareRegionsRequest struct {
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Set by the owner of a region that is about to move: only warm its files.
 	WarmOnly bool `protobuf:"varint,2,opt,name=warm_only,json=warmOnly,proto3" json:"warm_only,omitempty"`
-	// Set by an owner that is committing a move, as the only one of routes with this manifest.
-	// It lacks the receiver's log.
-	MovedManifest *Manifest `protobuf:"bytes,3,opt,name=moved_manifest,json=movedManifest,proto3" json:"moved_manifest,omitempty"`
+	// Set by an owner that is committing a move, for the only one of routes. It lacks the receiver's
+	// log. With warm_only it is the current manifest, which the receiver then need not read.
+	Manifest      *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,9 +233,9 @@ func (x *PrepareRegionsRequest) GetWarmOnly() bool {
 	return false
 }
 
-func (x *PrepareRegionsRequest) GetMovedManifest() *Manifest {
+func (x *PrepareRegionsRequest) GetManifest() *Manifest {
 	if x != nil {
-		return x.MovedManifest
+		return x.Manifest
 	}
 	return nil
 }
@@ -1476,11 +1476,11 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\bis_hedge\x18\x03 \x01(\bR\aisHedge\"A\n" +
 	"\fRegionTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9e\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x93\x01\n" +
 	"\x15PrepareRegionsRequest\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.regiondb.v1.RouteR\x06routes\x12\x1b\n" +
-	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\x12<\n" +
-	"\x0emoved_manifest\x18\x03 \x01(\v2\x15.regiondb.v1.ManifestR\rmovedManifest\"\x9e\x01\n" +
+	"\twarm_only\x18\x02 \x01(\bR\bwarmOnly\x121\n" +
+	"\bmanifest\x18\x03 \x01(\v2\x15.regiondb.v1.ManifestR\bmanifest\"\x9e\x01\n" +
 	"\x11MoveRegionRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12(\n" +
 	"\x10target_server_id\x18\x02 \x01(\x04R\x0etargetServerId\x12,\n" +
@@ -1643,7 +1643,7 @@ var file_regiondb_v1_control_proto_goTypes = []any{
 }
 var file_regiondb_v1_control_proto_depIdxs = []int32{
 	22, // 0: regiondb.v1.PrepareRegionsRequest.routes:type_name -> regiondb.v1.Route
-	23, // 1: regiondb.v1.PrepareRegionsRequest.moved_manifest:type_name -> regiondb.v1.Manifest
+	23, // 1: regiondb.v1.PrepareRegionsRequest.manifest:type_name -> regiondb.v1.Manifest
 	2,  // 2: regiondb.v1.MoveRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 3: regiondb.v1.SplitRegionRequest.region:type_name -> regiondb.v1.RegionTarget
 	2,  // 4: regiondb.v1.CoalesceRegionsRequest.left:type_name -> regiondb.v1.RegionTarget
