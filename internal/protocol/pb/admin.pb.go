@@ -33,6 +33,9 @@ type AdminRequest struct {
 	// The server that receives a request sets these two, for the audit log.
 	Caller          string `protobuf:"bytes,40,opt,name=caller,proto3" json:"caller,omitempty"`
 	ReceivingServer string `protobuf:"bytes,41,opt,name=receiving_server,json=receivingServer,proto3" json:"receiving_server,omitempty"`
+	// A metastore revision from before every attempt that can apply. With zero, the leader
+	// changes nothing and returns one. Releases up to 0.3.0 neither send nor read it.
+	StartRevision *int64 `protobuf:"varint,44,opt,name=start_revision,json=startRevision,proto3,oneof" json:"start_revision,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*AdminRequest_CreateTable
@@ -134,6 +137,13 @@ func (x *AdminRequest) GetReceivingServer() string {
 		return x.ReceivingServer
 	}
 	return ""
+}
+
+func (x *AdminRequest) GetStartRevision() int64 {
+	if x != nil && x.StartRevision != nil {
+		return *x.StartRevision
+	}
+	return 0
 }
 
 func (x *AdminRequest) GetOperation() isAdminRequest_Operation {
@@ -737,8 +747,10 @@ type AdminResponse struct {
 	TemporarySnapshot *TemporarySnapshot `protobuf:"bytes,20,opt,name=temporary_snapshot,json=temporarySnapshot,proto3" json:"temporary_snapshot,omitempty"`
 	RestoreResult     *RestoreResult     `protobuf:"bytes,21,opt,name=restore_result,json=restoreResult,proto3" json:"restore_result,omitempty"`
 	SnapshotCursor    *SnapshotCursor    `protobuf:"bytes,30,opt,name=snapshot_cursor,json=snapshotCursor,proto3" json:"snapshot_cursor,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless zero, nothing was changed, and the request must be sent again with this start_revision.
+	StartRevision int64 `protobuf:"varint,31,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -834,6 +846,58 @@ func (x *AdminResponse) GetSnapshotCursor() *SnapshotCursor {
 	return nil
 }
 
+func (x *AdminResponse) GetStartRevision() int64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
+}
+
+// RequestHorizon is the revision up to which the records of requests may have been deleted.
+type RequestHorizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestHorizon) Reset() {
+	*x = RequestHorizon{}
+	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestHorizon) ProtoMessage() {}
+
+func (x *RequestHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestHorizon.ProtoReflect.Descriptor instead.
+func (*RequestHorizon) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RequestHorizon) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // AdminOutcome is the stored outcome of a request: empty if it made its change.
 type AdminOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -846,7 +910,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +922,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[2]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +935,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdminOutcome) GetCode() uint32 {
@@ -899,7 +963,7 @@ type RangeDeletion struct {
 
 func (x *RangeDeletion) Reset() {
 	*x = RangeDeletion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +975,7 @@ func (x *RangeDeletion) String() string {
 func (*RangeDeletion) ProtoMessage() {}
 
 func (x *RangeDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[3]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +988,7 @@ func (x *RangeDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeDeletion.ProtoReflect.Descriptor instead.
 func (*RangeDeletion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeDeletion) GetStartKey() []byte {
@@ -953,7 +1017,7 @@ type CreateTable struct {
 
 func (x *CreateTable) Reset() {
 	*x = CreateTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1029,7 @@ func (x *CreateTable) String() string {
 func (*CreateTable) ProtoMessage() {}
 
 func (x *CreateTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[4]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1042,7 @@ func (x *CreateTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTable.ProtoReflect.Descriptor instead.
 func (*CreateTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTable) GetFamilies() []*Family {
@@ -1031,7 +1095,7 @@ type AlterTable struct {
 
 func (x *AlterTable) Reset() {
 	*x = AlterTable{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1107,7 @@ func (x *AlterTable) String() string {
 func (*AlterTable) ProtoMessage() {}
 
 func (x *AlterTable) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[5]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1120,7 @@ func (x *AlterTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTable.ProtoReflect.Descriptor instead.
 func (*AlterTable) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AlterTable) GetSetFamilies() []*Family {
@@ -1124,7 +1188,7 @@ type RegionKey struct {
 
 func (x *RegionKey) Reset() {
 	*x = RegionKey{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1200,7 @@ func (x *RegionKey) String() string {
 func (*RegionKey) ProtoMessage() {}
 
 func (x *RegionKey) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[6]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1213,7 @@ func (x *RegionKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionKey.ProtoReflect.Descriptor instead.
 func (*RegionKey) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionKey) GetKey() []byte {
@@ -1170,7 +1234,7 @@ type MoveRegion struct {
 
 func (x *MoveRegion) Reset() {
 	*x = MoveRegion{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1246,7 @@ func (x *MoveRegion) String() string {
 func (*MoveRegion) ProtoMessage() {}
 
 func (x *MoveRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[7]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1259,7 @@ func (x *MoveRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRegion.ProtoReflect.Descriptor instead.
 func (*MoveRegion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveRegion) GetKey() []byte {
@@ -1224,7 +1288,7 @@ type MaintainRegions struct {
 
 func (x *MaintainRegions) Reset() {
 	*x = MaintainRegions{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1300,7 @@ func (x *MaintainRegions) String() string {
 func (*MaintainRegions) ProtoMessage() {}
 
 func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[8]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1313,7 @@ func (x *MaintainRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRegions.ProtoReflect.Descriptor instead.
 func (*MaintainRegions) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MaintainRegions) GetKey() []byte {
@@ -1285,7 +1349,7 @@ type PurgeDeleted struct {
 
 func (x *PurgeDeleted) Reset() {
 	*x = PurgeDeleted{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1361,7 @@ func (x *PurgeDeleted) String() string {
 func (*PurgeDeleted) ProtoMessage() {}
 
 func (x *PurgeDeleted) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[9]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1374,7 @@ func (x *PurgeDeleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeDeleted.ProtoReflect.Descriptor instead.
 func (*PurgeDeleted) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PurgeDeleted) GetStartKey() []byte {
@@ -1338,7 +1402,7 @@ type SetServerState struct {
 
 func (x *SetServerState) Reset() {
 	*x = SetServerState{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1414,7 @@ func (x *SetServerState) String() string {
 func (*SetServerState) ProtoMessage() {}
 
 func (x *SetServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[10]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1427,7 @@ func (x *SetServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerState.ProtoReflect.Descriptor instead.
 func (*SetServerState) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetServerState) GetServer() string {
@@ -1390,7 +1454,7 @@ type AcceptDataLoss struct {
 
 func (x *AcceptDataLoss) Reset() {
 	*x = AcceptDataLoss{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1466,7 @@ func (x *AcceptDataLoss) String() string {
 func (*AcceptDataLoss) ProtoMessage() {}
 
 func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[11]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1479,7 @@ func (x *AcceptDataLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLoss.ProtoReflect.Descriptor instead.
 func (*AcceptDataLoss) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptDataLoss) GetServer() string {
@@ -1437,7 +1501,7 @@ type DeclareGone struct {
 
 func (x *DeclareGone) Reset() {
 	*x = DeclareGone{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1513,7 @@ func (x *DeclareGone) String() string {
 func (*DeclareGone) ProtoMessage() {}
 
 func (x *DeclareGone) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[12]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1526,7 @@ func (x *DeclareGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareGone.ProtoReflect.Descriptor instead.
 func (*DeclareGone) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeclareGone) GetNames() []string {
@@ -1491,7 +1555,7 @@ type DeclarationProposal struct {
 
 func (x *DeclarationProposal) Reset() {
 	*x = DeclarationProposal{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1567,7 @@ func (x *DeclarationProposal) String() string {
 func (*DeclarationProposal) ProtoMessage() {}
 
 func (x *DeclarationProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[13]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1580,7 @@ func (x *DeclarationProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarationProposal.ProtoReflect.Descriptor instead.
 func (*DeclarationProposal) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeclarationProposal) GetDeclaration() *DeclareGone {
@@ -1543,7 +1607,7 @@ type SetGrant struct {
 
 func (x *SetGrant) Reset() {
 	*x = SetGrant{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1619,7 @@ func (x *SetGrant) String() string {
 func (*SetGrant) ProtoMessage() {}
 
 func (x *SetGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[14]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1632,7 @@ func (x *SetGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGrant.ProtoReflect.Descriptor instead.
 func (*SetGrant) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetGrant) GetClient() string {
@@ -1603,7 +1667,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1679,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[15]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1692,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegionStatus) GetRoute() *Route {
@@ -1699,7 +1763,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1775,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[16]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1788,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServerStatus) GetServer() *Server {
@@ -1799,7 +1863,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1875,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[17]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1888,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CoordinatorStatus) GetName() string {
@@ -1883,7 +1947,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1959,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[18]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1972,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetUnixMicroseconds() int64 {
@@ -1949,7 +2013,7 @@ type EventLog struct {
 
 func (x *EventLog) Reset() {
 	*x = EventLog{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2025,7 @@ func (x *EventLog) String() string {
 func (*EventLog) ProtoMessage() {}
 
 func (x *EventLog) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[19]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2038,7 @@ func (x *EventLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventLog.ProtoReflect.Descriptor instead.
 func (*EventLog) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EventLog) GetEvents() []*Event {
@@ -2028,7 +2092,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2104,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[20]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2117,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -2245,7 +2309,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2321,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[21]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2334,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepairStatus) GetRemainingBytes() uint64 {
@@ -2310,7 +2374,7 @@ type CompactionStatus struct {
 
 func (x *CompactionStatus) Reset() {
 	*x = CompactionStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2386,7 @@ func (x *CompactionStatus) String() string {
 func (*CompactionStatus) ProtoMessage() {}
 
 func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[22]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2399,7 @@ func (x *CompactionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus.ProtoReflect.Descriptor instead.
 func (*CompactionStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompactionStatus) GetRemainingBytes() uint64 {
@@ -2383,7 +2447,7 @@ type ConsumerStatus struct {
 
 func (x *ConsumerStatus) Reset() {
 	*x = ConsumerStatus{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2459,7 @@ func (x *ConsumerStatus) String() string {
 func (*ConsumerStatus) ProtoMessage() {}
 
 func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[23]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2472,7 @@ func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerStatus.ProtoReflect.Descriptor instead.
 func (*ConsumerStatus) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConsumerStatus) GetTable() string {
@@ -2457,7 +2521,7 @@ type ClientLimit struct {
 
 func (x *ClientLimit) Reset() {
 	*x = ClientLimit{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2533,7 @@ func (x *ClientLimit) String() string {
 func (*ClientLimit) ProtoMessage() {}
 
 func (x *ClientLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[24]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2546,7 @@ func (x *ClientLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLimit.ProtoReflect.Descriptor instead.
 func (*ClientLimit) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClientLimit) GetName() string {
@@ -2509,7 +2573,7 @@ type TrafficSample struct {
 
 func (x *TrafficSample) Reset() {
 	*x = TrafficSample{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2585,7 @@ func (x *TrafficSample) String() string {
 func (*TrafficSample) ProtoMessage() {}
 
 func (x *TrafficSample) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[25]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2598,7 @@ func (x *TrafficSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficSample.ProtoReflect.Descriptor instead.
 func (*TrafficSample) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrafficSample) GetOperations() []*OperationTraffic {
@@ -2557,7 +2621,7 @@ type OperationTraffic struct {
 
 func (x *OperationTraffic) Reset() {
 	*x = OperationTraffic{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2633,7 @@ func (x *OperationTraffic) String() string {
 func (*OperationTraffic) ProtoMessage() {}
 
 func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[26]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2646,7 @@ func (x *OperationTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationTraffic.ProtoReflect.Descriptor instead.
 func (*OperationTraffic) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OperationTraffic) GetOperation() string {
@@ -2623,7 +2687,7 @@ type ServerCounters struct {
 
 func (x *ServerCounters) Reset() {
 	*x = ServerCounters{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2699,7 @@ func (x *ServerCounters) String() string {
 func (*ServerCounters) ProtoMessage() {}
 
 func (x *ServerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[27]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2712,7 @@ func (x *ServerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerCounters.ProtoReflect.Descriptor instead.
 func (*ServerCounters) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServerCounters) GetValues() map[string]float64 {
@@ -2670,7 +2734,7 @@ type CompactionStatus_Job struct {
 
 func (x *CompactionStatus_Job) Reset() {
 	*x = CompactionStatus_Job{}
-	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2746,7 @@ func (x *CompactionStatus_Job) String() string {
 func (*CompactionStatus_Job) ProtoMessage() {}
 
 func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_admin_proto_msgTypes[31]
+	mi := &file_regiondb_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2759,7 @@ func (x *CompactionStatus_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionStatus_Job.ProtoReflect.Descriptor instead.
 func (*CompactionStatus_Job) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_regiondb_v1_admin_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *CompactionStatus_Job) GetTable() string {
@@ -2730,13 +2794,14 @@ var File_regiondb_v1_admin_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\xcb\x13\n" +
+	"\x17regiondb/v1/admin.proto\x12\vregiondb.v1\x1a\x17regiondb/v1/audit.proto\x1a\x18regiondb/v1/backup.proto\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/metadata.proto\x1a\x1aregiondb/v1/snapshot.proto\"\x8a\x14\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
 	"\x06caller\x18( \x01(\tR\x06caller\x12)\n" +
-	"\x10receiving_server\x18) \x01(\tR\x0freceivingServer\x12=\n" +
+	"\x10receiving_server\x18) \x01(\tR\x0freceivingServer\x12*\n" +
+	"\x0estart_revision\x18, \x01(\x03H\x01R\rstartRevision\x88\x01\x01\x12=\n" +
 	"\fcreate_table\x18\x03 \x01(\v2\x18.regiondb.v1.CreateTableH\x00R\vcreateTable\x12:\n" +
 	"\valter_table\x18\x04 \x01(\v2\x17.regiondb.v1.AlterTableH\x00R\n" +
 	"alterTable\x123\n" +
@@ -2782,7 +2847,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0fforget_consumer\x18M \x01(\tH\x00R\x0eforgetConsumer\x12@\n" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
-	"\toperation\"\x95\x04\n" +
+	"\toperationB\x11\n" +
+	"\x0f_start_revision\"\xbc\x04\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
@@ -2793,7 +2859,10 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x18.regiondb.v1.AuditRecordR\fauditRecords\x12M\n" +
 	"\x12temporary_snapshot\x18\x14 \x01(\v2\x1e.regiondb.v1.TemporarySnapshotR\x11temporarySnapshot\x12A\n" +
 	"\x0erestore_result\x18\x15 \x01(\v2\x1a.regiondb.v1.RestoreResultR\rrestoreResult\x12D\n" +
-	"\x0fsnapshot_cursor\x18\x1e \x01(\v2\x1b.regiondb.v1.SnapshotCursorR\x0esnapshotCursor\"<\n" +
+	"\x0fsnapshot_cursor\x18\x1e \x01(\v2\x1b.regiondb.v1.SnapshotCursorR\x0esnapshotCursor\x12%\n" +
+	"\x0estart_revision\x18\x1f \x01(\x03R\rstartRevision\",\n" +
+	"\x0eRequestHorizon\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
@@ -2974,132 +3043,133 @@ func file_regiondb_v1_admin_proto_rawDescGZIP() []byte {
 	return file_regiondb_v1_admin_proto_rawDescData
 }
 
-var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_regiondb_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_regiondb_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),         // 0: regiondb.v1.AdminRequest
 	(*AdminResponse)(nil),        // 1: regiondb.v1.AdminResponse
-	(*AdminOutcome)(nil),         // 2: regiondb.v1.AdminOutcome
-	(*RangeDeletion)(nil),        // 3: regiondb.v1.RangeDeletion
-	(*CreateTable)(nil),          // 4: regiondb.v1.CreateTable
-	(*AlterTable)(nil),           // 5: regiondb.v1.AlterTable
-	(*RegionKey)(nil),            // 6: regiondb.v1.RegionKey
-	(*MoveRegion)(nil),           // 7: regiondb.v1.MoveRegion
-	(*MaintainRegions)(nil),      // 8: regiondb.v1.MaintainRegions
-	(*PurgeDeleted)(nil),         // 9: regiondb.v1.PurgeDeleted
-	(*SetServerState)(nil),       // 10: regiondb.v1.SetServerState
-	(*AcceptDataLoss)(nil),       // 11: regiondb.v1.AcceptDataLoss
-	(*DeclareGone)(nil),          // 12: regiondb.v1.DeclareGone
-	(*DeclarationProposal)(nil),  // 13: regiondb.v1.DeclarationProposal
-	(*SetGrant)(nil),             // 14: regiondb.v1.SetGrant
-	(*RegionStatus)(nil),         // 15: regiondb.v1.RegionStatus
-	(*ServerStatus)(nil),         // 16: regiondb.v1.ServerStatus
-	(*CoordinatorStatus)(nil),    // 17: regiondb.v1.CoordinatorStatus
-	(*Event)(nil),                // 18: regiondb.v1.Event
-	(*EventLog)(nil),             // 19: regiondb.v1.EventLog
-	(*ClusterStatus)(nil),        // 20: regiondb.v1.ClusterStatus
-	(*RepairStatus)(nil),         // 21: regiondb.v1.RepairStatus
-	(*CompactionStatus)(nil),     // 22: regiondb.v1.CompactionStatus
-	(*ConsumerStatus)(nil),       // 23: regiondb.v1.ConsumerStatus
-	(*ClientLimit)(nil),          // 24: regiondb.v1.ClientLimit
-	(*TrafficSample)(nil),        // 25: regiondb.v1.TrafficSample
-	(*OperationTraffic)(nil),     // 26: regiondb.v1.OperationTraffic
-	(*ServerCounters)(nil),       // 27: regiondb.v1.ServerCounters
-	nil,                          // 28: regiondb.v1.CreateTable.AttributesEntry
-	nil,                          // 29: regiondb.v1.AlterTable.SetAttributesEntry
-	nil,                          // 30: regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	(*CompactionStatus_Job)(nil), // 31: regiondb.v1.CompactionStatus.Job
-	nil,                          // 32: regiondb.v1.ServerCounters.ValuesEntry
-	(*Empty)(nil),                // 33: regiondb.v1.Empty
-	(*Settings)(nil),             // 34: regiondb.v1.Settings
-	(*RestoreSnapshot)(nil),      // 35: regiondb.v1.RestoreSnapshot
-	(*SetSnapshotExpiry)(nil),    // 36: regiondb.v1.SetSnapshotExpiry
-	(*BeginRestore)(nil),         // 37: regiondb.v1.BeginRestore
-	(*RenewSnapshot)(nil),        // 38: regiondb.v1.RenewSnapshot
-	(*DeletionSummary)(nil),      // 39: regiondb.v1.DeletionSummary
-	(*SnapshotStatus)(nil),       // 40: regiondb.v1.SnapshotStatus
-	(*AuditRecord)(nil),          // 41: regiondb.v1.AuditRecord
-	(*TemporarySnapshot)(nil),    // 42: regiondb.v1.TemporarySnapshot
-	(*RestoreResult)(nil),        // 43: regiondb.v1.RestoreResult
-	(*SnapshotCursor)(nil),       // 44: regiondb.v1.SnapshotCursor
-	(*Family)(nil),               // 45: regiondb.v1.Family
-	(Server_State)(0),            // 46: regiondb.v1.Server.State
-	(Right)(0),                   // 47: regiondb.v1.Right
-	(*Route)(nil),                // 48: regiondb.v1.Route
-	(*RegionReport)(nil),         // 49: regiondb.v1.RegionReport
-	(*Server)(nil),               // 50: regiondb.v1.Server
-	(*NodeVersion)(nil),          // 51: regiondb.v1.NodeVersion
-	(*RetentionStatus)(nil),      // 52: regiondb.v1.RetentionStatus
-	(*ClientUsage)(nil),          // 53: regiondb.v1.ClientUsage
-	(*CompactionReport)(nil),     // 54: regiondb.v1.CompactionReport
+	(*RequestHorizon)(nil),       // 2: regiondb.v1.RequestHorizon
+	(*AdminOutcome)(nil),         // 3: regiondb.v1.AdminOutcome
+	(*RangeDeletion)(nil),        // 4: regiondb.v1.RangeDeletion
+	(*CreateTable)(nil),          // 5: regiondb.v1.CreateTable
+	(*AlterTable)(nil),           // 6: regiondb.v1.AlterTable
+	(*RegionKey)(nil),            // 7: regiondb.v1.RegionKey
+	(*MoveRegion)(nil),           // 8: regiondb.v1.MoveRegion
+	(*MaintainRegions)(nil),      // 9: regiondb.v1.MaintainRegions
+	(*PurgeDeleted)(nil),         // 10: regiondb.v1.PurgeDeleted
+	(*SetServerState)(nil),       // 11: regiondb.v1.SetServerState
+	(*AcceptDataLoss)(nil),       // 12: regiondb.v1.AcceptDataLoss
+	(*DeclareGone)(nil),          // 13: regiondb.v1.DeclareGone
+	(*DeclarationProposal)(nil),  // 14: regiondb.v1.DeclarationProposal
+	(*SetGrant)(nil),             // 15: regiondb.v1.SetGrant
+	(*RegionStatus)(nil),         // 16: regiondb.v1.RegionStatus
+	(*ServerStatus)(nil),         // 17: regiondb.v1.ServerStatus
+	(*CoordinatorStatus)(nil),    // 18: regiondb.v1.CoordinatorStatus
+	(*Event)(nil),                // 19: regiondb.v1.Event
+	(*EventLog)(nil),             // 20: regiondb.v1.EventLog
+	(*ClusterStatus)(nil),        // 21: regiondb.v1.ClusterStatus
+	(*RepairStatus)(nil),         // 22: regiondb.v1.RepairStatus
+	(*CompactionStatus)(nil),     // 23: regiondb.v1.CompactionStatus
+	(*ConsumerStatus)(nil),       // 24: regiondb.v1.ConsumerStatus
+	(*ClientLimit)(nil),          // 25: regiondb.v1.ClientLimit
+	(*TrafficSample)(nil),        // 26: regiondb.v1.TrafficSample
+	(*OperationTraffic)(nil),     // 27: regiondb.v1.OperationTraffic
+	(*ServerCounters)(nil),       // 28: regiondb.v1.ServerCounters
+	nil,                          // 29: regiondb.v1.CreateTable.AttributesEntry
+	nil,                          // 30: regiondb.v1.AlterTable.SetAttributesEntry
+	nil,                          // 31: regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	(*CompactionStatus_Job)(nil), // 32: regiondb.v1.CompactionStatus.Job
+	nil,                          // 33: regiondb.v1.ServerCounters.ValuesEntry
+	(*Empty)(nil),                // 34: regiondb.v1.Empty
+	(*Settings)(nil),             // 35: regiondb.v1.Settings
+	(*RestoreSnapshot)(nil),      // 36: regiondb.v1.RestoreSnapshot
+	(*SetSnapshotExpiry)(nil),    // 37: regiondb.v1.SetSnapshotExpiry
+	(*BeginRestore)(nil),         // 38: regiondb.v1.BeginRestore
+	(*RenewSnapshot)(nil),        // 39: regiondb.v1.RenewSnapshot
+	(*DeletionSummary)(nil),      // 40: regiondb.v1.DeletionSummary
+	(*SnapshotStatus)(nil),       // 41: regiondb.v1.SnapshotStatus
+	(*AuditRecord)(nil),          // 42: regiondb.v1.AuditRecord
+	(*TemporarySnapshot)(nil),    // 43: regiondb.v1.TemporarySnapshot
+	(*RestoreResult)(nil),        // 44: regiondb.v1.RestoreResult
+	(*SnapshotCursor)(nil),       // 45: regiondb.v1.SnapshotCursor
+	(*Family)(nil),               // 46: regiondb.v1.Family
+	(Server_State)(0),            // 47: regiondb.v1.Server.State
+	(Right)(0),                   // 48: regiondb.v1.Right
+	(*Route)(nil),                // 49: regiondb.v1.Route
+	(*RegionReport)(nil),         // 50: regiondb.v1.RegionReport
+	(*Server)(nil),               // 51: regiondb.v1.Server
+	(*NodeVersion)(nil),          // 52: regiondb.v1.NodeVersion
+	(*RetentionStatus)(nil),      // 53: regiondb.v1.RetentionStatus
+	(*ClientUsage)(nil),          // 54: regiondb.v1.ClientUsage
+	(*CompactionReport)(nil),     // 55: regiondb.v1.CompactionReport
 }
 var file_regiondb_v1_admin_proto_depIdxs = []int32{
-	4,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
-	5,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
-	33, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
-	33, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
-	7,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
-	6,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
-	6,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
-	8,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
-	33, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
-	34, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
-	10, // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
-	11, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
-	14, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
-	33, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
-	3,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
-	33, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
-	33, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
-	33, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
-	35, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
-	36, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
-	35, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
-	33, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
-	37, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
-	38, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
-	33, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
-	39, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
-	33, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
-	24, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
-	9,  // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
-	33, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
-	33, // 30: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
-	12, // 31: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
-	15, // 32: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
-	20, // 33: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
-	40, // 34: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
-	41, // 35: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
-	42, // 36: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
-	43, // 37: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
-	44, // 38: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
-	45, // 39: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	28, // 40: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	45, // 41: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	29, // 42: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	30, // 43: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	46, // 44: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	12, // 45: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
-	47, // 46: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	48, // 47: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	49, // 48: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	50, // 49: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	51, // 50: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
-	18, // 51: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
-	17, // 52: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	16, // 53: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	18, // 54: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	34, // 55: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	13, // 56: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
-	52, // 57: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	25, // 58: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	53, // 59: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	21, // 60: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
-	22, // 61: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
-	23, // 62: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
-	31, // 63: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
-	26, // 64: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	32, // 65: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	54, // 66: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
+	5,  // 0: regiondb.v1.AdminRequest.create_table:type_name -> regiondb.v1.CreateTable
+	6,  // 1: regiondb.v1.AdminRequest.alter_table:type_name -> regiondb.v1.AlterTable
+	34, // 2: regiondb.v1.AdminRequest.drop_table:type_name -> regiondb.v1.Empty
+	34, // 3: regiondb.v1.AdminRequest.list_regions:type_name -> regiondb.v1.Empty
+	8,  // 4: regiondb.v1.AdminRequest.move_region:type_name -> regiondb.v1.MoveRegion
+	7,  // 5: regiondb.v1.AdminRequest.split_region:type_name -> regiondb.v1.RegionKey
+	7,  // 6: regiondb.v1.AdminRequest.merge_region:type_name -> regiondb.v1.RegionKey
+	9,  // 7: regiondb.v1.AdminRequest.maintain_regions:type_name -> regiondb.v1.MaintainRegions
+	34, // 8: regiondb.v1.AdminRequest.get_status:type_name -> regiondb.v1.Empty
+	35, // 9: regiondb.v1.AdminRequest.set_settings:type_name -> regiondb.v1.Settings
+	11, // 10: regiondb.v1.AdminRequest.set_server_state:type_name -> regiondb.v1.SetServerState
+	12, // 11: regiondb.v1.AdminRequest.accept_data_loss:type_name -> regiondb.v1.AcceptDataLoss
+	15, // 12: regiondb.v1.AdminRequest.set_grant:type_name -> regiondb.v1.SetGrant
+	34, // 13: regiondb.v1.AdminRequest.confirm_time:type_name -> regiondb.v1.Empty
+	4,  // 14: regiondb.v1.AdminRequest.record_range_deletion:type_name -> regiondb.v1.RangeDeletion
+	34, // 15: regiondb.v1.AdminRequest.purge_table:type_name -> regiondb.v1.Empty
+	34, // 16: regiondb.v1.AdminRequest.undrop_table:type_name -> regiondb.v1.Empty
+	34, // 17: regiondb.v1.AdminRequest.list_snapshots:type_name -> regiondb.v1.Empty
+	36, // 18: regiondb.v1.AdminRequest.restore_snapshot:type_name -> regiondb.v1.RestoreSnapshot
+	37, // 19: regiondb.v1.AdminRequest.set_snapshot_expiry:type_name -> regiondb.v1.SetSnapshotExpiry
+	36, // 20: regiondb.v1.AdminRequest.restore_snapshot_without_ttl:type_name -> regiondb.v1.RestoreSnapshot
+	34, // 21: regiondb.v1.AdminRequest.undrop_table_without_ttl:type_name -> regiondb.v1.Empty
+	38, // 22: regiondb.v1.AdminRequest.begin_restore:type_name -> regiondb.v1.BeginRestore
+	39, // 23: regiondb.v1.AdminRequest.renew_snapshot:type_name -> regiondb.v1.RenewSnapshot
+	34, // 24: regiondb.v1.AdminRequest.list_audit_records:type_name -> regiondb.v1.Empty
+	40, // 25: regiondb.v1.AdminRequest.audit_deletions:type_name -> regiondb.v1.DeletionSummary
+	34, // 26: regiondb.v1.AdminRequest.finalize_upgrade:type_name -> regiondb.v1.Empty
+	25, // 27: regiondb.v1.AdminRequest.set_client_limit:type_name -> regiondb.v1.ClientLimit
+	10, // 28: regiondb.v1.AdminRequest.purge_deleted:type_name -> regiondb.v1.PurgeDeleted
+	34, // 29: regiondb.v1.AdminRequest.renew_table:type_name -> regiondb.v1.Empty
+	34, // 30: regiondb.v1.AdminRequest.get_quorum_status:type_name -> regiondb.v1.Empty
+	13, // 31: regiondb.v1.AdminRequest.declare_gone:type_name -> regiondb.v1.DeclareGone
+	16, // 32: regiondb.v1.AdminResponse.regions:type_name -> regiondb.v1.RegionStatus
+	21, // 33: regiondb.v1.AdminResponse.status:type_name -> regiondb.v1.ClusterStatus
+	41, // 34: regiondb.v1.AdminResponse.snapshots:type_name -> regiondb.v1.SnapshotStatus
+	42, // 35: regiondb.v1.AdminResponse.audit_records:type_name -> regiondb.v1.AuditRecord
+	43, // 36: regiondb.v1.AdminResponse.temporary_snapshot:type_name -> regiondb.v1.TemporarySnapshot
+	44, // 37: regiondb.v1.AdminResponse.restore_result:type_name -> regiondb.v1.RestoreResult
+	45, // 38: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
+	46, // 39: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	29, // 40: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	46, // 41: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	30, // 42: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	31, // 43: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	47, // 44: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	13, // 45: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
+	48, // 46: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	49, // 47: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	50, // 48: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	51, // 49: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	52, // 50: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
+	19, // 51: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
+	18, // 52: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	17, // 53: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	19, // 54: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	35, // 55: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	14, // 56: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
+	53, // 57: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	26, // 58: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	54, // 59: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	22, // 60: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
+	23, // 61: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
+	24, // 62: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
+	32, // 63: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
+	27, // 64: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	33, // 65: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	55, // 66: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
 	67, // [67:67] is the sub-list for method output_type
 	67, // [67:67] is the sub-list for method input_type
 	67, // [67:67] is the sub-list for extension type_name
@@ -3157,15 +3227,15 @@ func file_regiondb_v1_admin_proto_init() {
 		(*AdminRequest_GetQuorumStatus)(nil),
 		(*AdminRequest_DeclareGone)(nil),
 	}
-	file_regiondb_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_regiondb_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_regiondb_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_admin_proto_rawDesc), len(file_regiondb_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

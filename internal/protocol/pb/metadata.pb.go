@@ -714,9 +714,11 @@ type Follower struct {
 	// Random; it names the stored progress of the replication.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Random and not zero. The table refuses every write that lacks it.
-	WriterToken   uint64 `protobuf:"fixed64,2,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriterToken uint64 `protobuf:"fixed64,2,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
+	// The cluster has accepted a data loss, so the table may lack changes that were applied.
+	MayHaveLostData bool `protobuf:"varint,3,opt,name=may_have_lost_data,json=mayHaveLostData,proto3" json:"may_have_lost_data,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Follower) Reset() {
@@ -761,6 +763,13 @@ func (x *Follower) GetWriterToken() uint64 {
 		return x.WriterToken
 	}
 	return 0
+}
+
+func (x *Follower) GetMayHaveLostData() bool {
+	if x != nil {
+		return x.MayHaveLostData
+	}
+	return false
 }
 
 // Server is a region server and its latest incarnation. The id belongs to the
@@ -1609,10 +1618,11 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DROPPING\x10\x02\x12\x13\n" +
-	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"=\n" +
+	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"j\n" +
 	"\bFollower\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fwriter_token\x18\x02 \x01(\x06R\vwriterToken\"\x92\x05\n" +
+	"\fwriter_token\x18\x02 \x01(\x06R\vwriterToken\x12+\n" +
+	"\x12may_have_lost_data\x18\x03 \x01(\bR\x0fmayHaveLostData\"\x92\x05\n" +
 	"\x06Server\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
