@@ -2,10 +2,10 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
-	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -15,7 +15,7 @@ const relayCheckInterval = time.Second
 
 // answerProbe reports the work that lets the leader tell a busy server from a slow one.
 func (s *Server) answerProbe(ctx context.Context, request *pb.ProbeServerRequest) (*pb.ProbeServerResponse, error) {
-	response := &pb.ProbeServerResponse{ProcessorCount: uint32(processors.GetSharedCount())}
+	response := &pb.ProbeServerResponse{ProcessorCount: uint32(runtime.GOMAXPROCS(0))}
 	if request.IncludesSync {
 		start := time.Now()
 		if err := s.segments.ProbeDisk(ctx); err != nil {

@@ -21,7 +21,7 @@ func collectIfDue(maxCount int) {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples[:])
 	if isCollectionDue(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()) {
-		setSharedCount(min(max(GetSharedCount(), minCollectionCount), maxCount))
+		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), minCollectionCount), maxCount))
 		runtime.GC()
 	}
 }

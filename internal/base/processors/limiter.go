@@ -1,6 +1,7 @@
 package processors
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -67,7 +68,7 @@ func (l *Limiter) admitWaiters() {
 	}
 }
 
-func (l *Limiter) hasFreeSlot() bool { return l.runningCount < max(1, GetSharedCount()/2) }
+func (l *Limiter) hasFreeSlot() bool { return l.runningCount < max(1, runtime.GOMAXPROCS(0)/2) }
 
 // fairQueue is a FIFO of waiters, or a round-robin of queues that are not empty.
 type fairQueue struct {

@@ -11,7 +11,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,64 +40,29 @@ var updateRequests = make(chan struct{}, 1)
 // RequestUpdate makes FollowLoad apply a higher minimum now, and not at its next sample.
 func RequestUpdate() { syncutil.SendSignal(updateRequests) }
 
-// LoopGroup is goroutines that keep their processors while they wait.
-type LoopGroup interface {
-	// SetLoopCount starts or ends loops. Before the first call, none keeps a processor.
-	SetLoopCount(loopCount int)
-	// TakeBusyTime returns how long the loops have not waited since the previous call.
-	TakeBusyTime() time.Duration
-}
-
-// loopCount is the part of GOMAXPROCS that a LoopGroup has.
-var loopCount atomic.Int64
-
-// GetSharedCount returns the number of processors that run any goroutine.
-func GetSharedCount() int { return max(runtime.GOMAXPROCS(0)-int(loopCount.Load()), 1) }
-
-// setSharedCount stops the world only for a change.
-func setSharedCount(count int) { runtime.GOMAXPROCS(count + int(loopCount.Load())) }
-
-// IsFixed reports whether the environment sets GOMAXPROCS.
-func IsFixed() bool { return os.Getenv("GOMAXPROCS") != "" }
-
-// FollowLoad adjusts the shared processors until ctx ends, between getMinCount and the
-// runtime's default. It returns at once if IsFixed. A backlog at any Limiter doubles the
-// count, and a garbage collection raises it while it runs. Unless loops is nil, it also
-// adjusts their number, and adds a processor for each.
-func FollowLoad(ctx context.Context, getMinCount func() int, loops LoopGroup) {
-	if IsFixed() {
+// FollowLoad adjusts GOMAXPROCS until ctx ends, between getMinCount and the
+// runtime's default. It returns at once if the environment sets GOMAXPROCS. A
+// backlog at any Limiter doubles the count, and a garbage collection raises it while it runs.
+func FollowLoad(ctx context.Context, getMinCount func() int) {
+	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	policy, loopPolicy := newPolicy(getMinCount(), runtime.GOMAXPROCS(0)), newPolicy(1, runtime.GOMAXPROCS(0))
+	policy := newPolicy(getMinCount(), runtime.GOMAXPROCS(0))
 	var delays delayMeter
 	for sampledAt, cpuTime := time.Now(), GetCPUTime(); ; {
-		if loops != nil {
-			loopCount.Store(int64(loopPolicy.count))
-		}
-		setSharedCount(policy.count)
-		if loops != nil {
-			loops.SetLoopCount(loopPolicy.count)
-		}
+		runtime.GOMAXPROCS(policy.count) // stops the world only for a change
 		if !clock.WaitForSignal(ctx, updateRequests, clock.GetTimeUntilTick(policy.interval)) {
 			return
 		}
 		previousSampledAt, previousCPUTime := sampledAt, cpuTime
 		sampledAt, cpuTime = time.Now(), GetCPUTime()
 		policy.setMinCount(getMinCount())
-		shared := sample{
+		policy.addSample(sample{
 			duration:   max(sampledAt.Sub(previousSampledAt), sampleInterval),
 			cpuTime:    cpuTime - previousCPUTime,
 			isDelayed:  delays.takeDelayedFraction() > maxDelayedFraction,
 			hasBacklog: backloggedLimiterCount.Load() > 0,
-		}
-		if loops != nil {
-			// The busy time includes waits for a core, which more loops would only lengthen.
-			looped := sample{duration: shared.duration, cpuTime: min(loops.TakeBusyTime(), shared.cpuTime)}
-			looped.isDelayed = looped.getBusyCores() > targetUtilization*float64(loopPolicy.count)
-			loopPolicy.addSample(looped)
-			shared.cpuTime -= looped.cpuTime
-		}
-		policy.addSample(shared)
+		})
 		collectIfDue(policy.maxCount)
 	}
 }

@@ -103,7 +103,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context) error {
 		return err
 	}
 	defer gateway.Close()
-	go processors.FollowLoad(ctx, func() int { return minGatewayProcessorCount }, nil)
+	go processors.FollowLoad(ctx, func() int { return minGatewayProcessorCount })
 	if f.httpListen != "" {
 		process := nodeProcess{nodeFlags: &nodeFlags{httpListen: f.httpListen}, logger: logger, credentials: credentials}
 		httpServer, err := process.startHTTPServer()

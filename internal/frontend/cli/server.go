@@ -67,14 +67,6 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		return err
 	}
 	processors.UseHugePages(ctx, int(budget))
-	// Without a poller, each connection has a goroutine.
-	var clientNetwork transport.TCP
-	var loops processors.LoopGroup
-	if !processors.IsFixed() {
-		if clientNetwork.Poller, err = transport.StartPoller(); err == nil {
-			loops = clientNetwork.Poller
-		}
-	}
 	// Every port opens before the server joins, which fences a running server of the same name.
 	httpServer, err := process.startHTTPServer()
 	if err != nil {
@@ -93,7 +85,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 		GetCPUTime:    processors.GetCPUTime,
 		GetRunDelay:   processors.GetRunDelay,
 		OnJoining:     func(node *server.Server) { httpServer.openJoiningConsole(node) },
-		ClientNetwork: process.credentials.NewClientNetwork(clientNetwork),
+		ClientNetwork: process.credentials.NewClientNetwork(transport.TCP{}),
 		PeerNetwork:   process.credentials.NewPeerNetwork(transport.TCP{}),
 		Datagrams:     transport.UDP{},
 		FS:            vfs.OS{}, WakeupMode: wakeup.Poller, Clock: process.clock, Logger: process.logger, Supervision: process.prepareSupervision(),
@@ -103,7 +95,7 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	}
 	loadCtx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The handover needs processors too.
 	defer cancel()
-	go processors.FollowLoad(loadCtx, node.GetMinProcessorCount, loops)
+	go processors.FollowLoad(loadCtx, node.GetMinProcessorCount)
 	httpServer.openConsole(console.Config{Cluster: node, CheckHealth: node.CheckHealth, ProbePeers: node.ProbePeers, Metrics: node.GetMetrics()})
 	select {
 	case <-ctx.Done():

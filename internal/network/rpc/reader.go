@@ -34,8 +34,7 @@ type frameHandler interface {
 type frameReader struct {
 	handler frameHandler
 	// If waitForQuantum is not nil, a read is limited to quantumBytes beyond the incomplete frame.
-	// It follows each readiness event. It has hasBacklog inside a frame, and after each full read
-	// that completed one.
+	// It follows each readiness event, and with hasBacklog each full read that completed a frame.
 	waitForQuantum func(expectedBytes int, hasBacklog bool) (hasWaited bool)
 	// setDeadline is nil, or sets the read deadline that enforces stallTimeout.
 	setDeadline func(time.Time) error
@@ -66,7 +65,7 @@ func (r *frameReader) readFrames(conn net.Conn) error {
 			return nonBlocking.WatchReadable(readAvailable)
 		}
 		return nonBlocking.WatchReadable(func() error {
-			r.hasWaited = r.waitForQuantum(r.lastReadBytes, r.partial != nil || r.skippedBytes > 0)
+			r.hasWaited = r.waitForQuantum(r.lastReadBytes, false)
 			return readAvailable()
 		})
 	}

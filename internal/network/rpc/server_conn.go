@@ -41,7 +41,6 @@ type serverConn struct {
 	isInBatch atomic.Bool
 
 	// Only the reader uses these fields.
-	polled    transport.PolledConn // or nil
 	call      Call
 	value     any                   // of the handlers
 	memory    admission.Reservation // of the current frame
@@ -67,7 +66,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 	if err == nil {
 		c.identity = identity
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
-		c.call.conn, c.polled = c, transport.GetPolledConn(conn)
+		c.call.conn = c
 		c.writer.attachConnection(conn, func(error) { cancel() })
 		err = c.newReader(conn.SetReadDeadline).readFrames(conn)
 	}
@@ -88,7 +87,6 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 	}
 	if c.writer.unreservedBytes.Load() > pauseBacklogBytes {
 		c.finishBatch()
-		c.prepareToBlock()
 		c.writer.waitForBacklog(&c.writer.unreservedBytes, pauseBacklogBytes, c.ctx.Done())
 		if err := c.ctx.Err(); err != nil {
 			return err
@@ -118,7 +116,6 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 }
 
 func (c *serverConn) admitFrame(h header) bool {
-	c.prepareToBlock()
 	err := c.reserveFrame(int(h.payloadBytes))
 	if err != nil {
 		c.call.id = h.callID
@@ -154,13 +151,7 @@ func (c *serverConn) finishBatch() (needsEnd bool) {
 	c.isInBatch.Store(false)
 	c.writer.flushQueue()
 	c.isWatched = c.isWatched && c.detachedCount.Load() > 0
-	return c.isWatched && c.polled == nil
-}
-
-func (c *serverConn) prepareToBlock() {
-	if c.polled != nil {
-		c.polled.LeaveLoop()
-	}
+	return c.isWatched
 }
 
 func (c *serverConn) flushOutsideBatch() {
@@ -173,11 +164,9 @@ func (c *serverConn) flushOutsideBatch() {
 // That flushes the detached replies that arrived meanwhile. The log delivers all of those
 // on one goroutine, which a system call for each would overload.
 func (c *serverConn) waitForQuantum(expectedBytes int, hasBacklog bool) (hasWaited bool) {
-	// A poller's loops serve their connections in turn, and fill no run queue.
-	if !hasBacklog && (c.polled != nil || !c.server.scheduler.shouldYield()) {
+	if !hasBacklog && !c.server.scheduler.shouldYield() {
 		return false
 	}
-	c.prepareToBlock()
 	c.isInBatch.Store(true)
 	c.server.scheduler.waitForQuantum(expectedBytes)
 	return true

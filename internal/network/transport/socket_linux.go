@@ -31,11 +31,11 @@ func readSocket(descriptor uintptr, buffer []byte) (int, unix.Errno) {
 }
 
 // writeSocket returns the number of bytes that the socket accepted.
-func writeSocket(descriptor uintptr, data []byte) (int, unix.Errno) {
+func writeSocket(descriptor uintptr, data []byte) int {
 	byteCount, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, descriptor,
 		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
-		return 0, errno
+		return 0
 	}
-	return int(byteCount), 0
+	return int(byteCount)
 }

@@ -17,8 +17,7 @@ func readSocket(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 }
 
 // writeSocket returns the number of bytes that the socket accepted.
-func writeSocket(descriptor uintptr, data []byte) (int, syscall.Errno) {
-	byteCount, err := syscall.Write(int(descriptor), data)
-	errno, _ := errors.AsType[syscall.Errno](err)
-	return max(byteCount, 0), errno
+func writeSocket(descriptor uintptr, data []byte) int {
+	byteCount, _ := syscall.Write(int(descriptor), data)
+	return max(byteCount, 0)
 }

@@ -18,38 +18,27 @@ const keepAliveIdle = 10 * time.Second
 type TCP struct {
 	// Resolver is nil for the default one.
 	Resolver *net.Resolver
-	// Poller is nil, or reads the accepted connections.
-	Poller *Poller
 }
 
 // Listen implements Network.
-func (n TCP) Listen(address string) (net.Listener, error) {
+func (TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: keepAliveIdle}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return tcpListener{listener, n.Poller}, nil
+	return tcpListener{listener}, nil
 }
 
-type tcpListener struct {
-	net.Listener
-	poller *Poller
-}
+type tcpListener struct{ net.Listener }
 
 func (l tcpListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	if conn, err = newTCPConn(conn.(*net.TCPConn)); err == nil && l.poller != nil {
-		// Without a spare descriptor, the connection stays with the runtime's poller.
-		if polled, err := l.poller.adoptConnection(conn.(*tcpConn)); err == nil {
-			return polled, nil
-		}
-	}
-	return conn, err
+	return newTCPConn(conn.(*net.TCPConn))
 }
 
 // tcpConn makes its non-blocking system calls itself. The path through RawConn has four more
@@ -95,11 +84,9 @@ func (c *tcpConn) WatchReadable(onReadable func() error) (err error) {
 }
 
 // TryRead implements NonBlockingReader.
-func (c *tcpConn) TryRead(buffer []byte) (int, error) { return tryReadSocket(c.descriptor, buffer) }
-
-func tryReadSocket(descriptor uintptr, buffer []byte) (int, error) {
+func (c *tcpConn) TryRead(buffer []byte) (int, error) {
 	for {
-		switch byteCount, errno := readSocket(descriptor, buffer); {
+		switch byteCount, errno := readSocket(c.descriptor, buffer); {
 		case errno == 0 && byteCount == 0:
 			return 0, io.EOF
 		case errno == 0:
@@ -117,7 +104,7 @@ func (c *tcpConn) TryWrite(data []byte) (byteCount int, done bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed {
-		byteCount, _ = writeSocket(c.descriptor, data) // The following Write reports a failure.
+		byteCount = writeSocket(c.descriptor, data) // The following Write reports a failure.
 	}
 	return byteCount, byteCount == len(data)
 }
