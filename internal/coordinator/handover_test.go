@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -59,5 +60,33 @@ func TestRegionsAreRecoveredAfterAHandoverThatCannotCommit(t *testing.T) {
 		isStopping.Store(false)
 		f.requireRows()
 		require.Zero(t, f.countRegionsByServer()["server-2"])
+	})
+}
+
+func TestFlushesForStandbysPauseWhileAReplicaRestarts(t *testing.T) {
+	const serverCount, valueBytes = 4, 16 << 10
+	var isSlow atomic.Bool
+	delayFlushes := func(_ context.Context, txn *metastore.Txn, apply func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+		if isSlow.Load() && len(txn.Puts) == 1 && strings.HasPrefix(txn.Puts[0].Key, "manifest/") {
+			time.Sleep(500 * time.Millisecond)
+		}
+		return apply()
+	}
+	runCluster(t, memcluster.Options{ServerCount: serverCount, Interceptor: delayFlushes}, serverCount*60, func(t *testing.T, f *fixture) {
+		f.pauseBalancer()
+		value := make([]byte, valueBytes)
+		rand.Read(value)
+		f.writeRows(string(value))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, f.StopServer("server-2"))
+		// The owners flush the regions whose standbys are lost, which takes them 10 s.
+		isSlow.Store(true)
+		f.StartServer("server-2")
+		time.Sleep(6 * time.Second)
+		f.KillServer("server-3")
+		time.Sleep(2 * time.Second)
+		f.StartServer("server-3")
+		time.Sleep(time.Minute)
+		require.Zero(t, f.sumServerCounters("regiondb_file_copied_bytes_total"))
 	})
 }

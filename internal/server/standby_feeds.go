@@ -24,8 +24,8 @@ const (
 	// feedFlushDelay keeps the flush for a new feed away from the requests that have
 	// waited for a takeover.
 	feedFlushDelay = 400 * time.Millisecond
-	// restartFlushDelay replaces it while a replica is down or the region is to return to its
-	// preferred owner. After a restart the standby would be replaced at once, by another flush.
+	// restartFlushDelay defers it while a replica is down or the region is to return to its
+	// preferred owner. After a restart the file would be copied, and the standby replaced.
 	restartFlushDelay = 5 * time.Second
 	// returnTimeout is how long a fenced successor keeps its feeds. One that had only stalled
 	// still has the standbys, and replacing them would cost a flush each.
@@ -58,9 +58,15 @@ type standbyFeed struct {
 	*region.Feed
 	successorID uint64
 	startTime   time.Time
-	flushDelay  time.Duration
 	// liveTime is when the successor was last found live.
 	liveTime time.Time
+	// deferralTime is zero, or when a replica went down or the region was displaced.
+	deferralTime time.Time
+}
+
+func (f standbyFeed) isFlushDue() bool {
+	return f.Feed != nil && f.GetState() == region.FeedNeedsFlush &&
+		time.Since(f.startTime) >= feedFlushDelay && time.Since(f.deferralTime) >= restartFlushDelay
 }
 
 func newStandbyFeeder(owner *incarnation) *standbyFeeder {
@@ -102,9 +108,10 @@ func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
 	case successorID != feed.successorID || feed.GetState() == region.FeedStopped && time.Since(feed.startTime) > feedRestartDelay:
 		owned.feed = standbyFeed{Feed: owned.StartFeed(owned.route), successorID: successorID, startTime: time.Now()}
 	}
-	owned.feed.flushDelay = feedFlushDelay
-	if serverIDs := owned.GetManifest().ReplicaServerIds; slices.ContainsFunc(serverIDs, isDown) || placement.GetPreferredOwner(serverIDs) != s.serverID {
-		owned.feed.flushDelay = restartFlushDelay
+	if serverIDs := owned.GetManifest().ReplicaServerIds; !slices.ContainsFunc(serverIDs, isDown) && placement.GetPreferredOwner(serverIDs) == s.serverID {
+		owned.feed.deferralTime = time.Time{}
+	} else if owned.feed.deferralTime.IsZero() {
+		owned.feed.deferralTime = time.Now()
 	}
 	return owned.feed
 }
@@ -116,7 +123,7 @@ func (f *standbyFeeder) runUpdates() {
 		for _, owned := range n.index.Load().sorted {
 			if feed := f.reconcileFeed(owned); feed.Feed != nil {
 				feedsBySuccessor[feed.successorID] = append(feedsBySuccessor[feed.successorID], feed.Feed)
-				if feed.GetState() == region.FeedNeedsFlush {
+				if feed.isFlushDue() {
 					syncutil.SendSignal(f.flushSignals)
 				}
 			}
@@ -183,8 +190,9 @@ func (f *standbyFeeder) runFlushes() {
 			return
 		case <-f.flushSignals:
 		}
-		for _, feed := range f.listFeeds() {
-			if feed.GetState() == region.FeedNeedsFlush && time.Since(feed.startTime) >= feed.flushDelay && n.log.GetHealth().IsWritable {
+		// A pass can take seconds, so each region is assessed just before its flush.
+		for _, owned := range n.index.Load().sorted {
+			if feed := f.reconcileFeed(owned); feed.isFlushDue() && n.log.GetHealth().IsWritable {
 				if feed.FlushRegion(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) {
 					return
 				}
@@ -193,18 +201,14 @@ func (f *standbyFeeder) runFlushes() {
 	}
 }
 
-func (f *standbyFeeder) listFeeds() (feeds []standbyFeed) {
+// countFollowedRegions returns the number of open regions that have a standby.
+func (f *standbyFeeder) countFollowedRegions() (followedCount int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, owned := range f.owner.index.Load().sorted {
-		if owned.feed.Feed != nil {
-			feeds = append(feeds, owned.feed)
+		if owned.feed.Feed != nil && owned.feed.GetState() == region.FeedFollowed {
+			followedCount++
 		}
 	}
-	return feeds
-}
-
-// countFollowedRegions returns the number of open regions that have a standby.
-func (f *standbyFeeder) countFollowedRegions() int {
-	return len(slices.DeleteFunc(f.listFeeds(), func(feed standbyFeed) bool { return feed.GetState() != region.FeedFollowed }))
+	return followedCount
 }
