@@ -127,6 +127,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 ## Code
 
 - [Package boundaries and the size of the tree](package-boundaries.md)
+- [What the control plane did twice](control-plane-size.md)
 - [One mechanism for each job in the data plane](data-plane-mechanisms.md)
 
 ## Measurements
