@@ -173,10 +173,11 @@ func chooseChunkLength(value []byte) int {
 func (w *chunkWriter) appendChunk(key []byte, cells []filter.Cell, index, start, end int) {
 	cell, chunks := &cells[index], binary.AppendUvarint(append(w.chunks, chunkTag), uint64(end-start))
 	lengthOffset, bodyOffset := len(w.chunks)+1, len(chunks)
+	// The Python client rejects a message that continues a row without its key.
+	if index == 0 && start == 0 || len(w.chunks) == 0 {
+		chunks = appendField(chunks, rowKeyTag, key)
+	}
 	if start == 0 {
-		if index == 0 {
-			chunks = appendField(chunks, rowKeyTag, key)
-		}
 		isNewFamily := index == 0 || string(cell.Family) != string(cells[index-1].Family)
 		if isNewFamily {
 			chunks = appendWrapped(chunks, familyTag, cell.Family)

@@ -155,6 +155,7 @@ func TestLargeRowSpansMessagesExceptForGo(t *testing.T) {
 		require.NoError(t, writer.flushChunks())
 		require.True(t, slices.Equal(expectedCells, decodeCells(stream.responses)))
 		for _, response := range stream.responses {
+			require.NotEmpty(t, response.Chunks[0].RowKey, "the Python client compares it with the previous row's")
 			if maySpan {
 				require.Less(t, proto.Size(response), 4<<20)
 			} else {
