@@ -35,7 +35,7 @@ func newBenchCommand() *cobra.Command {
 	backend.changeRetention = addChangeRetentionFlag(command)
 	flags.StringSliceVar(&backend.target.Seeds, "cluster", nil, "use the cluster of these servers, `HOST:PORT[,HOST:PORT...]`, instead of starting one")
 	flags.StringVar(&backend.target.CertificateDirectory, "certs", "", "with --cluster: use TLS with the certificates in `DIRECTORY` (a node's, with --listen)")
-	flags.StringVar(&backend.apiName, "api", "native", "API of the traffic: native, or bigtable for Google's Go client and a gateway per generator")
+	flags.StringVar(&backend.apiName, "api", "native", "API of the traffic: native, or bigtable for gRPC and a gateway per generator")
 	flags.BoolVar(&backend.isInsecure, "insecure", false, "allow --listen beyond loopback without TLS")
 	flags.BoolVar(&backend.local.TLS, "tls", false, "start the local cluster with TLS")
 	flags.StringVar(&backend.local.Directory, "dir", "", "keep the local cluster's data and logs in this new `DIRECTORY` (default: a temporary one)")

@@ -23,7 +23,7 @@ const (
 	// ratePerGenerator requests a second.
 	coresPerGenerator = 4
 	ratePerGenerator  = 45_000
-	// ratePerGateway replaces it with Google's client, for the generator and its gateway together.
+	// ratePerGateway replaces it with gRPC, for the generator and its gateway together.
 	ratePerGateway = 10_000
 	// maxGeneratorThreadCount leaves idle threads for scans, collections and a slow
 	// host. It is fixed, because each change of GOMAXPROCS stops the world.

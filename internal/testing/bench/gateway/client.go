@@ -4,25 +4,36 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"regexp"
+	"slices"
 	"strings"
 
-	"cloud.google.com/go/bigtable"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 )
 
 const family = "m"
 
-// tableClient implements driver.Client.
+// tableClient implements driver.Client. It leaves all retries to the gateway.
 type tableClient struct {
 	// loader is native. It loads the table and deletes ranges, which Bigtable does only by prefix.
-	loader driver.Client
-	client *bigtable.Client
-	table  *bigtable.Table
+	loader     driver.Client
+	connection *grpc.ClientConn
+	stub       bigtablepb.BigtableClient
+	tableName  string
 }
 
-func selectColumns(qualifiers [][]byte) []bigtable.ReadOption {
+// addHeaders gives the gateway the routing headers to decode that Google's clients send.
+func (c *tableClient) addHeaders(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "google-cloud-resource-prefix", c.tableName, "x-goog-request-params", c.tableName)
+}
+
+func selectColumns(qualifiers [][]byte) *bigtablepb.RowFilter {
 	if len(qualifiers) == 0 {
 		return nil
 	}
@@ -30,80 +41,105 @@ func selectColumns(qualifiers [][]byte) []bigtable.ReadOption {
 	for index, qualifier := range qualifiers {
 		patterns[index] = regexp.QuoteMeta(string(qualifier))
 	}
-	return []bigtable.ReadOption{bigtable.RowFilter(bigtable.ChainFilters(bigtable.FamilyFilter(family), bigtable.ColumnFilter(strings.Join(patterns, "|"))))}
+	return &bigtablepb.RowFilter{Filter: &bigtablepb.RowFilter_Chain_{Chain: &bigtablepb.RowFilter_Chain{Filters: []*bigtablepb.RowFilter{
+		{Filter: &bigtablepb.RowFilter_FamilyNameRegexFilter{FamilyNameRegexFilter: family}},
+		{Filter: &bigtablepb.RowFilter_ColumnQualifierRegexFilter{ColumnQualifierRegexFilter: []byte(strings.Join(patterns, "|"))}},
+	}}}}
 }
 
-// visitRow reuses and returns cells.
-func visitRow(row bigtable.Row, cells []driver.Cell, visit driver.RowVisitor) []driver.Cell {
-	cells = cells[:0]
-	for _, item := range row[family] {
-		cells = append(cells, driver.Cell{Qualifier: []byte(item.Column[len(family)+1:]), Value: item.Value})
+// receiveResponses visits the responses of a call whose start has returned stream and err.
+func receiveResponses[Response any](stream interface{ Recv() (*Response, error) }, err error, visit func(*Response)) error {
+	for err == nil {
+		var response *Response
+		if response, err = stream.Recv(); err == nil {
+			visit(response)
+		}
 	}
-	if len(cells) > 0 {
-		visit([]byte(row.Key()), cells)
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
-	return cells
+	return err
+}
+
+// readRows expects one chunk per cell, because the gateway splits no value for a Go caller.
+// The keys and values that visit receives stay valid.
+func (c *tableClient) readRows(ctx context.Context, request *bigtablepb.ReadRowsRequest, columns [][]byte, visit driver.RowVisitor) error {
+	request.TableName, request.Filter = c.tableName, selectColumns(columns)
+	var key []byte
+	var cells []driver.Cell
+	stream, err := c.stub.ReadRows(c.addHeaders(ctx), request)
+	return receiveResponses(stream, err, func(response *bigtablepb.ReadRowsResponse) {
+		for _, chunk := range response.Chunks {
+			if len(cells) == 0 {
+				key = chunk.RowKey
+			}
+			cells = append(cells, driver.Cell{Qualifier: chunk.Qualifier.GetValue(), Value: chunk.Value})
+			if chunk.GetCommitRow() {
+				visit(key, cells)
+				cells = cells[:0]
+			}
+		}
+	})
 }
 
 func (c *tableClient) Get(ctx context.Context, key []byte, columns [][]byte, visit driver.RowVisitor) error {
-	row, err := c.table.ReadRow(ctx, string(key), selectColumns(columns)...)
-	visitRow(row, make([]driver.Cell, 0, len(row[family])), visit)
-	return err
+	return c.readRows(ctx, &bigtablepb.ReadRowsRequest{Rows: &bigtablepb.RowSet{RowKeys: [][]byte{key}}, RowsLimit: 1}, columns, visit)
 }
 
 // MultiGet restores the order of keys, because Bigtable returns each row once, in key order.
 func (c *tableClient) MultiGet(ctx context.Context, keys [][]byte, columns [][]byte, visit driver.RowVisitor) error {
-	list, rows := make(bigtable.RowList, len(keys)), make(map[string]bigtable.Row, len(keys))
-	for index, key := range keys {
-		list[index] = string(key)
-	}
-	err := c.table.ReadRows(ctx, list, func(row bigtable.Row) bool {
-		rows[row.Key()] = row
-		return true
-	}, selectColumns(columns)...)
-	var cells []driver.Cell
-	for index := 0; index < len(keys) && err == nil; index++ {
-		cells = visitRow(rows[string(keys[index])], cells, visit)
+	rows := make(map[string][]driver.Cell, len(keys))
+	err := c.readRows(ctx, &bigtablepb.ReadRowsRequest{Rows: &bigtablepb.RowSet{RowKeys: keys}}, columns, func(key []byte, cells []driver.Cell) {
+		rows[string(key)] = slices.Clone(cells)
+	})
+	for _, key := range keys {
+		if cells := rows[string(key)]; cells != nil && err == nil {
+			visit(key, cells)
+		}
 	}
 	return err
 }
 
 func (c *tableClient) Scan(ctx context.Context, scan driver.Scan, visit driver.RowVisitor) error {
-	options := selectColumns(scan.Columns)
-	if scan.Limit > 0 {
-		options = append(options, bigtable.LimitRows(int64(scan.Limit)))
+	keys := &bigtablepb.RowRange{
+		StartKey: &bigtablepb.RowRange_StartKeyClosed{StartKeyClosed: scan.Start}, EndKey: &bigtablepb.RowRange_EndKeyOpen{EndKeyOpen: scan.End},
 	}
-	if scan.Reverse {
-		options = append(options, bigtable.ReverseScan())
-	}
-	var cells []driver.Cell
-	return c.table.ReadRows(ctx, bigtable.NewRange(string(scan.Start), string(scan.End)), func(row bigtable.Row) bool {
-		cells = visitRow(row, cells, visit)
-		return true
-	}, options...)
+	return c.readRows(ctx, &bigtablepb.ReadRowsRequest{
+		Rows: &bigtablepb.RowSet{RowRanges: []*bigtablepb.RowRange{keys}}, RowsLimit: int64(scan.Limit), Reversed: scan.Reverse,
+	}, scan.Columns, visit)
 }
 
-func convertMutation(source driver.Mutation) *bigtable.Mutation {
-	mutation := bigtable.NewMutation()
-	if len(source.Cells) == 0 {
-		mutation.DeleteRow()
+func convertCells(cells []driver.Cell) (mutations []*bigtablepb.Mutation) {
+	const serverTimestamp = -1
+	if len(cells) == 0 {
+		return []*bigtablepb.Mutation{{Mutation: &bigtablepb.Mutation_DeleteFromRow_{DeleteFromRow: &bigtablepb.Mutation_DeleteFromRow{}}}}
 	}
-	for _, cell := range source.Cells {
-		mutation.Set(family, string(cell.Qualifier), bigtable.ServerTime, cell.Value)
+	for _, cell := range cells {
+		mutations = append(mutations, &bigtablepb.Mutation{Mutation: &bigtablepb.Mutation_SetCell_{SetCell: &bigtablepb.Mutation_SetCell{
+			FamilyName: family, ColumnQualifier: cell.Qualifier, TimestampMicros: serverTimestamp, Value: cell.Value,
+		}}})
 	}
-	return mutation
+	return mutations
 }
 
 func (c *tableClient) Write(ctx context.Context, sources []driver.Mutation) error {
+	ctx = c.addHeaders(ctx)
 	if len(sources) == 1 {
-		return c.table.Apply(ctx, string(sources[0].Key), convertMutation(sources[0]))
+		_, err := c.stub.MutateRow(ctx, &bigtablepb.MutateRowRequest{TableName: c.tableName, RowKey: sources[0].Key, Mutations: convertCells(sources[0].Cells)})
+		return err
 	}
-	keys, mutations := make([]string, len(sources)), make([]*bigtable.Mutation, len(sources))
-	for index, source := range sources {
-		keys[index], mutations[index] = string(source.Key), convertMutation(source)
+	request := &bigtablepb.MutateRowsRequest{TableName: c.tableName}
+	for _, source := range sources {
+		request.Entries = append(request.Entries, &bigtablepb.MutateRowsRequest_Entry{RowKey: source.Key, Mutations: convertCells(source.Cells)})
 	}
-	entryErrs, err := c.table.ApplyBulk(ctx, keys, mutations)
-	return cmp.Or(err, cmp.Or(entryErrs...))
+	var entryErr error
+	stream, err := c.stub.MutateRows(ctx, request)
+	err = receiveResponses(stream, err, func(response *bigtablepb.MutateRowsResponse) {
+		for _, entry := range response.Entries {
+			entryErr = cmp.Or(entryErr, status.ErrorProto(entry.Status))
+		}
+	})
+	return cmp.Or(err, entryErr)
 }
 
 // WriteUnsynced implements driver.UnsyncedWriter, so that the table is loaded natively. It does sync.
@@ -115,12 +151,13 @@ func (c *tableClient) DeleteRange(ctx context.Context, start, end []byte) error 
 	return c.loader.DeleteRange(ctx, start, end)
 }
 
-// Echo has no payload and ends at the gateway, so it measures the client and gRPC.
+// Echo has no payload and ends at the gateway, so it measures gRPC at both ends.
 func (c *tableClient) Echo(ctx context.Context, _ []byte, _, _ int) error {
-	return c.client.PingAndWarm(ctx)
+	_, err := c.stub.PingAndWarm(c.addHeaders(ctx), &bigtablepb.PingAndWarmRequest{})
+	return err
 }
 
 // GetReroutes returns zeros, because only the gateway sees routes.
 func (*tableClient) GetReroutes() driver.Reroutes { return driver.Reroutes{} }
 
-func (c *tableClient) Close() error { return errors.Join(c.loader.Close(), c.client.Close()) }
+func (c *tableClient) Close() error { return errors.Join(c.loader.Close(), c.connection.Close()) }

@@ -1,14 +1,17 @@
-// Package gateway drives regiondb through Google's Go client for Bigtable. Each generator
-// process stands for one application machine, and starts a gateway of its own.
+// Package gateway drives regiondb through the generated gRPC stubs of the Bigtable API. Google's
+// client would add 27 MB to the binary. Each generator process stands for one application
+// machine, and starts a gateway of its own.
 package gateway
 
 import (
 	"context"
 	"errors"
 	"iter"
-	"os"
+	"math"
 
-	"cloud.google.com/go/bigtable"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
@@ -21,7 +24,7 @@ type Store struct {
 	gateway *localcluster.Gateway
 }
 
-// OpenStore starts the gateway, which runs until Close. A process may call it once.
+// OpenStore starts the gateway, which runs until Close.
 func OpenStore(ctx context.Context, target native.Target) (*Store, error) {
 	loader, err := native.OpenStore(ctx, target)
 	if err != nil {
@@ -30,10 +33,6 @@ func OpenStore(ctx context.Context, target native.Target) (*Store, error) {
 	gateway, err := localcluster.StartGateway(ctx, target.Seeds, target.CertificateDirectory)
 	if err != nil {
 		return nil, err
-	}
-	// In emulator mode the client looks for no credentials and exports no metrics.
-	if err := errors.Join(os.Setenv("BIGTABLE_EMULATOR_HOST", gateway.Address), os.Setenv("CBT_ENABLE_DIRECTPATH", "false")); err != nil {
-		return nil, errors.Join(err, gateway.Close())
 	}
 	return &Store{loader, gateway}, nil
 }
@@ -44,12 +43,12 @@ func (s *Store) OpenClient(table string) (driver.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := bigtable.ClientConfig{MetricsProvider: bigtable.NoopMetricsProvider{}, DisableDirectAccess: true}
-	opened, err := bigtable.NewClientWithConfig(context.Background(), "project", "instance", config)
+	connection, err := grpc.NewClient("passthrough:///"+s.gateway.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
 		return nil, errors.Join(err, loader.Close())
 	}
-	return &tableClient{loader: loader, client: opened, table: opened.Open(table)}, nil
+	return &tableClient{loader, connection, bigtablepb.NewBigtableClient(connection), "projects/project/instances/instance/tables/" + table}, nil
 }
 
 // Ingest implements driver.Ingester natively.
