@@ -22,7 +22,8 @@ const (
 	defaultWindowBytes, maxFrameBytes, headerTableBytes = 1<<16 - 1, 16 << 10, 4 << 10
 	// connectionWindowBytes is restored as data arrives, so that no stream blocks another.
 	connectionWindowBytes = 8 << 20
-	maxHeaderBytes        = 16 << 10
+	// A header above maxHeaderBytes ends the connection. Clients copy table names into headers unchecked.
+	maxHeaderBytes = 1 << 20
 	// maxStreamCount bounds the streams of a connection, also those without a running handler.
 	maxStreamCount   = 20_000
 	handshakeTimeout = 20 * time.Second

@@ -13,7 +13,11 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const contentType = "application/grpc"
+const (
+	contentType = "application/grpc"
+	// maxKeptValueBytes bounds the memory of a stream whose handler has not started.
+	maxKeptValueBytes = 1 << 10
+)
 
 // requestHeaders is what the server keeps of the headers of a call.
 type requestHeaders struct {
@@ -24,6 +28,9 @@ type requestHeaders struct {
 }
 
 func (h *requestHeaders) addField(field hpack.HeaderField, keptNames []string) {
+	if len(field.Value) > maxKeptValueBytes {
+		field.Value = strings.Clone(field.Value[:maxKeptValueBytes])
+	}
 	switch field.Name {
 	case ":method":
 		h.method = field.Value

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -106,6 +107,11 @@ func TestStatusKeepsItsMessage(t *testing.T) {
 		require.Equal(t, codes.Aborted, result.Code())
 		require.Equal(t, message, result.Message())
 	}
+}
+
+func TestLongHeaderIsIgnored(t *testing.T) {
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "x-goog-request-params", strings.Repeat("t", 10*maxFrameBytes))
+	require.NoError(t, dialLoopbackServer(t).Invoke(ctx, echoMethod, wrapperspb.String("a"), &wrapperspb.StringValue{}))
 }
 
 // pipeListener accepts one connection without buffers.
