@@ -31,7 +31,7 @@ func (t *term) confirmExpiry(ctx context.Context, incarnation uint64, logRecover
 	if record == nil || record.State == pb.Incarnation_STATE_EXPIRED || t.monitor.HasSurrendered(incarnation) {
 		return nil
 	}
-	if err := t.monitor.ConfirmExpiry(ctx, []uint64{incarnation}); err != nil {
+	if err := t.monitor.ConfirmExpiry(ctx, incarnation); err != nil {
 		return err
 	}
 	if record.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS {

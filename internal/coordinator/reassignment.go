@@ -52,14 +52,16 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 		return err
 	}
 	close(logRecovered)
-	r.updatePlan()
-	r.prepareOwners()
-	select {
-	case <-expired:
-		return r.repeatUntilDone(ctx, r.assignRegions)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return r.repeatUntilDone(ctx, func(ctx context.Context) bool {
+		r.updatePlan()
+		r.prepareOwners()
+		select {
+		case <-expired:
+			return r.assignRegions(ctx)
+		case <-ctx.Done():
+			return false
+		}
+	})
 }
 
 // setBlocker publishes the progress with current, and records an event if that is new.
@@ -138,7 +140,7 @@ func (c clusterView) isRestarting() bool {
 	return restartCount >= min(placement.ReplicaCount, len(c.liveIncarnations))
 }
 
-// prepareOwners lets the planned owners replay during the lease wait.
+// prepareOwners lets the planned owners replay while the expiry and the routes are pending.
 func (r *reassignment) prepareOwners() {
 	requests := map[uint64]*pb.PrepareRegionsRequest{}
 	for index, region := range r.plan.NewRegions {
@@ -159,9 +161,9 @@ func (r *reassignment) prepareOwners() {
 	}
 }
 
-// assignRegions commits the plan after the expiry, and reports whether no region remains.
+// assignRegions commits the plan, unless one of its owners has been fenced since, and reports
+// whether no region remains.
 func (r *reassignment) assignRegions(ctx context.Context) bool {
-	r.updatePlan()
 	if len(r.plan.OldRegions) == 0 {
 		return false
 	}

@@ -213,7 +213,7 @@ func (c *testCluster) expireServer(server testServer) time.Duration {
 	require.NoError(c, c.store.FenceIncarnation(c.Context(), server.incarnation))
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	defer cancel()
-	require.NoError(c, c.monitor.ConfirmExpiry(ctx, []uint64{server.incarnation}))
+	require.NoError(c, c.monitor.ConfirmExpiry(ctx, server.incarnation))
 	return time.Since(start)
 }
 

@@ -49,8 +49,7 @@ type Grantor struct {
 	// grantees holds the allow-list, and former members until their grants expire.
 	grantees        map[uint64]*coordinatorGrantee
 	liveCountByRack map[string]int
-	// pendingRefresh is the next refresh to begin.
-	pendingRefresh *refresh
+	deferred        []deferredHeartbeat
 	// refreshTime and refreshUptime are when the last successful refresh began.
 	refreshTime   time.Time
 	refreshUptime time.Duration
@@ -85,7 +84,6 @@ func NewGrantor(config GrantorConfig) *Grantor {
 		slot:            slot,
 		refreshRequests: make(chan struct{}, 1),
 		grantees:        map[uint64]*coordinatorGrantee{},
-		pendingRefresh:  &refresh{},
 		report:          &pb.SuspicionReport{Slot: slot, Version: rand.Uint64()},
 	}
 }
@@ -117,7 +115,8 @@ func (g *Grantor) handleHeartbeat(call *rpc.Call) {
 		return
 	}
 	g.mutex.Lock()
-	if g.grantees[heartbeat.Incarnation] == nil && g.pendingRefresh.deferHeartbeat(heartbeat, call) {
+	if g.grantees[heartbeat.Incarnation] == nil && len(g.deferred) < maxDeferredHeartbeatCount {
+		g.deferred = append(g.deferred, deferredHeartbeat{heartbeat, call.Detach()})
 		syncutil.SendSignal(g.refreshRequests)
 		g.mutex.Unlock()
 		return

@@ -150,7 +150,7 @@ func TestConfirmationRequiresTheFenceInTheMetastore(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
 		defer cancel()
-		require.ErrorContains(c, c.monitor.ConfirmExpiry(ctx, []uint64{c.startValidServer("s").incarnation}), "0 of 3")
+		require.ErrorContains(c, c.monitor.ConfirmExpiry(ctx, c.startValidServer("s").incarnation), "0 of 3")
 	})
 }
 
@@ -255,7 +255,7 @@ func TestReplacedGrantorConfirmsNothing(t *testing.T) {
 		c.fabric.Block("leader", "c1")
 		ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
 		defer cancel()
-		require.ErrorContains(c, c.monitor.ConfirmExpiry(ctx, []uint64{99}), "1 of 3")
+		require.ErrorContains(c, c.monitor.ConfirmExpiry(ctx, 99), "1 of 3")
 	})
 }
 
@@ -299,7 +299,7 @@ func TestRefreshFromBeforeTheFenceRevivesNoConfirmedIncarnation(t *testing.T) {
 		_, err := grantor.confirmExpiry(c.Context(), &pb.IncarnationList{Incarnations: []uint64{99}})
 		require.NoError(c, err)
 
-		grantor.applyRefresh(&refresh{startUptime: grantor.refreshUptime}, time.Now(), []*pb.Server{{Incarnation: 99}})
+		grantor.applyRefresh(nil, time.Now(), grantor.refreshUptime, []*pb.Server{{Incarnation: 99}})
 		grant, err := grantor.answerHeartbeat(&pb.Heartbeat{Incarnation: 99})
 		require.NoError(c, err)
 		require.Zero(c, grant.LeaseNanoseconds)
@@ -317,7 +317,7 @@ func TestLeaseIsNeverValidAfterItsConfirmedExpiry(t *testing.T) {
 			go func() {
 				time.Sleep(fenceDelay)
 				wasValid := c.store.FenceIncarnation(ctx, server.incarnation) != nil ||
-					c.monitor.ConfirmExpiry(ctx, []uint64{server.incarnation}) != nil
+					c.monitor.ConfirmExpiry(ctx, server.incarnation) != nil
 				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 					wasValid = wasValid || server.IsValid()
 				}

@@ -144,8 +144,6 @@ func (m *Monitor) HasSurrendered(incarnation uint64) bool {
 	return slices.ContainsFunc(m.reports, func(report *pb.SuspicionReport) bool { return slices.Contains(report.GetSurrendered(), incarnation) })
 }
 
-func (m *Monitor) mayHoldLease(incarnation uint64) bool { return !m.HasSurrendered(incarnation) }
-
 // IsReachable reports whether the grantor of slot answered its last poll.
 func (m *Monitor) IsReachable(slot int) bool {
 	m.mutex.Lock()
@@ -153,10 +151,9 @@ func (m *Monitor) IsReachable(slot int) bool {
 	return m.reports[slot] != nil
 }
 
-// ConfirmExpiry waits until a majority of grantors has confirmed that their
-// grants to incarnations expired, all have surrendered, or ctx ends. Each
-// incarnation must be fenced in the metastore.
-func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) error {
+// ConfirmExpiry waits until a majority of grantors has confirmed that their grants to the
+// fenced incarnation expired, it has surrendered, or ctx ends.
+func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnation uint64) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -165,7 +162,7 @@ func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) erro
 	for slot := range m.reports {
 		calls.Go(func() {
 			for {
-				reply, err := confirmExpiryProcedure.Call(ctx, m.getClient(slot), &pb.IncarnationList{Incarnations: incarnations})
+				reply, err := confirmExpiryProcedure.Call(ctx, m.getClient(slot), &pb.IncarnationList{Incarnations: []uint64{incarnation}})
 				if err == nil && m.checkSlot(reply, slot) == nil {
 					confirmations <- reply
 					return
@@ -178,7 +175,7 @@ func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) erro
 	}
 	for count := 0; ; {
 		changed := m.suspectsChanged.WatchNext()
-		if !slices.ContainsFunc(incarnations, m.mayHoldLease) {
+		if m.HasSurrendered(incarnation) {
 			return nil
 		}
 		select {
@@ -189,8 +186,7 @@ func (m *Monitor) ConfirmExpiry(ctx context.Context, incarnations []uint64) erro
 				return nil
 			}
 		case <-ctx.Done():
-			return fmt.Errorf("%d of %d coordinators confirmed the expiry of incarnations %v: %w",
-				count, len(m.reports), incarnations, ctx.Err())
+			return fmt.Errorf("%d of %d coordinators confirmed the expiry of incarnation %d: %w", count, len(m.reports), incarnation, ctx.Err())
 		}
 	}
 }

@@ -21,25 +21,11 @@ const (
 	maxDeferredHeartbeatCount = 1 << 14
 )
 
-// refresh is one read of the allow-list and the slot's claim. It begins after
-// every request that waits for it.
-type refresh struct {
-	// deferred holds heartbeats of incarnations that were not on the allow-list.
-	deferred    []deferredHeartbeat
-	startUptime time.Duration
-}
-
+// deferredHeartbeat is of an incarnation that was not on the allow-list. The first
+// refresh that begins after its arrival answers it.
 type deferredHeartbeat struct {
 	heartbeat *pb.Heartbeat
 	responder rpc.Responder
-}
-
-func (r *refresh) deferHeartbeat(heartbeat *pb.Heartbeat, call *rpc.Call) bool {
-	if len(r.deferred) >= maxDeferredHeartbeatCount {
-		return false
-	}
-	r.deferred = append(r.deferred, deferredHeartbeat{heartbeat, call.Detach()})
-	return true
 }
 
 // followMetastore claims the slot and refreshes the allow-list, until ctx ends
@@ -142,8 +128,8 @@ func (g *Grantor) waitForOccupancy(ctx context.Context) error {
 
 func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	g.mutex.Lock()
-	current, startTime := g.pendingRefresh, time.Now()
-	g.pendingRefresh, current.startUptime = &refresh{}, clock.GetUptime()
+	heartbeats, startTime, startUptime := g.deferred, time.Now(), clock.GetUptime()
+	g.deferred = nil
 	g.mutex.Unlock()
 
 	servers, err := metastore.NewStore(g.config.Metastore).ListLive(ctx)
@@ -157,7 +143,7 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	if claim.ProcessId != g.processID {
 		return fmt.Errorf("a process at %s claimed the slot", claim.PeerAddress)
 	}
-	g.applyRefresh(current, startTime, servers)
+	g.applyRefresh(heartbeats, startTime, startUptime, servers)
 	if claim.IsReplacement && time.Now().After(g.inheritedExpiry) {
 		claim.IsReplacement = false
 		return g.writeClaim(ctx, claim, revision)
@@ -165,10 +151,10 @@ func (g *Grantor) refreshAllowList(ctx context.Context) error {
 	return nil
 }
 
-func (g *Grantor) applyRefresh(current *refresh, startTime time.Time, servers []*pb.Server) {
+func (g *Grantor) applyRefresh(heartbeats []deferredHeartbeat, startTime time.Time, startUptime time.Duration, servers []*pb.Server) {
 	g.mutex.Lock()
 	isFirst, live := g.refreshTime.IsZero(), map[uint64]bool{}
-	g.refreshTime, g.refreshUptime, g.liveCountByRack = startTime, current.startUptime, map[string]int{}
+	g.refreshTime, g.refreshUptime, g.liveCountByRack = startTime, startUptime, map[string]int{}
 	for _, server := range servers {
 		live[server.Incarnation] = true
 		g.liveCountByRack[server.Rack]++
@@ -185,8 +171,8 @@ func (g *Grantor) applyRefresh(current *refresh, startTime time.Time, servers []
 			}
 		}
 	}
-	replies, errs := make([]*pb.Grant, len(current.deferred)), make([]error, len(current.deferred))
-	for index, deferred := range current.deferred {
+	replies, errs := make([]*pb.Grant, len(heartbeats)), make([]error, len(heartbeats))
+	for index, deferred := range heartbeats {
 		replies[index] = &pb.Grant{Slot: g.slot}
 		if live[deferred.heartbeat.Incarnation] {
 			replies[index], errs[index] = g.answerHeartbeat(deferred.heartbeat)
@@ -194,7 +180,7 @@ func (g *Grantor) applyRefresh(current *refresh, startTime time.Time, servers []
 	}
 	g.mutex.Unlock()
 
-	for index, deferred := range current.deferred {
+	for index, deferred := range heartbeats {
 		if errs[index] != nil {
 			deferred.responder.ReplyError(errs[index])
 		} else {

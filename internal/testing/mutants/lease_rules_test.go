@@ -25,7 +25,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"only a surrender replaces the confirmations",
-		"cluster/lease/monitor.go", "return !m.HasSurrendered(incarnation)", "return false",
+		"cluster/lease/monitor.go", "if m.HasSurrendered(incarnation) {", "if true {",
 		"cluster/lease", "ExpiresAfterItsLease",
 	},
 	{
@@ -85,7 +85,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"replicas: an expiry also needs the coordinators",
-		"coordinator/fence.go", "t.monitor.ConfirmExpiry(ctx, []uint64{incarnation})", "ctx.Err()",
+		"coordinator/fence.go", "t.monitor.ConfirmExpiry(ctx, incarnation)", "ctx.Err()",
 		"server", "FencedOwnerWithACoordinatorLease",
 	},
 	{
