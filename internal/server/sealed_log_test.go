@@ -96,7 +96,7 @@ func TestSuspicionWithoutAFenceSealsNothing(t *testing.T) {
 		defer cancel()
 		_, err := f.table.Mutate(ctx, newPut("r", "new"))
 		require.NoError(t, err)
-		require.Equal(t, incarnation, f.findServerRecord(owner).Incarnation)
+		require.Equal(t, pb.Incarnation_STATE_LIVE, f.getIncarnation(incarnation).GetState())
 	})
 }
 
