@@ -123,7 +123,7 @@ func (b *regionBounds) startsAfter(target *clientrpc.Target) bool {
 // publishRegion makes an opened region serve. It closes the region instead if
 // the incarnation has ended.
 func (n *incarnation) publishRegion(owned *ownedRegion) {
-	defer n.server.changed.NotifyAll()
+	defer n.server.changed.notifyOpening(owned.route.RegionId)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	delete(n.opening, owned.route.RegionId)

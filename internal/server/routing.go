@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/protocol/access"
@@ -19,6 +20,30 @@ import (
 // holdTimeout is how long a request waits for its region before the client is
 // told to retry. Holding spares the client a back-off during a handover.
 const holdTimeout = time.Second
+
+// changeBroadcast is a Broadcast with a second way to wait, for requests. A takeover opens
+// hundreds of regions while thousands of requests wait, each for one of them.
+type changeBroadcast struct {
+	syncutil.Broadcast
+	// others fires for every change but the opening of a region.
+	others   syncutil.Broadcast
+	openings [1024]syncutil.Broadcast
+}
+
+// NotifyAll wakes every watcher.
+func (b *changeBroadcast) NotifyAll() {
+	b.Broadcast.NotifyAll()
+	b.others.NotifyAll()
+}
+
+func (b *changeBroadcast) notifyOpening(regionID uint64) {
+	b.Broadcast.NotifyAll()
+	b.getOpening(regionID).NotifyAll()
+}
+
+func (b *changeBroadcast) getOpening(regionID uint64) *syncutil.Broadcast {
+	return &b.openings[regionID%uint64(len(b.openings))]
+}
 
 var (
 	errLeaseLapsed = rpc.Errorf(rpc.CodeUnavailable, "the server's lease has lapsed")
@@ -80,10 +105,11 @@ func (s *Server) authorizeData(identity transport.Identity, tableID uint64, righ
 // awaitRegion returns nil when the state has changed and the request should be
 // tried again, and a redirect when the region is elsewhere.
 func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
-	changed := s.changed.WatchNext()
+	changed, snapshot := s.changed.others.WatchNext(), s.catalog.GetSnapshot()
+	route := snapshot.FindTargetRoute(*target)
+	opened := s.changed.getOpening(route.GetRegionId()).WatchNext()
 	owned := s.findRegion(target)
-	if snapshot := s.catalog.GetSnapshot(); owned == nil && snapshot.GetVersion() >= max(1, target.RouteVersion) &&
-		snapshot.FindTargetRoute(*target).GetServerId() != s.serverID {
+	if owned == nil && snapshot.GetVersion() >= max(1, target.RouteVersion) && route.GetServerId() != s.serverID {
 		if err := s.authorizeData(from.identity, target.TableID, pb.Right_RIGHT_READ); err != nil &&
 			snapshot.GetTable(target.TableID) != nil {
 			return err
@@ -108,10 +134,11 @@ func (s *Server) awaitRegion(from *caller, target *clientrpc.Target) error {
 	}
 	select {
 	case <-changed:
-		return nil
+	case <-opened:
 	case <-ctx.Done():
-		return s.current.Load().explainUnopened(s.catalog.GetSnapshot().FindTargetRoute(*target).GetRegionId())
+		return s.current.Load().explainUnopened(route.GetRegionId())
 	}
+	return nil
 }
 
 // explainUnopened returns the error for a request whose region has not opened in time.

@@ -15,7 +15,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/background"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
-	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 	"github.com/kobalt-grid/regiondb/internal/base/wakeup"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
@@ -132,7 +131,7 @@ type Server struct {
 
 	current atomic.Pointer[incarnation]
 	// changed fires when the catalog, the incarnation or its regions change.
-	changed syncutil.Broadcast
+	changed changeBroadcast
 
 	// isRemoving follows the last record of the server that the catalog had. Close sets isRemoved.
 	isRemoving atomic.Bool
