@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 
@@ -25,8 +26,8 @@ const (
 // While one goroutine yields, so do all others that want a quantum, and those beyond passBytes are
 // parked in FIFO order. The queue therefore lasts as long as the backlog. A quantum holds nothing.
 type fairScheduler struct {
-	yieldingBytes              *semaphore.Weighted
-	waitingCount, quantumCount atomic.Int64
+	yieldingBytes *semaphore.Weighted
+	waitingCount  atomic.Int64
 }
 
 func newFairScheduler() *fairScheduler {
@@ -34,7 +35,7 @@ func newFairScheduler() *fairScheduler {
 }
 
 func (f *fairScheduler) shouldYield() bool {
-	return f.waitingCount.Load() > 0 || f.quantumCount.Add(1)%samplingPeriod == 0
+	return f.waitingCount.Load() > 0 || rand.N(samplingPeriod) == 0
 }
 
 // waitForQuantum lets the earlier callers and the other runnable goroutines run.

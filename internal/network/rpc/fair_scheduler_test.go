@@ -80,7 +80,7 @@ func TestManyConnectionsWithOneRequestEachLetOtherGoroutinesRun(t *testing.T) {
 			conn, served := resumedConn{resume: resume}, &serverConn{server: server}
 			served.call.conn = served
 			served.writer.attachConnection(conn, nil)
-			go func() { _ = served.newReader(nil).readFrames(conn) }()
+			go func() { _ = served.readRequests(conn) }()
 		}
 		synctest.Wait()
 		close(resume)

@@ -30,12 +30,14 @@ type frameHandler interface {
 	finishBatch() (needsEnd bool)
 }
 
-// frameReader splits a stream into frames.
+// frameReader splits a stream into frames. It calls through no closure for a request, since
+// each would be a cache miss.
 type frameReader struct {
-	handler frameHandler
-	// If waitForQuantum is not nil, a read is limited to quantumBytes beyond the incomplete frame.
-	// It follows each readiness event, and with hasBacklog each full read that completed a frame.
-	waitForQuantum func(expectedBytes int, hasBacklog bool) (hasWaited bool)
+	handler     frameHandler
+	nonBlocking transport.NonBlockingReader // or nil
+	// If fair is not nil, a read is limited to quantumBytes beyond the incomplete frame. Its waitForQuantum
+	// follows each readiness event, and with hasBacklog each full read that completed a frame.
+	fair *serverConn
 	// setDeadline is nil, or sets the read deadline that enforces stallTimeout.
 	setDeadline func(time.Time) error
 
@@ -51,29 +53,26 @@ type frameReader struct {
 
 // readFrames passes frames to the handler until conn or the handler fails.
 func (r *frameReader) readFrames(conn net.Conn) error {
-	read, capacityBytes := conn.Read, blockingReadBytes
-	readAvailable := func() (err error) {
-		for hasMore := true; hasMore && err == nil; {
-			hasMore, err = r.readBatch(read, capacityBytes)
-		}
-		return err
-	}
 	if nonBlocking, ok := conn.(transport.NonBlockingReader); ok {
-		read = nonBlocking.TryRead
-		if r.waitForQuantum == nil {
-			capacityBytes = readBytes
-			return nonBlocking.WatchReadable(readAvailable)
-		}
-		return nonBlocking.WatchReadable(func() error {
-			r.hasWaited = r.waitForQuantum(r.lastReadBytes, false)
-			return readAvailable()
-		})
+		r.nonBlocking = nonBlocking
+		return nonBlocking.WatchReadable(r.readAvailable)
 	}
 	for {
-		if err := readAvailable(); err != nil {
+		if _, err := r.readBatch(conn.Read, blockingReadBytes); err != nil {
 			return err
 		}
 	}
+}
+
+func (r *frameReader) readAvailable() (err error) {
+	capacityBytes := readBytes
+	if r.fair != nil {
+		capacityBytes, r.hasWaited = blockingReadBytes, r.fair.waitForQuantum(r.lastReadBytes, false)
+	}
+	for hasMore := true; hasMore && err == nil; {
+		hasMore, err = r.readBatch(r.nonBlocking.TryRead, capacityBytes)
+	}
+	return err
 }
 
 // readBatch reads once and handles the complete frames. After a short read,
@@ -91,7 +90,7 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 	switch {
 	case cap(b.data) > capacityBytes: // It was admitted for one frame.
 		space = space[:r.missingBytes]
-	case r.waitForQuantum != nil:
+	case r.fair != nil:
 		space = space[:min(len(space), r.missingBytes+quantumBytes)]
 	}
 	byteCount, err := read(space)
@@ -109,8 +108,8 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 			return false, parseErr
 		}
 		hasHandledFrame := len(b.data) < bufferedBytes
-		if r.waitForQuantum != nil && isFullRead && hasHandledFrame {
-			r.waitForQuantum(byteCount, true)
+		if r.fair != nil && isFullRead && hasHandledFrame {
+			r.fair.waitForQuantum(byteCount, true)
 			r.handler.finishBatch() // What follows may block.
 		}
 		r.growForFrame(b)

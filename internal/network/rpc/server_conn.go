@@ -41,6 +41,7 @@ type serverConn struct {
 	isInBatch atomic.Bool
 
 	// Only the reader uses these fields.
+	reader    frameReader
 	call      Call
 	value     any                   // of the handlers
 	memory    admission.Reservation // of the current frame
@@ -68,17 +69,17 @@ func (s *Server) serveConnection(conn net.Conn) {
 		c.ctx = context.WithValue(ctx, identityKey{}, c.identity)
 		c.call.conn = c
 		c.writer.attachConnection(conn, func(error) { cancel() })
-		err = c.newReader(conn.SetReadDeadline).readFrames(conn)
+		err = c.readRequests(conn)
 	}
 	s.logger.Debug("connection ended", "peer", conn.RemoteAddr(), "error", err)
 }
 
-func (c *serverConn) newReader(setDeadline func(time.Time) error) *frameReader {
-	reader := &frameReader{handler: c, setDeadline: setDeadline}
+func (c *serverConn) readRequests(conn net.Conn) error {
+	c.reader = frameReader{handler: c, setDeadline: conn.SetReadDeadline}
 	if c.server.scheduler != nil {
-		reader.waitForQuantum = c.waitForQuantum
+		c.reader.fair = c
 	}
-	return reader
+	return c.reader.readFrames(conn)
 }
 
 func (c *serverConn) handleFrame(h header, payload []byte) error {
