@@ -22,7 +22,9 @@ func getResidentBytes() int {
 }
 
 func TestReservedRangeIsUntouchedAndReused(t *testing.T) {
-	// The range then starts in memory that was used before.
+	// The second range then includes memory that was used, and is not released yet.
+	reserveHeapRange(2 * rangeBytes)
+	debug.FreeOSMemory()
 	runtime.KeepAlive(bytes.Repeat([]byte{1}, objectBytes))
 	runtime.GC()
 	initialBytes := getResidentBytes()
