@@ -105,8 +105,8 @@ func TestConcurrentLargeRequestsFinishWithinTheBudget(t *testing.T) {
 
 func TestLargeReadsWaitForMemoryWhileSmallOnesPass(t *testing.T) {
 	runWithLargeRows(t, func(t *testing.T, f *fixture, budget *admission.Budget) {
-		holder := budget.Work.NewReservation()
-		holder.Resize(requestBudgetBytes / 6)
+		competitor := budget.Work.NewReservation()
+		competitor.Resize(requestBudgetBytes / 6)
 		owner := f.findOwner("row000")
 		connection := f.connectToServer(owner)
 		for index := range largeRowCount {
@@ -123,7 +123,7 @@ func TestLargeReadsWaitForMemoryWhileSmallOnesPass(t *testing.T) {
 		err := f.callMethod(f.connectToServer(owner), rpc.MethodGet, encodeGet(f.newTarget("row000")))
 		require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(err))
 		require.ErrorContains(t, err, admission.ErrExhausted.Error())
-		holder.Release()
+		competitor.Release()
 		require.Len(t, f.getValue("row000"), largeValueBytes)
 	})
 }

@@ -32,8 +32,8 @@ func (s *Server) serveClients() {
 		ClusterID:   s.clusterID,
 		IsFollowing: s.isFollowingCatalog,
 		ServesWithoutCoordinators: func() bool {
-			leaseHolder := s.current.Load().lease
-			return leaseHolder.IsValid() && !leaseHolder.HasCoordinatorContact()
+			lessee := s.current.Load().lease
+			return lessee.IsValid() && !lessee.HasCoordinatorContact()
 		},
 		Synchronize: s.synchronizeCatalog,
 		Authorize:   access.Authorize,
@@ -69,8 +69,8 @@ func (s *Server) serveClients() {
 // isFollowingCatalog reports whether the replica would receive a failover. The lease shows
 // within milliseconds that the server is cut off, long before the coordinators' silence does.
 func (s *Server) isFollowingCatalog() bool {
-	leaseHolder := s.current.Load().lease
-	return leaseHolder.IsValid() && leaseHolder.HasCoordinatorContact()
+	lessee := s.current.Load().lease
+	return lessee.IsValid() && lessee.HasCoordinatorContact()
 }
 
 // synchronizeCatalog waits until the replica has every committed change.

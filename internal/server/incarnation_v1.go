@@ -7,7 +7,7 @@ import (
 
 // adoptReplicaLeases waits for the finalization of an upgrade, and then changes the lease
 // rule of an incarnation that registered before it. The record changes first, so that a
-// recovery waits for every grant that the holder counts.
+// recovery waits for every grant that the lessee counts.
 func (n *incarnation) adoptReplicaLeases() {
 	s := n.server
 	if n.record.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS ||

@@ -52,8 +52,8 @@ var (
 
 // isServing reports whether the region's state is, or since the request's arrival was, the latest.
 func (o *ownedRegion) isServing(from *caller) bool {
-	leaseHolder := o.owner.lease
-	return (leaseHolder.IsValid() || from.validatedOwner == o.owner && !leaseHolder.HasEnded()) && !o.isRetired.Load()
+	lessee := o.owner.lease
+	return (lessee.IsValid() || from.validatedOwner == o.owner && !lessee.HasEnded()) && !o.isRetired.Load()
 }
 
 // admitRequest returns the region of target once admit has accepted it. admit

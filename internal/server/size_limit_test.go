@@ -76,9 +76,9 @@ func TestMutationWithManyOperationsWaitsForMemory(t *testing.T) {
 			},
 		} {
 			const holdDuration = 3 * time.Second
-			holder, startTime := budget.Work.NewReservation(), time.Now()
-			holder.Resize(requestBudgetBytes / 6)
-			time.AfterFunc(holdDuration, holder.Release)
+			competitor, startTime := budget.Work.NewReservation(), time.Now()
+			competitor.Resize(requestBudgetBytes / 6)
+			time.AfterFunc(holdDuration, competitor.Release)
 			f.mutateRow(newPut("row", "small"))
 			require.Less(t, time.Since(startTime), holdDuration)
 			_, err := sendMutation()

@@ -168,7 +168,7 @@ func (b *mutationBatch) submitGroup() {
 		return
 	}
 	if group.windowBytes > 0 {
-		// Every holder is completed by the log, at the latest when that closes.
+		// Every group in the window is completed by the log, at the latest when that closes.
 		_ = b.bulkWindow.Acquire(context.Background(), group.windowBytes)
 		group.writes[group.size-1].windowBytes = group.windowBytes
 	}

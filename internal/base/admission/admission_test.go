@@ -39,7 +39,7 @@ func TestWaitersAreServedInOrderAndBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const waiterCount = classBytes/bytesPerWaiter + 1
 		pool := newPool()
-		holder, grantedIndexes := reserveBytes(t, pool, classBytes/2), make(chan int, waiterCount)
+		reservation, grantedIndexes := reserveBytes(t, pool, classBytes/2), make(chan int, waiterCount)
 		for index := range waiterCount {
 			go func() {
 				r := pool.NewReservation()
@@ -52,7 +52,7 @@ func TestWaitersAreServedInOrderAndBounded(t *testing.T) {
 		late, start := pool.NewReservation(), time.Now()
 		require.ErrorIs(t, late.Acquire(t.Context(), classBytes/2, time.Minute), ErrExhausted)
 		require.Zero(t, time.Since(start))
-		holder.Release()
+		reservation.Release()
 		for index := range waiterCount {
 			require.Equal(t, index, <-grantedIndexes)
 		}

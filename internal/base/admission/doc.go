@@ -6,6 +6,6 @@
 //     never delay small ones. Within a class, waiters are served in arrival order.
 //   - A reservation above its class's capacity is granted when the class is empty,
 //     so every request that passes CheckSize can run.
-//   - A reservation holds nothing while it waits, and a holder of Budget.Work never
+//   - A reservation holds nothing while it waits, and an owner of Budget.Work never
 //     waits for Budget.Requests. So waiters cannot deadlock.
 package admission

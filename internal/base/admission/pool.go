@@ -101,7 +101,7 @@ func (p *Pool) refuseBytes(byteCount int) error {
 }
 
 // sizeClass is a weighted semaphore. Unlike semaphore.Weighted, it can be
-// overdrawn, and a holder can grow ahead of the waiters.
+// overdrawn, and a reservation can grow ahead of the waiters.
 type sizeClass struct {
 	process       *Process
 	capacityBytes int
@@ -116,7 +116,7 @@ type waiter struct {
 	granted   chan struct{}
 }
 
-// hasRoom reports whether a holder of heldBytes may have byteCount instead.
+// hasRoom reports whether a reservation of heldBytes may have byteCount instead.
 func (c *sizeClass) hasRoom(heldBytes, byteCount int) bool {
 	otherBytes := c.reservedBytes - heldBytes
 	return otherBytes == 0 || otherBytes+byteCount <= c.capacityBytes

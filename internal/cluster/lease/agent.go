@@ -50,15 +50,15 @@ type Agent struct {
 	goroutines sync.WaitGroup
 	waitCount  atomic.Uint64
 
-	// mutex also guards the holder and its links.
+	// mutex also guards the lessee and its links.
 	mutex   sync.Mutex
-	holder  *Holder // nil between incarnations
+	lessee  *Lessee // nil between incarnations
 	grantor replicaGrantor
 	timeout silenceTimeout
 	buffer  [datagramBytes + 1]byte
 }
 
-// StartAgent starts an agent without a holder. The server's previous process must have ended.
+// StartAgent starts an agent without a lessee. The server's previous process must have ended.
 func StartAgent(config AgentConfig) *Agent {
 	config.Shared = cmp.Or(config.Shared, &SharedState{})
 	a := &Agent{
@@ -90,9 +90,9 @@ func (a *Agent) Register(server *rpc.Server) {
 // Close ends the current lease without a surrender, and stops granting by datagram.
 func (a *Agent) Close() {
 	a.mutex.Lock()
-	if a.holder != nil {
-		a.holder.replicas = nil // They receive no surrender.
-		a.holder.endLease()
+	if a.lessee != nil {
+		a.lessee.replicas = nil // They receive no surrender.
+		a.lessee.endLease()
 	}
 	a.mutex.Unlock()
 	a.stopTicks()
@@ -114,7 +114,7 @@ func (a *Agent) GetSilenceTimeout() time.Duration {
 func (a *Agent) GetWaitCount() uint64 { return a.waitCount.Load() }
 
 func (a *Agent) runTick() {
-	a.config.Shared.holderTickCount.Add(1)
+	a.config.Shared.lesseeTickCount.Add(1)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.grantor.addTick()
@@ -125,12 +125,12 @@ func (a *Agent) runTick() {
 	a.grantor.takeoverSilence = 0
 	now := clock.GetUptime()
 	a.timeout.addTick(now)
-	if a.holder == nil || len(a.holder.segments) == 0 {
+	if a.lessee == nil || len(a.lessee.segments) == 0 {
 		a.timeout.recordGrant(now) // Only a stall of this process is then a delay.
 	}
 	a.grantor.updateAccused(a.timeout.duration)
-	if a.holder != nil {
-		a.holder.renewLease(now)
+	if a.lessee != nil {
+		a.lessee.renewLease(now)
 	}
 }
 
@@ -149,8 +149,8 @@ func (a *Agent) receiveDatagrams() {
 			}
 		case kind == kindSurrender:
 			a.grantor.handleSurrender(datagram, decoded)
-		case kind == kindGrant && a.holder != nil:
-			a.holder.handleDatagram(datagram, decoded)
+		case kind == kindGrant && a.lessee != nil:
+			a.lessee.handleDatagram(datagram, decoded)
 		}
 	}
 }

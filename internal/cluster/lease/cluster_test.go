@@ -24,7 +24,7 @@ import (
 
 var grantorHosts = []string{"c0", "c1", "c2"}
 
-// heartbeatInterval is that of a holder without segments.
+// heartbeatInterval is that of a lessee without segments.
 const heartbeatInterval = maxCoordinatorLease / heartbeatsPerLease
 
 var logger = slog.New(slog.DiscardHandler)
@@ -46,7 +46,7 @@ type testCluster struct {
 }
 
 type testServer struct {
-	*Holder
+	*Lessee
 	replica *pb.SegmentReplica
 }
 
@@ -145,7 +145,7 @@ func (c *testCluster) startServer(host string, grantors ...string) testServer {
 			agent.Close()
 		}
 	})
-	return testServer{agent.StartHolder(record.Incarnation, record.LeaseRule), &pb.SegmentReplica{ServerId: record.Id, ProcessId: record.ProcessId}}
+	return testServer{agent.StartLessee(record.Incarnation, record.LeaseRule), &pb.SegmentReplica{ServerId: record.Id, ProcessId: record.ProcessId}}
 }
 
 func newSegment(members ...testServer) *pb.OpenSegment {

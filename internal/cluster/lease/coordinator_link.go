@@ -19,10 +19,10 @@ const (
 	unansweredIntervalFactor = 3
 )
 
-// coordinatorLink is a holder's connection to one coordinator. Its heartbeats carry this
+// coordinatorLink is a lessee's connection to one coordinator. Its heartbeats carry this
 // server's accusations, and their replies cluster time. Agent.mutex guards it.
 type coordinatorLink struct {
-	holder *Holder
+	lessee *Lessee
 	client *rpc.Client
 
 	isOutstanding bool
@@ -38,15 +38,15 @@ type coordinatorLink struct {
 	lease   time.Duration
 }
 
-func newCoordinatorLink(holder *Holder, address string) *coordinatorLink {
-	return &coordinatorLink{holder: holder, client: holder.agent.pool.GetClient(address), callTime: never, answeredTime: never, failureTime: never}
+func newCoordinatorLink(lessee *Lessee, address string) *coordinatorLink {
+	return &coordinatorLink{lessee: lessee, client: lessee.agent.pool.GetClient(address), callTime: never, answeredTime: never, failureTime: never}
 }
 
 // sendDueHeartbeat slows down while a heartbeat is outstanding, so that an overloaded
-// coordinator receives fewer of them. It does not stop, because an overloaded holder
+// coordinator receives fewer of them. It does not stop, because an overloaded lessee
 // may only be late to read the reply.
 func (l *coordinatorLink) sendDueHeartbeat(now, lease time.Duration) {
-	agent, interval := l.holder.agent, lease/heartbeatsPerLease
+	agent, interval := l.lessee.agent, lease/heartbeatsPerLease
 	if lease == 0 {
 		interval = slowHeartbeatInterval
 		if !agent.config.Time.HasTime() {
@@ -72,7 +72,7 @@ func (l *coordinatorLink) sendDueHeartbeat(now, lease time.Duration) {
 }
 
 func (l *coordinatorLink) sendHeartbeat(now, lease time.Duration) {
-	agent := l.holder.agent
+	agent := l.lessee.agent
 	// A new accusation follows a prompt reply. Otherwise servers that are cut off together
 	// would accuse all others when the cut ends, before their datagrams arrive again.
 	isConnected := now-l.answeredTime < agent.timeout.duration && now-l.failureTime >= retryDelay
@@ -81,13 +81,13 @@ func (l *coordinatorLink) sendHeartbeat(now, lease time.Duration) {
 	})
 	l.callTime, l.isOutstanding, l.lease = now, true, lease
 	l.client.Send(heartbeatMethod, encodeMessage(&pb.Heartbeat{
-		Incarnation: l.holder.incarnation, ProcessId: agent.config.ProcessID, LeaseNanoseconds: new(int64(lease)), AccusedIncarnations: l.accused,
+		Incarnation: l.lessee.incarnation, ProcessId: agent.config.ProcessID, LeaseNanoseconds: new(int64(lease)), AccusedIncarnations: l.accused,
 	}), func(reply []byte, err error) { l.handleReply(now, reply, err) })
 }
 
 func (l *coordinatorLink) handleReply(sendTime time.Duration, reply []byte, err error) {
-	l.holder.agent.mutex.Lock()
-	defer l.holder.agent.mutex.Unlock()
+	l.lessee.agent.mutex.Lock()
+	defer l.lessee.agent.mutex.Unlock()
 	if rpc.GetFailure(err) == rpc.FailureNone {
 		l.reconnectCount = 0
 	}
@@ -96,15 +96,15 @@ func (l *coordinatorLink) handleReply(sendTime time.Duration, reply []byte, err 
 		err = proto.Unmarshal(reply, grant)
 	}
 	l.isOutstanding = false
-	if err != nil || now-sendTime >= l.holder.agent.timeout.duration {
+	if err != nil || now-sendTime >= l.lessee.agent.timeout.duration {
 		l.failureTime = now
 	}
 	if err != nil {
 		return
 	}
 	l.answeredTime = sendTime
-	l.holder.applyCoordinatorGrant(sendTime, grant)
-	if !l.holder.HasEnded() {
-		l.sendDueHeartbeat(now, l.holder.getCoordinatorLease(now))
+	l.lessee.applyCoordinatorGrant(sendTime, grant)
+	if !l.lessee.HasEnded() {
+		l.sendDueHeartbeat(now, l.lessee.getCoordinatorLease(now))
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// All clocks of the test have one rate, so the holder's lease is stretched by
+// All clocks of the test have one rate, so the lessee's lease is stretched by
 // the difference of rates that docs/guarantees.md allows.
 func TestLeaseOnASlowClockEndsBeforeItsConfirmedExpiry(t *testing.T) {
 	runCluster(t, func(c *testCluster) {

@@ -38,7 +38,7 @@ type GrantorConfig struct {
 }
 
 // Grantor is a coordinator's part of the protocol, for one of a fixed number of slots. It
-// grants leases from memory, suspects holders and confirms expiries.
+// grants leases from memory, suspects lessees and confirms expiries.
 type Grantor struct {
 	config          GrantorConfig
 	processID       uint64
@@ -95,7 +95,7 @@ func (g *Grantor) Register(server *rpc.Server) {
 	confirmExpiryProcedure.Handle(server, g.confirmExpiry)
 }
 
-// Run follows the metastore and watches the holders until ctx ends.
+// Run follows the metastore and watches the lessees until ctx ends.
 func (g *Grantor) Run(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()

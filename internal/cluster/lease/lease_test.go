@@ -54,9 +54,9 @@ func TestLapsedLeaseIsRenewed(t *testing.T) {
 	})
 }
 
-// An overloaded holder sends on time, because a timer's goroutine runs next, but
+// An overloaded lessee sends on time, because a timer's goroutine runs next, but
 // reads its replies late.
-func TestHolderThatReadsNoReplyIsSuspectedOnlyAfterItReconnects(t *testing.T) {
+func TestLesseeThatReadsNoReplyIsSuspectedOnlyAfterItReconnects(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
 		for slot := range 3 {
@@ -92,11 +92,11 @@ func TestOnlyRegisteredIncarnationsGetGrants(t *testing.T) {
 		config.ProcessID, config.Socket, config.Shared = config.ProcessID+1, nil, nil
 		agent := StartAgent(config)
 		defer agent.Close()
-		otherProcess := agent.StartHolder(server.incarnation, server.rule)
-		c.requireThroughout(time.Second, "another process has no lease", testServer{Holder: otherProcess}.isInvalid)
+		otherProcess := agent.StartLessee(server.incarnation, server.rule)
+		c.requireThroughout(time.Second, "another process has no lease", testServer{Lessee: otherProcess}.isInvalid)
 
 		otherProcess.SurrenderLease()
-		unregistered := agent.StartHolder(server.incarnation+1, server.rule)
+		unregistered := agent.StartLessee(server.incarnation+1, server.rule)
 		require.ErrorIs(c, unregistered.WaitUntilValid(c.Context()), metastore.ErrFenced)
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// granteeLifetime is the silence after which a replica drops its state for a holder.
+// granteeLifetime is the silence after which a replica drops its state for a lessee.
 const granteeLifetime = time.Minute
 
 // replicaGrantor grants to any incarnation whose log is not sealed here, and accuses those
@@ -22,7 +22,7 @@ type replicaGrantor struct {
 	sealed   map[uint64]bool
 	// inheritedExpiry bounds the grants of the server's previous process.
 	inheritedExpiry time.Time
-	// takeoverSilence is the longest silence that a holder of a sealed log has ended in this tick.
+	// takeoverSilence is the longest silence that a lessee of a sealed log has ended in this tick.
 	takeoverSilence time.Duration
 	// accused is sorted.
 	accused     []uint64
@@ -79,7 +79,7 @@ func (g *replicaGrantor) answerDatagram(datagram []byte, decoded heartbeat) []by
 	return grantee.codec.encodeDatagram(kindGrant, decoded)
 }
 
-// handleSurrender ends the grants to a holder whose lease has ended for ever, so a replay is harmless.
+// handleSurrender ends the grants to a lessee whose lease has ended for ever, so a replay is harmless.
 func (g *replicaGrantor) handleSurrender(datagram []byte, decoded heartbeat) {
 	if grantee := g.grantees[decoded.incarnation]; grantee != nil && grantee.codec.isAuthentic(datagram) {
 		grantee.expiry = time.Time{}
@@ -104,12 +104,12 @@ func (g *replicaGrantor) grantLease(grantee *replicaGrantee, request heartbeat) 
 }
 
 // SealLease ends this replica's grants to incarnation, which must be fenced or have
-// surrendered. It returns nil when the holder can count none of them.
+// surrendered. It returns nil when the lessee can count none of them.
 func (a *Agent) SealLease(ctx context.Context, incarnation uint64, hasSurrendered bool) error {
 	a.mutex.Lock()
-	if a.holder != nil && a.holder.incarnation == incarnation {
-		// The holder needs no grant from its own replica.
-		a.holder.endLease()
+	if a.lessee != nil && a.lessee.incarnation == incarnation {
+		// The lessee needs no grant from its own replica.
+		a.lessee.endLease()
 	}
 	defer a.mutex.Unlock()
 	for ctx.Err() == nil {

@@ -8,11 +8,11 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
-// replicaLink is a holder's state for one process that stores its log. It sends
+// replicaLink is a lessee's state for one process that stores its log. It sends
 // datagrams, and also uses the connection when a grant is half over: at first, after a stall,
 // and where datagrams do not pass. Agent.mutex guards it.
 type replicaLink struct {
-	holder              *Holder
+	lessee              *Lessee
 	serverID, processID uint64
 	// codec and address are set by the first grant, which arrives on the connection.
 	codec   *datagramCodec
@@ -30,13 +30,13 @@ type replicaLink struct {
 	// callTime is when a heartbeat on the connection is due.
 	callTime  time.Duration
 	isCalling bool
-	// releaseTime is when the replica left the last segment, or never. The holder then tells
+	// releaseTime is when the replica left the last segment, or never. The lessee then tells
 	// it to expect no more heartbeats.
 	releaseTime time.Duration
 }
 
-func (h *Holder) findReplica(processID uint64) *replicaLink {
-	for _, link := range h.replicas {
+func (l *Lessee) findReplica(processID uint64) *replicaLink {
+	for _, link := range l.replicas {
 		if link.processID == processID {
 			return link
 		}
@@ -44,14 +44,14 @@ func (h *Holder) findReplica(processID uint64) *replicaLink {
 	return nil
 }
 
-func (h *Holder) addReplica(replica *pb.SegmentReplica) *replicaLink {
-	link := h.findReplica(replica.ProcessId)
+func (l *Lessee) addReplica(replica *pb.SegmentReplica) *replicaLink {
+	link := l.findReplica(replica.ProcessId)
 	if link == nil {
 		link = &replicaLink{
-			holder: h, serverID: replica.ServerId, processID: replica.ProcessId,
+			lessee: l, serverID: replica.ServerId, processID: replica.ProcessId,
 			sendTime: never, grantTime: never, datagramTime: never, expiry: never, callTime: never, releaseTime: never,
 		}
-		h.replicas = append(h.replicas, link)
+		l.replicas = append(l.replicas, link)
 	}
 	return link
 }
@@ -66,15 +66,15 @@ func (l *replicaLink) setReleased(isReleased bool, now time.Duration) {
 	}
 }
 
-// isFinished reports whether the replica has acknowledged its release, has forgotten the holder, or has ended.
+// isFinished reports whether the replica has acknowledged its release, has forgotten the lessee, or has ended.
 func (l *replicaLink) isFinished(now time.Duration) bool {
 	return l.isReleased() && (l.grantTime > l.releaseTime || now-l.releaseTime > 2*granteeLifetime ||
-		l.holder.agent.config.Servers.GetServer(l.serverID).GetProcessId() != l.processID)
+		l.lessee.agent.config.Servers.GetServer(l.serverID).GetProcessId() != l.processID)
 }
 
 func (l *replicaLink) sendHeartbeats(now time.Duration) {
-	agent := l.holder.agent
-	request := heartbeat{incarnation: l.holder.incarnation, replicaProcessID: l.processID, sendTime: now}
+	agent := l.lessee.agent
+	request := heartbeat{incarnation: l.lessee.incarnation, replicaProcessID: l.processID, sendTime: now}
 	if !l.isReleased() {
 		request.lease, request.timeout = agent.timeout.getLease(), agent.timeout.duration
 	}
@@ -90,12 +90,12 @@ func (l *replicaLink) sendHeartbeats(now time.Duration) {
 
 func (l *replicaLink) sendDatagram(kind byte, content heartbeat) {
 	if l.address.IsValid() {
-		l.holder.agent.config.Socket.SendDatagram(l.codec.encodeDatagram(kind, content), l.address)
+		l.lessee.agent.config.Socket.SendDatagram(l.codec.encodeDatagram(kind, content), l.address)
 	}
 }
 
 func (l *replicaLink) startCall(request heartbeat) {
-	agent := l.holder.agent
+	agent := l.lessee.agent
 	server := agent.config.Servers.GetServer(l.serverID)
 	if server == nil || l.isReleased() && !server.Live {
 		return
@@ -106,13 +106,13 @@ func (l *replicaLink) startCall(request heartbeat) {
 	l.isCalling = true
 	needsAddress := !l.address.IsValid() && agent.config.Socket != nil
 	agent.goroutines.Go(func() {
-		grant, err := replicaHeartbeatProcedure.Call(l.holder.ctx, agent.pool.GetClient(server.PeerAddress), &pb.ReplicaHeartbeat{
+		grant, err := replicaHeartbeatProcedure.Call(l.lessee.ctx, agent.pool.GetClient(server.PeerAddress), &pb.ReplicaHeartbeat{
 			Incarnation: request.incarnation, ReplicaProcessId: request.replicaProcessID,
 			SendNanoseconds: int64(request.sendTime), LeaseNanoseconds: int64(request.lease), TimeoutNanoseconds: int64(request.timeout),
 		})
 		var address netip.AddrPort
 		if err == nil && needsAddress {
-			address, _ = agent.config.Socket.ResolveAddress(l.holder.ctx, server.PeerAddress) // The next call tries again.
+			address, _ = agent.config.Socket.ResolveAddress(l.lessee.ctx, server.PeerAddress) // The next call tries again.
 		}
 		agent.mutex.Lock()
 		defer agent.mutex.Unlock()
@@ -121,7 +121,7 @@ func (l *replicaLink) startCall(request heartbeat) {
 		case err != nil:
 			l.callTime = max(l.callTime, request.sendTime+retryDelay)
 		case grant.IsSealed:
-			l.holder.endLease()
+			l.lessee.endLease()
 		default:
 			if l.codec == nil || !bytes.Equal(l.codec.key, grant.DatagramKey) {
 				l.codec = newDatagramCodec(grant.DatagramKey)
@@ -130,15 +130,15 @@ func (l *replicaLink) startCall(request heartbeat) {
 				l.address = address
 			}
 			l.applyGrant(request)
-			l.holder.updateExpiry()
+			l.lessee.updateExpiry()
 		}
 	})
 }
 
 // handleDatagram counts a grant from the send time inside it, so a replay extends nothing.
 // The key is that of one incarnation and one process, so an authentic grant is for this link.
-func (h *Holder) handleDatagram(datagram []byte, granted heartbeat) {
-	if link := h.findReplica(granted.replicaProcessID); link != nil && link.codec != nil && link.codec.isAuthentic(datagram) {
+func (l *Lessee) handleDatagram(datagram []byte, granted heartbeat) {
+	if link := l.findReplica(granted.replicaProcessID); link != nil && link.codec != nil && link.codec.isAuthentic(datagram) {
 		link.datagramTime = max(link.datagramTime, granted.sendTime)
 		link.applyGrant(granted)
 	}
@@ -148,6 +148,6 @@ func (l *replicaLink) applyGrant(granted heartbeat) {
 	l.expiry = max(l.expiry, getExpiry(granted.sendTime, granted.lease))
 	if granted.sendTime > l.grantTime {
 		l.grantTime, l.callTime, l.grantedTimeout = granted.sendTime, granted.sendTime+granted.lease/2, granted.timeout
-		l.holder.agent.timeout.recordGrant(granted.sendTime)
+		l.lessee.agent.timeout.recordGrant(granted.sendTime)
 	}
 }

@@ -70,17 +70,17 @@ func TestShorterGrantDoesNotEndAnEarlierOne(t *testing.T) {
 		c.expireServer(server)
 		require.False(c, server.IsValid())
 
-		grantor, holder := newReplicaGrantor(), &replicaGrantee{}
-		grantor.grantLease(holder, heartbeat{sendTime: 1, lease: maxReplicaLease})
-		grantor.grantLease(holder, heartbeat{sendTime: 2})
-		require.Equal(c, maxReplicaLease, time.Until(holder.expiry))
+		grantor, lessee := newReplicaGrantor(), &replicaGrantee{}
+		grantor.grantLease(lessee, heartbeat{sendTime: 1, lease: maxReplicaLease})
+		grantor.grantLease(lessee, heartbeat{sendTime: 2})
+		require.Equal(c, maxReplicaLease, time.Until(lessee.expiry))
 	})
 }
 
 func TestSealCompletesOnlyAfterTheLastGrant(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		servers := c.startOwner()
-		c.fabric.Partition(serverHosts[:1], []string{"p1"}) // The holder does not learn of the seal.
+		c.fabric.Partition(serverHosts[:1], []string{"p1"}) // The lessee does not learn of the seal.
 		start, validDuration := time.Now(), servers[0].GetRemainingTime()
 		require.LessOrEqual(c, c.sealLease(servers[0], servers[1]), minSilenceTimeout+time.Millisecond)
 		require.Less(c, validDuration*105/100, time.Since(start))
@@ -106,7 +106,7 @@ func TestSealAfterASurrenderWaitsForNoGrant(t *testing.T) {
 	})
 }
 
-func TestSealEndsWhenAHolderThatWasStalledLearnsOfIt(t *testing.T) {
+func TestSealEndsWhenALesseeThatWasStalledLearnsOfIt(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		servers := c.startOwner()
 		resume := servers[0].stopTicks()
@@ -132,7 +132,7 @@ func TestForgedSurrenderEndsNoGrant(t *testing.T) {
 	require.Zero(t, grantee.expiry)
 }
 
-func TestSealOfTheHoldersOwnReplicaEndsItsLease(t *testing.T) {
+func TestSealOfTheLesseesOwnReplicaEndsItsLease(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startOwner()[0]
 		c.sealLease(server, server)
@@ -185,7 +185,7 @@ func TestSegmentsCountOnlyUnderTheRecordedRule(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		servers := c.startOwner()
 		servers[0].SurrenderLease()
-		server := testServer{Holder: servers[0].agent.StartHolder(99, pb.LeaseRule_LEASE_RULE_COORDINATORS)}
+		server := testServer{Lessee: servers[0].agent.StartLessee(99, pb.LeaseRule_LEASE_RULE_COORDINATORS)}
 		server.SetSegments([]*pb.OpenSegment{newSegment(servers[:3]...)})
 		c.requireThroughout(time.Second, "no lease", server.isInvalid)
 		server.SetRule(pb.LeaseRule_LEASE_RULE_LOG_REPLICAS)
@@ -307,13 +307,13 @@ func TestReplicaIgnoresForgedAndReplayedDatagrams(t *testing.T) {
 	require.False(t, isAnswered(datagram))
 }
 
-func TestHolderGetsNoLeaseFromForgedReflectedOrWithheldDatagrams(t *testing.T) {
-	key, holder := []byte("key"), &Holder{agent: &Agent{}}
-	link := holder.addReplica(&pb.SegmentReplica{ProcessId: 5})
+func TestLesseeGetsNoLeaseFromForgedReflectedOrWithheldDatagrams(t *testing.T) {
+	key, lessee := []byte("key"), &Lessee{agent: &Agent{}}
+	link := lessee.addReplica(&pb.SegmentReplica{ProcessId: 5})
 	link.codec = newDatagramCodec(key)
 	isGrant := func(datagram []byte) bool {
 		if kind, decoded := decodeDatagram(datagram); kind == kindGrant {
-			holder.handleDatagram(datagram, decoded)
+			lessee.handleDatagram(datagram, decoded)
 		}
 		return link.expiry != never
 	}

@@ -11,10 +11,10 @@ type SharedState struct {
 
 	incarnation, processID atomic.Uint64
 	// Each side increments its count periodically, and watches the other's.
-	holderTickCount, supervisorTickCount atomic.Uint64
+	lesseeTickCount, supervisorTickCount atomic.Uint64
 }
 
-func (s *SharedState) setHolder(incarnation, processID uint64) {
+func (s *SharedState) setLessee(incarnation, processID uint64) {
 	s.processID.Store(processID)
 	s.incarnation.Store(incarnation)
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// holderCheckInterval lets a supervisor find its holder late before the replicas accuse it.
-	holderCheckInterval = 2 * tickInterval
+	// lesseeCheckInterval lets a supervisor find its lessee late before the replicas accuse it.
+	lesseeCheckInterval = 2 * tickInterval
 	// A supervisor revokes the lease of a process that is stopped for stopTimeout.
 	stopTimeout = 200 * time.Millisecond
 	// A supervisor is replaced after maxStalledCheckCount checks without a tick.
@@ -60,8 +60,8 @@ func Supervise(ctx context.Context, config SupervisorConfig) {
 	for _, address := range s.Coordinators {
 		calls.Go(func() { s.maintainConnection(connectContext, address) })
 	}
-	stall := stallCounter{tickCount: &s.Shared.holderTickCount}
-	for clock.WaitForSignal(ctx, s.Died, holderCheckInterval) {
+	stall := stallCounter{tickCount: &s.Shared.lesseeTickCount}
+	for clock.WaitForSignal(ctx, s.Died, lesseeCheckInterval) {
 		select {
 		case <-s.Died:
 			s.surrenderLease(ctx, "the serving process has died")
@@ -69,7 +69,7 @@ func Supervise(ctx context.Context, config SupervisorConfig) {
 		default:
 		}
 		s.Shared.supervisorTickCount.Add(1)
-		switch delay := time.Duration(stall.countStalledChecks()) * holderCheckInterval; {
+		switch delay := time.Duration(stall.countStalledChecks()) * lesseeCheckInterval; {
 		case delay == 0 || s.Shared.isRevoked(s.Shared.incarnation.Load()):
 		case s.IsStopped():
 			if delay >= stopTimeout {

@@ -28,7 +28,7 @@ func (c *testCluster) startSupervisor(server testServer, isStopped bool) (died c
 	return died
 }
 
-// The holder stands for the threads that still run when the death is reported.
+// The lessee stands for the threads that still run when the death is reported.
 func TestNoCheckPassesAfterASupervisorsSurrender(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
@@ -46,7 +46,7 @@ func TestNoCheckPassesAfterASupervisorsSurrender(t *testing.T) {
 func TestRevocationFailsTheNextCheck(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
-		synctest.Wait() // No goroutine of the holder can now react before the check.
+		synctest.Wait() // No goroutine of the lessee can now react before the check.
 		server.agent.config.Shared.revokeLease()
 		require.False(c, server.IsValid())
 	})
@@ -54,9 +54,9 @@ func TestRevocationFailsTheNextCheck(t *testing.T) {
 
 func TestRevocationOutlastsTheNextIncarnationAndSparesIt(t *testing.T) {
 	var shared SharedState
-	shared.setHolder(5, 1)
+	shared.setLessee(5, 1)
 	require.EqualValues(t, 5, shared.revokeLease())
-	shared.setHolder(8, 1)
+	shared.setLessee(8, 1)
 	require.True(t, shared.isRevoked(5))
 	require.False(t, shared.isRevoked(8))
 }
@@ -74,7 +74,7 @@ func TestSupervisorEndsTheLeaseOfAStoppedProcess(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startValidServer("s")
 		c.startSupervisor(server, true)
-		c.requireThroughout(time.Second, "the holder makes progress", c.hasNoSuspects)
+		c.requireThroughout(time.Second, "the lessee makes progress", c.hasNoSuspects)
 		server.stopTicks()
 		require.Less(c, c.waitUntilSuspected(server)+c.expireServer(server), 260*time.Millisecond)
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// unaccusedSilenceTimeout applies to a holder whose replicas grant, and do not accuse it.
+	// unaccusedSilenceTimeout applies to a lessee whose replicas grant, and do not accuse it.
 	// It is reconnecting after an outage, or they have failed too and no recovery is possible.
 	unaccusedSilenceTimeout = 5 * time.Second
 	// isolationTimeout is the time without a heartbeat or a refresh after which a
@@ -20,7 +20,7 @@ const (
 	isolationTimeout = time.Second
 )
 
-// measureSilence adds one interval of silence to every holder until ctx ends. A
+// measureSilence adds one interval of silence to every lessee until ctx ends. A
 // paused or starved grantor misses intervals, and so suspects later, not sooner.
 func (g *Grantor) measureSilence(ctx context.Context) {
 	for clock.WaitForTick(ctx, checkInterval) {
@@ -80,12 +80,12 @@ func (g *Grantor) isSilent(grantee *coordinatorGrantee, accusers []*pb.Server) b
 	if g.liveCountByRack[grantee.record.Rack] == 1 {
 		peerRackCount--
 	}
-	return isSuspicion(accusers, peerRackCount)
+	return isAccusationQuorum(accusers, peerRackCount)
 }
 
-// isSuspicion reports whether accusers are on two machines, and in two racks if the peers
+// isAccusationQuorum reports whether accusers are on two machines, and in two racks if the peers
 // of the accused have that many.
-func isSuspicion(accusers []*pb.Server, peerRackCount int) bool {
+func isAccusationQuorum(accusers []*pb.Server, peerRackCount int) bool {
 	return slices.ContainsFunc(accusers, func(other *pb.Server) bool {
 		return other.MachineId != accusers[0].MachineId && (other.Rack != accusers[0].Rack || peerRackCount < 2)
 	})

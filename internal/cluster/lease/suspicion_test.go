@@ -29,7 +29,7 @@ func TestSilentServerIsSuspectedAndExpiredAfterTheShortestTimeout(t *testing.T) 
 	}
 }
 
-// A stall makes the holder renew on its connections.
+// A stall makes the lessee renew on its connections.
 func TestServerThatFailsRightAfterAStallIsSuspectedAfterItsTimeout(t *testing.T) {
 	runCluster(t, func(c *testCluster) {
 		server := c.startLogServers()[0]

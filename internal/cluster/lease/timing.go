@@ -24,7 +24,7 @@ const (
 	heartbeatsPerTimeout = 5
 	// checkInterval is the period at which coordinators check their timeouts.
 	checkInterval = 50 * time.Millisecond
-	// slowHeartbeatInterval applies to a holder that requests no lease from the coordinators.
+	// slowHeartbeatInterval applies to a lessee that requests no lease from the coordinators.
 	slowHeartbeatInterval = 500 * time.Millisecond
 	minCoordinatorLease   = 100 * time.Millisecond
 	// retryDelay follows a failed call.
@@ -47,7 +47,7 @@ const (
 // never is an uptime before all others, and far enough from overflow to be subtracted.
 const never = time.Duration(math.MinInt64 / 2)
 
-// getExpiry returns the holder's end of a lease that it requested at sendTime.
+// getExpiry returns the lessee's end of a lease that it requested at sendTime.
 func getExpiry(sendTime, lease time.Duration) time.Duration {
 	return sendTime + lease - lease*driftMarginPercent/100
 }

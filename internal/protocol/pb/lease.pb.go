@@ -28,9 +28,9 @@ type Heartbeat struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	ProcessId   uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	// The holder has stopped serving for ever.
+	// The lessee has stopped serving for ever.
 	Surrender bool `protobuf:"varint,3,opt,name=surrender,proto3" json:"surrender,omitempty"`
-	// The lease that the holder requests. Absent requests the longest, and zero means
+	// The lease that the lessee requests. Absent requests the longest, and zero means
 	// that its log's replicas grant.
 	LeaseNanoseconds *int64 `protobuf:"varint,7,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3,oneof" json:"lease_nanoseconds,omitempty"`
 	// The incarnations to which this server grants as a log replica, and that are silent.
@@ -110,10 +110,10 @@ type ReplicaHeartbeat struct {
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The process that the log's segment names.
 	ReplicaProcessId uint64 `protobuf:"fixed64,2,opt,name=replica_process_id,json=replicaProcessId,proto3" json:"replica_process_id,omitempty"`
-	// The holder's monotonic time, from which the lease counts.
+	// The lessee's monotonic time, from which the lease counts.
 	SendNanoseconds  int64 `protobuf:"varint,3,opt,name=send_nanoseconds,json=sendNanoseconds,proto3" json:"send_nanoseconds,omitempty"`
 	LeaseNanoseconds int64 `protobuf:"varint,4,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
-	// The silence after which the replica accuses the holder. Zero means never.
+	// The silence after which the replica accuses the lessee. Zero means never.
 	TimeoutNanoseconds int64 `protobuf:"varint,5,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

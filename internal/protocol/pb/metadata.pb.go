@@ -1007,7 +1007,7 @@ func (x *NodeVersion) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
-// Incarnation is one lease holder's lifetime. It owns one log. The state only
+// Incarnation is one lessee's lifetime. It owns one log. The state only
 // advances. The record is deleted when no manifest references its log.
 type Incarnation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

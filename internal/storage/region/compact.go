@@ -17,7 +17,7 @@ import (
 // compactor runs the compactions of one region, one at a time.
 type compactor struct {
 	region *Region
-	// Only the holder of lock removes files, so their indexes in the manifest stay valid.
+	// Only the goroutine with lock removes files, so their indexes in the manifest stay valid.
 	lock cancelableLock
 	// cancel interrupts the last compaction. The region's mutex guards it.
 	cancel context.CancelFunc

@@ -32,7 +32,7 @@ type Standbys struct {
 	entries map[uint64]*standbyEntry
 }
 
-// standbyEntry belongs to the holder of lock. Its region and feedID never change.
+// standbyEntry belongs to the goroutine with lock. Its region and feedID never change.
 type standbyEntry struct {
 	standby
 	lock      cancelableLock

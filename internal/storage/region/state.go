@@ -12,7 +12,7 @@ const (
 	// this process.
 	stateOpened state = iota
 	stateWritable
-	// statePaused refuses writes and compactions. It belongs to the holder of pauseLock.
+	// statePaused refuses writes and compactions. It belongs to the goroutine with pauseLock.
 	statePaused
 	// stateQuiesced also refuses commits, and keeps pauseLock until Resume.
 	stateQuiesced

@@ -15,7 +15,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"supervisor: each lease check reads the revocation",
-		"cluster/lease/holder.go", "&& !h.agent.config.Shared.isRevoked(h.incarnation)", "",
+		"cluster/lease/lessee.go", "&& !l.agent.config.Shared.isRevoked(l.incarnation)", "",
 		"cluster/lease", "RevocationFailsTheNextCheck",
 	},
 	{
@@ -50,7 +50,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"replicas: every other replica of a segment must grant",
-		"cluster/lease/holder.go", "min(segmentExpiry, link.expiry)", "max(segmentExpiry, link.expiry)",
+		"cluster/lease/lessee.go", "min(segmentExpiry, link.expiry)", "max(segmentExpiry, link.expiry)",
 		"cluster/lease", "SegmentGrantsOnlyThrough",
 	},
 	{
@@ -105,8 +105,8 @@ var leaseMutants = []mutant{
 	},
 	{
 		"replicas: a seal of the owner's own ends its lease",
-		"cluster/lease/replica_grantor.go", "a.holder.endLease()", "",
-		"cluster/lease", "HoldersOwnReplica",
+		"cluster/lease/replica_grantor.go", "a.lessee.endLease()", "",
+		"cluster/lease", "LesseesOwnReplica",
 	},
 	{
 		"replicas: a segment counts only after its registration",
@@ -125,7 +125,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"replicas: they grant only under the recorded rule",
-		"cluster/lease/holder.go", "h.rule != pb.LeaseRule_LEASE_RULE_LOG_REPLICAS", "false",
+		"cluster/lease/lessee.go", "l.rule != pb.LeaseRule_LEASE_RULE_LOG_REPLICAS", "false",
 		"cluster/lease", "OnlyUnderTheRecordedRule",
 	},
 	{
@@ -135,7 +135,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"a lapse: only grants that cover the request's arrival validate it",
-		"cluster/lease/holder.go", "if h.isValidAt(callTime)", "if h.isValidAt(callTime - 2*time.Second)",
+		"cluster/lease/lessee.go", "if l.isValidAt(callTime)", "if l.isValidAt(callTime - 2*time.Second)",
 		"cluster/lease", "GrantsThatArriveExpired",
 	},
 	{
@@ -156,11 +156,11 @@ var leaseMutants = []mutant{
 	{
 		"datagrams: a grant is authenticated",
 		"cluster/lease/replica_link.go", "&& link.codec.isAuthentic(datagram)", "",
-		"cluster/lease", "HolderGetsNoLease",
+		"cluster/lease", "LesseeGetsNoLease",
 	},
 	{
 		"datagrams: a grant counts from the send time",
-		"cluster/lease/replica_link.go", "getExpiry(granted.sendTime,", "getExpiry(l.holder.agent.timeout.grantTime,",
-		"cluster/lease", "HolderGetsNoLease",
+		"cluster/lease/replica_link.go", "getExpiry(granted.sendTime,", "getExpiry(l.lessee.agent.timeout.grantTime,",
+		"cluster/lease", "LesseeGetsNoLease",
 	},
 }

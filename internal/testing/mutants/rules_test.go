@@ -8,7 +8,7 @@ var mutants = []mutant{
 	},
 	{
 		"a read needs a valid lease",
-		"server/routing.go", "(leaseHolder.IsValid() || from.validatedOwner == o.owner && !leaseHolder.HasEnded())", "leaseHolder != nil",
+		"server/routing.go", "(lessee.IsValid() || from.validatedOwner == o.owner && !lessee.HasEnded())", "lessee != nil",
 		"server", "FormerOwnerAnswersNothing",
 	},
 	{
@@ -17,7 +17,7 @@ var mutants = []mutant{
 		"server", "UnknownOutcomeAfterARevocation",
 	},
 	{
-		"the holder gives up a margin for clock drift",
+		"the lessee gives up a margin for clock drift",
 		"cluster/lease/timing.go", "*driftMarginPercent/100", "*0",
 		"cluster/lease", "LeaseOnASlowClock",
 	},
@@ -43,7 +43,7 @@ var mutants = []mutant{
 	},
 	{
 		"a grant counts from the send time",
-		"cluster/lease/holder.go", "getExpiry(sendTime,", "getExpiry(clock.GetUptime(),",
+		"cluster/lease/lessee.go", "getExpiry(sendTime,", "getExpiry(clock.GetUptime(),",
 		"cluster/lease", "GrantCountsFromTheSendTime",
 	},
 	{
@@ -232,12 +232,12 @@ var mutants = []mutant{
 		"replication/filestore", ".",
 	},
 	{
-		"an unreachable holder keeps its holds",
+		"an unreachable committer keeps its holds",
 		"replication/filestore/collector.go", "a.err != nil || a.isHeld[c.id]", "a.isHeld[c.id]",
 		"replication/filestore", ".",
 	},
 	{
-		"an unlisted holder counts until it is fenced",
+		"an unlisted committer counts until it is fenced",
 		"replication/filestore/collector.go", "err == nil && !isFenced", "false && !isFenced",
 		"replication/filestore", ".",
 	},
