@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,28 +39,34 @@ func (n *incarnation) stopCleanly() {
 	defer time.AfterFunc(handoverTimeout, func() { n.abort(errStopping) }).Stop()
 	clock.Sleep(n.ctx, handoverDelay)
 	startTime := time.Now()
-	err := n.handOverRegions()
-	n.server.logger.Info("handed regions over",
-		"remaining_region_count", len(n.index.Load().sorted), "duration", time.Since(startTime), "error", err)
+	movedCount, err := n.handOverRegions()
+	n.server.logger.Info("handed regions over", "region_count", movedCount, "duration", time.Since(startTime), "error", err)
 }
 
 // handOverRegions repeats its pass while that moves a region, because a transition that
 // was in progress may have left or added one. It returns the first error of the last pass.
-func (n *incarnation) handOverRegions() error {
+func (n *incarnation) handOverRegions() (int64, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, findLeaderTimeout)
 	defer cancel()
 	if _, err := n.server.coordinators.FindLeader(ctx); err != nil {
-		return err // The whole cluster may be stopping.
+		return 0, err // The whole cluster may be stopping.
 	}
+	var movedCount atomic.Int64
 	for {
-		before := n.index.Load()
+		previousCount := movedCount.Load()
 		var moves errgroup.Group
 		moves.SetLimit(handoverStreamCount)
-		for _, owned := range before.sorted {
-			moves.Go(func() error { return n.handOverRegion(owned) })
+		for _, owned := range n.index.Load().sorted {
+			moves.Go(func() error {
+				err := n.handOverRegion(owned)
+				if err == nil {
+					movedCount.Add(1)
+				}
+				return err
+			})
 		}
-		if err := moves.Wait(); n.index.Load() == before {
-			return err
+		if err := moves.Wait(); movedCount.Load() == previousCount || n.ctx.Err() != nil {
+			return movedCount.Load(), err
 		}
 	}
 }
