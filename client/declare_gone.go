@@ -25,12 +25,12 @@ type Remedy struct {
 	Consequence string `json:"consequence"`
 }
 
-func decodeRemedy(remedy *pb.DeclarationProposal) *Remedy {
-	declaration := remedy.GetDeclaration()
+func decodeRemedy(proposal *pb.DeclarationProposal) *Remedy {
+	declaration := proposal.GetDeclaration()
 	if declaration == nil {
 		return nil
 	}
-	return &Remedy{Declaration{declaration.Names, declaration.AcceptDataLoss}, clientrpc.FormatDeclareGoneCommand(declaration), remedy.Consequence}
+	return &Remedy{Declaration{declaration.Names, declaration.AcceptDataLoss}, clientrpc.FormatDeclareGoneCommand(declaration), proposal.Consequence}
 }
 
 // GetStatusOrOutage is like GetStatus, but it also answers while the coordinators

@@ -38,7 +38,7 @@ type router struct {
 
 func (r *router) initialize(network Network, seeds []string, timeout time.Duration) {
 	r.pool, r.seeds, r.loadSlot = rpc.NewLimitedPool(network), slices.Clone(seeds), make(chan struct{}, 1)
-	r.failedServers, r.slowServers = suspects.NewTable[*rpc.Client](suspicionDuration), suspects.NewTable[*rpc.Client](slownessDuration)
+	r.failedServers, r.slowServers = suspects.NewTable[*rpc.Client](suspicionDuration), suspects.NewTable[*rpc.Client](slowServerDuration)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.cache.Store(&locationCache{
 		tables: map[string]cachedTable{}, servers: map[uint64]cachedServer{}, replaced: make(chan struct{}),

@@ -11,10 +11,10 @@ const (
 	// firstReplyTimeout is the silence after which a connection is replaced. It
 	// doubles each time, so that a large request on a slow link completes.
 	firstReplyTimeout = 5 * time.Second
-	// slowReplyTimeout is the least such silence for slownessDuration after a late or missing
+	// slowReplyTimeout is the least such silence for slowServerDuration after a late or missing
 	// reply. On an overloaded server, a new connection waits at the end of the backlog.
-	slowReplyTimeout = 20 * time.Second
-	slownessDuration = time.Minute
+	slowReplyTimeout   = 20 * time.Second
+	slowServerDuration = time.Minute
 )
 
 // watchdog follows all of a client's calls in flight with one timer, so that a late reply

@@ -1,6 +1,6 @@
 # Checks of racks, copies on the disks, and invariants
 
-**Decision.** `verify` and the simulation read the disks whenever the status reports full replication (`internal/testing/copyaudit`). They draw racks from the seed, and fail whole racks, refuse connections to live nodes and fill disks. The build tag `invariants` adds assertions and lowers size thresholds by seed.
+**Decision.** `verify` and the simulation read the disks whenever the status reports full replication (`internal/testing/copycheck`). They draw racks from the seed, and fail whole racks, refuse connections to live nodes and fill disks. The build tag `invariants` adds assertions and lowers size thresholds by seed.
 
 ## Problem
 

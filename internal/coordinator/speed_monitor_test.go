@@ -21,10 +21,10 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
-// slownessFault makes the server name slow toward hosts, and returns when ctx has ended.
-type slownessFault func(ctx context.Context, f *fixture, name string, hosts []string)
+// latencyFault makes the server name slow toward hosts, and returns when ctx has ended.
+type latencyFault func(ctx context.Context, f *fixture, name string, hosts []string)
 
-var slownessFaults = map[string]slownessFault{
+var latencyFaults = map[string]latencyFault{
 	"throttle": func(ctx context.Context, f *fixture, name string, hosts []string) { f.ThrottleLinks(ctx, name, hosts) },
 	// A loss delays the stream by a retransmission timeout.
 	"delay and loss": func(ctx context.Context, f *fixture, name string, hosts []string) {
@@ -49,8 +49,8 @@ var slownessFaults = map[string]slownessFault{
 	},
 }
 
-func runWithEachSlowness(t *testing.T, options memcluster.Options, test func(*testing.T, *fixture, slownessFault)) {
-	for name, fault := range slownessFaults {
+func runWithEachLatencyFault(t *testing.T, options memcluster.Options, test func(*testing.T, *fixture, latencyFault)) {
+	for name, fault := range latencyFaults {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, options, 2*options.ServerCount, func(t *testing.T, f *fixture) {
 				f.writeFilesAndLog()
@@ -60,7 +60,7 @@ func runWithEachSlowness(t *testing.T, options memcluster.Options, test func(*te
 	}
 }
 
-func (f *fixture) beginSlowness(fault slownessFault, names ...string) (endSlowness func()) {
+func (f *fixture) injectLatency(fault latencyFault, names ...string) (removeLatency func()) {
 	hosts := slices.Concat(slices.Collect(maps.Keys(f.Servers)), slices.Collect(maps.Keys(f.Coordinators)), []string{memcluster.ClientHost})
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var faults sync.WaitGroup
@@ -90,8 +90,8 @@ func (f *fixture) countStoredFiles(name string) int {
 }
 
 func TestSlowServerLosesItsDutiesUntilItIsHealthy(t *testing.T) {
-	runWithEachSlowness(t, memcluster.Options{ServerCount: 6}, func(t *testing.T, f *fixture, fault slownessFault) {
-		endSlowness, start := f.beginSlowness(fault, "server-2"), time.Now()
+	runWithEachLatencyFault(t, memcluster.Options{ServerCount: 6}, func(t *testing.T, f *fixture, fault latencyFault) {
+		removeLatency, start := f.injectLatency(fault, "server-2"), time.Now()
 		f.waitUntil("its regions are reassigned", func() bool { return f.getLeaderCounters().RecoveredRegionCount.Load() == 2 })
 		t.Log("simulated time to the reassignment:", time.Since(start))
 		require.Less(t, time.Since(start), 5*time.Second)
@@ -111,7 +111,7 @@ func TestSlowServerLosesItsDutiesUntilItIsHealthy(t *testing.T) {
 		}
 
 		f.SetLeader("coordinator-2")
-		endSlowness()
+		removeLatency()
 		time.Sleep(15 * time.Second)
 		require.Equal(t, []string{"server-2"}, f.listSlowServers())
 		f.waitUntil("it has regions again", func() bool { return f.countRegionsByServer()["server-2"] > 0 })
@@ -120,21 +120,21 @@ func TestSlowServerLosesItsDutiesUntilItIsHealthy(t *testing.T) {
 	})
 }
 
-func (f *fixture) requireNoEviction(fault slownessFault, names ...string) {
-	defer f.beginSlowness(fault, names...)()
+func (f *fixture) requireNoEviction(fault latencyFault, names ...string) {
+	defer f.injectLatency(fault, names...)()
 	time.Sleep(30 * time.Second)
 	require.Empty(f.t, f.listSlowServers())
 	f.requireRows()
 }
 
 func TestClusterThatIsSlowEverywhereEvictsNobody(t *testing.T) {
-	runWithEachSlowness(t, memcluster.Options{ServerCount: 6}, func(_ *testing.T, f *fixture, fault slownessFault) {
+	runWithEachLatencyFault(t, memcluster.Options{ServerCount: 6}, func(_ *testing.T, f *fixture, fault latencyFault) {
 		f.requireNoEviction(fault, slices.Collect(maps.Keys(f.Servers))...)
 	})
 }
 
 func TestOneOfThreeMachinesIsNotEvicted(t *testing.T) {
-	runWithEachSlowness(t, memcluster.Options{ServerCount: 3}, func(_ *testing.T, f *fixture, fault slownessFault) {
+	runWithEachLatencyFault(t, memcluster.Options{ServerCount: 3}, func(_ *testing.T, f *fixture, fault latencyFault) {
 		f.requireNoEviction(fault, "server-2")
 	})
 }
@@ -145,17 +145,17 @@ func TestBusyServerIsNotSlow(t *testing.T) {
 			config.GetCPUTime = func() time.Duration { return time.Since(start) }
 		}
 	}
-	runWithEachSlowness(t, memcluster.Options{ServerCount: 6, ConfigureServer: useOneCore}, func(_ *testing.T, f *fixture, fault slownessFault) {
+	runWithEachLatencyFault(t, memcluster.Options{ServerCount: 6, ConfigureServer: useOneCore}, func(_ *testing.T, f *fixture, fault latencyFault) {
 		f.requireNoEviction(fault, "server-2")
 	})
 }
 
-func TestBriefSlownessEvictsNobody(t *testing.T) {
-	runWithEachSlowness(t, memcluster.Options{ServerCount: 6}, func(t *testing.T, f *fixture, fault slownessFault) {
+func TestBriefHighLatencyEvictsNoServer(t *testing.T) {
+	runWithEachLatencyFault(t, memcluster.Options{ServerCount: 6}, func(t *testing.T, f *fixture, fault latencyFault) {
 		for range 10 {
-			endSlowness := f.beginSlowness(fault, "server-2")
+			removeLatency := f.injectLatency(fault, "server-2")
 			time.Sleep(600 * time.Millisecond)
-			endSlowness()
+			removeLatency()
 			time.Sleep(time.Second)
 		}
 		require.Empty(t, f.listSlowServers())
@@ -164,7 +164,7 @@ func TestBriefSlownessEvictsNobody(t *testing.T) {
 
 func TestAtMostTwoOfFewMachinesAreEvicted(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 10}, 10, func(t *testing.T, f *fixture) {
-		defer f.beginSlowness(slownessFaults["slow disk"], "server-1", "server-2", "server-3", "server-4")()
+		defer f.injectLatency(latencyFaults["slow disk"], "server-1", "server-2", "server-3", "server-4")()
 		time.Sleep(time.Minute)
 		require.Len(t, f.listSlowServers(), 2)
 	})
@@ -202,7 +202,7 @@ func TestSlowServerIsNotEvictedWhileFilesLackCopies(t *testing.T) {
 		holders := f.listFileHolders(f.listRegions()[0])
 		f.KillServer(holders[0])
 		f.KillServer(holders[1])
-		defer f.beginSlowness(slownessFaults["slow disk"], holders[2])()
+		defer f.injectLatency(latencyFaults["slow disk"], holders[2])()
 		for slices.Contains(f.listFileHolders(f.listRegions()[0]), holders[0]) {
 			require.Empty(t, f.listSlowServers())
 			time.Sleep(time.Second)

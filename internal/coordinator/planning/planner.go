@@ -83,7 +83,7 @@ func (p *Planner) compareLoads(a, b *Candidate) int {
 func (p *Planner) SelectOwner(manifest *pb.Manifest, excludedID uint64) *Candidate {
 	isExcluded := func(c *Candidate) bool { return c == nil || !c.IsEligible || c.Id == excludedID }
 	var choices []*Candidate
-	for _, serverID := range listHolders(manifest) {
+	for _, serverID := range listMajorHolders(manifest) {
 		if holder := p.Candidates[serverID]; !isExcluded(holder) {
 			choices = append(choices, holder)
 		}
@@ -97,9 +97,9 @@ func (p *Planner) SelectOwner(manifest *pb.Manifest, excludedID uint64) *Candida
 	return slices.MinFunc(choices, p.compareLoads)
 }
 
-// listHolders returns the servers that have at least half of the bytes of the
+// listMajorHolders returns the servers that have at least half of the bytes of the
 // manifest's files, or the replica set when there are no files.
-func listHolders(manifest *pb.Manifest) (holderIDs []uint64) {
+func listMajorHolders(manifest *pb.Manifest) (holderIDs []uint64) {
 	if len(manifest.Files) == 0 {
 		return manifest.ReplicaServerIds
 	}

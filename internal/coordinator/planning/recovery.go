@@ -79,7 +79,7 @@ func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, pl
 			replicas = append(replicas, replica.Server)
 		}
 	}
-	if serverID := placement.SelectSuccessor(p.version, route.RegionId, p.servers[route.ServerId], replicas); slices.Contains(listHolders(manifest), serverID) {
+	if serverID := placement.SelectSuccessor(p.version, route.RegionId, p.servers[route.ServerId], replicas); slices.Contains(listMajorHolders(manifest), serverID) {
 		return p.Candidates[serverID]
 	}
 	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {

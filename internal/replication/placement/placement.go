@@ -77,7 +77,7 @@ const (
 	penaltySlow
 	penaltySuspected
 	penaltyRemoving
-	penaltyIneligible
+	penaltyDisqualified
 )
 
 // AssessReplicas uses only CurrentIDs and IsExcluded of request.
@@ -132,9 +132,9 @@ func (s *selection) getOrder(server *pb.Server) int {
 	return len(s.request.CurrentIDs)
 }
 
-// selectMember returns the first server with the lowest penalty, or nil if none is eligible.
+// selectMember returns the first server with the lowest penalty, or nil if all are disqualified.
 func (s *selection) selectMember(current []*pb.Server) (best *pb.Server) {
-	bestPenalty := penaltyIneligible
+	bestPenalty := penaltyDisqualified
 	considerServer := func(server *pb.Server) {
 		if serverPenalty := s.getPenalty(server); serverPenalty < bestPenalty {
 			best, bestPenalty = server, serverPenalty
@@ -160,13 +160,13 @@ func (s *selection) getPenalty(server *pb.Server) (sum penalty) {
 	}
 	hasCopy, isLog := slices.Contains(s.request.CurrentIDs, server.Id), s.request.IsLogSegment
 	for _, member := range s.members {
-		addPenalty(member.MachineId == server.MachineId, penaltyIneligible)
+		addPenalty(member.MachineId == server.MachineId, penaltyDisqualified)
 		addPenalty(isSameRack(member, server), penaltySharedRack)
 	}
 	if s.hasAllRacks() {
 		sum &^= penaltySharedRack // Every candidate would have it, and the search could not end early.
 	}
-	addPenalty(!s.request.isAvailable(server), penaltyIneligible)
+	addPenalty(!s.request.isAvailable(server), penaltyDisqualified)
 	addPenalty(server.State == pb.Server_STATE_REMOVING, penaltyRemoving)
 	addPenalty(s.request.isSuspected(server), penaltySuspected)
 	addPenalty(server.IsDemoted() && (!hasCopy || !isLog), penaltySlow)

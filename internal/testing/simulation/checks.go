@@ -14,15 +14,15 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
-	"github.com/kobalt-grid/regiondb/internal/testing/copyaudit"
+	"github.com/kobalt-grid/regiondb/internal/testing/copycheck"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
 const (
-	// auditTimeout is how long a lost copy may go unnoticed.
-	auditTimeout  = 40 * time.Second
-	repairTimeout = 5 * time.Minute
+	// lossDetectionTimeout is how long a lost copy may go unnoticed.
+	lossDetectionTimeout = 40 * time.Second
+	repairTimeout        = 5 * time.Minute
 )
 
 func (s *simulation) reportUnavailability(err error) {
@@ -56,7 +56,7 @@ func (s *simulation) checkServers() {
 // checkRepair requires the idle cluster to return to three copies of everything,
 // and then to serve the same rows after a power loss and the loss of any two disks.
 func (s *simulation) checkRepair() {
-	time.Sleep(auditTimeout)
+	time.Sleep(lossDetectionTimeout)
 	expectedRows := s.scanTable()
 	s.waitUntilRepaired()
 	nodes := fault.DrawOrder(s.random, slices.Concat(s.serverNames, s.coordinatorNames))
@@ -75,14 +75,14 @@ func (s *simulation) checkRepair() {
 
 // waitUntilRepaired returns as soon as the status reports full replication.
 func (s *simulation) waitUntilRepaired() {
-	err := s.retryUntil(repairTimeout, 0, s.auditCopies)
+	err := s.retryUntil(repairTimeout, 0, s.checkCopies)
 	require.NoError(s.t, err, "repair: the cluster is degraded after %v without a fault", repairTimeout)
 }
 
-// auditCopies returns nil if the status reports full replication, which the disks must confirm.
-func (s *simulation) auditCopies() error {
-	err := copyaudit.Auditor{Metastore: s.Metastore, GetStatus: s.client.GetStatus, OpenDisk: s.openSyncedDisk}.CheckRepaired(s.t.Context())
-	if errors.Is(err, copyaudit.ErrMissingCopies) {
+// checkCopies returns nil if the status reports full replication, which the disks must confirm.
+func (s *simulation) checkCopies() error {
+	err := copycheck.Checker{Metastore: s.Metastore, GetStatus: s.client.GetStatus, OpenDisk: s.openSyncedDisk}.CheckRepaired(s.t.Context())
+	if errors.Is(err, copycheck.ErrMissingCopies) {
 		s.t.Fatalf("replication: %v", err)
 	} else if err == nil {
 		s.load.RecordEvent("repaired", "")

@@ -47,7 +47,7 @@ func (s *simulation) runRound() {
 	if s.random.DrawChance(4) {
 		s.waitUntilRepaired()
 	} else {
-		_ = s.auditCopies() // The next round may begin before the repair ends.
+		_ = s.checkCopies() // The next round may begin before the repair ends.
 	}
 }
 

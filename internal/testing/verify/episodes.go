@@ -14,7 +14,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
-	"github.com/kobalt-grid/regiondb/internal/testing/copyaudit"
+	"github.com/kobalt-grid/regiondb/internal/testing/copycheck"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/load"
 )
@@ -185,7 +185,7 @@ func (s *scheduler) waitUntilRepaired(ctx context.Context) error {
 			s.injector.MarkRepaired()
 			return nil
 		}
-		if errors.Is(err, copyaudit.ErrMissingCopies) {
+		if errors.Is(err, copycheck.ErrMissingCopies) {
 			return err
 		}
 		if !clock.Sleep(ctx, statusInterval) {
@@ -206,11 +206,11 @@ func (s *scheduler) checkRepaired(ctx context.Context) error {
 	}
 	remote := metastore.NewRemote(transport.TCP{}, metastore.NewCoordinatorDirectory(addresses))
 	defer remote.Close()
-	return copyaudit.Auditor{Metastore: remote, GetStatus: s.getStatus, OpenDisk: s.openAuditedDisk}.CheckRepaired(ctx)
+	return copycheck.Checker{Metastore: remote, GetStatus: s.getStatus, OpenDisk: s.openCheckedDisk}.CheckRepaired(ctx)
 }
 
-// openAuditedDisk exempts a corrupt disk, and every disk until an upgrade has reached all nodes.
-func (s *scheduler) openAuditedDisk(name string) (vfs.FS, string) {
+// openCheckedDisk exempts a corrupt disk, and every disk until an upgrade has reached all nodes.
+func (s *scheduler) openCheckedDisk(name string) (vfs.FS, string) {
 	if s.injector.IsCorrupt(name) || slices.ContainsFunc(s.listNodes(), func(node string) bool { return !s.cluster.IsUpgraded(node) }) {
 		return nil, ""
 	}

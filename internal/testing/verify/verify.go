@@ -16,7 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
-	"github.com/kobalt-grid/regiondb/internal/testing/copyaudit"
+	"github.com/kobalt-grid/regiondb/internal/testing/copycheck"
 	"github.com/kobalt-grid/regiondb/internal/testing/fault"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/checker"
 	"github.com/kobalt-grid/regiondb/internal/testing/verify/history"
@@ -175,7 +175,7 @@ func recordHistory(ctx context.Context, cluster *localcluster.Cluster, options O
 	var violations []checker.Violation
 	promise := checker.PromiseAvailability
 	err = newScheduler(cluster, administrator, running, kinds, options.Load.Seed).runEpisodes(ctx, options.Duration)
-	if errors.Is(err, copyaudit.ErrMissingCopies) {
+	if errors.Is(err, copycheck.ErrMissingCopies) {
 		promise = checker.PromiseReplication
 	} else if err == nil {
 		promise, err = checker.PromiseNoError, load.CheckRetainedData(ctx, administrator, options.Load.HasClockSkew)

@@ -179,7 +179,7 @@ func (c *changeChecker) checkRestore(ctx context.Context) error {
 	}
 	instant, keys := start+c.random.Int64N(end-start), history.Range{}
 	if c.random.IntN(2) == 0 {
-		keys = newWorker(c.load, c.load.auditor, c.random).drawRange(maxScannedKeyCount)
+		keys = newWorker(c.load, c.load.tableSession, c.random).drawRange(maxScannedKeyCount)
 	}
 	staging, err := pointintime.Stage(ctx, c.load.administrator, c.load.options.Table, encodeRange(keys), time.UnixMicro(instant))
 	if c.isValidRefusal(err) {

@@ -47,7 +47,7 @@ type Options struct {
 	HasClockSkew bool
 	// ClockError is how far a change time may be from the time of its write, by default 500 ms.
 	ClockError time.Duration
-	// OpenStore replaces the native client of the workers. The auditor has clientIndex 0.
+	// OpenStore replaces the native client of the workers. The whole-table session has clientIndex 0.
 	OpenStore func(config client.Config, tableName, gatewayAddress string, clientIndex int) (Store, error)
 	// GatewayAddress goes to OpenStore.
 	GatewayAddress string
@@ -67,8 +67,8 @@ type Load struct {
 	requestIDCount atomic.Uint64
 
 	administrator *client.Client
-	// auditor does the preload and the reads of the whole table.
-	auditor session
+	// tableSession does the preload and the reads of the whole table.
+	tableSession session
 	// changes is nil if the table gets no change retention.
 	changes *changeChecker
 	// regionCount estimates the number of regions from the completed actions.
@@ -122,7 +122,7 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 
 func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	forkRandom := func() *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
-	l.auditor, err = l.openSession("auditor", l.options.Client, 0)
+	l.tableSession, err = l.openSession("auditor", l.options.Client, 0)
 	if err != nil {
 		return err
 	}
@@ -225,7 +225,7 @@ func (l *Load) createTable(ctx context.Context) (uint64, error) {
 		for _, key := range batch {
 			writes = append(writes, Write{Key: key, Mutation: history.Mutation{Action: history.ActionReplace, Value: "initial-" + key}})
 		}
-		if err := l.auditor.writeRows(ctx, writes...); err != nil {
+		if err := l.tableSession.writeRows(ctx, writes...); err != nil {
 			return 0, fmt.Errorf("preload table %s: %w", spec.Name, err)
 		}
 	}
@@ -239,15 +239,15 @@ func (l *Load) RecordEvent(kind, detail string) { l.recorder.recordEvent(kind, d
 // WaitUntilAvailable returns nil once it has read the whole table and written to
 // every part of it.
 func (l *Load) WaitUntilAvailable(ctx context.Context) error {
-	return l.retryAudit(ctx, func(ctx context.Context) error {
+	return l.retryTableOperation(ctx, func(ctx context.Context) error {
 		var writes []Write
 		for _, key := range selectEvenly(l.recorder.history.Keys, sampledRowCount) {
 			writes = append(writes, Write{Key: key, Mutation: history.Mutation{Action: history.ActionIncrement, Delta: 1}, RequestID: l.issueRequestID()})
 		}
-		if err := l.auditor.scanRange(ctx, history.Range{}, 0); err != nil {
+		if err := l.tableSession.scanRange(ctx, history.Range{}, 0); err != nil {
 			return err
 		}
-		return l.auditor.writeRows(ctx, writes...)
+		return l.tableSession.writeRows(ctx, writes...)
 	})
 }
 
@@ -258,11 +258,11 @@ func (l *Load) Finish(ctx context.Context) *history.History {
 	defer l.closeClients()
 	l.stopTasks()
 	call := l.recorder.getTime()
-	err := l.retryAudit(ctx, func(ctx context.Context) error {
-		err := errors.Join(l.auditor.scanRange(ctx, history.Range{}, 0), l.auditor.scanRange(ctx, history.Range{Reverse: true}, 0))
+	err := l.retryTableOperation(ctx, func(ctx context.Context) error {
+		err := errors.Join(l.tableSession.scanRange(ctx, history.Range{}, 0), l.tableSession.scanRange(ctx, history.Range{Reverse: true}, 0))
 		for batch := range slices.Chunk(l.recorder.history.Keys, batchSize) {
 			if err == nil {
-				err = l.auditor.readRows(ctx, batch...)
+				err = l.tableSession.readRows(ctx, batch...)
 			}
 		}
 		if err == nil && l.changes != nil && l.changes.model != nil {
@@ -271,17 +271,17 @@ func (l *Load) Finish(ctx context.Context) *history.History {
 		return err
 	})
 	if err != nil {
-		l.recorder.recordOperation(history.Operation{Kind: history.KindScan, Client: l.auditor.name, Call: call},
+		l.recorder.recordOperation(history.Operation{Kind: history.KindScan, Client: l.tableSession.name, Call: call},
 			errors.New("final read of the table: "+err.Error()))
 	}
 	return &l.recorder.history
 }
 
-// retryAudit calls audit until it succeeds or ctx ends.
-func (l *Load) retryAudit(ctx context.Context, audit func(context.Context) error) error {
+// retryTableOperation calls operation until it succeeds or ctx ends.
+func (l *Load) retryTableOperation(ctx context.Context, operation func(context.Context) error) error {
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, operationTimeout)
-		err := audit(attemptCtx)
+		err := operation(attemptCtx)
 		cancel()
 		if err == nil || !clock.Sleep(ctx, time.Second) {
 			return err

@@ -1,10 +1,10 @@
-// Package copyaudit checks a status that reports full replication against the disks: each
+// Package copycheck checks a status that reports full replication against the disks: each
 // file of a table, snapshot or dropped table, and each closed log segment, must be on three
 // machines in as many racks as possible. It shares no code with placement or the status.
 //
-// The cluster keeps running. So the audit reads the metastore before the status and after
+// The cluster keeps running. So the check reads the metastore before the status and after
 // the disks, and reports only what lacks copies under both readings.
-package copyaudit
+package copycheck
 
 import (
 	"context"
@@ -33,8 +33,8 @@ const (
 // ErrMissingCopies marks a status that the disks contradict.
 var ErrMissingCopies = errors.New("the status reports full replication")
 
-// Auditor audits one cluster.
-type Auditor struct {
+// Checker checks one cluster.
+type Checker struct {
 	Metastore metastore.KV
 	GetStatus func(context.Context) (client.Status, error)
 	// OpenDisk returns a server's data directory. A nil disk is assumed to hold its copies.
@@ -44,13 +44,13 @@ type Auditor struct {
 // CheckRepaired returns nil if the status reports full replication and the disks agree,
 // and ErrMissingCopies if they do not. Any other error may be temporary. No fault may be in
 // force, and every server must have joined, because a status notices a fault with a delay.
-func (a Auditor) CheckRepaired(ctx context.Context) error {
-	before, err := loadLayout(ctx, a.Metastore)
+func (c Checker) CheckRepaired(ctx context.Context) error {
+	before, err := loadLayout(ctx, c.Metastore)
 	if err != nil {
 		return err
 	}
 	clock.Sleep(ctx, maxStatusAge)
-	status, err := a.GetStatus(ctx)
+	status, err := c.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -64,11 +64,11 @@ func (a Auditor) CheckRepaired(ctx context.Context) error {
 			if disks[id] == nil {
 				disks[id] = newDiskContents()
 			}
-			if err := disks[id].addScan(a.OpenDisk(before.servers[id].Name)); err != nil {
+			if err := disks[id].addScan(c.OpenDisk(before.servers[id].Name)); err != nil {
 				return fmt.Errorf("scan the disk of %s: %w", before.servers[id].Name, err)
 			}
 		}
-		after, err := loadLayout(ctx, a.Metastore)
+		after, err := loadLayout(ctx, c.Metastore)
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (a Auditor) CheckRepaired(ctx context.Context) error {
 			return nil
 		}
 	}
-	return a.reportDefects(ctx, defects)
+	return c.reportDefects(ctx, defects)
 }
 
 // isFullyReplicated holds for a healthy status, and also despite a warning about clocks or links.
@@ -96,9 +96,9 @@ func listLastingDefects(before, after *layout, disks map[uint64]*diskContents) [
 
 // reportDefects omits the segments that are truncated within maxTruncationDelay. Their records
 // were probably in files already: an owner stores a truncation in the background.
-func (a Auditor) reportDefects(ctx context.Context, defects []defect) error {
+func (c Checker) reportDefects(ctx context.Context, defects []defect) error {
 	clock.Sleep(ctx, maxTruncationDelay)
-	last, err := loadLayout(ctx, a.Metastore)
+	last, err := loadLayout(ctx, c.Metastore)
 	if err != nil {
 		return err
 	}

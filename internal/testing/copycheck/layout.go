@@ -1,4 +1,4 @@
-package copyaudit
+package copycheck
 
 import (
 	"cmp"

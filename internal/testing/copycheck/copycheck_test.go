@@ -1,4 +1,4 @@
-package copyaudit_test
+package copycheck_test
 
 import (
 	"path"
@@ -13,7 +13,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/server"
-	"github.com/kobalt-grid/regiondb/internal/testing/copyaudit"
+	"github.com/kobalt-grid/regiondb/internal/testing/copycheck"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
@@ -36,7 +36,7 @@ func copyMetastoreWithMergedRacks(t *testing.T, source metastore.KV) metastore.K
 	return target
 }
 
-func TestAuditFindsWhatTheStatusOmits(t *testing.T) {
+func TestCheckFindsWhatTheStatusOmits(t *testing.T) {
 	testCases := []struct {
 		name, emptiedDirectory, expectedText string
 		isDropped, mergesRacks               bool
@@ -77,22 +77,22 @@ func TestAuditFindsWhatTheStatusOmits(t *testing.T) {
 						require.NoError(t, disk.RemoveFile(path.Join(directory, name)))
 					}
 				}
-				auditor := copyaudit.Auditor{Metastore: cluster.Metastore, GetStatus: administrator.GetStatus}
-				auditor.OpenDisk = func(name string) (vfs.FS, string) {
+				checker := copycheck.Checker{Metastore: cluster.Metastore, GetStatus: administrator.GetStatus}
+				checker.OpenDisk = func(name string) (vfs.FS, string) {
 					if name == "server-3" || name == "added" {
 						return disk, memcluster.DataDirectory
 					}
 					return cluster.Disks[name], memcluster.DataDirectory
 				}
 				if testCase.mergesRacks {
-					auditor.Metastore = copyMetastoreWithMergedRacks(t, cluster.Metastore)
+					checker.Metastore = copyMetastoreWithMergedRacks(t, cluster.Metastore)
 				}
-				err := auditor.CheckRepaired(t.Context())
+				err := checker.CheckRepaired(t.Context())
 				if testCase.expectedText == "" {
 					require.NoError(t, err)
 					return
 				}
-				require.ErrorIs(t, err, copyaudit.ErrMissingCopies)
+				require.ErrorIs(t, err, copycheck.ErrMissingCopies)
 				require.ErrorContains(t, err, testCase.expectedText)
 			})
 		})
