@@ -97,7 +97,7 @@ func (f *standbyFeeder) reconcileFeed(owned *ownedRegion) standbyFeed {
 		owned.feed.liveTime = time.Now()
 	}
 	switch feed := owned.feed; {
-	case isDown(feed.successorID) && time.Since(feed.liveTime) < returnTimeout:
+	case isDown(feed.successorID) && time.Since(feed.liveTime) < returnTimeout: // The feed is kept.
 	case successorID == 0:
 		if feed.Feed != nil {
 			feed.Stop()

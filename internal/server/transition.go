@@ -66,7 +66,7 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 		route.ServerId, route.Incarnation = target.Id, target.Incarnation
 		manifests[0].ReplicaServerIds = placement.SetPreferredOwner(manifests[0].ReplicaServerIds, preferredOwnerID)
 		if s.GetClusterVersion() >= clusterversion.V2 {
-			route.MoveId = rand.Uint64() | 1
+			route.MoveId = rand.Uint64() | 1 // Zero means none.
 			o.owner.announceMove(target, route, proto.CloneOf(manifests[0]))
 		}
 		return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
@@ -187,22 +187,22 @@ func (s *Server) runTransition(targets []*pb.RegionTarget, transition func([]*ow
 }
 
 // replaceRegions is the common end of a move, a split and a merge. It flushes
-// the regions, stops serving them, and swaps them for their successors in one
-// transaction. The successors' owners open them from the catalog.
+// the regions, stops serving them, and swaps them for the new regions in one
+// transaction. The owners of those open them from the catalog.
 func (n *incarnation) replaceRegions(
-	ctx context.Context, regions []*ownedRegion, deriveSuccessors func([]*pb.Manifest) ([]metastore.Region, error),
+	ctx context.Context, regions []*ownedRegion, deriveNewRegions func([]*pb.Manifest) ([]metastore.Region, error),
 ) error {
 	replacement := metastore.Replacement{Caller: n.id}
 	manifests, err := quiesceRegions(ctx, regions)
 	if err == nil {
-		replacement.New, err = deriveSuccessors(manifests)
+		replacement.New, err = deriveNewRegions(manifests)
 	}
 	if err != nil {
 		n.resumeRegions(regions)
 		return translateError(err)
 	}
-	for _, successor := range replacement.New {
-		successor.Manifest.RegionId = successor.Route.RegionId
+	for _, newRegion := range replacement.New {
+		newRegion.Manifest.RegionId = newRegion.Route.RegionId
 	}
 	for _, owned := range regions {
 		owned.isRetired.Store(true)

@@ -140,7 +140,7 @@ func TestNeedlessTakeoverMakesTheReplicasCautiousForAWhile(t *testing.T) {
 			time.Sleep(stall)
 			c.sealLease(servers[0], servers[1])
 			resume()
-			time.Sleep(cautionPeriod - time.Second)
+			time.Sleep(holdDownPeriod - time.Second)
 			require.True(c, servers[0].HasEnded())
 			require.InEpsilon(c, expectedTimeout, servers[1].agent.GetSilenceTimeout(), 0.01)
 			time.Sleep(30 * time.Second)

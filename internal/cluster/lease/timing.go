@@ -37,10 +37,10 @@ const (
 	delayFactor       = 4
 	// decayTickCount gives a peak delay a half-life of 2 s.
 	decayTickCount = 289
-	// assumedPeakDelay applies to a new process, and for cautionPeriod after a needless takeover:
+	// assumedPeakDelay applies to a new process, and for holdDownPeriod after a needless takeover:
 	// one of a server that was silent for less than maxStallDuration.
 	assumedPeakDelay = 100 * time.Millisecond
-	cautionPeriod    = 2 * time.Minute
+	holdDownPeriod   = 2 * time.Minute
 	maxStallDuration = time.Second
 )
 
@@ -65,8 +65,8 @@ type silenceTimeout struct {
 	grantTime time.Duration
 	tickTime  time.Duration
 	peakDelay time.Duration
-	// cautionTime is what remains of cautionPeriod.
-	cautionTime time.Duration
+	// holdDownTime is what remains of holdDownPeriod.
+	holdDownTime time.Duration
 }
 
 func (t *silenceTimeout) recordGrant(sendTime time.Duration) {
@@ -77,7 +77,7 @@ func (t *silenceTimeout) recordGrant(sendTime time.Duration) {
 // to find it sealed. A takeover costs about as much as a stall, and stalls come in series.
 func (t *silenceTimeout) recordTakeover(silence time.Duration) {
 	if silence >= minSilenceTimeout && silence < maxStallDuration {
-		t.cautionTime = cautionPeriod
+		t.holdDownTime = holdDownPeriod
 	}
 }
 
@@ -85,8 +85,8 @@ func (t *silenceTimeout) addTick(now time.Duration) {
 	// A grant is late from a tick after the next heartbeat. A stall can also fall between two.
 	delay := max(now-t.grantTime-getHeartbeatInterval(t.duration), now-t.tickTime) - tickInterval
 	delay, t.tickTime = min(delay, (maxSilenceTimeout-minSilenceTimeout)/delayFactor), now
-	if t.cautionTime > 0 {
-		delay, t.cautionTime = max(delay, assumedPeakDelay), t.cautionTime-tickInterval
+	if t.holdDownTime > 0 {
+		delay, t.holdDownTime = max(delay, assumedPeakDelay), t.holdDownTime-tickInterval
 	}
 	t.peakDelay = max(t.peakDelay-t.peakDelay/decayTickCount, delay)
 	t.duration = minSilenceTimeout + delayFactor*t.peakDelay

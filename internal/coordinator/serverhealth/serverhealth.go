@@ -129,7 +129,7 @@ type Decision struct {
 // Decide returns the actions that are due. isRepairing says that some file lacks a copy: a
 // slow server may then hold the last one, or be slow because it serves the repair.
 func Decide(servers []*Evidence, isRepairing bool, now time.Time) (decisions []Decision) {
-	// A slow server is better than an impaired one, so it can replace that.
+	// A slow server can replace an impaired one, so replacements counts it as healthy.
 	cluster, replacements := newCensus(servers, Healthy, now), newCensus(servers, Slow, now)
 	for _, e := range servers {
 		decision := Decision{Server: e.Server}
@@ -169,7 +169,7 @@ type census struct {
 	reportTimes map[string]time.Time
 	// failingRacks has the key "" for the servers without a rack.
 	failingMachines, failingRacks map[string]bool
-	// excludedMachines are failing for another cause than an unconfirmed slowness.
+	// excludedMachines are the failing ones, except those that are slow and not yet demoted.
 	excludedMachines map[string]bool
 }
 

@@ -19,7 +19,7 @@ const (
 	requestIDPercent = 10
 	resultPercent    = 5
 	feedPercent      = 4
-	// largeCellsPercent is for jobMemory.reserveCells, and retiredPercent for CheckPinMemory.
+	// largeCellsPercent is the share of the account jobs (jobMemory.reserveCells).
 	largeCellsPercent = 15
 	retiredPercent    = 15
 	// Ingestions have the rest, and borrow unused memory up to maxIngestionPercent. They can

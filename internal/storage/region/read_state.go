@@ -37,7 +37,7 @@ func (r *readState) acquireSources() (*sourceSet, int64) {
 }
 
 // tryPinSources fails if set has been replaced: the read point may then cover
-// writes that are only in the memtable of its successor.
+// writes that are only in the memtable of the next set.
 func (r *readState) tryPinSources(set *sourceSet) (readPoint int64, isPinned bool) {
 	count := set.referenceCount.Load()
 	if count == 0 || !set.referenceCount.CompareAndSwap(count, count+1) {
