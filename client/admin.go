@@ -36,15 +36,18 @@ func (c *Client) applyChange(ctx context.Context, action string, request *pb.Adm
 }
 
 // requestChange has any server forward request to the coordinator leader, and
-// waits for its completion. Retries carry the same request id.
+// waits for its completion. Retries carry the same request id and start revision.
 func (c *Client) requestChange(ctx context.Context, request *pb.AdminRequest) (response *pb.AdminResponse, err error) {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
-	request.RequestId = rand.Uint64() | 1
+	request.RequestId, request.StartRevision = rand.Uint64()|1, new(int64)
 	var write writeState
 	err = c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
 		err := callWhileResponsive(ctx, func(ctx context.Context) (err error) {
-			response, err = clientrpc.Admin.Call(ctx, connection, request)
+			if response, err = clientrpc.Admin.Call(ctx, connection, request); err == nil && response.StartRevision != 0 {
+				request.StartRevision = &response.StartRevision
+				response, err = clientrpc.Admin.Call(ctx, connection, request)
+			}
 			return err
 		}, func(ctx context.Context) bool {
 			return rpc.GetFailure(probeServer(ctx, connection, adminProbeTimeout)) == rpc.FailureNone

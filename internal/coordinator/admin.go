@@ -58,7 +58,9 @@ func (a *admin) executeRequest(ctx context.Context, request *pb.AdminRequest) (*
 	case *pb.AdminRequest_AuditDeletions:
 		err = a.auditDeletions(ctx, request, operation.AuditDeletions)
 	default:
-		err = a.auditChange(ctx, request, func() error { return a.executeChange(ctx, request, response) })
+		if response.StartRevision, err = a.checkStartRevision(ctx, request); err == nil && response.StartRevision == 0 {
+			err = a.auditChange(ctx, request, func() error { return a.executeChange(ctx, request, response) })
+		}
 	}
 	if err == nil {
 		err = a.tracker.mirror.Sync(ctx)

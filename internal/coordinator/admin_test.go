@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -156,6 +157,23 @@ func TestLateAttemptsChangeNothing(t *testing.T) {
 		requireNoChange()
 		complete(newCreateRequest(3))
 		requireNoChange()
+	})
+}
+
+func TestAttemptThatOutlastsItsRecordsIsRefused(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		drop := &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_PurgeTable{PurgeTable: &pb.Empty{}}}
+		_, err := extension.CallAdmin(f.client, t.Context(), drop) // It sets the id and the start revision in drop.
+		require.NoError(t, err)
+		_, err = f.callAdmin(newCreateRequest(2))
+		require.NoError(t, err)
+		f.Coordinators[f.getStatus().Leader].ExpireRequests()
+		require.Equal(t, 1, f.countKeys("admin/"), "only the horizon remains")
+		_, lateErr := f.callAdmin(drop)
+		_, err = f.table.Describe(t.Context())
+		require.NoError(t, err)
+		require.ErrorContains(t, lateErr, "its records have expired")
+		require.NoError(t, f.table.Purge(t.Context()))
 	})
 }
 

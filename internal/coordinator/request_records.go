@@ -22,6 +22,8 @@ const (
 	requestKeyPrefix = "admin/"
 	// markerKeyPrefix holds, by request id, the pb.AdminOutcome of a request.
 	markerKeyPrefix = requestKeyPrefix + "outcome/"
+	// horizonKey holds the pb.RequestHorizon.
+	horizonKey = requestKeyPrefix + "horizon"
 	// requestRetention is the least time for which both kinds of record are kept.
 	requestRetention   = time.Hour
 	recordTrimInterval = 5 * time.Minute
@@ -29,6 +31,22 @@ const (
 
 func formatMarkerKey(request *pb.AdminRequest) string {
 	return metastore.FormatKey(markerKeyPrefix, request.RequestId)
+}
+
+// checkStartRevision returns a start revision if request asks for one. It refuses a request
+// whose records may have been deleted, unless it only rewrites files, which can take hours.
+func (a *admin) checkStartRevision(ctx context.Context, request *pb.AdminRequest) (startRevision int64, err error) {
+	if maintain := request.GetMaintainRegions(); request.StartRevision == nil || maintain != nil && !maintain.RepairClock || request.GetPurgeDeleted() != nil {
+		return 0, nil
+	}
+	if *request.StartRevision == 0 {
+		return a.tracker.getRevision(), nil
+	}
+	horizon := &pb.RequestHorizon{}
+	if _, err = metastore.ReadRecord(ctx, a.config.Metastore, horizonKey, horizon); err == nil && *request.StartRevision < horizon.Revision {
+		err = rpc.Errorf(rpc.CodeConflict, "the request began over %v ago, and its records have expired; check its effect before you repeat it", requestRetention)
+	}
+	return 0, err
 }
 
 // getRequestStore returns the store for the one update that request makes. A
@@ -93,9 +111,18 @@ func (a *admin) trimRecords() {
 			a.deleteRecords(prefix, func(_ *metastore.Entry, newerCount int) bool { return newerCount >= maxAuditRecordCount })
 		}
 		if time.Since(oldTime) >= requestRetention {
-			a.deleteRecords(requestKeyPrefix, func(entry *metastore.Entry, _ int) bool { return entry.Revision <= oldRevision })
+			a.expireRequests(oldRevision, recordTrimInterval)
 			oldRevision, oldTime = a.tracker.getRevision(), time.Now()
 		}
+	}
+}
+
+// expireRequests refuses the requests that began before revision, and deletes the records up to
+// it after delay, in which the attempts that were already admitted read theirs.
+func (a *admin) expireRequests(revision int64, delay time.Duration) {
+	txn := &metastore.Txn{Puts: []*metastore.Entry{metastore.NewPut(horizonKey, &pb.RequestHorizon{Revision: revision})}, Background: true}
+	if _, err := metastore.CommitTxn(a.ctx, a.config.Metastore, txn); err == nil && clock.Sleep(a.ctx, delay) {
+		a.deleteRecords(requestKeyPrefix, func(entry *metastore.Entry, _ int) bool { return entry.Revision <= revision })
 	}
 }
 

@@ -28,4 +28,9 @@ var recoveryMutants = []mutant{
 		"cluster/metastore/servers.go", "revision > unusedRevision", "server.State != pb.Server_STATE_REMOVING",
 		"cluster/metastore", "RemovalWasCanceled",
 	},
+	{
+		"an administrative request whose records have expired is refused",
+		"coordinator/request_records.go", "*request.StartRevision < horizon.Revision", "false",
+		"coordinator", "AttemptThatOutlastsItsRecords",
+	},
 }
