@@ -98,7 +98,10 @@ type TableInfo struct {
 	// with [ErrInvalid] until it is promoted.
 	IsFollower bool
 
-	follower struct{ id, writerToken uint64 }
+	follower struct {
+		id, writerToken uint64
+		mayHaveLostData bool
+	}
 }
 
 // CreateTable creates a table and returns when it serves requests.
@@ -234,6 +237,7 @@ func decodeTable(table *pb.Table) TableInfo {
 		ChangeRetention: table.Schema.GetChangeRetention(), IsFollower: table.Follower != nil,
 	}
 	info.follower.id, info.follower.writerToken = table.Follower.GetId(), table.Follower.GetWriterToken()
+	info.follower.mayHaveLostData = table.Follower.GetMayHaveLostData()
 	for clientName, level := range table.Grants {
 		info.Grants[clientName] = Right(formatEnum(level, "RIGHT_"))
 	}

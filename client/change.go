@@ -86,17 +86,17 @@ func decodeChange(entry *change.Entry, cells []row.Cell) (decoded Change, extend
 // AppendMutations appends what repeats a ChangePut or ChangeDelete on another table, with the same
 // timestamps. That is one mutation, unless the change exceeds the limits of one.
 func (c *Change) AppendMutations(mutations []*Mutation) []*Mutation {
-	const maxValueBytes = row.MaxMutationBytes / 4
 	var last *Mutation
 	sizeBytes := 0
 	addOperation := func(operation row.Operation) {
-		if last == nil || len(last.mutation.Operations) == row.MaxOperationCount || sizeBytes > maxValueBytes {
+		operationBytes := len(operation.Family) + len(operation.Qualifier) + len(operation.Value)
+		if last == nil || len(last.mutation.Operations) == row.MaxOperationCount || sizeBytes+operationBytes > row.MaxMutationBytes {
 			last, sizeBytes = NewMutation(c.Key), 0
 			last.mutation.Operations = make([]row.Operation, 0, min(len(c.Cells)+1, row.MaxOperationCount))
 			mutations = append(mutations, last)
 		}
 		last.mutation.Operations = append(last.mutation.Operations, operation)
-		sizeBytes += len(operation.Family) + len(operation.Qualifier) + len(operation.Value)
+		sizeBytes += operationBytes
 	}
 	if c.DeletesRow {
 		addOperation(row.Operation{Kind: row.DeleteRow})

@@ -41,8 +41,8 @@ func (extensions) RecordRangeDeletion(t *Table, ctx context.Context, keys Range)
 	return t.applyChange(ctx, "record a deletion from", &pb.AdminRequest{Operation: &pb.AdminRequest_RecordRangeDeletion{RecordRangeDeletion: deletion}})
 }
 
-func (extensions) GetFollower(info TableInfo) (id, writerToken uint64) {
-	return info.follower.id, info.follower.writerToken
+func (extensions) GetFollower(info TableInfo) *pb.Follower {
+	return &pb.Follower{Id: info.follower.id, WriterToken: info.follower.writerToken, MayHaveLostData: info.follower.mayHaveLostData}
 }
 
 func (extensions) WithWriterToken(t *Table, token uint64) *Table {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -21,6 +22,9 @@ const maxAbandonmentWait = 5 * time.Second
 // It applies the loss before it returns, because the server's next start ends the record.
 func (a *admin) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, name string) error {
 	server, err := a.findServer(name)
+	if err == nil {
+		err = a.markFollowersIncomplete(ctx, request, server)
+	}
 	if err != nil {
 		return err
 	}
@@ -48,6 +52,31 @@ func (a *admin) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, na
 		}
 	}
 	return a.abandonLogRecords(ctx)
+}
+
+// markFollowersIncomplete precedes a declaration that can lose writes, because the progress of
+// a replication would go on claiming them.
+func (a *admin) markFollowersIncomplete(ctx context.Context, request *pb.AdminRequest, server *pb.Server) error {
+	followers := slices.DeleteFunc(a.GetCatalog().ListTables(), func(table *pb.Table) bool { return table.Follower == nil })
+	if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil || len(followers) == 0 {
+		return err
+	}
+	proposal, err := a.status.assessDeclaration(ctx, []*pb.Server{server})
+	if err != nil || !proposal.Declaration.AcceptDataLoss {
+		return err
+	}
+	for _, follower := range followers {
+		_, err := a.store.UpdateTable(ctx, follower.Id, func(table *pb.Table) error {
+			if table.Follower != nil {
+				table.Follower.MayHaveLostData = true
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, metastore.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c clusterView) hasUnexpiredFence() bool {

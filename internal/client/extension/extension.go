@@ -26,7 +26,7 @@ var (
 
 // The functions of the consumers of the change feed.
 var (
-	// GetFollower returns the fields of the table's pb.Follower, or zeros.
+	// GetFollower returns the table's pb.Follower, or an empty one.
 	GetFollower = functions.GetFollower
 	// WithWriterToken returns a handle whose MutateBatch, DeleteRange and Alter send the token.
 	WithWriterToken = functions.WithWriterToken

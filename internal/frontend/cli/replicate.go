@@ -79,10 +79,16 @@ func newTablePromoteCommand() *cobra.Command {
 			return err
 		case !promotion.WasFollower:
 			run.printLine("table %s already accepts writes", arguments[0])
+		case promotion.MayHaveLostData:
+			run.printLine("promoted table %s; it may lack changes of any time, because this cluster has accepted a data loss", arguments[0])
 		case promotion.CompleteUntil.IsZero():
 			run.printLine("promoted table %s; its progress could not be read from table %s", arguments[0], replicate.ProgressTableName)
 		default:
 			run.printLine("promoted table %s; it has every change of its source up to %s", arguments[0], promotion.CompleteUntil.UTC().Format(time.RFC3339Nano))
+		}
+		for _, keys := range promotion.PartialKeys {
+			run.printLine("warning: the keys [%q, %q) may hold a part of a later write, such as a range restore's deletion without its rows; "+
+				"restore them from a backup, or repeat that write", keys.Start, keys.End)
 		}
 		return nil
 	})

@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 )
@@ -23,6 +26,24 @@ type progress struct {
 	Pending *client.ChangeCursor `json:"pending,omitempty"`
 	// HasAppliedRanges is set once only the rows of that round remain.
 	HasAppliedRanges bool `json:"has_applied_ranges,omitempty"`
+	// DividedKeys are those for which that round divides one write of the source into several.
+	DividedKeys []client.Range `json:"divided_keys,omitempty"`
+	// EarlierTTLs has, by family, the TTLs that the round raises.
+	EarlierTTLs map[string]time.Duration `json:"earlier_ttls,omitempty"`
+}
+
+// listPartialKeys returns the keys in which the copy may have a part of one write.
+func (p *progress) listPartialKeys() []client.Range {
+	partial, positions := p.DividedKeys, p.Applied.Positions
+	if p.Pending != nil {
+		positions = slices.Concat(positions, p.Pending.Positions)
+	}
+	for _, position := range positions {
+		if position.Index > 0 && !slices.ContainsFunc(partial, func(known client.Range) bool { return reflect.DeepEqual(known, position.Keys) }) {
+			partial = append(partial, position.Keys)
+		}
+	}
+	return partial
 }
 
 // progressStore replaces one copy's progress by compare-and-swap.
@@ -73,6 +94,18 @@ func (s *progressStore) storeProgress(ctx context.Context, next progress) error 
 	}
 	s.version = version
 	return err
+}
+
+// getStoreTime returns the destination's cluster time at the last store.
+func (s *progressStore) getStoreTime(ctx context.Context) (time.Time, error) {
+	stored, err := s.cluster.Table(ProgressTableName).Get(ctx, s.key, nil)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if len(stored.Cells) == 0 {
+		return time.Time{}, fmt.Errorf("another process has deleted row %q of table %q: %w", s.key, ProgressTableName, client.ErrConflict)
+	}
+	return time.UnixMicro(stored.Cells[0].Timestamp), nil
 }
 
 func (s *progressStore) deleteProgress(ctx context.Context) error {

@@ -76,8 +76,7 @@ func Run(ctx context.Context, source, destination *client.Client, tableName stri
 }
 
 func (r *replicator) ownsCopy(info client.TableInfo) bool {
-	_, token := extension.GetFollower(info)
-	return r.ownTokens[token]
+	return r.ownTokens[extension.GetFollower(info).WriterToken]
 }
 
 // acquireCopy returns when no server accepts an earlier writer token.
@@ -92,7 +91,7 @@ func (r *replicator) acquireCopy(ctx context.Context) (*copyWriter, error) {
 			return nil, err
 		}
 	}
-	followerID, token := extension.GetFollower(info)
+	follower := extension.GetFollower(info)
 	switch {
 	case err != nil && !errors.Is(err, client.ErrTableNotFound):
 		return nil, err
@@ -102,16 +101,17 @@ func (r *replicator) acquireCopy(ctx context.Context) (*copyWriter, error) {
 		return nil, ErrSuperseded
 	}
 	newToken := drawNonzero()
-	r.ownTokens[token], r.ownTokens[newToken] = true, true
-	if err := replaceToken(ctx, r.destination, r.tableName, token, newToken); err != nil {
-		if latest, describeErr := table.Describe(ctx); describeErr == nil {
-			if _, latestToken := extension.GetFollower(latest); latestToken != token {
-				err = wrapConflict(err, client.ErrInvalid) // The next attempt finds out whose token it is.
-			}
+	r.ownTokens[follower.WriterToken], r.ownTokens[newToken] = true, true
+	if err := replaceToken(ctx, r.destination, r.tableName, follower.WriterToken, newToken); err != nil {
+		if latest, describeErr := table.Describe(ctx); describeErr == nil && extension.GetFollower(latest).WriterToken != follower.WriterToken {
+			err = wrapConflict(err, client.ErrInvalid) // The next attempt finds out whose token it is.
 		}
 		return nil, err
 	}
-	writer := &copyWriter{table: extension.WithWriterToken(table, newToken), store: newProgressStore(r.destination, r.tableName, followerID), logger: r.Monitor.Logger}
+	writer := &copyWriter{
+		source: r.source.Table(r.tableName), table: extension.WithWriterToken(table, newToken),
+		store: newProgressStore(r.destination, r.tableName, follower.Id), logger: r.Monitor.Logger,
+	}
 	writer.progress, err = writer.store.loadProgress(ctx)
 	return writer, err
 }
@@ -148,13 +148,12 @@ func (r *replicator) createCopy(ctx context.Context) error {
 }
 
 func (r *replicator) followChanges(ctx context.Context, writer *copyWriter) error {
-	source := r.source.Table(r.tableName)
 	r.Monitor.SetWatermark(writer.progress.Applied.GetWatermark())
-	if err := writer.repeatPendingRound(ctx, source); err != nil {
+	if err := writer.repeatPendingRound(ctx); err != nil {
 		return err
 	}
 	readChanges := func(ctx context.Context) iter.Seq2[*client.ChangeBatch, error] {
-		return source.ReadChanges(ctx, writer.progress.Applied, client.ChangeOptions{Follow: !r.IsOnce, Consumer: r.Monitor.Name})
+		return writer.source.ReadChanges(ctx, writer.progress.Applied, client.ChangeOptions{Follow: !r.IsOnce, Consumer: r.Monitor.Name})
 	}
 	for batch, err := range consumer.ReadAhead(ctx, readChanges) {
 		if err != nil {
@@ -175,6 +174,10 @@ type Promotion struct {
 	WasFollower bool
 	// CompleteUntil is a time of the source up to which the table has every change, or zero if unknown.
 	CompleteUntil time.Time
+	// PartialKeys may hold a part of a later write, such as a range restore's deletion without its rows.
+	PartialKeys []client.Range
+	// MayHaveLostData is set if the copy's own cluster has accepted a data loss.
+	MayHaveLostData bool
 }
 
 // Promote makes a copy an ordinary table. It returns when no server accepts a write of any
@@ -188,10 +191,10 @@ func Promote(ctx context.Context, cluster *client.Client, tableName string) (Pro
 	if err := replaceToken(ctx, cluster, tableName, 0, 0); err != nil || !info.IsFollower {
 		return Promotion{}, err
 	}
-	followerID, _ := extension.GetFollower(info)
-	promotion, store := Promotion{WasFollower: true}, newProgressStore(cluster, tableName, followerID)
-	if stored, err := store.loadProgress(ctx); err == nil {
-		promotion.CompleteUntil = time.UnixMicro(stored.Applied.GetWatermark())
+	follower := extension.GetFollower(info)
+	promotion, store := Promotion{WasFollower: true, MayHaveLostData: follower.MayHaveLostData}, newProgressStore(cluster, tableName, follower.Id)
+	if stored, err := store.loadProgress(ctx); err == nil && !follower.MayHaveLostData {
+		promotion.CompleteUntil, promotion.PartialKeys = time.UnixMicro(stored.Applied.GetWatermark()), stored.listPartialKeys()
 	}
 	_ = store.deleteProgress(ctx) // It only ends a process that has nothing to write.
 	return promotion, nil

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -198,6 +200,7 @@ func TestCopyRefusesEveryOtherWriterUntilItIsPromoted(t *testing.T) {
 		promotion, err := Promote(ctx, f.destination.client, tableName)
 		require.NoError(t, err)
 		require.WithinRange(t, promotion.CompleteUntil, writeTime, time.Now())
+		require.Empty(t, promotion.PartialKeys)
 		require.ErrorIs(t, <-process, ErrSuperseded)
 		for name, write := range writes {
 			require.NoError(t, write(), name)
@@ -331,5 +334,149 @@ func TestReplicationOutlastsAnOutageOfEitherCluster(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			f.requireEqualTables()
 		}
+	})
+}
+
+// readCopyChanges calls apply, and returns the writes that the copy has taken meanwhile.
+func (f *fixture) readCopyChanges(apply func()) (changes []client.Change) {
+	require.NoError(f, f.destination.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+	apply()
+	for batch, err := range f.destination.table.ReadChanges(f.Context(), client.NewChangeCursor(client.Range{}, 0), client.ChangeOptions{}) {
+		require.NoError(f, err)
+		changes = append(changes, batch.Changes...)
+	}
+	return changes
+}
+
+func newLargeMutation(key, qualifierPrefix string, cellCount, valueBytes int) *client.Mutation {
+	mutation := client.NewMutation([]byte(key))
+	for index := range cellCount {
+		mutation.Set("b", fmt.Sprint(qualifierPrefix, index), make([]byte, valueBytes))
+	}
+	return mutation
+}
+
+func TestLargestMutationIsOneWriteInTheCopy(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		require.NoError(t, f.runOnce())
+		changes := f.readCopyChanges(func() {
+			_, err := f.source.table.Mutate(f.Context(), newLargeMutation("5", "q", 31, 1<<20))
+			require.NoError(t, err)
+			require.NoError(t, f.runOnce())
+		})
+		require.Equal(t, 1, len(changes))
+		require.Equal(t, 31, len(changes[0].Cells))
+	})
+}
+
+func TestPromotionNamesTheKeysOfAnUnfinishedWrite(t *testing.T) {
+	restoredKeys := client.Range{Start: []byte("4"), End: []byte("5")}
+	restoreRows := func(rowCount int) func(*fixture) {
+		return func(f *fixture) {
+			for index := range rowCount {
+				f.putRow(f.source.table, fmt.Sprint("4", index), string(make([]byte, 200<<10)))
+			}
+			require.NoError(f, f.source.table.CreateSnapshot(f.Context(), "snapshot"))
+			require.NoError(f, f.runOnce())
+			require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", restoredKeys))
+		}
+	}
+	for name, write := range map[string]func(*fixture){
+		"restore in one round": restoreRows(1), "restore in several rounds": restoreRows(8),
+		"row beyond one mutation": func(f *fixture) {
+			_, err := f.source.table.MutateBatch(f.Context(), []*client.Mutation{newPut("40", "v"), newLargeMutation("40", "q", 100_000, 0)})
+			require.NoError(f, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				require.NoError(f, f.runOnce())
+				write(f)
+				writer := f.acquireWriter()
+				for batch, err := range writer.source.ReadChanges(f.Context(), writer.progress.Applied, client.ChangeOptions{}) {
+					require.NoError(f, err)
+					require.NoError(f, writer.applyRound(f.Context(), batch))
+					break
+				}
+				promotion, err := Promote(f.Context(), f.destination.client, tableName)
+				require.NoError(f, err)
+				require.NotEmpty(f, promotion.PartialKeys)
+				for _, keys := range promotion.PartialKeys {
+					require.True(f, keys.Contains([]byte("40")), "%q", keys)
+				}
+			})
+		})
+	}
+}
+
+func TestCopyHasTheCellsOfARaisedTTL(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		setTTL := func(ttl time.Duration) {
+			families := []client.Family{{Name: "a", MaxVersions: 2, TTL: ttl}, {Name: "b", TTL: 2 * ttl}}
+			require.NoError(t, f.source.table.Alter(f.Context(), client.TableChange{SetFamilies: families, ChangeRetention: new(time.Hour)}))
+		}
+		setTTL(time.Minute)
+		timestamp := time.Now().UnixMicro()
+		overwriteCell := func(value string) {
+			_, err := f.source.table.Mutate(f.Context(), client.NewMutation([]byte("8#")).SetAt("b", "q", timestamp, []byte(value)))
+			require.NoError(t, err)
+		}
+		overwriteCell("1")
+		for index := range 20 {
+			_, err := f.source.table.Mutate(f.Context(), newLargeMutation(fmt.Sprint(index), "q", 2, 300<<10).Set("a", "q", nil))
+			require.NoError(t, err)
+		}
+		require.NoError(t, f.runOnce())
+		f.putRow(f.source.table, "7", "not copied before it expires")
+		setTTL(time.Hour)
+		for range 8 { // The writes that follow then take later rounds than the raise.
+			f.putRow(f.source.table, "9", string(make([]byte, 300<<10)))
+		}
+		overwriteCell("2")
+		f.putRow(f.source.table, "9", string(make([]byte, 300<<10)))
+		overwriteCell("3")
+		time.Sleep(130 * time.Second)
+
+		var values []string
+		for _, change := range f.readCopyChanges(func() { require.NoError(t, f.runOnce()) }) {
+			if string(change.Key) == "8#" {
+				values = append(values, string(change.Cells[0].Value))
+			}
+		}
+		require.Equal(t, []string{"2", "3"}, values)
+		require.Equal(t, len(f.scanRows(f.source.table)), len(f.scanRows(f.destination.table)))
+		f.requireEqualTables()
+	})
+}
+
+func TestDataLossInTheDestinationEndsTheReplication(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		ctx := f.Context()
+		require.NoError(t, f.source.table.Alter(ctx, client.TableChange{ChangeRetention: new(time.Hour)}))
+		require.NoError(t, f.runOnce())
+		names := slices.Sorted(maps.Keys(f.destination.Servers))
+		f.destination.KillServer(names[0])
+		time.Sleep(10 * time.Second)
+		_, err := f.destination.client.DeclareGone(ctx, client.Declaration{Names: names[:1]})
+		require.NoError(t, err)
+		require.NoError(t, f.runOnce(), "the declaration has lost nothing")
+
+		progressRow := f.scanRows(f.destination.client.Table(ProgressTableName))[0]
+		for _, name := range names[1:] {
+			f.destination.KillServer(name)
+		}
+		for index := range 3 {
+			f.destination.StartServer(fmt.Sprint("server-", 5+index))
+		}
+		time.Sleep(30 * time.Second)
+		f.destination.client = f.destination.OpenClient()
+		_, err = f.destination.client.DeclareGone(ctx, client.Declaration{Names: names[1:], AcceptDataLoss: true})
+		require.NoError(t, err)
+		// In a larger cluster, other servers would have kept the progress.
+		require.NoError(t, f.destination.client.Table(ProgressTableName).ApplyChanges(ctx, []client.Change{{Kind: client.ChangePut, Key: progressRow.Key, Cells: progressRow.Cells}}))
+		require.ErrorContains(t, f.runOnce(), "has accepted a data loss")
+		promotion, err := Promote(ctx, f.destination.client, tableName)
+		require.NoError(t, err)
+		require.Equal(t, Promotion{WasFollower: true, MayHaveLostData: true}, promotion)
 	})
 }

@@ -55,6 +55,26 @@ var consumerMutants = []mutant{
 		"frontend/replicate", "CopyEqualsTheSource",
 	},
 	{
+		"an accepted data loss ends the replication into its cluster",
+		"coordinator/data_loss.go", "table.Follower.MayHaveLostData = true", "",
+		"frontend/replicate", "DataLossInTheDestination",
+	},
+	{
+		"a copy reads the cells that expired before it raised a TTL",
+		"frontend/replicate/raised_ttl.go", "if len(w.progress.EarlierTTLs) == 0 {", "if true {",
+		"frontend/replicate", "CellsOfARaisedTTL",
+	},
+	{
+		"a raised TTL copies no cell of a later round",
+		"frontend/replicate/raised_ttl.go", "delete(isUnchanged, getAddress(later.Key, cell))", "_ = cell",
+		"frontend/replicate", "CellsOfARaisedTTL",
+	},
+	{
+		"a promotion names the keys of a write that spans rounds",
+		"frontend/replicate/progress.go", "position.Index > 0 &&", "false &&",
+		"frontend/replicate", "PromotionNamesTheKeys",
+	},
+	{
 		"a missing segment does not shorten the latest restore",
 		"frontend/backup/replay.go", "case covered.hasGap:", "case false:",
 		"frontend/backup", "MissingOrDamagedSegment",
