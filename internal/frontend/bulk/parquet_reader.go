@@ -65,10 +65,11 @@ func (f *fileStager) stageParquet(content io.Reader, options *ImportOptions) err
 		if source.file, err = openParquetFile(copied, sizeBytes); err != nil {
 			return err
 		}
-		if schemaErr = source.readSchema(!options.hasKeyOrTimestampColumn()); schemaErr == nil {
-			source.widened, err = openWidenedFile(source.file, copied)
+		if schemaErr = source.readSchema(!options.hasKeyOrTimestampColumn()); schemaErr != nil {
+			return nil
 		}
-		return err
+		source.widened, err = openWidenedFile(source.file, copied)
+		return cmp.Or(err, checkPageHeaders(copied, source.file.Metadata()))
 	})
 	if err := cmp.Or(schemaErr, err); err != nil {
 		return err

@@ -116,6 +116,36 @@ func TestFlippedBitInParquetPageGivesNoWrongValue(t *testing.T) {
 	}
 }
 
+func TestDamagedEncodingInParquetPageHeaderGivesNoWrongValue(t *testing.T) {
+	type reading struct {
+		Key     string  `parquet:"key"`
+		Plain   float64 `parquet:"plain"`
+		Indexed int32   `parquet:"indexed,dict"`
+	}
+	var readings []reading
+	for index := range 20 {
+		readings = append(readings, reading{fmt.Sprint("row", index), float64(index) * 1.1, int32(index % 5)})
+	}
+	content := buildParquet(t, readings...)
+	expectedRows, _, err := parseInput(content, ImportOptions{})
+	require.NoError(t, err)
+	file, err := openParquetFile(strings.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	plain, indexed := file.Metadata().RowGroups[0].Columns[1].MetaData, file.Metadata().RowGroups[0].Columns[2].MetaData
+	for _, offset := range []int64{plain.DataPageOffset, indexed.DictionaryPageOffset, indexed.DataPageOffset} {
+		for encoding := range format.ByteStreamSplit + 1 {
+			var header format.PageHeader
+			require.NoError(t, thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(strings.NewReader(content[offset:]))).Decode(&header))
+			header.DataPageHeaderV2.V.Encoding, header.DictionaryPageHeader.V.Encoding = encoding, encoding
+			damaged, err := thrift.Marshal(new(thrift.CompactProtocol), &header)
+			require.NoError(t, err)
+			if rows, _, err := parseInput(content[:offset]+string(damaged)+content[int(offset)+len(damaged):], ImportOptions{}); err == nil {
+				require.Equal(t, expectedRows, rows, "offset=%d encoding=%v", offset, encoding)
+			}
+		}
+	}
+}
+
 func TestBadParquetNamesCause(t *testing.T) {
 	valid := exportedCell{"a", "m", "x", 1000, new("1")}
 	for expectedMessage, input := range map[string]string{
