@@ -3,8 +3,7 @@ package server
 import (
 	"errors"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
@@ -13,12 +12,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
-const (
-	// openConcurrency bounds the replays of one batch of regions.
-	openConcurrency = 32
-	// manifestBatchSize bounds the regions in one metastore read.
-	manifestBatchSize = 256
-)
+// manifestBatchSize bounds the regions in one metastore read.
+const manifestBatchSize = 256
 
 // followAssignments reconciles the open regions with each catalog version.
 // There is no command to open a region: the catalog says which manifests to
@@ -86,32 +81,31 @@ func (n *incarnation) openRegions(regionIDs []uint64, stored []metastore.Region)
 
 // attemptToOpenRegions returns the ids of the regions that failed to open.
 func (n *incarnation) attemptToOpenRegions(regionIDs []uint64, stored []metastore.Region) (failedIDs []uint64) {
-	var group errgroup.Group
-	group.SetLimit(openConcurrency)
+	var group sync.WaitGroup
+	slots := newReplaySlots()
 	for index, regionID := range regionIDs {
-		group.Go(func() error {
+		group.Go(func() {
 			err := errNotAssigned
 			if stored[index].Route.GetIncarnation() == n.id {
-				err = n.openRegion(stored[index])
+				err = n.openRegion(stored[index], slots)
 			}
 			if err == nil {
-				return nil
+				return
 			}
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
 			if err == errNotAssigned && !n.isListedInCatalog(regionID) { //nolint:errorlint // Never wrapped.
 				delete(n.opening, regionID)
-				return nil
+				return
 			}
 			if n.opening[regionID] == nil && n.ctx.Err() == nil {
 				n.server.logger.Warn("open region", "region", regionID, "error", err)
 			}
 			n.opening[regionID] = err
 			failedIDs = append(failedIDs, regionID)
-			return nil
 		})
 	}
-	_ = group.Wait() // The functions return no error.
+	group.Wait()
 	return failedIDs
 }
 
@@ -122,7 +116,7 @@ func (n *incarnation) isListedInCatalog(regionID uint64) bool {
 		func(route *pb.Route) bool { return route.RegionId == regionID })
 }
 
-func (n *incarnation) openRegion(stored metastore.Region) error {
+func (n *incarnation) openRegion(stored metastore.Region, slots replaySlots) error {
 	// An older catalog may not show that the table was dropped.
 	if _, err := n.server.catalog.WaitForVersion(n.ctx, stored.Route.Version); err != nil {
 		return err
@@ -139,7 +133,7 @@ func (n *incarnation) openRegion(stored metastore.Region) error {
 	}
 	// Start refuses a prepared region whose manifest has changed since.
 	if prepared := n.takePreparedRegion(stored.Route); prepared == nil || start(prepared) != nil {
-		opened, err := n.server.loadRegion(n.ctx, stored.Route, stored.Manifest)
+		opened, err := n.server.loadRegion(n.ctx, stored.Route, stored.Manifest, slots)
 		if err != nil {
 			return err
 		}
@@ -166,7 +160,7 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 		for clock.Sleep(n.ctx, retryInterval) && n.index.Load().byID[owned.route.RegionId] == owned {
 			isFinal, err := n.server.logReader.IsFinal(n.ctx, owned.GetUndecidedLog())
 			if isFinal {
-				err = n.openRegion(stored)
+				err = n.openRegion(stored, newReplaySlots())
 			}
 			if err != nil && n.ctx.Err() == nil {
 				n.server.logger.Warn("reopen region", "region", owned.route.RegionId, "error", err)

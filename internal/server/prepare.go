@@ -62,7 +62,7 @@ func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsR
 func (n *incarnation) prepareRecoveredRegions(stored []metastore.Region) (started []*preparedRegion) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	slots := make(chan struct{}, openConcurrency)
+	slots := newReplaySlots()
 	for _, candidate := range stored {
 		if prepared := (&preparedRegion{manifest: candidate.Manifest}); n.startPreparation(prepared, candidate.Route, slots) {
 			started = append(started, prepared)
@@ -78,12 +78,12 @@ func (n *incarnation) prepareMovedRegion(route *pb.Route, manifest *pb.Manifest)
 	defer n.mutex.Unlock()
 	listed := n.server.catalog.GetSnapshot().FindRoute(route.TableId, route.StartKey)
 	if listed.GetRegionId() == route.RegionId && listed.GetEpoch() < route.Epoch {
-		n.startPreparation(&preparedRegion{moveID: route.MoveId, manifest: manifest}, route, make(chan struct{}, 1))
+		n.startPreparation(&preparedRegion{moveID: route.MoveId, manifest: manifest}, route, newReplaySlots())
 	}
 }
 
 // startPreparation reports whether it has started. The caller holds n.mutex.
-func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, slots chan struct{}) bool {
+func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route, slots replaySlots) bool {
 	// The assignment may have overtaken the request, and consumed the standby.
 	_, isOpening := n.opening[route.RegionId]
 	if isOpening || n.index.Load().byID[route.RegionId] != nil || n.prepared[route.RegionId] != nil || n.ctx.Err() != nil {
@@ -94,12 +94,10 @@ func (n *incarnation) startPreparation(prepared *preparedRegion, route *pb.Route
 	return true
 }
 
-func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, route *pb.Route, slots chan struct{}) {
+func (n *incarnation) holdPreparedRegion(prepared *preparedRegion, route *pb.Route, slots replaySlots) {
 	ownerless := proto.CloneOf(route)
 	ownerless.Incarnation = 0
-	slots <- struct{}{}
-	opened, err := n.server.loadRegion(n.ctx, ownerless, prepared.manifest)
-	<-slots
+	opened, err := n.server.loadRegion(n.ctx, ownerless, prepared.manifest, slots)
 	prepared.opened = opened
 	close(prepared.loaded)
 	if err == nil {

@@ -24,9 +24,15 @@ func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysR
 	return response, nil
 }
 
+// replaySlots bounds the full replays of one batch of regions. Promotions hold little memory
+// and take no slot, so that all share one read of the log's state.
+type replaySlots chan struct{}
+
+func newReplaySlots() replaySlots { return make(replaySlots, 32) }
+
 // loadRegion returns a region with the records of every log of manifest except the one
 // of route's owner. It promotes the region's standby, or else replays the whole logs.
-func (s *Server) loadRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest) (*region.Region, error) {
+func (s *Server) loadRegion(ctx context.Context, route *pb.Route, manifest *pb.Manifest, slots replaySlots) (*region.Region, error) {
 	startTime := time.Now()
 	loaded, err := s.standbys.Promote(ctx, route, manifest, func(ctx context.Context, incarnation, position uint64) (region.LogReader, error) {
 		return s.logReader.SkipPrefix(ctx, incarnation, position)
@@ -36,7 +42,9 @@ func (s *Server) loadRegion(ctx context.Context, route *pb.Route, manifest *pb.M
 		s.promotionCount.Add(1)
 	} else {
 		outcome = err.Error()
+		slots <- struct{}{}
 		loaded, err = s.engine.Open(ctx, route, manifest, s.logReader)
+		<-slots
 	}
 	if err == nil && len(loaded.GetManifest().Logs) > 0 {
 		s.logger.Info("recovered region", "region", route.RegionId, "duration", time.Since(startTime), "standby", outcome)
