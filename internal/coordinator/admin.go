@@ -3,21 +3,40 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"log/slog"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
 var errUnknownOperation = rpc.Errorf(rpc.CodeInvalid, "admin request has no known operation")
 
 // admin executes administrative requests.
 type admin struct {
-	*term
-	status   *statusReporter
-	balancer *balancer
+	termCtx      context.Context
+	coordinators []*pb.Coordinator
+	logger       *slog.Logger
+	tracker      *tracker
+	store        *metastore.Store
+	kv           metastore.KV
+	pool         *rpc.Pool
+	logs         wal.Environment
+	timeKeeper   *clustertime.Keeper
+	events       *eventLog
+	caller       *serverCaller
+	sampler      *sampler
+	transitions  *transitionRunner
+	loads        *loadModel
+	recovery     *recovery
+	balancer     *balancer
+	status       *statusReporter
+
 	// isRenewed holds, by id, the tables in creation and the temporary tables and snapshots that a request has used recently.
 	isRenewed       syncutil.ExpiringMap[uint64, bool]
 	serverStateLock *semaphore.Weighted
@@ -65,7 +84,7 @@ func (a *admin) executeRequest(ctx context.Context, request *pb.AdminRequest) (*
 	if err == nil {
 		err = a.tracker.mirror.Sync(ctx)
 	}
-	response.CatalogVersion = a.GetCatalog().GetVersion()
+	response.CatalogVersion = a.tracker.getCatalog().GetVersion()
 	return response, err
 }
 

@@ -26,12 +26,12 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 	if _, _, err := defineTable(request.Table, 0, nil); err != nil {
 		return err
 	}
-	now, err := a.readClusterTime()
+	now, err := readClusterTime(a.timeKeeper)
 	if err != nil {
 		return err
 	}
 	snapshot := &pb.Snapshot{Name: begin.GetSnapshotName(), Table: table, State: pb.Snapshot_STATE_IMPORTING, IsTemporary: true, UnixMicroseconds: now.ClusterMicroseconds}
-	if target, err := a.findTable(request.Table); err == nil {
+	if target, err := a.tracker.findTable(request.Table); err == nil {
 		if err := checkRestorable(metastore.Snapshot{Snapshot: snapshot}, target); err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ func (a *admin) beginRestore(ctx context.Context, request *pb.AdminRequest, begi
 
 // finishImport makes a snapshot ready if its parts cover the key space exactly once.
 func (a *admin) finishImport(ctx context.Context, name string) error {
-	return a.retryOnCurrentState(ctx, func() error {
+	return a.tracker.retryOnCurrentState(ctx, func() error {
 		snapshot, err := a.findSnapshot(name)
 		if err != nil || snapshot.State != pb.Snapshot_STATE_IMPORTING {
 			return err
@@ -80,8 +80,8 @@ func (a *admin) renewSnapshot(renewal *pb.RenewSnapshot) (*pb.TemporarySnapshot,
 		return nil, rpc.Errorf(rpc.CodeNotFound, "temporary snapshot %.200q was dropped, or was not renewed for %v", renewal.GetName(), temporaryTimeout)
 	}
 	a.isRenewed.Set(snapshot.Id, true, temporaryTimeout)
-	response := &pb.TemporarySnapshot{ClusterVersion: uint32(a.GetClusterVersion())}
-	for _, server := range a.GetCatalog().ListServers() {
+	response := &pb.TemporarySnapshot{ClusterVersion: uint32(a.tracker.getClusterVersion())}
+	for _, server := range a.tracker.getCatalog().ListServers() {
 		if server.Live {
 			response.Servers = append(response.Servers, server)
 		}

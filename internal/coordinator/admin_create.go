@@ -48,13 +48,13 @@ func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, defini
 		if err != nil {
 			return err
 		}
-		a.recordEvent("create", "", "created table %s with %s", table.Name, english.Plural(regionCount, "region", ""))
+		a.events.recordEvent("create", "", "created table %s with %s", table.Name, english.Plural(regionCount, "region", ""))
 		return nil
 	})
 	if err == nil {
 		err = a.tracker.mirror.Sync(ctx)
 	}
-	table := a.GetCatalog().GetTableByName(request.Table)
+	table := a.tracker.getCatalog().GetTableByName(request.Table)
 	if err != nil || table.GetCreationRequestId() != request.RequestId {
 		return err // Without an error, a later request has dropped the table.
 	}
@@ -112,7 +112,7 @@ func (a *admin) createRegions(ctx context.Context, table metastore.Table, startK
 			routes = append(routes, route)
 		}
 	}
-	planner := a.newCreationPlanner()
+	planner := a.loads.newCreationPlanner()
 	if len(planner.Eligible) == 0 {
 		return rpc.Errorf(rpc.CodeUnavailable, "no active server can take the regions of table %q", table.Name)
 	}

@@ -46,7 +46,7 @@ func (a *admin) resolveDroppedTable(name string) (*pb.SnapshotResolution, error)
 // dropTable gives the table state, and returns when deleteTable has finished.
 func (a *admin) dropTable(ctx context.Context, request *pb.AdminRequest, state pb.Table_State) error {
 	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
-		table, err := a.findTable(request.Table)
+		table, err := a.tracker.findTable(request.Table)
 		return &pb.SnapshotResolution{TableId: table.GetId()}, err
 	})
 	if err != nil {
@@ -109,7 +109,7 @@ func formatRetainedName(tableName string, tableID uint64) string {
 
 // retainTable takes a RETAINING table to DROPPING, once its snapshot is ready.
 func (a *admin) retainTable(ctx context.Context, tableID uint64) error {
-	table := a.GetCatalog().GetTable(tableID)
+	table := a.tracker.getCatalog().GetTable(tableID)
 	if table == nil {
 		return nil
 	}
@@ -127,7 +127,7 @@ func (a *admin) retainTable(ctx context.Context, tableID uint64) error {
 // table is acknowledged after its name is free.
 func (a *admin) deleteTable(ctx context.Context, tableID uint64) error {
 	name := queryCluster(a.tracker, func(c clusterView) string { return c.Tables[tableID].GetName() })
-	err := a.retryOnCurrentState(ctx, func() error {
+	err := a.tracker.retryOnCurrentState(ctx, func() error {
 		var regions []metastore.Region
 		a.tracker.viewCluster(func(c clusterView) {
 			for regionID := range c.regionsByTable[tableID] {
@@ -153,7 +153,7 @@ func (a *admin) deleteTable(ctx context.Context, tableID uint64) error {
 	if err := a.store.DeleteTable(ctx, tableID); err != nil {
 		return err
 	}
-	a.recordEvent("drop", "", "dropped table %s", name)
+	a.events.recordEvent("drop", "", "dropped table %s", name)
 	return a.tracker.mirror.Sync(ctx)
 }
 
@@ -167,7 +167,7 @@ func (a *admin) checkClosed(ctx context.Context, regions []metastore.Region) err
 		if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 			return nil
 		}
-		sample, err := a.fetchSample(ctx, incarnation)
+		sample, err := a.sampler.fetchSample(ctx, incarnation)
 		for _, route := range routes {
 			if sample.getRegion(route.RegionId, route.Epoch).RegionReport != nil {
 				return fmt.Errorf("region %d is still open", route.RegionId)

@@ -18,7 +18,7 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 	if err := a.requireV2("purging deleted data"); err != nil {
 		return err
 	}
-	table, err := a.findTable(request.Table)
+	table, err := a.tracker.findTable(request.Table)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 	}
 	var absentNames []string
 	err = retryOperation(ctx, func() error {
-		servers := a.GetCatalog().ListServers()
+		servers := a.tracker.getCatalog().ListServers()
 		absentNames = nil
 		for _, server := range servers {
 			if !server.Live {
@@ -65,7 +65,7 @@ func isPartlyReferenced(reference *pb.FileReference) bool {
 func (a *admin) callLiveServers(ctx context.Context, servers []*pb.Server, request *pb.MaintainRegionsRequest) error {
 	return syncutil.RunEach(ctx, slices.All(servers), syncutil.Unlimited, func(ctx context.Context, _ int, server *pb.Server) (err error) {
 		if server.Live {
-			_, err = callServer(ctx, a.term, server.Incarnation, noderpc.MaintainRegions.Call, request)
+			_, err = callServer(ctx, a.caller, server.Incarnation, noderpc.MaintainRegions.Call, request)
 		}
 		return err
 	})

@@ -50,7 +50,7 @@ func (a *admin) resolveRegion(ctx context.Context, request *pb.AdminRequest, key
 		return nil, rpc.Errorf(rpc.CodeInvalid, "key has %d bytes, the limit is %d", len(key), row.MaxKeyBytes)
 	}
 	return resolveOnce(ctx, a, request.RequestId, func() (*pb.Route, error) {
-		table, err := a.findTable(request.Table)
+		table, err := a.tracker.findTable(request.Table)
 		if err != nil {
 			return nil, err
 		}
@@ -74,15 +74,15 @@ func (a *admin) executeMove(ctx context.Context, request *pb.AdminRequest, move 
 		}
 		a.balancer.exemptions.Set(region.Route.RegionId, true, operatorExemption)
 		ownerID := region.Route.ServerId
-		if a.getServerName(ownerID) == move.GetTargetServer() || (move.GetTargetServer() == "" && ownerID != original.ServerId) {
+		if a.tracker.getServerName(ownerID) == move.GetTargetServer() || (move.GetTargetServer() == "" && ownerID != original.ServerId) {
 			return nil
 		}
-		planner := a.newPlanner()
+		planner := a.loads.newPlanner()
 		target, err := a.selectMoveTarget(planner, region, move.GetTargetServer())
 		if err != nil {
 			return err
 		}
-		return a.moveRegion(ctx, planner, region, target, "requested by an operator")
+		return a.transitions.moveRegion(ctx, planner, region, target, "requested by an operator")
 	})
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (a *admin) executeSplit(ctx context.Context, request *pb.AdminRequest, key 
 		if err != nil || bytes.Equal(region.Route.StartKey, key) {
 			return err
 		}
-		return a.splitRegion(ctx, region.Route, &pb.SplitRegionRequest{SplitKey: key}, "requested by an operator")
+		return a.transitions.splitRegion(ctx, region.Route, &pb.SplitRegionRequest{SplitKey: key}, "requested by an operator")
 	})
 	if err != nil {
 		return err
@@ -157,16 +157,16 @@ func (a *admin) removeBoundary(ctx context.Context, request *pb.AdminRequest, ke
 		if err != nil || !bytes.Equal(right.Route.StartKey, original.EndKey) {
 			return err
 		}
-		planner := a.newPlanner()
+		planner := a.loads.newPlanner()
 		canReceive := func(route *pb.Route) bool {
 			owner := planner.Candidates[route.ServerId]
 			return owner != nil && owner.IsEligible && owner.Incarnation == route.Incarnation
 		}
 		switch {
 		case left.Route.Incarnation == right.Route.Incarnation, canReceive(left.Route):
-			err = a.coalesceRegions(ctx, planner, right, left.Route, "to be merged")
+			err = a.transitions.coalesceRegions(ctx, planner, right, left.Route, "to be merged")
 		case canReceive(right.Route):
-			err = a.coalesceRegions(ctx, planner, left, right.Route, "to be merged")
+			err = a.transitions.coalesceRegions(ctx, planner, left, right.Route, "to be merged")
 		default:
 			err = rpc.Errorf(rpc.CodeUnavailable, "neither owner of regions %d and %d is active", left.Route.RegionId, right.Route.RegionId)
 		}
@@ -180,7 +180,7 @@ func (a *admin) removeBoundary(ctx context.Context, request *pb.AdminRequest, ke
 
 // maintainRegions flushes or compacts one region, or all regions of a table.
 func (a *admin) maintainRegions(ctx context.Context, request *pb.AdminRequest, maintain *pb.MaintainRegions) error {
-	table, err := a.findTable(request.Table)
+	table, err := a.tracker.findTable(request.Table)
 	if err == nil && maintain.GetRepairClock() {
 		err = protection.CheckWriter(table, 0)
 	}
@@ -191,7 +191,7 @@ func (a *admin) maintainRegions(ctx context.Context, request *pb.AdminRequest, m
 	if maintain != nil && maintain.Key != nil {
 		listRoutes = selectRoutes(table.Id, maintain.Key)
 	}
-	if !maintain.GetCompact() || maintain.GetRepairClock() || a.GetClusterVersion() < clusterversion.V2 {
+	if !maintain.GetCompact() || maintain.GetRepairClock() || a.tracker.getClusterVersion() < clusterversion.V2 {
 		return a.callOwners(ctx, table.Id, listRoutes, &pb.MaintainRegionsRequest{Compact: maintain.GetCompact(), RepairClock: maintain.GetRepairClock()})
 	}
 	return a.compactRegions(ctx, request, table.Id, listRoutes)
@@ -214,7 +214,7 @@ func (a *admin) callOwners(ctx context.Context, tableID uint64, listRoutes route
 	err := a.visitOwners(ctx, tableID, listRoutes, func(incarnation uint64, targets []*pb.RegionTarget) error {
 		call := proto.CloneOf(template)
 		call.Regions = targets
-		_, err := callServer(ctx, a.term, incarnation, noderpc.MaintainRegions.Call, call)
+		_, err := callServer(ctx, a.caller, incarnation, noderpc.MaintainRegions.Call, call)
 		if rpc.GetCode(err) != rpc.CodeCorrupt {
 			return err
 		}
@@ -231,7 +231,7 @@ func (a *admin) callOwners(ctx context.Context, tableID uint64, listRoutes route
 // regions of the table, have been open with at least schemaVersion.
 func (a *admin) waitUntilOpen(ctx context.Context, tableID, schemaVersion uint64, keys ...[]byte) error {
 	return a.visitOwners(ctx, tableID, selectRoutes(tableID, keys...), func(incarnation uint64, targets []*pb.RegionTarget) error {
-		return a.checkOpen(ctx, incarnation, targets, schemaVersion)
+		return a.caller.checkOpen(ctx, incarnation, targets, schemaVersion)
 	})
 }
 
@@ -256,7 +256,7 @@ func selectRoutes(tableID uint64, keys ...[]byte) routeSelector {
 func (a *admin) visitOwners(ctx context.Context, tableID uint64, listRoutes routeSelector, visit func(incarnation uint64, targets []*pb.RegionTarget) error) error {
 	isVisited := map[uint64]bool{}
 	return retryOperation(ctx, func() error {
-		snapshot := a.GetCatalog()
+		snapshot := a.tracker.getCatalog()
 		if snapshot.GetTable(tableID) == nil {
 			return newTableDroppedError(tableID)
 		}

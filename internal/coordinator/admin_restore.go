@@ -36,7 +36,7 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 		if err != nil || !restore.ReplacesRange {
 			return &pb.SnapshotResolution{SnapshotId: snapshot.GetId()}, err
 		}
-		table, err := a.findTable(request.Table)
+		table, err := a.tracker.findTable(request.Table)
 		err = cmp.Or(err, protection.CheckWriter(table, 0))
 		if err == nil && removesTTL(request) && table.Schema.HasTTL() {
 			err = rpc.Errorf(rpc.CodeInvalid, "table %q has a TTL, which applies to restored cells too; raise or remove it, or restore to a new table", table.Name)
@@ -51,7 +51,7 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 			definition.Grants, definition.Schema.ChangeRetentionMicroseconds = nil, 0
 			delete(definition.Attributes, row.ProtectionAttribute)
 			definition.Follower = restore.Follower
-			definition.IsTemporary = restore.IsTemporary && a.GetClusterVersion() >= clusterversion.V2 // Release 0.3.0 knows no renewal.
+			definition.IsTemporary = restore.IsTemporary && a.tracker.getClusterVersion() >= clusterversion.V2 // Release 0.3.0 knows no renewal.
 		})
 	})
 	if err != nil {
@@ -70,7 +70,7 @@ func (a *admin) restoreOnce(
 		if err != nil {
 			return nil, err
 		}
-		now, err := a.readClusterTime()
+		now, err := readClusterTime(a.timeKeeper)
 		resolved.UnixMicroseconds = now.ClusterMicroseconds
 		return resolved, err
 	})
@@ -101,7 +101,7 @@ func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys r
 	for _, part := range parts {
 		files = append(files, listStoredFiles(part.Manifest)...)
 	}
-	survey, _ := a.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having its copies.
+	survey, _ := a.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having its copies.
 	lostIndex := slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool {
 		return slices.ContainsFunc(listStoredFiles(part.Manifest), survey.isLost)
 	})
@@ -139,7 +139,7 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		if err != nil {
 			return err
 		}
-		now, err := a.readClusterTime()
+		now, err := readClusterTime(a.timeKeeper)
 		if err != nil {
 			return err
 		}
@@ -169,10 +169,12 @@ func (a *admin) restoreRange(ctx context.Context, requestID uint64, resolved *pb
 	if err != nil {
 		return err
 	}
-	if err := a.checkRestorableRange(snapshot, a.GetCatalog().GetTable(resolved.TableId)); err != nil {
+	if err := a.checkRestorableRange(snapshot, a.tracker.getCatalog().GetTable(resolved.TableId)); err != nil {
 		return err
 	}
-	err = retryOperation(ctx, func() error { return protection.CheckRange(ctx, a.pool, a.GetCatalog(), resolved.TableId, keys) })
+	err = retryOperation(ctx, func() error {
+		return protection.CheckRange(ctx, a.pool, a.tracker.getCatalog(), resolved.TableId, keys)
+	})
 	if err != nil {
 		return err
 	}
@@ -182,8 +184,8 @@ func (a *admin) restoreRange(ctx context.Context, requestID uint64, resolved *pb
 	} else if err != nil {
 		return err
 	}
-	a.recordEvent("restore", "", "restored the rows of table %s in [%.64q, %.64q) from snapshot %s",
-		a.GetCatalog().GetTable(resolved.TableId).GetName(), keys.Start, keys.End, snapshot.Name)
+	a.events.recordEvent("restore", "", "restored the rows of table %s in [%.64q, %.64q) from snapshot %s",
+		a.tracker.getCatalog().GetTable(resolved.TableId).GetName(), keys.Start, keys.End, snapshot.Name)
 	return nil
 }
 
@@ -201,12 +203,12 @@ func (a *admin) restoreParts(ctx context.Context, restore partRestore, parts []m
 	return syncutil.RunEach(ctx, slices.All(parts), limit, func(ctx context.Context, _ int, part metastore.SnapshotPart) error {
 		remaining := part.GetKeys().Intersect(keys)
 		return retryOperation(ctx, func() error {
-			catalog := a.GetCatalog()
+			catalog := a.tracker.getCatalog()
 			if err := a.checkRestorableRange(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
 				return err
 			}
 			route := catalog.FindRoute(restore.tableID, remaining.Start)
-			response, err := callServer(ctx, a.term, route.Incarnation, noderpc.RestoreRange.Call, &pb.RestoreRangeRequest{
+			response, err := callServer(ctx, a.caller, route.Incarnation, noderpc.RestoreRange.Call, &pb.RestoreRangeRequest{
 				Region: newTarget(route), PartId: part.GetID(), StartKey: remaining.Start, EndKey: remaining.End,
 				RequestId: deriveWriteID(restore.requestID, restore.issueTime, remaining.Start),
 			})

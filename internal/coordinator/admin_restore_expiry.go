@@ -31,12 +31,12 @@ func (a *admin) reportExpiredCells(ctx context.Context, request *pb.AdminRequest
 		return nil
 	}
 	result := &pb.RestoreResult{SnapshotName: snapshot.Name, IsCountPartial: true}
-	if table, err := a.findTable(request.Table); err == nil && a.GetClusterVersion() >= clusterversion.V2 {
+	if table, err := a.tracker.findTable(request.Table); err == nil && a.tracker.getClusterVersion() >= clusterversion.V2 {
 		result.ExpiredCellCount, err = a.countExpiredCells(ctx, table, parts, keys)
 		result.IsCountPartial = err != nil
 	}
 	if result.ExpiredCellCount > 0 {
-		a.recordEvent("restore", "", "at least %d cells of snapshot %s are expired in table %s", result.ExpiredCellCount, snapshot.Name, request.Table)
+		a.events.recordEvent("restore", "", "at least %d cells of snapshot %s are expired in table %s", result.ExpiredCellCount, snapshot.Name, request.Table)
 	} else if !result.IsCountPartial {
 		return nil
 	}
@@ -56,11 +56,11 @@ func (a *admin) countExpiredCells(ctx context.Context, table *pb.Table, parts []
 		counted := part.GetKeys().Intersect(keys)
 		request := &pb.CountExpiredCellsRequest{PartId: part.GetID(), StartKey: counted.Start, EndKey: counted.End, Schema: table.Schema}
 		return retryOperation(ctx, func() error {
-			route := a.GetCatalog().FindRoute(table.Id, counted.Start)
+			route := a.tracker.getCatalog().FindRoute(table.Id, counted.Start)
 			if route == nil {
 				return newTableDroppedError(table.Id)
 			}
-			response, err := callServer(ctx, a.term, route.Incarnation, noderpc.CountExpiredCells.Call, request)
+			response, err := callServer(ctx, a.caller, route.Incarnation, noderpc.CountExpiredCells.Call, request)
 			cellCount.Add(response.GetCellCount())
 			return err
 		})

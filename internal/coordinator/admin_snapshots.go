@@ -79,7 +79,7 @@ func (a *admin) waitForSnapshot(ctx context.Context, snapshotID uint64) (snapsho
 // createSnapshot stores the record, and returns when completeSnapshots has made it ready.
 func (a *admin) createSnapshot(ctx context.Context, request *pb.AdminRequest, name string) error {
 	resolved, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.SnapshotResolution, error) {
-		table, err := a.findTable(request.Table)
+		table, err := a.tracker.findTable(request.Table)
 		if err != nil {
 			return nil, err
 		}
@@ -163,7 +163,7 @@ func (a *admin) deleteSnapshot(ctx context.Context, snapshotID uint64) error {
 			return err
 		}
 		if !wasMarked {
-			a.recordEvent("snapshot", "", "dropped snapshot %s", snapshot.Name)
+			a.events.recordEvent("snapshot", "", "dropped snapshot %s", snapshot.Name)
 		}
 		if err := a.deleteParts(ctx, snapshot); err != nil {
 			return err

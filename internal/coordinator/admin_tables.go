@@ -15,8 +15,8 @@ import (
 )
 
 // findTable returns the complete table with name.
-func (s *services) findTable(name string) (*pb.Table, error) {
-	if table := s.GetCatalog().GetTableByName(name); table.GetState() == pb.Table_STATE_READY {
+func (t *tracker) findTable(name string) (*pb.Table, error) {
+	if table := t.getCatalog().GetTableByName(name); table.GetState() == pb.Table_STATE_READY {
 		return table, nil
 	}
 	return nil, rpc.Errorf(rpc.CodeNotFound, "table %.200q does not exist", name)
@@ -25,7 +25,7 @@ func (s *services) findTable(name string) (*pb.Table, error) {
 // alterTable returns when every region has the new schema, deletion protection and writer token.
 func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter *pb.AlterTable) error {
 	alter = cmp.Or(alter, &pb.AlterTable{})
-	table, err := a.findTable(request.Table)
+	table, err := a.tracker.findTable(request.Table)
 	if err := cmp.Or(err, a.checkChangeRetention(alter.GetChangeRetentionMicroseconds())); err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter 
 			return applyAlteration(table, alter)
 		})
 		if err == nil && altered.Schema.Version > appliedVersion {
-			a.recordEvent("alter", "", "changed table %s to schema version %d", table.Name, altered.Schema.Version)
+			a.events.recordEvent("alter", "", "changed table %s to schema version %d", table.Name, altered.Schema.Version)
 		}
 		return convertNotFound(err, table.Id)
 	})
@@ -77,7 +77,7 @@ func (a *admin) setGrant(ctx context.Context, request *pb.AdminRequest, grant *p
 	if _, isKnown := pb.Right_name[int32(grant.GetRight())]; !isKnown || grant.GetClient() == "" {
 		return rpc.Errorf(rpc.CodeInvalid, "grant has client=%.200q and right=%d, expected a name and a known right", grant.GetClient(), grant.GetRight())
 	}
-	table, err := a.findTable(request.Table)
+	table, err := a.tracker.findTable(request.Table)
 	if err != nil {
 		return err
 	}
@@ -97,23 +97,23 @@ func (a *admin) waitForCatalogReplicas(ctx context.Context) error {
 	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return err
 	}
-	request := &pb.ServerReportRequest{MinCatalogVersion: a.GetCatalog().GetVersion()}
+	request := &pb.ServerReportRequest{MinCatalogVersion: a.tracker.getCatalog().GetVersion()}
 	incarnations := queryCluster(a.tracker, func(c clusterView) map[uint64]*pb.Incarnation { return maps.Clone(c.Incarnations) })
 	return syncutil.RunEach(ctx, maps.All(incarnations), maxConcurrentCallCount, func(ctx context.Context, incarnation uint64, _ *pb.Incarnation) error {
 		return retryOperation(ctx, func() error {
 			if queryCluster(a.tracker, func(c clusterView) bool { return c.isExpired(incarnation) }) {
 				return nil
 			}
-			_, err := a.fetchReport(ctx, incarnation, request)
+			_, err := a.caller.fetchReport(ctx, incarnation, request)
 			return err
 		})
 	})
 }
 
 func (a *admin) recordRangeDeletion(tableName string, deletion *pb.RangeDeletion) error {
-	table, err := a.findTable(tableName)
+	table, err := a.tracker.findTable(tableName)
 	if err == nil {
-		a.recordEvent("delete", "", "deleted the rows of table %s in [%.64q, %.64q)", table.Name, deletion.GetStartKey(), deletion.GetEndKey())
+		a.events.recordEvent("delete", "", "deleted the rows of table %s in [%.64q, %.64q)", table.Name, deletion.GetStartKey(), deletion.GetEndKey())
 	}
 	return err
 }
@@ -121,8 +121,8 @@ func (a *admin) recordRangeDeletion(tableName string, deletion *pb.RangeDeletion
 // forgetConsumer has every server delete its report of a consumer of changes.
 func (a *admin) forgetConsumer(ctx context.Context, request *pb.AdminRequest, name string) error {
 	forgotten, err := resolveOnce(ctx, a, request.RequestId, func() (*pb.ConsumerReport, error) {
-		table, err := a.findTable(request.Table)
-		if err == nil && !slices.ContainsFunc(listConsumers(a.GetCatalog(), a.collectSamples(ctx, 0), 0), func(consumer *pb.ConsumerStatus) bool {
+		table, err := a.tracker.findTable(request.Table)
+		if err == nil && !slices.ContainsFunc(listConsumers(a.tracker.getCatalog(), a.sampler.collectSamples(ctx, 0), 0), func(consumer *pb.ConsumerStatus) bool {
 			return consumer.Table == table.Name && consumer.Name == name
 		}) {
 			err = rpc.Errorf(rpc.CodeNotFound, "the status lists no consumer %.200q of table %q", name, table.Name)
@@ -133,6 +133,6 @@ func (a *admin) forgetConsumer(ctx context.Context, request *pb.AdminRequest, na
 		return err
 	}
 	return retryOperation(ctx, func() error {
-		return a.callLiveServers(ctx, a.GetCatalog().ListServers(), &pb.MaintainRegionsRequest{ForgottenConsumer: forgotten})
+		return a.callLiveServers(ctx, a.tracker.getCatalog().ListServers(), &pb.MaintainRegionsRequest{ForgottenConsumer: forgotten})
 	})
 }

@@ -14,10 +14,10 @@ import (
 // finalizeUpgrade raises the cluster version to the latest one, if every node supports it.
 // A coordinator that returns to an earlier release after its answer cannot join again.
 func (a *admin) finalizeUpgrade(ctx context.Context, request *pb.AdminRequest) error {
-	if isFinal, err := a.hasFinalOutcome(ctx, request); err != nil || isFinal || a.GetClusterVersion() == clusterversion.Latest {
+	if isFinal, err := a.hasFinalOutcome(ctx, request); err != nil || isFinal || a.tracker.getClusterVersion() == clusterversion.Latest {
 		return err
 	}
-	if err := health.CheckUpgrade(a.listCoordinators(ctx), a.GetCatalog().ListServers(), clusterversion.Latest); err != nil {
+	if err := health.CheckUpgrade(a.status.listCoordinators(ctx), a.tracker.getCatalog().ListServers(), clusterversion.Latest); err != nil {
 		return rpc.Errorf(rpc.CodeInvalid, "%w", err)
 	}
 	err := a.store.RaiseClusterVersion(ctx, clusterversion.Latest)
@@ -25,7 +25,7 @@ func (a *admin) finalizeUpgrade(ctx context.Context, request *pb.AdminRequest) e
 		return rpc.Errorf(rpc.CodeInvalid, "%w", err)
 	}
 	if err == nil {
-		a.recordEvent("upgrade", "", "the cluster version is %d", clusterversion.Latest)
+		a.events.recordEvent("upgrade", "", "the cluster version is %d", clusterversion.Latest)
 	}
 	return err
 }

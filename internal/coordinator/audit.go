@@ -28,7 +28,7 @@ var auditPrefixes = []string{auditActionPrefix, auditDeletionPrefix}
 // one, and then adds the outcome.
 func (a *admin) auditChange(ctx context.Context, request *pb.AdminRequest, execute func() error) error {
 	key, record := metastore.FormatKey(auditActionPrefix, request.RequestId), a.buildAuditRecord(request)
-	revision, err := metastore.SwapRecord(ctx, a.config.Metastore, key, 0, record)
+	revision, err := metastore.SwapRecord(ctx, a.kv, key, 0, record)
 	if err != nil {
 		return err
 	}
@@ -40,8 +40,8 @@ func (a *admin) auditChange(ctx context.Context, request *pb.AdminRequest, execu
 	default:
 		record.Outcome = "ok"
 	}
-	if _, err := metastore.SwapRecord(ctx, a.config.Metastore, key, revision, record); err != nil {
-		a.config.Logger.Warn("the outcome of a request is missing from the audit log", "operation", record.Operation, "error", err)
+	if _, err := metastore.SwapRecord(ctx, a.kv, key, revision, record); err != nil {
+		a.logger.Warn("the outcome of a request is missing from the audit log", "operation", record.Operation, "error", err)
 	}
 	return err
 }
@@ -51,7 +51,7 @@ func (a *admin) auditDeletions(ctx context.Context, request *pb.AdminRequest, su
 	record.Operation, record.Outcome = "delete_range", "accepted"
 	record.Arguments = fmt.Sprintf("%s within [%.64q, %.64q)",
 		english.Plural(int(summary.GetRequestCount()), "request", ""), summary.GetStartKey(), summary.GetEndKey())
-	_, err := metastore.SwapRecord(ctx, a.config.Metastore, metastore.FormatKey(auditDeletionPrefix, request.RequestId), 0, record)
+	_, err := metastore.SwapRecord(ctx, a.kv, metastore.FormatKey(auditDeletionPrefix, request.RequestId), 0, record)
 	return err
 }
 
@@ -65,7 +65,7 @@ func (a *admin) buildAuditRecord(request *pb.AdminRequest) *pb.AuditRecord {
 		arguments = prototext.MarshalOptions{}.Format(message.Get(field).Message().Interface())
 	}
 	return &pb.AuditRecord{
-		UnixMicroseconds: a.estimateTime(), Caller: request.Caller, Server: request.ReceivingServer, Operation: string(field.Name()),
+		UnixMicroseconds: estimateTime(a.timeKeeper), Caller: request.Caller, Server: request.ReceivingServer, Operation: string(field.Name()),
 		Table: truncateAuditText(request.Table), Arguments: truncateAuditText(arguments), Outcome: "unknown",
 	}
 }

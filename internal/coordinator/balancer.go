@@ -2,15 +2,18 @@ package coordinator
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
 const (
@@ -35,7 +38,17 @@ const (
 // balancer moves, splits and coalesces the regions of live servers: to even out load, and to
 // drain servers.
 type balancer struct {
-	*term
+	termCtx     context.Context
+	splitBytes  uint64
+	logger      *slog.Logger
+	tracker     *tracker
+	store       *metastore.Store
+	logs        wal.Environment
+	events      *eventLog
+	sampler     *sampler
+	transitions *transitionRunner
+	loads       *loadModel
+
 	// The keys are region ids. The passes skip an exempt region.
 	exemptions, lacksSplitKey syncutil.ExpiringMap[uint64, bool]
 	// siblingIDs holds the other half of each recent split by load.
@@ -48,13 +61,13 @@ func (b *balancer) isExempt(regionID uint64) bool { return b.exemptions.Get(regi
 func (b *balancer) runPasses() {
 	var plan planning.BalancePlan
 	var coalescer planning.CoalescePlanner
-	for clock.Sleep(b.ctx, b.getReportInterval()) {
+	for clock.Sleep(b.termCtx, b.sampler.getReportInterval()) {
 		if queryCluster(b.tracker, func(c clusterView) bool {
 			return c.Settings.BalancerPaused || time.Since(c.lastMembershipChange) < membershipDelay
 		}) {
 			continue
 		}
-		planner := b.newPlanner()
+		planner := b.loads.newPlanner()
 		servers, regions := b.collectBalanceInput(planner)
 		plan = planner.PlanBalance(servers, regions, b.getSplitBytes(servers), plan.IsEqualizing)
 		b.executePlan(planner, plan, slices.DeleteFunc(coalescer.PlanPairs(regions, time.Now()), func(pair planning.RegionPair) bool {
@@ -66,14 +79,14 @@ func (b *balancer) runPasses() {
 // collectBalanceInput returns the eligible servers that answer, and those of
 // their regions that the balancer may change.
 func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*planning.Candidate, regions []*planning.MovableRegion) {
-	snapshot, requestRates, isDisplaced := b.GetCatalog(), map[uint64]float64{}, b.chargeDisplacedRegions(planner)
+	snapshot, requestRates, isDisplaced := b.tracker.getCatalog(), map[uint64]float64{}, b.chargeDisplacedRegions(planner)
 	for _, server := range planner.Eligible {
-		sample := b.getRecentSample(server.Incarnation)
+		sample := b.sampler.getRecentSample(server.Incarnation)
 		if sample == nil || sample.report.Impairment != "" {
 			continue
 		}
 		servers, server.Disk.FreeBytes = append(servers, server), sample.report.DiskFreeBytes
-		for _, region := range b.listRatedRegions(server.Incarnation) {
+		for _, region := range b.sampler.listRatedRegions(server.Incarnation) {
 			route := region.Route
 			open := sample.getRegion(route.RegionId, route.Epoch)
 			requestRates[route.RegionId] = region.RequestRate
@@ -99,15 +112,15 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 func (b *balancer) getSplitBytes(servers []*planning.Candidate) uint64 {
 	var capacities []uint64
 	for _, server := range servers {
-		if sample := b.samples.Get(server.Incarnation); sample != nil && sample.report.DiskCapacityBytes > 0 {
+		if sample := b.sampler.latestSamples.Get(server.Incarnation); sample != nil && sample.report.DiskCapacityBytes > 0 {
 			capacities = append(capacities, sample.report.DiskCapacityBytes)
 		}
 	}
 	if len(capacities) == 0 {
-		return b.config.SplitBytes
+		return b.splitBytes
 	}
 	slices.Sort(capacities)
-	return min(b.config.SplitBytes, max(capacities[len(capacities)/2]/regionCapacityDivisor, 1<<20))
+	return min(b.splitBytes, max(capacities[len(capacities)/2]/regionCapacityDivisor, 1<<20))
 }
 
 // balanceStep is one split, move or coalescing of a pass.
@@ -128,12 +141,12 @@ func (b *balancer) executePlan(planner *planning.Planner, plan planning.BalanceP
 	}
 	for _, move := range plan.Moves {
 		addStep(move.Target.Id, move.Region, func() error {
-			return b.moveToReplicaSet(b.ctx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
+			return b.transitions.moveToReplicaSet(b.termCtx, move.Region.Route, move.Target.Server, move.ReplicaIDs, move.Reason)
 		})
 	}
 	for _, pair := range pairs {
 		addStep(pair.Neighbor.Route.ServerId, pair.Emptied, func() error {
-			return b.coalesceRegions(b.ctx, planner, pair.Emptied.Region, pair.Neighbor.Route, "it is empty and will be merged")
+			return b.transitions.coalesceRegions(b.termCtx, planner, pair.Emptied.Region, pair.Neighbor.Route, "it is empty and will be merged")
 		})
 	}
 	var group sync.WaitGroup
@@ -146,13 +159,13 @@ func (b *balancer) executePlan(planner *planning.Planner, plan planning.BalanceP
 // executeSteps executes moveStreamCount steps of one server at a time. It starts no more
 // after a failure, or once the balancer is paused.
 func (b *balancer) executeSteps(steps []balanceStep) {
-	_ = syncutil.RunEach(b.ctx, slices.All(steps), moveStreamCount, func(unfailed context.Context, _ int, step balanceStep) error {
+	_ = syncutil.RunEach(b.termCtx, slices.All(steps), moveStreamCount, func(unfailed context.Context, _ int, step balanceStep) error {
 		if unfailed.Err() != nil || queryCluster(b.tracker, func(c clusterView) bool { return c.Settings.BalancerPaused }) {
 			return nil
 		}
 		err := step.execute()
-		if err != nil && b.ctx.Err() == nil {
-			b.config.Logger.Info("a balancing step failed", "region", step.regionID, "error", err)
+		if err != nil && b.termCtx.Err() == nil {
+			b.logger.Info("a balancing step failed", "region", step.regionID, "error", err)
 			b.exemptions.Set(step.regionID, true, failureExemption)
 		}
 		return err
@@ -164,13 +177,13 @@ func (b *balancer) executePlannedSplit(route *pb.Route, byLoad bool) error {
 	if byLoad {
 		reason = "it is hot"
 	}
-	err := b.splitRegion(b.ctx, route, &pb.SplitRegionRequest{ByLoad: byLoad}, reason)
+	err := b.transitions.splitRegion(b.termCtx, route, &pb.SplitRegionRequest{ByLoad: byLoad}, reason)
 	if rpc.GetCode(err) == rpc.CodeInvalid {
 		b.lacksSplitKey.Set(route.RegionId, true, splitExemption)
 		return nil
 	}
 	if err == nil && byLoad {
-		snapshot := b.GetCatalog()
+		snapshot := b.tracker.getCatalog()
 		left := snapshot.FindRoute(route.TableId, route.StartKey)
 		right := snapshot.FindRoute(route.TableId, left.GetEndKey())
 		b.siblingIDs.Set(left.GetRegionId(), right.GetRegionId(), loadSplitMemory)

@@ -14,7 +14,7 @@ func (a *admin) setClientLimit(ctx context.Context, request *pb.AdminRequest, li
 	if err := a.requireV2("a client's limit"); err != nil {
 		return err
 	}
-	limits := a.GetCatalog().GetSettings().GetClientLimits()
+	limits := a.tracker.getCatalog().GetSettings().GetClientLimits()
 	switch name := limit.GetName(); {
 	case name == "" || len(name) > maxClientNameBytes:
 		return rpc.Errorf(rpc.CodeInvalid, "the client's name has %d bytes, expected 1 to %d", len(name), maxClientNameBytes)

@@ -16,8 +16,8 @@ import (
 const maxClockError = time.Second
 
 // readClusterTime fails until the leader has learned cluster time.
-func (s *services) readClusterTime() (*pb.ClockReading, error) {
-	reading := s.timeKeeper.ReadClock()
+func readClusterTime(timeKeeper *clustertime.Keeper) (*pb.ClockReading, error) {
+	reading := timeKeeper.ReadClock()
 	if reading.ClusterMicroseconds == 0 {
 		return reading, rpc.Errorf(rpc.CodeUnavailable, "the leader has not learned cluster time yet")
 	}
@@ -25,8 +25,8 @@ func (s *services) readClusterTime() (*pb.ClockReading, error) {
 }
 
 // estimateTime returns cluster time, or wall time until that is known.
-func (s *services) estimateTime() (unixMicroseconds int64) {
-	reading := s.timeKeeper.ReadClock()
+func estimateTime(timeKeeper *clustertime.Keeper) (unixMicroseconds int64) {
+	reading := timeKeeper.ReadClock()
 	return cmp.Or(reading.ClusterMicroseconds, reading.WallMicroseconds)
 }
 
@@ -34,7 +34,7 @@ func (a *admin) confirmTime(ctx context.Context) error {
 	if err := a.timeKeeper.ConfirmTime(ctx); err != nil {
 		return err
 	}
-	a.recordEvent("clock", "", "confirmed the time %s", formatTime(a.timeKeeper.ReadClock().ClusterMicroseconds))
+	a.events.recordEvent("clock", "", "confirmed the time %s", formatTime(a.timeKeeper.ReadClock().ClusterMicroseconds))
 	return nil
 }
 
@@ -63,10 +63,10 @@ func (r *statusReporter) addClockStatus(status *pb.ClusterStatus, samples map[ui
 	}
 	for _, server := range status.Servers {
 		if sample := samples[server.Server.Incarnation]; sample != nil {
-			checkWallClock(r.describeServers([]uint64{server.Server.Id}), sample.report.ClockErrorMicroseconds)
+			checkWallClock(r.tracker.describeServers([]uint64{server.Server.Id}), sample.report.ClockErrorMicroseconds)
 			for _, tableID := range sample.report.FutureClockTableIds {
 				addWarning("table %[1]s has regions whose clock is in the future, which hides new writes; run: regiondb clock repair %[1]s",
-					r.GetCatalog().GetTable(tableID).GetName())
+					r.tracker.getCatalog().GetTable(tableID).GetName())
 			}
 		}
 	}

@@ -60,8 +60,8 @@ type Config struct {
 	SplitBytes uint64
 }
 
-// services is what a coordinator provides to each of its terms of leadership.
-type services struct {
+// Coordinator is one running coordinator.
+type Coordinator struct {
 	config     Config
 	store      *metastore.Store
 	tracker    *tracker
@@ -71,11 +71,6 @@ type services struct {
 	logs       wal.Environment
 	counters   Counters
 	timeKeeper *clustertime.Keeper
-}
-
-// Coordinator is one running coordinator.
-type Coordinator struct {
-	*services
 	// leader is nil on a follower.
 	leader atomic.Pointer[leader]
 
@@ -109,15 +104,13 @@ func Start(ctx context.Context, config Config) (*Coordinator, error) {
 	})
 	config.PeerServer.SetVersionSource(network)
 	c := &Coordinator{
-		services: &services{
-			config:  config,
-			store:   metastore.NewStore(config.Metastore),
-			tracker: tracker,
-			network: network,
-			monitor: lease.NewMonitor(lease.MonitorConfig{CoordinatorDirectory: config.CoordinatorDirectory, Network: network, Logger: config.Logger}),
-			pool:    rpc.NewPool(network),
-		},
-		remote: metastore.NewRemote(network, config.CoordinatorDirectory),
+		config:  config,
+		store:   metastore.NewStore(config.Metastore),
+		tracker: tracker,
+		network: network,
+		monitor: lease.NewMonitor(lease.MonitorConfig{CoordinatorDirectory: config.CoordinatorDirectory, Network: network, Logger: config.Logger}),
+		pool:    rpc.NewPool(network),
+		remote:  metastore.NewRemote(network, config.CoordinatorDirectory),
 	}
 	c.logs = wal.Environment{
 		Background: background.NewBudget(background.FloorBytesPerSecond), // A coordinator cannot see reads.
@@ -175,12 +168,12 @@ func (c *Coordinator) Close() {
 }
 
 // GetCatalog returns this coordinator's copy of the catalog.
-func (s *services) GetCatalog() *catalog.Snapshot { return s.tracker.catalog.GetSnapshot() }
+func (c *Coordinator) GetCatalog() *catalog.Snapshot { return c.tracker.getCatalog() }
 
 // GetClusterVersion returns the version in the catalog. It is V1 until the
 // metastore has been read, which precedes every term of leadership.
-func (s *services) GetClusterVersion() clusterversion.Version {
-	return s.tracker.getClusterVersion()
+func (c *Coordinator) GetClusterVersion() clusterversion.Version {
+	return c.tracker.getClusterVersion()
 }
 
 // CallAdmin executes request on the current leader.
@@ -203,7 +196,7 @@ func (c *Coordinator) followLeadership(ctx context.Context) {
 			cancel()
 		})
 		if c.tracker.mirror.Sync(termCtx) == nil {
-			leader := newLeader(termCtx, c.services)
+			leader := newLeader(termCtx, c)
 			c.leader.Store(leader)
 			leader.runTerm()
 			c.leader.Store(nil)

@@ -46,7 +46,7 @@ type copySurvey struct {
 
 // surveyCopies asks each holder of files for which isAsked returns true about its copies. The
 // survey is valid despite the error, which is that of a holder that has not answered.
-func (t *term) surveyCopies(ctx context.Context, files []*pb.StoredFile, timeout time.Duration, isAsked func(*pb.Server) bool) (copySurvey, error) {
+func (c *serverCaller) surveyCopies(ctx context.Context, files []*pb.StoredFile, timeout time.Duration, isAsked func(*pb.Server) bool) (copySurvey, error) {
 	keysByHolder := map[uint64][]*pb.FileKey{}
 	for _, file := range files {
 		key := &pb.FileKey{Incarnation: file.Incarnation, Number: file.Number}
@@ -56,7 +56,7 @@ func (t *term) surveyCopies(ctx context.Context, files []*pb.StoredFile, timeout
 	}
 	survey := copySurvey{map[uint64]*pb.Server{}, map[uint64]map[fileID]copyDefect{}}
 	var holders []*pb.Server
-	for _, server := range t.tracker.directory.ListServers() {
+	for _, server := range c.tracker.directory.ListServers() {
 		survey.servers[server.Id] = server
 		if len(keysByHolder[server.Id]) > 0 && isAsked(server) {
 			holders = append(holders, server)
@@ -65,7 +65,7 @@ func (t *term) surveyCopies(ctx context.Context, files []*pb.StoredFile, timeout
 	responses, errs := syncutil.CallEach(holders, maxConcurrentCallCount, func(holder *pb.Server) (*pb.CheckCopiesResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		return callServer(ctx, t, holder.Incarnation, filestore.CheckCopies, &pb.CheckCopiesRequest{ServerId: holder.Id, Files: keysByHolder[holder.Id]})
+		return callServer(ctx, c, holder.Incarnation, filestore.CheckCopies, &pb.CheckCopiesRequest{ServerId: holder.Id, Files: keysByHolder[holder.Id]})
 	})
 	for index, response := range responses {
 		if errs[index] != nil {

@@ -41,7 +41,7 @@ func (a *admin) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, na
 	if err != nil {
 		return err
 	}
-	a.recordEvent("accept-data-loss", name, "an operator declared the copies on %s lost", name)
+	a.events.recordEvent("accept-data-loss", name, "an operator declared the copies on %s lost", name)
 	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (a *admin) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, na
 // markFollowersIncomplete precedes a declaration that can lose writes, because the progress of
 // a replication would go on claiming them.
 func (a *admin) markFollowersIncomplete(ctx context.Context, request *pb.AdminRequest, server *pb.Server) error {
-	followers := slices.DeleteFunc(a.GetCatalog().ListTables(), func(table *pb.Table) bool { return table.Follower == nil })
+	followers := slices.DeleteFunc(a.tracker.getCatalog().ListTables(), func(table *pb.Table) bool { return table.Follower == nil })
 	if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil || len(followers) == 0 {
 		return err
 	}
@@ -115,7 +115,7 @@ func (a *admin) abandonLogRecords(ctx context.Context) error {
 // declared lost. Their recovery removes the file from the manifest.
 func (a *admin) abandonFiles(ctx context.Context, serverID uint64) error {
 	for incarnation := range queryCluster(a.tracker, func(c clusterView) map[uint64]bool { return c.listOwnersOfLostFiles(serverID) }) {
-		if err := a.fenceIncarnation(ctx, incarnation, "it must reopen a region without a lost file"); err != nil {
+		if err := a.recovery.fenceIncarnation(ctx, incarnation, "it must reopen a region without a lost file"); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/membership"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
@@ -31,7 +32,11 @@ type logHealth struct {
 
 // deadLogKeeper maintains the logs of expired incarnations until no region needs them.
 type deadLogKeeper struct {
-	*term
+	tracker *tracker
+	store   *metastore.Store
+	logs    wal.Environment
+	sampler *sampler
+
 	// health is keyed by incarnation.
 	health syncutil.Map[uint64, logHealth]
 }
@@ -62,7 +67,7 @@ func (k *deadLogKeeper) maintainLog(ctx context.Context, incarnation uint64) err
 	if err := k.store.DeleteIncarnation(ctx, incarnation); err != nil {
 		return err
 	}
-	k.samples.Delete(incarnation)
+	k.sampler.latestSamples.Delete(incarnation)
 	return k.tracker.mirror.Sync(ctx)
 }
 
@@ -73,8 +78,8 @@ func (k *deadLogKeeper) decideTail(ctx context.Context, incarnation uint64) logH
 	return logHealth{
 		isUndecided:          err != nil,
 		underReplicatedCount: 1, // The owner's copy counts as lost until a repair.
-		blocker: k.convertLogError(ctx, incarnation, err,
-			"the rows of the last writes to %s are unreadable until those have three copies, and await", k.getServerName(serverID)),
+		blocker: k.tracker.convertLogError(ctx, incarnation, err,
+			"the rows of the last writes to %s are unreadable until those have three copies, and await", k.tracker.getServerName(serverID)),
 	}
 }
 
@@ -91,6 +96,6 @@ func (k *deadLogKeeper) repairLog(ctx context.Context, incarnation uint64) (heal
 	if err != nil {
 		health.underReplicatedCount = max(health.underReplicatedCount, 1)
 	}
-	health.blocker = k.convertLogError(ctx, incarnation, err, "the log of incarnation %d awaits", incarnation)
+	health.blocker = k.tracker.convertLogError(ctx, incarnation, err, "the log of incarnation %d awaits", incarnation)
 	return health
 }

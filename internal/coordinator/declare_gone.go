@@ -22,7 +22,7 @@ func (a *admin) declareGone(ctx context.Context, request *pb.AdminRequest) (cons
 	for _, name := range declaration.GetNames() {
 		server, err := a.findServer(name)
 		// A coordinator and a server on one machine have the same default name.
-		isCoordinator := slices.ContainsFunc(a.config.Coordinators, func(c *pb.Coordinator) bool { return c.Name == name })
+		isCoordinator := slices.ContainsFunc(a.coordinators, func(c *pb.Coordinator) bool { return c.Name == name })
 		if err == nil {
 			servers = append(servers, server)
 		} else if !isCoordinator {

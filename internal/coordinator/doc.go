@@ -3,8 +3,8 @@
 //
 // Every coordinator grants leases and serves the metastore and the catalog from
 // an in-memory mirror. The leader also reconciles: it compares the mirror with
-// the expected state and starts a task for each difference. Its components
-// are in the type leader, and share only a term.
+// the expected state and starts a task for each difference. newLeader lists
+// its components, and what each of them uses.
 //
 // Invariants:
 //   - Every decision takes effect in a guarded metastore transaction, so a stale

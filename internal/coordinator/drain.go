@@ -28,7 +28,7 @@ func (b *balancer) drainServer(ctx context.Context, serverID uint64) error {
 // drainRegions moves one group of regions away from server. It returns errRepeat
 // while others remain.
 func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, cause string) error {
-	regions := b.listRatedRegions(server.Incarnation)
+	regions := b.sampler.listRatedRegions(server.Incarnation)
 	if len(regions) == 0 {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, cause st
 	defer cancel()
 	// A random group keeps a region that cannot move from blocking the others.
 	rand.Shuffle(len(regions), func(i, j int) { regions[i], regions[j] = regions[j], regions[i] })
-	planner := b.newPlanner()
+	planner := b.loads.newPlanner()
 	var group errgroup.Group
 	if server.State != pb.Server_STATE_ACTIVE {
 		group.SetLimit(moveStreamCount) // An operator's drain is not urgent.
@@ -48,7 +48,7 @@ func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, cause st
 		}
 		target.AddRegions(1, region.RequestRate)
 		group.Go(func() error {
-			return b.moveRegion(ctx, planner, region.Region, target.Server, server.Name+" gives it up: "+cause)
+			return b.transitions.moveRegion(ctx, planner, region.Region, target.Server, server.Name+" gives it up: "+cause)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -76,6 +76,6 @@ func (b *balancer) removeServer(ctx context.Context, serverID uint64) error {
 	if err := b.store.DeleteServer(ctx, serverID, revision); err != nil {
 		return err
 	}
-	b.recordEvent("remove", server.Name, "removed %s from the cluster", server.Name)
+	b.events.recordEvent("remove", server.Name, "removed %s from the cluster", server.Name)
 	return b.tracker.mirror.Sync(ctx)
 }

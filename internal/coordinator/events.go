@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -24,6 +27,12 @@ const (
 
 // eventLog holds the recent events of this leader and of earlier ones.
 type eventLog struct {
+	termCtx    context.Context
+	logger     *slog.Logger
+	tracker    *tracker
+	kv         metastore.KV
+	timeKeeper *clustertime.Keeper
+
 	mutex  sync.Mutex
 	events []*pb.Event
 }
@@ -35,21 +44,21 @@ func (l *eventLog) listEvents() []*pb.Event {
 }
 
 // recordEvent logs a decision and keeps it for the status.
-func (t *term) recordEvent(kind, serverName, format string, arguments ...any) {
-	event := &pb.Event{UnixMicroseconds: t.estimateTime(), Kind: kind, Server: serverName, Message: fmt.Sprintf(format, arguments...)}
-	t.config.Logger.Info(event.Message, "event", kind, "server", serverName)
-	t.eventLog.mutex.Lock()
-	defer t.eventLog.mutex.Unlock()
-	t.eventLog.events = t.trimEvents(append(t.eventLog.events, event))
+func (l *eventLog) recordEvent(kind, serverName, format string, arguments ...any) {
+	event := &pb.Event{UnixMicroseconds: estimateTime(l.timeKeeper), Kind: kind, Server: serverName, Message: fmt.Sprintf(format, arguments...)}
+	l.logger.Info(event.Message, "event", kind, "server", serverName)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.events = l.trimEvents(append(l.events, event))
 }
 
 // trimEvents also keeps, for each server that is down, the event that says since when.
-func (t *term) trimEvents(events []*pb.Event) []*pb.Event {
+func (l *eventLog) trimEvents(events []*pb.Event) []*pb.Event {
 	isKept := map[*pb.Event]bool{}
 	for _, event := range health.SelectRecentEvents(events, maxEventCount, (*pb.Event).GetKind) {
 		isKept[event] = true
 	}
-	for _, server := range t.tracker.directory.ListServers() {
+	for _, server := range l.tracker.directory.ListServers() {
 		isKept[findDownEvent(events, server)] = true
 	}
 	return slices.DeleteFunc(events, func(event *pb.Event) bool { return !isKept[event] })
@@ -67,15 +76,15 @@ func findDownEvent(events []*pb.Event, server *pb.Server) *pb.Event {
 
 // persistEvents loads the events of earlier leaders, and then stores new ones
 // until the term ends.
-func (t *term) persistEvents() {
+func (l *eventLog) persistEvents() {
 	var revision int64
 	var storedEvents []*pb.Event
-	for clock.Sleep(t.ctx, eventStoreInterval) {
-		log := &pb.EventLog{Events: t.eventLog.listEvents()}
+	for clock.Sleep(l.termCtx, eventStoreInterval) {
+		log := &pb.EventLog{Events: l.listEvents()}
 		if slices.Equal(log.Events, storedEvents) {
 			continue
 		}
-		result, err := metastore.CommitTxn(t.ctx, t.config.Metastore, &metastore.Txn{
+		result, err := metastore.CommitTxn(l.termCtx, l.kv, &metastore.Txn{
 			Conditions: []*metastore.Condition{metastore.RequireRevision(eventsKey, revision)},
 			Puts:       []*metastore.Entry{metastore.NewPut(eventsKey, log)},
 			Reads:      []string{eventsKey},
@@ -87,23 +96,23 @@ func (t *term) persistEvents() {
 		revision, storedEvents = result.Entries[0].Revision, log.Events
 		if !result.Committed {
 			storedEvents = nil
-			t.prependEvents(result.Entries[0])
+			l.prependEvents(result.Entries[0])
 		}
 	}
 }
 
 // prependEvents adds the events in entry that this term lacks.
-func (t *term) prependEvents(entry *metastore.Entry) {
+func (l *eventLog) prependEvents(entry *metastore.Entry) {
 	log := &pb.EventLog{}
 	if err := metastore.DecodeValue(entry, log); err != nil {
-		t.config.Logger.Warn("the events of earlier leaders are unreadable", "error", err)
+		l.logger.Warn("the events of earlier leaders are unreadable", "error", err)
 	}
-	t.eventLog.mutex.Lock()
-	defer t.eventLog.mutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	missing := slices.DeleteFunc(log.Events, func(stored *pb.Event) bool {
-		return slices.ContainsFunc(t.eventLog.events, func(event *pb.Event) bool {
+		return slices.ContainsFunc(l.events, func(event *pb.Event) bool {
 			return event.UnixMicroseconds == stored.UnixMicroseconds && proto.Equal(event, stored)
 		})
 	})
-	t.eventLog.events = t.trimEvents(append(missing, t.eventLog.events...))
+	l.events = l.trimEvents(append(missing, l.events...))
 }

@@ -70,12 +70,13 @@ func (b *balancer) returnRegions(ctx context.Context, serverID uint64) error {
 
 // returnReadyRegions moves those of regions whose move copies only the files that the server missed.
 func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regions []metastore.Region) error {
-	planner := b.newPlanner()
+	planner := b.loads.newPlanner()
 	target := planner.Candidates[serverID]
 	if target == nil || !target.IsEligible {
 		return nil
 	}
-	if sample, err := b.fetchSample(ctx, target.Incarnation); err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed || sample.report.IsStopping {
+	sample, err := b.sampler.fetchSample(ctx, target.Incarnation)
+	if err != nil || sample.report.IsReadOnly || sample.report.IsLeaseLapsed || sample.report.IsStopping {
 		return nil //nolint:nilerr // It is still starting, or it has handed the regions over.
 	}
 	samples := map[uint64]*serverSample{}
@@ -87,11 +88,13 @@ func (b *balancer) returnReadyRegions(ctx context.Context, serverID uint64, regi
 			continue
 		}
 		if _, isFetched := samples[route.Incarnation]; !isFetched {
-			samples[route.Incarnation], _ = b.fetchSample(ctx, route.Incarnation) // An owner that fails has no sample.
+			samples[route.Incarnation], _ = b.sampler.fetchSample(ctx, route.Incarnation) // An owner that fails has no sample.
 		}
 		// The owner's repair refills an empty disk first.
 		if open := samples[route.Incarnation].getRegion(route.RegionId, route.Epoch); open.RegionReport != nil && open.UnderReplicatedFileCount == 0 {
-			moves.Go(func() error { return b.moveRegion(ctx, planner, region, target.Server, "its preferred owner is back") })
+			moves.Go(func() error {
+				return b.transitions.moveRegion(ctx, planner, region, target.Server, "its preferred owner is back")
+			})
 		}
 	}
 	return moves.Wait()

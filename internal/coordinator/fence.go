@@ -7,31 +7,31 @@ import (
 )
 
 // fenceIncarnation returns when the mirror shows incarnation as fenced.
-func (t *term) fenceIncarnation(ctx context.Context, incarnation uint64, reason string) error {
-	server, _ := t.getLiveServer(incarnation)
+func (r *recovery) fenceIncarnation(ctx context.Context, incarnation uint64, reason string) error {
+	server, _ := r.tracker.getLiveServer(incarnation)
 	if server == nil {
 		return nil // Already fenced.
 	}
-	if t.monitor.HasSurrendered(incarnation) {
+	if r.monitor.HasSurrendered(incarnation) {
 		reason = "it has stopped and surrendered its lease"
 	}
-	if err := t.store.FenceIncarnation(ctx, incarnation); err != nil {
+	if err := r.store.FenceIncarnation(ctx, incarnation); err != nil {
 		return err
 	}
-	t.counters.FenceCount.Add(1)
-	t.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
-	return t.tracker.waitUntil(ctx, func(c clusterView) bool { return c.liveIncarnations[incarnation] == nil })
+	r.counters.FenceCount.Add(1)
+	r.events.recordEvent("fence", server.Name, "fenced incarnation %d: %s", incarnation, reason)
+	return r.tracker.waitUntil(ctx, func(c clusterView) bool { return c.liveIncarnations[incarnation] == nil })
 }
 
 // confirmExpiry returns when a fenced incarnation can no longer serve. The coordinators
 // confirm that their grants have ended, and the recovery of its log, which closes logRecovered,
 // proves the same of its replicas.
-func (t *term) confirmExpiry(ctx context.Context, incarnation uint64, logRecovered <-chan struct{}) error {
-	record := queryCluster(t.tracker, func(c clusterView) *pb.Incarnation { return c.Incarnations[incarnation] })
-	if record == nil || record.State == pb.Incarnation_STATE_EXPIRED || t.monitor.HasSurrendered(incarnation) {
+func (r *recovery) confirmExpiry(ctx context.Context, incarnation uint64, logRecovered <-chan struct{}) error {
+	record := queryCluster(r.tracker, func(c clusterView) *pb.Incarnation { return c.Incarnations[incarnation] })
+	if record == nil || record.State == pb.Incarnation_STATE_EXPIRED || r.monitor.HasSurrendered(incarnation) {
 		return nil
 	}
-	if err := t.monitor.ConfirmExpiry(ctx, incarnation); err != nil {
+	if err := r.monitor.ConfirmExpiry(ctx, incarnation); err != nil {
 		return err
 	}
 	if record.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS {

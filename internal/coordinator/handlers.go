@@ -32,7 +32,7 @@ func (c *Coordinator) registerHandlers(server *rpc.Server) {
 }
 
 func (c *Coordinator) getLeader() (*leader, error) {
-	if leader := c.leader.Load(); leader != nil && leader.ctx.Err() == nil {
+	if leader := c.leader.Load(); leader != nil && leader.tasks.ctx.Err() == nil {
 		return leader, nil
 	}
 	return nil, c.newNotLeaderError()
@@ -48,10 +48,10 @@ func (c *Coordinator) handleAdmin(ctx context.Context, request *pb.AdminRequest)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := syncutil.LinkContexts(ctx, leader.ctx)
+	ctx, cancel := syncutil.LinkContexts(ctx, leader.tasks.ctx)
 	defer cancel()
 	response, err := leader.admin.executeRequest(ctx, request)
-	if err != nil && leader.ctx.Err() != nil {
+	if err != nil && leader.tasks.ctx.Err() != nil {
 		return nil, c.newNotLeaderError()
 	}
 	return response, err

@@ -11,6 +11,8 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/serverhealth"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -28,9 +30,16 @@ const (
 // healthMonitor collects the evidence about each server, and executes what
 // serverhealth.Decide makes of it. The leader fences a failed server only from here.
 type healthMonitor struct {
-	*term
+	tracker  *tracker
+	store    *metastore.Store
+	monitor  *lease.Monitor
+	tasks    *taskGroup
+	events   *eventLog
+	sampler  *sampler
+	loads    *loadModel
 	recovery *recovery
 	balancer *balancer
+
 	// mutex guards evidence, which is keyed by server id. It is taken after the mirror's lock.
 	mutex    sync.Mutex
 	evidence map[uint64]*serverhealth.Evidence
@@ -40,7 +49,7 @@ type healthMonitor struct {
 
 // runDecisions decides after each change of the evidence, until the term ends.
 func (h *healthMonitor) runDecisions() {
-	for h.ctx.Err() == nil {
+	for h.tasks.ctx.Err() == nil {
 		membershipChanged, evidenceChanged := h.tracker.membershipChanged.WatchNext(), h.changed.WatchNext()
 		suspects, suspectsChanged := h.monitor.GetSuspects()
 		for _, decision := range h.decideActions(suspects) {
@@ -55,7 +64,7 @@ func (h *healthMonitor) runDecisions() {
 		case <-evidenceChanged:
 		case <-suspectsChanged:
 		case <-time.After(interval):
-		case <-h.ctx.Done():
+		case <-h.tasks.ctx.Done():
 		}
 	}
 }
@@ -95,7 +104,7 @@ func (h *healthMonitor) lacksCopies(c clusterView, server *pb.Server) bool {
 	if !server.Live {
 		return len(c.regionsByHolder[server.Id])+len(c.partsByHolder[server.Id]) > 0
 	}
-	sample := h.samples.Get(server.Incarnation)
+	sample := h.sampler.latestSamples.Get(server.Incarnation)
 	return sample != nil && sample.underReplicatedFileCount > 0
 }
 
@@ -106,7 +115,7 @@ func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 		h.startFence(server, decision.Cause)
 	case serverhealth.Drain:
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.DrainTime = cmp.Or(e.DrainTime, time.Now()) })
-		h.startTask("drain server", server.Id, func(ctx context.Context, _ uint64) error {
+		h.tasks.startTask("drain server", server.Id, func(ctx context.Context, _ uint64) error {
 			err := h.balancer.drainRegions(ctx, server, decision.Cause)
 			if errors.Is(err, errRepeat) {
 				defer h.changed.NotifyAll() // The next decision continues the drain.
@@ -115,12 +124,12 @@ func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 			return err
 		})
 	case serverhealth.Demote:
-		h.startTask("demote server", server.Id, func(ctx context.Context, _ uint64) error { return h.demoteServer(ctx, server, decision.Cause) })
+		h.tasks.startTask("demote server", server.Id, func(ctx context.Context, _ uint64) error { return h.demoteServer(ctx, server, decision.Cause) })
 	}
 }
 
 func (h *healthMonitor) startFence(server *pb.Server, cause string) {
-	h.startTask(recoveryTask, server.Incarnation, func(ctx context.Context, incarnation uint64) error {
+	h.tasks.startTask(recoveryTask, server.Incarnation, func(ctx context.Context, incarnation uint64) error {
 		h.updateEvidence(server, func(e *serverhealth.Evidence) { e.FenceTime = time.Now() })
 		return h.recovery.recoverIncarnation(ctx, incarnation, cause)
 	})
@@ -132,21 +141,21 @@ func (h *healthMonitor) demoteServer(ctx context.Context, server *pb.Server, cau
 	if err := h.setDemotionCause(ctx, server, cause); err != nil {
 		return err
 	}
-	h.recordEvent("slow", server.Name, "%s gives up its regions and receives no copies: %s", server.Name, cause)
+	h.events.recordEvent("slow", server.Name, "%s gives up its regions and receives no copies: %s", server.Name, cause)
 	if len(h.tracker.listOwnedRegions(server.Incarnation)) > 0 {
 		h.startFence(server, cause)
 	}
 	return nil
 }
 
-func (t *term) setDemotionCause(ctx context.Context, server *pb.Server, cause string) error {
-	if err := t.store.UpdateServer(ctx, server.Id, func(stored *pb.Server) error {
+func (h *healthMonitor) setDemotionCause(ctx context.Context, server *pb.Server, cause string) error {
+	if err := h.store.UpdateServer(ctx, server.Id, func(stored *pb.Server) error {
 		stored.DemotionCause = cause
 		return nil
 	}); err != nil {
 		return err
 	}
-	return t.tracker.mirror.Sync(ctx)
+	return h.tracker.mirror.Sync(ctx)
 }
 
 // updateEvidence ignores a server that has taken another incarnation.
@@ -163,10 +172,10 @@ func (h *healthMonitor) updateEvidence(server *pb.Server, update func(*serverhea
 func (h *healthMonitor) pollReports(ctx context.Context, server *pb.Server) error {
 	replyTime := time.Now()
 	// The random first delay spreads the polls of all servers over the interval.
-	for delay := rand.N(h.getReportInterval()); clock.Sleep(ctx, delay); {
-		delay = h.getReportInterval()
+	for delay := rand.N(h.sampler.getReportInterval()); clock.Sleep(ctx, delay); {
+		delay = h.sampler.getReportInterval()
 		impairment := "it does not answer the coordinator leader"
-		if sample, err := h.fetchSample(ctx, server.Incarnation); err == nil {
+		if sample, err := h.sampler.fetchSample(ctx, server.Incarnation); err == nil {
 			impairment, replyTime = sample.report.Impairment, sample.time
 		} else if time.Since(replyTime) < delay+unreachableTimeout {
 			continue
@@ -179,7 +188,7 @@ func (h *healthMonitor) pollReports(ctx context.Context, server *pb.Server) erro
 		})
 		if impairment != "" {
 			delay = impairedReportInterval
-			h.wasImpaired.Set(server.Id, true, impairmentExclusion)
+			h.loads.wasImpaired.Set(server.Id, true, impairmentExclusion)
 			h.changed.NotifyAll()
 		}
 	}

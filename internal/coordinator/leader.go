@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -15,44 +16,80 @@ import (
 const reconcileInterval = time.Second
 
 // leader compares the stored state with the expected one, and gives each
-// difference to the component that removes it.
+// difference to the component that removes it. It lasts for one term. Its components
+// keep only caches and progress in memory, and the next leader starts without them.
 type leader struct {
-	*term
-	recovery *recovery
-	deadLogs *deadLogKeeper
-	balancer *balancer
-	health   *healthMonitor
-	speeds   *speedMonitor
-	status   *statusReporter
-	admin    *admin
+	name       string
+	tracker    *tracker
+	timeKeeper *clustertime.Keeper
+	tasks      *taskGroup
+	events     *eventLog
+	recovery   *recovery
+	deadLogs   *deadLogKeeper
+	balancer   *balancer
+	health     *healthMonitor
+	speeds     *speedMonitor
+	status     *statusReporter
+	admin      *admin
 }
 
-func newLeader(ctx context.Context, s *services) *leader {
-	t := &term{services: s, ctx: ctx}
-	l := &leader{term: t, recovery: &recovery{term: t}, deadLogs: &deadLogKeeper{term: t}, balancer: &balancer{term: t}}
-	l.health = &healthMonitor{term: t, recovery: l.recovery, balancer: l.balancer}
-	l.speeds = &speedMonitor{term: t, health: l.health, comparisonSlots: semaphore.NewWeighted(maxComparisonCount)}
-	l.status = &statusReporter{term: t, deadLogs: l.deadLogs}
-	l.admin = &admin{term: t, status: l.status, balancer: l.balancer, serverStateLock: semaphore.NewWeighted(1)}
-	return l
+// newLeader builds the components of a term that ends with ctx. Each uses only earlier ones.
+func newLeader(ctx context.Context, c *Coordinator) *leader {
+	logger := c.config.Logger
+	tasks := &taskGroup{ctx: ctx, logger: logger}
+	events := &eventLog{termCtx: ctx, logger: logger, tracker: c.tracker, kv: c.config.Metastore, timeKeeper: c.timeKeeper}
+	caller := &serverCaller{tracker: c.tracker, pool: c.pool}
+	sampler := &sampler{tracker: c.tracker, caller: caller}
+	transitions := &transitionRunner{tracker: c.tracker, counters: &c.counters, events: events, caller: caller}
+	loads := &loadModel{tracker: c.tracker, monitor: c.monitor, sampler: sampler, transitions: transitions}
+	recovery := &recovery{
+		logger: logger, tracker: c.tracker, store: c.store, monitor: c.monitor, logs: c.logs, counters: &c.counters, tasks: tasks,
+		events: events, caller: caller, sampler: sampler, loads: loads,
+	}
+	deadLogs := &deadLogKeeper{tracker: c.tracker, store: c.store, logs: c.logs, sampler: sampler}
+	balancer := &balancer{
+		termCtx: ctx, splitBytes: c.config.SplitBytes, logger: logger, tracker: c.tracker, store: c.store, logs: c.logs, events: events,
+		sampler: sampler, transitions: transitions, loads: loads,
+	}
+	health := &healthMonitor{
+		tracker: c.tracker, store: c.store, monitor: c.monitor, tasks: tasks, events: events, sampler: sampler, loads: loads,
+		recovery: recovery, balancer: balancer,
+	}
+	speeds := &speedMonitor{
+		tracker: c.tracker, logPool: c.logs.Pool, events: events, caller: caller, health: health,
+		comparisonSlots: semaphore.NewWeighted(maxComparisonCount),
+	}
+	status := &statusReporter{
+		termCtx: ctx, config: c.config, tracker: c.tracker, network: c.network, monitor: c.monitor, pool: c.pool, logs: c.logs,
+		timeKeeper: c.timeKeeper, events: events, caller: caller, sampler: sampler, transitions: transitions, loads: loads, deadLogs: deadLogs,
+	}
+	admin := &admin{
+		termCtx: ctx, coordinators: c.config.Coordinators, logger: logger, tracker: c.tracker, store: c.store, kv: c.config.Metastore,
+		pool: c.pool, logs: c.logs, timeKeeper: c.timeKeeper, events: events, caller: caller, sampler: sampler, transitions: transitions,
+		loads: loads, recovery: recovery, balancer: balancer, status: status, serverStateLock: semaphore.NewWeighted(1),
+	}
+	return &leader{
+		name: c.config.Name, tracker: c.tracker, timeKeeper: c.timeKeeper, tasks: tasks, events: events,
+		recovery: recovery, deadLogs: deadLogs, balancer: balancer, health: health, speeds: speeds, status: status, admin: admin,
+	}
 }
 
 // runTerm reconciles until the term ends, and then waits for its tasks.
 func (l *leader) runTerm() {
-	l.recordEvent("lead", "", "%s is the leader", l.config.Name)
-	for _, runLoop := range []func(){l.health.runDecisions, l.balancer.runPasses, l.admin.trimRecords, l.status.recordTraffic, l.persistEvents} {
-		l.goroutines.Go(runLoop)
+	l.events.recordEvent("lead", "", "%s is the leader", l.name)
+	for _, runLoop := range []func(){l.health.runDecisions, l.balancer.runPasses, l.admin.trimRecords, l.status.recordTraffic, l.events.persistEvents} {
+		l.tasks.goroutines.Go(runLoop)
 	}
-	for l.ctx.Err() == nil {
+	for l.tasks.ctx.Err() == nil {
 		membershipChanged := l.tracker.membershipChanged.WatchNext()
 		now := l.timeKeeper.ReadClock()
 		l.tracker.viewCluster(func(c clusterView) {
 			l.startDueTasks(c)
 			l.startSnapshotTasks(c, now.ClusterMicroseconds, now.IsExpiryHeld)
 		})
-		clock.WaitForSignal(l.ctx, membershipChanged, reconcileInterval)
+		clock.WaitForSignal(l.tasks.ctx, membershipChanged, reconcileInterval)
 	}
-	l.goroutines.Wait()
+	l.tasks.goroutines.Wait()
 }
 
 // startDueTasks starts the tasks that the stored state calls for.
@@ -60,40 +97,40 @@ func (l *leader) startDueTasks(c clusterView) {
 	for id, incarnation := range c.Incarnations {
 		switch {
 		case incarnation.State == pb.Incarnation_STATE_LIVE:
-			l.startLiveTask(c, "poll reports", id, l.health.pollReports)
-			l.startLiveTask(c, "monitor speed", id, l.speeds.monitorSpeed)
+			l.tasks.startLiveTask(c, "poll reports", id, l.health.pollReports)
+			l.tasks.startLiveTask(c, "monitor speed", id, l.speeds.monitorSpeed)
 		case incarnation.State != pb.Incarnation_STATE_EXPIRED || len(c.regionsByOwner[id]) > 0:
-			l.startTask(recoveryTask, id, func(ctx context.Context, id uint64) error { return l.recovery.recoverIncarnation(ctx, id, "") })
+			l.tasks.startTask(recoveryTask, id, func(ctx context.Context, id uint64) error { return l.recovery.recoverIncarnation(ctx, id, "") })
 		default:
-			l.startTask("maintain log", id, l.deadLogs.maintainLog)
+			l.tasks.startTask("maintain log", id, l.deadLogs.maintainLog)
 		}
 	}
 	for id, server := range c.Servers {
 		if server.Live && server.State != pb.Server_STATE_ACTIVE && len(c.regionsByOwner[server.Incarnation]) > 0 {
-			l.startTask("drain server", id, l.balancer.drainServer)
+			l.tasks.startTask("drain server", id, l.balancer.drainServer)
 		}
 		if server.Live && len(c.displacedRegions[id]) > 0 {
-			l.startTask("return regions", id, l.balancer.returnRegions)
+			l.tasks.startTask("return regions", id, l.balancer.returnRegions)
 		}
 		if server.State == pb.Server_STATE_REMOVING {
-			l.startTask("remove server", id, l.balancer.removeServer)
+			l.tasks.startTask("remove server", id, l.balancer.removeServer)
 		}
 		if server.DataLossAccepted && len(c.regionsByHolder[id]) > 0 {
-			l.startTask("abandon files", id, l.admin.abandonFiles)
+			l.tasks.startTask("abandon files", id, l.admin.abandonFiles)
 		}
 	}
 	for id, table := range c.Tables {
 		switch table.State {
 		case pb.Table_STATE_READY:
 			if table.IsTemporary {
-				l.startTask("expire temporary table", id, l.admin.expireTemporaryTable)
+				l.tasks.startTask("expire temporary table", id, l.admin.expireTemporaryTable)
 			}
 		case pb.Table_STATE_CREATING:
-			l.startTask("expire table creation", id, l.admin.expireCreation)
+			l.tasks.startTask("expire table creation", id, l.admin.expireCreation)
 		case pb.Table_STATE_RETAINING:
-			l.startTask("retain table", id, l.admin.retainTable)
+			l.tasks.startTask("retain table", id, l.admin.retainTable)
 		case pb.Table_STATE_DROPPING:
-			l.startTask("delete table", id, l.admin.deleteTable)
+			l.tasks.startTask("delete table", id, l.admin.deleteTable)
 		}
 	}
 }
@@ -103,13 +140,13 @@ func (l *leader) startSnapshotTasks(c clusterView, clusterTime int64, isExpiryHe
 	for id, snapshot := range c.Snapshots {
 		switch expiryTime := getExpiryTime(snapshot); {
 		case snapshot.State == pb.Snapshot_STATE_CREATING:
-			l.startTask("complete snapshots", snapshot.Table.Id, l.admin.completeSnapshots)
+			l.tasks.startTask("complete snapshots", snapshot.Table.Id, l.admin.completeSnapshots)
 		case snapshot.State == pb.Snapshot_STATE_DELETING:
-			l.startTask("delete snapshot", id, l.admin.deleteSnapshot)
+			l.tasks.startTask("delete snapshot", id, l.admin.deleteSnapshot)
 		case expiryTime != 0 && expiryTime < clusterTime && !isExpiryHeld && c.Tables[id].Table == nil:
-			l.startTask("delete snapshot", id, func(ctx context.Context, id uint64) error { return l.admin.expireSnapshot(ctx, id, expiryTime) })
+			l.tasks.startTask("delete snapshot", id, func(ctx context.Context, id uint64) error { return l.admin.expireSnapshot(ctx, id, expiryTime) })
 		case snapshot.IsTemporary:
-			l.startTask("expire temporary snapshot", id, l.admin.expireTemporarySnapshot)
+			l.tasks.startTask("expire temporary snapshot", id, l.admin.expireTemporarySnapshot)
 		}
 	}
 }

@@ -34,12 +34,12 @@ func (a *admin) abandonMissingData(ctx context.Context, server *pb.Server) error
 	})
 	// An owner whose manifest has changed can commit nothing, also if ctx has ended.
 	for incarnation := range owners {
-		if err := a.fenceIncarnation(a.ctx, incarnation, "it must reopen a region without a lost file"); err != nil {
+		if err := a.recovery.fenceIncarnation(a.termCtx, incarnation, "it must reopen a region without a lost file"); err != nil {
 			return err
 		}
 	}
 	if logBytes > 0 || fileCount > 0 {
-		a.recordEvent("accept-data-loss", server.Name, "an operator accepted the loss of %d files and %d bytes of log records", fileCount, logBytes)
+		a.events.recordEvent("accept-data-loss", server.Name, "an operator accepted the loss of %d files and %d bytes of log records", fileCount, logBytes)
 	} else if err == nil {
 		return rpc.Errorf(rpc.CodeInvalid, "server %q is live, and all its data is present, or may be on another server", server.Name)
 	}
@@ -54,7 +54,7 @@ func (a *admin) removeMissingFiles(ctx context.Context, serverID uint64, owners 
 		// The swap below fails if a file has moved since this manifest.
 		region := queryCluster(a.tracker, func(c clusterView) metastore.Region { return c.Regions[regionID] })
 		files := slices.DeleteFunc(listStoredFiles(region.Manifest), func(file *pb.StoredFile) bool { return !slices.Contains(file.ReplicaServerIds, serverID) })
-		survey, err := a.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive)
+		survey, err := a.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive)
 		if err != nil {
 			return fileCount, err
 		}
@@ -69,7 +69,7 @@ func (a *admin) removeMissingFiles(ctx context.Context, serverID uint64, owners 
 		}
 		manifest := proto.CloneOf(region.Manifest)
 		manifest.RemoveLostFiles(func(reference *pb.FileReference) bool { return missing[getFileID(reference.File)] })
-		if _, err := a.store.CommitManifest(a.ctx, region.Route.Incarnation, manifest, region.ManifestRevision); err != nil {
+		if _, err := a.store.CommitManifest(a.termCtx, region.Route.Incarnation, manifest, region.ManifestRevision); err != nil {
 			return fileCount, err
 		}
 		fileCount, owners[region.Route.Incarnation] = fileCount+len(missing), true

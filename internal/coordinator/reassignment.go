@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -33,10 +32,7 @@ const (
 
 // reassignment gives the regions of one fenced incarnation to live servers. One goroutine uses it.
 type reassignment struct {
-	term *term
-	// planMutex is shared by the reassignments of the term.
-	planMutex *sync.Mutex
-
+	recovery    *recovery
 	incarnation uint64
 	serverName  string
 	progress    recoveryProgress
@@ -47,7 +43,7 @@ type reassignment struct {
 
 // reassignRegions closes logRecovered when the log is final, and commits no route before expired is closed.
 func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- struct{}, expired <-chan struct{}) error {
-	r.term.recoveries.Set(r.incarnation, r.progress)
+	r.publishProgress()
 	if err := r.repeatUntilDone(ctx, r.finalizeLog); err != nil {
 		return err
 	}
@@ -64,21 +60,23 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 	})
 }
 
+func (r *reassignment) publishProgress() { r.recovery.loads.recoveries.Set(r.incarnation, r.progress) }
+
 // setBlocker publishes the progress with current, and records an event if that is new.
 func (r *reassignment) setBlocker(current blocker) {
 	if current.description != r.progress.blocker.description && current.description != "" {
-		r.term.recordEvent("await", r.serverName, "%s", current.description)
+		r.recovery.events.recordEvent("await", r.serverName, "%s", current.description)
 	}
 	r.progress.blocker = current
-	r.term.recoveries.Set(r.incarnation, r.progress)
+	r.publishProgress()
 }
 
 // repeatUntilDone repeats attempt until it returns true or no region remains,
 // which happens when their table is dropped.
 func (r *reassignment) repeatUntilDone(ctx context.Context, attempt func(context.Context) bool) error {
 	for {
-		changed := r.term.tracker.membershipChanged.WatchNext()
-		if queryCluster(r.term.tracker, func(c clusterView) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
+		changed := r.recovery.tracker.membershipChanged.WatchNext()
+		if queryCluster(r.recovery.tracker, func(c clusterView) bool { return len(c.regionsByOwner[r.incarnation]) == 0 }) || attempt(ctx) {
 			return nil
 		}
 		if !clock.WaitForSignal(ctx, changed, recoveryRetryInterval) {
@@ -91,8 +89,8 @@ func (r *reassignment) finalizeLog(ctx context.Context) bool {
 	if r.isLogFinal {
 		return true
 	}
-	err := wal.Recover(ctx, r.term.logs, r.incarnation)
-	if current := r.term.convertLogError(ctx, r.incarnation, err, "the log of %s awaits", r.serverName); current.description != "" {
+	err := wal.Recover(ctx, r.recovery.logs, r.incarnation)
+	if current := r.recovery.tracker.convertLogError(ctx, r.incarnation, err, "the log of %s awaits", r.serverName); current.description != "" {
 		r.setBlocker(current)
 	}
 	return err == nil
@@ -100,19 +98,19 @@ func (r *reassignment) finalizeLog(ctx context.Context) bool {
 
 // updatePlan plans for the current servers, keeping earlier choices.
 func (r *reassignment) updatePlan() {
-	r.planMutex.Lock()
-	defer r.planMutex.Unlock()
+	r.recovery.planMutex.Lock()
+	defer r.recovery.planMutex.Unlock()
 	r.progress.addedLoads = nil // The new plan replaces them.
-	r.term.recoveries.Set(r.incarnation, r.progress)
-	regions := r.term.listRatedRegions(r.incarnation)
-	planner := r.term.newPlanner()
-	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.term.tracker, clusterView.isRestarting) {
+	r.publishProgress()
+	regions := r.recovery.sampler.listRatedRegions(r.incarnation)
+	planner := r.recovery.loads.newPlanner()
+	if time.Since(r.progress.startTime) < maxRestartWait && queryCluster(r.recovery.tracker, clusterView.isRestarting) {
 		// The regions stay out of the plan while their own server is down.
 		regions = slices.DeleteFunc(regions, func(region planning.RatedRegion) bool { return planner.IsUnreachable(region.Route.ServerId) })
 	}
 	// A process that was only stalled may be back already. It would replay the whole log,
 	// so its regions go to their standbys and return by moves.
-	fenced := queryCluster(r.term.tracker, func(c clusterView) *pb.Incarnation { return c.Incarnations[r.incarnation] })
+	fenced := queryCluster(r.recovery.tracker, func(c clusterView) *pb.Incarnation { return c.Incarnations[r.incarnation] })
 	if returned := planner.Candidates[fenced.GetServerId()]; returned != nil && returned.ProcessId == fenced.ProcessId {
 		returned.IsEligible = false
 	}
@@ -122,7 +120,7 @@ func (r *reassignment) updatePlan() {
 	case len(planner.Candidates) == 0:
 		r.setBlocker(blocker{description: fmt.Sprintf("the regions of %s await a live server", r.serverName)})
 	case len(r.plan.AbsentHolderIDs) > 0:
-		r.setBlocker(r.term.newBlocker(r.plan.AbsentHolderIDs, "files of the regions of %s await", r.serverName))
+		r.setBlocker(r.recovery.tracker.newBlocker(r.plan.AbsentHolderIDs, "files of the regions of %s await", r.serverName))
 	default:
 		r.setBlocker(blocker{})
 	}
@@ -151,11 +149,11 @@ func (r *reassignment) prepareOwners() {
 		requests[owner].Routes = append(requests[owner].Routes, r.plan.OldRegions[index].Route)
 	}
 	for owner, request := range requests {
-		r.term.goroutines.Go(func() {
-			ctx, cancel := context.WithTimeout(r.term.ctx, prepareTimeout)
+		r.recovery.tasks.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(r.recovery.tasks.ctx, prepareTimeout)
 			defer cancel()
-			if _, err := callServer(ctx, r.term, owner, noderpc.PrepareRegions.Call, request); err != nil {
-				r.term.config.Logger.Debug("the owner will replay after the assignment instead", "error", err)
+			if _, err := callServer(ctx, r.recovery.caller, owner, noderpc.PrepareRegions.Call, request); err != nil {
+				r.recovery.logger.Debug("the owner will replay after the assignment instead", "error", err)
 			}
 		})
 	}
@@ -173,17 +171,17 @@ func (r *reassignment) assignRegions(ctx context.Context) bool {
 			Old: r.plan.OldRegions[batch.start:batch.end], New: r.plan.NewRegions[batch.start:batch.end], ConfirmedExpiry: r.incarnation,
 		}
 		group.Go(func() error {
-			if _, err := r.term.store.ReplaceRegions(ctx, replacement); err != nil {
+			if _, err := r.recovery.store.ReplaceRegions(ctx, replacement); err != nil {
 				return err
 			}
-			r.term.counters.RecoveredRegionCount.Add(uint64(len(replacement.New)))
-			r.term.recordEvent("assign", r.serverName, "reassigned %s %d ms after the start of recovery",
+			r.recovery.counters.RecoveredRegionCount.Add(uint64(len(replacement.New)))
+			r.recovery.events.recordEvent("assign", r.serverName, "reassigned %s %d ms after the start of recovery",
 				english.Plural(len(replacement.New), "region", ""), time.Since(r.progress.startTime).Milliseconds())
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
-		r.term.config.Logger.Info("assignment will be planned again", "server", r.serverName, "error", err)
+		r.recovery.logger.Info("assignment will be planned again", "server", r.serverName, "error", err)
 	}
-	return r.term.tracker.mirror.Sync(ctx) == nil && len(r.term.tracker.listOwnedRegions(r.incarnation)) == 0
+	return r.recovery.tracker.mirror.Sync(ctx) == nil && len(r.recovery.tracker.listOwnedRegions(r.incarnation)) == 0
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
@@ -18,7 +21,18 @@ const recoveryTask = "recover incarnation"
 
 // recovery fences incarnations, and runs a reassignment for each one that has regions.
 type recovery struct {
-	*term
+	logger   *slog.Logger
+	tracker  *tracker
+	store    *metastore.Store
+	monitor  *lease.Monitor
+	logs     wal.Environment
+	counters *Counters
+	tasks    *taskGroup
+	events   *eventLog
+	caller   *serverCaller
+	sampler  *sampler
+	loads    *loadModel
+
 	// planMutex makes concurrent reassignments plan one at a time, so that each
 	// counts the load that the others add.
 	planMutex sync.Mutex
@@ -39,18 +53,18 @@ type blocker struct {
 }
 
 // newBlocker appends the names of serverIDs to the formatted text.
-func (t *term) newBlocker(serverIDs []uint64, format string, arguments ...any) blocker {
+func (t *tracker) newBlocker(serverIDs []uint64, format string, arguments ...any) blocker {
 	return blocker{fmt.Sprintf(format, arguments...) + " " + t.describeServers(serverIDs), serverIDs}
 }
 
 // convertLogError returns the blocker of an operation on the log of incarnation that waits for
 // absent servers. It logs any other error.
-func (t *term) convertLogError(ctx context.Context, incarnation uint64, err error, format string, arguments ...any) blocker {
+func (t *tracker) convertLogError(ctx context.Context, incarnation uint64, err error, format string, arguments ...any) blocker {
 	if awaitError, ok := errors.AsType[*wal.AwaitError](err); ok {
 		return t.newBlocker(awaitError.ServerIDs, format, arguments...)
 	}
 	if err != nil && ctx.Err() == nil {
-		t.config.Logger.Warn("log recovery or repair failed and will be repeated", "incarnation", incarnation, "error", err)
+		t.logger.Warn("log recovery or repair failed and will be repeated", "incarnation", incarnation, "error", err)
 	}
 	return blocker{}
 }
@@ -64,8 +78,8 @@ func (t *term) convertLogError(ctx context.Context, incarnation uint64, err erro
 // A seal is irreversible, so it precedes the fence only after a surrender.
 func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64, cause string) error {
 	progress := recoveryProgress{startTime: time.Now()}
-	defer r.recoveries.Delete(incarnation)
-	liveServer, _ := r.getLiveServer(incarnation)
+	defer r.loads.recoveries.Delete(incarnation)
+	liveServer, _ := r.tracker.getLiveServer(incarnation)
 	maySealDuringFence := liveServer != nil && r.monitor.HasSurrendered(incarnation)
 	group, ctx := errgroup.WithContext(ctx)
 	// The first goroutine is the upper branch. It closes fenced and expired, and the lower
@@ -91,7 +105,7 @@ func (r *recovery) recoverIncarnation(ctx context.Context, incarnation uint64, c
 	// The mirror includes the fence, so these regions and manifests are final.
 	if regions := r.tracker.listOwnedRegions(incarnation); len(regions) > 0 {
 		reassignment := &reassignment{
-			term: r.term, planMutex: &r.planMutex, incarnation: incarnation, serverName: r.getServerName(regions[0].Route.ServerId),
+			recovery: r, incarnation: incarnation, serverName: r.tracker.getServerName(regions[0].Route.ServerId),
 			progress: progress, isLogFinal: isLogFinal,
 		}
 		group.Go(func() error { return reassignment.reassignRegions(ctx, logRecovered, expired) })

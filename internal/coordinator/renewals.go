@@ -22,7 +22,7 @@ const (
 func (a *admin) renewCreation(tableID uint64) { a.isRenewed.Set(tableID, true, creationTimeout) }
 
 func (a *admin) renewTable(name string) error {
-	table, err := a.findTable(name)
+	table, err := a.tracker.findTable(name)
 	if table.GetIsTemporary() {
 		a.isRenewed.Set(table.Id, true, temporaryTimeout)
 	}
@@ -70,7 +70,7 @@ func (a *admin) expireTemporaryTable(ctx context.Context, tableID uint64) error 
 	if !a.waitForExpiry(ctx, tableID, temporaryTimeout, func(c clusterView) bool { return c.Tables[tableID].GetState() == pb.Table_STATE_READY }) {
 		return nil
 	}
-	if snapshot, err := a.findSnapshot(a.GetCatalog().GetTable(tableID).GetName()); err == nil && snapshot.Table.Id == tableID {
+	if snapshot, err := a.findSnapshot(a.tracker.getCatalog().GetTable(tableID).GetName()); err == nil && snapshot.Table.Id == tableID {
 		if err := a.deleteSnapshot(ctx, snapshot.Id); err != nil {
 			return err
 		}

@@ -8,8 +8,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
-	"github.com/kobalt-grid/regiondb/internal/network/rpc"
-	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -123,50 +122,51 @@ func (s *serverSample) getRegion(regionID, epoch uint64) regionSample {
 	return s.regions[regionID]
 }
 
-func (t *term) getReportInterval() time.Duration {
-	return t.tracker.directory.ScaleInterval(minReportInterval, reportSpacing)
+// sampler fetches the reports of the servers, and caches their digests.
+type sampler struct {
+	tracker *tracker
+	caller  *serverCaller
+	// latestSamples has an entry for each incarnation that has a record. That of a
+	// fenced one supplies the request rates for its recovery.
+	latestSamples syncutil.Map[uint64, *serverSample]
+}
+
+func (s *sampler) getReportInterval() time.Duration {
+	return s.tracker.directory.ScaleInterval(minReportInterval, reportSpacing)
 }
 
 // getRecentSample returns nil if the server has missed a report.
-func (t *term) getRecentSample(incarnation uint64) *serverSample {
-	if sample := t.samples.Get(incarnation); sample != nil && time.Since(sample.time) <= 2*t.getReportInterval() {
+func (s *sampler) getRecentSample(incarnation uint64) *serverSample {
+	if sample := s.latestSamples.Get(incarnation); sample != nil && time.Since(sample.time) <= 2*s.getReportInterval() {
 		return sample
 	}
 	return nil
 }
 
 // fetchSample requests a full report and caches its digest.
-func (t *term) fetchSample(ctx context.Context, incarnation uint64) (*serverSample, error) {
+func (s *sampler) fetchSample(ctx context.Context, incarnation uint64) (*serverSample, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	revision := t.tracker.getRevision()
-	owned := t.tracker.listOwnedRegions(incarnation)
-	report, err := t.fetchReport(ctx, incarnation, &pb.ServerReportRequest{})
+	revision := s.tracker.getRevision()
+	owned := s.tracker.listOwnedRegions(incarnation)
+	report, err := s.caller.fetchReport(ctx, incarnation, &pb.ServerReportRequest{})
 	if err != nil {
 		return nil, err
 	}
-	sample := buildSample(report, owned, t.samples.Get(incarnation), time.Now())
+	sample := buildSample(report, owned, s.latestSamples.Get(incarnation), time.Now())
 	sample.revision = revision
-	t.samples.Set(incarnation, sample)
+	s.latestSamples.Set(incarnation, sample)
 	return sample, nil
-}
-
-func (t *term) fetchReport(ctx context.Context, incarnation uint64, request *pb.ServerReportRequest) (*pb.ServerReport, error) {
-	report, err := callServer(ctx, t, incarnation, noderpc.GetServerReport.Call, request)
-	if err == nil && report.Incarnation != incarnation {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "report has incarnation=%d, expected %d", report.Incarnation, incarnation)
-	}
-	return report, err
 }
 
 // collectSamples returns a sample of each live incarnation that answers. It
 // reuses a sample younger than maxAge that shows all current regions open.
-func (t *term) collectSamples(ctx context.Context, maxAge time.Duration) map[uint64]*serverSample {
+func (s *sampler) collectSamples(ctx context.Context, maxAge time.Duration) map[uint64]*serverSample {
 	samples := map[uint64]*serverSample{}
 	var outdated []uint64
-	t.tracker.viewCluster(func(c clusterView) {
+	s.tracker.viewCluster(func(c clusterView) {
 		for incarnation, current := range c.liveIncarnations {
-			sample := t.samples.Get(incarnation)
+			sample := s.latestSamples.Get(incarnation)
 			if sample != nil && time.Since(sample.time) < maxAge && sample.revision >= current.routeRevision && len(sample.closedRegions) == 0 {
 				samples[incarnation] = sample
 			} else {
@@ -175,11 +175,20 @@ func (t *term) collectSamples(ctx context.Context, maxAge time.Duration) map[uin
 		}
 	})
 	// A server that fails has no sample.
-	fetched, _ := syncutil.CallEach(outdated, maxConcurrentCallCount, func(incarnation uint64) (*serverSample, error) { return t.fetchSample(ctx, incarnation) })
+	fetched, _ := syncutil.CallEach(outdated, maxConcurrentCallCount, func(incarnation uint64) (*serverSample, error) { return s.fetchSample(ctx, incarnation) })
 	for index, sample := range fetched {
 		if sample != nil {
 			samples[outdated[index]] = sample
 		}
 	}
 	return samples
+}
+
+// listRatedRegions returns the regions of incarnation with their last rates.
+func (s *sampler) listRatedRegions(incarnation uint64) (rated []planning.RatedRegion) {
+	sample := s.latestSamples.Get(incarnation)
+	for _, region := range s.tracker.listOwnedRegions(incarnation) {
+		rated = append(rated, planning.RatedRegion{Region: region, RequestRate: sample.getRegion(region.Route.RegionId, region.Route.Epoch).requestRate})
+	}
+	return rated
 }

@@ -43,7 +43,7 @@ func (a *admin) checkStartRevision(ctx context.Context, request *pb.AdminRequest
 		return a.tracker.getRevision(), nil
 	}
 	horizon := &pb.RequestHorizon{}
-	if _, err = metastore.ReadRecord(ctx, a.config.Metastore, horizonKey, horizon); err == nil && *request.StartRevision < horizon.Revision {
+	if _, err = metastore.ReadRecord(ctx, a.kv, horizonKey, horizon); err == nil && *request.StartRevision < horizon.Revision {
 		err = rpc.Errorf(rpc.CodeConflict, "the request began over %v ago, and its records have expired; check its effect before you repeat it", requestRetention)
 	}
 	return 0, err
@@ -58,7 +58,7 @@ func (a *admin) getRequestStore(request *pb.AdminRequest) *metastore.Store {
 
 // hasFinalOutcome reports whether an attempt of request has made its change or was refused.
 func (a *admin) hasFinalOutcome(ctx context.Context, request *pb.AdminRequest) (bool, error) {
-	marker, err := metastore.GetEntry(ctx, a.config.Metastore, formatMarkerKey(request))
+	marker, err := metastore.GetEntry(ctx, a.kv, formatMarkerKey(request))
 	return marker.GetRevision() != 0, err
 }
 
@@ -69,9 +69,9 @@ func (a *admin) finalizeOutcome(ctx context.Context, request *pb.AdminRequest, a
 	switch {
 	case isRefusal(attemptErr):
 		stored.Code, stored.Message = uint32(rpc.GetCode(attemptErr)), []byte(attemptErr.Error())
-		_, err = metastore.SwapRecord(ctx, a.config.Metastore, formatMarkerKey(request), 0, stored)
+		_, err = metastore.SwapRecord(ctx, a.kv, formatMarkerKey(request), 0, stored)
 	case attemptErr == nil || ctx.Err() == nil:
-		_, err = metastore.ReadRecord(ctx, a.config.Metastore, formatMarkerKey(request), stored)
+		_, err = metastore.ReadRecord(ctx, a.kv, formatMarkerKey(request), stored)
 	}
 	if err != nil {
 		return rpc.Errorf(rpc.CodeOutcomeUnknown, "finalize the outcome of the request: %w", err)
@@ -90,7 +90,7 @@ func resolveOnce[Message any, Resolution interface {
 	proto.Message
 }](ctx context.Context, a *admin, requestID uint64, resolve func() (Resolution, error)) (Resolution, error) {
 	key, stored := metastore.FormatKey(requestKeyPrefix, requestID), Resolution(new(Message))
-	if revision, err := metastore.ReadRecord(ctx, a.config.Metastore, key, stored); err != nil || revision != 0 {
+	if revision, err := metastore.ReadRecord(ctx, a.kv, key, stored); err != nil || revision != 0 {
 		return stored, err
 	}
 	resolution, err := resolve()
@@ -98,7 +98,7 @@ func resolveOnce[Message any, Resolution interface {
 		return nil, err
 	}
 	stored = proto.CloneOf(resolution) // It may be a record of the mirror.
-	_, err = metastore.SwapRecord(ctx, a.config.Metastore, key, 0, stored)
+	_, err = metastore.SwapRecord(ctx, a.kv, key, 0, stored)
 	return stored, err
 }
 
@@ -106,7 +106,7 @@ func resolveOnce[Message any, Resolution interface {
 func (a *admin) trimRecords() {
 	// Records have no time. Those up to oldRevision were stored before oldTime.
 	oldRevision, oldTime := a.tracker.getRevision(), time.Now()
-	for clock.Sleep(a.ctx, recordTrimInterval) {
+	for clock.Sleep(a.termCtx, recordTrimInterval) {
 		for _, prefix := range auditPrefixes {
 			a.deleteRecords(prefix, func(_ *metastore.Entry, newerCount int) bool { return newerCount >= maxAuditRecordCount })
 		}
@@ -121,26 +121,26 @@ func (a *admin) trimRecords() {
 // it after delay, in which the attempts that were already admitted read theirs.
 func (a *admin) expireRequests(revision int64, delay time.Duration) {
 	txn := &metastore.Txn{Puts: []*metastore.Entry{metastore.NewPut(horizonKey, &pb.RequestHorizon{Revision: revision})}, Background: true}
-	if _, err := metastore.CommitTxn(a.ctx, a.config.Metastore, txn); err == nil && clock.Sleep(a.ctx, delay) {
+	if _, err := metastore.CommitTxn(a.termCtx, a.kv, txn); err == nil && clock.Sleep(a.termCtx, delay) {
 		a.deleteRecords(requestKeyPrefix, func(entry *metastore.Entry, _ int) bool { return entry.Revision <= revision })
 	}
 }
 
 // deleteRecords uses one background transaction per expired record, and stops at the first error.
 func (a *admin) deleteRecords(prefix string, isExpired func(entry *metastore.Entry, newerCount int) bool) {
-	entries, err := a.listOldestFirst(a.ctx, prefix)
+	entries, err := a.listOldestFirst(a.termCtx, prefix)
 	for index, entry := range entries {
 		if err == nil && isExpired(entry, len(entries)-1-index) {
-			_, err = metastore.CommitTxn(a.ctx, a.config.Metastore, &metastore.Txn{Deletes: []string{entry.Key}, Background: true})
+			_, err = metastore.CommitTxn(a.termCtx, a.kv, &metastore.Txn{Deletes: []string{entry.Key}, Background: true})
 		}
 	}
-	if err != nil && a.ctx.Err() == nil {
-		a.config.Logger.Warn("old records were not deleted", "prefix", prefix, "error", err)
+	if err != nil && a.termCtx.Err() == nil {
+		a.logger.Warn("old records were not deleted", "prefix", prefix, "error", err)
 	}
 }
 
 func (a *admin) listOldestFirst(ctx context.Context, prefix string) ([]*metastore.Entry, error) {
-	entries, _, err := metastore.ListEntries(ctx, a.config.Metastore, prefix)
+	entries, _, err := metastore.ListEntries(ctx, a.kv, prefix)
 	slices.SortFunc(entries, func(a, b *metastore.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
 	return entries, err
 }

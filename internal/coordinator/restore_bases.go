@@ -38,14 +38,14 @@ func (l *leader) startRestoreBaseTasks(c clusterView, clusterTime int64, isExpir
 		table, age := c.Tables[base.Table.Id].Table, time.Duration(clusterTime-base.UnixMicroseconds)*time.Microsecond
 		switch {
 		case !keepsChanges(table), base.State == pb.Snapshot_STATE_READY && age > table.Schema.GetChangeLifetime() && !isExpiryHeld:
-			l.startTask("delete snapshot", id, l.admin.deleteSnapshot)
+			l.tasks.startTask("delete snapshot", id, l.admin.deleteSnapshot)
 		case base.State == pb.Snapshot_STATE_CREATING, base.Table.Schema.Version == table.Schema.Version && age.Abs() < table.Schema.GetRestoreBaseInterval():
 			hasRecentBase[table.Id] = true
 		}
 	}
 	for id, table := range c.Tables {
 		if keepsChanges(table.Table) && !hasRecentBase[id] && clusterTime != 0 && c.hasRoomForParts(len(c.regionsByTable[id])) && c.isSchemaApplied(table.Table) {
-			l.startTask("create restore base", id, func(ctx context.Context, id uint64) error { return l.admin.createRestoreBase(ctx, id, table.Name) })
+			l.tasks.startTask("create restore base", id, func(ctx context.Context, id uint64) error { return l.admin.createRestoreBase(ctx, id, table.Name) })
 		}
 	}
 }
@@ -85,14 +85,15 @@ func (a *admin) waitForRestoreBase(ctx context.Context, tableID, schemaVersion u
 		return !hasRoom
 	})
 	if !hasRoom {
-		a.recordEvent("snapshot", "", "table %s cannot be restored to an instant: snapshots hold the limit of %d regions", a.GetCatalog().GetTable(tableID).GetName(), maxPartCount)
+		a.events.recordEvent("snapshot", "", "table %s cannot be restored to an instant: snapshots hold the limit of %d regions",
+			a.tracker.getCatalog().GetTable(tableID).GetName(), maxPartCount)
 	}
 	return err
 }
 
 // getSnapshotCursor returns no change times if the table had no change retention.
 func (a *admin) getSnapshotCursor(ctx context.Context, tableName, snapshotName string) (*pb.SnapshotCursor, error) {
-	table, err := a.findTable(tableName)
+	table, err := a.tracker.findTable(tableName)
 	if err != nil {
 		return nil, err
 	}

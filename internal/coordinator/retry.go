@@ -30,9 +30,9 @@ func retryOperation(ctx context.Context, attempt func() error) error {
 }
 
 // retryOnCurrentState is retryOperation whose attempts see all earlier writes in the mirror.
-func (s *services) retryOnCurrentState(ctx context.Context, attempt func() error) error {
+func (t *tracker) retryOnCurrentState(ctx context.Context, attempt func() error) error {
 	return retryOperation(ctx, func() error {
-		if err := s.tracker.mirror.Sync(ctx); err != nil {
+		if err := t.mirror.Sync(ctx); err != nil {
 			return err
 		}
 		return attempt()

@@ -25,7 +25,7 @@ const (
 // completeSnapshots cuts a table for each of its incomplete snapshots, one at a time.
 func (a *admin) completeSnapshots(ctx context.Context, tableID uint64) error {
 	deadline, lastError := time.Now().Add(snapshotTimeout), ""
-	return a.retryOnCurrentState(ctx, func() error {
+	return a.tracker.retryOnCurrentState(ctx, func() error {
 		snapshot := queryCluster(a.tracker, func(c clusterView) metastore.Snapshot { return c.getOldestIncompleteSnapshot(tableID) })
 		if snapshot.Snapshot == nil {
 			return nil
@@ -33,7 +33,7 @@ func (a *admin) completeSnapshots(ctx context.Context, tableID uint64) error {
 		snapshot.Snapshot = proto.CloneOf(snapshot.Snapshot)
 		snapshot.LastError = lastError
 		var err error
-		if table := a.GetCatalog().GetTable(tableID); table == nil || time.Now().After(deadline) && !snapshot.IsDroppedTable() {
+		if table := a.tracker.getCatalog().GetTable(tableID); table == nil || time.Now().After(deadline) && !snapshot.IsDroppedTable() {
 			snapshot.State = pb.Snapshot_STATE_DELETING
 			_, err = a.store.SwapSnapshot(ctx, snapshot)
 		} else {
@@ -61,7 +61,7 @@ func (c clusterView) getOldestIncompleteSnapshot(tableID uint64) (oldest metasto
 // attemptSnapshot modifies snapshot. It first rewrites the record, whose new revision
 // keeps every earlier attempt from storing a part or completing.
 func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot) error {
-	now, err := a.readClusterTime()
+	now, err := readClusterTime(a.timeKeeper)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (a *admin) attemptSnapshot(ctx context.Context, snapshot metastore.Snapshot
 	if _, err := a.store.SwapSnapshot(ctx, snapshot); err != nil {
 		return err
 	}
-	a.recordEvent("snapshot", "", "created snapshot %s of table %s", snapshot.Name, snapshot.Table.Name)
+	a.events.recordEvent("snapshot", "", "created snapshot %s of table %s", snapshot.Name, snapshot.Table.Name)
 	return nil
 }
 
@@ -113,7 +113,7 @@ func (a *admin) cutTable(ctx context.Context, snapshot metastore.Snapshot) error
 
 // planCut returns the first request for each incarnation that owns a region of the table.
 func (a *admin) planCut(ctx context.Context, snapshot metastore.Snapshot) (map[uint64]*pb.CutRegionsRequest, error) {
-	catalog, requests, regionCount := a.GetCatalog(), map[uint64]*pb.CutRegionsRequest{}, 0
+	catalog, requests, regionCount := a.tracker.getCatalog(), map[uint64]*pb.CutRegionsRequest{}, 0
 	for route := range catalog.IterateRoutes(snapshot.Table.Id) {
 		if requests[route.Incarnation] == nil {
 			requests[route.Incarnation] = &pb.CutRegionsRequest{
@@ -143,7 +143,7 @@ func (a *admin) runCutStep(ctx context.Context, requests map[uint64]*pb.CutRegio
 		if step != request.Step {
 			request = &pb.CutRegionsRequest{Step: step, SnapshotRevision: request.SnapshotRevision}
 		}
-		if _, err := callServer(ctx, a.term, incarnation, noderpc.CutRegions.Call, request); step != pb.CutRegionsRequest_STEP_ABORT {
+		if _, err := callServer(ctx, a.caller, incarnation, noderpc.CutRegions.Call, request); step != pb.CutRegionsRequest_STEP_ABORT {
 			return err
 		}
 		return nil

@@ -50,6 +50,6 @@ func (a *admin) expireSnapshot(ctx context.Context, snapshotID uint64, expiryTim
 	if err != nil || snapshot.State != pb.Snapshot_STATE_DELETING {
 		return err
 	}
-	a.recordEvent("snapshot", "", "snapshot %s expired", snapshot.Name)
+	a.events.recordEvent("snapshot", "", "snapshot %s expired", snapshot.Name)
 	return a.deleteSnapshot(ctx, snapshotID)
 }

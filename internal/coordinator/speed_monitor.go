@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/serverhealth"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -47,8 +48,12 @@ const (
 // speedMonitor finds the servers that are slower than their peers, and admits the demoted
 // ones again when they have recovered. See journal/slow-machines.md.
 type speedMonitor struct {
-	*term
-	health          *healthMonitor
+	tracker *tracker
+	logPool *rpc.Pool
+	events  *eventLog
+	caller  *serverCaller
+	health  *healthMonitor
+
 	comparisonSlots *semaphore.Weighted
 	peerLatencies   syncutil.ExpiringMap[*latencyMetric, time.Duration]
 	// readmissionCounts is keyed by server id.
@@ -103,7 +108,7 @@ func (m *speedMonitor) recordHighLatency(server *pb.Server, cause string) {
 func (m *speedMonitor) connectForRecovery(ctx context.Context, server *pb.Server) {
 	ctx, cancel := context.WithTimeout(ctx, maxProbePause)
 	defer cancel()
-	_, _ = m.logs.Pool.GetClient(server.PeerAddress).Connect(ctx) // The dial outlasts ctx.
+	_, _ = m.logPool.GetClient(server.PeerAddress).Connect(ctx) // The dial outlasts ctx.
 }
 
 // getProbeThreshold rises with the peers' latency, so that a cluster that is slow
@@ -187,7 +192,7 @@ func (m *speedMonitor) probeServer(ctx context.Context, server *pb.Server, reque
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	start := time.Now()
-	response, err := callServer(ctx, m.term, server.Incarnation, noderpc.ProbeServer.Call, request)
+	response, err := callServer(ctx, m.caller, server.Incarnation, noderpc.ProbeServer.Call, request)
 	if request.IncludesSync {
 		return time.Duration(response.GetSyncMicroseconds()) * time.Microsecond, response, err
 	}
@@ -208,8 +213,8 @@ func (m *speedMonitor) runReadmissionChecks(ctx context.Context, server *pb.Serv
 		}
 	}
 	m.readmissionCounts.Set(server.Id, m.readmissionCounts.Get(server.Id)+1)
-	m.recordEvent("healthy", server.Name, "%s is no longer slow", server.Name)
-	return m.setDemotionCause(ctx, server, "")
+	m.events.recordEvent("healthy", server.Name, "%s is no longer slow", server.Name)
+	return m.health.setDemotionCause(ctx, server, "")
 }
 
 func (m *speedMonitor) checkHealth(ctx context.Context, server *pb.Server, metric *latencyMetric) bool {

@@ -10,10 +10,15 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
+	"github.com/kobalt-grid/regiondb/internal/cluster/lease"
+	"github.com/kobalt-grid/regiondb/internal/network/overlay"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/health"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
+	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
 
 // statusAgePerServer times the number of servers is the oldest report that the
@@ -22,8 +27,21 @@ const statusAgePerServer = 5 * time.Millisecond
 
 // statusReporter describes the cluster to operators. It changes nothing.
 type statusReporter struct {
-	*term
+	termCtx     context.Context
+	config      Config
+	tracker     *tracker
+	network     *overlay.Network
+	monitor     *lease.Monitor
+	pool        *rpc.Pool
+	logs        wal.Environment
+	timeKeeper  *clustertime.Keeper
+	events      *eventLog
+	caller      *serverCaller
+	sampler     *sampler
+	transitions *transitionRunner
+	loads       *loadModel
 	deadLogs    *deadLogKeeper
+
 	inspections singleflight.Group
 	// files and retention hold the last results of the passes over all file references.
 	files     atomic.Pointer[fileAssessment]
@@ -44,12 +62,12 @@ type inspection struct {
 func (r *statusReporter) inspectServers(ctx context.Context) (inspection, error) {
 	serverRevision := queryCluster(r.tracker, func(c clusterView) int64 { return c.serverRevision })
 	results := r.inspections.DoChan(fmt.Sprint(serverRevision), func() (any, error) {
-		samples := r.collectSamples(r.ctx, time.Duration(len(r.tracker.directory.ListServers()))*statusAgePerServer)
+		samples := r.sampler.collectSamples(r.termCtx, time.Duration(len(r.tracker.directory.ListServers()))*statusAgePerServer)
 		return inspection{samples, r.getFileAssessment(samples, serverRevision), r.getRetentionReport()}, nil
 	})
 	select {
 	case result := <-results:
-		return result.Val.(inspection), r.ctx.Err()
+		return result.Val.(inspection), r.termCtx.Err()
 	case <-ctx.Done():
 		return inspection{}, ctx.Err()
 	}
@@ -62,7 +80,7 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 	}
 	samples, files := inspected.samples, inspected.files
 	status := &pb.ClusterStatus{
-		Leader: r.config.Name, Coordinators: r.listCoordinators(ctx), Events: r.eventLog.listEvents(), BusiestClients: listBusiestClients(samples),
+		Leader: r.config.Name, Coordinators: r.listCoordinators(ctx), Events: r.events.listEvents(), BusiestClients: listBusiestClients(samples),
 	}
 	if sizer, ok := r.config.Metastore.(interface{ GetSizeBytes() int64 }); ok {
 		status.MetastoreBytes = uint64(sizer.GetSizeBytes())
@@ -79,17 +97,17 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 				"writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount)})
 		}
 		status.Settings, status.DamagedRegions, status.Compaction = c.Settings, c.listDamagedRegions(samples), describeCompactions(c, samples)
-		addUnavailableCounts(status, c, samples, r.transitions.Clone(), canWrite)
+		addUnavailableCounts(status, c, samples, r.transitions.inProgress.Clone(), canWrite)
 		addServerStatus(status, c, samples, canWrite)
 	})
 	if len(files.absentHolderIDs) > 0 {
-		blockers = append(blockers, r.newBlocker(files.absentHolderIDs, "files without a live copy await"))
+		blockers = append(blockers, r.tracker.newBlocker(files.absentHolderIDs, "files without a live copy await"))
 	}
 	status.UnderReplicatedCount, status.RackViolationCount = files.underReplicatedCount, files.rackViolationCount
 	status.Repair, status.RackWarnings = r.describeRepair(files.underReplicatedBytes, samples), listRackWarnings(status)
 	r.addLogCounts(status, samples)
 	r.addClockStatus(status, samples)
-	status.Consumers = listConsumers(r.GetCatalog(), samples, status.ClusterMicroseconds)
+	status.Consumers = listConsumers(r.tracker.getCatalog(), samples, status.ClusterMicroseconds)
 	r.addCuts(status, samples)
 	addRetentionStatus(status, inspected.retention, samples)
 	r.addBlockers(ctx, status, blockers)
@@ -99,7 +117,7 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 // addBlockers adds blockers and those of the recoveries and the dead logs, with the
 // declaration that would end them.
 func (r *statusReporter) addBlockers(ctx context.Context, status *pb.ClusterStatus, blockers []blocker) {
-	for _, progress := range r.recoveries.Clone() {
+	for _, progress := range r.loads.recoveries.Clone() {
 		blockers = append(blockers, progress.blocker)
 	}
 	for _, deadLog := range r.deadLogs.health.Clone() {
@@ -115,14 +133,14 @@ func (r *statusReporter) addBlockers(ctx context.Context, status *pb.ClusterStat
 	r.addProposal(ctx, status, absentHolderIDs)
 }
 
-func (s *services) listCoordinators(ctx context.Context) (coordinators []*pb.CoordinatorStatus) {
-	for slot, address := range s.config.CoordinatorDirectory.GetAddresses() {
+func (r *statusReporter) listCoordinators(ctx context.Context) (coordinators []*pb.CoordinatorStatus) {
+	for slot, address := range r.config.CoordinatorDirectory.GetAddresses() {
 		coordinators = append(coordinators,
-			&pb.CoordinatorStatus{Name: s.config.Coordinators[slot].Name, PeerAddress: address, Reachable: s.monitor.IsReachable(slot)})
+			&pb.CoordinatorStatus{Name: r.config.Coordinators[slot].Name, PeerAddress: address, Reachable: r.monitor.IsReachable(slot)})
 	}
-	noderpc.AddOwnStatuses(ctx, s.pool, coordinators)
+	noderpc.AddOwnStatuses(ctx, r.pool, coordinators)
 	// One that lost its vote while it was cut off or paused may not know that yet.
-	if group, ok := s.config.Metastore.(interface{ IsVoter(name string) bool }); ok {
+	if group, ok := r.config.Metastore.(interface{ IsVoter(name string) bool }); ok {
 		for _, coordinator := range coordinators {
 			coordinator.IsJoining = coordinator.IsJoining || coordinator.Reachable && !group.IsVoter(coordinator.Name)
 		}
@@ -153,17 +171,17 @@ func addServerStatus(status *pb.ClusterStatus, c clusterView, samples map[uint64
 
 // listRegions describes the regions of a table, in key order, from new reports.
 func (r *statusReporter) listRegions(ctx context.Context, tableName string) (regions []*pb.RegionStatus, err error) {
-	table, err := r.findTable(tableName)
+	table, err := r.tracker.findTable(tableName)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := r.GetCatalog()
-	samples := r.collectSamples(ctx, 0)
-	transitions, recoveries := r.transitions.Clone(), r.recoveries.Clone()
+	snapshot := r.tracker.getCatalog()
+	samples := r.sampler.collectSamples(ctx, 0)
+	transitions, recoveries := r.transitions.inProgress.Clone(), r.loads.recoveries.Clone()
 	for route := range snapshot.IterateRoutes(table.Id) {
 		sample := samples[route.Incarnation]
 		open := sample.getRegion(route.RegionId, route.Epoch)
-		region := &pb.RegionStatus{Route: route, Server: r.getServerName(route.ServerId), Report: open.RegionReport}
+		region := &pb.RegionStatus{Route: route, Server: r.tracker.getServerName(route.ServerId), Report: open.RegionReport}
 		region.RequestRate, region.ScannedRowRate = open.operationRate, open.scannedRowRate
 		if progress, isRecovering := recoveries[route.Incarnation]; isRecovering {
 			region.Transition, region.TransitionMilliseconds = cmp.Or(progress.blocker.description, "recovering"), time.Since(progress.startTime).Milliseconds()

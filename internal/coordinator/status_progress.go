@@ -34,7 +34,7 @@ func (r *statusReporter) describeRepair(remainingBytes uint64, samples map[uint6
 	if len(waits) > 0 {
 		var names []string
 		for serverID := range waits {
-			names = append(names, r.getServerName(serverID))
+			names = append(names, r.tracker.getServerName(serverID))
 		}
 		slices.Sort(names)
 		longest := time.Duration(slices.Max(slices.Collect(maps.Values(waits)))) * time.Millisecond

@@ -47,7 +47,7 @@ func (r *statusReporter) getFileAssessment(samples map[uint64]*serverSample, ser
 		}
 	})
 	files := listStoredFiles(manifests...)
-	survey, _ := r.surveyCopies(r.ctx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
+	survey, _ := r.caller.surveyCopies(r.termCtx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
 	result := assessFiles(files, placement.NewRing(servers), survey)
 	result.serverRevision, result.expiryTime = serverRevision, time.Now().Add(time.Duration(len(files))*assessmentAgePerFile)
 	r.files.Store(result)

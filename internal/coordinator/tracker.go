@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
@@ -141,6 +143,43 @@ func (c clusterView) listFiles(serverID uint64) (files []*pb.StoredFile) {
 	return files
 }
 
+func (t *tracker) getCatalog() *catalog.Snapshot { return t.catalog.GetSnapshot() }
+
 func (t *tracker) getClusterVersion() clusterversion.Version {
 	return clusterversion.Get(t.catalog.GetSnapshot().GetSettings())
+}
+
+// getLiveServer returns the server of incarnation and a context that ends at its fence, or
+// nil for both if it is not live.
+func (c clusterView) getLiveServer(incarnation uint64) (server *pb.Server, unfenced context.Context) {
+	if current := c.liveIncarnations[incarnation]; current != nil {
+		return c.Servers[c.Incarnations[incarnation].ServerId], current.ctx
+	}
+	return nil, nil
+}
+
+func (t *tracker) getLiveServer(incarnation uint64) (server *pb.Server, unfenced context.Context) {
+	t.viewCluster(func(c clusterView) { server, unfenced = c.getLiveServer(incarnation) })
+	return server, unfenced
+}
+
+// getServerName returns the name of serverID, also for a removed server.
+func (t *tracker) getServerName(serverID uint64) string {
+	if server := t.directory.GetServer(serverID); server != nil {
+		return server.Name
+	}
+	return fmt.Sprintf("removed server %d", serverID)
+}
+
+// describeServers names servers and their machines for an operator.
+func (t *tracker) describeServers(serverIDs []uint64) string {
+	descriptions := make([]string, len(serverIDs))
+	for index, serverID := range serverIDs {
+		descriptions[index] = t.getServerName(serverID)
+		if server := t.directory.GetServer(serverID); server != nil {
+			descriptions[index] += fmt.Sprintf(" (machine %s)", server.MachineId)
+		}
+	}
+	slices.Sort(descriptions)
+	return strings.Join(descriptions, ", ")
 }

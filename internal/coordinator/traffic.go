@@ -50,10 +50,10 @@ func (w trafficWindow) advanceWindow(counts map[string]*pb.LatencyHistogram, now
 // recordTraffic samples the cluster's traffic from the cached reports until the term ends.
 func (r *statusReporter) recordTraffic() {
 	var history []*pb.TrafficSample
-	for clock.Sleep(r.ctx, trafficInterval) {
+	for clock.Sleep(r.termCtx, trafficInterval) {
 		var windows []trafficWindow
 		for _, server := range r.tracker.directory.ListServers() {
-			if sample := r.getRecentSample(server.Incarnation); server.Live && sample != nil {
+			if sample := r.sampler.getRecentSample(server.Incarnation); server.Live && sample != nil {
 				windows = append(windows, sample.traffic)
 			}
 		}

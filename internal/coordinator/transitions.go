@@ -3,9 +3,9 @@ package coordinator
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -29,78 +29,88 @@ type transition struct {
 	targetID uint64
 }
 
+// transitionRunner has owners move, split and merge regions, for the balancer and for operators.
+type transitionRunner struct {
+	tracker  *tracker
+	counters *Counters
+	events   *eventLog
+	caller   *serverCaller
+	// inProgress is keyed by region id.
+	inProgress syncutil.Map[uint64, transition]
+}
+
 func newTarget(route *pb.Route) *pb.RegionTarget {
 	return &pb.RegionTarget{RegionId: route.RegionId, Epoch: route.Epoch}
 }
 
 // runTransition calls execute while routes are marked as in transition, and
 // returns when the mirror shows its outcome.
-func (t *term) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) error {
+func (r *transitionRunner) runTransition(ctx context.Context, started transition, routes []*pb.Route, execute func(context.Context) error) error {
 	started.startTime = time.Now()
 	for _, route := range routes {
-		if other, isBusy := t.transitions.SetIfAbsent(route.RegionId, started); isBusy {
+		if other, isBusy := r.inProgress.SetIfAbsent(route.RegionId, started); isBusy {
 			return rpc.Errorf(rpc.CodeConflict, "region %d is %s", route.RegionId, other.description)
 		}
-		defer t.transitions.Delete(route.RegionId)
+		defer r.inProgress.Delete(route.RegionId)
 	}
 	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
 	defer cancel()
 	if err := execute(ctx); err != nil {
 		return err
 	}
-	return t.tracker.mirror.Sync(ctx)
+	return r.tracker.mirror.Sync(ctx)
 }
 
 // moveRegion makes one attempt to move region to target.
-func (t *term) moveRegion(ctx context.Context, planner *planning.Planner, region metastore.Region, target *pb.Server, reason string) error {
+func (r *transitionRunner) moveRegion(ctx context.Context, planner *planning.Planner, region metastore.Region, target *pb.Server, reason string) error {
 	replicaIDs := planner.SelectCopyset(target.Id, region.Manifest.ReplicaServerIds, region.Route.RegionId)
-	return t.moveToReplicaSet(ctx, region.Route, target, replicaIDs, reason)
+	return r.moveToReplicaSet(ctx, region.Route, target, replicaIDs, reason)
 }
 
 // moveToReplicaSet makes one attempt to give a region to target, which may be its owner, and
 // its files to replicaIDs.
-func (t *term) moveToReplicaSet(ctx context.Context, route *pb.Route, target *pb.Server, replicaIDs []uint64, reason string) error {
+func (r *transitionRunner) moveToReplicaSet(ctx context.Context, route *pb.Route, target *pb.Server, replicaIDs []uint64, reason string) error {
 	request := &pb.MoveRegionRequest{Region: newTarget(route), TargetServerId: target.Id, ReplicaServerIds: replicaIDs}
 	started, outcome := transition{description: "moving to " + target.Name, targetID: target.Id}, "to "+target.Name
 	if target.Id == route.ServerId {
 		started, outcome = transition{description: "moving a replica"}, "to other replicas"
 	}
-	return t.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, t, route.Incarnation, noderpc.MoveRegion.Call, request); err != nil {
+	return r.runTransition(ctx, started, []*pb.Route{route}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, r.caller, route.Incarnation, noderpc.MoveRegion.Call, request); err != nil {
 			return err
 		}
-		t.counters.MoveCount.Add(1)
-		t.recordEvent("move", t.getServerName(route.ServerId), "moved region %d %s: %s", route.RegionId, outcome, reason)
+		r.counters.MoveCount.Add(1)
+		r.events.recordEvent("move", r.tracker.getServerName(route.ServerId), "moved region %d %s: %s", route.RegionId, outcome, reason)
 		return nil
 	})
 }
 
 // splitRegion makes one attempt to split a region. It sets request.Region.
-func (t *term) splitRegion(ctx context.Context, route *pb.Route, request *pb.SplitRegionRequest, reason string) error {
+func (r *transitionRunner) splitRegion(ctx context.Context, route *pb.Route, request *pb.SplitRegionRequest, reason string) error {
 	request.Region = newTarget(route)
-	return t.runTransition(ctx, transition{description: "splitting"}, []*pb.Route{route}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, t, route.Incarnation, noderpc.SplitRegion.Call, request); err != nil {
+	return r.runTransition(ctx, transition{description: "splitting"}, []*pb.Route{route}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, r.caller, route.Incarnation, noderpc.SplitRegion.Call, request); err != nil {
 			return err
 		}
-		t.counters.SplitCount.Add(1)
-		t.recordEvent("split", t.getServerName(route.ServerId), "split region %d: %s", route.RegionId, reason)
+		r.counters.SplitCount.Add(1)
+		r.events.recordEvent("split", r.tracker.getServerName(route.ServerId), "split region %d: %s", route.RegionId, reason)
 		return nil
 	})
 }
 
 // coalesceRegions makes one attempt to coalesce region with an adjacent one. It first moves
 // region to the neighbor's owner, which must then be a candidate of planner.
-func (t *term) coalesceRegions(ctx context.Context, planner *planning.Planner, region metastore.Region, neighbor *pb.Route, reason string) error {
+func (r *transitionRunner) coalesceRegions(ctx context.Context, planner *planning.Planner, region metastore.Region, neighbor *pb.Route, reason string) error {
 	left, right := region.Route, neighbor
 	if left.Incarnation != right.Incarnation {
-		if err := t.moveRegion(ctx, planner, region, planner.Candidates[right.ServerId].Server, reason); err != nil {
+		if err := r.moveRegion(ctx, planner, region, planner.Candidates[right.ServerId].Server, reason); err != nil {
 			return err
 		}
-		left = queryCluster(t.tracker, func(c clusterView) *pb.Route { return c.Regions[left.RegionId].Route })
+		left = queryCluster(r.tracker, func(c clusterView) *pb.Route { return c.Regions[left.RegionId].Route })
 		if left.GetIncarnation() != right.Incarnation {
 			return nil // The caller plans again.
 		}
-		if err := t.checkOpen(ctx, left.Incarnation, []*pb.RegionTarget{newTarget(left)}, 0); err != nil {
+		if err := r.caller.checkOpen(ctx, left.Incarnation, []*pb.RegionTarget{newTarget(left)}, 0); err != nil {
 			return err
 		}
 	}
@@ -108,32 +118,12 @@ func (t *term) coalesceRegions(ctx context.Context, planner *planning.Planner, r
 		left, right = right, left
 	}
 	request := &pb.CoalesceRegionsRequest{Left: newTarget(left), Right: newTarget(right)}
-	return t.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
-		if _, err := callServer(ctx, t, left.Incarnation, noderpc.CoalesceRegions.Call, request); err != nil {
+	return r.runTransition(ctx, transition{description: "merging"}, []*pb.Route{left, right}, func(ctx context.Context) error {
+		if _, err := callServer(ctx, r.caller, left.Incarnation, noderpc.CoalesceRegions.Call, request); err != nil {
 			return err
 		}
-		t.counters.MergeCount.Add(1)
-		t.recordEvent("merge", t.getServerName(left.ServerId), "merged regions %d and %d", left.RegionId, right.RegionId)
+		r.counters.MergeCount.Add(1)
+		r.events.recordEvent("merge", r.tracker.getServerName(left.ServerId), "merged regions %d and %d", left.RegionId, right.RegionId)
 		return nil
 	})
-}
-
-// checkOpen succeeds if incarnation has the routes open with at least
-// schemaVersion, or opens them within noderpc.ReportWaitDuration.
-func (t *term) checkOpen(ctx context.Context, incarnation uint64, targets []*pb.RegionTarget, schemaVersion uint64) error {
-	report, err := t.fetchReport(ctx, incarnation, &pb.ServerReportRequest{Regions: targets, MinSchemaVersion: schemaVersion})
-	if err != nil {
-		return err
-	}
-	open := map[uint64]*pb.RegionReport{}
-	for _, region := range report.Regions {
-		open[region.RegionId] = region
-	}
-	for _, target := range targets {
-		if region := open[target.RegionId]; region.GetEpoch() < target.Epoch || region.GetSchemaVersion() < schemaVersion {
-			return fmt.Errorf("region %d is not open at epoch=%d with schemaVersion=%d: %s",
-				target.RegionId, target.Epoch, schemaVersion, report.OpenErrors[target.RegionId])
-		}
-	}
-	return nil
 }

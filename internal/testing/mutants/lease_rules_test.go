@@ -85,7 +85,7 @@ var leaseMutants = []mutant{
 	},
 	{
 		"replicas: an expiry also needs the coordinators",
-		"coordinator/fence.go", "t.monitor.ConfirmExpiry(ctx, incarnation)", "ctx.Err()",
+		"coordinator/fence.go", "r.monitor.ConfirmExpiry(ctx, incarnation)", "ctx.Err()",
 		"server", "FencedOwnerWithACoordinatorLease",
 	},
 	{

@@ -15,7 +15,7 @@ var upgradeMutants = []mutant{
 	},
 	{
 		"a finalization needs the version of every coordinator",
-		"coordinator/admin_upgrade.go", "health.CheckUpgrade(a.listCoordinators(ctx), ", "health.CheckUpgrade(nil, ",
+		"coordinator/admin_upgrade.go", "health.CheckUpgrade(a.status.listCoordinators(ctx), ", "health.CheckUpgrade(nil, ",
 		"coordinator", "FinalizationNeedsEveryNode",
 	},
 }
