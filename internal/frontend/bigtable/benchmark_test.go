@@ -12,6 +12,7 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/mem"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
@@ -194,16 +195,14 @@ func (c *costBenchmark) writeThroughGateway(ctx context.Context, first int) erro
 	return checkCount("successes", successCount, c.batchSize, err)
 }
 
-type discardingStream struct{ replyStream }
-
-func (discardingStream) QueueMessage(message []byte, release func([]byte)) error {
-	release(message)
-	return nil
+type discardingStream struct {
+	bigtablepb.Bigtable_ReadRowsServer
 }
 
-func (discardingStream) Flush() {}
-
-func (discardingStream) GetQueuedBytes() int { return 0 }
+func (discardingStream) SendMsg(message any) error {
+	message.(mem.Buffer).Free()
+	return nil
+}
 
 // BenchmarkSendRow measures the adapter's own work for each row of a scan.
 func BenchmarkSendRow(b *testing.B) {
@@ -211,7 +210,7 @@ func BenchmarkSendRow(b *testing.B) {
 	for _, qualifier := range benchmarkQualifiers {
 		stored.Cells = append(stored.Cells, client.Cell{Family: []byte("a"), Qualifier: []byte(qualifier), Timestamp: 1767225600e6, Value: make([]byte, 8)})
 	}
-	reader := rowReader{readMemory: readMemory{readScratch: &readScratch{}}, writer: chunkWriter{stream: discardingStream{}}}
+	reader := rowReader{readMemory: readMemory{readScratch: &readScratch{}}, writer: chunkWriter{sendQueue: newSendQueue(discardingStream{})}}
 	for b.Loop() {
 		if err := reader.sendRow(b.Context(), stored); err != nil {
 			b.Fatal(err)

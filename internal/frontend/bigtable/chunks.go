@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// messageBytes is the size at which a message is sent. It is below grpcserver.SendQuotaBytes,
+	// messageBytes is the size at which a message is sent. It is below sendQuotaBytes,
 	// so that one message is encoded while another is written.
 	messageBytes = 56 << 10
 	// largeRowBytes is the size above which a row may exceed gRPC's default limit
@@ -46,9 +47,7 @@ const (
 
 // chunkWriter packs rows into ReadRowsResponse messages.
 type chunkWriter struct {
-	stream replyStream
-	// totalBytes sums the queued and the sent messages of chunks.
-	totalBytes int
+	*sendQueue
 	// chunks is the encoding of the next message.
 	chunks []byte
 	// timestampField encodes timestamp, which most cells of a row share.
@@ -131,7 +130,7 @@ func (w *chunkWriter) growChunks(byteCount int) {
 }
 
 func (w *chunkWriter) isGoClient() bool {
-	return strings.Contains(w.stream.GetHeader(userAgentHeader), "grpc-go/")
+	return strings.Contains(strings.Join(metadata.ValueFromIncomingContext(w.stream.Context(), "user-agent"), " "), "grpc-go/")
 }
 
 // writeLargeRow ends messages between cells, and splits only values that no
@@ -218,25 +217,19 @@ func appendField(buffer []byte, tag byte, value []byte) []byte {
 }
 
 func (w *chunkWriter) flushChunks() error {
-	defer w.stream.Flush()
-	return w.queueChunks()
-}
-
-// queueChunks ends the current message.
-func (w *chunkWriter) queueChunks() error {
 	if len(w.chunks) == 0 {
 		return nil
 	}
 	message := w.chunks
-	w.chunks, w.totalBytes = nil, w.totalBytes+len(message)
-	return w.stream.QueueMessage(message, releaseMessageBuffer)
+	w.chunks = nil
+	return w.sendEncoded(message)
 }
 
 // sendAlone sends a message without chunks after the pending rows. The clients
 // disagree on whether last_scanned_row_key precedes the chunks of its message.
 func (w *chunkWriter) sendAlone(response *bigtablepb.ReadRowsResponse) error {
-	if err := w.queueChunks(); err != nil {
+	if err := w.flushChunks(); err != nil {
 		return err
 	}
-	return sendResponse(w.stream, response)
+	return w.stream.SendMsg(response)
 }

@@ -21,7 +21,7 @@ func TestChunksDecodeAtEveryLengthBoundary(t *testing.T) {
 		}
 		return strings.Repeat(strconv.Itoa(random.IntN(10)), length)
 	}
-	writer := chunkWriter{stream: stream}
+	writer := chunkWriter{sendQueue: newSendQueue(stream)}
 	var expectedCells []readCell
 	for rowIndex := range 1000 {
 		var cells []filter.Cell

@@ -2,6 +2,7 @@ package bigtable
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -124,15 +127,17 @@ func TestStatisticsShowWhatTheOwnerSelected(t *testing.T) {
 
 // recordingStream keeps the messages as a client with userAgent decodes them.
 type recordingStream struct {
-	discardingStream
+	bigtablepb.Bigtable_ReadRowsServer
 	userAgent string
 	responses []*bigtablepb.ReadRowsResponse
 }
 
-func (s *recordingStream) GetHeader(string) string { return s.userAgent }
+func (s *recordingStream) Context() context.Context {
+	return metadata.NewIncomingContext(context.Background(), metadata.Pairs("user-agent", s.userAgent))
+}
 
-func (s *recordingStream) QueueMessage(encoded []byte, release func([]byte)) error {
-	defer release(encoded)
+func (s *recordingStream) SendMsg(message any) error {
+	encoded := message.(mem.Buffer).ReadOnlyData()
 	s.responses = append(s.responses, &bigtablepb.ReadRowsResponse{})
 	return proto.Unmarshal(encoded, s.responses[len(s.responses)-1])
 }
@@ -140,7 +145,7 @@ func (s *recordingStream) QueueMessage(encoded []byte, release func([]byte)) err
 func TestLargeRowSpansMessagesExceptForGo(t *testing.T) {
 	for userAgent, maySpan := range map[string]bool{"cbt-go/v1 grpc-go/1.85.0": false, "grpc-python/1.86.1": true} {
 		stream := &recordingStream{userAgent: userAgent}
-		writer := chunkWriter{stream: stream}
+		writer := chunkWriter{sendQueue: newSendQueue(stream)}
 		var expectedCells []readCell
 		for rowIndex, valueLengths := range [][]int{{0, 120, 127, 128, 16_384}, {messageBytes, 0, 2 * largeRowBytes, 1}, {largeRowBytes / 2}, {1}} {
 			key := fmt.Sprint("k", rowIndex)
@@ -168,7 +173,7 @@ func TestLargeRowSpansMessagesExceptForGo(t *testing.T) {
 func TestChunksEndBetweenCellsOrCharacters(t *testing.T) {
 	for prefixLength := range utf8.UTFMax {
 		stream := &recordingStream{userAgent: "grpc-node-js/1.14"}
-		writer := chunkWriter{stream: stream}
+		writer := chunkWriter{sendQueue: newSendQueue(stream)}
 		var cells []filter.Cell
 		for _, characterCount := range []int{300_000, 300_000, 2_000_000} {
 			value := slices.Concat([]byte("xxx")[:prefixLength], bytes.Repeat([]byte("\U0001F50C"), characterCount))

@@ -18,7 +18,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -73,10 +72,10 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 			return err
 		}
 	}
-	r.batchSize, r.reservation, r.writer.stream = multiGetSize, s.budget.Work.NewReservation(), grpcserver.GetStream(ctx)
+	r.batchSize, r.reservation, r.writer.sendQueue = multiGetSize, s.budget.Work.NewReservation(), newSendQueue(stream)
 	defer r.releaseMemory(ctx)
 	// The rows before an error are sent too, so that a retry continues after them.
-	err = cmp.Or(r.readRanges(ctx, ranges), r.writer.queueChunks())
+	err = cmp.Or(r.readRanges(ctx, ranges), r.writer.flushChunks())
 	if err != nil || request.RequestStatsView != bigtablepb.ReadRowsRequest_REQUEST_STATS_FULL {
 		return err
 	}

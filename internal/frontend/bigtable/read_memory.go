@@ -13,7 +13,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 )
 
 const (
@@ -111,12 +110,12 @@ func (m *readMemory) reserveRow(rowBytes int) error {
 
 // checkCallerReads returns errPaused if the next message would have to wait.
 func (r *rowReader) checkCallerReads(ctx context.Context) error {
-	if r.writer.stream.GetQueuedBytes() <= grpcserver.SendQuotaBytes {
+	if r.writer.queuedBytes.Load() <= sendQuotaBytes {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callerTimeout)
 	defer cancel()
-	if r.writer.stream.WaitForQueuedBytes(ctx, grpcserver.SendQuotaBytes) != nil {
+	if r.writer.waitForQueuedBytes(ctx, sendQuotaBytes) != nil {
 		return errPaused
 	}
 	return nil
@@ -125,11 +124,11 @@ func (r *rowReader) checkCallerReads(ctx context.Context) error {
 // waitForCaller keeps only the encoded rows until the caller has taken them.
 func (r *rowReader) waitForCaller(ctx context.Context) error {
 	r.releaseScratch()
-	r.reservation.Resize(r.writer.stream.GetQueuedBytes() + cap(r.writer.chunks))
-	if err := r.writer.queueChunks(); err != nil {
+	r.reservation.Resize(int(r.writer.queuedBytes.Load()) + cap(r.writer.chunks))
+	if err := r.writer.flushChunks(); err != nil {
 		return err
 	}
-	return r.writer.stream.WaitForQueuedBytes(ctx, 0)
+	return r.writer.waitForQueuedBytes(ctx, 0)
 }
 
 func (m *readMemory) releaseScratch() {
@@ -139,9 +138,9 @@ func (m *readMemory) releaseScratch() {
 	m.readScratch, m.hasLargeRow = nil, false
 }
 
-// releaseMemory ends the call. The stream would keep unread messages after that.
+// releaseMemory ends the call. gRPC would keep unread messages after that.
 func (r *rowReader) releaseMemory(ctx context.Context) {
-	if r.writer.totalBytes > grpcserver.SendQuotaBytes {
+	if r.writer.totalBytes > sendQuotaBytes {
 		_ = r.waitForCaller(ctx) // It fails only if the stream has ended, which frees the messages.
 	}
 	r.releaseScratch()

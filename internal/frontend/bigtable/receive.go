@@ -1,8 +1,8 @@
 package bigtable
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"time"
@@ -11,13 +11,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	_ "google.golang.org/grpc/encoding/gzip" // It registers its compressor.
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -42,25 +42,29 @@ const (
 	receiveTimeout, minReceiveRate = 10 * time.Second, 256 << 10
 )
 
-// admittedStream is a call with one request, whose memory it reserves.
-type admittedStream struct {
-	// ServerStream is nil. The handlers use none of its methods for metadata.
-	grpc.ServerStream
-	stream *grpcserver.Stream
-	memory admission.Reservation
+// transportStream is the part of gRPC's stream that gives a message's length before
+// the peer may send the rest. ServerStream.RecvMsg would buffer the message first.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+	RecvCompress() string
 }
 
-func (s *admittedStream) Context() context.Context { return s.stream.Context() }
-
-func (s *admittedStream) SendMsg(response any) error { return sendResponse(s.stream, response) }
+// admittedStream is a call with one request, whose memory it reserves.
+type admittedStream struct {
+	grpc.ServerStream
+	memory admission.Reservation
+}
 
 // RecvMsg waits for the memory of the request, and then reads and decodes it.
 func (s *admittedStream) RecvMsg(request any) error {
 	ctx, message := s.Context(), request.(proto.Message)
-	length, isCompressed, err := s.stream.ReadPrefix()
-	if err != nil {
+	source := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
+	var header [5]byte
+	if err := source.ReadMessageHeader(header[:]); err != nil {
 		return newReceiveError(err)
 	}
+	isCompressed, length := header[0] != 0, int(binary.BigEndian.Uint32(header[1:]))
 	if err := s.checkRequestLength(length); err != nil {
 		return err
 	}
@@ -68,17 +72,20 @@ func (s *admittedStream) RecvMsg(request any) error {
 	if err := s.memory.Acquire(ctx, assumedBytes, admissionTimeout); err != nil {
 		return err
 	}
-	encoded, err := s.readBody(ctx, length)
+	frames, err := readBody(source, length)
 	if err != nil {
 		return newReceiveError(err)
 	}
 	if isCompressed {
-		encoded, err = s.decompressBody(encoded)
+		frames, err = s.decompressBody(frames, source.RecvCompress())
 		if err != nil {
 			return err
 		}
 	}
-	if len(encoded) > maxSmallRequestBytes {
+	body := frames.MaterializeToBuffer(mem.DefaultBufferPool())
+	frames.Free()
+	defer body.Free()
+	if encoded := body.ReadOnlyData(); len(encoded) > maxSmallRequestBytes {
 		elementCount := countElements(encoded, message.ProtoReflect().Descriptor(), maxNestingDepth)
 		if elementCount > maxElementCount {
 			return newInvalidError("request has over %d messages and list elements, or is nested over %d deep", maxElementCount, maxNestingDepth)
@@ -87,7 +94,7 @@ func (s *admittedStream) RecvMsg(request any) error {
 			return err
 		}
 	}
-	if err := proto.Unmarshal(encoded, message); err != nil {
+	if err := proto.Unmarshal(body.ReadOnlyData(), message); err != nil {
 		return newInvalidError("decode request: %v", err)
 	}
 	return nil
@@ -116,32 +123,43 @@ func newReceiveError(err error) error {
 	return status.Errorf(codes.Unavailable, "receive request: %v", err)
 }
 
-// readBody gives up on a large body that stalls.
-func (s *admittedStream) readBody(ctx context.Context, length int) ([]byte, error) {
-	if length > maxSmallRequestBytes {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, receiveTimeout+time.Duration(length/minReceiveRate)*time.Second)
-		defer cancel()
+// readBody gives up on a large body that stalls. The end of the call ends its read.
+func readBody(source transportStream, length int) (mem.BufferSlice, error) {
+	if length <= maxSmallRequestBytes {
+		return source.Read(length)
 	}
-	return s.stream.ReadBody(ctx, length)
+	var frames mem.BufferSlice
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		frames, err = source.Read(length)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return frames, err
+	case <-time.After(receiveTimeout + time.Duration(length/minReceiveRate)*time.Second):
+		return nil, fmt.Errorf("read %d bytes: %w", length, context.DeadlineExceeded)
+	}
 }
 
-// decompressBody reserves memory as the result grows.
-func (s *admittedStream) decompressBody(compressed []byte) ([]byte, error) {
-	compressorName := s.stream.GetHeader(encodingHeader)
+// decompressBody frees frames. It reserves memory as the result grows.
+func (s *admittedStream) decompressBody(frames mem.BufferSlice, compressorName string) (body mem.BufferSlice, _ error) {
+	compressed := frames.Reader()
+	frames.Free()
+	defer compressed.Close()
 	compressor := encoding.GetCompressor(compressorName)
 	if compressor == nil {
-		return nil, newInvalidError("request is compressed, but %s is %q", encodingHeader, compressorName)
+		return nil, newInvalidError("request is compressed, but grpc-encoding is %q", compressorName)
 	}
-	var parts [][]byte
-	reader, err := compressor.Decompress(bytes.NewReader(compressed))
+	reader, err := compressor.Decompress(compressed)
 	for length := 0; err == nil; {
 		var part []byte
 		part, err = io.ReadAll(io.LimitReader(reader, admission.MaxSmallBytes))
 		if len(part) == 0 && err == nil {
-			return bytes.Join(parts, nil), nil
+			return body, nil
 		}
-		parts, length = append(parts, part), length+len(part)
+		body, length = append(body, mem.SliceBuffer(part)), length+len(part)
 		if err := s.checkRequestLength(length); err != nil {
 			return nil, err
 		}

@@ -11,11 +11,11 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -43,19 +43,20 @@ type attempt struct {
 	hasNewTimestamps  bool
 }
 
-func parseAttempt(stream *grpcserver.Stream) attempt {
-	number := stream.GetHeader(attemptHeader)
-	return attempt{
-		isFirst: number == "0", isResend: number != "0" && number != "",
-		hasNewTimestamps: strings.Contains(stream.GetHeader(userAgentHeader), nodeUserAgent),
+func parseAttempt(ctx context.Context) (parsed attempt) {
+	if values := metadata.ValueFromIncomingContext(ctx, attemptHeader); len(values) > 0 {
+		parsed.isFirst, parsed.isResend = values[0] == "0", values[0] != "0"
 	}
+	parsed.hasNewTimestamps = slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "user-agent"),
+		func(value string) bool { return strings.Contains(value, nodeUserAgent) })
+	return parsed
 }
 
 // applyWrites sets the Err of each of writes, which hold the mutations of the
 // sources with the same index. If it fails, none has applied. Otherwise the
 // caller finishes the call after it has sent the outcomes.
 func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []rowWrite, writes []pending.Write) (*pending.Call, error) {
-	current, scope := parseAttempt(grpcserver.GetStream(ctx)), getIdentity(ctx).Name+"/"+table.name
+	current, scope := parseAttempt(ctx), getIdentity(ctx).Name+"/"+table.name
 	for index, source := range sources {
 		if !hasToken(source) {
 			current.hashWrite(scope, source, &writes[index])

@@ -4,9 +4,16 @@ import (
 	"context"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
 )
+
+// sendQuotaBytes is how much gRPC queues for a stream before SendMsg blocks. It is
+// also the least that a peer accepts without reading.
+const sendQuotaBytes = 1<<16 - 1
 
 // messageBuffers holds, at each index, buffers with a capacity of messageBytes<<index.
 var messageBuffers [4]sync.Pool
@@ -24,31 +31,57 @@ func getMessageBuffer(byteCount int) []byte {
 	return make([]byte, 0, byteCount)
 }
 
-func releaseMessageBuffer(buffer []byte) {
-	if class := findSizeClass(cap(buffer)); class < len(messageBuffers) && cap(buffer) == messageBytes<<class {
-		messageBuffers[class].Put(&buffer)
+// passthroughCodec sends a mem.Buffer as it is.
+type passthroughCodec struct{ encoding.CodecV2 }
+
+func (c passthroughCodec) Marshal(message any) (mem.BufferSlice, error) {
+	if encoded, isEncoded := message.(mem.Buffer); isEncoded {
+		return mem.BufferSlice{encoded}, nil
+	}
+	return c.CodecV2.Marshal(message)
+}
+
+// sendQueue tracks the messages of a stream that gRPC has not written yet, because
+// the caller does not read. It is their mem.BufferPool, so gRPC reports each one.
+type sendQueue struct {
+	mem.NopBufferPool
+	stream      grpc.ServerStream
+	totalBytes  int
+	queuedBytes atomic.Int64
+	written     chan struct{}
+}
+
+func newSendQueue(stream grpc.ServerStream) *sendQueue {
+	return &sendQueue{stream: stream, written: make(chan struct{}, 1)}
+}
+
+// sendEncoded takes ownership of message, whose capacity is at least messageBytes.
+func (q *sendQueue) sendEncoded(message []byte) error {
+	q.totalBytes += len(message)
+	q.queuedBytes.Add(int64(cap(message)))
+	return q.stream.SendMsg(mem.NewBuffer(&message, q))
+}
+
+// Put implements mem.BufferPool.
+func (q *sendQueue) Put(message *[]byte) {
+	q.queuedBytes.Add(-int64(cap(*message)))
+	if class := findSizeClass(cap(*message)); class < len(messageBuffers) && cap(*message) == messageBytes<<class {
+		messageBuffers[class].Put(message)
+	}
+	select {
+	case q.written <- struct{}{}:
+	default:
 	}
 }
 
-// replyStream is the part of grpcserver.Stream that replies use.
-type replyStream interface {
-	GetHeader(name string) string
-	QueueMessage(message []byte, release func([]byte)) error
-	Flush()
-	GetQueuedBytes() int
-	WaitForQueuedBytes(ctx context.Context, maxBytes int) error
-}
-
-// queueResponse leaves response to the next flush, or to the write that ends the call.
-func queueResponse(stream replyStream, response any) error {
-	encoded, err := proto.Marshal(response.(proto.Message))
-	if err != nil {
-		return err
+// waitForQueuedBytes returns nil when at most maxBytes are queued.
+func (q *sendQueue) waitForQueuedBytes(ctx context.Context, maxBytes int64) error {
+	for q.queuedBytes.Load() > maxBytes {
+		select {
+		case <-q.written:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	return stream.QueueMessage(encoded, nil)
-}
-
-func sendResponse(stream replyStream, response any) error {
-	defer stream.Flush()
-	return queueResponse(stream, response)
+	return nil
 }

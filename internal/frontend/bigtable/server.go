@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,28 +20,31 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 )
 
 const (
 	// maxCallCount bounds the calls in progress. Further ones are refused.
 	maxCallCount = 10_000
+	// Fixed flow control windows spare the pings that would estimate them. That of a
+	// stream bounds what a call buffers while it waits for memory.
+	streamWindowBytes, connectionWindowBytes = 64 << 10, 8 << 20
 	// defaultBudgetBytes is the default of Config.Budget.
 	defaultBudgetBytes = 256 << 20
-	// healthBudgetBytes is for the requests of the health service, which must not wait for other calls.
-	healthBudgetBytes = 4 << 20
+	// minPingInterval admits the keepalive pings of the official clients.
+	minPingInterval = 5 * time.Second
 	// drainTimeout is how long Close lets calls run, and replyTimeout how long it
 	// then lets them report their failure.
 	drainTimeout, replyTimeout = 5 * time.Second, time.Second
-
-	userAgentHeader, encodingHeader = "user-agent", "grpc-encoding"
 )
 
 // Config configures a Server.
@@ -62,7 +67,7 @@ type Server struct {
 	delegates     delegatedClients
 	granularities granularityCache
 	logger        *slog.Logger
-	rpcServer     *grpcserver.Server
+	rpcServer     *grpc.Server
 	serving       sync.WaitGroup
 	health        *health.Server
 	budget        *admission.Budget
@@ -106,23 +111,28 @@ func Start(listener net.Listener, config Config) (*Server, error) {
 	if config.TLS != nil {
 		security = credentials.NewTLS(config.TLS)
 	}
-	s.rpcServer = &grpcserver.Server{
-		Listener: listener, Credentials: security, Handlers: map[string]grpcserver.Handler{},
-		HeaderNames: []string{userAgentHeader, encodingHeader, attemptHeader},
-	}
-	s.registerService(&bigtablepb.Bigtable_ServiceDesc, &dataService{Server: s}, s.admitCall)
-	s.registerService(&adminpb.BigtableTableAdmin_ServiceDesc, &adminService{Server: s}, s.admitCall)
-	s.registerService(&adminpb.BigtableInstanceAdmin_ServiceDesc, &instanceService{}, s.admitCall)
-	healthBudget := (&admission.Process{MemoryBytes: admission.BaseBytes}).NewBudget(healthBudgetBytes) // It permits only small requests.
-	s.registerService(&healthpb.Health_ServiceDesc, s.health, func(m *method, stream *grpcserver.Stream) *status.Status {
-		return m.runCall(stream, healthBudget)
-	})
+	s.rpcServer = grpc.NewServer(append(listTransportOptions(), grpc.Creds(pingconn.WrapCredentials(security)))...)
+	s.registerService(bigtablepb.Bigtable_ServiceDesc, &dataService{Server: s})
+	s.registerService(adminpb.BigtableTableAdmin_ServiceDesc, &adminService{Server: s})
+	s.registerService(adminpb.BigtableInstanceAdmin_ServiceDesc, &instanceService{})
+	healthpb.RegisterHealthServer(s.rpcServer, s.health)
 	s.serving.Go(func() {
-		if err := s.rpcServer.Serve(); err != nil {
+		if err := s.rpcServer.Serve(listener); err != nil {
 			s.logger.Error("Bigtable port stopped accepting connections", "error", err)
 		}
 	})
 	return s, nil
+}
+
+func listTransportOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.MaxRecvMsgSize(maxSmallRequestBytes), // It applies only to the health service.
+		grpc.ForceServerCodecV2(passthroughCodec{encoding.GetCodecV2("proto")}),
+		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
+		// A worker keeps its stack, which a new goroutine would grow on each call.
+		grpc.NumStreamWorkers(uint32(8 * runtime.GOMAXPROCS(0))),
+	}
 }
 
 // Close refuses new calls and finishes those in progress. A call that outlasts
@@ -132,7 +142,9 @@ func (s *Server) Close() {
 	s.health.Shutdown()
 	failCalls := time.AfterFunc(drainTimeout, s.closeClients)
 	defer failCalls.Stop()
-	s.rpcServer.Shutdown(drainTimeout + replyTimeout)
+	disconnect := time.AfterFunc(drainTimeout+replyTimeout, s.rpcServer.Stop)
+	defer disconnect.Stop()
+	s.rpcServer.GracefulStop()
 	s.closeClients()
 	s.serving.Wait()
 	if err := s.pendingWrites.Close(); err != nil {
@@ -145,30 +157,23 @@ func (s *Server) closeClients() {
 	s.delegates.closeClients()
 }
 
-// method is a gRPC method with the service that implements it.
-type method struct {
-	name    string
-	service any
-	handler grpc.StreamHandler
-}
-
-func (m *method) runCall(stream *grpcserver.Stream, budget *admission.Budget) *status.Status {
-	admitted := &admittedStream{stream: stream, memory: budget.Requests.NewReservation()}
-	defer admitted.memory.Release()
-	return convertError(m.handler(m.service, admitted))
-}
-
-func (s *Server) registerService(description *grpc.ServiceDesc, service any, runCall func(*method, *grpcserver.Stream) *status.Status) {
-	registerMethod := func(name string, handler grpc.StreamHandler) {
-		registered := &method{name, service, handler}
-		s.rpcServer.Handlers["/"+description.ServiceName+"/"+name] = func(stream *grpcserver.Stream) *status.Status { return runCall(registered, stream) }
+// registerService runs each method through admitCall. Unary methods become streams,
+// which are the same on the wire, so that gRPC does not read their requests.
+func (s *Server) registerService(description grpc.ServiceDesc, service any) {
+	streams := slices.Clone(description.Streams)
+	for _, method := range description.Methods {
+		streams = append(streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: convertUnaryHandler(method.Handler)})
 	}
-	for _, streaming := range description.Streams {
-		registerMethod(streaming.StreamName, streaming.Handler)
+	for index, method := range streams {
+		streams[index].Handler = func(service any, stream grpc.ServerStream) error {
+			startTime := time.Now()
+			result := convertError(s.admitCall(method.Handler, service, stream))
+			s.callDurations.WithLabelValues(method.StreamName, result.Code().String()).Observe(time.Since(startTime).Seconds())
+			return result.Err()
+		}
 	}
-	for _, unary := range description.Methods {
-		registerMethod(unary.MethodName, convertUnaryHandler(unary.Handler))
-	}
+	description.Methods, description.Streams = nil, streams
+	s.rpcServer.RegisterService(&description, service)
 }
 
 func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
@@ -179,18 +184,17 @@ func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
 		if err != nil {
 			return err
 		}
-		return queueResponse(grpcserver.GetStream(ctx), response)
+		return stream.SendMsg(response)
 	}
 }
 
-func (s *Server) admitCall(m *method, stream *grpcserver.Stream) (result *status.Status) {
-	startTime := time.Now()
+func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.ServerStream) error {
+	callCount := s.callCount.Add(1)
 	defer s.callCount.Add(-1)
-	if s.callCount.Add(1) > maxCallCount {
-		result = status.Newf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
-	} else {
-		result = m.runCall(stream, s.budget)
+	if callCount > maxCallCount {
+		return status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
 	}
-	s.callDurations.WithLabelValues(m.name, result.Code().String()).Observe(time.Since(startTime).Seconds())
-	return result
+	admitted := &admittedStream{stream, s.budget.Requests.NewReservation()}
+	defer admitted.memory.Release()
+	return handler(service, admitted)
 }

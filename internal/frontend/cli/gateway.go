@@ -24,8 +24,8 @@ import (
 // otherwise double many times a second. The memory budget still limits the heap.
 const gatewayGCPercent = 400
 
-// minGatewayProcessorCount leaves one processor that polls the network during a scan. Each idle one costs wake-ups.
-const minGatewayProcessorCount = 2
+// minGatewayProcessorCount leaves processors that poll the network during scans and collections.
+const minGatewayProcessorCount = 4
 
 type gatewayFlags struct {
 	connectionFlags

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
-	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/grpcserver"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -37,7 +39,7 @@ type Call struct {
 	tracker    *Tracker
 	writes     []Write
 	stream     context.Context
-	connection *grpcserver.Conn
+	connection *pingconn.Conn
 	finished   chan struct{}
 
 	// Finish sets the remaining fields. replyTime is that of the tick replyTick.
@@ -48,10 +50,10 @@ type Call struct {
 
 // BeginCall gives each mutation a request id that a resend will get too. If mayBeResend
 // is set, that is the id of an unconfirmed record with its digest, if there is one.
-// ctx must be that of a grpcserver.Stream.
+// ctx must be that of a call on a pingconn.Conn.
 func (t *Tracker) BeginCall(ctx context.Context, writes []Write, mayBeResend bool) (*Call, error) {
-	stream := grpcserver.GetStream(ctx)
-	c := &Call{tracker: t, writes: writes, stream: stream.Context(), connection: stream.GetConn(), finished: make(chan struct{})}
+	stream := grpc.ServerTransportStreamFromContext(ctx).(interface{ Context() context.Context })
+	c := &Call{tracker: t, writes: writes, stream: stream.Context(), connection: pingconn.GetConn(ctx), finished: make(chan struct{})}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for event := t.findAwaitedEvent(writes); event != nil && ctx.Err() == nil; event = t.findAwaitedEvent(writes) {

@@ -17,7 +17,7 @@ const (
 
 	tickInterval = 100 * time.Millisecond
 	// pauseThreshold is the time without a tick after which the process may have been frozen.
-	// New calls then wait for a tickInterval, in which the server reads the cancellations of old ones.
+	// New calls then wait for a tickInterval, in which gRPC reads the cancellations of old ones.
 	pauseThreshold = 500 * time.Millisecond
 	// A reply must be confirmed before the call's deadline, within these bounds. A caller that
 	// closes its connection within the lower one confirms too, as a short-lived process does.
@@ -105,7 +105,7 @@ func (t *Tracker) advanceTick(now time.Time) {
 
 // resolveReply returns false while the reply of c can still be confirmed.
 func (t *Tracker) resolveReply(c *Call) bool {
-	// The server writes a reply after its handler returns, so only a ping a whole tick later follows it.
+	// gRPC writes a reply after its handler returns, so only a ping a whole tick later follows it.
 	minPingTick := c.replyTick + 2
 	ack, closeTime := c.connection.GetLastAck(), c.connection.GetCloseTime()
 	switch {

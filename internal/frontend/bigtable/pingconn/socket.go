@@ -1,4 +1,4 @@
-package grpcserver
+package pingconn
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 // rawSocket reads and writes a plaintext TCP connection without telling the scheduler. These
 // system calls cannot block, and an ordinary one wakes the runtime's monitor thread.
 type rawSocket struct {
+	net.Conn
 	descriptor    syscall.RawConn
 	reads, writes transfer
 }
@@ -30,40 +31,41 @@ func (t *transfer) bindCall(trap uintptr, mayWait bool) {
 	}
 }
 
-// newRawSocket returns nil for another kind of connection.
-func newRawSocket(conn net.Conn) *rawSocket {
+// wrapSocket returns another kind of connection as it is.
+func wrapSocket(conn net.Conn) net.Conn {
 	socket, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
-		return nil
+		return conn
 	}
-	s := &rawSocket{}
+	s := &rawSocket{Conn: conn}
 	s.descriptor, _ = socket.SyscallConn() // It fails only for a nil socket.
 	s.reads.bindCall(syscall.SYS_READ, true)
 	s.writes.bindCall(syscall.SYS_WRITE, false)
 	return s
 }
 
-// Read implements io.Reader.
+// Read implements net.Conn.
 func (s *rawSocket) Read(buffer []byte) (int, error) {
 	s.reads.buffer = buffer
 	if err := s.descriptor.Read(s.reads.run); err != nil || s.reads.errno != 0 {
 		return 0, cmp.Or[error](err, s.reads.errno)
 	}
-	if s.reads.byteCount == 0 {
+	if s.reads.byteCount == 0 && len(buffer) > 0 {
 		return 0, io.EOF
 	}
 	return int(s.reads.byteCount), nil
 }
 
-// tryWrite returns the number of bytes that the socket accepted at once, which is zero if s
-// is nil. The write of the rest reports any error.
-func (s *rawSocket) tryWrite(data []byte) int {
-	if s == nil {
-		return 0
-	}
+// Write implements net.Conn. An ordinary write sends what the socket does not accept at once, and reports any error.
+func (s *rawSocket) Write(data []byte) (int, error) {
 	s.writes.buffer = data
 	if err := s.descriptor.Write(s.writes.run); err != nil || s.writes.errno != 0 {
-		return 0
+		return s.Conn.Write(data)
 	}
-	return int(s.writes.byteCount)
+	sentBytes := int(s.writes.byteCount)
+	if sentBytes == len(data) {
+		return sentBytes, nil
+	}
+	byteCount, err := s.Conn.Write(data[sentBytes:])
+	return sentBytes + byteCount, err
 }

@@ -1,0 +1,91 @@
+package pingconn
+
+import (
+	"bytes"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+)
+
+func TestScannerFindsBoundariesAndAcksAtEverySplit(t *testing.T) {
+	var stream bytes.Buffer
+	var boundaries []int
+	framer := http2.NewFramer(&stream, nil)
+	endFrames := func(errs ...error) {
+		require.Equal(t, make([]error, len(errs)), errs)
+		boundaries = append(boundaries, stream.Len())
+	}
+	endFrames(framer.WriteSettings())
+	endFrames(framer.WritePing(false, [8]byte{7: 1}))
+	endFrames(framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte("ab")}), framer.WriteContinuation(1, true, []byte("c")))
+	endFrames(framer.WritePing(true, [8]byte{7: 2}))
+	endFrames(framer.WriteData(1, true, slices.Clone(stream.Bytes())))
+	for partBytes := 1; partBytes <= stream.Len(); partBytes++ {
+		var scanner frameScanner
+		offset, ackCount := 0, 0
+		for part := range slices.Chunk(stream.Bytes(), partBytes) {
+			if scanner.scanFrames(part) {
+				ackCount++
+			}
+			offset += len(part)
+			require.Equal(t, slices.Contains(boundaries, offset), scanner.isBetweenFrames(), "partBytes=%d, offset=%d", partBytes, offset)
+		}
+		require.Equal(t, 1, ackCount)
+		require.EqualValues(t, 2, scanner.ackPayload)
+	}
+}
+
+// recordingConn keeps what is written to it.
+type recordingConn struct {
+	net.Conn
+	mutex   sync.Mutex
+	written []byte
+}
+
+func (r *recordingConn) Write(data []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.written = append(r.written, data...)
+	return len(data), nil
+}
+
+func (r *recordingConn) takeWritten() (written []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	written, r.written = r.written, nil
+	return written
+}
+
+func TestPingsAndDelayedAcksWaitForTheEndOfAFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ack, data bytes.Buffer
+		require.NoError(t, http2.NewFramer(&ack, nil).WritePing(true, [8]byte{1}))
+		require.NoError(t, http2.NewFramer(&data, nil).WriteData(1, true, ack.Bytes()))
+		base := &recordingConn{}
+		conn := newConn(base)
+		writeData := func(part []byte) {
+			length, err := conn.Write(part)
+			require.NoError(t, err)
+			require.Len(t, part, length)
+			synctest.Wait()
+		}
+		writeData(ack.Bytes())
+		writeData(data.Bytes()[:frameHeaderBytes])
+		conn.SendPing(7)
+		time.Sleep(2 * ackDelay)
+		writeData(data.Bytes()[frameHeaderBytes:]) // This payload looks like an acknowledgment.
+		require.Equal(t, slices.Concat(data.Bytes(), encodePing(7), ack.Bytes()), base.takeWritten())
+
+		writeData(ack.Bytes())
+		require.Empty(t, base.takeWritten())
+		time.Sleep(ackDelay)
+		synctest.Wait()
+		require.Equal(t, ack.Bytes(), base.takeWritten())
+	})
+}
