@@ -56,7 +56,11 @@ Of the coordinator's 7,957 lines, 1,835 are imports, comments and blank lines. S
 | Which lock guarded a component's map | Each has its own. |
 | The package claimed that data is abandoned only after `DataLossAccepted` | It also is when all holders answer that they lack it, and the comment says so. |
 
-The components still embed `term`, which now holds only what several of them use.
+## Named dependencies
+
+Each component embedded `term`, which embedded `services`, so all had the same 17 fields and their methods. Commit 06f0806 removed both types, and `newLeader` now lists what each component uses. The term's state went, with its methods, to `taskGroup`, `eventLog`, `serverCaller`, `sampler`, `transitionRunner` and `loadModel`.
+
+That added 165 lines of fields, imports and wiring. Keeping `term` as a named field would have cost none, and still shown nothing. Interfaces were rejected, because each would have one implementation. The lists show that `admin` uses 17 things and the status 14; dividing those two was not tried.
 
 ## The fixes
 

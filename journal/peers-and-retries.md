@@ -22,7 +22,9 @@ Jitter made one test run for ever. With every first reply lost, twenty callers o
 
 ## What stays separate
 
-The log writer's suspects are an input of its planner, which ranks them by age together with slow servers and drops those that leave too few racks. Its lag timeout and the delay of a flapping server's return are adaptive thresholds, not retries.
+The log writer's suspects are an input of its planner, which ranks them by age together with slow servers and drops those that leave too few racks. A merger was examined again, and would be less plain. `suspects.Table` would need iteration, each failure's time, entries without a time, and deletion without a success, all for one caller. Its own clock and lock would also enter a planner that takes the time as an argument. Only a map and two short functions would go.
+
+The writer's lag timeout and the delay of a flapping server's return are adaptive thresholds, not retries.
 
 ## Size
 

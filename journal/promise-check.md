@@ -135,7 +135,7 @@ None was a wrong answer, or the loss of a write within [the assumptions](../docs
 | A batch under memory pressure timed out, although every round progressed. 8,000 puts of 4 KiB took 9 to 10 s of simulated time at 22a2969, and now failed. | Only a round without a refusal ended the stall, so the backoff grew to 2 s. | The stall is that of the first unfinished entry: 0.3 s. `TestRefusalsDoNotTimeOutBatchThatProgresses` |
 | After the default timeout, a batch's unsent writes were sent and could overtake those of unknown outcome. | They got a new timeout. | The same change. `TestDefaultTimeoutEndsUnsentWritesOfBatch` |
 | A multi-get of 40 uncached rows of 4 MiB allocated 7.5 GB, against 0.5 before. | It read 32 rows at once, and discarded those beyond the reply's limit. | Wide rows are read in turn: 0.6 GB. `TestMultiGetReadsEachWideRowOnce` |
-| Overload on two contended cores fenced silent servers in three runs of four. | After a lapse each request became a goroutine, with up to 5,000 runnable. The grant waited behind them, and no heartbeat was sent until it was read. | At most 256 requests wait, and every third heartbeat is sent regardless. `TestLapsedLeaseHoldsFewRequests`, `TestHolderThatReadsNoReplyIsSuspectedOnlyAfterItReconnects` |
+| Overload on two contended cores fenced silent servers in three runs of four. | After a lapse each request became a goroutine, with up to 5,000 runnable. The grant waited behind them, and no heartbeat was sent until it was read. | At most 256 requests wait, and every third heartbeat is sent regardless. `TestLapsedLeaseHoldsFewRequests`, `TestLesseeThatReadsNoReplyIsSuspectedOnlyAfterItReconnects` |
 | Seed 201: after the loss of three disks and `accept-data-loss`, 30 regions waited for ever. | A final log dropped its lost records up to 15 s later, and the servers' restart ended the acceptance first. Files had the same race. | The command applies the loss before it returns. `TestAcceptedLossOfFinalLogSurvivesRestartOfItsServers`, `TestAcceptedLossOfFilesSurvivesRestartOfTheirServers` |
 | Seed 207: in the same scenario, 17 regions never opened. | Replay refused a gap inside one log, even after its loss was accepted. | It accepts the gap if the log's segments have one. `TestOpenSkipsMissingRecordsOnlyAfterAcceptedLoss`, `TestHasLostRecordsFindsDroppedSegment` |
 
