@@ -44,6 +44,10 @@ The Go client rejects a row that spans messages, and Python's data client in emu
 per message. No one chunking suits both, so the user agent decides for rows over 3 MiB. A 20 MiB row was read with
 Python 2.52 and Node 6.5.
 
+That row was the first of its read. Python takes the first chunk of every message for the start of a row, and compares its key with
+the previous row's, so a scan failed at any later large row. Each message now starts with its row's key (2406a76). Scans with rows of
+9 to 12 MiB then passed with Python 2.52, Node 6.5 and Java 2.68.
+
 ## Samples
 
 A sample per region, with compressed bytes from the coordinator leader, gave batch jobs few and uneven splits. Now each

@@ -45,7 +45,7 @@ A stored block of readings is 4.8 times smaller than its payload, and takes 1.5 
 | --- | --- |
 | Stored blocks only | Not built. Cached scans and aggregates would pay for decoding every time, which is several times their cost per row. |
 | Two caches with a fixed division | Not built. Data that fits decoded would lose most of the memory. |
-| **One cache with a third queue, for decoded copies** (ad0ab52) | Chosen. The copies take any free memory, are evicted first, and keep an eighth of a full cache, which admits one at its second miss. |
+| **One cache with a third queue, for decoded copies** (ad0ab52) | Chosen. The copies may take free memory, are evicted first, and keep an eighth of a full cache. One is [admitted at its second miss](#two-copies-of-each-block). |
 
 A get that finds only the stored block decodes it into a buffer of its request. The table has twice the slots, since entries are smaller.
 
@@ -54,3 +54,9 @@ On a quarter of `kobalt-deep.json` (15 s after 20 s of warm-up, one run each on 
 ## Preloading
 
 With `--bypass-page-cache`, every flush turned the newest rows into disk reads, and every takeover all rows of its regions. The page cache hides both by default. So a server that bypasses it now reads each file that a region or standby opens into the cache, as background work, while all its open files fit (0622dd5). Pinning such files in their readers would save the table lookups, but needs a second policy for giving the memory back, and was not built.
+
+## Two copies of each block
+
+In three runs of an hour, a server's peak memory was 36 to 50% above that of 0.3.0. Heap profiles after nine minutes showed no leak: the whole difference was the cache, with 104 MiB of segments against 84 and a table of 21 MiB against 11. While it had free memory it kept every block both as stored and decoded. The collector's headroom doubles each such byte, and [needless purges](reclaiming-space.md#many-small-regions) gave the same rows new blocks. The blocks of a deleted file stay until they are evicted, as in 0.3.0.
+
+A decoded copy is now admitted only when the cache has supplied its stored block twice (662041a). The first use of a page of memory costs more than a decoding, so a block that is read once or twice should not have one. In three runs of [long scans](scan-cost.md#the-longest-scans), that alone lowered the peak from 318–329 MiB to 240–260.

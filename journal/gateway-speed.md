@@ -1,7 +1,8 @@
 # The main workload through gateways
 
-**Decision.** A gateway fits `GOMAXPROCS` to its load, with at least 4, and acknowledges its callers' pings 250 ms late. The outage is about
-the native one. The target of a read p99 within 1 ms of the native one is missed by 4 ms, most of which an empty gRPC call has too.
+**Decision.** A gateway uses `grpc.Server` over raw socket calls. It fits `GOMAXPROCS` to its load, with at least 4, and acknowledges its callers'
+pings 250 ms late. The outage is about the native one. **The target of a read p99 within 1 ms of the native one is missed**, mostly by
+gRPC at both ends. [A transport of our own](#a-grpc-transport-of-our-own) closed a part of the gap, and was removed.
 
 ## Method
 
@@ -26,9 +27,9 @@ One run each, so small differences mean nothing. The host withheld 0.9 cores in 
   trips. With late acknowledgments, writes per request fell from 2.2 to 1.3 in both caller and gateway, and reads from 4.2 to 2.5. The
   gateways' cores did not fall measurably at the full rate.
 - Wrong guess: the collector. It is not among the gateway's significant costs in the profile.
-- Writing with raw system calls, as servers do, gained nothing that could be told from noise. Neither did a minimum of one processor.
+- Only writing with raw system calls gained nothing that could be told from noise. Neither did a minimum of one processor.
 
-## Result
+## Result with Google's client
 
 Three alternating runs:
 
@@ -44,8 +45,56 @@ In the earlier runs of the steps, the longest read after the kill was 62 ms nati
 
 A read takes 1.0–1.3 ms longer at p99 than an empty call, which is about the native read. The rest precedes the gateway's own code. Google's
 client takes 280 µs of CPU per request and the gateway 220 µs, each with about five thread wakeups, because gRPC passes every call between a reader,
-a handler and a writer goroutine. The native generators also busy-wait on reserved CPUs, which a blocking client cannot. Closing the gateway's half
-would take an HTTP/2 server of our own.
+a handler and a writer goroutine. The native generators also busy-wait on reserved CPUs, which a blocking client cannot.
+
+## Whose time it is
+
+One run each of 5 s at ce58265, with Google's client, on an otherwise idle machine. The empty call ends at the gateway, and includes the generator's lag.
+
+| Load | Get p50; p99, ms | Empty call | Generator lag p99 |
+| --- | --- | --- | --- |
+| Native, 33,000 a second | 0.23; 0.83 | | 0.17 |
+| One gateway, 1,650 a second | 0.97; 2.01 | 0.61; 1.19 | 0.45 |
+| One gateway, 8,250 a second | 0.94; 3.47 | 0.61; 1.98 | 0.64 |
+| The same without scans | 0.90; 3.01 | 0.59; 1.75 | 0.61 |
+
+So even a nearly idle machine misses the target, and scans are not the cause. With four gateways, the processes keep 19 cores busy instead of 9. In
+eight such runs the host withheld 1.1 to 8.7 cores, and the p99 was 11 to 313 ms. Those varied the collector and the processors, and showed nothing.
+
+In a profile, the generator's time was 25% scheduler, 17% gRPC's writer and 11% its reader. The gateway's was 25% scheduler and monitor thread, 19%
+gRPC's reader, 14% its writer and 34% handlers, a quarter of which is their system call to a server. A scanned row costs the caller 6.7 µs, mostly to decode
+its chunks, and the gateway 1.2.
+
+## Raw socket calls
+
+An ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs. Reads must avoid it as well as writes (632b6ff). A gateway at
+2,640 calls a second then took 1.17, 1.12 and 0.95 cores against 1.34, 1.29 and 1.05, side by side on a shared machine. Sixteen stream workers instead
+of 256, for warmer stacks, changed nothing.
+
+## A gRPC transport of our own
+
+cd0f98a served gRPC over the framer and HPACK coder of x/net, in 1,040 lines that replaced 400. A handler wrote its own reply and trailers in one system
+call, and only the needed headers were kept. It passed the gateway's tests, `verify`, and programs in Go, Java, Python and Node.
+
+One gateway at 8,250 calls a second, with Google's client; three alternating runs of 4 s on an idle machine. The host withheld 0.3 to 1.2 cores in four of the 18.
+
+| Transport | Least processors | Get p50, ms | Get p99 | Empty call p99 | Gateway's cores |
+| --- | --- | --- | --- | --- | --- |
+| `grpc.Server`, raw calls (kept) | 4 | 0.86–0.96 | 2.9–4.1 | 1.9–3.0 | 1.85–1.97 |
+| | 2 | 0.96–1.01 | 3.7–4.4 | 2.4–3.6 | 1.45–1.84 |
+| | 1 | 0.92–1.25 | 3.1–5.3 | 1.7–4.2 | 1.47–1.82 |
+| Our own | 4 | 0.78–0.95 | 2.3–4.3 | 1.4–3.3 | 1.52–1.63 |
+| | 2 | 0.76–0.87 | 2.2–2.9 | 1.4–2.2 | 1.12–1.21 |
+| | 1 | 0.78–0.85 | 2.6–3.4 | 1.5–1.7 | 1.16–1.29 |
+
+Each at its best, ours saved two fifths of the CPU time and about 1 ms at p99. It still missed the target of 1.8 ms: the caller's gRPC and the generator's
+lag remain. I had expected half of the CPU time from the transport alone, and the first version gave 8%. The rest came from raw calls and fewer idle processors.
+
+2cff0cd removed it. The protocol is not this project's subject, and a maintained library answers for it towards every client. One incompatibility, a
+limit on the length of headers, had already needed a fix (629f4cb).
+
+At 1,650 calls a second, `grpc.Server` took 0.34 cores with a minimum of one processor and 0.58 with four, at the same median (shared machine, one run
+each). A minimum that depends on the load would save that, but no latency, and was not built.
 
 ## What linking Google's client costs
 
@@ -60,8 +109,9 @@ These are three idle supervisors of a local cluster, for each build:
 
 So of 11 MiB more RSS, under 2 MiB is a process's own. The rest is clean, and shared by the processes of a machine.
 
-It stays. The client imports both unconditionally or by that tag, and a `go.mod` cannot set a tag. The generated stubs are already linked,
-but they would not measure what a user's program pays. A second binary would make `bench --api bigtable` need a second installation.
+At first it stayed, since the generated stubs do not measure all that a user's program pays. But the client is only a tenth to a sixth of a generator's
+CPU time, and Java and Python programs do not use it. `bench` now uses the stubs, as `verify` does (a004b9d), and the binary has 70 MB. **Its later
+figures are therefore not comparable with those of Google's client.** A second binary would have needed a second installation.
 
 ## The same runs in full
 

@@ -17,6 +17,12 @@ The price: 2% of a region of 100 MB now waits five days, where it waited 80 s af
 
 The age is stored with each file, so a move or a restart does not reset it. The log flushes records after an hour, and the journal recycles no file that is older than an hour.
 
+### Many small regions
+
+The rule bounded the bytes of purges, but not their number. An hour of `kobalt-tenth.json` at 990 operations a second made 2,322 flushes and 2,003 compactions, where 0.3.0 made 103 and 79. Its 800 regions are so small that 200 bytes a second paid for each within about 20 minutes of a deletion. I had suspected the hourly flush, but half an hour showed the same.
+
+An age now earns credit only beyond a minute for each other region of the server (0edbda6). So age causes at most one purge a minute on a server, and a lone small table is purged as soon as before. Counting a purge's true fixed cost, 13 MB in the compaction policy's terms, would have made that table wait 18 hours. In `TestDeletionsInManySmallRegionsCauseOnePurgeAMinute`, 20 regions had 532 purges in an hour, and now have at most 60. [The memory table](block-cache.md#two-copies-of-each-block) has the runs with processes.
+
 ## Finishing an erasure
 
 `purge-deleted` marks the regions of the range, and the other children of their splits, for compaction. Every server then retires its journal files; after that, every owner flushes its log; and each server waits until those files and its obsolete copies are gone. Both steps only bring the hourly expiry forward. In the other order, a file could receive a record that nobody flushes.

@@ -44,6 +44,20 @@ The last three are from `go test ./internal/region -run '^$' -bench ScanPage`. S
 | Scanning on the connection's goroutine | Not built. It saves at most one wake-up a page, and delays the connection's gets by the whole page. |
 | Fewer heartbeats and reads of the allow-list | Not built. They set the time to detect a failure. |
 
+## The longest scans
+
+The p99 of the main job's scans is that of 20,000 rows which nobody has read yet. A shared machine gives no p99, but the median of such scans alone: eight a second over 9 million rows on three servers, for 15 s. The versions ran side by side, three times in each of two sets.
+
+| Version | Median, ms: first set | Second set |
+| --- | --- | --- |
+| Release 0.3.0 | 13.3–13.9 | |
+| ce58265, which cached each block twice | 14.5–16.0 | 13.3–14.9 |
+| [Only the stored block at first](block-cache.md#two-copies-of-each-block) (662041a) | | 12.3–14.1 |
+| 629f4cb, which also has huge pages | 11.1–11.9 | 10.5–11.7 |
+| The same with pages of 2 MiB | | 9.9–11.3 |
+
+The engine then has about three fifths of a scan's CPU time, and the client and the checker the rest. Loading blocks is over half of the engine's time, and half of that is decoding; no function has a tenth. Each page starts at the previous page's last key, so the pages of a region are built one after another. Decoding ahead on a second processor might save a fifth, for a wake-up per page, and was not built.
+
 ## Result
 
 `regiondb bench --workload workloads/scan-only.json`, three alternating runs on a 32-vCPU AMD EPYC machine with no other user. No reply was wrong.
