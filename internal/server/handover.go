@@ -1,14 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/placement"
 )
@@ -28,7 +29,7 @@ const (
 	lingerPollInterval = 10 * time.Millisecond
 )
 
-var errStopping = errors.New("the server is stopping")
+var errStopping = rpc.Errorf(rpc.CodeUnavailable, "the server is stopping")
 
 // stopCleanly moves the regions to their successors, and ends the incarnation. The
 // coordinators recover any region that remains, as after a crash.
@@ -45,46 +46,36 @@ func (n *incarnation) stopCleanly() {
 
 // handOverRegions repeats its pass while that moves a region, because a transition that
 // was in progress may have left or added one. It returns the first error of the last pass.
-func (n *incarnation) handOverRegions() (int64, error) {
+func (n *incarnation) handOverRegions() (movedCount int, err error) {
 	ctx, cancel := context.WithTimeout(n.ctx, findLeaderTimeout)
 	defer cancel()
 	if _, err := n.server.coordinators.FindLeader(ctx); err != nil {
 		return 0, err // The whole cluster may be stopping.
 	}
-	var movedCount atomic.Int64
 	for {
-		previousCount := movedCount.Load()
-		var moves errgroup.Group
-		moves.SetLimit(handoverStreamCount)
-		for _, owned := range n.index.Load().sorted {
-			moves.Go(func() error {
-				err := n.handOverRegion(owned)
-				if err == nil {
-					movedCount.Add(1)
-				}
-				return err
-			})
-		}
-		if err := moves.Wait(); movedCount.Load() == previousCount || n.ctx.Err() != nil {
-			return movedCount.Load(), err
+		regions := n.index.Load().sorted
+		_, errs := syncutil.CallEach(regions, handoverStreamCount, n.handOverRegion)
+		errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+		movedCount += len(regions) - len(errs)
+		if len(errs) == len(regions) || n.ctx.Err() != nil {
+			return movedCount, cmp.Or(errs...)
 		}
 	}
 }
 
 // handOverRegion keeps the preferred owner, so that the region returns after a restart.
-func (n *incarnation) handOverRegion(owned *ownedRegion) error {
+func (n *incarnation) handOverRegion(owned *ownedRegion) (*pb.Empty, error) {
 	s := n.server
 	successor := s.directory.GetServer(s.selectSuccessor(owned))
 	if successor == nil || !n.log.GetHealth().IsWritable {
-		return errors.New("too few servers are live and active")
+		return nil, errors.New("too few servers are live and active")
 	}
-	_, err := s.runTransition([]*pb.RegionTarget{{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}}, func([]*ownedRegion) error {
+	return s.runTransition([]*pb.RegionTarget{{RegionId: owned.route.RegionId, Epoch: owned.route.Epoch}}, func([]*ownedRegion) error {
 		if err := owned.FlushUnpaced(n.ctx); err != nil {
 			return err
 		}
 		return owned.transferOwnership(n.ctx, successor, placement.GetPreferredOwner(owned.GetManifest().ReplicaServerIds))
 	})
-	return err
 }
 
 // waitForClientsToLeave keeps the ports open after the last incarnation has ended. A client

@@ -30,6 +30,9 @@ type preparedRegion struct {
 func (s *Server) prepareRegions(ctx context.Context, request *pb.PrepareRegionsRequest) (*pb.Empty, error) {
 	s.recordTransition()
 	n := s.current.Load()
+	if n.isStopping.Load() && request.WarmOnly {
+		return nil, errStopping
+	}
 	if request.Manifest != nil && len(request.Routes) == 1 {
 		if request.WarmOnly {
 			return &pb.Empty{}, s.standbys.WarmRegion(ctx, request.Routes[0], request.Manifest)

@@ -193,7 +193,7 @@ func (f *standbyFeeder) runFlushes() {
 		// A pass can take seconds, so each region is assessed just before its flush.
 		for _, owned := range n.index.Load().sorted {
 			if feed := f.reconcileFeed(owned); feed.isFlushDue() && n.log.GetHealth().IsWritable {
-				if feed.FlushRegion(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) {
+				if owned.Flush(n.ctx) != nil && !clock.Sleep(n.ctx, feedInterval) {
 					return
 				}
 			}

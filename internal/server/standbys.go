@@ -4,15 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
 )
 
 // updateStandbys receives the calls of another server's standbyFeeder.
 func (s *Server) updateStandbys(ctx context.Context, request *pb.UpdateStandbysRequest) (*pb.UpdateStandbysResponse, error) {
-	if n := s.current.Load(); n.isStopping.Load() {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "incarnation %d is stopping", n.id)
+	if s.current.Load().isStopping.Load() {
+		return nil, errStopping
 	}
 	response := &pb.UpdateStandbysResponse{}
 	for _, update := range request.Updates {

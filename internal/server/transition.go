@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/overlay"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -58,7 +58,7 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 		return err
 	}
 	// The flush for which writes pause then has nothing to write, unless the region is busy.
-	if err := cmp.Or(s.checkLinkToTarget(target), o.Flush(ctx)); err != nil {
+	if err := cmp.Or(o.Flush(ctx), s.checkLinkToTarget(target)); err != nil {
 		return translateError(err)
 	}
 	return o.owner.replaceRegions(ctx, []*ownedRegion{o}, func(manifests []*pb.Manifest) ([]metastore.Region, error) {
@@ -67,7 +67,7 @@ func (o *ownedRegion) transferOwnership(ctx context.Context, target *pb.Server, 
 		manifests[0].ReplicaServerIds = placement.SetPreferredOwner(manifests[0].ReplicaServerIds, preferredOwnerID)
 		if s.GetClusterVersion() >= clusterversion.V2 {
 			route.MoveId = rand.Uint64() | 1 // Zero means none.
-			o.owner.announceMove(target, route, proto.CloneOf(manifests[0]))
+			o.owner.announceMove(target, route, manifests[0])
 		}
 		return []metastore.Region{{Route: route, Manifest: manifests[0]}}, nil
 	})
@@ -96,19 +96,22 @@ func (s *Server) checkLinkToTarget(target *pb.Server) error {
 	return nil
 }
 
-// warmTarget fails only if target refuses an empty update of its standbys. It is then stopping,
-// or it is unreachable, and would miss the final flush of the move.
+// warmTarget fails only if target also refuses an empty update of its standbys. It is then
+// stopping, or it is unreachable, and would miss the final flush of the move.
 func (s *Server) warmTarget(ctx context.Context, target *pb.Server, route *pb.Route, manifest *pb.Manifest) error {
-	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
-	defer cancel()
 	peer := s.controlPool.GetClient(target.PeerAddress)
-	if _, err := noderpc.UpdateStandbys.Call(ctx, peer, &pb.UpdateStandbysRequest{}); err != nil {
+	warmCtx, cancelWarm := context.WithTimeout(ctx, warmTimeout)
+	defer cancelWarm()
+	_, err := noderpc.PrepareRegions.Call(warmCtx, peer, &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, Manifest: manifest, WarmOnly: true})
+	if err == nil {
+		return nil
+	}
+	probeCtx, cancelProbe := context.WithTimeout(ctx, warmTimeout)
+	defer cancelProbe()
+	if _, err := noderpc.UpdateStandbys.Call(probeCtx, peer, &pb.UpdateStandbysRequest{}); err != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "move region %d to %s: %v", route.RegionId, target.Name, err)
 	}
-	request := &pb.PrepareRegionsRequest{Routes: []*pb.Route{route}, Manifest: manifest, WarmOnly: true}
-	if _, err := noderpc.PrepareRegions.Call(ctx, peer, request); err != nil {
-		s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
-	}
+	s.logger.Warn("warm the target of a move", "region", route.RegionId, "target", target.Name, "error", err)
 	return nil
 }
 
@@ -201,9 +204,6 @@ func (n *incarnation) replaceRegions(
 		n.resumeRegions(regions)
 		return translateError(err)
 	}
-	for _, newRegion := range replacement.New {
-		newRegion.Manifest.RegionId = newRegion.Route.RegionId
-	}
 	for _, owned := range regions {
 		owned.isRetired.Store(true)
 		replacement.Old = append(replacement.Old, metastore.Region{Route: owned.route, ManifestRevision: owned.manifestRevision.Load()})
@@ -227,15 +227,8 @@ func (n *incarnation) replaceRegions(
 func quiesceRegions(ctx context.Context, regions []*ownedRegion) ([]*pb.Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, quiesceTimeout)
 	defer cancel()
-	manifests := make([]*pb.Manifest, len(regions))
-	var group errgroup.Group
-	for index, owned := range regions {
-		group.Go(func() (err error) {
-			manifests[index], err = owned.Quiesce(ctx)
-			return err
-		})
-	}
-	return manifests, group.Wait()
+	manifests, errs := syncutil.CallEach(regions, syncutil.Unlimited, func(owned *ownedRegion) (*pb.Manifest, error) { return owned.Quiesce(ctx) })
+	return manifests, cmp.Or(errs...)
 }
 
 func (n *incarnation) resumeRegions(regions []*ownedRegion) {

@@ -1,7 +1,6 @@
 package region
 
 import (
-	"context"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -138,9 +137,6 @@ func (f *Feed) getStateLocked() FeedState {
 		return FeedFollowed
 	}
 }
-
-// FlushRegion ends FeedNeedsFlush, at the pace of a background job.
-func (f *Feed) FlushRegion(ctx context.Context) error { return f.region.flushMemtables(ctx, true) }
 
 // BuildUpdate returns all that the standby has not acknowledged, or nil unless the feed
 // is ready or followed. Every record of the log below durablePosition has three copies.
