@@ -120,6 +120,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [One fault catalogue, and the faults that the checks missed](fault-catalogue.md)
 - [Checks of racks, copies on the disks, and invariants](copy-audit.md)
 - [An independent check of the promises](promise-check.md)
+- [The caveats of the manual](caveats.md)
 - [Faults on separate machines](machine-faults.md)
 - [Which test covers which rule](test-coverage.md)
 - [Cutting a local node off without privileges](local-partitions.md)

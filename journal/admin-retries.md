@@ -16,7 +16,7 @@ A leader can die after it has applied a request and before it replies. The calle
 
 ## Choice
 
-The first attempt stores the route that the request addressed under `admin/<request id>`; the first writer wins. That turns the request into a goal that can be pursued any number of times: this boundary is absent, this region is not on that server, this table id is gone. It costs one write per request, and the records are deleted after one to two hours of one leader's term.
+The first attempt stores the route that the request addressed under `admin/<request id>`; the first writer wins. That turns the request into a goal that can be pursued any number of times: this boundary is absent, this region is not on that server, this table id is gone. It costs one write per request, and the records are deleted after one to two hours of one leader's term. An attempt that outlasts them [is refused](caveats.md#late-administrative-requests).
 
 Creations, alterations, grants, settings and server states instead create `admin/outcome/<request id>` in the same transaction as the change, on the condition that it is absent. A refusal is stored there too: otherwise a late attempt of the first half of "drop if it exists, then create" would drop the new table.
 

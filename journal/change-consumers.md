@@ -32,7 +32,7 @@ Losing a site lost everything since the last backup. Both answers consume the [c
 
 A round's end is stored before its first write, and a repetition reads up to exactly that cursor and writes each row once, so it writes the state that the row has or a later one. Range deletions broke this: repeating one hides a row that the same round wrote after it. They now go first, and a flag says that they are done. The progress is a row, not a table attribute, which would go through etcd and to every server five times a second.
 
-**Left open.** A row of over 8 MiB in one round takes several mutations. The raise of a TTL reaches the copy late, and cells can expire in between; only a new copy would repair that, so the command warns.
+**Left open at first**, and closed with [the caveats](caveats.md#a-second-site). A row of over 8 MiB in one round takes several mutations. The raise of a TTL reaches the copy late, and cells can expire in between; only a new copy would repair that, so the command warns.
 
 ## Tests
 

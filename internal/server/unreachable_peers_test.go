@@ -59,5 +59,6 @@ func TestOwnerWithoutACopyReadsAcrossAPartitionFromItsReplicas(t *testing.T) {
 		require.Equal(t, 1, f.corruptCopies(map[string]*memfs.FS{owner: f.Disks[owner]}, true))
 		f.requireValueWithin(10*time.Second, "row000", "value")
 		require.Equal(t, owner, f.findOwner("row000"))
+		require.Positive(t, f.getMetric(owner, "damaged_copies_total"), "a cache has served the read")
 	})
 }

@@ -50,7 +50,7 @@ func newPurgeDeletedCommand() *cobra.Command {
 		}
 		run.printLine("The data deleted %s has left the table's files and every server's log.", describeRange(notation, keys))
 		if holders = append(holders, backupHolders...); len(holders) > 0 {
-			run.printLine("These still hold it if they are from before its deletion:")
+			run.printLine("These can still hold it, unless they were created after both its deletion and a purge:")
 			run.printTable("HOLDER\tTIME\tTO REMOVE IT", holders)
 		} else {
 			run.printLine("No snapshot or retained change holds it.")

@@ -28,4 +28,9 @@ var fileMutants = []mutant{
 		"storage/sstable/pin.go", "version <= 2", "version <= 1",
 		"storage/sstable", "PartitionsOfVersion2AreRead",
 	},
+	{
+		"an owner without a copy reaches a replica through relays",
+		"network/overlay/search.go", "address string) (relays []string, isFound bool) {", "address string) (relays []string, isFound bool) { if true { return nil, false };",
+		"server", "OwnerWithoutACopyReads",
+	},
 }
