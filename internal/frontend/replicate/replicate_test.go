@@ -392,11 +392,13 @@ func TestPromotionNamesTheKeysOfAnUnfinishedWrite(t *testing.T) {
 			runSites(t, func(f *fixture) {
 				require.NoError(f, f.runOnce())
 				write(f)
-				writer := f.acquireWriter()
+				writer, roundCount := f.acquireWriter(), 0
 				for batch, err := range writer.source.ReadChanges(f.Context(), writer.progress.Applied, client.ChangeOptions{}) {
 					require.NoError(f, err)
 					require.NoError(f, writer.applyRound(f.Context(), batch))
-					break
+					if roundCount++; roundCount == 2 {
+						break
+					}
 				}
 				promotion, err := Promote(f.Context(), f.destination.client, tableName)
 				require.NoError(f, err)
