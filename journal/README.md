@@ -142,6 +142,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [Scanned rows per server core](scan-cost.md)
 - [The engine against Pebble](pebble-comparison.md)
 - [A fair HBase to compare with](hbase-comparison.md)
+- [A fair Cassandra to compare with](cassandra-comparison.md)
 - [The main job on 60 machines](sixty-servers.md)
 - [Four terabytes](four-terabytes.md)
 - [A thousand machines](thousand-servers.md)

@@ -1,6 +1,6 @@
 # A fair HBase to compare with
 
-**Decision.** Both systems run `peers/hbase/aged.json` on one aged cluster each: a rate search, then a crash, then a silent machine. HBase gets `FSHLog`, G1, logs split directly into files and a 2 s session. [The aged runs](#aged-alike) are the current figures; the sections before them lead there.
+**Decision.** Both systems run `peers/hbase/aged.json` on one aged cluster each: a rate search, then a crash, then a silent machine. HBase gets `FSHLog`, G1, logs split directly into files and a 2 s session. [The aged runs](#aged-alike) are the figures of release 0.3.0 at the full load, and [the small table](#a-small-table-at-a-quarter-of-the-load) has the current ones; the sections before them lead there.
 
 A comparison is worth only as much as the peer's tuning. This file records what was tried on HBase 2.6.4.
 "Dedicated" is a 32-core AMD EPYC virtual machine that ran nothing else. "Shared" is 16 cores of a busy one, whose disk others used too.
@@ -160,6 +160,23 @@ The timeout is 30 s. What limits these figures:
 - A fifth of HBase's CPU would be 2.5 cores. regiondb's third run used 3.74, 5.48 and 8.96 cores at one, two and four times the load: 2.0 cores plus 53 µs an operation. The part that does not grow with the load is what misses the target.
 
 Not tried: replicas of `hbase:meta` or of the table's regions, a lower cap on the log, other block sizes and encodings, and data larger than the cache.
+
+## A small table at a quarter of the load
+
+These are HBase's runs of [the comparison with Cassandra](cassandra-comparison.md#results), which has the conditions and regiondb's figures. The settings are unchanged, with 35 s of warm-up and four generators. No reply was wrong.
+
+| | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Cores that the host withheld | 14.48 | 0.03 | 0.13 |
+| Silent, with 69 MiB of log: longest read; write, s | timeout | 24.0; 20.4 | 20.8; 16.1 |
+| Crash, with 96 to 101 MiB: longest read; write, s | 23.2; 26.1 | 9.8; 9.8 | 5.3; 5.3 |
+| Slow reads before the silence; until the crash; after it | 9,434; 149,583; 84,464 | 80; 65,363; 30,926 | 142; 58,898; 16,181 |
+| Failed requests | 12,029 | 1 | 0 |
+| Before the faults: get p50; p99, ms | 3.1; 15.9 | 0.69; 1.66 | 0.74; 1.84 |
+| Append p99; scan p50, ms | 47.9; 32.5 | 8.8; 11.8 | 9.2; 13.2 |
+| Server cores | 6.24 | 5.26 | 5.61 |
+
+The first run lost almost half of the machine to its host, so the manual leaves it out. With 40 regions a server in place of 133, and a short log, the crash costs 5 to 10 s instead of 17 to 27. The silent machine costs as much as before, so its time is not spent on the log or on opening regions. The ratio of CPU is 3.2, as it was at the full load. The highest rate was not searched again.
 
 ## Migration
 
