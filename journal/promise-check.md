@@ -353,7 +353,7 @@ These are unchanged:
 
 - After such a cut, the status took up to 18 s to become healthy. In the two runs whose logs were read, the coordinator waited 12 s for Raft's notice of its removal.
 - If a minority of three or five coordinators restarts as another crashes, reads and writes go on, but no failover can run until the second returns.
-- Before the finalization, `check-stop` waited for 25 to 60 s five times, once beyond its timeout of 60 s, in a run with requested moves, splits and merges. In three runs without them it waited at most 9 s. The probable cause is that a region that was moved on request is exempt from its return.
+- Before the finalization, `check-stop` waited for 25 to 60 s five times, once beyond its timeout of 60 s, in a run with requested moves, splits and merges. In three runs without them it waited at most 9 s. A region that was moved on request was exempt from its return; [that was fixed later](rolling-restart.md#from-one-step-to-single-moves).
 - Deletion protection permits a lower `--max-versions` with `--yes`.
 
 ### The known faults of 0.3.0
