@@ -14,7 +14,7 @@ HBase is the wrong peer for a silent machine. It has one owner per region, as re
 
 ## Tuning
 
-The prototype had found the durable commit log, the speculation at both levels, Shenandoah, and a timer slack of 500 µs. The slack alone took it from 14.4 to 9.2 cores, because idle workers poll in sleeps of microseconds. They are still two thirds of a node's CPU.
+The prototype had found the durable commit log, the speculation at both levels, Shenandoah, and a timer slack of 500 µs. The slack alone took it from 14.4 to 9.2 cores, because idle workers poll in sleeps of microseconds.
 
 The runs below had 1.2 million rows, and shared 32 cores with a load average of 60 to 75. Each is one run, so only the counts and the large ratios mean anything.
 

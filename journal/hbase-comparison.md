@@ -176,7 +176,7 @@ These are HBase's runs of [the comparison with Cassandra](cassandra-comparison.m
 | Append p99; scan p50, ms | 47.9; 32.5 | 8.8; 11.8 | 9.2; 13.2 |
 | Server cores | 6.24 | 5.26 | 5.61 |
 
-The first run lost almost half of the machine to its host, so the manual leaves it out. With 40 regions a server in place of 133, and a short log, the crash costs 5 to 10 s instead of 17 to 27. The silent machine costs as much as before, so its time is not spent on the log or on opening regions. The ratio of CPU is 3.2, as it was at the full load. The highest rate was not searched again.
+The first run lost almost half of the machine to its host, so the manual leaves it out. With 40 regions a server in place of 133, and a short log, the crash costs 5 to 10 s instead of 17 to 27. The silent machine costs as much as before, so its time is probably not spent on the log or on opening regions. The ratio of CPU is 3.2, as it was at the full load. The highest rate was not searched again.
 
 ## Migration
 
