@@ -26,9 +26,6 @@ const (
 	// targetUtilization bounds the mean over windowDuration.
 	targetUtilization = 0.8
 	windowDuration    = time.Second
-	// spareCores also lie above that mean, because a scan or a pass over all regions
-	// holds a whole processor for milliseconds.
-	spareCores = 0.75
 	// A sample is delayed if over maxDelayedFraction of the goroutines that became
 	// runnable waited at least maxSchedulingDelay for a processor.
 	maxSchedulingDelay = time.Millisecond
@@ -137,8 +134,7 @@ func (p *policy) addSample(s sample) {
 	case s.isDelayed && usefulCount >= p.count:
 		p.startWindow(min(2*p.count, usefulCount))
 	case p.window.duration >= windowDuration:
-		busyCores := p.window.getBusyCores()
-		p.startWindow(max(int(math.Ceil(max(busyCores/targetUtilization, busyCores+spareCores))), p.count*3/4))
+		p.startWindow(max(int(math.Ceil(p.window.getBusyCores()/targetUtilization)), p.count*3/4))
 	}
 }
 

@@ -40,9 +40,6 @@ func TestCountFollowsDemand(t *testing.T) {
 	applyDemand(p, 5, 1, 7*windowSampleCount)
 	require.Equal(t, 7, p.count)
 
-	applyDemand(p, 1.5, 1, 7*windowSampleCount)
-	require.Equal(t, 3, p.count, "one processor cannot serve the load while the other does a long task")
-
 	applyDemand(p, 0, 1, 5*windowSampleCount)
 	require.Equal(t, minCount, p.count)
 }
