@@ -51,3 +51,7 @@ With the full table of `kobalt-maintenance.json` (1,600 regions, not aged), a te
 - It starts 2 s after a change of membership instead of 5 s.
 
 Replacing only one member of each set would need 327 copies. It was rejected, because nearly every moved region would then have a replica set of its own, and more triples of failures would lose data.
+
+## A stop during an inventory
+
+The rolling restart's test failed in 2 of about 90 runs: six regions never returned. An owner listed the servers once for its inventory and again for the placement. A server that stopped in between was dead for the placement, but had no grace period in the inventory, so it was replaced at once in every replica set of that owner. Both now use one list.

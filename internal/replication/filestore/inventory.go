@@ -31,7 +31,7 @@ type serverInventory struct {
 }
 
 // collectInventory asks every live replica which of its copies it lacks.
-func (r *Repairer) collectInventory(ctx context.Context, regions []Region) *inventory {
+func (r *Repairer) collectInventory(ctx context.Context, regions []Region, servers []*pb.Server) *inventory {
 	previous := r.lastInventory.Load()
 	result := &inventory{regionIDs: map[uint64]bool{}, servers: map[uint64]*serverInventory{}}
 	expectedFiles, storedBytes := map[uint64][]*pb.FileKey{}, map[uint64]uint64{}
@@ -47,7 +47,7 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region) *inve
 		}
 	}
 	var calls sync.WaitGroup
-	for _, server := range r.store.config.Membership.ListServers() {
+	for _, server := range servers {
 		reported := &serverInventory{processID: server.ProcessId, hasAnswered: server.Live, storedBytes: storedBytes[server.Id]}
 		result.servers[server.Id] = reported
 		recordAvailability := func(isImpaired bool) {

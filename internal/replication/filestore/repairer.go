@@ -83,9 +83,9 @@ func (r *Repairer) Run(ctx context.Context) {
 // runRound repairs the regions with the fewest copies first, and returns the
 // delay before the next round.
 func (r *Repairer) runRound(ctx context.Context) time.Duration {
-	regions := r.listRegions()
-	known := r.collectInventory(ctx, regions)
-	ring := placement.NewRing(r.store.config.Membership.ListServers())
+	// With a later list, the ring would replace a server whose grace period the inventory has not begun.
+	regions, servers := r.listRegions(), r.store.config.Membership.ListServers()
+	known, ring := r.collectInventory(ctx, regions, servers), placement.NewRing(servers)
 	interval := idleInventoryInterval
 	var plans []*plan
 	for _, region := range regions {

@@ -30,6 +30,22 @@ func TestDeadReplicaIsReplacedAfterTheGracePeriod(t *testing.T) {
 	})
 }
 
+func TestReplicaThatStopsDuringAnInventoryHasAGracePeriod(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		const replyDelay = 10 * time.Millisecond
+		region := c.addRegion(1, 2, 3)
+		region.flushFile(100, nil)
+		time.Sleep(time.Second)
+		c.fabric.SetLinkDelay(formatHost(3), formatHost(1), replyDelay, replyDelay)
+		c.updateServer(5, func(record *pb.Server) { record.Live = false }) // That starts an inventory.
+		time.Sleep(replyDelay / 2)
+		c.killNode(2)
+		time.Sleep(repairGracePeriod - time.Second)
+		require.Equal(t, []uint64{1, 2, 3}, region.GetManifest().ReplicaServerIds)
+		require.Zero(t, c.nodes[1].store.GetCounters().CopiedBytes)
+	})
+}
+
 func TestReturningReplicaIsRefilled(t *testing.T) {
 	for name, expectedCopiedBytes := range map[string]int{"intact": 0, "old": 200, "empty": 300} {
 		t.Run(name+" disk", func(t *testing.T) {
