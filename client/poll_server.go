@@ -41,13 +41,9 @@ func (p *poller) recordRoundTrip(duration time.Duration) {
 	p.stallTimeout.Store(int64(min(max(stallRoundTripCount*duration, minStallTimeout), 2*p.getStallTimeout(), silenceTimeout)))
 }
 
-func (p *poller) getProbePause() time.Duration {
-	return min(probePauseFactor*p.getStallTimeout(), probeInterval)
-}
-
 // pauseProbes discards the signal of a stall that ends during the pause.
 func (p *poller) pauseProbes(ctx context.Context) {
-	clock.Sleep(ctx, p.getProbePause())
+	clock.Sleep(ctx, min(probePauseFactor*p.getStallTimeout(), probeInterval))
 	select {
 	case <-p.stalled:
 		if p.waiterCount.Load() > 0 {
@@ -61,8 +57,8 @@ func (p *poller) pauseProbes(ctx context.Context) {
 // the poll should move, or nil when ctx ends. It returns connection itself if a stall outlasts
 // any failover: that may need the routes of a move, which only the timeout of a poll delivers.
 func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, moveCount int, isStanding bool) *rpc.Client {
-	for stallStart := time.Now(); ctx.Err() == nil; p.pauseProbes(ctx) {
-		interval := probeInterval - p.getProbePause()
+	for stallStart, probeTime := time.Now(), time.Now(); ctx.Err() == nil; {
+		interval := probeInterval - time.Since(probeTime)
 		wasStalled := p.waiterCount.Load() > 0
 		if !wasStalled && p.getStallTimeout() > minStallTimeout {
 			interval = roundTripInterval
@@ -78,9 +74,14 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, move
 		if isStanding && time.Since(stallStart) > catalog.PollDuration {
 			return connection
 		}
+		if wasStalled && time.Since(probeTime) < probeInterval && !p.router.failedServers.IsSuspected(connection) {
+			continue // The server has answered since this fault began.
+		}
 		if selected := p.selectServer(ctx, connection, moveCount); selected != nil && selected != connection {
 			return selected
 		}
+		probeTime = time.Now()
+		p.pauseProbes(ctx)
 	}
 	return nil
 }

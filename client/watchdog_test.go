@@ -33,7 +33,6 @@ func TestLateRepliesCauseFewProbes(t *testing.T) {
 				time.Sleep(requestInterval)
 			}
 			group.Wait()
-			t.Log(cluster.probeCount.Load(), countCatalogRequests(tables))
 			require.Less(t, cluster.probeCount.Load(), int64(clientCount*requestCount/20), "maxDelay=%v", maxDelay)
 		})
 	}
@@ -79,4 +78,22 @@ func TestDefaultTimeoutEndsAStalledRequest(t *testing.T) {
 			time.Sleep(2 * timeout)
 		})
 	}
+}
+
+func TestLastingStallOfOneServerCausesFewProbesOfTheOthers(t *testing.T) {
+	const clientCount, stallDuration = 40, 2 * time.Second
+	runWithCluster(t, []string{"b"}, func(t *testing.T, cluster *fakeCluster, _ *Table) {
+		tables := openPollingTables(t, cluster, clientCount)
+		cluster.fabric.Isolate("server-2")
+		cluster.probeCount.Store(0)
+		var group sync.WaitGroup
+		for start := time.Now(); time.Since(start) < stallDuration; time.Sleep(50 * time.Millisecond) {
+			for _, table := range tables {
+				group.Go(func() { getConcurrently(t, table, []string{"b"}) })
+			}
+		}
+		assert.Less(t, cluster.probeCount.Load(), int64(clientCount*(stallDuration/probeInterval+3)))
+		cluster.recoverServer(2)
+		group.Wait()
+	})
 }
