@@ -92,18 +92,22 @@ type probeResult struct {
 	err        error
 }
 
-// selectServer returns the first server that answers a probe, or nil. It probes others once
+// selectServer returns the first server that answers a probe, or preferred if that answers within
+// another such round trip, or nil. It probes others once
 // preferred has failed or has been silent for the stall timeout. That timeout doubles with
 // each earlier move of the poll, so that a slow cluster is not polled in a loop.
 func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCount int) *rpc.Client {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, isPending := make(chan probeResult), map[*rpc.Client]bool{}
+	results, isPending, preferredAnswered := make(chan probeResult), map[*rpc.Client]bool{}, make(chan struct{}, 1)
 	startProbe := func(connection *rpc.Client) {
 		isPending[connection] = true
 		go func() {
 			start := time.Now()
 			err := probeServer(ctx, connection, firstReplyTimeout)
+			if err == nil && connection == preferred {
+				syncutil.SendSignal(preferredAnswered)
+			}
 			select {
 			case results <- probeResult{connection, time.Since(start), err}:
 			case <-ctx.Done():
@@ -111,7 +115,8 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 		}()
 	}
 	startProbe(preferred)
-	start, headStart := time.Now(), p.getStallTimeout()<<min(moveCount, maxDoublingCount)
+	readCount, silenceStart := preferred.GetReadCount(), time.Now()
+	headStart := p.getStallTimeout()<<min(moveCount, maxDoublingCount)
 	roundEnd := time.After(headStart / stallRoundTripCount)
 	backoff := clock.Backoff{Min: p.getStallTimeout(), Max: probeInterval}
 	for roundCount := 0; ; {
@@ -119,7 +124,13 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 		case result := <-results:
 			if result.err == nil {
 				p.recordRoundTrip(result.duration)
-				return result.connection
+				// Under an overload the order of replies is random, and a move costs a catalog request.
+				select {
+				case <-preferredAnswered:
+					return preferred
+				case <-time.After(result.duration):
+					return result.connection
+				}
 			}
 			p.router.failedServers.RecordFailure(result.connection)
 			delete(isPending, result.connection)
@@ -127,8 +138,13 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 				continue // Servers that refuse at once must not shorten the later rounds and moves.
 			}
 		case <-roundEnd:
-			// In a fast cluster, a server that has stalled a request has had its head start.
-			if time.Since(start) < headStart && roundCount == 0 && (headStart > minStallTimeout || !p.router.failedServers.IsSuspected(preferred)) {
+			if latestReadCount := preferred.GetReadCount(); latestReadCount != readCount {
+				readCount, silenceStart = latestReadCount, time.Now() // It is busy, not silent.
+			}
+			// In a fast cluster, a server that has stalled a request needs no second stall timeout.
+			silence := time.Since(silenceStart)
+			hasStalled := headStart == minStallTimeout && silence >= headStart/stallRoundTripCount && p.router.failedServers.IsSuspected(preferred)
+			if roundCount == 0 && silence < headStart && !hasStalled {
 				roundEnd = time.After(headStart / stallRoundTripCount)
 				continue
 			}
