@@ -1,18 +1,40 @@
 package bench
 
 import (
+	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
 )
 
 const (
 	// heapGrowthFactor trades memory for rarer collections, which delay sends.
 	heapGrowthFactor = 5
 	// A generator does not collect below these sizes. A remote one has a machine of its own.
-	minLocalMemoryBytes  = 512 << 20
+	minLocalMemoryBytes  = 256 << 20
 	minRemoteMemoryBytes = 2 << 30
+	// populatedBytes exceeds what a generator's clients allocate in a cold start.
+	populatedBytes = 192 << 20
 )
+
+// prepareHeap spares a generator the costs that its clients would not have as separate processes:
+// they would share no TLB, and each would have its own page faults. See journal/client-cost.md.
+func prepareHeap(ctx context.Context, isRemote bool) {
+	minBytes := int64(minLocalMemoryBytes)
+	if isRemote {
+		minBytes = minRemoteMemoryBytes
+	}
+	processors.UseHugePages(ctx, minRemoteMemoryBytes)
+	collectOnGrowthOnly(minBytes)
+	// A hypervisor takes milliseconds to supply a huge page. The trial reuses this garbage.
+	garbage := make([]byte, populatedBytes)
+	for index := 0; index < len(garbage); index += os.Getpagesize() {
+		garbage[index] = 1
+	}
+}
 
 // collectOnGrowthOnly replaces GOGC by a memory limit that follows the live heap. Unless GOGC is
 // off, the runtime also collects every two minutes, which delayed all requests by up to 640 ms.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-grid/regiondb/internal/base/processors"
 	"github.com/kobalt-grid/regiondb/internal/network/transport"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/driver"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/fleet"
@@ -103,12 +102,7 @@ func (f *commandFlags) runGenerator(ctx context.Context, backend Backend) error 
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxGeneratorThreadCount))
 	}
-	minMemoryBytes := minRemoteMemoryBytes
-	if f.isChild {
-		minMemoryBytes = minLocalMemoryBytes
-	}
-	processors.UseHugePages(ctx, minMemoryBytes) // The clients of separate machines would not share one TLB.
-	collectOnGrowthOnly(int64(minMemoryBytes))
+	prepareHeap(ctx, !f.isChild)
 	store, err := backend.OpenStore(ctx)
 	if err != nil {
 		return err

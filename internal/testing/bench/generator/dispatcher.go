@@ -74,6 +74,9 @@ type dispatcher struct {
 	// isBursting is set while a single-threaded generator has more threads, which is until burstEndAt.
 	isBursting bool
 	burstEndAt time.Duration
+	// senderCount counts the goroutines that send a late request. Without a bound, a saturated
+	// generator would start all its clients at once, and none would finish early.
+	senderCount atomic.Int32
 
 	// clientSets holds the sets that are not closed yet, and cohorts those that
 	// may have requests in flight, both oldest first.
@@ -174,8 +177,12 @@ func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Reques
 	}
 	now := d.clock.GetTime()
 	d.updateThreadCount(request.At, now)
-	if d.isBursting && now-request.At > maxInlineLag {
-		go func() { d.startTask(ctx, selected, d.clock.GetTime()) }()
+	if d.isBursting && now-request.At > maxInlineLag && d.senderCount.Load() < burstThreadCount {
+		d.senderCount.Add(1)
+		go func() {
+			defer d.senderCount.Add(-1)
+			d.startTask(ctx, selected, d.clock.GetTime())
+		}()
 	} else {
 		d.startTask(ctx, selected, now)
 	}
