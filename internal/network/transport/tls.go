@@ -113,8 +113,12 @@ func newTLSConn(base net.Conn, config *tls.Config, newSession func(net.Conn, *tl
 
 func (c *tlsConn) ConnectionState() tls.ConnectionState { return c.session.ConnectionState() }
 
+// runHandshake computes on a goroutine of its own. The connection's would keep a stack of
+// 32 or 64 KiB, and in a cold start thousands of those bring on garbage collections.
 func (c *tlsConn) runHandshake() error {
-	err := c.session.Handshake()
+	result := make(chan error, 1)
+	go func() { result <- c.session.Handshake() }()
+	err := <-result
 	c.records.releaseSlot()
 	if headerError, ok := errors.AsType[tls.RecordHeaderError](err); ok && headerError.Conn != nil {
 		// A plaintext peer would take a silent close for a dead process.
