@@ -14,10 +14,10 @@ const (
 	minCollectionCount = 8
 )
 
-// collectIfDue runs the next garbage collection ahead of the runtime, on up to maxCount
+// CollectIfDue runs the next garbage collection ahead of the runtime, on up to maxCount
 // processors. The runtime would take a share of those that the load needs, and have requests
 // assist it. See journal/dense-servers.md.
-func collectIfDue(maxCount int) {
+func CollectIfDue(maxCount int) {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(samples[:])
 	if isCollectionDue(samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()) {

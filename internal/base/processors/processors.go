@@ -63,7 +63,7 @@ func FollowLoad(ctx context.Context, getMinCount func() int) {
 			isDelayed:  delays.takeDelayedFraction() > maxDelayedFraction,
 			hasBacklog: backloggedLimiterCount.Load() > 0,
 		})
-		collectIfDue(policy.maxCount)
+		CollectIfDue(policy.maxCount)
 	}
 }
 

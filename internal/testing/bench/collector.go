@@ -7,13 +7,15 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/kobalt-grid/regiondb/internal/base/processors"
 )
 
 const (
 	// heapGrowthFactor trades memory for rarer collections, which delay sends.
 	heapGrowthFactor = 5
-	// A generator does not collect below these sizes. A remote one has a machine of its own.
+	// A generator does not collect below these sizes, or a quarter of the memory. A remote one has a machine of its own.
 	minLocalMemoryBytes  = 256 << 20
 	minRemoteMemoryBytes = 2 << 30
 	// populatedBytes exceeds what a generator's clients allocate in a cold start.
@@ -27,10 +29,13 @@ func prepareHeap(ctx context.Context, isRemote bool) {
 	if isRemote {
 		minBytes = minRemoteMemoryBytes
 	}
-	processors.UseHugePages(ctx, minRemoteMemoryBytes)
+	if availableBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+		minBytes = min(minBytes, int64(availableBytes/4))
+	}
+	processors.UseHugePages(ctx, 2*int(minBytes))
 	collectOnGrowthOnly(minBytes)
 	// A hypervisor takes milliseconds to supply a huge page. The trial reuses this garbage.
-	garbage := make([]byte, populatedBytes)
+	garbage := make([]byte, min(populatedBytes, minBytes))
 	for index := 0; index < len(garbage); index += os.Getpagesize() {
 		garbage[index] = 1
 	}

@@ -11,6 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/base/processors"
+	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/measure"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/traffic"
 	"github.com/kobalt-grid/regiondb/internal/testing/bench/workload"
@@ -21,8 +24,8 @@ const (
 	maxWorkerCount = 100_000
 	// maxBurstSize bounds the late requests that are sent before replies are read.
 	maxBurstSize = 32
-	// minSingleThreadedSleep lets requests and replies share a wake-up, which costs a fifth
-	// of a request on a virtual machine. The delay counts in their latencies.
+	// minSingleThreadedSleep lets requests share a timer, which costs a fifth of
+	// a request on a virtual machine. The delay counts in their latencies.
 	minSingleThreadedSleep = 150 * time.Microsecond
 	// cohortDuration is the precision of timeouts and of the oracle's horizon.
 	cohortDuration = 50 * time.Millisecond
@@ -72,8 +75,9 @@ type dispatcher struct {
 	// peakLag is the longest delay of a dispatch since lagStart.
 	peakLag time.Duration
 	// isBursting is set while a single-threaded generator has more threads, which is until burstEndAt.
-	isBursting bool
-	burstEndAt time.Duration
+	isBursting   atomic.Bool
+	burstChanged chan struct{}
+	burstEndAt   time.Duration
 	// senderCount counts the goroutines that send a late request. Without a bound, a saturated
 	// generator would start all its clients at once, and none would finish early.
 	senderCount atomic.Int32
@@ -93,6 +97,14 @@ type dispatcher struct {
 }
 
 func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule) error {
+	if d.isSingleThreaded {
+		var adjuster sync.WaitGroup
+		defer adjuster.Wait()
+		adjusterContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		d.burstChanged = make(chan struct{}, 1)
+		adjuster.Go(func() { d.adjustThreads(adjusterContext) })
+	}
 	defer d.shutDown()
 	d.burstEndAt = math.MinInt64 // Times are negative during the warm-up.
 	var err error
@@ -103,11 +115,11 @@ func (d *dispatcher) runSchedule(ctx context.Context, schedule *traffic.Schedule
 		}
 		// Long gaps are slept in steps, to notice a cancellation.
 		for wakeAt := d.clock.GetTime(); wakeAt < request.At && err == nil && ctx.Err() == nil; {
-			wakeAt, err = d.sleepToward(request.At, wakeAt)
-			burstSize = 0
+			wakeAt = min(max(request.At, wakeAt+d.getMinSleep()), wakeAt+cohortDuration)
+			err, burstSize = d.timer.sleepUntil(d.clock.Origin.Add(wakeAt)), 0
 		}
 		burstSize++
-		if burstSize%maxBurstSize == 0 && !d.isBursting { // Otherwise other threads read the replies.
+		if burstSize%maxBurstSize == 0 && !d.isBursting.Load() { // Otherwise other threads read the replies.
 			d.yieldThread()
 		}
 		if err := cmp.Or(err, ctx.Err(), d.checkLag(request.At)); err != nil {
@@ -144,16 +156,11 @@ func (d *dispatcher) recordSendTime(w *worker, now time.Duration) {
 	}
 }
 
-// sleepToward sleeps for one step from now toward dueAt, and returns the end of that step.
-func (d *dispatcher) sleepToward(dueAt, now time.Duration) (wakeAt time.Duration, _ error) {
-	wakeAt, sleepUntil := min(dueAt, now+cohortDuration), timer.sleepUntil
+func (d *dispatcher) getMinSleep() time.Duration {
 	if d.isSingleThreaded {
-		wakeAt = max(wakeAt, now+minSingleThreadedSleep)
-		if !d.isBursting && wakeAt <= now+2*minSingleThreadedSleep {
-			sleepUntil = timer.blockUntil
-		}
+		return minSingleThreadedSleep
 	}
-	return wakeAt, sleepUntil(d.timer, d.clock.Origin.Add(wakeAt))
+	return 0
 }
 
 func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Request) {
@@ -177,7 +184,7 @@ func (d *dispatcher) dispatchRequest(ctx context.Context, request traffic.Reques
 	}
 	now := d.clock.GetTime()
 	d.updateThreadCount(request.At, now)
-	if d.isBursting && now-request.At > maxInlineLag && d.senderCount.Load() < burstThreadCount {
+	if d.isBursting.Load() && now-request.At > maxInlineLag && d.senderCount.Load() < burstThreadCount {
 		d.senderCount.Add(1)
 		go func() {
 			defer d.senderCount.Add(-1)
@@ -246,19 +253,26 @@ func (d *dispatcher) updateThreadCount(dueAt, now time.Duration) {
 	if now-dueAt > maxCalmLag {
 		d.burstEndAt = max(d.burstEndAt, now+catchUpDuration)
 	}
-	d.setBursting(now < d.burstEndAt)
+	if isBursting := now < d.burstEndAt; d.isSingleThreaded && isBursting != d.isBursting.Load() {
+		d.isBursting.Store(isBursting)
+		syncutil.SendSignal(d.burstChanged)
+		runtime.Gosched()
+	}
 }
 
-func (d *dispatcher) setBursting(isBursting bool) {
-	if !d.isSingleThreaded || isBursting == d.isBursting {
-		return
+// adjustThreads applies isBursting until ctx ends, and runs each garbage collection with the threads
+// of a burst. The dispatcher cannot do that: a change of GOMAXPROCS waits for the end of a collection.
+func (d *dispatcher) adjustThreads(ctx context.Context) {
+	defer runtime.GOMAXPROCS(1)
+	maxThreadCount := min(burstThreadCount, runtime.NumCPU())
+	for clock.WaitForSignal(ctx, d.burstChanged, cohortDuration) {
+		processors.CollectIfDue(maxThreadCount)
+		if d.isBursting.Load() {
+			runtime.GOMAXPROCS(maxThreadCount)
+		} else {
+			runtime.GOMAXPROCS(1)
+		}
 	}
-	threadCount := 1
-	d.isBursting = isBursting
-	if isBursting {
-		threadCount = min(burstThreadCount, runtime.NumCPU())
-	}
-	runtime.GOMAXPROCS(threadCount)
 }
 
 func (d *dispatcher) yieldThread() {
@@ -306,7 +320,6 @@ func (d *dispatcher) finishTask(w *worker, err error) {
 
 // shutDown waits for the requests in flight and closes the clients.
 func (d *dispatcher) shutDown() {
-	defer d.setBursting(false)
 	d.inFlight.Wait()
 	for _, w := range d.workers {
 		if w.blockingTasks != nil {

@@ -8,8 +8,6 @@ import (
 // timer paces the dispatcher.
 type timer interface {
 	sleepUntil(deadline time.Time) error
-	// blockUntil is sleepUntil for a process with one thread, which no reply wakes before deadline.
-	blockUntil(deadline time.Time) error
 	// yieldThread returns after the goroutines that wait for the network or for
 	// sleepUntil have had a turn. It is safe for concurrent use.
 	yieldThread()
@@ -32,8 +30,6 @@ func (runtimeTimer) sleepUntil(deadline time.Time) error {
 	time.Sleep(time.Until(deadline))
 	return nil
 }
-
-func (t runtimeTimer) blockUntil(deadline time.Time) error { return t.sleepUntil(deadline) }
 
 func (runtimeTimer) yieldThread() { runtime.Gosched() }
 

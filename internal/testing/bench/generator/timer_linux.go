@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -26,11 +24,10 @@ type preciseTimer struct {
 	err      error
 
 	// yieldFile is an eventfd. A write to it wakes its reader through the poller.
-	yieldFile     *os.File
-	yieldConn     syscall.RawConn
-	signalOnce    func(descriptor uintptr) bool
-	isSignaled    bool // guarded by the read lock of yieldConn
-	yieldingCount atomic.Int32
+	yieldFile  *os.File
+	yieldConn  syscall.RawConn
+	signalOnce func(descriptor uintptr) bool
+	isSignaled bool // guarded by the read lock of yieldConn
 }
 
 func newPreciseTimer() (timer, error) {
@@ -75,26 +72,9 @@ func (t *preciseTimer) sleepUntil(deadline time.Time) error {
 	return t.err
 }
 
-// blockUntil hides its sleep from the scheduler, and polls the network once afterwards.
-// It does not hold up a goroutine that yields, which has more to compute.
-func (t *preciseTimer) blockUntil(deadline time.Time) error {
-	runtime.Gosched() // The goroutines that the previous poll has woken run first.
-	if t.yieldingCount.Load() > 0 {
-		return t.sleepUntil(deadline)
-	}
-	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
-		duration := unix.NsecToTimespec(int64(remaining))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0) // fails only on a signal
-	}
-	t.yieldThread()
-	return nil
-}
-
 // yieldThread goes through the network poller. After runtime.Gosched, a busy
 // thread would resume the caller without polling.
 func (t *preciseTimer) yieldThread() {
-	t.yieldingCount.Add(1)
-	defer t.yieldingCount.Add(-1)
 	_ = t.yieldConn.Read(t.signalOnce) // fails only after close
 }
 
