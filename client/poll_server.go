@@ -116,7 +116,7 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 	}
 	startProbe(preferred)
 	readCount, silenceStart := preferred.GetReadCount(), time.Now()
-	headStart := p.getStallTimeout()<<min(moveCount, maxDoublingCount)
+	headStart := p.getStallTimeout() << min(moveCount, maxDoublingCount)
 	roundEnd := time.After(headStart / stallRoundTripCount)
 	backoff := clock.Backoff{Min: p.getStallTimeout(), Max: probeInterval}
 	for roundCount := 0; ; {
