@@ -41,18 +41,6 @@ func (p *poller) recordRoundTrip(duration time.Duration) {
 	p.stallTimeout.Store(int64(min(max(stallRoundTripCount*duration, minStallTimeout), 2*p.getStallTimeout(), silenceTimeout)))
 }
 
-// pauseProbes discards the signal of a stall that ends during the pause.
-func (p *poller) pauseProbes(ctx context.Context) {
-	clock.Sleep(ctx, min(probePauseFactor*p.getStallTimeout(), probeInterval))
-	select {
-	case <-p.stalled:
-		if p.waiterCount.Load() > 0 {
-			syncutil.SendSignal(p.stalled)
-		}
-	default:
-	}
-}
-
 // monitorServer probes the poll's server while requests stall. It returns the server to which
 // the poll should move, or nil when ctx ends. It returns connection itself if a stall outlasts
 // any failover: that may need the routes of a move, which only the timeout of a poll delivers.
@@ -81,7 +69,7 @@ func (p *poller) monitorServer(ctx context.Context, connection *rpc.Client, move
 			return selected
 		}
 		probeTime = time.Now()
-		p.pauseProbes(ctx)
+		clock.Sleep(ctx, min(probePauseFactor*p.getStallTimeout(), probeInterval))
 	}
 	return nil
 }
@@ -92,10 +80,9 @@ type probeResult struct {
 	err        error
 }
 
-// selectServer returns the first server that answers a probe, or preferred if that answers within
-// another such round trip, or nil. It probes others once
-// preferred has failed or has been silent for the stall timeout. That timeout doubles with
-// each earlier move of the poll, so that a slow cluster is not polled in a loop.
+// selectServer returns the first server that answers a probe, or nil. preferred wins if it answers
+// within one more round trip. Others are probed once it has failed or has been silent for the stall
+// timeout. That doubles with each earlier move of the poll, so that a slow cluster is not polled in a loop.
 func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCount int) *rpc.Client {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
