@@ -22,10 +22,11 @@ The counts rank little: later runs of the same design had 236 slow reads, and 1,
 | --- | --- | --- |
 | After the commit, the target read the manifest from the metastore (3.2 to 3.5 ms) and then promoted its standby (1.3 to 1.7). | The owner sends the manifest beside the commit, and the route stores a random id of that attempt. | 0.1 ms each |
 | Writes paused for a flush, which takes three syncs and a commit. | The move flushes before it pauses. | 17 of 800 returns still flushed during the pause, instead of nearly all |
-| The fence answered every client's poll at once. A process with 200 clients stalled for up to 24 ms, although no region was moving. | The replies after a clean stop are spread over 200 ms. | No burst at any of six stops; three before |
+| The fence answered every client's poll at once. A process with 200 clients stalled for up to 24 ms, although no region was moving. | The replies after a clean stop are spread over 200 ms. | Bursts of over five slow reads at three of six stops before, and at none after |
 | A starting server read four journal files with readahead, which queued up to 64 MiB on the disk that all servers shared. | It reads directly, 132 KiB at a time. | 440 to 830 writes over 25 ms in most starts before, at four times the rate; none after |
 | A compaction that was running when a replica stopped copied its output to a substitute and back. | It is canceled, as it would not start. | In a test, 32 MiB copied before and none after |
-| The flushes for lost standbys went on while the next server was down, because their delay counted from the start of the feed. | It counts from the replica's fence, and is checked before each flush. | In a test, 322 KiB copied before and none after. It probably explains 3.6% in one contended run. |
+| The flushes for lost standbys went on while the next server was down, because their delay counted from the start of the feed. | It counts from the replica's fence, and is checked before each flush. | In a test, 322 KiB copied before and none after. |
+| Repair replaced a server that stopped during its inventory, with no grace period. The regions lost their preferred owner. | The inventory and the placement use one list of servers (fa14a07). | A restart test failed in 1 of 111 runs before, and in none of 321 after. One contended run copied 3.6%, which is about one successor's regions. |
 | A region that an operator had moved was exempt from its return for a minute, and `check-stop` waited for it. | The exemption binds only the balancer. | A test times out without it. With 0.3.0 and a move, split or merge every 0.4 s, 24 checks waited at most 3.3 s. |
 | Every catalog version made each server's scheduler pass over all its regions. | Only a changed setting does. | Not measured by itself |
 
