@@ -66,7 +66,8 @@ func (f *serverFlags) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	processors.UseHugePages(ctx, int(budget))
+	// Pages that are populated near the limit would exceed the budget.
+	processors.UseHugePages(ctx, int(budget.getEngineBytes()))
 	// Every port opens before the server joins, which fences a running server of the same name.
 	httpServer, err := process.startHTTPServer()
 	if err != nil {
