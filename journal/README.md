@@ -138,6 +138,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [The whole workloads at production depth](production-depth.md)
 - [Load per server core](server-capacity.md)
 - [Five times the load and the regions per server](dense-servers.md)
+- [What a request costs on a dense server](dense-request-cost.md)
 - [Data ten times the memory budget](larger-than-memory.md)
 - [Scanned rows per server core](scan-cost.md)
 - [The engine against Pebble](pebble-comparison.md)

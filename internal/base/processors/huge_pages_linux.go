@@ -23,7 +23,7 @@ const (
 
 // UseHugePages gives the next sizeBytes of the heap huge pages, which shorten the page walk
 // of nearly every cache miss. Until ctx ends it populates them ahead of the heap's growth,
-// because a hypervisor takes milliseconds to supply one. See journal/dense-servers.md.
+// because a hypervisor takes milliseconds to supply one. See journal/dense-request-cost.md.
 func UseHugePages(ctx context.Context, sizeBytes int) {
 	if !canUseHugePages() {
 		return
