@@ -57,6 +57,10 @@ func (c *Client) pollCoordinators(ctx context.Context, request *pb.PollCatalogRe
 		}()
 	}
 	first := <-results
+	if first.delta != nil && c.suspects.IsSuspected(addresses[0]) {
+		// In an election, calls fail on all coordinators. The first delta shows one that has survived.
+		c.preferAddress(first.address)
+	}
 	if first.delta == nil || first.address == addresses[0] {
 		cancel()
 		return first.delta
