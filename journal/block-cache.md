@@ -60,3 +60,12 @@ With `--bypass-page-cache`, every flush turned the newest rows into disk reads, 
 In three runs of an hour, a server's peak memory was 36 to 50% above that of 0.3.0. Heap profiles after nine minutes showed no leak: the whole difference was the cache, with 104 MiB of segments against 84 and a table of 21 MiB against 11. While it had free memory it kept every block both as stored and decoded. The collector's headroom doubles each such byte, and [needless purges](reclaiming-space.md#many-small-regions) gave the same rows new blocks. The blocks of a deleted file stay until they are evicted, as in 0.3.0.
 
 A decoded copy is now admitted only when the cache has supplied its stored block twice (662041a). The first use of a page of memory costs more than a decoding, so a block that is read once or twice should not have one. In three runs of [long scans](scan-cost.md#the-longest-scans), that alone lowered the peak from 318–329 MiB to 240–260.
+
+Half of `kobalt-tenth.json` on three servers, at 495 operations a second for 30 minutes; one run each on a shared machine:
+
+| | 0.3.0 | ce58265 | 629f4cb, with both changes and huge pages |
+| --- | --- | --- | --- |
+| Flushes; compactions | 10; 2 | 250; 206 | 10; 2 |
+| Peak memory of a server, MiB | 414 | 517 | 402 |
+
+The runs of an hour were not repeated. After an hour, each region that has unflushed records is flushed once, so that [the log forgets them](reclaiming-space.md#the-age-rule).

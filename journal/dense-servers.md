@@ -99,7 +99,7 @@ The generators' socket calls and polling alone cost about 20 µs an operation, o
 | Server cores | 4.59 | 4.12 | 3.77–4.01 | 3.61–3.89 | Young 3.2: **missed** |
 | Peak memory of a server, MiB | 7,758 | 940 | | | |
 
-The young scans' p99, of about 100 scans a run, got worse. A first scan now copies each block into the cache twice, which may be the cause; it was not profiled.
+The young scans' p99, of about 100 scans a run, got worse. A first scan copied each block into the cache twice, which [it no longer does](scan-cost.md#the-longest-scans).
 
 ## The young workload in full
 

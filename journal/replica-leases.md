@@ -105,7 +105,7 @@ A timeout of 40 ms was not tried. Machines have been seen to stall for nearly 50
 
 First attempts at 0.15 and 0.2 of the rates were limited by their generators, and were discarded.
 
-The first row also had 2,322 flushes and 2,003 compactions, against 103 and 79, although no region moved. The hourly flush explains a part. The rest, and the higher memory, were not traced.
+The first row also had 2,322 flushes and 2,003 compactions, against 103 and 79, although no region moved. The causes were [purges of small regions](reclaiming-space.md#many-small-regions), and for the memory [two copies of each block](block-cache.md#two-copies-of-each-block). Both are fixed.
 
 ## Every state has an exit
 
