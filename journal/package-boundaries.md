@@ -50,7 +50,7 @@ An independent review of 0.3.0 listed these. Each row was checked against the co
 
 | In 0.3.0 | Replaced by | What stays, and why |
 |---|---|---|
-| 15 failure detectors, three fence limits, and a string as the state of a slow server | One state and [one pure decision](server-health.md) | The sources of evidence: replicas, the supervisor, reports and probes see different faults. Failover still spans the lease, the log, the leader and the client. |
+| 15 failure detectors, three fence limits, and a string as the state of a slow server | One state and [one pure decision](server-health.md) | A stored string, read through `IsDemoted`, for servers of 0.3.0. The sources of evidence: replicas, the supervisor, reports and probes see different faults. Failover still spans the lease, the log, the leader and the client. |
 | Six byte limits and three CPU pacers | [One background budget](background-budget.md) | The log's pacer and its limits on commits and announcements, which are foreground work; a backup's optional rate. |
 | Two clients of the coordinators, three suspect tables, ten backoff formulas | `noderpc.Client`, `suspects.Table` and `clock.Backoff` | The log writer's suspects, [which its planner ranks](peers-and-retries.md#what-stays-separate). Seven adaptive timeouts and the failback delay double by their own code, since they are not delays between attempts. |
 | Memory caps that summed to 119% | [One ledger](memory-ledger.md), whose shares sum to 100 | Requests have a budget of their own. Some buffers are charged and never refused, so that work makes progress. |
@@ -63,7 +63,7 @@ An independent review of 0.3.0 listed these. Each row was checked against the co
 | Overloaded and everyday names | See [below](#names) | The public names of 0.3.0 |
 | No assertion at run time; a simulation without Ribbon filters, fragments, aggregates or racks | The build tag `invariants`; seven thresholds and the racks [drawn from the seed](copy-audit.md); aggregates of each restored snapshot | The simulation has no etcd, so only `verify` reaches the start gate. |
 | `network` and `protocol` imported each other; shipped commands in `testing` | `internal/layers_test.go` enforces one direction. `cluster` is in `frontend/localcluster`. | `demo`, `bench` and `verify`, which share the load generators and the fault injection of `testing`. |
-| A manual of 29,400 words; an unstated compression ratio | 17,400 words, without the formats; the disk plan states its 5:1 | `docs/performance.md` still marks 19 targets as missed. |
+| A manual of 29,400 words; an unstated compression ratio | 17,500 words, without the formats; the disk plan states its 5:1 | `docs/performance.md` still marks 19 targets as missed. |
 
 ## Names
 
@@ -85,7 +85,7 @@ An independent review of 0.3.0 listed these. Each row was checked against the co
 |---|---|---|---|
 | 544d71a (0.3.0) | 55,114 | 264 | 181 |
 | af4a3f1 | 63,987 | 292 | 197 |
-| 06f0806 | 64,335 | 291 | 196 |
+| 26ca1b8 | 64,325 | 291 | 198 |
 
 The core has grown with its features. The changes of names and types since 0.3.0 made it no shorter. The patterns count source lines, and miss a duration that is derived from another one.
 
