@@ -56,6 +56,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [Leases from the log's replicas](replica-leases.md)
 - [Partial partitions](partial-partitions.md)
 - [The order of recovery](recovery-order.md)
+- [Tracing the failovers that missed their targets](failover-traces.md)
 - [Slow machines](slow-machines.md)
 - [One health state and one decision](server-health.md)
 - [One client's scans and the others](fair-clients.md)

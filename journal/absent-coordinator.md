@@ -76,11 +76,15 @@ After a crash there is no announcement, and no rule can replace it. A cannot tel
 
 The test with two of five slots absent failed about once in 40 runs on a busy machine, as an outage that needed an operator. A new group gave its placeholder the name of the excluded slot, so the leader excluded the other absent slot, and a crash during that change left no witness. The leader now keeps an exclusion while its slot is silent (015dbf0). All 150 further runs passed.
 
+## A voter that was removed during a cut
+
+It waited up to 12 s for Raft's notice of its removal, behind the retransmissions of connections that the cut had stalled. A voter without a leader already polled the peer ports. If a leader of its own group answers there, it now asks whether it is still a member. In a test that withholds Raft's traffic, it serves again 0.1 s after the cut, and before did not within 30 s.
+
 ## What still waits
 
 - Two crashes so close together that no exclusion was committed. The survivor cannot tell that from having been cut off while the others wrote.
 - A silent coordinator, and a crash of another that lasts longer than the lease.
-- The excluded slot returns while a voter that is bound permanently has crashed or is cut off. The status then says that nothing is lost.
+- The excluded slot returns while a voter that is bound permanently has crashed or is cut off. The status then says that nothing is lost. Reads and writes go on, but no failover. A leased exclusion would not help: the excluded slot may have served with the other voter since, and returned on an old disk.
 - A power loss with a server absent. Its logs could be decided from two copies under the assumption above, but the servers promise more: they survive two damaged disks.
 
 `status` exits with status 1 when there is no leader, although it answers. Its counts are then zeros that mean "unknown", and a script that waits for zero unavailable regions must not go on.
