@@ -87,6 +87,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [Compact scan pages](compact-pages.md)
 - [A cold start of 4,000 TLS clients](cold-start.md)
 - [Client calls that the workloads do not stress](client-paths.md)
+- [The client's cost of a request, and of a late one](client-cost.md)
 - [Aggregates and many ranges reuse the scan](queries.md)
 
 ## Front ends

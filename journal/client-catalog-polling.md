@@ -84,6 +84,8 @@ The searches begin after 2.5 s and so cannot lengthen the outage. Their effect o
 | Heartbeats from the poll's server | 80,000 messages a second for 4,000 clients, to notice silence in 50 ms. |
 | Moving the poll whenever another server answers first, without a growing head start | Under overload half of the selections would move it, and a server keeps each abandoned poll for a minute. |
 
+[Later changes](client-cost.md#late-replies) made probes rarer while a stall lasts, and moves rarer under overload.
+
 A client's first load still waits 1 s for each silent seed. A shorter timeout would add full TLS handshakes to a [cold start](cold-start.md).
 
 ## Planned moves

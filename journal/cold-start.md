@@ -83,3 +83,17 @@ Here the gate gains nothing, because each server sees 1,000 handshakes and the p
 `kobalt-dense.json` with `--tls` had also ended in its warm-up for another reason: the generator gave up after 5 s of lag, although it was catching up. It now gives up only while the lag does not shrink.
 
 **The full rates with 4,000 clients**, on 32 idle cores with a table of 4 million rows; three alternating runs of 1433ec0 and 26c3210. The p99 of the first 3 s was 2.9, 2.4 and 2.3 s before, and 1.3, 1.5 and 2.0 after, which **misses** the target of 1 s. All six runs still ended in the warm-up. With the changes it was always the same one of the 11 generators that did not catch up, although it had four threads. Its one dispatcher goroutine computes the whole schedule and makes the system call of each of 15,000 sends a second, and is the probable limit. More generators were not tried on an idle machine.
+
+## The handshake's stack
+
+A connection's goroutine kept the stack that its handshake had grown. Since 54b8145 the handshake has a goroutine of its own, and both ends of a connection together hold 16 KiB of stack instead of 48 (1,000 connections, without a collection). Stack growth had been 13% of a generator's profile.
+
+That gained no time that the rig with one server could show. It ran on a slower machine than above, and the 4,000 clients also reached two drained servers with their probes. Three alternating runs, and a get's p99 in the worst second:
+
+| Servers and generators | New clients, s | Connected clients, ms; 0.5–1.3 when calm |
+| --- | --- | --- |
+| ce58265 | 3.8, 1.7, 1.8 | 277, 43, 47 |
+| fe190f4 | 2.1, 1.8, 2.7 | 93, 39, 47 |
+| The same with `GOGC=off` (two runs) | 2.0, 1.9 | 67, 42 |
+
+So collections are not what delays connected clients, as I had guessed above. The cause was not found. The server's four cores were a fifth idle, and first touches of memory were 9% of their samples, more than any other function.

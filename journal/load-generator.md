@@ -141,7 +141,7 @@ A generator that has sent every request over 250 ms late for 5 s ends the run wi
 | --- | --- | --- |
 | There are four cores for each | One per 13,000 requests a second | Each busy-waits to send on time. A local cluster is kept off the CPUs on which they wait. |
 | Otherwise | One per 45,000, or more if the connections need more descriptors | Each sleeps on a timer. |
-| The machine is crowded | One per 12,000 to 24,000, each with one thread | They send up to 0.15 ms late, to share timers. Each has four threads for 3 s after its clients start, and while it lags by over 8 ms. |
+| The machine is crowded | One per 12,000 to 24,000, each with one thread | They send up to 0.15 ms late, to share timers. Each has four threads for 3 s after its clients start, while it lags by over 8 ms, and [for each collection](client-cost.md#the-generator). |
 
 A generator keeps 12 bytes per request until the trial ends: 240 MB in all for the main job. Without `--listen` or a search, one that has sent every request over 250 ms late for 5 s, and is not catching up, ends the benchmark with an error.
 
