@@ -4,7 +4,21 @@
 
 ## Results
 
-The full workload has not been run with single moves.
+`kobalt-maintenance.json` at 241d24c, with default settings, on an otherwise idle 32-vCPU AMD EPYC machine: an aged table of 4.1 GiB, and a final scan of 1% of the meters. Restarts and upgrades alternated. In the five completed runs no request failed, no reply was wrong, no healthy server was fenced, and the host withheld under 3 s. [The first design](#the-first-design) was measured earlier, so the differences include other changes since then.
+
+| Measure | Target | Restart | Upgrade from 0.3.0 |
+| --- | --- | --- | --- |
+| Longest read, ms | 50 | 53, 52, 47 | 52, 83 |
+| Longest write, ms | 50 | 57, 55, 45 | 71, 87 |
+| Slow reads of 7.5 million | 1,000 | 1,937, 1,095, 812 | 3,752, 3,510 |
+| Most regions on a server, mean 133 | 200 | 174, 174, 174 | 206, 209 |
+| Copied by the restart | 1% | 3,680 bytes, 0, 0 | 1.5%, 1.1% |
+| Added servers have 80% of the mean region count, s | 30 | 19, 15, 16 | 18 |
+| The restart of 15 nodes, s | 75 | 50, 46, 48 | 36, 37 |
+
+**One restart of three met every target, and the further aim of 100 slow reads is far off.** Most slow reads, and nearly all over 35 ms, fall 1 to 3 s after a stop, while regions return to the new process. The full runs have no trace. On 8 cores such reads coincided with that process's collections, which is the first thing to examine.
+
+**The upgrade misses them.** Its second run above ended after 88 s, with 4.4 million reads. Another was cut off at a time limit without a report, while the host withheld 5.6 vCPUs. Every stopping server runs 0.3.0, which chooses the successors and hands over in one step. The twelve seconds with those stops had 2,525 and 2,641 of the slow reads, both longest writes, and the read of 83 ms. The rest is mostly this release's return of regions, which has no announcement before the finalization. The copies were not traced; owners of 0.3.0 flush and compact while a replica is down. Draining each old server first would avoid its handover, but with paced flushes, which took up to 5.5 s a server on 8 cores. It was not tried.
 
 ## From one step to single moves
 
@@ -46,7 +60,7 @@ The counts rank little: later runs of the same design had 236 slow reads, and 1,
 
 Commit 3251c47 removed it. It needed no flush, because the successors inherited the final log.
 
-Three runs of `kobalt-maintenance.json` at 7050c3e, with default settings, on an otherwise idle 32-vCPU AMD EPYC machine: an aged table of 4.1 GiB, and a final scan of 1% of the meters. No request failed and no reply was wrong. Servers and generators used 20 vCPUs on average, and the host withheld 0.3 in the first run.
+Three runs at 7050c3e had the conditions above. No request failed and no reply was wrong. Servers and generators used 20 vCPUs on average, and the host withheld 0.3 in the first run.
 
 | Measure | Target | Runs | |
 | --- | --- | --- | --- |
