@@ -126,3 +126,24 @@ gateways. These are the ranges of three runs, shortened to 19 s, with a killed a
 | Median scan | 2.5–4.0 ms | 39 ms |
 | Longest read after the kill; the freeze | 43–250; 128–256 ms | 95–144; 142–149 ms |
 | Cores of servers; gateways | 4.2–4.5; none | 4.4–4.5; 7.2–7.3 |
+
+## The runs with the stubs
+
+At 26ca1b8 on the idle machine: the rates and regions of `kobalt-tenth.json` on 1.2 million rows, for 10 s. Three alternating runs had no wrong reply and no failed request.
+
+| | Native client | Four gateways |
+| --- | --- | --- |
+| Calm read p50; p99, ms | 0.20; 0.76–0.85 | 0.92–0.94; 3.33–3.73 |
+| Echo p99, ms | 0.73–0.81, to the owner | 2.32–2.83, only to the gateway |
+| Generator lag p99, ms | 0.06–0.14 | 0.86–0.92 |
+| Calm append p99, ms | 3.9–4.4 | 6.6–7.1 |
+| Median scan, ms | 2.7–2.9 | 23–27 |
+| Longest read with a silent machine, ms | 88–99 | 106–112 |
+| Cores of servers; gateways; generators | 4.0–4.1; none; 4.4–4.5 | 4.3–4.5; 7.3–7.4; 8.4–8.5 |
+
+The p99 is below the earlier 5.0–5.6 ms, but the generator, the data and the host differ, so that shows no gain of the gateway. Its cores are the same
+as before: the raw socket calls pay only at a lower load.
+
+These runs froze a server exactly at the end of the crash's window of 5 s. Requests in flight then counted for the crash, whose longest read seemed to be
+85–112 ms against 28–34. The earlier runs may have had that flaw too. With only the crash, at a quarter of the rate on a shared machine, three alternating
+runs gave 35–46 ms through a gateway and 37–57 natively.
