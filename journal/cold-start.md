@@ -97,3 +97,5 @@ That gained no time that the rig with one server could show. It ran on a slower 
 | The same with `GOGC=off` (two runs) | 2.0, 1.9 | 67, 42 |
 
 So collections are not what delays connected clients, as I had guessed above. The cause was not found. The server's four cores were a fifth idle, and first touches of memory were 9% of their samples, more than any other function.
+
+The dense rates with 4,000 clients and 1.2 million rows were repeated only on the shared machine, at a load average of 65 to 110 (three alternating runs of 5 s). All three of ce58265 and one of 26ca1b8 ended because a generator could not keep up. In the other two the first second's get p99 was 3.6 and 3.8 s, with no wrong reply. The target of 1 s is **not shown to be met**.
