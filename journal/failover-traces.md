@@ -68,6 +68,27 @@ Twenty random stalls of 20 to 500 ms were repeated too, alternately on eight cor
 
 The recovery alone takes 28 to 35 ms, so 60 would need a silence timeout of about 25: two lost heartbeats, or half of a stall that machines have shown. It stays at 50.
 
+## Figures
+
+On the idle 32-core machine. Loading costs most, so each run had several faults, 19 s or more apart, and a final scan of 1 in 100 meters. A later fault may hit a server whose log has just been flushed. No reply was wrong, no request failed, and no healthy server was fenced.
+
+| Fault | Workload | Commit | Longest read; write of each fault, ms |
+| --- | --- | --- | --- |
+| A crash, 14 s runs, alternating with the next row | Young | 26ca1b8 | 29; 30, 27; 30, 34; 31 |
+| The same | Young | 0.3.0 | 266; 315 while the host stalled, 40; 43, 40; 40 |
+| A silent machine for 4 s | Aged | 26ca1b8 | 98; 101, 86; 87, 105; 106 |
+| The same, after a warm-up of 35 s | Deep | 26ca1b8 | 74; 74, 81; 83, 81; 84 |
+| A silent rack for 20 s | Racks | 1766d38 | 208; 207, 171; 171, 158; 167 |
+| Two of three coordinators for 20 s | Racks | 1766d38 | 11; 14, 15; 21, 8; 17 |
+| The leader's rack for 10 s, before the third change | Racks | 1766d38 | 532; 606, 456; 462, 682; 859 |
+| The leader's rack for 5 s, after it | Racks | 26ca1b8 | 429; 766, 432; 439, 459; 468 |
+
+The last two rows also differ in their elections, which Raft draws at random. The run at 1766d38 had single seconds with a read p99 of 15 to 22 ms: the first after each return from 20 s, and three others.
+
+- **The writes of 766 and 859 ms were not traced.** A metastore write that went to the lost coordinator waits for its timeout of 400 or 800 ms, because writes are not hedged. That would explain them if the server needed a new log segment. In simulated time, 320 runs showed no such write.
+- **The aged servers' silent machine took 84 to 92 ms before.** The ranges overlap, and the crash in the same run took 35 ms, so the rest is detection. The timeout adapts to a server's stalls, and was not recorded.
+- **4,000 clients**, with 1.4 million rows and 33,000 operations a second from ten generators, made 5,361 catalog requests for a silent rack and 6,092 for one that was cut off. Their longest reads of 368 and 834 ms were not traced; the generators' lag p99 was 16 ms. With three generators it was 375 ms, reads took up to 1.6 s, and the counts were 8,135 and 9,388: a client that is late itself probably moves its poll more often.
+
 ## Seals are never forgotten
 
 A server keeps the id of each log that it has sealed, in the lease agent and in the log store, until it restarts. That is under 80 bytes for each failover of a peer whose log it stores, or 40 MB after a year of one a minute. A holder can be paused for any time, so forgetting a seal needs a proof that its holder is refused anyway. Incarnations are not committed in the order of their ids, so no low-water mark gives one. A highest sealed incarnation for each server would, but an append does not name its server. A new safety rule on the write path is not worth those bytes.
