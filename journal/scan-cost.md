@@ -58,6 +58,19 @@ The p99 of the main job's scans is that of 20,000 rows which nobody has read yet
 
 The engine then has about three fifths of a scan's CPU time, and the client and the checker the rest. Loading blocks is over half of the engine's time, and half of that is decoding; no function has a tenth. Each page starts at the previous page's last key, so the pages of a region are built one after another. Decoding ahead on a second processor might save a fifth, for a wake-up per page, and was not built.
 
+### On aged and deep servers
+
+One run each at 26ca1b8 on the idle machine: 78 s with 5% echoes, three silent machines and a crash. So the calm figures include the returns of regions, and do not compare directly with [the earlier ones](dense-servers.md#results), which had one crash.
+
+| | Aged | Deep |
+| --- | --- | --- |
+| Calm p99 of gets; of their echoes, ms | 1.127; 0.999 | 0.943; 0.783 |
+| Calm scan p99, ms; earlier | 11.2; 13.0 | 10.1; 10.2 |
+| Server cores | 4.89 | 4.43 |
+| Peak memory of a server, MiB | 6,573 | 971 |
+
+Both still miss the scans' target of 10 ms. On deep servers a get's p99 is 0.16 ms above an echo's, where the target allows 0.12. That is about one disk read, but it was not traced.
+
 ## Result
 
 `regiondb bench --workload workloads/scan-only.json`, three alternating runs on a 32-vCPU AMD EPYC machine with no other user. No reply was wrong.
