@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-after-030) found no wrong answer or lost write, and a status that was healthy too early, which is fixed.
+**Result.** Each release is checked from outside by a recorder that shares no code with `verify`. [The latest check](#the-check-of-040) found no wrong answer or lost write.
 
 The recorders were not kept. The first one's scenarios for schema changes, TTL, rights, backups and procedures are now [tests in this repository](fault-catalogue.md#the-tests-of-each-promise), and its late requests and batches that repeat a row are part of [the shared load](fault-catalogue.md).
 
@@ -387,6 +387,62 @@ The others follow intended changes. The simulation's long values have 24 KiB, so
 ### Not covered
 
 Power losses, wrong clocks and the restore of a snapshot from a later clock; FUSE; peak load and large data; full or old coordinator disks; an upgrade under TLS, and clients of 0.3.0; `replicate` and restores to a point in time; the etcd storage version and the benchmark's relay. The racks of log segments are tested only by destroying disks. The silence timeout was often above its minimum: 52 stalls of 20 to 250 ms caused at most 10 fences.
+
+## The check of 0.4.0
+
+An eighth model, which had written none of the code, checked `26ca1b8`. It read and extended [the previous recorder](#the-check-after-030), which planted only stale reads.
+
+| Promise | Added check or fault |
+| --- | --- |
+| P1 to P5 during a handover | A stop or repeated moves, and 2 to 120 ms later a kill, stop, pause or cut of the source, the target or the leader. Also lost requests to the coordinators, lost replies, and stops while a majority is paused, killed or cut off for up to 13 s. |
+| A needless takeover costs no answer | Stalls of 50 to 500 ms; the 59 in one run caused 20 fences. Clients keep reading from the stalled server alone. |
+| A callback runs once, and by its deadline | `StartGet`, `StartMutate` and `MultiGet`, with cancellations. In four runs, connections are reset, delayed or silently emptied. |
+| Ingestions, range deletes, snapshots and restores | One writer compares its whole table with a model after each operation, while that table splits, merges and moves. |
+| `replicate`, `backup --follow`, `--at` | The commands are killed, or frozen while a successor starts, and the second site's servers crash. The copy must show each row's states in order, and equal the source after its promotion. A restore must equal the feed at its instant, and the recorded calls within 100 ms. |
+| Mixed releases | Random nodes change to 0.3.0 or back, by a stop or a crash, with faults in between, also under TLS. The leader and a server are killed at the finalization. Two runs use the Go client of 0.3.0. |
+| Power loss | Six virtual machines lose their unsynced writes. The recorder keeps its record in a file, because its machine fails too. |
+
+The earlier faults of racks and coordinators ran again.
+
+| | One shared machine, 20 runs of one to four minutes | Six machines |
+| --- | --- | --- |
+| Wrong answers and lost writes | 0 | 0 |
+| Faults; a pass of restarts counts once | 747, of which 305 aimed at a handover | Under load, six power losses of all machines and one of a rack |
+| Acknowledged writes | 5,158,788 | 753,457 |
+| Rows compared | 11,032,453 | 1,603,871 |
+| Changes compared | 3,426,351 | 670,068 |
+| Ingestions; range restores; restores to an instant or the latest state | 438; 390; 55 | One continuous backup resumed, and restored equal to its table |
+| Rows compared at the second site | 1,561,152 | |
+| Longest call in a rolling restart | 0.05 s | |
+| Longest call while only coordinators failed, without moves | 0.9 s | |
+
+Calls of up to 14.5 s waited for a majority of the coordinators during a stop or a restart. No callback was over 0.27 s late, and no node panicked.
+
+**It can fail.** Each local run plants up to 23 kinds of error in its record, such as a torn row, a repeated scan key, a lost change and a restore of another instant; all 408 were detected. A build whose seal does not end the replicas' grants gave 444 violations. The power losses keep `O_DIRECT` writes, so they cannot test `RWF_DSYNC`. One of the six therefore ran with the log's buffered appender, and a further one without that appender's sync gave 2,119 violations. **A build that ignores the id of an announced move went unnoticed** in 33 faults: only its own test covers that rule.
+
+### Findings
+
+Five runs reported violations, none of them a wrong answer.
+
+| Report | Cause |
+| --- | --- |
+| `healthy` with a file in two racks, through the client of 0.3.0 | A client derives the health itself, and that one knows no rack violations. Both commands were then run side by side. The changelog now says so. |
+| The same under a leader of 0.3.0 | That release does not promise three racks. The recorder now skips the audit then. |
+| A write took 30.3 s, and two took up to 33.3 s with the client of 0.3.0 | The test discarded bytes above TCP, so no TCP timeout applied. A second silent connection within a minute [is kept for 20 s](overload.md), and one was kept for 26.6 s, probably because a new route restarts a call's timeout. This is unchanged. |
+| Nine restores were older than the recorded calls | The recorder's error: its machine's wall clock drifted by 0.5% against the monotonic one. It now samples both, with the same tolerance, and that seed passes. |
+
+Of two `replicate` processes that both waited through an outage, the one that was started first took over last, and the other exited. The copy was right.
+
+### Earlier releases and the README
+
+- On a fresh clone, `demo` and the README's local cluster work, and so do the commands in the README of 0.3.0.
+- The Go, Python and Java examples of 0.3.0 give their output. The Go API has lost only `ServerStatus.BigtableAddress`, as the changelog says.
+- Builds of 0.1.0, 0.2.0 and 0.3.0 each wrote 64,301 rows and a backup, and were killed. The exports were identical after the start, a restore, the finalization and a compaction.
+- No test changed after `26ca1b8`. `4dfefa5` raises the limit on the rolling restarts of `kobalt-terabyte.json` from 360 s to 440 and 640 s.
+
+### Not covered
+
+The Bigtable API under faults; S3; wrong clocks, TTLs and changes of families; full disks; peak load and large data; a power loss of a mixed cluster or of a second site. The faults are timed at random, so it is unknown how many hit a move's commit.
 
 ## Open points of a code review
 
