@@ -1,12 +1,85 @@
 # The main job on 60 machines
 
-**Result.** Sixty four-core servers hold the full load on 1 TB through every fault, and their read latency is within 5% of that of echoes. A crash missed the target of 300 ms in both terabyte runs. [The latest runs](#with-echoes-in-the-same-run) come first, and those of earlier releases last.
+**Result.** The release candidate of 0.4.0 held the full load on 1 TB through an upgrade and every fault, with no wrong reply and no failed request. **It met only one latency target in full.** A crash cost 0.5 s, a rack 4.3 s, a server's return up to 2.2 s, and the upgrade 6.5 s. Nothing was fixed or rerun afterwards. [That run](#the-release-candidate-of-040) comes first, and those of earlier releases after it.
 
 All ran on virtual machines, on an overlay network with a round trip of 2 to 4 ms. They had TLS on every port, and 4,000 clients with 240,000 connections.
 
+## The release candidate of 0.4.0
+
+One run of `kobalt-terabyte.json` at 26ca1b8, for 1,290 s, with `--echo-fraction 0.04` and a final scan of 1 in 20 meters (518 million rows). The 60 servers, three coordinators and 40 generators had four cores each. Release 0.3.0 loaded the table, in 330 s, and aged the servers. Each node received its rack, one of six, with its upgrade.
+
+Over the whole run, reads had a median of 4.7 ms and a p99 of 45.1, and echoes 4.6 and 43.3. Writes had 15.7 and 72. The servers used 44 cores, and at most 8,028 MiB each.
+
+**The workload's windows for the two restarts, 440 and 640 s, were estimates made before any run, and both were too short.** The faults were therefore injected later than the workload says. The report's figures by fault describe the wrong seconds, so those below come from its timeline, the nodes' logs and 5 s samples of each machine. The servers' lines on slow requests were not kept.
+
+Only 92 seconds were *calm*: not near a fault, a fence, a start or a move. Their longest read took 119 ms in the median second and 324 ms in the worst, and their median get p99 was 36 ms.
+
+| Second | Event | Target | Longest read; write, ms | Worst second's get p99, ms | Result |
+| --- | --- | --- | --- | --- | --- |
+| 20–763 | Upgrade from 0.3.0 | No failed request | 6,521; 7,635 | 2,392 | None failed, but [requests stalled](#one-successor-with-twice-the-regions) |
+| 790 | A crash | 200 ms | 522; 524 | 156 | **Missed** |
+| 802 | That server returns | | 1,188; 1,204 | 95 | |
+| 810 | A silent machine | 300 ms | 270; 301 | 39 | Met by the reads, **missed** by the writes |
+| 821 | That server returns | | 1,098; 1,122 | 43 | |
+| 834 | A rack with a follower is cut off | 1 s | 4,325; 4,391 | 651 | **Missed** |
+| 864 | That rack returns | | 393; 383 | 89 | |
+| 895–915 | The leader and a follower are paused | No effect | 270; 274 | 55 | Met; the leader stayed |
+| 925–1,290 | Rolling restart, of three coordinators and only 11 servers | The calm 324 ms | 2,245; 2,228 | 111 | **Missed**, and not finished |
+
+The last target was a p99 of other regions within twice the calm one. This run cannot separate those regions. The p99 of all gets stayed within 72 ms only for the silent machine and the paused coordinators, so the target is **not shown**.
+
+### The crash and the silent machine
+
+The crashed server was fenced after about 25 ms, and its routes were committed after 55. Reads of that second took up to 238 ms, and those of the next 522. Neither was traced. The silent one was fenced after about 130 ms, and its routes were committed after 170.
+
+### One successor with twice the regions
+
+Both stalls of over 4 s coincide with one server that held about 300 regions, where the mean is 133.
+
+- **Seconds 396 to 406.** A server was evicted at 388, after which two others had 199 and 212 regions. The second, still on 0.3.0, stopped for its upgrade at 396, and the first then had 299. Its machine was 75% busy, and the host withheld another 10%. Its own regions and those of the other two had the run's three longest reads. Echoes took up to 4.6 s, with the same p99 as gets, so requests queued before any database work.
+- **The rack.** All ten servers were fenced, and all routes committed, within 0.5 s of the first fence. But reads took over 1 s for four seconds. The server with the most requested regions had been evicted 3 s earlier. One survivor went from 149 to 291 regions, and no other had over 218. The three longest reads were on its own regions, and those of the evicted server and of a lost one, many of which it held. Its machine was 71 to 73% busy. Echoes took at most 0.85 s, so a queue does not explain all of it; the rest was not traced.
+
+Why placement chose one successor for so many regions was not traced either.
+
+### Stalls while regions return
+
+Reads exceeded 0.9 s in 18 periods, and in all but the rack's, regions were returning to a preferred owner. Six such periods came after the finalization: after the crash, the silent machine, two of the 11 restarts, and two ends of an eviction. Each began 1 to 3 s into the return, lasted 2 to 4 s, and had a longest read of 1.0 to 2.2 s. In those seconds the get p99 stayed under 100 ms, so under 1% of the requests stalled.
+
+The longest echoes of those periods took 0.8 to 1.7 s, so the wait precedes the database work. The receiving machines were 61 to 76% busy, with 4 to 11% withheld. Three of the six had no new process. The cause was not traced. [Returns also cause the slow reads](rolling-restart.md#results) of a restart on one machine, which take at most 53 ms.
+
+### Evictions of slow machines
+
+Five servers were evicted 19 times, once in the warm-up. No server was fenced as silent without a fault. The hosts withheld 3.5% of the median server's time over the run, and 1 to 3% at those moments.
+
+| Evictions | Withheld in the worst sample of the 5 s before each | Over the run | Response time, ms |
+| --- | --- | --- | --- |
+| 8 | 12–33% | 12.4% | 23–43 |
+| 5 | 23–45% | 12.3% | 20–62 |
+| 4 | 8–31% | 4.4% | 31–70 |
+| 1 | 31% | 3.7% | 151 |
+| 1 | 20% | 6.9% | 36 |
+
+Their peers answered in 3 to 8 ms. So no evicted machine is shown to have been healthy, but three evictions, at 8 to 13%, are doubtful: three other servers lost 12 to 14% over the whole run and were never evicted. The first row's regions also had 1.6 times the median server's reads, which may have added to its response time. A machine passes its probation while idle, so the same ones were evicted again. The longest read within 2 s of an eviction took 0.2 to 0.7 s in 14 cases, and 1.9 to 3.3 s in four, all during the upgrade.
+
+### Why `check-stop` waited
+
+A server's step usually took 5 to 12 s. Eight checks waited for 36 to 121 s: 320 s of the upgrade, and 234 of the restart's 365. `--wait` prints no cause, but the check refuses while regions have yet to return to another server, and the logs show such returns during every wait.
+
+- Four waits in the upgrade ended after 60 s, when cluster version 1 stops returning regions to a restarted server.
+- The other four ended within 4 s of the last return. Regions came back at 0.6 to 4 a second, instead of the usual 20. The longest wait was for a server of the rack that had been cut off.
+
+A region returns only once each of its files has three copies, so repair may have set that rate. The records do not show it: not traced.
+
+### Copied bytes
+
+One copy of the table has 193 GiB. The report's 10 and 37 GiB belong to the wrong windows. By the samples, servers copied 19 GiB during the upgrade, 9 during the faults and 26 during the restart.
+
+- **The upgrade** also introduced the racks, so repair had to spread copies over them. Whether it had finished before the rack was cut off was not recorded, and its share was not separated from those of ten evictions and of the restarts.
+- **From second 829** the balancer gave 1,069 regions other replicas, because some disks were fuller than others; it does so only after the finalization. The disks had 5 to 21 GB free. One copy of that many average regions is 26 GiB, of the 35 copied since the finalization. So this run does not show what a restart alone copies.
+
 ## With echoes in the same run
 
-The calm tail is not the database's: reads are within 1.05 times the echoes beside them. No request failed and no reply was wrong. The runs found three defects, which are fixed; the terabyte was not loaded again afterwards.
+These runs led up to release 0.3.0. The calm tail is not the database's: reads are within 1.05 times the echoes beside them. No request failed and no reply was wrong. The runs found three defects, which are fixed; the terabyte was not loaded again afterwards.
 
 The rig was that of [the first terabyte run](#one-terabyte), on other machines, at ddfda9a with `--echo-fraction 0.04`. The hypervisor withheld 3% of the median server's time and 16% of the worst one's. Each column is one run.
 
