@@ -149,6 +149,7 @@ Commits are named by their hashes on `main`. Release 0.2.0 is e5c712c. Commands 
 - [The main job on 60 machines](sixty-servers.md)
 - [Four terabytes](four-terabytes.md)
 - [A thousand machines](thousand-servers.md)
+- [The targets of release 0.4.0](targets-of-0.4.0.md)
 - [The measurements of release 0.3.0](figures-of-0.3.0.md)
 - [The measurements of releases 0.1.0 and 0.2.0](final-measurements.md)
 - [The tail of unaffected reads in a herd](herd.md)
