@@ -1,6 +1,6 @@
 # What a request costs on a dense server
 
-**Decision.** The engine's share of the heap has huge pages, which are populated ahead of its growth. A takeover promotes all standbys at once, and wakes a held request only for its own region. Each connection keeps its goroutine, and the log its interval of 2 ms. [The results](dense-servers.md#results) still miss the targets.
+**Decision.** The engine's share of the heap has huge pages, which are populated ahead of its growth. A takeover promotes all standbys at once, and wakes a held request only for its own region. Each connection keeps its goroutine, and the log its interval of 2 ms. **[The results](#results) have a shorter tail, but miss every target, and show no saving of the servers' CPU in the full workload.**
 
 ## Problem
 
@@ -83,3 +83,30 @@ Six servers with 4,000 regions and 2,000 clients ran at a twentieth of the load 
 | An opened region wakes only its own held requests (4087908) | Not timed. Before, each of 133 regions woke all of them. |
 
 In two of those four runs no promotion ended before routes were committed, probably because its reads of the metastore waited for those writes. Sending the manifests and the log's state with the leader's request would remove both reads. It was not built.
+
+## Results
+
+Three alternating runs on an idle virtual machine with 32 AMD EPYC cores, with a final scan of 1 in 200 meters. Each commit used its own client and generator, which changed too, so the gain is not the servers' alone. No reply was wrong and no request failed.
+
+| `kobalt-dense.json --tls` | ce58265 | 26ca1b8 | Target |
+| --- | --- | --- | --- |
+| Calm read p99, ms | 37.9, 7.6, 7.8 | 5.5, 5.4, 5.5 | 2.5 |
+| Slow reads | 539,180, 92,418, 86,275 | 37,429, 26,469, 28,909 | 5,000 |
+| Calm write p99, ms | | 19.3, 14.7, 15.6 | 12 |
+| Longest read after the crash, ms | | 232, 190, 225 | 120 |
+| Routes committed after, ms | 70, 88, 71 | 79, 48, 81 | |
+| Get p99 in the crash's second; in the next, ms | | 90–116; 4–5 | Calm within 1 s |
+| Server cores | | 12.3, 12.7, 12.7 | 9 |
+| Generator cores | | 8.7, 8.8, 8.8 | 5 |
+| Generators' send lag p99, ms | | 2.4, 2.7, 2.7 | |
+
+The host was contended in the first run of ce58265. The script failed to read that commit's reports, so its empty cells are unknown. [Earlier runs](dense-servers.md#results) had 12.7 to 13.0 server cores, so the 7% of one server is **not shown** here; that was not traced. The send lag alone is as long as the target for reads. Single seconds in the 30 after the crash had a p99 of up to 46 ms. In a run on a shared machine, the servers flushed 1,500 memtables in 40 s with a crash, which may be the cause.
+
+| `kobalt-tenth.json` for 10 s, without faults | ce58265 | 26ca1b8 | Target |
+| --- | --- | --- | --- |
+| Server cores | 4.40, 3.75, 3.72 | 3.87, 3.58, 3.52 | 3.2 |
+| Read p99, ms | 1.00, 0.92, 0.90 | 0.96, 0.82, 0.78 | No worse |
+
+Each pair favors the later commit, but the ranges overlap.
+
+**The whole job on six servers** (8,000 regions, 4,000 clients, 10 million rows) again ended early, because a generator could not keep up. At these costs it needs over 40 cores.

@@ -1,6 +1,6 @@
 # Five times the load and the regions per server
 
-**Decision.** Work that grew with the number of regions is gone from probes, takeovers and the scheduler. A server collects garbage early, on spare processors. [The cache holds stored blocks](block-cache.md#blocks-as-stored). The path of a request is unchanged: no variant of it paid. **The targets of `kobalt-dense.json` are missed, and no gain over 0.3.0 is shown on it.**
+**Decision.** Work that grew with the number of regions is gone from probes, takeovers and the scheduler. A server collects garbage early, on spare processors. [The cache holds stored blocks](block-cache.md#blocks-as-stored). The path of a request is unchanged: no variant of it paid. **The targets of `kobalt-dense.json` are missed, and no gain over 0.3.0 is shown on it.** [A second attempt](dense-request-cost.md) has the later figures.
 
 ## Problem
 
