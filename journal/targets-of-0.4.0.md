@@ -25,14 +25,15 @@
 | Upgrade | The same | **Missed**: 52–83; 71–87 ms, 3,510–3,752 slow reads, 206–209 regions, 1.1–1.5%. Met: 36–37 s | [The handover of 0.3.0](rolling-restart.md#results) |
 | Added servers | Their share in 30 s | Met: 80% of it in 15–19 s | The same |
 | **Latency and CPU** | | | |
-| Dense, with TLS | Read p99 2.5 ms; write p99 12 | 35.8; 81: **missed** | [Requests wait for a processor](dense-servers.md#results) |
-| | 5,000 slow reads; 120 ms after a crash | 654,593; 428: **missed** | The same |
-| | 9 server cores; 5 generator cores | 12.7; 9.8: **missed** | [System calls and scheduling](dense-request-cost.md#counts) |
-| The whole job on six servers | Read p99 5 ms | **Not shown** | [It needs over 40 cores](dense-servers.md#results) |
+| Dense, with TLS | Read p99 2.5 ms; write p99 12 | 5.4–5.5; 14.7–19.3: **missed** | [Requests wait for a processor](dense-request-cost.md#results) |
+| | 5,000 slow reads; 120 ms after a crash | 26,469–37,429; 190–232: **missed** | The same |
+| | Calm again within 1 s | The next second is calm, but later ones have a p99 of up to 46 ms: **missed** | The same |
+| | 9 server cores; 5 generator cores | 12.3–12.7; 8.7–8.8: **missed** | [System calls and scheduling](dense-request-cost.md#counts) |
+| The whole job on six servers | Read p99 5 ms | **Not shown** | [It needs over 40 cores](dense-request-cost.md#results) |
 | Gets' p99 over echoes' | 1.15 | Aged: met, 1.13. Deep: 1.20, **missed** | [Not traced](scan-cost.md#on-aged-and-deep-servers) |
 | Scan p99 | 10 ms | 10.1–11.2: **missed** | [Loading blocks](scan-cost.md#the-longest-scans) |
 | Peak memory of a server | Aged 8,192 MiB; deep 1,024 | Met: 6,573; 971 | [Runs](scan-cost.md#on-aged-and-deep-servers) |
-| Young workload | 3.2 cores | 3.71–3.95: **missed** | [Runs](dense-servers.md#the-young-workload-in-full) |
+| Young workload | 3.2 cores | 3.71–3.95, and 3.52–3.87 [in later runs of 10 s](dense-request-cost.md#results): **missed** | [Runs](dense-servers.md#the-young-workload-in-full) |
 | A cold start | p99 of 1 s for 3 s | 1.3–2.0 s: **missed** | [Handshakes](cold-start.md#handshakes-behind-a-gate) |
 | | Connected clients within twice their calm p99 | 8–93 ms against 0.5–1.3: **missed** | [Handshakes](cold-start.md#the-handshakes-stack) |
 | A short scan beside counts or a bulk load | Three times its calm latency | Met by the median. p99 6.9–9.1 ms against 0.7: **missed** | [Shared cores](fair-clients.md#results) |
