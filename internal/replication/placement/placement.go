@@ -134,7 +134,10 @@ func (s *selection) getOrder(server *pb.Server) int {
 
 // selectMember returns the first server with the lowest penalty, or nil if all are disqualified.
 func (s *selection) selectMember(current []*pb.Server) (best *pb.Server) {
-	bestPenalty := penaltyDisqualified
+	bestPenalty, minNewPenalty := penaltyDisqualified, penaltyNewCopy
+	if !s.ring.hasNormalDisk && !s.request.IsLogSegment {
+		minNewPenalty |= penaltyHighDisk
+	}
 	considerServer := func(server *pb.Server) {
 		if serverPenalty := s.getPenalty(server); serverPenalty < bestPenalty {
 			best, bestPenalty = server, serverPenalty
@@ -144,7 +147,7 @@ func (s *selection) selectMember(current []*pb.Server) (best *pb.Server) {
 		considerServer(server)
 	}
 	for server := range s.ring.iterateCandidates(s.members, s.request.OwnerID, s.request.Seed) {
-		if bestPenalty <= penaltyNewCopy {
+		if bestPenalty <= minNewPenalty {
 			break // No server without a copy can be better.
 		}
 		considerServer(server)

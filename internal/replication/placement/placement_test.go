@@ -179,3 +179,16 @@ func TestReplicaSetsAreLiveDistinctMaximalAndStable(t *testing.T) {
 		require.Equal(t, replicas, ring.PlaceReplicas(request).ServerIDs)
 	})
 }
+
+func TestHighDisksEverywhereCauseNoSearchOfTheWholeRing(t *testing.T) {
+	servers, testedCount := makeServers(1000), 0
+	request := Request{OwnerID: servers[0].Id, IsExcluded: func(uint64) bool { testedCount++; return false }}
+	expected := NewRing(servers).PlaceReplicas(request)
+	expectedCount := testedCount
+	for _, server := range servers {
+		server.DiskState = pb.DiskState_DISK_STATE_HIGH
+	}
+	testedCount = 0
+	require.Equal(t, expected, NewRing(servers).PlaceReplicas(request))
+	require.Equal(t, expectedCount, testedCount)
+}

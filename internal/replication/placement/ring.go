@@ -32,6 +32,8 @@ type Ring struct {
 	rackCount int
 	// liveRackCount counts the racks with a live server.
 	liveRackCount int
+	// hasNormalDisk is set if a live server's disk is neither high nor full.
+	hasNormalDisk bool
 }
 
 // NewRing orders servers. Servers that are not live keep their index, so that
@@ -46,6 +48,7 @@ func NewRing(servers []*pb.Server) *Ring {
 		rackSizes[server.Rack]++
 		if server.Live {
 			liveRacks[GetFailureDomain(server)] = true
+			ring.hasNormalDisk = ring.hasNormalDisk || server.DiskState != pb.DiskState_DISK_STATE_HIGH && server.DiskState != pb.DiskState_DISK_STATE_FULL
 		}
 		// A machine whose servers name several racks can hold a copy for only one of them.
 		if server.State != pb.Server_STATE_REMOVING && !server.DataLossAccepted && !machineIDs[server.MachineId] {
