@@ -39,7 +39,7 @@ Both stalls of over 4 s coincide with one server that held about 300 regions, wh
 - **Seconds 396 to 406.** A server was evicted at 388, after which two others had 199 and 212 regions. The second, still on 0.3.0, stopped for its upgrade at 396, and the first then had 299. Its machine was 75% busy, and the host withheld another 10%. Its own regions and those of the other two had the run's three longest reads. Echoes took up to 4.6 s, with the same p99 as gets, so requests queued before any database work.
 - **The rack.** All ten servers were fenced, and all routes committed, within 0.5 s of the first fence. But reads took over 1 s for four seconds. The server with the most requested regions had been evicted 3 s earlier. One survivor went from 149 to 291 regions, and no other had over 218. The three longest reads were on its own regions, and those of the evicted server and of a lost one, many of which it held. Its machine was 71 to 73% busy. Echoes took at most 0.85 s, so a queue does not explain all of it; the rest was not traced.
 
-Why placement chose one successor for so many regions was not traced either.
+**The table kept the narrow spread that 0.3.0 gave it.** In 88 returns, a server's regions came back from 2 to 14 peers, 6 in the median, and one peer had up to 73 of them. The ring of 0.3.0 ignores racks, and it uses only those of a server's six copysets that happen to span three. Such sets are valid, so this release does not change them. Its own ring alternates the racks, and gives each of 60 servers in six racks all 12 peers. The remedy is for the balancer to move an owner's regions onto its unused copysets. It is not built, and a table that this release placed has not run on 60 machines.
 
 ### Stalls while regions return
 

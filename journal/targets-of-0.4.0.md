@@ -46,9 +46,12 @@
 | **60 machines, 1 TB** | | | |
 | A crash | 200 ms | 522; 524: **missed** | [Not traced](sixty-servers.md#the-crash-and-the-silent-machine) |
 | A silent machine | 300 ms | 270; 301: **missed** by the writes | The same |
-| A rack is cut off | 1 s | 4.3; 4.4 s: **missed** | [Partly traced](sixty-servers.md#one-successor-with-twice-the-regions) |
+| A rack is cut off | 1 s | 4.3; 4.4 s: **missed** | [Partly the placement of 0.3.0](sixty-servers.md#one-successor-with-twice-the-regions) |
 | No coordinator majority | No effect | Met: 270; 274 ms, against a calm 324 | [The run](sixty-servers.md#the-release-candidate-of-040) |
 | Rolling restart | The calm longest read | 2.2 s: **missed**, with 11 of 60 servers restarted | [Returning regions](sixty-servers.md#stalls-while-regions-return) |
 | Upgrade under load | No failed request | Met, but with 6.5; 7.6 s | [One overloaded successor](sixty-servers.md#one-successor-with-twice-the-regions) |
 | Other regions' p99 | Twice the calm one | **Not shown**; that of all gets reached 2.4 s against 36 ms | [The run](sixty-servers.md#the-release-candidate-of-040) |
-| **1,000 machines** | One silent machine as among 60, twenty in 2 s, and no change of leader | See [the runs](thousand-servers.md) | |
+| **1,000 machines** | | | |
+| One silent machine | As among 60 | 365–610; 524–684 ms: **missed** | [Partly needless takeovers](thousand-servers.md#the-release-candidate-of-040) |
+| Twenty at once | 2 s | Met: 1.90; 1.96 s | The same |
+| The coordinators' leader | No change | Met, with eight cores | The same |

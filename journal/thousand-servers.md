@@ -1,6 +1,6 @@
 # A thousand machines
 
-**Result.** [Among 960 servers](#960-servers-on-60-machines), no failover was false, but a crash costs two to four times what it does among 60, and the coordinators' leader changes under load. Only release 0.1.0 has run on 1,000 separate machines.
+**Result.** [On 1,000 machines](#the-release-candidate-of-040), the coordinators kept their leader, and twenty silent servers cost just under 2 s. One costs 0.4 to 0.6 s, against 0.27 among 60. The earlier sections are from earlier releases.
 
 All machines were virtual, on an overlay network whose tunnels run on each machine's own cores. Every run used TLS.
 
@@ -108,6 +108,27 @@ A server had sent to about six replicas every 10 ms, however long its timeout. N
 | Three needless takeovers in 160 s; the host withheld 20 to 40% of two of those machines | Up to 799 |
 
 The 799 ms were a defect. The stall that causes an accusation also raises the server's timeout, so its next heartbeats obtain grants of 500 ms. It learned of the seal 10 ms later and stopped serving, but the seal waited for those grants. A holder whose lease ends now tells its replicas in a datagram.
+
+## The release candidate of 0.4.0
+
+One run of `thousand.json` at 26ca1b8: 959 one-core servers without racks, five eight-core coordinators and 36 generators, with a least round trip of 3 ms. It had 130,000 regions, 40 million rows and 33,000 operations a second. No request failed, no reply was wrong, and a final scan of 1 in 10 meters was right. The read median was 3.0 ms and the calm p99 33 ms, with a generator lag p99 of 13. The longest read of a median second took 121 ms.
+
+The times are from the report's timeline, whose fault windows miss the requests just before each fault.
+
+| Fault | Routes committed after, ms | Longest read; write, ms | Target |
+| --- | --- | --- | --- |
+| A crash | 260 | 375; 389 | |
+| One silent machine, three times | 260; 260; 600 | 510, 365, 610; 532, 524, 684 | As among 60, where it was 270: **missed** |
+| Twenty at once | 350 to 1,200 | 1,901; 1,958 | 2 s: met without slack |
+| Changes of leader, from the start to the end | | None | Met |
+
+- **The first two silent machines each shared their second with a needless takeover**, so their own cost is not separated. The third's recovery took 489 ms, against 83 and 122; that was not traced.
+- **Sixteen servers were fenced without a fault** in six minutes, six of them in the measured 70 s. The longest read at one took 1.0 s. None started a cascade. The hosts' withheld time on those machines was not fetched. At this rate the timeout is too short for so many noisy machines: only a server's own replicas lengthen theirs after a needless takeover.
+- **The leader's machine was 30 to 62% idle**, and a follower's 50 to 80%, tunnels included. Earlier runs had four-core coordinators, so the kept leader is not shown for those.
+- All servers were live 10 s after the coordinators' start, and the load took 120 s. The clients' cold start had a read p99 of up to 8.5 s for 15 s.
+- 23 of 76 status requests took over 900 ms.
+
+**Creating the table took 100 s**, against 18 to 20 in earlier runs, and almost no region existed after the first 60. Every disk counted as high, because these machines see a large file system with little free space. The search for a replica then never ended early, and examined all servers for each region. 4d7a44c ends it at the best penalty that exists: among 959 such servers a placement takes 0.7 to 0.9 µs instead of 86 to 91 (shared machine, three runs). That is 11 s for this table on that machine, so it may not explain the whole minute. The creation was not repeated.
 
 ## What breaks first at 10,000 servers
 
