@@ -178,8 +178,10 @@ func (c *testCluster) startLogServers() (servers []testServer) {
 // sealLease seals owner's lease on each of replicas, and returns how long that took.
 func (c *testCluster) sealLease(owner testServer, replicas ...testServer) time.Duration {
 	start := time.Now()
+	ctx, cancel := context.WithTimeout(c.Context(), 10*maxReplicaLease)
+	defer cancel()
 	for _, replica := range replicas {
-		require.NoError(c, replica.agent.SealLease(c.Context(), owner.incarnation, false))
+		require.NoError(c, replica.agent.SealLease(ctx, owner.incarnation, false))
 	}
 	return time.Since(start)
 }
