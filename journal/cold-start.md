@@ -99,3 +99,13 @@ That gained no time that the rig with one server could show. It ran on a slower 
 So collections are not what delays connected clients, as I had guessed above. The cause was not found. The server's four cores were a fifth idle, and first touches of memory were 9% of their samples, more than any other function.
 
 The dense rates with 4,000 clients and 1.2 million rows were repeated only on the shared machine, at a load average of 65 to 110 (three alternating runs of 5 s). All three of ce58265 and one of 26ca1b8 ended because a generator could not keep up. In the other two the first second's get p99 was 3.6 and 3.8 s, with no wrong reply. The target of 1 s is **not shown to be met**.
+
+**The full rates with 4,000 clients again**, on 32 idle cores with 4 million rows; three alternating runs of 6 s without a warm-up. No request failed and no reply was wrong.
+
+| | ce58265 | 38fb60f |
+| --- | --- | --- |
+| Get p99 of the first second, s | 3.1, 2.1, 2.4 | 2.4, 1.9, 1.7 |
+| Of the fourth second, ms | 2,245, 606, 500 | 40, 36, 12 |
+| Slow reads of 750,823 | 750,823; 508,645; 491,823 | 316,444; 312,372; 323,611 |
+
+The start is now over after 3 s. Its first second still **misses** the target of 1 s, and the ranges there overlap. The generators' lag p99 was 0.6 to 0.7 s.

@@ -58,6 +58,7 @@ Each ran on idle machines, where a 60 s seed does 43,000 operations instead of t
 | a0e5f94 | The same 108 seeds | 0 violations in 4.7 million operations; longest wait 10.2 s |
 | e2cbf3b | Simulation, seeds 20001 to 28000, and 30001 to 32560 with small logs | Seed 20009 failed |
 | a0e5f94 | The same 10,560 seeds | All passed |
+| 26ca1b8 | Simulation, seeds 50000 to 60199; `verify` with invariants, seeds 9000 to 9119 | All passed |
 
 Of the 25 bad `verify` runs, 23 had a node that could not bind its port. These machines' ephemeral range starts at 16384, and the launcher had assumed 32768, so outgoing connections took the ports of stopped nodes. In the other two, the old-disk fault copied a directory before its node had stopped. a0e5f94 fixes both in the launcher. A model that had not written the change confirmed that it alters no limit, workload, seed or assertion, and likewise the independent check's stricter wait for a killed process.
 

@@ -34,7 +34,7 @@
 | Scan p99 | 10 ms | 10.1–11.2: **missed** | [Loading blocks](scan-cost.md#the-longest-scans) |
 | Peak memory of a server | Aged 8,192 MiB; deep 1,024 | Met: 6,573; 971 | [Runs](scan-cost.md#on-aged-and-deep-servers) |
 | Young workload | 3.2 cores | 3.71–3.95, and 3.52–3.87 [in later runs of 10 s](dense-request-cost.md#results): **missed** | [Runs](dense-servers.md#the-young-workload-in-full) |
-| A cold start | p99 of 1 s for 3 s | 1.3–2.0 s: **missed** | [Handshakes](cold-start.md#handshakes-behind-a-gate) |
+| A cold start | p99 of 1 s for 3 s | 1.7–2.4 s in the first second: **missed**. Over after 3 s. | [Handshakes](cold-start.md#the-handshakes-stack) |
 | | Connected clients within twice their calm p99 | 8–93 ms against 0.5–1.3: **missed** | [Handshakes](cold-start.md#the-handshakes-stack) |
 | A short scan beside counts or a bulk load | Three times its calm latency | Met by the median. p99 6.9–9.1 ms against 0.7: **missed** | [Shared cores](fair-clients.md#results) |
 | Through gateways | Read p99 within 1 ms of the native one | 3.3–3.7 against 0.8: **missed** | [An empty gRPC call takes most of it](gateway-speed.md#the-runs-with-the-stubs) |

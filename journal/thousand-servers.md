@@ -124,7 +124,7 @@ The times are from the report's timeline, whose fault windows miss the requests 
 
 - **The first two silent machines each shared their second with a needless takeover**, so their own cost is not separated. The third's recovery took 489 ms, against 83 and 122; that was not traced.
 - **Sixteen servers were fenced without a fault** in six minutes, six of them in the measured 70 s. The longest read at one took 1.0 s. None started a cascade. The hosts' withheld time on those machines was not fetched. At this rate the timeout is too short for so many noisy machines: only a server's own replicas lengthen theirs after a needless takeover.
-- **The leader's machine was 30 to 62% idle**, and a follower's 50 to 80%, tunnels included. Earlier runs had four-core coordinators, so the kept leader is not shown for those.
+- **The leader's machine was 24 to 64% idle**, and a follower's 50 to 84%, tunnels included. Earlier runs had four-core coordinators, so the kept leader is not shown for those.
 - All servers were live 10 s after the coordinators' start, and the load took 120 s. The clients' cold start had a read p99 of up to 8.5 s for 15 s.
 - 23 of 76 status requests took over 900 ms.
 
