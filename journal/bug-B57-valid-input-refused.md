@@ -1,6 +1,6 @@
 # B57: `import` refuses two valid inputs, and no flag resolves them
 
-Status: open. No fix was tried.
+Status: fixed.
 
 **Found by** an independent model tester, review of the import fixes.
 
@@ -8,8 +8,8 @@ Status: open. No fix was tried.
 
 **Cause.** The fix of W60 cannot tell a title from a header of one column above a malformed line. That of W64 reads `est` beside `utc` as "estimated".
 
-**Fix.** None. It needs a flag for the header's line, and one that overrides a column's name.
+**Fix.** Both inputs are ambiguous, so each error names a flag that decides: `--header-line` and `--force-time-zone`. A name that may mean a conversion from UTC, such as `utc_to_berlin` or `time_utc_est`, is refused without `--time-zone`. `utc_to_est` is a local time, as `utc_to_cet` is.
 
-**Test.** `TestTitleIsSkippedIfKeyIsOnlyInDirectoryNames`, which is expected to fail.
+**Test.** `TestTitleIsSkippedIfKeyIsOnlyInDirectoryNames`, `TestHeaderLineSelectsHeader`, `TestColumnNameWithConversionFromUTC`. The first expected `--delimiter` to skip the title, which would guess as before W60, and now passes `--header-line`.
 
-**Cost.** The file must be edited first.
+**Cost.** Two flags.

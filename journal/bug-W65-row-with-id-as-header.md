@@ -1,6 +1,6 @@
 # W65: without `--key`, a row with the value `ID` becomes the header
 
-Status: open for a row with more fields than the header; otherwise fixed.
+Status: fixed.
 
 **Found by** an independent model tester, review of the import fixes.
 
@@ -8,8 +8,8 @@ Status: open for a row with more fields than the header; otherwise fixed.
 
 **Cause.** A line with a key's name and more names than the first is the header. The check of W62 ignored empty names at the end, and `ID` in the first field.
 
-**Fix.** The file is refused if the earlier line has as many fields. If it has fewer, as `city,state`, the file is malformed and looks like one with the title `Report, March`. Refusing those too would close the bug; that was not tried.
+**Fix.** A line that declares a key never replaces an earlier line with two names, under any delimiter: the file is refused. So is one whose header may be a line with a bare quotation mark, or `,state`, which were taken for titles. A first fix refused only an earlier line with as many fields, and missed `city,state`.
 
-**Test.** `TestAmbiguousCSV`, and `TestRowWithExcessFieldsIsNoHeader`, which is expected to fail.
+**Test.** `TestAmbiguousCSV`, `TestRowWithExcessFieldsIsNoHeader`.
 
-**Cost.** A title of two or more cells that is as wide as the header, such as `Details,,Values`, needs `--key`. One case each of `TestAmbiguousCSV` and `TestKeyTemplatesAndDefaults` imported such a file without it, and now checks the refusal and the same rows with `--key`.
+**Cost.** A title of two or more cells above such a header, as `Report, March` or `Details,,Values`, needs `--key` or `--header-line`. Two cases of `TestAmbiguousCSV` and one of `TestKeyTemplatesAndDefaults` imported such a file without a flag, and now check the refusal and the same rows with it.

@@ -1,6 +1,6 @@
 # W67: hidden zip members are imported after an ambiguous backslash
 
-Status: open for hidden files; fixed for hidden directories.
+Status: fixed.
 
 **Found by** an independent model tester, review of the import fixes.
 
@@ -8,8 +8,8 @@ Status: open for hidden files; fixed for hidden directories.
 
 **Cause.** Since the fix of W61, a backslash after a non-ASCII byte is no separator, because it may be the second byte of a character.
 
-**Fix.** Such a name is refused if it may have a hidden directory between two backslashes. The same rule for files would refuse ordinary names such as `売上表_2024.csv`, and the archive does not state its encoding; that was not tried.
+**Fix.** The archive does not state its encoding, so a name is refused if such a backslash may begin a hidden name or an editor's copy. So is a partition directory that is not UTF-8, whose bytes were stored. `--zip-name-encoding` decodes the names, after which every backslash is a separator. A data extension alone is taken for no file name, so `売上表.csv` needs no flag.
 
-**Test.** `TestAmbiguousCSV`, and `TestHiddenMemberAfterNonASCIIByteIsNotImported`, which is expected to fail.
+**Test.** `TestAmbiguousCSV`, `TestHiddenMemberAfterNonASCIIByteIsNotImported`.
 
-**Cost.** Such an archive must be extracted first.
+**Cost.** Ordinary names such as `売上表_2024.csv` in Shift JIS need the flag. One case of `TestAmbiguousCSV` now passes it.

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // requireOutcome checks the rows of input, joined by "|", or an error that has the text after "error: ".
@@ -146,7 +145,8 @@ func TestAmbiguousCSV(t *testing.T) {
 		{"Report,,March\nFrom,Monday,Friday\nx,id,y\n1,2,3", ImportOptions{KeyTemplate: "id"}, "2 m:x=1 m:y=3"},
 		{"Report,March,\nid,2023,2024\n1,2,3", ImportOptions{}, "error: the header may be line 1 or line 2"},
 		{"Report,March,\nid,2023,2024\n1,2,3", ImportOptions{KeyTemplate: "id"}, "1 m:2023=2 m:2024=3"},
-		{"Report,March\nid,2023,2024\n1,2,3", ImportOptions{}, "1 m:2023=2 m:2024=3"},
+		{"Report,March\nid,2023,2024\n1,2,3", ImportOptions{}, "error: the header may be line 1 or line 2"},
+		{"Report,March\nid,2023,2024\n1,2,3", ImportOptions{HeaderLine: 2}, "1 m:2023=2 m:2024=3"},
 		{"Report,,\nid,2023,2024\n1,2,3", ImportOptions{}, "1 m:2023=2 m:2024=3"},
 		{"n,x,\nReno,NV,\nBoise,ID,a", ImportOptions{}, "error: the header may be line 1 or line 3"},
 		{"n,x,\nReno,NV,\nBoise,ID,a", ImportOptions{KeyTemplate: "n"}, "Reno m:x=NV|Boise m:column_3=a m:x=ID"},
@@ -167,7 +167,7 @@ func TestAmbiguousCSV(t *testing.T) {
 		{buildArchive(t, `q=ö\a.csv`, "id,x\n1,2"), ImportOptions{}, "1 m:q=ö m:x=2"},
 		{buildArchive(t, "q=\x94\\a.csv", "id,x\n1,2"), ImportOptions{}, "error: its backslash may end a directory"},
 		{buildArchive(t, "caf\x82\\a.csv", "id,x\n1,2", "caf\x82\\_temporary\\b.csv", "id,x\n3,4"), ImportOptions{}, "error: its backslash may end a directory"},
-		{buildArchive(t, "a.csv", "id,x\n1,2", "\x95\\_2024/b.csv", "id,x\n3,4"), ImportOptions{}, "1 m:x=2|3 m:x=4"},
+		{buildArchive(t, "a.csv", "id,x\n1,2", "\x95\\_2024/b.csv", "id,x\n3,4"), ImportOptions{ZipNameEncoding: "shift_jis"}, "1 m:x=2|3 m:x=4"},
 		{buildArchive(t, "../a.csv", "id,x\n1,2", "b.csv", "key,x\n3,4"), ImportOptions{}, "1 m:x=2|3 m:x=4"},
 		{buildArchive(t, "a.csv", "id,x\n1,2", "a.csv~", "id,x\n3,4"), ImportOptions{}, "error: outdated or incomplete copy"},
 		{buildArchive(t, "LICENSE", "Copyright, ACME\nAll rights, reserved", "a.csv", "id,x\n1,2"), ImportOptions{}, `error: is column "Copyright"`},
@@ -307,20 +307,76 @@ func TestKeyOnlyInDirectoryNames(t *testing.T) {
 }
 
 func TestTitleIsSkippedIfKeyIsOnlyInDirectoryNames(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	rows, _, err := parseInput(buildArchive(t, "n=7/a.csv", "Report\nx,y\n1,2"), ImportOptions{KeyTemplate: "n", Delimiter: ","})
-	openbug.RequireCorrect(t, err == nil, "the import failed: %v", err)
-	require.Equal(t, []string{"7 m:x=1 m:y=2"}, rows)
+	for headerLine, expected := range []string{"error: pass --header-line", "error: line 2: has 2 fields", "7 m:x=1 m:y=2"} {
+		requireOutcome(t, buildArchive(t, "n=7/a.csv", "Report\nx,y\n1,2"), ImportOptions{KeyTemplate: "n", HeaderLine: headerLine}, expected)
+	}
+	requireOutcome(t, buildArchive(t, "n=7/a.csv", "Report, March\nx\n1"), ImportOptions{KeyTemplate: "n", HeaderLine: 2}, "7 m:x=1")
+}
+
+func TestHeaderLineSelectsHeader(t *testing.T) {
+	for _, testCase := range []struct {
+		input      string
+		headerLine int
+		expected   string
+	}{
+		{"Report, March\r\n\r\nn;x\r\nA;1", 3, "A m:x=1"},
+		{"Report,March\rn,x\rA,1", 2, "A m:x=1"},
+		{"\"Report\nMarch\",2024\nn,x\nA,1", 3, "A m:x=1"},
+		{strings.Repeat("id,setting\n", 70) + "n,x\nA,1", 71, "A m:x=1"},
+		{",state\nBoise,ID", 1, "Boise m:state=ID"},
+		{"n,x\n\nA,1", 2, "error: --header-line is 2"},
+		{"n,x\nA,1", 3, "error: --header-line is 3"},
+		{"n,x\nA,1", -1, "error: --header-line is -1"},
+	} {
+		requireOutcome(t, testCase.input, ImportOptions{HeaderLine: testCase.headerLine}, testCase.expected)
+	}
+	requireOutcome(t, "A,1", ImportOptions{HeaderLine: 1, ColumnNames: []string{"n", "x"}}, "error: no --columns")
+}
+
+func TestColumnNameWithConversionFromUTC(t *testing.T) {
+	for _, name := range []string{"utc_to_est", "UtcToEst", "utc_to_eastern", "gmt2est", "time_utc_est", "UTC->NY"} {
+		input, options := name+",x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}"}
+		requireOutcome(t, input, options, "error: pass --time-zone")
+		options.ShouldForceTimeZone = true
+		requireOutcome(t, input, options, "error: requires --time-zone")
+		options.TimeZone = "America/New_York"
+		requireOutcome(t, input, options, "1710513000 m:x=1")
+	}
+	requireOutcome(t, "utc_to_est,x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{utc_to_est:unix}", TimeZone: "America/New_York"}, "1710513000 m:x=1")
+	for _, name := range []string{"valid_to_utc", "time_utc_to", "utc_total_time"} {
+		requireOutcome(t, name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}"}, "1710513000 m:x=1")
+	}
 }
 
 func TestHiddenMemberAfterNonASCIIByteIsNotImported(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	rows, _, err := parseInput(buildArchive(t, "caf\x82\\a.csv", "id,x\n1,2", "caf\x82\\_old.csv", "id,x\n3,4"), ImportOptions{})
-	openbug.RequireCorrect(t, err != nil || len(rows) == 1, "imported rows %q, expected only row 1 or an error", rows)
+	for _, testCase := range []struct{ name, encoding, expected string }{
+		{"caf\x82\\_old.csv", "cp850", "1 m:x=2"},
+		{"s/caf\x82\\.old.csv", "cp850", "1 m:x=2"},
+		{"caf\x82\\_temporary/b.csv", "cp437", "1 m:x=2"},
+		{"caf\x82\\#b.csv#", "cp850", "error: outdated or incomplete copy"},
+		{"\x95\\_2024.csv", "shift_jis", "1 m:x=2|3 m:x=4"},
+		{"\x95\\_2024.csv", "gbk", "1 m:x=2|3 m:x=4"},
+		{"\xb3\\_2024.csv", "big5", "1 m:x=2|3 m:x=4"},
+		{"q=\x94\\b.csv", "cp850", "1 m:x=2|3 m:q=ö m:x=4"},
+		{"q=\x94/b.csv", "cp850", "1 m:x=2|3 m:q=ö m:x=4"},
+		{"caf\x82\\_old.csv", "utf-8", "error: is not valid in --zip-name-encoding"},
+		{"caf\x82\\_old.csv", "cp0", "error: is not supported"},
+	} {
+		archive := buildArchive(t, "caf\x94\\a.csv", "id,x\n1,2", testCase.name, "id,x\n3,4")
+		requireOutcome(t, archive, ImportOptions{}, "error: pass --zip-name-encoding")
+		requireOutcome(t, archive, ImportOptions{ZipNameEncoding: testCase.encoding}, testCase.expected)
+	}
 }
 
 func TestRowWithExcessFieldsIsNoHeader(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	rows, _, err := parseInput("city,state\nReno,NV\nBoise,ID,capital\nTroy,NY,small", ImportOptions{})
-	openbug.RequireCorrect(t, err != nil, "imported rows %q, expected an error for line 3", rows)
+	for input, expected := range map[string]string{
+		"city,state\nReno,NV\nBoise,ID,capital\nTroy,NY,small": "the header may be line 1 or line 3",
+		"Report\nn,x\nkey,lost,7":                              "the header may be line 2 or line 3",
+		"n;x\nA\nB;Boise, ID\nC;Reno, NV":                      "pass --delimiter",
+		",state\nReno,NV\nBoise,ID":                            "the header may be line 1 or line 2",
+		",state\nBoise,ID\nReno,NV":                            "the header may be line 1 or line 2",
+		"n,size in \"\nA,large\nB,small":                       "the header may be line 1 or line 2",
+	} {
+		requireOutcome(t, input, ImportOptions{}, "error: "+expected)
+	}
 }

@@ -28,6 +28,9 @@ func (o *ImportOptions) validateDialect() error {
 	if delimiter := o.listDelimiters(); o.Delimiter != "" && (len(delimiter) != 1 || !strings.Contains(delimiters, delimiter)) {
 		return fmt.Errorf(`--delimiter is %q, expected ",", ";", "|" or tab`, o.Delimiter)
 	}
+	if o.HeaderLine < 0 || (o.HeaderLine > 0 && len(o.ColumnNames) > 0) {
+		return fmt.Errorf("--header-line is %d, expected a line number from 1, and no --columns", o.HeaderLine)
+	}
 	return nil
 }
 

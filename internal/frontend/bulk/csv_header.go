@@ -61,6 +61,9 @@ func findHeader(sample []byte, mapper *recordMapper, options *ImportOptions) (be
 		best = findHeaderWithDelimiter(sample, rune(options.listDelimiters()[0]), 1, mapper, options)
 		candidates = append(candidates, best)
 	}
+	if best.line == 0 && options.HeaderLine != 0 {
+		return best, fmt.Errorf("--header-line is %d, but no CSV header with a key column and a value column begins in that line", options.HeaderLine)
+	}
 	if best.line == 0 {
 		firstLine, _, _ := bytes.Cut(bytes.TrimSpace(sample), []byte("\n"))
 		return best, fmt.Errorf("found no CSV header with a key column and a value column; the input begins with %.64q", firstLine)
@@ -74,11 +77,11 @@ func findHeader(sample []byte, mapper *recordMapper, options *ImportOptions) (be
 	}
 	best = candidates[slices.IndexFunc(candidates, func(header csvHeader) bool { return header.delimiter == delimiter })]
 	if isKeyInPath && best.hasPreamble {
-		return best, fmt.Errorf("the header may be line %d or above it, because the key is only in directory names; pass --delimiter, or remove any title", best.line)
+		return best, fmt.Errorf("the header may be line %d or above it, because the key is only in directory names; pass --header-line or --delimiter", best.line)
 	}
 	best.hasKey = best.hasKey || isKeyInPath
 	if best.alternativeLine != 0 {
-		return best, fmt.Errorf("the header may be line %d or line %d; pass --key", best.alternativeLine, best.line)
+		return best, fmt.Errorf("the header may be line %d or line %d; pass --key or --header-line", best.alternativeLine, best.line)
 	}
 	return best, nil
 }
@@ -104,7 +107,7 @@ func listFittingDelimiters(sample []byte, best csvHeader, candidates []csvHeader
 			isFitting = isFitting || !header.hasPreamble || (hasEnoughNames && !strings.Contains(header.names[0], ","))
 		}
 		if best.hasKey {
-			isFitting = isBest || (fitsAllRecords && header.line < best.line)
+			isFitting = isBest || header.line < best.line
 		}
 		if isFitting {
 			fitting = append(fitting, header.delimiter)
@@ -136,30 +139,40 @@ func (h *csvHeader) countMatchingRecords(sample []byte) (matchCount, recordCount
 }
 
 // findHeaderWithDelimiter returns the first record with the template's columns.
-// Without a template, it is the first with two names, because a title has one, unless a
-// later one has more names and declares a key.
+// Without a template, it is the first with two names, because a title has one. A later one
+// that has more names and declares a key is returned with an alternativeLine.
 func findHeaderWithDelimiter(sample []byte, delimiter rune, minNameCount int, mapper *recordMapper, options *ImportOptions) (first csvHeader) {
 	template := mapper.template
 	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), delimiter)
 	hasPreamble, maxNameCount := false, 0
-	for range maxPreambleCount {
+	malformedLine, unnamedIndexLine := 0, 0 // Either may be a header, although it has no two names.
+	for range max(maxPreambleCount, options.HeaderLine) {
 		record, err := parser.Read()
 		if err == io.EOF {
 			break
 		}
+		line := 0
+		if err == nil {
+			line, _ = parser.FieldPos(0)
+		}
+		if options.HeaderLine != 0 && line != options.HeaderLine {
+			continue
+		}
 		names := parseNames(options.unmaskQuotes(record))
 		nameCount := countNames(names)
-		if isKeyOnly := slices.Equal(names, []string{keyColumnName}); err == nil && (nameCount >= minNameCount || isKeyOnly) {
-			line, _ := parser.FieldPos(0)
+		hasEnoughNames := nameCount >= minNameCount || (options.HeaderLine != 0 && nameCount > 0 && len(record) >= minNameCount)
+		if isKeyOnly := slices.Equal(names, []string{keyColumnName}); err == nil && (hasEnoughNames || isKeyOnly) {
 			header := csvHeader{delimiter: delimiter, line: line, names: names, fieldCount: len(record), hasPreamble: hasPreamble}
 			if template == nil {
+				header.alternativeLine = malformedLine
+				if len(names) == 2 {
+					header.alternativeLine = cmp.Or(malformedLine, unnamedIndexLine)
+				}
 				header.hasKey = findDefaultKeyColumn(names) >= 0 && nameCount > countNames(first.names)
-				if header.hasKey && first.line != 0 { // It may be a row below a header with an empty name.
+				if header.hasKey && first.line != 0 { // It may be a row with excess fields, or below a header with an empty name.
 					resemblesRow := nameCount <= maxNameCount && header.hasNumber()
 					hasUnnamedIndex := len(first.names) >= len(names) && first.names[0] == ""
-					if resemblesRow || first.fieldCount >= len(names) {
-						header.hasKey, header.alternativeLine = !resemblesRow || !hasUnnamedIndex, first.line
-					}
+					header.hasKey, header.alternativeLine = !resemblesRow || !hasUnnamedIndex, first.line
 				}
 				maxNameCount = max(maxNameCount, nameCount)
 			} else {
@@ -172,6 +185,10 @@ func findHeaderWithDelimiter(sample []byte, delimiter rune, minNameCount int, ma
 			if first.line == 0 || (template != nil && nameCount > countNames(first.names)) {
 				first = header
 			}
+		} else if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError && len(record) > 0 {
+			malformedLine = parseErr.StartLine
+		} else if len(names) == 2 {
+			unnamedIndexLine = line
 		}
 		hasPreamble = hasPreamble || nameCount > 0 || err != nil
 	}

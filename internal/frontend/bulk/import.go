@@ -14,6 +14,10 @@ type ImportOptions struct {
 	Format Format
 	// Encoding names the encoding of an input without a byte-order mark.
 	Encoding string
+	// ZipNameEncoding names the encoding of the member names that a zip archive does not mark as UTF-8.
+	ZipNameEncoding string
+	// HeaderLine is the line number of a CSV input's header, which is detected if it is 0.
+	HeaderLine int
 	// ColumnNames are the header of a CSV input that has none.
 	ColumnNames []string
 	// Delimiter is that of a CSV input, and is detected if it is empty.
@@ -28,6 +32,8 @@ type ImportOptions struct {
 	Family string
 	// TimeZone is the IANA zone of times without an offset. The default is UTC, with a warning.
 	TimeZone string
+	// ShouldForceTimeZone applies TimeZone also to a column whose name says UTC.
+	ShouldForceTimeZone bool
 	// AmbiguousTime is AmbiguousTimeEarlier or AmbiguousTimeLater. It applies to a repeated local
 	// time that the order of the lines does not decide, which is otherwise an error.
 	AmbiguousTime string

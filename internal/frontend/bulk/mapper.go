@@ -98,7 +98,9 @@ func (m *recordMapper) cloneMapper(reportWarning func(string)) *recordMapper {
 }
 
 func newTimeParser(options *ImportOptions, format string) (*timeparse.Parser, error) {
-	return timeparse.NewParser(timeparse.Options{Format: format, TimeZone: options.TimeZone, DateOrder: options.DateOrder, ReportWarning: options.ReportWarning})
+	return timeparse.NewParser(timeparse.Options{
+		Format: format, TimeZone: options.TimeZone, ShouldForceTimeZone: options.ShouldForceTimeZone, DateOrder: options.DateOrder, ReportWarning: options.ReportWarning,
+	})
 }
 
 func parseTimestampOption(options *ImportOptions) (int64, error) {

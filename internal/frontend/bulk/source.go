@@ -13,15 +13,24 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/ianaindex"
+
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 )
 
-const zipMagic = "PK\x03\x04"
+const (
+	zipMagic           = "PK\x03\x04"
+	nameEncodingAdvice = "pass --zip-name-encoding, such as cp850, shift_jis, gbk, big5 or utf-8"
+)
 
 var errSpreadsheet = errors.New("the input is a spreadsheet or another office document; save it as CSV")
 
-// hiddenDirectoryPattern matches a directory such as \_temporary\.
-var hiddenDirectoryPattern = regexp.MustCompile(`\\[._][^/]*\\`)
+// hiddenNamePattern matches a backslash before the name of a hidden file or directory, or of an editor's copy.
+var hiddenNamePattern = regexp.MustCompile(`\\([._]|#.*#$)`)
+
+// dataExtensionPattern matches a suffix that is no file name by itself.
+var dataExtensionPattern = regexp.MustCompile(`(?i)\.(csv|tsv|txt|jsonl?|ndjson|parquet)(\.gz|\.zst)?$`)
 
 // Source is one input of an import: a file, a compressed file or a zip archive of them.
 type Source struct {
@@ -36,7 +45,7 @@ type Source struct {
 type fileVisitor func(name string, format Format, columns []partitionColumn, content io.Reader) error
 
 // visitFiles visits the source itself, or the data files of its archive.
-func (s Source) visitFiles(reportWarning func(string), visit fileVisitor) error {
+func (s Source) visitFiles(nameEncoding encoding.Encoding, reportWarning func(string), visit fileVisitor) error {
 	input, err := s.Open()
 	if err != nil {
 		return err
@@ -54,7 +63,7 @@ func (s Source) visitFiles(reportWarning func(string), visit fileVisitor) error 
 		return err
 	}
 	defer file.Close()
-	members, err := listDataMembers(file, byteCount, func(message string) { reportWarning(s.Name + ": " + message) })
+	members, err := listDataMembers(file, byteCount, nameEncoding, func(message string) { reportWarning(s.Name + ": " + message) })
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.Name, err)
 	}
@@ -98,7 +107,24 @@ func replaceBackslashes(member *zip.File) string {
 	return string(name)
 }
 
-func listDataMembers(file io.ReaderAt, byteCount int64, reportWarning func(string)) (members []*zip.File, _ error) {
+// findNameEncoding returns nil for an empty name.
+func findNameEncoding(name string) (encoding.Encoding, error) {
+	found, err := ianaindex.IANA.Encoding(name)
+	if name != "" && (err != nil || found == nil) {
+		return nil, fmt.Errorf("the encoding %q is not supported; %s", name, nameEncodingAdvice)
+	}
+	return found, nil
+}
+
+// dependsOnSeparators reports whether the imported rows depend on whether the backslashes in a result of replaceBackslashes are separators.
+func dependsOnSeparators(name string, memberCount int) bool {
+	if !strings.Contains(name, `\`) {
+		return false
+	}
+	return strings.Contains(name, "=") || (memberCount > 1 && hiddenNamePattern.MatchString(dataExtensionPattern.ReplaceAllString(name, "")))
+}
+
+func listDataMembers(file io.ReaderAt, byteCount int64, nameEncoding encoding.Encoding, reportWarning func(string)) (members []*zip.File, _ error) {
 	archive, err := zip.NewReader(file, byteCount)
 	if err != nil {
 		return nil, err
@@ -107,7 +133,13 @@ func listDataMembers(file io.ReaderAt, byteCount int64, reportWarning func(strin
 		return nil, errSpreadsheet
 	}
 	for _, member := range archive.File {
-		dependsOnSeparators := strings.Contains(member.Name, "=") || hiddenDirectoryPattern.MatchString(member.Name)
+		if member.NonUTF8 && nameEncoding != nil {
+			decoded, err := nameEncoding.NewDecoder().String(member.Name)
+			if err != nil || strings.ContainsRune(decoded, utf8.RuneError) {
+				return nil, fmt.Errorf("the name of member %q is not valid in --zip-name-encoding %v", member.Name, nameEncoding)
+			}
+			member.Name, member.NonUTF8 = decoded, false
+		}
 		member.Name = replaceBackslashes(member)
 		names := strings.Split(path.Clean(member.Name), "/")
 		for _, name := range names {
@@ -121,8 +153,10 @@ func listDataMembers(file io.ReaderAt, byteCount int64, reportWarning func(strin
 			reportWarning(fmt.Sprintf("member %q is not imported, because its extension is that of a document or a checksum", member.Name))
 		case copyErr != nil && len(archive.File) > 1:
 			return nil, copyErr
-		case strings.Contains(member.Name, `\`) && dependsOnSeparators:
-			return nil, fmt.Errorf("the name of member %q is not UTF-8, so its backslash may end a directory such as meter=42, or begin a hidden one; extract it first", member.Name)
+		case dependsOnSeparators(member.Name, len(archive.File)):
+			return nil, fmt.Errorf("the name of member %q is not UTF-8, so its backslash may end a directory such as meter=42, or begin a hidden one; %s", member.Name, nameEncodingAdvice)
+		case slices.ContainsFunc(names[:len(names)-1], func(name string) bool { return strings.Contains(name, "=") && !utf8.ValidString(name) }):
+			return nil, fmt.Errorf("member %q has a column in a directory name that is not UTF-8; %s", member.Name, nameEncodingAdvice)
 		case member.Flags&1 != 0:
 			return nil, fmt.Errorf("member %q is encrypted; extract it first", member.Name)
 		default:

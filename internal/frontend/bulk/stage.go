@@ -59,9 +59,13 @@ func (s *stager) stageSources(ctx context.Context, sources []Source) error {
 	if err := s.options.validateDialect(); err != nil {
 		return err
 	}
+	nameEncoding, err := findNameEncoding(s.options.ZipNameEncoding)
+	if err != nil {
+		return err
+	}
 	s.startTime = time.Now()
 	for _, source := range sources {
-		err := source.visitFiles(s.options.ReportWarning, func(name string, format Format, columns []partitionColumn, content io.Reader) error {
+		err := source.visitFiles(nameEncoding, s.options.ReportWarning, func(name string, format Format, columns []partitionColumn, content io.Reader) error {
 			s.fileNames = append(s.fileNames, name)
 			options := s.options
 			options.Format, options.partitionColumns = cmp.Or(options.Format, format), columns

@@ -52,6 +52,7 @@ type timeLayout struct {
 // Parser reads the times of one file. It refuses a spelling that has several
 // meanings, or that contradicts an earlier one.
 type Parser struct {
+	isZoneForced      bool
 	location          *time.Location
 	dateOrder, format string
 	// isZoneAssumed is set if location is UTC by default.
@@ -78,6 +79,8 @@ type Parser struct {
 type Options struct {
 	Format, TimeZone, DateOrder string
 	ReportWarning               func(message string)
+	// ShouldForceTimeZone disables CheckOptionZone.
+	ShouldForceTimeZone bool
 }
 
 // NewParser validates options.
@@ -91,6 +94,9 @@ func NewParser(options Options) (*Parser, error) {
 		return nil, fmt.Errorf("--time-zone: %w", err)
 	}
 	parser := &Parser{location: location, dateOrder: dateOrder, format: format, isZoneAssumed: options.TimeZone == "", reportWarning: options.ReportWarning}
+	if parser.isZoneForced = options.ShouldForceTimeZone; parser.isZoneForced && parser.isZoneAssumed {
+		return nil, errors.New("--force-time-zone requires --time-zone")
+	}
 	switch format {
 	case "":
 		parser.layouts = listTimeLayouts()

@@ -15,6 +15,9 @@ var (
 		`\b((?i:local|lokal|ortszeit|([CE]ES?T|MES?Z|[CEMP][DS]T|BST|AE[DS]T)\b|(UTC|GMT) ?[-+] ?0?[1-9])|[CEMW]ES?[TZ]\b)`)
 	utcNamePattern   = regexp.MustCompile(`(?i)\b(utc|gmt)|(utc|[^m]gmt)\b`)
 	estimatedPattern = regexp.MustCompile(`\b[Ee]st\b`)
+	// conversionNamePattern matches a name whose values may have been converted from UTC, as in utc_to_berlin and utc_est.
+	conversionNamePattern = regexp.MustCompile(`(?i)(utc|gmt)\W*((to\b|2|>|→)\W*\pL|est\b)`)
+	easternNamePattern    = regexp.MustCompile(`(?i)(utc|gmt) to est$`)
 	// offsetNamePattern captures a number that may be the hours of an offset, as in utc8.
 	offsetNamePattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:plus|minus|[−–])? ?0?([1-9]|1[0-4])(?:00|30|45)?\b`)
 )
@@ -26,9 +29,9 @@ func separateWords(columnName string) string {
 	return camelCasePattern.ReplaceAllString(strings.ReplaceAll(columnName, "_", " "), "$1$3 $2$4")
 }
 
-// isLocalName reports whether words name a local time. Beside UTC, est means estimated.
+// isLocalName reports whether words name a local time. Beside UTC, est means estimated, except in utc_to_est.
 func isLocalName(words string) bool {
-	if utcNamePattern.MatchString(words) {
+	if utcNamePattern.MatchString(words) && !easternNamePattern.MatchString(words) {
 		words = estimatedPattern.ReplaceAllString(words, "")
 	}
 	return localNamePattern.MatchString(words)
@@ -134,8 +137,8 @@ func (p *Parser) CheckOptionZone(columnName string, instant time.Time) error {
 	if match := offsetNamePattern.FindStringSubmatch(words); match != nil && match[1] == strconv.Itoa(max(offsetSeconds, -offsetSeconds)/3600) {
 		return nil
 	}
-	if utcNamePattern.MatchString(words) && !isLocalName(words) {
-		return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says UTC, but --time-zone is %s; pass --time-zone UTC, or rename the column", p.location)}
+	if utcNamePattern.MatchString(words) && !isLocalName(words) && !p.isZoneForced {
+		return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says UTC, but --time-zone is %s; pass --time-zone UTC, or --force-time-zone", p.location)}
 	}
 	return nil
 }
@@ -147,6 +150,8 @@ func (p *Parser) CheckAssumedZone(columnName, text string) error {
 		return ContradictionError{errors.New("has no UTC offset, and the column's name says that it is a local time; pass --time-zone")}
 	case offsetNamePattern.MatchString(words):
 		return ContradictionError{errors.New("has no UTC offset, and the number in the column's name may be one; pass --time-zone")}
+	case conversionNamePattern.MatchString(words):
+		return ContradictionError{errors.New("has no UTC offset, and the column's name may mean a conversion from UTC; pass --time-zone")}
 	case !p.hasWarnedOfZone && !utcNamePattern.MatchString(words):
 		p.hasWarnedOfZone = true
 		p.reportWarning(fmt.Sprintf("%s %.64q has no zone and is read as UTC; pass --time-zone, such as Europe/Berlin or UTC", columnName, text))
