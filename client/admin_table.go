@@ -110,7 +110,7 @@ type TableInfo struct {
 // CreateTable creates a table and returns when it serves requests.
 func (c *Client) CreateTable(ctx context.Context, spec TableSpec) error {
 	families, err := encodeFamilies(spec.Families)
-	if err != nil {
+	if err := cmp.Or(err, validateChangeRetention(&spec.ChangeRetention)); err != nil {
 		return fmt.Errorf("create table %q: %w", spec.Name, err)
 	}
 	create := &pb.CreateTable{Families: families, SplitKeys: spec.SplitKeys, Attributes: spec.Attributes, ChangeRetentionMicroseconds: spec.ChangeRetention.Microseconds()}
@@ -152,7 +152,7 @@ func (t *Table) AlterAtomically(ctx context.Context, buildChange func(TableInfo)
 
 func (t *Table) alterExpected(ctx context.Context, change TableChange, expected *pb.TableDefinition) error {
 	families, err := encodeFamilies(change.SetFamilies)
-	if err != nil {
+	if err := cmp.Or(err, validateChangeRetention(change.ChangeRetention)); err != nil {
 		return fmt.Errorf("alter table %q: %w", t.name, err)
 	}
 	alter := &pb.AlterTable{

@@ -96,6 +96,15 @@ func (t *Table) GetSnapshotCursor(ctx context.Context, snapshotName string) (cur
 	return cursor, nil
 }
 
+// validateChangeRetention refuses a retention that truncates to zero microseconds, which discards
+// the table's changes. It accepts nil. The coordinator checks the other values.
+func validateChangeRetention(retention *time.Duration) error {
+	if retention != nil && *retention != 0 && retention.Microseconds() == 0 {
+		return fmt.Errorf("the change retention is %v, expected 0 or at least 1s: %w", *retention, ErrInvalid)
+	}
+	return nil
+}
+
 // confirmChangeRetention detects a coordinator of an earlier release, which ignores the setting.
 func (t *Table) confirmChangeRetention(ctx context.Context, retention time.Duration) error {
 	if retention == 0 {

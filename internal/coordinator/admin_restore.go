@@ -174,19 +174,13 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 // restoreRange replaces the rows in keys of a table by those of a snapshot.
 func (a *admin) restoreRange(ctx context.Context, requestID uint64, resolved *pb.SnapshotResolution, keys row.Range) error {
 	snapshot, parts, err := a.loadRestoredParts(ctx, resolved.SnapshotId, keys)
-	if err != nil {
+	restore := partRestore{requestID: requestID, resolved: resolved, snapshot: snapshot, tableID: resolved.TableId}
+	if err := a.checkRestoreOnce(ctx, restore, parts, keys, err); err != nil {
 		return err
 	}
-	if err := a.checkRestorableRange(snapshot, a.tracker.getCatalog().GetTable(resolved.TableId)); err != nil {
-		return err
+	if err == nil {
+		err = a.restoreParts(ctx, restore, parts, keys)
 	}
-	if err := a.checkProtectionOnce(ctx, requestID, resolved.TableId, keys); err != nil {
-		return err
-	}
-	if err := a.verifyParts(ctx, snapshot, resolved.TableId, parts, keys); err != nil {
-		return err
-	}
-	err = a.restoreParts(ctx, partRestore{requestID, resolved, snapshot, resolved.TableId}, parts, keys)
 	if isRefusal(err) {
 		return rpc.Errorf(rpc.CodeConflict, "the range may be restored only in part: %v", err)
 	} else if err != nil {

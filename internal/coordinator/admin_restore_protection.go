@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -9,22 +10,40 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// checkedKeyPrefix holds, by request id, a pb.Empty for each range restore that deletion protection has permitted.
+// checkedKeyPrefix holds, by request id, the pb.AdminOutcome of the checks that precede a range restore's writes.
 const checkedKeyPrefix = requestKeyPrefix + "checked/"
 
-// checkProtectionOnce refuses no restore that an earlier attempt may have begun, because the
-// rows in keys could then be its own. The owners still check each write.
-func (a *admin) checkProtectionOnce(ctx context.Context, requestID, tableID uint64, keys row.Range) error {
-	key := metastore.FormatKey(checkedKeyPrefix, requestID)
-	return retryOperation(ctx, func() error {
-		checkErr := protection.CheckRange(ctx, a.pool, a.tracker.getCatalog(), tableID, keys)
-		if checkErr == nil {
-			_, err := metastore.SwapRecord(ctx, a.kv, key, 0, &pb.Empty{})
+// checkRestoreOnce returns a refusal only if no attempt of the restore has written, or ever will. It
+// repeats no passed check, because the rows in keys could then be the restore's own. The owners
+// still check each write. loadErr is the error of loadRestoredParts.
+func (a *admin) checkRestoreOnce(ctx context.Context, restore partRestore, parts []metastore.SnapshotPart, keys row.Range, loadErr error) error {
+	key := metastore.FormatKey(checkedKeyPrefix, restore.requestID)
+	hasPassed := func() (bool, error) {
+		stored := &pb.AdminOutcome{}
+		revision, err := metastore.ReadRecord(ctx, a.kv, key, stored)
+		return err == nil && revision != 0 && stored.Code == 0, err
+	}
+	isPassed := false
+	checkErr := retryOperation(ctx, func() (err error) {
+		if isPassed, err = hasPassed(); isPassed || err != nil || loadErr != nil {
 			return err
 		}
-		if revision, err := metastore.ReadRecord(ctx, a.kv, key, &pb.Empty{}); err != nil || revision != 0 {
+		catalog := a.tracker.getCatalog()
+		if err := a.checkRestorableRange(restore.snapshot, catalog.GetTable(restore.tableID)); err != nil {
 			return err
 		}
-		return checkErr
+		return protection.CheckRange(ctx, a.pool, catalog, restore.tableID, keys)
 	})
+	if isPassed {
+		return nil
+	}
+	if checkErr = cmp.Or(checkErr, loadErr); checkErr == nil {
+		checkErr = a.verifyParts(ctx, restore.snapshot, restore.tableID, parts, keys)
+	}
+	if checkErr = a.storeFirstOutcome(ctx, key, checkErr); checkErr != nil {
+		if isPassed, err := hasPassed(); isPassed || err != nil { // A concurrent attempt may have stored its outcome first.
+			return err
+		}
+	}
+	return checkErr
 }

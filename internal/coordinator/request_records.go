@@ -67,16 +67,21 @@ func (a *admin) hasFinalOutcome(ctx context.Context, request *pb.AdminRequest) (
 
 // finalizeOutcome stores a refusal or a success as the request's marker, so that no other
 // attempt can apply after it. It returns the stored refusal, or else attemptErr.
-func (a *admin) finalizeOutcome(ctx context.Context, request *pb.AdminRequest, attemptErr error) (err error) {
+func (a *admin) finalizeOutcome(ctx context.Context, request *pb.AdminRequest, attemptErr error) error {
+	return a.storeFirstOutcome(ctx, formatMarkerKey(request), attemptErr)
+}
+
+// storeFirstOutcome is finalizeOutcome for the pb.AdminOutcome at key.
+func (a *admin) storeFirstOutcome(ctx context.Context, key string, attemptErr error) (err error) {
 	stored := &pb.AdminOutcome{}
 	switch {
 	case isRefusal(attemptErr):
 		stored.Code, stored.Message = uint32(rpc.GetCode(attemptErr)), []byte(attemptErr.Error())
 		fallthrough
 	case attemptErr == nil:
-		_, err = metastore.SwapRecord(ctx, a.kv, formatMarkerKey(request), 0, stored)
+		_, err = metastore.SwapRecord(ctx, a.kv, key, 0, stored)
 	case ctx.Err() == nil:
-		_, err = metastore.ReadRecord(ctx, a.kv, formatMarkerKey(request), stored)
+		_, err = metastore.ReadRecord(ctx, a.kv, key, stored)
 	}
 	if err != nil {
 		return rpc.Errorf(rpc.CodeOutcomeUnknown, "finalize the outcome of the request: %w", err)

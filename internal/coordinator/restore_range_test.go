@@ -75,3 +75,43 @@ func TestRangeRestoreFromADamagedSnapshotChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedRetryOfARangeRestoreReportsAnUnknownOutcome(t *testing.T) {
+	hook := &txnHook{prefix: "manifest/"}
+	runCluster(t, memcluster.Options{ServerCount: 3, Interceptor: hook.interceptTxn}, 1, func(t *testing.T, f *fixture) {
+		f.pauseBalancer()
+		restoredValues := f.createPinningSnapshot()
+		for _, index := range []int{3, 6} {
+			require.NoError(t, f.table.SplitRegion(t.Context(), formatKey(index)))
+		}
+		require.NoError(t, f.table.Compact(t.Context()))
+		time.Sleep(10 * time.Second)
+		hook.setAction(func() {
+			hook.setAction(func() { // The first region is restored, and the next leader's attempt finds no snapshot.
+				assert.NoError(t, f.client.DropSnapshot(t.Context(), snapshotName))
+				f.SetLeader("coordinator-2")
+				time.Sleep(500 * time.Millisecond)
+			})
+		})
+		err := f.table.RestoreRange(t.Context(), snapshotName, client.Range{})
+		require.Equal(t, restoredValues[string(formatKey(1))], f.scanValues(f.table)[string(formatKey(1))])
+		require.ErrorContains(t, err, "was dropped")
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	})
+}
+
+func TestChangeRetentionBelowAMicrosecondChangesNothing(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, 1, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		for _, retention := range []time.Duration{1, -1} {
+			err := f.table.Alter(t.Context(), client.TableChange{ChangeRetention: &retention})
+			require.ErrorIs(t, err, client.ErrInvalid)
+			require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+			require.ErrorIs(t, f.client.CreateTable(t.Context(), client.TableSpec{Name: "other", Families: []client.Family{{Name: "a"}}, ChangeRetention: retention}), client.ErrInvalid)
+			tables, err := f.client.ListTables(t.Context())
+			require.NoError(t, err)
+			require.Len(t, tables, 1)
+			require.Equal(t, time.Hour, tables[0].ChangeRetention)
+		}
+	})
+}

@@ -20,7 +20,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
-	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
@@ -126,7 +125,7 @@ func (f transferFlags) followTable(run *invocation, tableName, location string, 
 	} else if backupInterval < time.Second {
 		return fmt.Errorf("--interval is %v, expected at least 1s", backupInterval)
 	}
-	return runConsumer(f.command, "backup to "+store.String(), true, []*security.Credentials{run.credentials}, func(monitor *consumer.Monitor) error {
+	return runConsumer(f.command, "backup to "+store.String(), true, func(monitor *consumer.Monitor) error {
 		options.Monitor = monitor
 		return backup.Follow(run.ctx, run.client, tableName, store, options)
 	})

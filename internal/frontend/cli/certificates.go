@@ -44,7 +44,7 @@ func newRevokeCommand() *cobra.Command {
 	var directory string
 	revoke := &cobra.Command{
 		Use:     "revoke --dir DIRECTORY CERTIFICATE_FILE",
-		Short:   "Add an admin or client certificate to the file of certificates that nodes refuse",
+		Short:   "Add a file's admin and client certificates to those that nodes refuse",
 		Example: "  regiondb certs revoke --dir certs certs/admin/tls.crt",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -6,14 +6,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 )
 
@@ -50,6 +53,22 @@ func (f *connectionFlags) getConfig() (_ client.Config, err error) {
 	return client.Config{Seeds: seeds, TLS: f.credentials.NewDialConfig(), Timeout: f.timeout}, err
 }
 
+// startCertificateReload loads renewals of the certificate of getConfig, which a command can
+// outlast, until stop is called. A command that ends within 2 s logs no expiry warning.
+func (f *connectionFlags) startCertificateReload(command *cobra.Command) (stop func()) {
+	ctx, cancel := context.WithCancel(command.Context())
+	var reload sync.WaitGroup
+	reload.Go(func() {
+		if clock.Sleep(ctx, 2*time.Second) {
+			f.credentials.FollowFiles(ctx, nil, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		}
+	})
+	return func() {
+		cancel()
+		reload.Wait()
+	}
+}
+
 // invocation is one run of a client command.
 type invocation struct {
 	ctx    context.Context
@@ -73,6 +92,7 @@ func newClientCommand(command *cobra.Command, defaultTimeout time.Duration, run 
 			return err
 		}
 		defer cluster.Close()
+		defer connection.startCertificateReload(command)()
 		output := bufio.NewWriter(command.OutOrStdout())
 		err = run(&invocation{command.Context(), cluster, printer{output}, connection.credentials}, arguments)
 		return cmp.Or(err, output.Flush())

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,21 +12,12 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/frontend/replicate"
-	"github.com/kobalt-grid/regiondb/internal/network/security"
 )
 
 // runConsumer treats a signal as the regular end of a command that follows changes.
-// Such a command can outlast its certificates, so it loads their renewals.
-func runConsumer(command *cobra.Command, name string, isEndless bool, certificates []*security.Credentials, consume func(*consumer.Monitor) error) error {
+func runConsumer(command *cobra.Command, name string, isEndless bool, consume func(*consumer.Monitor) error) error {
 	monitor := &consumer.Monitor{Name: name, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
-	ctx, cancel := context.WithCancel(command.Context())
-	var reloads sync.WaitGroup
-	for _, credentials := range certificates {
-		reloads.Go(func() { credentials.FollowFiles(ctx, nil, monitor.Logger) })
-	}
 	err := consume(monitor)
-	cancel()
-	reloads.Wait()
 	watermark := monitor.GetWatermark()
 	if watermark == 0 {
 		return err
@@ -73,7 +63,8 @@ func newReplicateCommand() *cobra.Command {
 			return fmt.Errorf("--to: %w", err)
 		}
 		defer other.Close()
-		return runConsumer(command, "replicate to "+config.Seeds[0], !options.IsOnce, []*security.Credentials{run.credentials, destination.credentials}, func(monitor *consumer.Monitor) error {
+		defer destination.startCertificateReload(command)()
+		return runConsumer(command, "replicate to "+config.Seeds[0], !options.IsOnce, func(monitor *consumer.Monitor) error {
 			options.Monitor = monitor
 			return replicate.Run(run.ctx, run.client, other, arguments[0], options)
 		})

@@ -10,10 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
-	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/frontend/localcluster"
 	"github.com/kobalt-grid/regiondb/internal/network/security"
 	"github.com/kobalt-grid/regiondb/internal/testing/localclustertest"
@@ -74,15 +74,16 @@ func TestConsumerLoadsANewCertificate(t *testing.T) {
 		return credentials
 	}
 	synctest.Test(t, func(t *testing.T) {
-		command, credentials := NewRootCommand(), createCertificate()
-		command.SetContext(t.Context())
-		command.SetErr(io.Discard)
-		require.NoError(t, runConsumer(command, "consumer", true, []*security.Credentials{nil, credentials}, func(*consumer.Monitor) error {
+		createCertificate()
+		command := newClientCommand(&cobra.Command{}, time.Minute, func(run *invocation, _ []string) error {
 			time.Sleep(time.Minute + time.Second)
 			expected := createCertificate().GetExpiry()
 			time.Sleep(2 * time.Second)
-			require.Equal(t, expected, credentials.GetExpiry())
+			require.Equal(t, expected, run.credentials.GetExpiry())
 			return nil
-		}))
+		})
+		command.SetArgs([]string{"--cluster", "unused.invalid:1", "--certs", filepath.Join(directory, "admin")})
+		command.SetErr(io.Discard)
+		require.NoError(t, command.ExecuteContext(t.Context()))
 	})
 }

@@ -59,6 +59,7 @@ ignored.`,
 			if err != nil {
 				return err
 			}
+			defer connection.startCertificateReload(command)()
 		case flags.Changed("certs"):
 			return errors.New("--certs needs --cluster")
 		}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -26,17 +27,35 @@ var revokedKeys sync.Map
 // hasRevokedKeys saves each request the hash of its key while revokedKeys is empty.
 var hasRevokedKeys atomic.Bool
 
-// RevokeCertificate adds the admin or client certificate in certificatePath to the
+// RevokeCertificate adds every admin and client certificate in certificatePath to the
 // revocation file of the node certificate in directory, and returns that file's path.
 func RevokeCertificate(directory, certificatePath string) (string, error) {
-	certificate, err := readCertificate(certificatePath)
+	certificates, err := readCertificates(certificatePath)
 	if err != nil {
-		return "", fmt.Errorf("read certificate %s: %w", certificatePath, err)
-	}
-	if err := checkRevocable(certificate); err != nil {
 		return "", err
+	} else if len(certificates) == 0 {
+		return "", fmt.Errorf("load %s: no PEM certificate", certificatePath)
 	}
-	return locateFiles(filepath.Join(directory, "node")).Revoked, mergeRevocations(directory, encodeCertificate(certificate.Raw))
+	var added []byte
+	for _, certificate := range certificates {
+		if transport.GetCertificateIdentity(certificate).Role == transport.RoleNone {
+			continue // It is an authority of another certificate's chain.
+		} else if err := checkRevocable(certificate); err != nil {
+			return "", err
+		}
+		added = appendUniqueCertificate(added, certificate)
+	}
+	if len(added) == 0 {
+		return "", checkRevocable(certificates[0])
+	}
+	return locateFiles(filepath.Join(directory, "node")).Revoked, mergeRevocations(directory, added)
+}
+
+func appendUniqueCertificate(content []byte, certificate *x509.Certificate) []byte {
+	if encoded := encodeCertificate(certificate.Raw); !bytes.Contains(content, encoded) {
+		return append(content, encoded...)
+	}
+	return content
 }
 
 // mergeRevocations writes added, and the revocations of both the authority's and the node's
@@ -61,9 +80,7 @@ func mergeRevocations(directory string, added []byte) error {
 			return err
 		}
 		for _, certificate := range certificates {
-			if encoded := encodeCertificate(certificate.Raw); !bytes.Contains(merged, encoded) {
-				merged = append(merged, encoded...)
-			}
+			merged = appendUniqueCertificate(merged, certificate)
 		}
 	}
 	for _, path := range paths {
@@ -94,23 +111,41 @@ func loadRevokedKeys(path string) error {
 }
 
 // readRevocations returns the certificates in path, if it exists; with an error, those that precede it.
-func readRevocations(path string) (certificates []*x509.Certificate, err error) {
+func readRevocations(path string) ([]*x509.Certificate, error) {
+	certificates, err := readCertificates(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for index, certificate := range certificates {
+		if err := checkRevocable(certificate); err != nil {
+			return certificates[:index], fmt.Errorf("load %s: %w", path, err)
+		}
+	}
+	return certificates, err
+}
+
+// readCertificates returns the certificates in path; with an error, those that precede it. It skips keys.
+func readCertificates(path string) (certificates []*x509.Certificate, _ error) {
 	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return nil, err
 	}
+	// Concatenated files can have a byte order mark, or no line end, before a block.
+	const blockStart = "-----BEGIN"
+	content = bytes.ReplaceAll(bytes.ReplaceAll(content, []byte("\ufeff"), nil), []byte(blockStart), []byte("\n"+blockStart))
+	blockCount := 0
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err == nil {
-			err = checkRevocable(certificate)
+		if blockCount++; strings.HasSuffix(block.Type, "PRIVATE KEY") || block.Type == "EC PARAMETERS" {
+			continue
 		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return certificates, fmt.Errorf("load %s: %w", path, err)
 		}
 		certificates = append(certificates, certificate)
 	}
 	// pem.Decode skips a damaged block.
-	if len(content) > 0 && len(certificates) < max(1, bytes.Count(content, []byte("-----BEGIN"))) {
+	if len(content) > 0 && len(certificates) == 0 || blockCount < bytes.Count(content, []byte(blockStart)) {
 		return certificates, fmt.Errorf("load %s: expected only intact PEM certificates", path)
 	}
 	return certificates, nil

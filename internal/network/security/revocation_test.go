@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,4 +97,43 @@ func TestConcurrentRevocationsAreAllStored(t *testing.T) {
 	}
 	require.NoError(t, revocations.Wait())
 	requireRevocationCount(t, directory, len(names))
+}
+
+func TestRevocationCoversEveryCertificateOfAFile(t *testing.T) {
+	source := createDirectory(t)
+	readFile := func(name string) string {
+		content, err := os.ReadFile(filepath.Join(source, name))
+		require.NoError(t, err)
+		return string(content)
+	}
+	admin, billing, authority := readFile("admin/tls.crt"), readFile("clients/billing/tls.crt"), readFile("admin/ca.crt")
+	for name, test := range map[string]struct {
+		content       string
+		expectedCount int
+		expectedError string
+	}{
+		"two certificates": {admin + billing, 2, ""},
+		"duplicate":        {admin + admin, 1, ""},
+		"two chains":       {admin + authority + billing + authority, 2, ""},
+		"key first":        {readFile("admin/tls.key") + authority + admin, 1, ""},
+		"byte order marks": {"\ufeff" + admin + "\ufeff" + billing, 2, ""},
+		"no line end":      {strings.TrimSpace(admin) + billing, 2, ""},
+		"node":             {admin + readFile("node/tls.crt"), 0, "new authority"},
+		"authority":        {authority, 0, "new authority"},
+		"truncated":        {admin[:100] + "\n" + billing, 0, "intact PEM"},
+		"empty":            {"", 0, "no PEM certificate"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			path := filepath.Join(directory, "leaked.pem")
+			require.NoError(t, os.Mkdir(filepath.Join(directory, "node"), 0o700))
+			require.NoError(t, os.WriteFile(path, []byte(test.content), 0o600))
+			if _, err := RevokeCertificate(directory, path); test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+			requireRevocationCount(t, directory, test.expectedCount)
+		})
+	}
 }

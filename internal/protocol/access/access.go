@@ -41,6 +41,11 @@ func Authorize(identity transport.Identity, right pb.Right, table *pb.Table) err
 // need an admin certificate, whatever table the request names.
 func AuthorizeAdmin(identity transport.Identity, request *pb.AdminRequest, table *pb.Table) error {
 	switch request.Operation.(type) {
+	case *pb.AdminRequest_GetClusterTime:
+		if request.Table == "" {
+			return Authorize(identity, pb.Right_RIGHT_NONE, nil)
+		}
+		return Authorize(identity, pb.Right_RIGHT_READ, table)
 	case *pb.AdminRequest_ListRegions, *pb.AdminRequest_GetSnapshotCursor:
 		return Authorize(identity, pb.Right_RIGHT_READ, table)
 	case *pb.AdminRequest_RecordRangeDeletion:

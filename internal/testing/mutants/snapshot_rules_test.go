@@ -55,7 +55,7 @@ var snapshotMutants = []mutant{
 	},
 	{
 		"a range restore reads its rows before any change",
-		"coordinator/admin_restore.go", "a.verifyParts(ctx, snapshot, resolved.TableId, parts, keys)", "ctx.Err()",
+		"coordinator/admin_restore_protection.go", "a.verifyParts(ctx, restore.snapshot, restore.tableID, parts, keys)", "ctx.Err()",
 		"coordinator", "RangeRestoreFromADamagedSnapshot",
 	},
 	{
