@@ -70,9 +70,10 @@ type ingestion struct {
 	limitBytes int
 	// The uploads that start below abortedEnd, which is unbounded if empty, repeat an aborted
 	// one with abortedTimestamp. That is zero if there is none.
-	abortedEnd       []byte
-	abortedTimestamp int64
-	abortedBeginTime time.Time
+	abortedEnd        []byte
+	abortedTimestamp  int64
+	abortedBeginTime  time.Time
+	abortedRepairMark []byte
 	// stallTime is that of the first abort since the last commit.
 	stallTime time.Time
 }
@@ -85,6 +86,7 @@ func (i *ingestion) sendRun() error {
 			i.limitBytes = max(i.open.sizeBytes/2, stepBytes)
 			if i.abortedTimestamp == 0 {
 				i.abortedEnd, i.abortedTimestamp, i.abortedBeginTime = i.open.keys.End, i.open.timestamp, i.open.beginTime
+				i.abortedRepairMark = i.open.clockRepairMark
 			}
 			i.open.abortUpload()
 			i.open = nil
@@ -161,7 +163,7 @@ func (i *ingestion) openUpload(startKey []byte) (err error) {
 	if !aborted.EndsAfter(startKey) {
 		aborted, i.abortedEnd, i.abortedTimestamp = Range{}, nil, 0
 	}
-	i.open, err = i.table.beginUpload(i.ctx, startKey, i.abortedTimestamp, i.abortedBeginTime)
+	i.open, err = i.table.beginUpload(i.ctx, startKey, i.abortedTimestamp, i.abortedBeginTime, i.abortedRepairMark)
 	if err == nil {
 		i.open.keys = i.open.keys.Intersect(aborted)
 	}

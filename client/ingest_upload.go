@@ -52,6 +52,8 @@ type upload struct {
 	timestamp int64
 	// Until the reply to the first step, timestamp and beginTime are those of the aborted upload, if any.
 	beginTime time.Time
+	// clockRepairMark is from that reply. A repetition sends it back.
+	clockRepairMark []byte
 	// keys.Start routes every step.
 	keys                     Range
 	sizeBytes, mutationCount int
@@ -67,13 +69,13 @@ type upload struct {
 
 // beginUpload waits for its turn at a server that other uploads fill.
 // maxTimestamp is zero, or that of an aborted upload from abortedBeginTime, and bounds the upload's timestamp.
-func (t *Table) beginUpload(ctx context.Context, startKey []byte, maxTimestamp int64, abortedBeginTime time.Time) (*upload, error) {
+func (t *Table) beginUpload(ctx context.Context, startKey []byte, maxTimestamp int64, abortedBeginTime time.Time, abortedRepairMark []byte) (*upload, error) {
 	for {
 		begun := &upload{table: t, ctx: ctx, id: t.writerToken, timestamp: maxTimestamp, beginTime: abortedBeginTime, keys: Range{Start: bytes.Clone(startKey)}}
-		err := begun.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestBegin, ID: row.NewRequestID(time.UnixMicro(maxTimestamp))}, nil)
+		err := begun.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestBegin, ID: row.NewRequestID(time.UnixMicro(maxTimestamp)), Rows: abortedRepairMark}, nil)
 		if err == nil {
 			begun.id, begun.timestamp, begun.keys.End = begun.reply.UploadID, begun.reply.Timestamp, begun.reply.EndKey
-			begun.beginTime = time.Now()
+			begun.beginTime, begun.clockRepairMark = time.Now(), []byte(begun.reply.Reason)
 			return begun, nil
 		}
 		if !t.hasUnboundedUploadWait || !errors.Is(err, ErrOverloaded) || ctx.Err() != nil {

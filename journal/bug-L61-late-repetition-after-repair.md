@@ -7,5 +7,5 @@ Status: fixed.
 - **Cause:** A repetition noticed a repair only while the region's clock was below the upload's timestamp.
 - **Fix:** The client sends the upload's age, from which the region sees that the timestamp was in the future. Once cluster time has reached such a timestamp, a repair cannot be ruled out, and the repetition fails with `ErrInvalid`. Earlier releases ignore the field.
 - **Test:** `TestClockRepairEndsAnUpload`; `TestLongUploadIsRepeatedWithoutAClockRepair` guards the other direction.
-- **Limit:** a forward step of cluster time between the repair and the repetition can hide the lead.
+- **Variant:** [L73](bug-L73-forward-step-hides-clock-repair.md).
 - **Cost:** such a repetition fails also if there was no repair.

@@ -140,7 +140,7 @@ func applyAlteration(table *pb.Table, alter *pb.AlterTable) error {
 // alterFollower runs inside the update, so an earlier holder of the token changes nothing.
 func alterFollower(table *pb.Table, alter *pb.AlterTable) error {
 	newToken := alter.GetNewWriterToken()
-	if len(alter.SetFamilies)+len(alter.DropFamilies) > 0 || newToken != 0 || alter.MinSourceClock != 0 {
+	if len(alter.SetFamilies)+len(alter.DropFamilies) > 0 || alter.WriterToken != 0 || newToken != 0 || alter.MinSourceClock != 0 {
 		if err := protection.CheckWriter(table, alter.WriterToken); err != nil {
 			return err
 		}

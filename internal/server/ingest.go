@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -84,6 +85,10 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconn
 	ingestion.Guard = s.server.newWriterGuard(owned.route.TableId, begin.request.UploadID)
 	if abortedTimestamp := begin.request.ID.GetIssueTime(); abortedTimestamp > 0 {
 		err = ingestion.LimitTimestamp(abortedTimestamp, time.Duration(begin.request.Index)*time.Microsecond)
+		// The mark is absent if the client, or the owner of the aborted upload, has a release up to 0.4.0.
+		if abortedMark, byteCount := binary.Varint(begin.request.Rows); byteCount > 0 && err == nil {
+			err = ingestion.CheckClockRepair(abortedMark)
+		}
 	}
 	if err == nil {
 		err = ingestion.PersistTimestamp()
@@ -97,6 +102,7 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconn
 	started := &upload{ingestion: ingestion, disconnected: disconnected}
 	closeSession := s.uploads.openSession(sessionKey{owned, ingestion.UploadID}, &started.session)
 	reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: ingestion.UploadID, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey}
+	reply.Reason = string(binary.AppendVarint(nil, ingestion.ClockRepairMark))
 	begin.responder.Reply(reply.Append(nil))
 	err = ingestion.AddRows(started)
 	if err == nil && len(started.current.request.DeletedRanges) > 0 {

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"iter"
 	"sync"
 	"testing"
@@ -72,6 +73,7 @@ func TestClockRepairEndsAnUpload(t *testing.T) {
 		"move":                   regionChanges["move"],
 		"cluster time caught up": func(*fixture) error { time.Sleep(20 * time.Second); return nil },
 		"late move":              func(f *fixture) error { time.Sleep(20 * time.Second); return regionChanges["move"](f) },
+		"forward step":           func(f *fixture) error { f.stepClocks(0, coordinatorNames...); return regionChanges["move"](f) },
 		"idle timeout":           func(*fixture) error { time.Sleep(time.Minute); return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -122,4 +124,31 @@ func TestRangeRestoreFollowsManyBeforeABackwardStep(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRepeatedUploadDetectsOnlyARepairSinceItsBeginning(t *testing.T) {
+	for name, changeRegion := range regionChanges {
+		t.Run(name, func(t *testing.T) {
+			for _, isRepairedDuringUpload := range []bool{false, true} {
+				t.Run(fmt.Sprint(isRepairedDuringUpload), func(t *testing.T) {
+					runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+						require.NoError(t, f.table.SplitRegion(t.Context(), []byte("row500")))
+						f.mutateRow(newPut("row100", "before"))
+						f.stepClocks(-time.Minute, coordinatorNames...)
+						if !isRepairedDuringUpload {
+							require.NoError(t, f.table.RepairClocks(t.Context()))
+						}
+						err := f.ingestRowAround(func() {
+							f.mutateRow(newPut("row100", "during"))
+							require.NoError(t, f.table.RepairClocks(t.Context()))
+							f.stepClocks(0, coordinatorNames...)
+							require.NoError(t, changeRegion(f))
+						})
+						require.Equal(t, []string{"row100=during"}, f.scanTable())
+						require.Equal(t, isRepairedDuringUpload, err != nil, "%v", err)
+					})
+				})
+			}
+		})
+	}
 }

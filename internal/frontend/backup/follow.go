@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -228,26 +227,14 @@ func (f *follower) addBatch(batch *client.ChangeBatch) {
 	for index := range batch.Changes {
 		f.header.SchemaVersion = max(f.header.SchemaVersion, batch.Changes[index].SchemaVersion)
 	}
-	f.header.Cursor, f.header.ClockSteps = batch.Cursor, uniteTimeRanges(append(f.header.ClockSteps, batch.ClockSteps...))
-}
-
-func uniteTimeRanges(ranges []client.TimeRange) (united []client.TimeRange) {
-	slices.SortFunc(ranges, func(a, b client.TimeRange) int { return cmp.Compare(a.Start, b.Start) })
-	for _, next := range ranges {
-		if last := len(united) - 1; last >= 0 && next.Start <= united[last].End {
-			united[last].End = max(united[last].End, next.End)
-		} else {
-			united = append(united, next)
-		}
-	}
-	return united
+	f.header.Cursor, f.header.ClockSteps = batch.Cursor, consumer.UniteTimeRanges(append(f.header.ClockSteps, batch.ClockSteps...))
 }
 
 // writeSegment uses a new name in each attempt. One that fails late leaves a branch of one segment.
 func (f *follower) writeSegment(ctx context.Context) error {
 	if now := f.clusterTime.Load(); now != nil {
-		f.header.ClockSteps = uniteTimeRanges(append(f.header.ClockSteps, now.ClockSteps...))
-		f.header.SkippedTimes = uniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))
+		f.header.ClockSteps = consumer.UniteTimeRanges(append(f.header.ClockSteps, now.ClockSteps...))
+		f.header.SkippedTimes = consumer.UniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))
 	}
 	content, err := encodeSegment(f.header, f.entries)
 	if err != nil {

@@ -1,8 +1,10 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -54,4 +56,17 @@ func AdvanceClocks(ctx context.Context, cluster *client.Client, tableName string
 	maintain := &pb.MaintainRegions{ClockAdvance: advance}
 	_, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_MaintainRegions{MaintainRegions: maintain}})
 	return err
+}
+
+// UniteTimeRanges sorts ranges, and returns their union as sorted, disjoint ranges.
+func UniteTimeRanges(ranges []client.TimeRange) (united []client.TimeRange) {
+	slices.SortFunc(ranges, func(a, b client.TimeRange) int { return cmp.Compare(a.Start, b.Start) })
+	for _, next := range ranges {
+		if last := len(united) - 1; last >= 0 && next.Start <= united[last].End {
+			united[last].End = max(united[last].End, next.End)
+		} else {
+			united = append(united, next)
+		}
+	}
+	return united
 }

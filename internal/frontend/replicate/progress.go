@@ -15,6 +15,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // ProgressTableName is the destination's table with one row for each copy.
@@ -42,6 +44,25 @@ type progress struct {
 	// TimestampMark is the consumer.RaiseTimestampMark of all rounds, the pending one included.
 	// It is nil if a release up to 0.4.0 has stored the progress.
 	TimestampMark *int64 `json:"timestamp_mark,omitempty"`
+	// ClockSteps are those of the feed that Applied has not passed.
+	ClockSteps []client.TimeRange `json:"clock_steps,omitempty"`
+}
+
+func (p *progress) addClockSteps(steps []client.TimeRange) {
+	watermark := p.Applied.GetWatermark()
+	p.ClockSteps = slices.DeleteFunc(consumer.UniteTimeRanges(append(p.ClockSteps, steps...)), func(step client.TimeRange) bool { return step.End <= watermark })
+}
+
+// getCompleteTime returns a cluster time of the source up to which every write is applied. After
+// a backward step, a write has a change time above the watermark although its cluster time is below.
+func (p *progress) getCompleteTime() int64 {
+	completeTime := p.Applied.GetWatermark()
+	for _, step := range slices.Backward(p.ClockSteps) {
+		if completeTime < step.End {
+			completeTime = min(completeTime, step.Start-pb.TimeStepTolerance.Microseconds())
+		}
+	}
+	return completeTime
 }
 
 // getTimestampMark returns the clock that the copy needs before it accepts other writes.
@@ -103,6 +124,8 @@ type progressStore struct {
 	key     []byte
 	// version is that of the last load or store.
 	version []byte
+	// loadedStoreTime is the getStoreTime of the last load.
+	loadedStoreTime int64
 }
 
 func newProgressStore(cluster *client.Client, tableName string, followerID uint64) *progressStore {
@@ -126,6 +149,7 @@ func (s *progressStore) loadProgress(ctx context.Context) (loaded progress, _ er
 	if err := decodeProgress(stored.GetValue(progressFamily, progressQualifier), &loaded); err != nil {
 		return loaded, fmt.Errorf("row %q of table %q is missing or damaged (%w): %w", s.key, ProgressTableName, err, client.ErrDiscontinuity)
 	}
+	s.loadedStoreTime = stored.Cells[0].Timestamp
 	return loaded, nil
 }
 

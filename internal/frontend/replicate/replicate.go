@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
@@ -236,6 +235,7 @@ func (r *replicator) applyRoundsToBarrier(ctx context.Context, writer *copyWrite
 		if options.Until != 0 { // The deletions at the barrier may meet where regions have merged since.
 			batch.Cursor = divideCursor(batch.Cursor, writer.progress.Applied)
 		}
+		writer.progress.addClockSteps(batch.ClockSteps)
 		batch, held = selectRound(held, batch)
 		if options.Until != 0 && dividesFamilyChange(batch.Changes) {
 			return 0, errFamiliesAtBarrier
@@ -252,55 +252,4 @@ func (r *replicator) applyRoundsToBarrier(ctx context.Context, writer *copyWrite
 		}
 	}
 	return 0, nil
-}
-
-// Promotion describes a promoted copy.
-type Promotion struct {
-	// WasFollower is false for a table that was already writable.
-	WasFollower bool
-	// CompleteUntil is a time of the source up to which the table has every change, or zero if unknown.
-	CompleteUntil time.Time
-	// PartialKeys may hold a part of a later write, such as some of the rows of a range restore.
-	PartialKeys []client.Range
-	// MayHaveLostData is set if the copy's own cluster has accepted a data loss.
-	MayHaveLostData bool
-}
-
-// Promote makes a copy an ordinary table. It returns when no server accepts a write of any
-// replication process. It does not need the source.
-func Promote(ctx context.Context, cluster *client.Client, tableName string) (Promotion, error) {
-	info, err := cluster.Table(tableName).Describe(ctx)
-	if err != nil {
-		return Promotion{}, err
-	}
-	if !info.IsFollower { // Its promotion may have been interrupted.
-		return Promotion{}, replaceToken(ctx, cluster, tableName, 0, 0)
-	}
-	follower := extension.GetFollower(info)
-	promotion, store := Promotion{WasFollower: true, MayHaveLostData: follower.MayHaveLostData}, newProgressStore(cluster, tableName, follower.Id)
-	if _, err := adoptSourceClock(ctx, store, tableName); err != nil {
-		return Promotion{}, err
-	}
-	if err := replaceToken(ctx, cluster, tableName, 0, 0); err != nil {
-		return Promotion{}, err
-	}
-	// A running process may have begun further rounds.
-	stored, err := adoptSourceClock(ctx, store, tableName)
-	if stored != nil && !follower.MayHaveLostData {
-		promotion.CompleteUntil, promotion.PartialKeys = time.UnixMicro(stored.Applied.GetWatermark()), stored.listPartialKeys()
-	}
-	_ = store.deleteProgress(ctx) // It only ends a process that has nothing to write.
-	return promotion, err
-}
-
-// adoptSourceClock advances the copy's clocks past the server timestamps that it has received,
-// which would otherwise hide later writes. It returns nil if the progress is missing or damaged.
-func adoptSourceClock(ctx context.Context, store *progressStore, tableName string) (*progress, error) {
-	stored, err := store.loadProgress(ctx)
-	if errors.Is(err, client.ErrDiscontinuity) || errors.Is(err, client.ErrCorrupt) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return &stored, consumer.AdvanceClocks(ctx, store.cluster, tableName, &pb.ClockAdvance{MinTimestamp: stored.getTimestampMark()})
 }

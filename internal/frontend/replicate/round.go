@@ -91,6 +91,7 @@ func (w *copyWriter) applyPendingRound(ctx context.Context, plan roundPlan) erro
 	}
 	w.progress = progress{
 		Applied: *w.progress.Pending, ReplacedRanges: plan.unfinished, TimestampMark: w.progress.TimestampMark, CreatorStartTime: w.progress.CreatorStartTime,
+		ClockSteps: w.progress.ClockSteps,
 	}
 	return nil
 }

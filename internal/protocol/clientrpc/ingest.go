@@ -38,7 +38,8 @@ type IngestRequest struct {
 	// upload, the issue time of ID is that upload's timestamp.
 	ID            row.RequestID
 	DeletedRanges []row.Range
-	// Rows are those of IngestRows or IngestCommit; see AppendIngestedRow.
+	// Rows are those of IngestRows or IngestCommit; see AppendIngestedRow. In an IngestBegin that
+	// repeats an aborted upload, they are the Reason of the reply to that upload's IngestBegin.
 	Rows []byte
 }
 
@@ -115,7 +116,8 @@ type IngestReply struct {
 	Timestamp int64
 	// EndKey, in the reply to IngestBegin, is the end of the region, and so of the upload's rows.
 	EndKey []byte
-	// Reason explains UploadAborted.
+	// Reason explains UploadAborted. In the reply to IngestBegin, it is pb.Manifest.ClockRepairMark
+	// as a varint, because clients up to 0.4.0 refuse a further field.
 	Reason string
 }
 

@@ -1190,7 +1190,7 @@ type AlterTable struct {
 	ChangeRetentionMicroseconds *int64 `protobuf:"varint,6,opt,name=change_retention_microseconds,json=changeRetentionMicroseconds,proto3,oneof" json:"change_retention_microseconds,omitempty"`
 	// The caller's Follower.writer_token, which a change of a follower's families or token needs.
 	WriterToken uint64 `protobuf:"fixed64,7,opt,name=writer_token,json=writerToken,proto3" json:"writer_token,omitempty"`
-	// Zero promotes the table, and needs no writer_token.
+	// Zero promotes the table, if writer_token is zero or current.
 	NewWriterToken *uint64 `protobuf:"fixed64,8,opt,name=new_writer_token,json=newWriterToken,proto3,oneof" json:"new_writer_token,omitempty"`
 	// A precondition. Releases up to 0.4.0 neither send nor read it.
 	ExpectedDefinition *TableDefinition `protobuf:"bytes,9,opt,name=expected_definition,json=expectedDefinition,proto3" json:"expected_definition,omitempty"`

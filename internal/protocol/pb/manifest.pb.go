@@ -56,6 +56,8 @@ type Manifest struct {
 	UploadReceipts []*UploadReceipt `protobuf:"bytes,14,rep,name=upload_receipts,json=uploadReceipts,proto3" json:"upload_receipts,omitempty"`
 	// The 8 restores of a range that began last, in ascending order. Needs cluster version 3.
 	RestoreReceipts []*RestoreReceipt `protobuf:"bytes,15,rep,name=restore_receipts,json=restoreReceipts,proto3" json:"restore_receipts,omitempty"`
+	// Each clock repair increases it, at least to the clock that it sets back. Releases up to 0.4.0 ignore it.
+	ClockRepairMark int64 `protobuf:"varint,18,opt,name=clock_repair_mark,json=clockRepairMark,proto3" json:"clock_repair_mark,omitempty"`
 	// Absent unless the table has had a change retention. In a snapshot part it starts at time_mark.
 	ChangeLog     *ChangeLog `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -195,6 +197,13 @@ func (x *Manifest) GetRestoreReceipts() []*RestoreReceipt {
 		return x.RestoreReceipts
 	}
 	return nil
+}
+
+func (x *Manifest) GetClockRepairMark() int64 {
+	if x != nil {
+		return x.ClockRepairMark
+	}
+	return 0
 }
 
 func (x *Manifest) GetChangeLog() *ChangeLog {
@@ -745,7 +754,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\x91\x06\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xbd\x06\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -762,7 +771,8 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x12forgotten_requests\x18\f \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x11forgottenRequests\x12\"\n" +
 	"\rhas_held_rows\x18\r \x01(\bR\vhasHeldRows\x12C\n" +
 	"\x0fupload_receipts\x18\x0e \x03(\v2\x1a.regiondb.v1.UploadReceiptR\x0euploadReceipts\x12F\n" +
-	"\x10restore_receipts\x18\x0f \x03(\v2\x1b.regiondb.v1.RestoreReceiptR\x0frestoreReceipts\x125\n" +
+	"\x10restore_receipts\x18\x0f \x03(\v2\x1b.regiondb.v1.RestoreReceiptR\x0frestoreReceipts\x12*\n" +
+	"\x11clock_repair_mark\x18\x12 \x01(\x03R\x0fclockRepairMark\x125\n" +
 	"\n" +
 	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\"\xc4\x02\n" +
 	"\tChangeLog\x120\n" +

@@ -68,6 +68,7 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	}
 	err = r.commitChange(ctx, manifestUpdate{job: rewrite, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
 		manifest.Files, manifest.SchemaChange, manifest.TimestampMark = files, nil, now.clusterTime
+		manifest.ClockRepairMark = max(manifest.ClockRepairMark+1, readPoint)
 	}})
 	if err == nil {
 		r.mutex.Lock()

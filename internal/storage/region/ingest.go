@@ -41,6 +41,8 @@ type Ingestion struct {
 	UploadID uint64
 	// Guard, unless nil, can refuse the commit, while other writes pause.
 	Guard Guard
+	// ClockRepairMark is that of the manifest at the ingestion's beginning.
+	ClockRepairMark int64
 
 	region *Region
 	job    *job
@@ -75,7 +77,7 @@ func (r *Region) BeginIngestion(ctx context.Context) (*Ingestion, error) {
 		return nil, fmt.Errorf("ingest into region %d: %w", r.id, errNoClusterTime)
 	}
 	ctx, cancel := syncutil.LinkContexts(ctx, r.lifetime)
-	begun := &Ingestion{UploadID: rand.Uint64(), region: r, cancel: cancel, schema: manifest.Schema, beginTime: now, cellTimestamp: now.cellTimestamp}
+	begun := &Ingestion{UploadID: rand.Uint64(), ClockRepairMark: manifest.ClockRepairMark, region: r, cancel: cancel, schema: manifest.Schema, beginTime: now, cellTimestamp: now.cellTimestamp}
 	begun.job = r.engine.newJob(ctx, r.keys, manifest, pb.FilePurpose_FILE_PURPOSE_BULK)
 	begun.sink = begun.job.newRowSink(manifest.Schema, &r.engine.memory.ingestions, ingestionBufferBytes)
 	begun.sink.chargeBuffers()
@@ -110,6 +112,15 @@ func (i *Ingestion) LimitTimestamp(abortedTimestamp int64, age time.Duration) er
 		return errClockSetBack
 	}
 	i.cellTimestamp = abortedTimestamp
+	return nil
+}
+
+// CheckClockRepair follows LimitTimestamp. It fails if a repair since the aborted ingestion, whose
+// ClockRepairMark was abortedMark, has set back a clock that had reached its timestamp.
+func (i *Ingestion) CheckClockRepair(abortedMark int64) error {
+	if i.ClockRepairMark > abortedMark && i.ClockRepairMark >= i.cellTimestamp {
+		return errClockSetBack
+	}
 	return nil
 }
 

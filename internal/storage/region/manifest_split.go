@@ -52,6 +52,7 @@ func CoalesceManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	coalesced.HasHeldRows = left.HasHeldRows && right.HasHeldRows
 	coalesced.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
 	coalesced.TimestampMark = max(left.TimestampMark, right.TimestampMark)
+	coalesced.ClockRepairMark = max(left.ClockRepairMark, right.ClockRepairMark)
 	coalesced.RequestFloor = max(left.RequestFloor, right.RequestFloor)
 	coalesced.ForgottenRequests = dedup.UniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
 	coalesced.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)

@@ -1,0 +1,109 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/server"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+func (s site) stepClusterTime(offset time.Duration) {
+	s.GetClock("coordinator-1").SetOffset(offset)
+	time.Sleep(3 * time.Second)
+}
+
+func (f *fixture) requireVisibleWrite() {
+	f.putRow(f.destination.table, "7", "later")
+	require.Equal(f, "later", string(f.scanRows(f.destination.table)[1].GetValue("a", "q")))
+}
+
+// A running process copies a future timestamp during the promotion, which is canceled once the table is writable.
+func TestInterruptedPromotionHidesNoWrite(t *testing.T) {
+	const linkDelay = 100 * time.Millisecond
+	for roundTripCount := range 10 {
+		t.Run(fmt.Sprint(roundTripCount), func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				f.putRow(f.source.table, "7", "first")
+				f.startProcess()
+				f.source.stepClusterTime(time.Minute)
+				config := f.destination.GetClientConfig()
+				config.Network = f.destination.Fabric.GetHost("operator")
+				slowClient, err := client.Open(config)
+				require.NoError(f, err)
+				defer slowClient.Close()
+				f.destination.DelayLinks("operator", []string{"coordinator-1", "server-1", "server-2", "server-3", "server-4"}, linkDelay)
+				ctx, cancel := context.WithCancel(f.Context())
+				go func() { _, _ = Promote(ctx, slowClient, tableName) }()
+				time.Sleep(time.Duration(roundTripCount) * 2 * linkDelay)
+				f.putRow(f.source.table, "7", "ahead")
+				require.Eventually(f, func() bool {
+					info, err := f.destination.table.Describe(f.Context())
+					return err == nil && !info.IsFollower
+				}, time.Minute, time.Millisecond)
+				cancel()
+				time.Sleep(time.Second)
+				f.requireVisibleWrite()
+			})
+		})
+	}
+}
+
+func TestPromotionFailsAfterALaterProcessHasReplacedItsToken(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		staleToken := f.acquireWriter().sourceClock.writerToken
+		f.acquireWriter()
+		require.ErrorIs(f, replaceToken(f.Context(), f.destination.client, tableName, staleToken, 0), client.ErrInvalid)
+	})
+}
+
+func (f *fixture) copyFutureTimestamp() {
+	require.NoError(f, f.runOnce())
+	f.source.stepClusterTime(40 * time.Second)
+	f.putRow(f.source.table, "7", "ahead")
+	require.NoError(f, f.runOnce())
+}
+
+func TestPromotionWaitsForFutureTimestampsBesideAnEarlierRelease(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.destination = startSite(f.T, memcluster.Options{ClusterVersion: clusterversion.V2, ConfigureServer: func(config *server.Config) {
+			config.Record.Version = &pb.NodeVersion{Release: "0.4.0", MinClusterVersion: 1, MaxClusterVersion: 2}
+		}})
+		f.copyFutureTimestamp()
+		_, err := Promote(f.Context(), f.destination.client, tableName)
+		require.ErrorContains(f, err, "has release 0.4.0")
+		require.NoError(f, f.runOnce(), "the table is still a copy")
+
+		time.Sleep(20 * time.Second)
+		_, err = Promote(f.Context(), f.destination.client, tableName)
+		require.NoError(f, err)
+		require.Greater(f, time.Now().UnixMicro(), f.scanRows(f.destination.table)[1].Cells[0].Timestamp)
+	})
+}
+
+func TestPromotionReportsNoTimeAfterAMissingWrite(t *testing.T) {
+	for _, isStepReplicated := range []bool{false, true} {
+		t.Run(fmt.Sprint("isStepReplicated=", isStepReplicated), func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				f.copyFutureTimestamp()
+				f.source.stepClusterTime(0)
+				if isStepReplicated { // The destination's time then gives no bound.
+					f.destination.stepClusterTime(time.Minute)
+					require.NoError(f, f.runOnce())
+				}
+				writeTime := time.Now()
+				f.putRow(f.source.table, "7", "missing")
+				promotion, err := Promote(f.Context(), f.destination.client, tableName)
+				require.NoError(f, err)
+				require.WithinRange(f, promotion.CompleteUntil, writeTime.Add(-10*time.Second), writeTime.Add(-time.Microsecond))
+			})
+		})
+	}
+}
