@@ -77,7 +77,7 @@ func (r *router) recordLookupFailure(connection *rpc.Client, err error) {
 		r.prefersSeeds.Store(!r.isSeed(connection))
 	}
 	if failure == rpc.FailureTimeout || failure == rpc.FailureCanceled {
-		r.watchdog.recordUnansweredLookup(connection)
+		r.watchdog.recordUnansweredLookup(connection, silence{})
 	}
 }
 

@@ -94,9 +94,11 @@ func (extensions) GetBufferedBytes(stored RangeRow) int { return stored.buffered
 
 func (extensions) SetFingerprint(m *Mutation, fingerprint uint32) { m.fingerprint = fingerprint }
 
-func (extensions) SkipResend(m *Mutation, idSuffix uint64) {
-	m.mutation.Flags, m.idSuffix = m.mutation.Flags|row.SkipsResend, idSuffix
+func (extensions) SkipResend(m *Mutation, idSuffix, callNonce uint64) {
+	m.mutation.Flags, m.idSuffix, m.mutation.CallNonce = m.mutation.Flags|row.SkipsResend, idSuffix, callNonce
 }
+
+func (extensions) ReplaceFinerVersions(m *Mutation) { m.mutation.Flags |= row.ReplacesFinerVersions }
 
 func (extensions) ObserveRequestID(m *Mutation, observeID func(row.RequestID)) {
 	m.observeID = observeID

@@ -87,8 +87,15 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, isPending, preferredAnswered := make(chan probeResult), map[*rpc.Client]bool{}, make(chan struct{}, 1)
+	// Only probes use the connection of a seed, whose address may lead to another server by now.
+	silences := map[*rpc.Client]silence{}
+	recordSilence := func(connection *rpc.Client) {
+		if p.router.isSeed(connection) {
+			p.router.watchdog.recordUnansweredLookup(connection, silences[connection])
+		}
+	}
 	startProbe := func(connection *rpc.Client) {
-		isPending[connection] = true
+		isPending[connection], silences[connection] = true, silence{time.Now(), connection.GetProgress()}
 		go func() {
 			start := time.Now()
 			err := probeServer(ctx, connection, firstReplyTimeout)
@@ -124,6 +131,8 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 			delete(isPending, result.connection)
 			if rpc.GetFailure(result.err) == rpc.FailureNone {
 				lastRefusing = result.connection
+			} else if rpc.GetFailure(result.err) == rpc.FailureTimeout {
+				recordSilence(result.connection)
 			}
 			if roundCount+moveCount > 0 {
 				continue // Servers that refuse at once must not shorten the later rounds and moves.
@@ -146,6 +155,9 @@ func (p *poller) selectServer(ctx context.Context, preferred *rpc.Client, moveCo
 			p.pollUnprobedServer(lastRefusing)
 		}
 		if roundCount >= maxIdleRoundCount && p.waiterCount.Load() == 0 {
+			for connection := range isPending {
+				recordSilence(connection)
+			}
 			return nil
 		}
 		candidates := slices.DeleteFunc(p.router.listCandidates(), func(connection *rpc.Client) bool { return isPending[connection] })

@@ -80,10 +80,10 @@ func (w *watchdog) recordUnansweredLocked(connection *rpc.Client, known silence)
 	}
 }
 
-func (w *watchdog) recordUnansweredLookup(connection *rpc.Client) {
+func (w *watchdog) recordUnansweredLookup(connection *rpc.Client, known silence) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.recordUnansweredLocked(connection, silence{})
+	w.recordUnansweredLocked(connection, known)
 }
 
 func (w *watchdog) addCall(c *call) {

@@ -20,5 +20,3 @@ Status: open. Fixed for callers that dial different gateways, and for a cell tha
 **Remains.** Behind a load balancer or an HTTP/2 proxy, the second call still fails if it has an aggregate input, or if it would undo a write or deletion between the two. Through nginx, that was 1 to 2% of such calls. A TCP proxy before two gateways gives all machines one address: 17 to 20% of the calls of eight addresses failed.
 
 **Rejected.** Applying the call, always or shortly after the first, lets a resend undo a write again: the backoff of Google's clients has no lower bound. Acknowledging it would lose an input.
-
-**Suspected.** Two gateways give equal calls of one microsecond the same request id with probability 1/256, so both would be acknowledged and one applied. No input was lost among 745,000 acknowledged calls on one row.

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** 11 bytes a second in the log. Earlier releases store and ignore the mark.
 
-**Limits.** The refusal of L35 still applies for a retry window [after a merge](bug-L64-hold-mark-of-merged-region.md), because a mark may be of only one of the two regions. It also applies to a new owner if the region had no Bigtable write within the retry window.
+**Limits.** The refusal of L35 still applies for a retry window [after a merge](bug-L64-hold-mark-of-merged-region.md), because a mark may be of only one of the two regions. It also applies to a new owner if the region had no Bigtable write within the retry window, and [before cluster version 3](bug-L78-hold-mark-after-old-owner.md).

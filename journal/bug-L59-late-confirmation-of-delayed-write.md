@@ -13,3 +13,5 @@ Status: fixed.
 **Tests.** `TestLateConfirmationOfDelayedWriteKeepsItsRecord`; `TestRepeatedWriteWithShortTimeoutAppliesAfterAnIdlePeriod` guards the other direction.
 
 **Cost.** Such a connection is pinged at a quarter of its shortest timeout, at most 20 times a second. A write can leave a record without a fault if its timeout is under about 100 ms, or is the connection's first under 600 ms. A deliberate repetition can then get one `Unknown`.
+
+**The Node client is not affected.** It resends nothing after its timeout. With version 6.5.1, none of 42 delayed writes applied twice.

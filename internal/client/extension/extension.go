@@ -65,8 +65,10 @@ var (
 	// SetFingerprint makes a nonzero hash part of the request id, for FingerprintIsNew.
 	// It has no effect together with WithRequestID.
 	SetFingerprint = functions.SetFingerprint
-	// SkipResend sets row.SkipsResend. A nonzero idSuffix ends each request id that the client issues.
+	// SkipResend sets row.SkipsResend and the CallNonce. A nonzero idSuffix ends each request id that the client issues.
 	SkipResend = functions.SkipResend
+	// ReplaceFinerVersions sets row.ReplacesFinerVersions.
+	ReplaceFinerVersions = functions.ReplaceFinerVersions
 	// ObserveRequestID calls observeID with each id that the client issues for mutation, before it
 	// sends that id. An id is replaced only if no attempt with it can have applied.
 	ObserveRequestID = functions.ObserveRequestID

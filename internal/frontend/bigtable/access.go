@@ -30,6 +30,7 @@ type openedTable struct {
 	name string
 	// hasMilliseconds reports whether the granularity is MILLIS.
 	hasMilliseconds func() (bool, error)
+	hasHBaseCaller  bool
 }
 
 // dataRequest is a request of the data API.
@@ -64,7 +65,7 @@ func (s *Server) openTable(ctx context.Context, request dataRequest) (openedTabl
 		return openedTable{}, err
 	}
 	hasMilliseconds := sync.OnceValues(func() (bool, error) { return s.granularities.hasMilliseconds(ctx, s.getOwnClient().Table(name), name) })
-	return openedTable{cluster.Table(name), name, hasMilliseconds}, nil
+	return openedTable{cluster.Table(name), name, hasMilliseconds, hasUserAgent(ctx, hbaseUserAgent)}, nil
 }
 
 // getOwnClient returns the client with the process's rights. It may only read metadata for a

@@ -52,7 +52,11 @@ func getCallerHost(ctx context.Context) (host string, isProxied bool) {
 	if net.ParseIP(host).IsLoopback() {
 		host, _ = getHostName()
 	}
-	return host + "/" + strings.Join(metadata.ValueFromIncomingContext(ctx, ":authority"), ","), false
+	return host + "/" + getAuthority(ctx), false
+}
+
+func getAuthority(ctx context.Context) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, ":authority"), ",")
 }
 
 func hasCurrentTimestamp(operation *bigtablepb.Mutation) bool {
@@ -85,15 +89,14 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 	host, isProxied := getCallerHost(ctx)
 	repeated, hash := hashCall(ctx, host, sources, writes)
 	isNew := len(repeated) > 0 && s.recentCalls.addCall(hash)
-	// The random byte separates the ids of equal calls that two gateways issue in one microsecond.
-	randomBits := rand.Uint64() &^ row.CallFingerprintMask
+	// The ids of equal calls that two gateways issue in one microsecond may have the same random byte.
+	randomBits, nonce := rand.Uint64()&^row.CallFingerprintMask, 1+rand.Uint64N(row.MaxCallNonce)
 	for index, write := range repeated {
-		var idSuffix uint64
 		if isNew {
-			idSuffix = randomBits | (hash+uint64(index))&row.CallFingerprintMask
+			extension.SkipResend(write.Mutation, randomBits|(hash+uint64(index))&row.CallFingerprintMask, nonce)
+		} else { // A matched write has the id of its record, which may have a fingerprint.
+			extension.SkipResend(write.Mutation, 0, 0)
 		}
-		// A matched write has the id of its record, which may have a fingerprint even if the call is not new.
-		extension.SkipResend(write.Mutation, idSuffix)
 	}
 	hasStatus := func(code codes.Code) bool {
 		return slices.ContainsFunc(repeated, func(write *pending.Write) bool { return write.Err != nil && classifyError(write.Err) == code })

@@ -99,6 +99,9 @@ func (t openedTable) addOperations(mutation *client.Mutation, operations []*bigt
 			return newInvalidError("a mutation has no operation")
 		}
 	}
+	if t.hasHBaseCaller {
+		extension.ReplaceFinerVersions(mutation)
+	}
 	extension.RoundToMilliseconds(mutation) // as Google's clients round their clocks
 	return nil
 }

@@ -2,11 +2,13 @@ package bigtable
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
 	"slices"
 	"sync"
+	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/cespare/xxhash/v2"
@@ -35,7 +37,11 @@ const (
 	attemptHeader = "bigtable-attempt"
 	// maxEffectReadCount bounds the concurrent reads of one call's matched rows.
 	maxEffectReadCount = 8
+	// schemaTimeout bounds the lookup of version limits, which needs a coordinator leader.
+	schemaTimeout = 2 * time.Second
 )
+
+var errEqualWrite = fmt.Errorf("an equal write may be this call's first attempt, and only one of the two was applied: %w", client.ErrOutcomeUnknown)
 
 // attempt is what the metadata of a call says about earlier attempts.
 type attempt struct {
@@ -96,7 +102,7 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		}
 	}
 	results := table.mutateRows(ctx, mutations)
-	describeTable := sync.OnceValues(func() (client.TableInfo, error) { return table.DescribeLastKnown(ctx) })
+	requiredLimits := map[*pending.Write]versionLimits{}
 	var reads errgroup.Group
 	reads.SetLimit(maxEffectReadCount)
 	for index := range writes {
@@ -111,8 +117,10 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		isSkipped := result.Err == nil && result.Matched != isConditional[index]
 		switch {
 		case write.IsMatched && (result.Err == nil || isIDExpired) || isSkipped:
+			limits := versionLimits{}
+			requiredLimits[write] = limits
 			reads.Go(func() error {
-				write.Err = table.checkEffect(ctx, sources[index], describeTable)
+				write.Err = table.checkEffect(ctx, sources[index], limits)
 				return nil
 			})
 		case write.IsMatched && classifyError(result.Err) == codes.Unavailable:
@@ -120,6 +128,7 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		}
 	}
 	_ = reads.Wait() // Each write has its own error.
+	table.checkVersionLimits(ctx, requiredLimits)
 	return call, nil
 }
 
@@ -157,17 +166,16 @@ func (a attempt) hashWrite(scope string, source rowWrite, write *pending.Write) 
 	}
 }
 
-// checkEffect returns the outcome of a matched write.
-func (t openedTable) checkEffect(ctx context.Context, write rowWrite, describeTable tableDescriber) error {
+// checkEffect returns the outcome of a matched write. A success is subject to the limits that it adds.
+func (t openedTable) checkEffect(ctx context.Context, write rowWrite, limits versionLimits) error {
 	// An aggregate does not show which inputs it holds.
 	if !slices.ContainsFunc(write.GetMutations(), isAggregateWrite) {
 		current, err := t.Get(ctx, write.GetRowKey(), selectWrittenColumns(write.GetMutations()))
-		if err == nil && t.hasEffect(current, write.GetMutations(), describeTable) {
+		if err == nil && t.hasEffect(current, write.GetMutations(), limits) {
 			return nil
 		}
 	}
-	return fmt.Errorf("row %.64q had an equal write that may be this call's first attempt, and only one of the two was applied: %w",
-		write.GetRowKey(), client.ErrOutcomeUnknown)
+	return fmt.Errorf("row %.64q: %w", write.GetRowKey(), errEqualWrite)
 }
 
 func isAggregateWrite(operation *bigtablepb.Mutation) bool {
@@ -195,10 +203,13 @@ func selectWrittenColumns(operations []*bigtablepb.Mutation) *client.Selection {
 // hasEffect returns true only if operations would leave current as it is: it has
 // each cell that they set within its version limit, and no other cell that they delete. It returns false
 // for a deletion that follows a SetCell, and for a server timestamp.
-func (t openedTable) hasEffect(current client.Row, operations []*bigtablepb.Mutation, describeTable tableDescriber) bool {
+func (t openedTable) hasEffect(current client.Row, operations []*bigtablepb.Mutation, limits versionLimits) bool {
 	const maxComparisonCount = 1 << 20
 	if len(current.Cells)*len(operations) > maxComparisonCount {
 		return false
+	}
+	if t.hasHBaseCaller {
+		current.Cells = roundVersions(current.Cells)
 	}
 	otherCells, precedesDeletion := slices.Clone(current.Cells), false
 	for _, operation := range slices.Backward(operations) {
@@ -215,7 +226,7 @@ func (t openedTable) hasEffect(current client.Row, operations []*bigtablepb.Muta
 			return cell.Timestamp == timestamp && string(cell.Family) == written.FamilyName &&
 				bytes.Equal(cell.Qualifier, written.ColumnQualifier) && bytes.Equal(cell.Value, written.Value)
 		})
-		if err != nil || precedesDeletion || index < 0 && !exceedsVersionLimit(current, written, timestamp, describeTable) {
+		if err != nil || precedesDeletion || index < 0 && !limits.addDisplacedCell(current, written, timestamp) {
 			return false
 		}
 		if index >= 0 {
@@ -225,10 +236,21 @@ func (t openedTable) hasEffect(current client.Row, operations []*bigtablepb.Muta
 	return true
 }
 
-type tableDescriber func() (client.TableInfo, error)
+// roundVersions keeps the newest version of each column and millisecond, at that millisecond.
+func roundVersions(cells []client.Cell) []client.Cell {
+	for index := range cells {
+		cells[index].Timestamp = row.RoundDown(cells[index].Timestamp, microsecondsPerMillisecond)
+	}
+	return slices.CompactFunc(cells, func(a, b client.Cell) bool {
+		return a.Timestamp == b.Timestamp && a.GetColumn().Compare(b.GetColumn()) == 0
+	})
+}
 
-// exceedsVersionLimit reports whether the column of written has as many versions above timestamp as its family keeps.
-func exceedsVersionLimit(current client.Row, written *bigtablepb.Mutation_SetCell, timestamp int64, describeTable tableDescriber) bool {
+// versionLimits maps a family to the highest MaxVersions at which newer versions displace the absent cells of a write.
+type versionLimits map[string]int
+
+// addDisplacedCell returns false if the column of written has no version above timestamp.
+func (l versionLimits) addDisplacedCell(current client.Row, written *bigtablepb.Mutation_SetCell, timestamp int64) bool {
 	newerCount := 0
 	for _, cell := range current.Cells {
 		if cell.Timestamp > timestamp && string(cell.Family) == written.FamilyName && bytes.Equal(cell.Qualifier, written.ColumnQualifier) {
@@ -238,10 +260,29 @@ func exceedsVersionLimit(current client.Row, written *bigtablepb.Mutation_SetCel
 	if newerCount == 0 || written.TimestampMicros == serverTimestamp {
 		return false
 	}
-	info, err := describeTable()
-	return err == nil && slices.ContainsFunc(info.Families, func(family client.Family) bool {
-		return family.Name == written.FamilyName && family.MaxVersions > 0 && newerCount >= family.MaxVersions
+	l[written.FamilyName] = min(cmp.Or(l[written.FamilyName], newerCount), newerCount)
+	return true
+}
+
+// checkVersionLimits fails each write whose limits the schema exceeds. It reads the current schema
+// after the rows, because an older one may have a lower limit than they had.
+func (t openedTable) checkVersionLimits(ctx context.Context, requiredLimits map[*pending.Write]versionLimits) {
+	listFamilies := sync.OnceValue(func() []client.Family {
+		ctx, cancel := context.WithTimeout(ctx, schemaTimeout)
+		defer cancel()
+		info, _ := t.Describe(ctx) // After an error, no family satisfies a limit.
+		return info.Families
 	})
+	for write, limits := range requiredLimits {
+		for name, limit := range limits {
+			isWithinLimit := func(family client.Family) bool {
+				return family.Name == name && family.MaxVersions > 0 && family.MaxVersions <= limit
+			}
+			if write.Err == nil && !slices.ContainsFunc(listFamilies(), isWithinLimit) {
+				write.Err = errEqualWrite
+			}
+		}
+	}
 }
 
 func deletesCell(deletion *bigtablepb.Mutation, cell client.Cell) bool {

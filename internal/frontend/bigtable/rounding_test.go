@@ -9,10 +9,10 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // useMicroseconds replaces the table with a native one, which keeps every version.
@@ -160,15 +160,37 @@ func TestConditionalWriteWaitsForAWholeMillisecond(t *testing.T) {
 }
 
 func TestPutWithTheRoundedTimestampOfANativeVersionIsVisible(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.useMicroseconds()
 		sleepIntoNextMillisecond()
 		require.NoError(t, f.setNatively("k1", "native"))
 		time.Sleep(time.Minute)
+		f.overwriteNewestVersion("lower")
+		require.Equal(t, []string{"native", "lower"}, f.readValues(t, ""), "another client sees microseconds, and chose the lower timestamp")
+		f.stubs = f.dialAdapter(adapterHost+":3", asHBaseAdapter)
 		f.overwriteNewestVersion("put")
-		value := f.readNewestValue("k1")
-		openbug.RequireCorrect(t, value == "put", "the newest value is %q", value)
+		require.Equal(t, []string{"put", "lower"}, f.readValues(t, ""))
+	})
+}
+
+var asHBaseAdapter = grpc.WithUserAgent("bigtable-hbase/2.15.6")
+
+func TestHBasePutReplacesOnlyTheVersionOfItsMillisecond(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.useMicroseconds()
+		ctx, hbase := t.Context(), f.dialAdapter(adapterHost+":3", asHBaseAdapter)
+		versions := client.NewMutation([]byte("k1"))
+		for _, timestamp := range []int64{999, 1999, 2000, 3001} {
+			versions.SetAt("a", "q", timestamp, fmt.Append(nil, timestamp))
+		}
+		require.NoError(t, getError(f.native.Mutate(ctx, versions)))
+		require.NoError(t, f.native.Flush(ctx))
+		for attempt := range 2 {
+			require.NoError(t, hbase.mutateRow(withAttempt(ctx, attempt), "k1", formatSetAt(time.UnixMilli(1), "put")+formatSetAt(time.UnixMilli(4), "new")))
+		}
+		require.NoError(t, getError(hbase.data.CheckAndMutateRow(ctx, parseMessage[bigtablepb.CheckAndMutateRowRequest](
+			`table_name: %q row_key: "k1" true_%s`, tableName, formatSetAt(time.UnixMilli(3), "conditional")))))
+		require.Equal(t, []string{"new", "conditional", "2000", "put", "999"}, f.readValues(t, ""))
 	})
 }
 

@@ -145,6 +145,7 @@ func listTransportOptions() []grpc.ServerOption {
 			}
 			if mayLeaveReplyUnread(ctx) {
 				pingconn.GetConn(ctx).StartProbing(ctx)
+				pingconn.GetConn(ctx).RecordAuthority(getAuthority(ctx))
 			}
 			return ctx, nil
 		}),

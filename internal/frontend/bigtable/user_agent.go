@@ -16,6 +16,9 @@ const (
 	nodeUserAgent = "grpc-node"
 )
 
+// hbaseUserAgent identifies Google's HBase adapter, whose callers see timestamps rounded down to milliseconds.
+const hbaseUserAgent = "bigtable-hbase"
+
 func hasUserAgent(ctx context.Context, part string) bool {
 	return slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "user-agent"), func(value string) bool { return strings.Contains(value, part) })
 }

@@ -130,7 +130,13 @@ type Mutation struct {
 	Operations     []Operation
 	ElseOperations []Operation
 	Flags          MutationFlags
+	// CallNonce is zero, or a random number up to MaxCallNonce. It distinguishes calls whose
+	// request ids collide, because a call fingerprint leaves an id only eight random bits.
+	CallNonce uint64
 }
+
+// MaxCallNonce is the largest Mutation.CallNonce, which is encoded above the flags.
+const MaxCallNonce = 1<<(64-callNonceShift) - 1
 
 // MutationFlags are encoded above the eight bits of the condition's kind, where earlier releases ignore them.
 type MutationFlags uint8
@@ -141,8 +147,11 @@ const (
 	SkipsResend MutationFlags = 1 << iota
 	// HasRoundingCaller says that an explicit timestamp may be its caller's clock, rounded down to a millisecond.
 	HasRoundingCaller
+	// ReplacesFinerVersions says that the caller reads timestamps in milliseconds. A SetCell at
+	// a whole millisecond then replaces the newest version within that millisecond.
+	ReplacesFinerVersions
 
-	mutationFlagsShift = 8
+	mutationFlagsShift, callNonceShift = 8, 16
 )
 
 // Result is the outcome of a mutation.
@@ -155,7 +164,7 @@ type Result struct {
 
 // Append appends the mutation's encoding.
 func (m *Mutation) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
+	buffer = binary.AppendUvarint(buffer, m.CallNonce<<callNonceShift|uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
 	if m.Condition.Kind != ConditionNone {
 		buffer = AppendBytes(buffer, m.Condition.Family)
 		buffer = AppendBytes(buffer, m.Condition.Qualifier)
@@ -202,7 +211,7 @@ const OperationBytes = 256
 func (m *Mutation) DecodeCharged(input []byte, memory *admission.Reservation) ([]byte, error) {
 	decoder := NewDecoder(input)
 	header := decoder.ReadUvarint()
-	m.Condition, m.Flags = Condition{Kind: ConditionKind(header)}, MutationFlags(header>>mutationFlagsShift)
+	m.Condition, m.Flags, m.CallNonce = Condition{Kind: ConditionKind(header)}, MutationFlags(header>>mutationFlagsShift), header>>callNonceShift
 	if m.Condition.Kind != ConditionNone {
 		m.Condition.Family, m.Condition.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
 		m.Condition.Value = decoder.ReadBytes()

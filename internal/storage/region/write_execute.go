@@ -50,6 +50,9 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 			if !isFound { // The client reports an unknown outcome.
 				return pendingReply{}, &dedup.StaleRequestError{RegionTime: now.clusterTime}
 			}
+			if r.hasCollidingID(executed, id) {
+				result = encodeResult(&row.Result{Matched: true})
+			}
 			return pendingReply{done: executed.done, result: result}, nil
 		}
 	}
@@ -134,6 +137,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if r.milliseconds.observeWrite(executed, operations, now) {
 		executed.releaseUptime = r.getMillisecondEnd(now.cellTimestamp)
 	}
+	r.addNonceMark(built, executed.mutation.CallNonce)
 	built.result = r.milliseconds.markResult(built.result, executed.mutation, now)
 	if executed.delta != nil && !needsRead {
 		built.kind, built.delta = recordDelta, *executed.delta

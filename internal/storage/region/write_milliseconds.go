@@ -40,7 +40,8 @@ func (t writeTime) getUnheldTimes(mutation *row.Mutation) row.TimeRange {
 func needsNewestVersions(mutation *row.Mutation, now writeTime) bool {
 	times := now.getUnheldTimes(mutation)
 	return now.granularity <= 1 && slices.ContainsFunc(mutation.Operations, func(operation row.Operation) bool {
-		return resolve.IsRoundedSet(operation) || times.End != 0 && resolve.MayBeHidden(&operation, times)
+		return resolve.IsRoundedSet(operation) || times.End != 0 && resolve.MayBeHidden(&operation, times) ||
+			mutation.Flags&row.ReplacesFinerVersions != 0 && resolve.IsMillisecondSet(&operation)
 	})
 }
 

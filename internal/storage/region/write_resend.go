@@ -27,3 +27,18 @@ func (r *Region) checkResend(executed *write, now writeTime) (result encodedResu
 		return nil, true
 	}
 }
+
+// hasCollidingID reports whether the remembered storedID may be that of an equal call other than
+// the one of executed, which then counts as skipped. The caller holds the mutex.
+func (r *Region) hasCollidingID(executed *write, storedID row.RequestID) bool {
+	return executed.mutation != nil && executed.mutation.CallNonce != 0 &&
+		r.requestIDs.HasCallNonce(storedID, func(nonce uint64) bool { return nonce != executed.mutation.CallNonce })
+}
+
+// addNonceMark stores callNonce for hasCollidingID, unless another write of its call has. A write
+// that has a result needs none, because it was skipped or rejected. The caller holds the mutex.
+func (r *Region) addNonceMark(built *record, callNonce uint64) {
+	if callNonce != 0 && len(built.result) == 0 && !r.requestIDs.HasCallNonce(built.id, func(nonce uint64) bool { return nonce == callNonce }) {
+		built.result = dedup.EncodeNonceMark(callNonce)
+	}
+}

@@ -93,6 +93,11 @@ func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memo
 			operations = mutation.ElseOperations
 		}
 	}
+	if mutation.Flags&row.ReplacesFinerVersions != 0 && now.Granularity <= 1 {
+		if operations, err = adoptFinerTimestamps(operations, readRow); err != nil {
+			return Outcome{}, err
+		}
+	}
 	if rejection, err := findHiddenSet(operations, now.UnheldTimes, readRow); rejection != nil || err != nil {
 		return Outcome{Rejection: rejection}, err
 	}

@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -33,12 +34,18 @@ func chooseSetTimestamp(operations []row.Operation, schema *pb.Schema, now Times
 
 // visitNewestCells calls visit with the newest version, without its value, of each of columns that has one.
 func visitNewestCells(columns []row.Column, readRow RowReader, visit func(row.Cell)) error {
-	for selected := range slices.Chunk(columns, row.MaxSelectorCount) {
-		newest, err := readRow(&row.Selection{Columns: selected, MaxVersions: 1, OmitValues: true})
+	return visitCells(row.Selection{Columns: columns, MaxVersions: 1}, readRow, visit)
+}
+
+// visitCells calls visit with each selected cell, without its value. selection may have any number of columns.
+func visitCells(selection row.Selection, readRow RowReader, visit func(row.Cell)) error {
+	selection.OmitValues = true
+	for selection.Columns = range slices.Chunk(selection.Columns, row.MaxSelectorCount) {
+		selected, err := readRow(&selection)
 		if err != nil {
 			return err
 		}
-		cells, err := newest.AppendCells(nil)
+		cells, err := selected.AppendCells(nil)
 		if err != nil {
 			return err
 		}
@@ -49,11 +56,49 @@ func visitNewestCells(columns []row.Column, readRow RowReader, visit func(row.Ce
 	return nil
 }
 
+// IsMillisecondSet reports whether operation sets a cell at an explicit timestamp that is a whole millisecond.
+func IsMillisecondSet(operation *row.Operation) bool {
+	return operation.Kind == row.SetCell && operation.Timestamp%time.Millisecond.Microseconds() == 0
+}
+
+// adoptFinerTimestamps returns a copy of operations in which each one with IsMillisecondSet has the
+// timestamp of its column's newest version within that millisecond, if there is one.
+func adoptFinerTimestamps(operations []row.Operation, readRow RowReader) ([]row.Operation, error) {
+	type versionKey struct {
+		family, qualifier string
+		timestamp         int64
+	}
+	var columns []row.Column
+	indexes, older := map[versionKey][]int{}, row.Selection{TimeRange: row.TimeRange{Start: math.MaxInt64}}
+	for index, operation := range operations {
+		if IsMillisecondSet(&operation) {
+			key := versionKey{string(operation.Family), string(operation.Qualifier), operation.Timestamp}
+			columns, indexes[key] = append(columns, operation.GetColumn()), append(indexes[key], index)
+			older.TimeRange = row.TimeRange{Start: min(older.TimeRange.Start, key.timestamp), End: max(older.TimeRange.End, key.timestamp)}
+		}
+	}
+	older.TimeRange.End = max(older.TimeRange.End+time.Millisecond.Microseconds(), 0) // An overflow gives no bound.
+	// A read of a time range visits every version, but most cells are newer than all of them.
+	err := visitNewestCells(columns, readRow, func(cell row.Cell) {
+		if cell.Timestamp > older.TimeRange.Start {
+			older.Columns = append(older.Columns, row.Column{Family: slices.Clone(cell.Family), Qualifier: slices.Clone(cell.Qualifier)})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	operations = slices.Clone(operations)
+	return operations, visitCells(older, readRow, func(cell row.Cell) {
+		for _, index := range indexes[versionKey{string(cell.Family), string(cell.Qualifier), row.RoundDown(cell.Timestamp, time.Millisecond.Microseconds())}] {
+			operations[index].Timestamp = max(operations[index].Timestamp, cell.Timestamp)
+		}
+	})
+}
+
 // MayBeHidden reports whether operation sets a cell at a whole millisecond within unheldTimes. Those are the
 // times whose server timestamps may have been visible before their millisecond ended. The zero range has none.
 func MayBeHidden(operation *row.Operation, unheldTimes row.TimeRange) bool {
-	return operation.Kind == row.SetCell && operation.Timestamp%time.Millisecond.Microseconds() == 0 &&
-		operation.Timestamp >= unheldTimes.Start && operation.Timestamp < unheldTimes.End
+	return IsMillisecondSet(operation) && operation.Timestamp >= unheldTimes.Start && operation.Timestamp < unheldTimes.End
 }
 
 // findHiddenSet rejects an operation with MayBeHidden whose column has a newest version later in its millisecond.

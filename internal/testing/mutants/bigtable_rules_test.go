@@ -20,7 +20,7 @@ var bigtableMutants = []mutant{
 	},
 	{
 		"gateway: a request id is in the file before it is sent",
-		"frontend/bigtable/pending/call.go", "extension.ObserveRequestID(write.Mutation, write.record.setID)", "_ = extension.ObserveRequestID",
+		"frontend/bigtable/pending/call.go", "extension.ObserveRequestID(write.Mutation, write.record.storeID)", "_ = extension.ObserveRequestID",
 		"frontend/bigtable", "ResendAfterCrash",
 	},
 	{

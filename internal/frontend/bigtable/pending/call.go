@@ -35,7 +35,7 @@ type Write struct {
 	// Err is the outcome that the caller is sent. It must be set before Finish.
 	Err error
 
-	record    *record
+	record    *mappedRecord
 	matchedID row.RequestID
 }
 
@@ -70,7 +70,7 @@ type Call struct {
 	matchedUnread []unreadKey
 
 	// Finish sets the remaining fields.
-	records       []*record
+	records       []*mappedRecord
 	unreadDigests []Digest
 	replyTime     time.Time
 }
@@ -222,13 +222,13 @@ func (t *Tracker) addWrite(write *Write, options Options) (err error) {
 		write.Mutation.WithRequestID(client.RequestID(write.matchedID))
 		return nil
 	}
-	write.record, err = t.file.allocateRecord()
-	if err != nil {
+	var content record
+	content.setDigest(write.Digest)
+	content.setPlaceholderID()
+	if write.record, err = t.file.allocateRecord(content); err != nil {
 		return err
 	}
-	write.record.setDigest(write.Digest)
-	write.record.setPlaceholderID()
-	extension.ObserveRequestID(write.Mutation, write.record.setID)
+	extension.ObserveRequestID(write.Mutation, write.record.storeID)
 	return nil
 }
 
@@ -290,13 +290,13 @@ func (t *Tracker) resolveCall(c *Call, isConfirmed bool) {
 }
 
 // takeUnconfirmed moves a record to taken, unless it has expired or another call took it.
-func (t *Tracker) takeUnconfirmed(taken []*record, digest Digest, id row.RequestID) []*record {
+func (t *Tracker) takeUnconfirmed(taken []*mappedRecord, digest Digest, id row.RequestID) []*mappedRecord {
 	matches := t.unconfirmed[digest]
 	index := slices.IndexFunc(matches, func(candidate unconfirmedRecord) bool { return candidate.getID() == id })
 	if index < 0 {
 		return taken
 	}
-	taken = append(taken, matches[index].record)
+	taken = append(taken, matches[index].mappedRecord)
 	matches[index] = matches[0]
 	setList(t.unconfirmed, digest, matches[1:])
 	return taken

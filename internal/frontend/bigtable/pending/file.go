@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,6 @@ const (
 	placeholderIssueTime = 1
 )
 
-// record points into a shared mapping, so a store survives the process without a system call.
 type record [recordBytes]byte
 
 func (r *record) getDigest() Digest       { return Digest(binary.LittleEndian.Uint64(r[:])) }
@@ -41,12 +41,36 @@ func (r *record) setID(id row.RequestID)  { copy(r[digestBytes:], id[:]) }
 func (r *record) setPlaceholderID() { r.setID(row.NewRequestID(time.UnixMicro(placeholderIssueTime))) }
 func (r *record) hasIssuedID() bool { return r.getID().GetIssueTime() > placeholderIssueTime }
 
+// mappedRecord has a copy in a shared mapping, which survives the process without a system call.
+type mappedRecord struct {
+	record
+	mapped *record
+}
+
+// storeCopy updates the mapping. That faults if the disk fails, or if a copy-on-write file system is full.
+func (r *mappedRecord) storeCopy() (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = fmt.Errorf("record a pending write: the disk of the state directory is full or has failed: %w", admission.ErrExhausted)
+		}
+	}()
+	*r.mapped = r.record
+	return nil
+}
+
+// storeID ignores a fault. The file then keeps the placeholder, for which the next process withholds a resend.
+func (r *mappedRecord) storeID(id row.RequestID) {
+	r.setID(id)
+	_ = r.storeCopy()
+}
+
 // recordFile is the file of one process, which holds its lock.
 type recordFile struct {
 	file        *os.File
 	path        string
 	chunks      [][]byte
-	freeRecords []*record
+	freeRecords []*mappedRecord
 
 	// syncMutex guards lastSyncNumber, which is that of the last sync that succeeded.
 	syncMutex        sync.Mutex
@@ -105,7 +129,7 @@ func (f *recordFile) syncRecords() error {
 	return nil
 }
 
-// appendChunk writes zeros, so that a full disk fails here and not in a page fault.
+// appendChunk writes zeros, so that most file systems need no further space for a store.
 func (f *recordFile) appendChunk() error {
 	offset := int64(len(f.chunks) * chunkBytes)
 	if _, err := f.file.WriteAt(make([]byte, chunkBytes), offset); err != nil {
@@ -117,7 +141,7 @@ func (f *recordFile) appendChunk() error {
 	}
 	f.chunks = append(f.chunks, chunk)
 	for end := chunkBytes; end > 0; end -= recordBytes {
-		f.freeRecords = append(f.freeRecords, (*record)(chunk[end-recordBytes:]))
+		f.freeRecords = append(f.freeRecords, &mappedRecord{mapped: (*record)(chunk[end-recordBytes:])})
 	}
 	return nil
 }
@@ -126,7 +150,7 @@ func (f *recordFile) countRecords() int {
 	return len(f.chunks)*chunkBytes/recordBytes - len(f.freeRecords)
 }
 
-func (f *recordFile) allocateRecord() (*record, error) {
+func (f *recordFile) allocateRecord(content record) (*mappedRecord, error) {
 	if len(f.freeRecords) == 0 {
 		if err := f.appendChunk(); err != nil {
 			return nil, fmt.Errorf("record a pending write: %w: %w", err, admission.ErrExhausted)
@@ -134,12 +158,17 @@ func (f *recordFile) allocateRecord() (*record, error) {
 	}
 	last := len(f.freeRecords) - 1
 	allocated := f.freeRecords[last]
+	allocated.record = content
+	if err := allocated.storeCopy(); err != nil {
+		return nil, err
+	}
 	f.freeRecords = f.freeRecords[:last]
 	return allocated, nil
 }
 
-func (f *recordFile) freeRecord(freed *record) {
-	*freed = record{}
+func (f *recordFile) freeRecord(freed *mappedRecord) {
+	freed.record = record{}
+	_ = freed.storeCopy() // The next process takes a remaining copy for a lost reply.
 	f.freeRecords = append(f.freeRecords, freed)
 }
 

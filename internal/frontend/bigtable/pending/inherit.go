@@ -70,15 +70,15 @@ func (t *Tracker) importRecords(records []record) error {
 		if stored.getID().IsZero() || t.predecessors.imported[stored] {
 			continue
 		}
-		copied, err := t.file.allocateRecord()
+		copied, err := t.file.allocateRecord(stored)
 		if err != nil {
 			return err
 		}
-		*copied, t.predecessors.imported[stored] = stored, true
+		t.predecessors.imported[stored] = true
 		if copied.isUnread() {
 			t.putUnread(nil, copied)
 		} else {
-			t.addUnconfirmed([]*record{copied})
+			t.addUnconfirmed([]*mappedRecord{copied})
 		}
 	}
 	return nil

@@ -44,7 +44,7 @@ type Tracker struct {
 	// Each record of file belongs to one of these three. calls have not been resolved.
 	calls       map[Digest][]*Call
 	unconfirmed map[Digest][]unconfirmedRecord
-	unread      map[*pingconn.Conn]map[Digest]*record
+	unread      map[*pingconn.Conn]map[Digest]*mappedRecord
 	// repliedCalls are those of calls that have finished.
 	repliedCalls map[*Call]bool
 	// tick counts the intervals in which the process ran. ticked is closed at the next one.
@@ -54,7 +54,7 @@ type Tracker struct {
 }
 
 type unconfirmedRecord struct {
-	*record
+	*mappedRecord
 	expiryTick uint64
 }
 
@@ -65,7 +65,7 @@ func Open(directory string) (*Tracker, error) {
 		return nil, err
 	}
 	t := &Tracker{
-		file: file, calls: map[Digest][]*Call{}, unconfirmed: map[Digest][]unconfirmedRecord{}, unread: map[*pingconn.Conn]map[Digest]*record{},
+		file: file, calls: map[Digest][]*Call{}, unconfirmed: map[Digest][]unconfirmedRecord{}, unread: map[*pingconn.Conn]map[Digest]*mappedRecord{},
 		repliedCalls: map[*Call]bool{}, tickTime: time.Now(), ticked: make(chan struct{}),
 	}
 	if err := errors.Join(t.predecessors.openFiles(directory, file.path), t.importEndedFiles()); err != nil {
@@ -127,7 +127,7 @@ func (t *Tracker) advanceTick(now time.Time) {
 	t.ticked = make(chan struct{})
 }
 
-func (t *Tracker) addUnconfirmed(records []*record) {
+func (t *Tracker) addUnconfirmed(records []*mappedRecord) {
 	for _, added := range records {
 		digest := added.getDigest()
 		t.unconfirmed[digest] = append(t.unconfirmed[digest], unconfirmedRecord{added, t.tick + uint64(retention/tickInterval)})
@@ -147,7 +147,7 @@ func (t *Tracker) expireRecords() {
 			isExpired := candidate.expiryTick < t.tick && excessCount > 0
 			if isExpired {
 				excessCount--
-				t.file.freeRecord(candidate.record)
+				t.file.freeRecord(candidate.mappedRecord)
 			}
 			return isExpired
 		}))

@@ -55,7 +55,8 @@ func (c *Call) listUnreadDigests() (digests []Digest) {
 	}
 	var digest Digest
 	replyNumber, mayHaveApplied := 0, false
-	for _, write := range slices.Backward(c.writes) {
+	firstFailureIndex := slices.IndexFunc(c.writes, func(write Write) bool { return write.ReplyNumber != 0 && write.Err != nil })
+	for index, write := range slices.Backward(c.writes) {
 		if write.ReplyNumber == 0 {
 			continue
 		}
@@ -67,9 +68,9 @@ func (c *Call) listUnreadDigests() (digests []Digest) {
 			digests, replyNumber = append(digests, 0), write.ReplyNumber
 		}
 		digests[len(digests)-1] = digest
-	}
-	if len(digests) > 0 {
-		digests[len(digests)-1] = markWholeCall(digest)
+		if firstFailureIndex < 0 || firstFailureIndex >= index {
+			digests[len(digests)-1] = markWholeCall(digest)
+		}
 	}
 	return digests
 }
@@ -113,18 +114,19 @@ func (t *Tracker) addUnread(c *Call) error {
 	if len(c.unreadDigests) == 0 {
 		return nil
 	}
-	var added []*record
+	var added []*mappedRecord
 	deadline := c.getEarliestResendTime(c.replyTime)
 	for _, digest := range c.unreadDigests {
-		allocated, err := t.file.allocateRecord()
+		var content record
+		content.setDigest(digest)
+		content.setDeadline(deadline)
+		allocated, err := t.file.allocateRecord(content)
 		if err != nil {
 			for _, unused := range added {
 				t.file.freeRecord(unused)
 			}
 			return err
 		}
-		allocated.setDigest(digest)
-		allocated.setDeadline(deadline)
 		added = append(added, allocated)
 	}
 	for _, key := range c.matchedUnread {
@@ -140,9 +142,9 @@ func (t *Tracker) addUnread(c *Call) error {
 }
 
 // putUnread replaces the record of an earlier equal call, whose program was evidently running.
-func (t *Tracker) putUnread(connection *pingconn.Conn, added *record) {
+func (t *Tracker) putUnread(connection *pingconn.Conn, added *mappedRecord) {
 	if t.unread[connection] == nil {
-		t.unread[connection] = map[Digest]*record{}
+		t.unread[connection] = map[Digest]*mappedRecord{}
 	}
 	if previous := t.unread[connection][added.getDigest()]; previous != nil {
 		t.file.freeRecord(previous)

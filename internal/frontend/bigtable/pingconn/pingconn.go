@@ -62,8 +62,8 @@ type Conn struct {
 	// output is the buffer of the last write.
 	output []byte
 
-	state                    atomic.Int32
-	isDraining, avoidsCancel atomic.Bool
+	state                                  atomic.Int32
+	isDraining, avoidsCancel, mayHaveProxy atomic.Bool
 }
 
 // State says whether and how a connection has ended.
@@ -107,6 +107,15 @@ func (c *Conn) GetState() State { return State(c.state.Load()) }
 // AvoidCancelCode turns the code CANCEL, with which gRPC resets a stream at its deadline, into INTERNAL_ERROR.
 func (c *Conn) AvoidCancelCode() { c.avoidsCancel.Store(true) }
 
+// RecordAuthority takes the target that the caller dialed. Unless that is the connection's local address,
+// a TCP proxy may close the connection while the caller runs, so only a GOAWAY gives StateClosedByCaller.
+func (c *Conn) RecordAuthority(authority string) {
+	address := c.Conn.LocalAddr().String()
+	if host, port, _ := net.SplitHostPort(address); authority != address && (authority != "localhost:"+port || !net.ParseIP(host).IsLoopback()) {
+		c.mayHaveProxy.Store(true)
+	}
+}
+
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	length, err := c.Conn.Read(buffer)
@@ -133,7 +142,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	if hasGoAway {
 		c.receiveGoAway()
 	}
-	if (hasGoAway || errors.Is(err, io.EOF)) && !c.isDraining.Load() {
+	if (hasGoAway || errors.Is(err, io.EOF) && !c.mayHaveProxy.Load()) && !c.isDraining.Load() {
 		c.state.CompareAndSwap(int32(StateOpen), int32(StateClosedByCaller))
 	}
 	if err != nil {
