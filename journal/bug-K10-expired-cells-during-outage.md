@@ -1,6 +1,6 @@
 # K10: expired cells are readable during and just after an outage
 
-Status: open. Fixed for a region that can commit its manifest. One that can store nothing still returns cells that have expired meanwhile.
+Status: fixed.
 
 **Found by** the project's fault tests, and listed by an independent model reviewer of the journal.
 
@@ -8,19 +8,14 @@ Status: open. Fixed for a region that can commit its manifest. One that can stor
 
 **Cause.** The TTL clock advanced only by durable records, so that no later owner has an earlier one.
 
-**Fix.** While its log takes no record, a region commits its clock to its manifest once a second. It first raises the clock of its next record, so no write pauses. Earlier releases read that field too.
+**Fix.** While its log takes no record, a region commits its clock to its manifest once a second. It first raises the clock of its next record, so no write pauses. Earlier releases read that field too. A read that would return a cell over a second after its expiry is refused as unavailable, and makes the region log or commit its clock; the client retries. A scan returns the rows before that cell.
 
-**Tests.** `TestCellExpiresWhileTheLogRefusesWrites`; `TestPendingAppendRestoresNoCellThatAReadOmitted` guards the other direction.
+**Tests.** `TestCellExpiresWhileTheLogRefusesWrites`, `TestOnlyReadsOfExpiredCellsAreRefusedWhileNothingCanBeStored`, `TestFirstReadAfterAnOutageReturnsNoExpiredCell`; `TestPendingAppendRestoresNoCellThatAReadOmitted` guards the other direction.
 
-**Cost.** Up to 16 commits a second for each server whose log is stalled. With more regions that have expiring cells, expiry is a further second late for each 16.
+**Cost.** Up to 16 commits a second for each server whose log is stalled. Regions that have refused a read come first. Each read of a table with a TTL reads the clock. A pin that has such a cell fails with `ErrConflict`. The read of such a cell waits for as long as the log is stalled and:
 
-**Remains.** A region that can store nothing must return such a cell, omit it without a durable record, or refuse the read. The second breaks "an expired cell never returns", and the third "reads go on with fewer than three servers". So no fix exists while the log is stalled and:
-
-- the coordinators have no majority, or the region has undecided records of a failed server; or
-- an increment, append or conditional write is pending, which has read the cell before its expiry.
-
-The clock also stands if the last record held expiry or was in the future, and for up to half a second after a region opens.
+- the coordinators have no majority, or the region has undecided records of a failed server;
+- an increment, append or conditional write is pending, which has read the cell before its expiry; or
+- the last record held expiry or was in the future.
 
 **Attempt.** Reads used cluster time less a second, if that was later. A cell that a read had omitted then returned after a restart under a hold of expiry; a backward step would do the same. `TestCellThatAReadOmittedWhileTheLogStalledDoesNotReturnUnderAHold` shows that, so the change was dropped.
-
-**Not tried.** The reads of a region that has just opened could wait for its first record or commit. That would lengthen every failover of a table with a TTL.

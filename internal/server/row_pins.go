@@ -118,6 +118,8 @@ func (p *rowPins) appendPinnedGet(r *reader, reply, payload []byte) ([]byte, err
 	switch err := view.Get(r.get.Target.Key, &r.get.Selection, &r.page, r.from.mayBlock()); {
 	case errors.Is(err, region.ErrClosed):
 		return reply, errPinEnded
+	case errors.Is(err, region.ErrOverdueCell): // The view's TTL clock does not advance, so no retry can succeed.
+		return reply, rpc.Errorf(rpc.CodeConflict, "a selected cell had passed its TTL when the row was pinned; pin it again")
 	case err != nil:
 		return reply, translateError(err)
 	default:

@@ -22,6 +22,9 @@ type Combiner struct {
 	retention     Retention
 	selection     row.Selection
 	hasAllColumns bool
+	// overdueTime is Query.OverdueTime. hasOverdueCell is set when a selected cell has expired by it.
+	overdueTime    int64
+	hasOverdueCell bool
 
 	plans         [planCount]layoutPlan
 	lastPlan      int
@@ -231,5 +234,9 @@ func (c *Combiner) admitCell(timestamp int64, rule familyRule, column *columnSta
 		return false
 	}
 	column.selectedCount++
-	return c.selection.MaxVersions == 0 || column.selectedCount <= c.selection.MaxVersions
+	isSelected := c.selection.MaxVersions == 0 || column.selectedCount <= c.selection.MaxVersions
+	if isSelected && c.overdueTime != 0 && !rule.keepsVersion(column.versionCount-1, timestamp, c.overdueTime) {
+		c.hasOverdueCell = true
+	}
+	return isSelected
 }

@@ -65,7 +65,7 @@ func (c *Combiner) getPlan(layout []byte) *layoutPlan {
 // getMinTimestamp returns the lowest timestamp that every kept column of plan
 // retains and the selection accepts.
 func (c *Combiner) getMinTimestamp(plan *layoutPlan) int64 {
-	return max(c.retention.Now-plan.ttl, c.selection.TimeRange.Start)
+	return max(max(c.retention.Now, c.overdueTime)-plan.ttl, c.selection.TimeRange.Start)
 }
 
 // applyPlan sets c.result to the combination of deltas if that is the newest

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -19,6 +20,8 @@ type Query struct {
 	// Sources are ordered newest first.
 	Sources   []Source
 	Retention Retention
+	// OverdueTime is zero, or above Retention.Now. A row with a selected cell that has expired by then fails with ErrOverdueCell.
+	OverdueTime int64
 	// Selection may be nil, which selects every cell.
 	Selection *row.Selection
 	MayBlock  bool
@@ -82,6 +85,7 @@ func (r *Reader) setQuery(query *Query) {
 		selection = &row.Selection{}
 	}
 	r.combiner.setRules(query.Retention, selection)
+	r.combiner.overdueTime = query.OverdueTime
 	r.combiner.selection.SortColumns()
 	r.request = Request{Selection: &r.combiner.selection, MayBlock: query.MayBlock, Memory: query.Memory, buffers: r.request.buffers}
 }
@@ -168,6 +172,7 @@ func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 	if keysOnly {
 		maxBytes = 1 // One cell shows that the row exists.
 	}
+	r.combiner.hasOverdueCell = false
 	result, err := r.combiner.combineDeltas(deltas, true, maxBytes)
 	switch {
 	case result != nil || err != nil:
@@ -178,6 +183,9 @@ func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 	}
 	if err != nil || len(result.Data) == 0 {
 		return nil, err
+	}
+	if r.combiner.hasOverdueCell {
+		return nil, ErrOverdueCell
 	}
 	if keysOnly {
 		result.Row = row.Row{Key: key}
@@ -194,6 +202,9 @@ func sumDeltaBytes(deltas []row.Delta) (byteCount int) {
 
 // ReleaseLargeBuffers frees what a wide row has left, before the Reader is idle.
 func (r *Reader) ReleaseLargeBuffers() { r.combiner.ReleaseLargeBuffers() }
+
+// ErrOverdueCell is described at Query.OverdueTime.
+var ErrOverdueCell = errors.New("a selected cell has passed its TTL")
 
 // errRowTooLarge is a row.ErrInvalid.
 var errRowTooLarge = fmt.Errorf("%w", row.ErrInvalid)

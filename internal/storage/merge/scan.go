@@ -35,7 +35,7 @@ const (
 // Scan appends the rows of keys to page until a limit is reached. Unless isEnd is
 // set, the page covers [keys.Start, resumeKey), or [resumeKey, keys.End) in
 // reverse, which is never empty. resumeKey is valid until the reader's next call.
-// A row above the size limit ends a page that has rows, and fails the next one.
+// A row above the size limit, or with an overdue cell, ends a page that has rows, and fails the next one.
 func (r *Reader) Scan(query *Query, keys row.Range, reverse bool, limits Limits, page *row.PageBuilder) (resumeKey []byte, isEnd bool, err error) {
 	r.Stats = Stats{}
 	if keys.IsEmpty() {
@@ -93,7 +93,7 @@ func (r *Reader) mergePage(sources []Source, tail PropertiesProvider, limits Lim
 	if err == nil {
 		err = r.fillPage(limits, page)
 	}
-	if errors.Is(err, errRowTooLarge) && page.GetRowCount() > initialPage.GetRowCount() {
+	if (errors.Is(err, errRowTooLarge) || errors.Is(err, ErrOverdueCell)) && page.GetRowCount() > initialPage.GetRowCount() {
 		return errPageEndsBeforeRow
 	}
 	if err != nil {

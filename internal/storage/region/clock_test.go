@@ -46,7 +46,7 @@ func TestHeldExpiryStandsStillWhileTimestampsAdvance(t *testing.T) {
 		h.Log.Suspend()
 		h.clusterClock.IsExpiryHeld.Store(false)
 		h.advanceTime(time.Second)
-		require.Equal(h.t, "ab a", h.getValues("r"), "the end of the hold is not durable")
+		require.ErrorIs(h.t, h.getReadError("r", nil), region.ErrOverdueCell, "the end of the hold is not durable")
 		h.Log.Resume()
 		require.Equal(h.t, "ab", h.getValues("r"))
 	})

@@ -211,26 +211,67 @@ func TestPendingAppendRestoresNoCellThatAReadOmitted(t *testing.T) {
 		h.Log.Suspend()
 		h.submitMutation(row.RequestID{}, "r", appendValue("w"))
 		h.advanceTime(20 * time.Second)
-		require.Equal(h.t, "v", h.getValues("r"))
+		require.ErrorIs(h.t, h.getReadError("r", nil), region.ErrUnavailable)
 		h.Log.Resume()
 		require.Equal(h.t, "vw", h.getValues("r"))
 	})
 }
 
-func TestCellExpiresWhileNothingCanBeStored(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second}, func(h *harness) {
-		h.applyOperations("r", setCell("q", "v"))
-		h.Log.Suspend()
-		h.SetCommitHook(func(ctx context.Context) error {
-			<-ctx.Done()
-			return ctx.Err()
+func (h *harness) getReadError(key string, selection *row.Selection) error {
+	view := h.region.AcquireView()
+	defer view.Release()
+	return view.Get([]byte(key), selection, &row.PageBuilder{}, true)
+}
+
+func TestOnlyReadsOfExpiredCellsAreRefusedWhileNothingCanBeStored(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second}, func(h *harness) {
+			unexpired := setVersion("q", startTime+600*second, "v")
+			h.applyOperations("a", unexpired)
+			h.applyOperations("b", setCell("q", "v"))
+			h.applyOperations("c", unexpired, setCell("q", "v"))
+			if isFlushed {
+				h.flushRegion()
+			}
+			h.Log.Suspend()
+			h.SetCommitHook(func(ctx context.Context) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+			h.advanceTime(time.Second)
+			h.advanceTime(2 * time.Minute)
+			require.Equal(h.t, "v", h.getValues("a"))
+			require.ErrorIs(h.t, h.getReadError("b", nil), region.ErrUnavailable)
+			require.ErrorIs(h.t, h.getReadError("b", &row.Selection{KeysOnly: true}), region.ErrUnavailable)
+			require.ErrorIs(h.t, h.getReadError("c", nil), region.ErrUnavailable)
+			require.NoError(h.t, h.getReadError("c", &row.Selection{MaxVersions: 1}))
+
+			view, page := h.region.AcquireView(), &row.PageBuilder{}
+			defer view.Release()
+			resumeKey, _, err := view.Scan(row.Range{}, false, region.ScanLimits{}, nil, page, true)
+			require.NoError(h.t, err)
+			require.Equal(h.t, 1, page.GetRowCount())
+			require.Equal(h.t, "b", string(resumeKey))
+			_, _, err = view.Scan(row.Range{Start: []byte("b")}, false, region.ScanLimits{}, nil, page, true)
+			require.ErrorIs(h.t, err, region.ErrUnavailable)
+
+			h.Log.Resume()
+			h.advanceTime(time.Second)
+			require.Empty(h.t, h.getValues("b"))
 		})
-		h.advanceTime(time.Second)
-		h.advanceTime(2 * time.Minute)
-		values := h.getValues("r")
-		h.Log.Resume()
-		openbug.RequireCorrect(h.t, len(values) == 0, "a read returned %v one minute after its expiry", values)
+	}
+}
+
+func TestFirstReadAfterAnOutageReturnsNoExpiredCell(t *testing.T) {
+	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second, MinVersions: 1}, func(h *harness) {
+		h.applyOperations("kept", setCell("q", "v"))
+		h.applyOperations("r", setVersion("q", startTime-second, "expiring"), setCell("q", "kept"))
+		h.clock.SetMicroseconds(startTime + 120*second)
+		h.restartRegion()
+		require.Equal(h.t, "v", h.getValues("kept"))
+		require.ErrorIs(h.t, h.getReadError("r", nil), region.ErrUnavailable)
+		h.advanceTime(time.Millisecond)
+		require.Equal(h.t, "kept", h.getValues("r"))
 	})
 }
 

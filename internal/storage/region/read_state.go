@@ -20,6 +20,8 @@ type readState struct {
 	readPoint atomic.Int64
 	// durableExpiryLimit is that of the record at readPoint.
 	durableExpiryLimit atomic.Int64
+	// hasRefusedRead is set by a read that met an overdue cell since the last commitClock began.
+	hasRefusedRead atomic.Bool
 }
 
 // acquireSources pins the current set and returns it with a read point that

@@ -2,10 +2,13 @@ package region
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
 // While its log takes no record, a region stores its TTL clock in its manifest, which binds
@@ -13,6 +16,8 @@ import (
 
 const (
 	maxClockLag = 900 * time.Millisecond
+	// maxExpiryDelay is how long after its expiry a read may return a cell.
+	maxExpiryDelay = time.Second
 	// maxClockCommitCount bounds the commits of one server and tick.
 	maxClockCommitCount = 8
 )
@@ -23,11 +28,13 @@ type stalledRegion struct {
 	lag int64
 }
 
-// startClockCommits prefers the regions with the largest lag.
+// startClockCommits prefers the regions that have refused a read, and then those with the largest lag.
 func (s *scheduler) startClockCommits(stalled []stalledRegion) {
 	slices.SortFunc(stalled, func(a, b stalledRegion) int { return cmp.Compare(b.lag, a.lag) })
-	for _, candidate := range stalled {
+	awaited := slices.DeleteFunc(slices.Clone(stalled), func(candidate stalledRegion) bool { return !candidate.region.hasRefusedRead.Load() })
+	for _, candidate := range slices.Concat(awaited, stalled) {
 		if r := candidate.region; s.runningCounts[clockJob] < maxClockCommitCount && r.schedule.jobs[clockJob].canStart(time.Now()) {
+			r.hasRefusedRead.Store(false)
 			s.startJob(r, clockJob, r.commitClock)
 		}
 	}
@@ -57,4 +64,36 @@ func (r *Region) commitClock() error {
 			r.timestamp, manifest.TimestampMark = now.timestamp, now.timestamp
 		}
 	}})
+}
+
+// ErrOverdueCell refuses a read of a cell that has expired by cluster time, but not by the durable TTL clock.
+var ErrOverdueCell = merge.ErrOverdueCell
+
+// getOverdueTime returns merge.Query.OverdueTime for a read whose durable TTL clock is expiryTime.
+func (r *Region) getOverdueTime(schema *pb.Schema, expiryTime int64) int64 {
+	if !schema.HasTTL() {
+		return 0
+	}
+	maxDelay := maxExpiryDelay.Microseconds()
+	if clusterTime, isExpiryHeld := r.engine.config.Clock.ReadTime(); isExpiryHeld || clusterTime-maxDelay <= expiryTime {
+		return 0
+	}
+	r.mutex.Lock()
+	now := r.getWriteTime()
+	r.mutex.Unlock()
+	if overdueTime := min(now.getExpiryTime(), now.clusterTime) - maxDelay; overdueTime > expiryTime {
+		return overdueTime
+	}
+	return 0
+}
+
+// handleOverdueCell logs the time after ErrOverdueCell, and has the client retry. The read may
+// not omit the cell before that time is durable, because a later owner could return it.
+func (r *Region) handleOverdueCell(err error) error {
+	if !errors.Is(err, ErrOverdueCell) {
+		return err
+	}
+	r.hasRefusedRead.Store(true)
+	r.advanceClock()
+	return fmt.Errorf("%w, but region %d has yet to store that time in its log or manifest: %w", err, r.id, ErrUnavailable)
 }

@@ -22,6 +22,8 @@ type View struct {
 	region                *Region
 	sources               *sourceSet
 	readPoint, expiryTime int64
+	// overdueTime is that of merge.Query.
+	overdueTime int64
 }
 
 // ScanLimits bounds one page. Zero means no row limit and the default size.
@@ -41,14 +43,15 @@ type readScratch struct {
 	snapshots [2]memtable.Snapshot
 }
 
-// AcquireView pins the sources and the read point, without locking or
-// allocating. The caller must Release the view.
+// AcquireView pins the sources and the read point, without allocating. It locks
+// only if the TTL clock lags. The caller must Release the view.
 func (r *Region) AcquireView() View {
 	sources, readPoint := r.acquireSources()
 	if sources == nil {
 		return View{region: r}
 	}
-	return View{region: r, sources: sources, readPoint: readPoint, expiryTime: r.getExpiryTime(sources, readPoint)}
+	expiryTime := r.getExpiryTime(sources, readPoint)
+	return View{region: r, sources: sources, readPoint: readPoint, expiryTime: expiryTime, overdueTime: r.getOverdueTime(sources.schema, expiryTime)}
 }
 
 // Release unpins the view.
@@ -73,7 +76,7 @@ func (v *View) Get(key []byte, selection *row.Selection, page *row.PageBuilder, 
 	}
 	err = scratch.reader.Get(&scratch.query, key, page)
 	v.finishRead(scratch, key, err)
-	return err
+	return v.region.handleOverdueCell(err)
 }
 
 // Scan appends the next rows of keys to page. The region must contain the key
@@ -110,7 +113,7 @@ func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *
 	v.region.counters.scannedRowCount.Add(uint64(page.GetRowCount() - previousRowCount))
 	resumeKey = page.CopyResumeKey(resumeKey)
 	v.finishRead(scratch, start, err)
-	return resumeKey, isEnd, err
+	return resumeKey, isEnd, v.region.handleOverdueCell(err)
 }
 
 func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch, error) {
@@ -122,7 +125,7 @@ func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch,
 	}
 	scratch := v.region.engine.readScratches.Get().(*readScratch)
 	scratch.prepareQuery(v.sources, v.readPoint, v.expiryTime, selection, mayBlock)
-	scratch.query.Memory = v.Memory
+	scratch.query.Memory, scratch.query.OverdueTime = v.Memory, v.overdueTime
 	if v.Trace != nil {
 		scratch.query.Outcomes = make([]merge.Outcome, len(scratch.query.Sources))
 	}
