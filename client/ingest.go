@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -193,7 +194,11 @@ func (i *ingestion) clipDeletedRanges(bounds Range) (clipped []Range) {
 func (i *ingestion) commitUpload() error {
 	committed := i.open
 	if i.run.BeforeCommit != nil {
-		if err := i.run.BeforeCommit(Upload{committed.id, committed.timestamp, committed.keys, committed.mutationCount}); err != nil {
+		// The reply to this step has a current ReceiptTimestamp.
+		if err := cmp.Or(committed.sendRows(), committed.inFlight.Wait()); err != nil {
+			return err
+		}
+		if err := i.run.BeforeCommit(Upload{committed.id, committed.timestamp, committed.keys, committed.mutationCount, committed.reply.Timestamp}); err != nil {
 			return err
 		}
 	}

@@ -28,6 +28,9 @@ type Upload struct {
 	Timestamp     int64
 	Keys          Range
 	MutationCount int
+	// ReceiptTimestamp orders the file after those that its region has already ingested.
+	// Without it, [Table.ResolveUpload] counts the files since Timestamp.
+	ReceiptTimestamp int64
 }
 
 // ResolveUpload reports whether pending was committed. If not, it never will be. A region
@@ -37,7 +40,7 @@ func (t *Table) ResolveUpload(ctx context.Context, pending Upload) (isCommitted 
 	switch err := ended.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestAbort}, nil); {
 	case !errors.Is(err, errUploadAborted):
 		return err == nil, t.wrapError("resolve the upload from", pending.Keys.Start, err)
-	case pending.Timestamp <= ended.reply.Timestamp:
+	case max(pending.Timestamp, pending.ReceiptTimestamp) <= ended.reply.Timestamp:
 		return false, t.wrapError("resolve the upload from", pending.Keys.Start, fmt.Errorf("its region has ingested too many files since: %w", ErrOutcomeUnknown))
 	default:
 		return false, nil

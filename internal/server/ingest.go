@@ -178,7 +178,7 @@ func (u *upload) ReadMutation() (_ *row.Mutation, err error) {
 // receiveStep answers the current step and waits for another.
 func (u *upload) receiveStep() error {
 	if u.current != nil {
-		reply := clientrpc.IngestReply{State: clientrpc.UploadOpen}
+		reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, Timestamp: u.ingestion.AdvanceReceiptTimestamp()}
 		if u.ingestion.ShouldCommit() {
 			reply.State = clientrpc.UploadFull
 		}

@@ -111,7 +111,8 @@ const (
 type IngestReply struct {
 	State UploadState
 	// UploadID, and the Timestamp of cells that have none, are set in the reply to IngestBegin.
-	// In the reply to IngestAbort, UploadAborted holds only for an upload with a higher Timestamp.
+	// In the reply to IngestRows, Timestamp is a lower bound of that of the upload's receipt, or 0 up to release 0.4.0.
+	// In the reply to IngestAbort, UploadAborted holds only for an upload with a higher Timestamp in any earlier reply.
 	UploadID  uint64
 	Timestamp int64
 	// EndKey, in the reply to IngestBegin, is the end of the region, and so of the upload's rows.

@@ -60,6 +60,8 @@ type Ingestion struct {
 	deletionTimestamp int64
 	// isTimestampPersistent is set by PersistTimestamp.
 	isTimestampPersistent bool
+	// receiptTimestamp is the last result of AdvanceReceiptTimestamp.
+	receiptTimestamp int64
 }
 
 // BeginIngestion starts a file whose cells without a timestamp get the current one, so
@@ -228,10 +230,11 @@ func (i *Ingestion) commitFiles(id row.RequestID, result encodedResult, deletedR
 		return nil, err
 	}
 	now = now.advanceTo(row.RoundUp(linked.timestampMark, now.granularity))
+	receiptTimestamp := i.AdvanceReceiptTimestamp()
 	err = r.commitChange(i.job.ctx, manifestUpdate{job: i.job, changes: changes, setsClock: true, commit: linked.commit, update: func(manifest *pb.Manifest) {
 		manifest.Files = append(manifest.Files, files...)
 		manifest.TimestampMark, manifest.ExpiryLimit = now.timestamp, now.expiryLimit
-		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: i.beginTime.cellTimestamp})
+		manifest.UploadReceipts = uniteReceipts(manifest.UploadReceipts, &pb.UploadReceipt{UploadId: i.UploadID, Timestamp: receiptTimestamp})
 	}})
 	if errors.Is(err, ErrIngestionAborted) {
 		return nil, err

@@ -21,8 +21,21 @@ func uniteReceipts(left []*pb.UploadReceipt, right ...*pb.UploadReceipt) []*pb.U
 	return united[max(len(united)-maxReceiptCount, 0):]
 }
 
+// AdvanceReceiptTimestamp returns a lower bound of the timestamp of the ingestion's receipt. It is above
+// those of all current receipts, so receipts are dropped in commit order even after a clock repair.
+func (i *Ingestion) AdvanceReceiptTimestamp() int64 {
+	r := i.region
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	i.receiptTimestamp = max(i.receiptTimestamp, i.beginTime.cellTimestamp, r.getWriteTime().timestamp)
+	if receipts := r.manifest.UploadReceipts; len(receipts) > 0 {
+		i.receiptTimestamp = max(i.receiptTimestamp, receipts[len(receipts)-1].Timestamp+1)
+	}
+	return i.receiptTimestamp
+}
+
 // FindReceipt reports whether the ingestion with uploadID, which must have ended, has
-// committed. A false result holds only if that ingestion's timestamp is above horizon.
+// committed. A false result holds only if its timestamp, or a result of its AdvanceReceiptTimestamp, is above horizon.
 func (r *Region) FindReceipt(uploadID uint64) (isCommitted bool, horizon int64, _ error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -35,8 +35,13 @@ var ingestionMutants = []mutant{
 	},
 	{
 		"ingestion: a dropped receipt is no abort",
-		"../client/ingest_upload.go", "pending.Timestamp <= ended.reply.Timestamp", "false",
+		"../client/ingest_upload.go", "max(pending.Timestamp, pending.ReceiptTimestamp) <= ended.reply.Timestamp", "false",
 		"server", "UploadIsResolved",
+	},
+	{
+		"ingestion: a receipt follows those from before a clock repair",
+		"storage/region/ingest_receipts.go", "len(receipts) > 0", "false",
+		"server", "FilesBeforeItsCommit",
 	},
 	{
 		"ingestion: a bulk import records an upload before its commit",
