@@ -68,6 +68,13 @@ type committedUpload struct {
 	Timestamp int64 `json:"timestamp"`
 }
 
+// inferUploads treats the committed keys in a checkpoint of release 0.4.0 as one upload.
+func (p *importPart) inferUploads() {
+	if p.MutationCount > 0 && len(p.Uploads) == 0 {
+		p.Uploads = []committedUpload{{Keys: p.Committed}}
+	}
+}
+
 func (p *importPart) commitPending() {
 	keys := p.Pending.Keys.Intersect(p.Remaining)
 	upload := committedUpload{Keys: keys}
@@ -143,9 +150,7 @@ func (c *checkpoint) loadParts(ctx context.Context, table *client.Table) error {
 	}
 	for index := range c.Parts {
 		part := &c.Parts[index]
-		if part.MutationCount > 0 && len(part.Uploads) == 0 {
-			part.Uploads = []committedUpload{{Keys: part.Committed}}
-		}
+		part.inferUploads()
 		if part.Pending == nil {
 			continue
 		}

@@ -64,6 +64,8 @@ type ImportOptions struct {
 	// ServerNames take the regions that a bulk import creates, in turn. Without any, the
 	// coordinator chooses among the servers that hold the files of the split region.
 	ServerNames []string
+	// ListTables, if set, shows that a checkpoint of release 0.4.0 belongs to another table.
+	ListTables func(context.Context) ([]client.TableInfo, error)
 	// IsDryRun checks the input and writes nothing.
 	IsDryRun      bool
 	ReportWarning func(message string)

@@ -34,7 +34,8 @@ func (e resumeError) Unwrap() error { return e.cause }
 // a new import beside an interrupted one that may be the same, but cannot be resumed.
 func (s *stager) findCheckpointPath(ctx context.Context, table *client.Table, clusterID uint64) (string, error) {
 	clusterPrefix := fmt.Sprintf("import-%016x-", clusterID)
-	tablePrefix := fmt.Sprintf("%s%d-", clusterPrefix, s.info.ID)
+	formatTablePrefix := func(info client.TableInfo) string { return fmt.Sprintf("%s%d-", clusterPrefix, info.ID) }
+	tablePrefix := formatTablePrefix(s.info)
 	defaultPath := filepath.Join(s.options.CheckpointDirectory, fmt.Sprintf("%s%016x.json", tablePrefix, s.digest))
 	if _, err := os.Stat(defaultPath); err == nil {
 		return defaultPath, nil
@@ -61,6 +62,14 @@ func (s *stager) findCheckpointPath(ctx context.Context, table *client.Table, cl
 			if err = s.checkTableIsNew(ctx, table, other.Parts); err == nil {
 				_ = os.Remove(path) // Otherwise the next run would attribute this one's cells to it, and name it in its error.
 			}
+		case other.TableName == "": // Release 0.4.0 identifies the table only by its id, which an undrop changes.
+			var tables []client.TableInfo
+			if s.options.ListTables != nil {
+				tables, err = s.options.ListTables(ctx)
+			}
+			if err == nil && !slices.ContainsFunc(tables, func(info client.TableInfo) bool { return strings.HasPrefix(entry.Name(), formatTablePrefix(info)) }) {
+				err = s.checkTableIsNew(ctx, table, other.Parts)
+			}
 		}
 		if err != nil {
 			return "", resumeError{err, path}
@@ -72,7 +81,7 @@ func (s *stager) findCheckpointPath(ctx context.Context, table *client.Table, cl
 // checkTableIsNew refuses a table with cells that parts wrote under another table id, whose pending uploads it cannot resolve.
 func (s *stager) checkTableIsNew(ctx context.Context, table *client.Table, parts []importPart) error {
 	for _, part := range parts {
-		if part.Pending != nil {
+		if part.inferUploads(); part.Pending != nil {
 			part.commitPending()
 		}
 		for _, upload := range part.Uploads {
@@ -155,7 +164,11 @@ func (s *stager) readUploadState(ctx context.Context, table *client.Table, uploa
 					return errStopped
 				}
 			}
-			if state.missingKey == nil && s.isCellMissing(cell, listVersions(stored, cell)) {
+			versions := listVersions(stored, cell)
+			if cell.Timestamp == row.ServerTimestamp && slices.ContainsFunc(versions, func(version client.Cell) bool { return bytes.Equal(version.Value, cell.Value) }) {
+				state.hasStoredCell = true // The upload's timestamp is unknown.
+			}
+			if state.missingKey == nil && s.isCellMissing(cell, versions) {
 				state.missingKey = bytes.Clone(staged.Key)
 			}
 		}

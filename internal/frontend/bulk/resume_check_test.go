@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -200,6 +201,31 @@ func TestImportWithoutBulkRemovesCheckpointOfSameRows(t *testing.T) {
 			_, err = importText(f.Context(), table, options, resumedInput)
 			require.NoError(f, err)
 			require.Equal(f, expected, f.formatRows(table)[0])
+		})
+	}
+}
+
+func TestCheckpointWithoutTableNameIsRefusedAfterUndrop(t *testing.T) {
+	for _, timestamp := range []string{"", "1999-01-01T00:00:00Z"} {
+		runAfterPartialImport(t, timestamp, func(f fixture, table *client.Table, options ImportOptions) {
+			paths, err := filepath.Glob(filepath.Join(options.CheckpointDirectory, "*.json"))
+			require.NoError(f, err)
+			content, err := os.ReadFile(paths[0])
+			require.NoError(f, err)
+			newFields := regexp.MustCompile("parser_version|table_name|row_digest|timestamps|uploads")
+			require.NoError(f, os.WriteFile(paths[0], newFields.ReplaceAll(content, []byte("unknown")), 0o600))
+			other := f.createTable("other")
+			options.ListTables = f.client.ListTables
+			for range 2 {
+				_, err = importText(f.Context(), other, options, resumedInput)
+				require.NoError(f, err)
+			}
+			require.NoError(f, table.Drop(f.Context()))
+			require.NoError(f, table.Undrop(f.Context()))
+			_, err = importText(f.Context(), f.createTable("empty"), options, resumedInput)
+			require.NoError(f, err)
+			_, err = importText(f.Context(), table, options, resumedInput)
+			require.ErrorContains(f, err, "undropped or restored")
 		})
 	}
 }

@@ -122,6 +122,7 @@ The --key template is text with placeholders:
 		totalBytes.Store(byteCount)
 		cacheDirectory, _ := os.UserCacheDir() // Without one, it is the working directory.
 		options.CheckpointDirectory = cmp.Or(options.CheckpointDirectory, filepath.Join(cacheDirectory, "regiondb"))
+		options.ListTables = run.client.ListTables
 		if options.IsBulk {
 			options.ServerNames = listActiveServers(run)
 		}
