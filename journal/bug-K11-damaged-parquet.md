@@ -1,6 +1,6 @@
 # K11: a damaged Parquet file imports other values
 
-Status: open. Damage that no checksum of the file covers can import other values.
+Status: open. No fix exists for damage that yields a valid file of other data.
 
 **Found by** a model reviewer of the journal, as a suspicion.
 
@@ -8,10 +8,21 @@ Status: open. Damage that no checksum of the file covers can import other values
 
 **Cause.** Page checksums are optional, and the footer has none. The library's 32-bit delta decoder was bypassed only for chunks that have nothing but deltas.
 
-**Fix.** Of two parts. Every delta page of an INT32 column is now decoded in 64 bits. A column's name and type in the schema must equal those in its chunks.
+**Fix.** Every delta page of an INT32 column is decoded in 64 bits. Values must fit the bounds and null counts of their page and row group, the recorded total length, and the Bloom filter. A column's name and type must equal those in its chunks, and its logical type must match its converted type. A column without a logical type must have no unknown field.
 
-No reader can fix the rest: after a flipped bit in a value or in a decimal's scale, the file is a valid file of other data. Refusing pages without checksums would refuse the default output of pyarrow and DuckDB, and leave the footer.
+Of all single-bit flips in a file with 12 rows and 5 columns, these imported other values:
 
-**Test.** `TestWideDeltasAfterDictionaryPages` and `TestSchemaThatContradictsItsChunksIsRefused` pass. `TestFlippedBitInParquetPageWithoutChecksumIsRefused` is expected to fail.
+| Writer | Bits | In pages, before and after | In the footer, before and after |
+| --- | --- | --- | --- |
+| pyarrow 27 with page checksums | 15,136 | 0, 0 | 24, 0 |
+| pyarrow 27 | 14,664 | 2,225, 955 | 25, 0 |
+| DuckDB 2.0 | 8,624 | 2,056, 862 | 29, 0 |
+| Polars 2.2 | 16,600 | 2,082, 1,037 | 32, 2 |
 
-**Cost.** None.
+The last two change a timestamp that has no converted type. `ARROW:schema` is not compared, because writers may convert its types.
+
+**Proof for the rest.** With default options, pyarrow's files for `1000, 1002, 1004, ...` and `1000, 1003, 1004, ...` differ in exactly one bit. Each is thus the other one damaged, and a reader that refuses one refuses an intact file.
+
+**Test.** Those of `parquet_damage_test.go`, and `TestWideDeltasAfterDictionaryPages`. `TestFlippedBitInParquetPageWithoutChecksumIsRefused` flips the bit of the proof, and is expected to fail. Its earlier input is now refused, in `TestFlippedBitInParquetDeltaIsRefused`.
+
+**Cost.** Up to four comparisons and a hash per value, and 64 MiB for Bloom filters. A file with wrong statistics needs `--ignore-parquet-mismatch`. The known wrong ones of Polars, DuckDB and Arrow are skipped. Of 6,199 files from several versions of those and fastparquet, one is refused, in which DuckDB 1.3.2 wrote seconds as microseconds.

@@ -37,7 +37,7 @@ func checkChunkHeaders(content io.ReaderAt, chunk *format.ColumnMetaData) error 
 		if page.header.Type == format.DictionaryPage {
 			expected = []format.Encoding{format.Plain, plainDictionary}
 		}
-		if !slices.Contains(expected, page.encoding) {
+		if len(expected) > 0 && !slices.Contains(expected, page.encoding) { // DuckDB 1.2 lists none for some types.
 			return fmt.Errorf("a %v has the encoding %v, expected one of %v", page.header.Type, page.encoding, expected)
 		}
 		return nil
