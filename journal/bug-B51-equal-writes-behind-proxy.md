@@ -1,6 +1,6 @@
 # B51: equal writes of one millisecond are taken for resends
 
-Status: open. Fixed for callers that dial different gateways, and for a cell that newer versions have displaced.
+Status: open. Fixed unless a confirmed reply can still be lost: behind an HTTP/2 proxy, or in a Python batch.
 
 **Found by** an independent model tester, review of the gateway's fixes. The fix of [L39](bug-L39-resend-to-other-gateway.md) caused it, so no release has it.
 
@@ -12,11 +12,14 @@ Status: open. Fixed for callers that dial different gateways, and for a cell tha
 
 - Without an HTTP/2 proxy, the fingerprint includes the `:authority`. A client resends only to the target that it dialed.
 - A skipped `SetCell` succeeds if its column has as many newer versions as its family keeps. Applying it would change nothing.
+- A call gets no fingerprint if its [claim](bug-L39-resend-to-other-gateway.md) shows that it resends no equal call of another gateway. Through a TCP balancer, 1,432 of 7,734 calls failed before, and none of 3,732 after.
 
-**Tests.** `TestEqualCallToAnotherTargetIsNoResend`, `TestEqualWriteBeyondTheVersionLimitSucceeds`. The tests of L39 now reach their second gateway under the first one's authority, as a resend does.
+**Tests.** `TestEqualCallsOfOneAddressThroughBalancedGatewaysAllApply`, `TestEqualCallToAnotherTargetIsNoResend`, `TestEqualWriteBeyondTheVersionLimitSucceeds`. The tests of L39 now reach their second gateway under the first one's authority, as a resend does.
 
 **Cost.** A call with a displaced cell reads the table's schema once. An application that itself repeats a call at another address is taken to write twice, as in 0.4.0.
 
-**Remains.** Behind a load balancer or an HTTP/2 proxy, the second call still fails if it has an aggregate input, or if it would undo a write or deletion between the two. Through nginx, that was 1 to 2% of such calls. A TCP proxy before two gateways gives all machines one address: 17 to 20% of the calls of eight addresses failed.
+**Remains.** Behind an HTTP/2 proxy, the second call still fails if it has an aggregate input, or if it would undo a write or deletion between the two. Through nginx, that was 1 to 2% of such calls. Without `X-Forwarded-For`, all machines count as one. A Python batch that would undo a write also fails at a second gateway.
+
+**Why that has no fix.** The proxy, or Python's gRPC library, confirms a reply that it may still lose. The equal call then brings the same bytes as a resend, as in the two runs of L39. `TestEqualWriteOfAnotherProxiedCallerApplies` and `TestResendThroughProxyUndoesNoLaterWrite` demand opposite outcomes for such a call. The gateway chooses the one that loses no data.
 
 **Rejected.** Applying the call, always or shortly after the first, lets a resend undo a write again: the backoff of Google's clients has no lower bound. Acknowledging it would lose an input.

@@ -1,6 +1,6 @@
 # L39: an unmarked resend to another gateway applies twice
 
-Status: open. Fixed for a call that has a timestamp from its caller's clock. For other calls, a second gateway cannot tell a resend from a deliberate write.
+Status: open. Fixed for a reply that the gateway can see being lost. A reply that is lost after its confirmation, as in an HTTP/2 proxy, has no fix.
 
 **Found by** an independent model tester, gateway, from the documented exceptions.
 
@@ -8,11 +8,11 @@ Status: open. Fixed for a call that has a timestamp from its caller's clock. For
 
 **Cause.** The resend has no id or mark, and only the first gateway has a record.
 
-**Fix.** If a cell of an unmarked call has a timestamp within 10 minutes of the gateway's clock, each request id of the call ends in a 56-bit *call fingerprint*: a hash of the whole call, the caller's machine and [its target](bug-B51-equal-writes-behind-proxy.md), plus the entry's index. A region skips a write if it remembers another id with that fingerprint. The gateway then answers with success if the row shows the effect, and else with `Unknown`.
+**First fix: fingerprints.** If a cell of an unmarked call has a timestamp within 10 minutes of the gateway's clock, each request id of the call ends in a 56-bit *call fingerprint*: a hash of the whole call, the caller's machine and [its target](bug-B51-equal-writes-behind-proxy.md), plus the entry's index. A region skips a write if it remembers another id with that fingerprint. The gateway then answers with success if the row shows the effect, and else with `Unknown`.
 
 - The ids of a batch stay consecutive, so they share bitmaps. They are logged and flushed as before, and survive a failover.
 - Every attempt is checked, so their order and the age of the connection do not matter.
-- A gateway gives no fingerprint to a call that it has recently seen itself, because its own records decide that case. So a deliberate repetition applies. Behind a proxy that adds a forwarding header, it applies after one `Unknown`.
+- A gateway gives no fingerprint to a call that it has recently seen itself, because its own records decide that case. So a deliberate repetition applies. Behind an HTTP/2 proxy, it applies after one `Unknown`.
 
 The same gateway also forgot a lost reply after 10 minutes, although the Go client resends until its context ends. It now keeps 131,072 such records without a time limit, and expires only the excess.
 
@@ -20,21 +20,51 @@ The same gateway also forgot a lost reply after 10 minutes, although the Go clie
 
 **Cost.** A machine that deliberately repeats such a call within the retry window, through another gateway, a restarted one or a proxy, gets one `Unknown` unless the row shows the effect. So does the next write that equals one whose reply was lost, however much later. A gateway keeps up to two million hashes. A region with such callers indexes its ids, at about 32 bytes for each single write or 64 entries of a batch. Servers of earlier releases ignore the flag.
 
-**What cannot be told apart.** In each case below, a resend and a deliberate write bring the same bytes to a gateway with the same state. The first must not apply and the second must. `Unknown` for both would fail plain use without any fault.
+**Second fix: claims.** An unmarked or Node call has a *claim* in the region of its first row: the hash of the call and its target, with ids of the gateway and the attempt. Each step of a claim is a logged write without operations, whose result holds the claim's state. So it needs only the caller's rights, and survives a failover, move, split or merge. A caller that dialed the gateway's own loopback address can reach no other gateway, and needs none.
 
-| The resend | The deliberate write that equals it |
+- The gateway opens the claim before the writes. It releases it when the reply is confirmed, and abandons it when the reply is lost.
+- If another gateway has had an equal claim, the call pings its caller and renews its claim, until each earlier one is released or renewed after a later ping. A caller ends an attempt before it sends the next, so no two of these calls are attempts of one write. They need not wait for each other's writes.
+- A call that meets an abandoned claim, or one without a step for 5 s, is withheld. It succeeds if the rows show its effect. Otherwise it takes over that claim and gets `Unknown`, whose confirmation releases it.
+
+An HTTP/2 proxy without a forwarding header is recognized by its `SETTINGS`, which differ from those of the library in the user agent. That was checked with nginx, HAProxy and Go's `httputil`.
+
+Google's Go client sent increments through a TCP balancer of two gateways. The cluster, the gateways and the load shared four cores of a busy machine. Each figure is of one run.
+
+| Load | Before | With claims |
+| --- | --- | --- |
+| Dropped replies: increments applied twice | 88 of 11,014 | 0 of 9,655 |
+| The same, with five kills of a gateway | 184 of 20,994 | 0 of 16,452 |
+| One caller: median latency | 4.2 ms | 5.9 ms |
+| 32 callers, distinct rows: calls a second | 4,100 | 2,800 |
+| 32 callers, one counter: calls a second | 2,200 | 1,200 |
+
+Without a fault no call failed, even with 1,500 callers of one counter. The tests are in `claim_test.go`.
+
+**Cost of claims.** Two more writes for each call, one of them before the call's own, and at least a third if another gateway has equal calls. They count towards a client's limit, and each takes about 160 bytes for the retry window. A batch waits for the region of its first row. A call gets `Unknown` if an equal one at another gateway runs for over 5 s. One lost reply can cost an `Unknown` at its own gateway and another elsewhere. Servers of earlier releases refuse a claim, and the call goes on without.
+
+**Why the rest has no fix.** Take two runs in which a write W applies, its reply is confirmed, and another caller then deletes the row.
+
+1. The reply is lost after the component that confirmed it, and the client resends W.
+2. The program has the reply, and deliberately writes W again, at the same instant.
+
+The Go and Python clients put no id or attempt number in a call. So every gateway and server receives the same bytes at the same times in both runs, and must act alike whatever state they share. Applying W breaks the promise in the first run. Acknowledging it without applying it loses a write in the second. Failing it is safe, but the second run has no fault. Unless W has a reading of its caller's clock, that run is every second equal increment or deletion, so the promise that programs run unchanged breaks instead. These cases have both runs:
+
+| The reply is lost | The deliberate write that equals the resend |
 | --- | --- |
-| Has only deletions, aggregate inputs, server timestamps or fixed ones | The next equal deletion or increment. Only the first gateway knows whether its reply arrived, and it may be dead. |
-| Passes an HTTP/2 proxy that adds no forwarding header, to the same gateway | A direct caller's repetition after a confirmed reply |
-| Comes from another address, as behind a pool of translating load balancers | Another machine's equal write of the same millisecond |
-| Follows an `Unknown` that a proxy lost | The repetition that `Unknown` asks for |
+| In an HTTP/2 proxy, and W has no current timestamp | The next equal deletion or increment |
+| In an HTTP/2 proxy, and it was an `Unknown` | The repetition that `Unknown` asks for |
+| In a proxy that is built on gRPC's Go or C library and adds no forwarding header | A direct caller's repetition |
+| Unread in a blocked Python program, whose batch has no current timestamp. The resend reaches another gateway, or follows a transparent proxy's close. | The same batch of a program that has read the reply and connected again |
 
-**Other limits.** A gateway with over 131,072 records of lost replies can forget any that is 10 minutes old. A Python batch's unread reply is remembered for 10 minutes after its deadline, which is that client's default timeout. The fingerprint lasts for the retry window, 75 s or under memory pressure 10 s. A resend of only a part of a batch has another hash; that takes a reply of over 2,000 entries of which only the first messages arrive.
+**Limits of memory.** The Go client resends until its context ends, so no bounded store covers every resend.
+
+- A gateway with over 131,072 records of lost replies can forget any that is 10 minutes old. A Python batch's unread reply is remembered for 10 minutes after its deadline, which is that client's default timeout.
+- Fingerprints and claims last for the retry window, 75 s or under memory pressure 10 s. Without such pressure, a region keeps the open claims of 1,024 calls until it changes its owner.
+- Both cover a whole call. A resend of only a part of a batch has another hash; that takes a reply of over 2,000 entries of which only the first messages arrive.
 
 **Rejected, by calculation.**
 
 - A 32-bit fingerprint collides for 1 write in 60,000 in a region with 1,000 writes a second.
 - A hash of each entry would match a part of a batch. But such ids share no bitmap and take 64 times the memory, which shortens the retry window of every caller during a bulk load.
 - A fingerprint on only the first entry says nothing about entries in other regions. A check only of timestamps that precede their connection misses a client with a pool of connections.
-
-**Not tried.** Records of pending writes in the cluster, in place of each gateway's file, would cover the table's first and third rows and the fingerprint's limits, for callers without an HTTP/2 proxy. That is a new replicated store, with two more writes for each call.
+- Asking the other gateway in place of a claim gives `Unknown` for every repeated write after that gateway has stopped, even cleanly.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -47,6 +48,9 @@ func getCallerHost(ctx context.Context) (host string, isProxied bool) {
 			return host, true
 		}
 	}
+	if (hasUserAgent(ctx, goUserAgent) || hasUserAgent(ctx, cUserAgent)) && !pingconn.GetConn(ctx).IsGoOrCLibraryPeer() {
+		return "", true
+	}
 	caller, _ := peer.FromContext(ctx)
 	host, _, _ = net.SplitHostPort(caller.Addr.String())
 	if net.ParseIP(host).IsLoopback() {
@@ -63,32 +67,32 @@ func hasCurrentTimestamp(operation *bigtablepb.Mutation) bool {
 	return time.Since(time.UnixMicro(operation.GetSetCell().GetTimestampMicros())).Abs() < maxTimestampDistance
 }
 
-// hashCall returns the writes that a resend of an unmarked call would repeat, and their hash, which is
-// compared across processes and releases. It returns none unless one has a current timestamp.
-func hashCall(ctx context.Context, host string, sources []rowWrite, writes []pending.Write) (repeated []*pending.Write, hash uint64) {
-	encoded, isCurrent, omitsUnrepeatable := []byte(host), false, mayLeaveReplyUnread(ctx)
+// hashCall returns the sources and writes that a resend of an unmarked call would repeat, and their
+// hash with scope, which is compared across processes and releases.
+func hashCall(ctx context.Context, scope string, sources []rowWrite, writes []pending.Write) (repeatedSources []rowWrite, repeated []*pending.Write, hash uint64) {
+	encoded, omitsUnrepeatable := []byte(scope), mayLeaveReplyUnread(ctx)
 	for index, source := range sources {
 		if hasToken(source) || omitsUnrepeatable && !isRepeatable(source) {
 			continue
 		}
-		repeated, encoded = append(repeated, &writes[index]), binary.BigEndian.AppendUint64(encoded, uint64(writes[index].Digest))
-		isCurrent = isCurrent || slices.ContainsFunc(source.GetMutations(), hasCurrentTimestamp)
+		repeatedSources, repeated = append(repeatedSources, source), append(repeated, &writes[index])
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(writes[index].Digest))
 	}
-	if !isCurrent {
-		return nil, 0
-	}
-	return repeated, xxhash.Sum64(encoded)
+	return repeatedSources, repeated, xxhash.Sum64(encoded)
 }
 
 // fingerprintCall gives the writes of an unmarked call with a current timestamp their call
-// fingerprints. The caller runs endCall once each write has its outcome.
-func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes []pending.Write) (endCall func()) {
+// fingerprints, unless isDeliberate. The caller runs endCall once each write has its outcome.
+func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes []pending.Write, isDeliberate bool) (endCall func()) {
 	if parseAttempt(ctx).isMarked {
 		return func() {}
 	}
 	host, isProxied := getCallerHost(ctx)
-	repeated, hash := hashCall(ctx, host, sources, writes)
-	isNew := len(repeated) > 0 && s.recentCalls.addCall(hash)
+	sources, repeated, hash := hashCall(ctx, host, sources, writes)
+	if !slices.ContainsFunc(sources, func(source rowWrite) bool { return slices.ContainsFunc(source.GetMutations(), hasCurrentTimestamp) }) {
+		return func() {}
+	}
+	isNew := s.recentCalls.addCall(hash) && !isDeliberate
 	// The ids of equal calls that two gateways issue in one microsecond may have the same random byte.
 	randomBits, nonce := rand.Uint64()&^row.CallFingerprintMask, 1+rand.Uint64N(row.MaxCallNonce)
 	for index, write := range repeated {

@@ -4,45 +4,39 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-func TestSimultaneousEqualCallsLoseNoAcknowledgedInput(t *testing.T) {
+func TestEqualCallWithTheSameRequestIDIsSkipped(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		// In simulated time both ids of a pair have one issue time, so one pair in 256 has equal ids.
-		const roundCount, rowCount = 25, 100
-		f.createAggregateFamilies()
-		f.Fabric.SetDelay(100*time.Microsecond, 100*time.Microsecond)
-		callers := []stubs{f.stubs, f.dialNewAdapter("other")}
-		var acknowledgedCount atomic.Int64
-		for round := range roundCount {
-			var calls sync.WaitGroup
-			for index := range rowCount * len(callers) {
-				write := formatSetNow(fmt.Sprint(round)) + formatAddToCell("sum", 0, 1)
-				calls.Go(func() {
-					if callers[index%2].mutateRow(withProxyHeader(t.Context()), fmt.Sprint("k", index/2), write) == nil {
-						acknowledgedCount.Add(1)
-					}
-				})
-			}
-			calls.Wait()
+		id := client.NewRequestID(time.Now(), []byte("equal calls"))
+		isSkipped := func(callNonce uint64) bool {
+			mutation := client.NewMutation([]byte("k1")).Set("a", "q", nil).WithRequestID(id)
+			extension.SkipResend(mutation, 0, callNonce)
+			result, err := f.native.Mutate(t.Context(), mutation)
+			require.NoError(t, err)
+			return result.Matched
 		}
-		require.NoError(t, f.modifyFamilies(t.Context(), `modifications { id: "a" drop: true }`))
-		var sum int64
-		for _, integer := range f.readIntegers() {
-			sum += integer
+		for _, changeOwner := range []func(){
+			func() {},
+			func() { f.KillServer(f.findOwner("k1")) },
+			func() { require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), "")) },
+		} {
+			changeOwner()
+			require.False(t, isSkipped(row.MaxCallNonce), "the first call and its retries")
+			require.True(t, isSkipped(1), "another gateway's call")
 		}
-		require.Equal(t, acknowledgedCount.Load(), sum)
 	})
 }
 
@@ -116,5 +110,16 @@ func TestBatchThatEndsWithTheLastMessageOfAnEarlierBatchIsNoResend(t *testing.T)
 		time.Sleep(timeout)
 		require.Equal(t, codes.OK, sendTimedBatch(t, caller, timeout, formatEntry("k2", putText)+lastEntry))
 		f.deleteWrittenRow("k1")
+	})
+}
+
+func TestUnknownOutcomeHasHeadersBeforeItsTrailers(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, request := withProxyHeader(t.Context()), parseMessage[bigtablepb.MutateRowRequest](`table_name: %q row_key: "k1" %s`, tableName, formatSetNow("1"))
+		require.NoError(t, getError(f.data.MutateRow(ctx, request)))
+		f.deleteWrittenRow("k1")
+		var headers metadata.MD
+		requireStatus(t, codes.Unknown, "first attempt", getError(f.data.MutateRow(ctx, request, grpc.Header(&headers))))
+		require.NotEmpty(t, headers, "nginx confirms no reply without them")
 	})
 }

@@ -54,18 +54,13 @@ func TestMatchedResendKeepsItsCondition(t *testing.T) {
 	})
 }
 
-func TestUnmarkedResendToAnotherGatewayUndoesNoLaterWrite(t *testing.T) {
+func TestUnmarkedResendThroughProxyUndoesNoLaterWrite(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		_, address := f.startAdapter("first", nil)
-		caller, connection := f.dialFrom("caller", address)
-		f.Fabric.Block("first", "caller")
-		go func() { _ = caller.mutateRow(t.Context(), "k1", putText) }()
-		time.Sleep(50 * time.Millisecond)
+		// The proxy confirms the first reply, and then loses it.
+		require.NoError(t, f.mutateRow(withProxyHeader(t.Context()), "k1", putText))
 		f.deleteWrittenRow("k1")
-		connection.Close()
-		err := f.mutateRow(t.Context(), "k1", putText)
-		f.Fabric.Heal()
+		err := f.mutateRow(withProxyHeader(t.Context()), "k1", putText)
 		openbug.RequireCorrect(t, len(f.readValues(t, "")) == 0, "the resend (err=%v) restored the deleted row", err)
 	})
 }

@@ -27,10 +27,11 @@ import (
 // Google's clients resend a write whose reply they lack, and do not identify it. So a
 // resend is matched by its content, and a match may also be a deliberate second write.
 // It is therefore neither applied twice, nor acknowledged unless the row shows its effect.
-// There are three sources of matches:
+// There are four sources of matches:
 //   - Package pending has the writes of this gateway whose reply may have been lost.
 //   - A region remembers the fingerprints of recent writes that had attemptHeader, from any gateway.
 //   - It also remembers those of unmarked calls with a current timestamp; see call_fingerprint.go.
+//   - It has the claims of other gateways' calls whose reply may have been lost; see claim.go.
 
 const (
 	// attemptHeader is the number of earlier attempts of a call. Java, C++ and Node send it.
@@ -90,7 +91,11 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	if err != nil {
 		return nil, err
 	}
-	endFingerprint := s.fingerprintCall(ctx, sources, writes)
+	claim, claimErr := s.claimCall(ctx, table.Table, call, sources, writes)
+	if claim != nil {
+		defer s.scheduleRelease(ctx, claim, call)
+	}
+	endFingerprint := s.fingerprintCall(ctx, sources, writes, claim != nil && claim.isDeliberate)
 	defer endFingerprint()
 	mutations, isConditional := make([]*client.Mutation, 0, len(writes)), make([]bool, len(writes))
 	for index, write := range writes {
@@ -101,7 +106,12 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 			mutations = append(mutations, write.Mutation)
 		}
 	}
-	results := table.mutateRows(ctx, mutations)
+	var results []client.BatchResult
+	if claimErr != nil {
+		results = slices.Repeat([]client.BatchResult{{Err: claimErr}}, len(mutations))
+	} else {
+		results = table.mutateRows(ctx, mutations)
+	}
 	requiredLimits := map[*pending.Write]versionLimits{}
 	var reads errgroup.Group
 	reads.SetLimit(maxEffectReadCount)

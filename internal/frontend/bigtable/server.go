@@ -75,6 +75,11 @@ type Server struct {
 	serving         sync.WaitGroup
 	health          *health.Server
 	budget          *admission.Budget
+	// gatewayID identifies the claims of this process, and releases counts those that it may still release.
+	gatewayID uint64
+	releases  sync.WaitGroup
+	// abandoningCount is the number of row.ClaimAbandon steps in progress.
+	abandoningCount atomic.Int64
 	// callCount is the number of calls in progress.
 	callCount     atomic.Int64
 	registry      *prometheus.Registry
@@ -99,7 +104,7 @@ type (
 
 // Start serves on listener until Close, which also closes listener.
 func Start(listener net.Listener, config Config) (*Server, error) {
-	s := &Server{logger: config.Logger, health: health.NewServer(), delegates: delegatedClients{config: config.Client}}
+	s := &Server{logger: config.Logger, health: health.NewServer(), delegates: delegatedClients{config: config.Client}, gatewayID: drawClaimID()}
 	certificate := s.delegates.loadCertificate()
 	err := s.delegates.replaceClients()
 	if err != nil {
@@ -164,6 +169,7 @@ func (s *Server) Close() {
 	disconnect := time.AfterFunc(drainTimeout+replyTimeout, s.rpcServer.Stop)
 	defer disconnect.Stop()
 	s.rpcServer.GracefulStop()
+	s.releases.Wait()
 	s.closeClients()
 	s.serving.Wait()
 	if err := s.pendingWrites.Close(); err != nil {

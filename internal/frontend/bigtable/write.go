@@ -9,6 +9,7 @@ import (
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	statuspb "google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -45,6 +46,10 @@ func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateR
 		return nil, err
 	}
 	defer call.Finish()
+	if errors.Is(writes[0].Err, client.ErrOutcomeUnknown) {
+		// After a reply of only trailers, nginx closes its connection without answering the ping that confirms it.
+		_ = grpc.SendHeader(ctx, nil) // A failure loses the reply.
+	}
 	return &bigtablepb.MutateRowResponse{}, writes[0].Err
 }
 

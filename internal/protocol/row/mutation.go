@@ -96,6 +96,8 @@ const (
 	// ConditionSelectionAbsent if it selects none.
 	ConditionSelectionExists
 	ConditionSelectionAbsent
+	// ConditionClaim is a step of the Claim in Value, in a mutation without operations. Earlier releases refuse it.
+	ConditionClaim
 )
 
 // Condition is a predicate on the current row.

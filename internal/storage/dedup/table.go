@@ -64,6 +64,8 @@ type Table struct {
 	// buckets are ordered by issue time.
 	buckets []*timeBucket
 	unused  unusedTimes
+	// openClaims is by row.Claim.CallHash. It is nil until EvaluateClaim needs it.
+	openClaims map[uint64][]openClaim
 }
 
 type timeBucket struct {
@@ -78,6 +80,8 @@ type timeBucket struct {
 	callFingerprints map[uint64]uint64
 	// resendTimes has the latest issue time for the hash of each resend mark in results.
 	resendTimes map[uint64]int64
+	// claimGateways maps the CallHash of each claim mark in results to its GatewayID, or to zero if it has several.
+	claimGateways map[uint64]uint64
 	// lastUnheldTimestamp is the highest of the hold marks in results, or zero.
 	lastUnheldTimestamp int64
 }
@@ -177,6 +181,7 @@ func (t *Table) AddEntry(entry Entry) {
 	if len(entry.result) > 0 {
 		bucket.indexResendMark(entry.result)
 		bucket.indexHoldMark(entry.result)
+		t.indexClaimMark(bucket, entry.result)
 		if bucket.resultSpans == nil {
 			bucket.resultSpans = map[resultKey][2]int{}
 		}
@@ -205,7 +210,8 @@ func (t *Table) ExpireEntries(elapsed, window time.Duration, now int64) (sizeByt
 	})
 	t.unused = slices.DeleteFunc(t.unused, func(unused timeRange) bool { return unused.end < now-maxRetainedLead.Microseconds() })
 	for _, bucket := range t.buckets {
-		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + (len(bucket.fingerprints)+2*len(bucket.callFingerprints)+2*len(bucket.resendTimes))*fingerprintEntryBytes + cap(bucket.results))
+		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + (len(bucket.fingerprints)+2*len(bucket.callFingerprints)+2*len(bucket.resendTimes))*fingerprintEntryBytes +
+			2*len(bucket.claimGateways)*fingerprintEntryBytes + cap(bucket.results))
 	}
-	return sizeBytes
+	return sizeBytes + t.expireOpenClaims(window)
 }

@@ -14,6 +14,13 @@ var errOvertaken = errors.New("the resend of an equal write has overtaken this a
 // The caller holds the mutex.
 func (r *Region) checkResend(executed *write, now writeTime) (result encodedResult, isAdmitted bool) {
 	switch condition := &executed.mutation.Condition; {
+	case condition.Kind == row.ConditionClaim:
+		claim, _ := condition.GetClaim() // The mutation is valid.
+		result, rejection := r.requestIDs.EvaluateClaim(claim, now.timestamp)
+		if rejection != nil {
+			result = encodeRejection(rejection)
+		}
+		return result, false
 	case condition.Kind == row.ConditionNewFingerprint:
 		// A window that memory pressure has shortened may have lost the first attempt.
 		isWindowComplete := r.requestIDs.Floor <= now.clusterTime-dedup.Window.Microseconds()

@@ -35,8 +35,23 @@ var bigtableMutants = []mutant{
 	},
 	{
 		"gateway: a reply is confirmed only by a later ping",
-		"frontend/bigtable/pending/call.go", "if c.isLost || len(c.records)+len(c.unreadDigests) == 0 {", "if t.resolveCall(c, !c.isLost); true {",
+		"frontend/bigtable/pending/call.go", "if c.isLost || len(c.records)+len(c.unreadDigests) == 0 && c.onResolved == nil {", "if t.resolveCall(c, !c.isLost); true {",
 		"frontend/bigtable", "ResendAfterLostReply",
+	},
+	{
+		"gateway: a duplicate id with another call nonce is skipped",
+		"storage/region/write_resend.go", "nonce != executed.mutation.CallNonce", "false",
+		"frontend/bigtable", "EqualCallWithTheSameRequestID",
+	},
+	{
+		"gateway: a claim is renewed only while its caller waits",
+		"frontend/bigtable/claim.go", " && call.ProbeCaller(ctx)", "",
+		"frontend/bigtable", "AbandonedAttemptWhoseClaim",
+	},
+	{
+		"gateway: a claim that has consumed a blocker outlasts a lost reply",
+		"frontend/bigtable/claim.go", "isConfirmed || !mayHaveWritten", "true",
+		"frontend/bigtable", "ResendAfterALostUnknownOutcome",
 	},
 	{
 		"aggregate family: a resent AddToCell is not acknowledged from the row's content",

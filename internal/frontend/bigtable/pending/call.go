@@ -68,6 +68,8 @@ type Call struct {
 	isLost, isResolved bool
 	// matchedUnread has the unread records that the call repeats.
 	matchedUnread []unreadKey
+	// onResolved may be nil.
+	onResolved func(isConfirmed bool)
 
 	// Finish sets the remaining fields.
 	records       []*mappedRecord
@@ -232,6 +234,16 @@ func (t *Tracker) addWrite(write *Write, options Options) (err error) {
 	return nil
 }
 
+// ProbeCaller reports whether the caller is waiting for the reply. A ping delivers its earlier cancellation.
+func (c *Call) ProbeCaller(ctx context.Context) bool {
+	c.tracker.mutex.Lock()
+	defer c.tracker.mutex.Unlock()
+	return c.tracker.awaitEvent(ctx, c.connection.SendProbe()) && c.connection.GetState() == pingconn.StateOpen && !c.isAbandoned()
+}
+
+// ObserveConfirmation runs onResolved on a new goroutine when the reply is confirmed or lost. It must precede Finish.
+func (c *Call) ObserveConfirmation(onResolved func(isConfirmed bool)) { c.onResolved = onResolved }
+
 // Finish must follow the writes and precede the end of the gRPC call.
 func (c *Call) Finish() {
 	t := c.tracker
@@ -255,7 +267,7 @@ func (c *Call) Finish() {
 	c.writes, c.stream, c.replyTime = nil, nil, time.Now()
 	close(c.finished)
 	t.repliedCalls[c] = true
-	if c.isLost || len(c.records)+len(c.unreadDigests) == 0 {
+	if c.isLost || len(c.records)+len(c.unreadDigests) == 0 && c.onResolved == nil {
 		t.resolveCall(c, false)
 	}
 }
@@ -275,6 +287,9 @@ func (t *Tracker) resolveCall(c *Call, isConfirmed bool) {
 		return
 	}
 	c.isResolved = true
+	if c.onResolved != nil {
+		go c.onResolved(isConfirmed)
+	}
 	c.connection.UnwatchReply(c.streamID)
 	delete(t.repliedCalls, c)
 	for _, digest := range c.digests {

@@ -46,6 +46,7 @@ func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 type Conn struct {
 	net.Conn
 	replyWatcher
+	peerSettings
 	received frameScanner
 	openTime time.Time
 
@@ -110,15 +111,28 @@ func (c *Conn) AvoidCancelCode() { c.avoidsCancel.Store(true) }
 // RecordAuthority takes the target that the caller dialed. Unless that is the connection's local address,
 // a TCP proxy may close the connection while the caller runs, so only a GOAWAY gives StateClosedByCaller.
 func (c *Conn) RecordAuthority(authority string) {
-	address := c.Conn.LocalAddr().String()
-	if host, port, _ := net.SplitHostPort(address); authority != address && (authority != "localhost:"+port || !net.ParseIP(host).IsLoopback()) {
+	if !c.isOwnAddress(authority) {
 		c.mayHaveProxy.Store(true)
 	}
+}
+
+func (c *Conn) isOwnAddress(authority string) bool {
+	address := c.Conn.LocalAddr().String()
+	host, port, _ := net.SplitHostPort(address)
+	return authority == address || authority == "localhost:"+port && net.ParseIP(host).IsLoopback()
+}
+
+// IsLocalTarget reports whether authority can lead only to this server: it is the
+// connection's local address, and no routable one, which a load balancer may share among machines.
+func (c *Conn) IsLocalTarget(authority string) bool {
+	host, _, _ := net.SplitHostPort(authority)
+	return !net.ParseIP(host).IsGlobalUnicast() && c.isOwnAddress(authority)
 }
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	length, err := c.Conn.Read(buffer)
+	c.scanPreface(buffer[:length])
 	// A caller may write an acknowledgment ahead of a reset that it had queued before.
 	var ackPayloads []uint64
 	hasGoAway := false

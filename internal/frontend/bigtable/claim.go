@@ -1,0 +1,133 @@
+package bigtable
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// Other gateways cannot see the records of package pending. So a call that may be resent to one of
+// them also has a row.Claim in the region of its first row, from before its writes until its reply
+// is confirmed. A caller ends an attempt before it sends the next. So of two equal calls, neither is
+// a resend if the caller of each had its reply, or was waiting for it, after the other had arrived.
+
+// consumeTimeout bounds row.ClaimConsume, which may follow the deadline that reserveReplyTime sets.
+const consumeTimeout = 100 * time.Millisecond
+
+// callClaim is the open claim of a call.
+type callClaim struct {
+	row.Claim
+	table *client.Table
+	key   []byte
+	// writes are those that a resend would repeat.
+	writes []*pending.Write
+	// isBlocked is set if the call may be a resend, and isDeliberate if it equals another gateway's but is none.
+	isBlocked, isDeliberate bool
+}
+
+func drawClaimID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+
+// needsClaim reports whether the caller may resend to another gateway without marking the resend.
+func needsClaim(ctx context.Context, isProxied bool) bool {
+	return (!parseAttempt(ctx).isMarked || hasUserAgent(ctx, nodeUserAgent)) && (isProxied || !pingconn.GetConn(ctx).IsLocalTarget(getAuthority(ctx)))
+}
+
+// claimCall withholds the writes of call if it may be the resend of another gateway's. If it fails, no
+// write may be sent. The result is nil if the call needs no claim.
+func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pending.Call, sources []rowWrite, writes []pending.Write) (*callClaim, error) {
+	_, isProxied := getCallerHost(ctx)
+	if !needsClaim(ctx, isProxied) {
+		return nil, nil
+	}
+	target := getAuthority(ctx)
+	if isProxied { // It may rewrite the authority for each gateway.
+		target = ""
+	}
+	claim := &callClaim{Claim: row.Claim{GatewayID: s.gatewayID, AttemptID: drawClaimID()}, table: table}
+	sources, claim.writes, claim.CallHash = hashCall(ctx, target, sources, writes)
+	index := slices.IndexFunc(sources, func(source rowWrite) bool { return row.ValidateKey(source.GetRowKey()) == nil })
+	if index < 0 {
+		return nil, nil
+	}
+	claim.key = slices.Clone(sources[index].GetRowKey())
+	if s.abandoningCount.Load() > 0 { // Such a claim must block this gateway's calls already.
+		claim.GatewayID = claim.AttemptID
+	}
+	isNew, err := claim.sendStep(ctx, row.ClaimOpen)
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		s.releases.Go(func() { claim.sendLastStep(row.ClaimRelease) })
+		return nil, err
+	case errors.Is(err, client.ErrInvalid): // The server is of an earlier release, or the table takes no writes.
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	// A call that this gateway has matched itself need not wait.
+	isMatched := !slices.ContainsFunc(claim.writes, func(write *pending.Write) bool { return !write.IsMatched })
+	claim.isBlocked = isMatched || !isNew && !claim.waitForBlockers(ctx, call)
+	// A confirmed reply can still be lost by a proxy, or stay unread.
+	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && claim.writes[0].ReplyNumber == 0
+	for _, write := range claim.writes {
+		if claim.isBlocked && !write.IsMatched {
+			write.IsMatched, write.IsWithheld = true, true
+		}
+	}
+	return claim, nil
+}
+
+func (c *callClaim) sendStep(ctx context.Context, step row.ClaimStep) (isMatch bool, _ error) {
+	c.Step = step
+	result, err := c.table.Mutate(ctx, extension.NewClaimMutation(c.key, c.Claim))
+	return result.Matched, err
+}
+
+// sendLastStep ignores an error, because a claim that stays open costs an equal call only one unknown outcome.
+func (c *callClaim) sendLastStep(step row.ClaimStep) { _, _ = c.sendStep(context.Background(), step) }
+
+// waitForBlockers reports whether call is known to be neither the resend nor an abandoned first attempt of another gateway's call.
+func (c *callClaim) waitForBlockers(ctx context.Context, call *pending.Call) bool {
+	backoff := clock.Backoff{Min: time.Millisecond, Max: 100 * time.Millisecond}
+	// The region applies the timeout too, but its clock may stand still.
+	for startTime := time.Now(); time.Since(startTime) < row.ClaimTimeout && call.ProbeCaller(ctx); backoff.Sleep(ctx) {
+		if isMatch, err := c.sendStep(ctx, row.ClaimRenew); isMatch || err != nil {
+			return isMatch
+		}
+	}
+	return false
+}
+
+// scheduleRelease follows the outcomes of the writes, and releases claim once the caller has the reply.
+// After a lost reply, a claim that stands for a write is abandoned.
+func (s *Server) scheduleRelease(ctx context.Context, claim *callClaim, call *pending.Call) {
+	isUnknown := func(write *pending.Write) bool { return errors.Is(write.Err, client.ErrOutcomeUnknown) }
+	mayHaveWritten := slices.ContainsFunc(claim.writes, func(write *pending.Write) bool { return !write.IsWithheld && (write.Err == nil || isUnknown(write)) })
+	if claim.isBlocked && slices.ContainsFunc(claim.writes, isUnknown) && !errors.Is(ctx.Err(), context.Canceled) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), consumeTimeout)
+		defer cancel()
+		hasConsumed, err := claim.sendStep(ctx, row.ClaimConsume)
+		mayHaveWritten = mayHaveWritten || hasConsumed || err != nil
+	}
+	claim.writes = nil
+	s.releases.Add(1)
+	call.ObserveConfirmation(func(isConfirmed bool) {
+		defer s.releases.Done()
+		if isConfirmed || !mayHaveWritten {
+			claim.sendLastStep(row.ClaimRelease)
+		} else {
+			s.abandoningCount.Add(1)
+			defer s.abandoningCount.Add(-1)
+			claim.sendLastStep(row.ClaimAbandon)
+		}
+	})
+}

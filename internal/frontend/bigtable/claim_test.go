@@ -1,0 +1,190 @@
+package bigtable
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+)
+
+var throughBalancer = grpc.WithAuthority("balancer:3")
+
+// dialBalancedGateway starts a gateway, and connects to it from the host hostName+"-caller".
+func (f *fixture) dialBalancedGateway(hostName string) stubs {
+	_, address := f.startAdapter(hostName, nil)
+	caller, _ := f.dialFrom(hostName+"-caller", address, throughBalancer)
+	return caller
+}
+
+// loseBalancedReply applies write to k1 through a gateway that is then cut off, and deletes the row.
+func (f *fixture) loseBalancedReply(write string) {
+	caller := f.dialBalancedGateway("first")
+	f.Fabric.Block("first", "first-caller")
+	go func() { _ = caller.mutateRow(f.t.Context(), "k1", write) }()
+	time.Sleep(50 * time.Millisecond)
+	f.Fabric.Isolate("first")
+	f.deleteWrittenRow("k1")
+}
+
+func TestUnmarkedResendToAnotherGatewayUndoesNoLaterWrite(t *testing.T) {
+	for name, changeOwner := range map[string]func(*fixture) error{
+		"same owner":  func(*fixture) error { return nil },
+		"long outage": func(*fixture) error { time.Sleep(3 * time.Minute); return nil },
+		"move":        func(f *fixture) error { return f.native.MoveRegion(f.t.Context(), []byte("k1"), "") },
+		"split":       func(f *fixture) error { return f.native.SplitRegion(f.t.Context(), []byte("k1")) },
+		"merge":       func(f *fixture) error { return f.native.MergeRegion(f.t.Context(), []byte("k1")) },
+		"failover":    func(f *fixture) error { f.KillServer(f.findOwner("k1")); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.dialBalancedGateway("released").mutateRow(t.Context(), "k2", putText))
+				f.deleteWrittenRow("k2")
+				f.loseBalancedReply(putText)
+				require.NoError(t, changeOwner(f))
+				requireStatus(t, codes.Unknown, "first attempt", f.dialBalancedGateway("second").mutateRow(t.Context(), "k1", putText))
+				require.Empty(t, f.readValues(t, ""))
+				third := f.dialBalancedGateway("third")
+				for _, key := range []string{"k1", "k2"} {
+					require.NoError(t, third.mutateRow(t.Context(), key, putText), "a deliberate repetition")
+					f.deleteWrittenRow(key)
+				}
+			})
+		})
+	}
+}
+
+func TestResendFromAnotherAddressWithShortTimeoutUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		write, second := formatSetNow("1"), f.dialBalancedGateway("second")
+		f.loseBalancedReply(write)
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(ctx, "k1", write))
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestRepetitionThatFollowsAnUnknownOutcomeAtOnceApplies(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		second, third := f.dialBalancedGateway("second"), f.dialBalancedGateway("third")
+		f.loseBalancedReply(putText)
+		time.Sleep(20 * time.Second)
+		f.Fabric.SetLinkDelay("second", f.findOwner("k1"), 10*time.Millisecond, 10*time.Millisecond)
+		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", putText))
+		require.NoError(t, third.mutateRow(t.Context(), "k1", putText))
+		f.deleteWrittenRow("k1")
+	})
+}
+
+func TestSuccessOfAnEqualCallKeepsTheClaimOfALostReply(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		second := f.dialBalancedGateway("second")
+		f.loseBalancedReply(putText)
+		require.NoError(t, f.mutateRow(t.Context(), "k1", putText))
+		require.NoError(t, second.mutateRow(t.Context(), "k1", putText), "the row shows the effect")
+		f.deleteWrittenRow("k1")
+		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", putText))
+	})
+}
+
+func TestAbandonedAttemptWhoseClaimFollowsItsResendUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first, second := f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
+		f.Fabric.SetLinkDelay("first", f.findOwner("k1"), time.Second, time.Second)
+		go func() { _ = first.mutateRow(t.Context(), "k1", putText) }()
+		time.Sleep(20 * time.Millisecond)
+		f.Fabric.Isolate("first-caller")
+		require.NoError(t, second.mutateRow(t.Context(), "k1", putText))
+		f.deleteWrittenRow("k1")
+		time.Sleep(20 * time.Second)
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestEqualIncrementsThroughBalancedGatewaysAllApply(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const gatewayCount, callerCount, writeCount = 3, 20, 10
+		f.createAggregateFamilies()
+		var callers sync.WaitGroup
+		for index := range gatewayCount {
+			caller := f.dialBalancedGateway(fmt.Sprint("gateway-", index))
+			for range callerCount {
+				callers.Go(func() {
+					for range writeCount {
+						assert.NoError(t, caller.mutateRow(t.Context(), "k1", formatAddToCell("sum", 0, 1)))
+					}
+				})
+			}
+		}
+		require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), ""))
+		callers.Wait()
+		require.Equal(t, []int64{gatewayCount * callerCount * writeCount}, f.readIntegers())
+	})
+}
+
+func TestResendAfterALostUnknownOutcomeUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		second := f.dialBalancedGateway("second")
+		f.loseBalancedReply(putText)
+		f.Fabric.Block("second", "second-caller")
+		require.Equal(t, codes.DeadlineExceeded, sendTimedWrite(t, second, time.Second))
+		resender, startTime := f.dialAdapter("second:3", throughBalancer), time.Now()
+		requireStatus(t, codes.Unknown, "first attempt", resender.mutateRow(t.Context(), "k1", putText))
+		require.Less(t, time.Since(startTime), time.Second, "no call waits for an abandoned claim")
+		require.Empty(t, f.readValues(t, ""))
+		require.NoError(t, resender.mutateRow(t.Context(), "k1", putText), "a deliberate repetition")
+	})
+}
+
+func TestStoppedGatewayLeavesNoClaim(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		gateway, address := f.startAdapter("first", nil)
+		require.NoError(t, f.dialAdapter(address, throughBalancer).mutateRow(t.Context(), "k1", putText))
+		gateway.Close()
+		f.deleteWrittenRow("k1")
+		require.NoError(t, f.dialBalancedGateway("second").mutateRow(t.Context(), "k1", putText))
+	})
+}
+
+func TestEqualCallsOfOneAddressThroughBalancedGatewaysAllApply(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		write := formatSetNow("1")
+		for _, hostName := range []string{"first", "second"} {
+			_, address := f.startAdapter(hostName, nil)
+			require.NoError(t, f.dialAdapter(address, throughBalancer).mutateRow(t.Context(), "k1", write))
+			f.deleteWrittenRow("k1")
+		}
+	})
+}
+
+func TestResendThroughProxyWithoutForwardingHeaderUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var protocols http.Protocols
+		protocols.SetUnencryptedHTTP2(true)
+		host := f.Fabric.GetHost("proxy")
+		upstream := &http.Transport{Protocols: &protocols, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) }}
+		defer upstream.CloseIdleConnections()
+		proxy := &http.Server{Protocols: &protocols, Handler: &httputil.ReverseProxy{Transport: upstream, Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", adapterHost+":3"
+		}}}
+		defer proxy.Close()
+		listener, err := host.Listen("proxy:3")
+		require.NoError(t, err)
+		go func() { _ = proxy.Serve(listener) }()
+
+		caller, entry := f.dialAdapter("proxy:3"), formatEntry("k1", formatSetNow("1"))
+		require.Equal(t, codes.OK, sendTimedBatch(t, caller, time.Minute, entry))
+		f.deleteWrittenRow("k1")
+		require.Equal(t, codes.Unknown, sendTimedBatch(t, caller, time.Minute, entry))
+		require.Empty(t, f.readValues(t, ""))
+	})
+}

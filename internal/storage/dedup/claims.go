@@ -1,0 +1,160 @@
+package dedup
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+)
+
+// claimMark is the state of a row.Claim after a step, and ends that step's result. Earlier releases store and ignore it.
+type claimMark struct {
+	// GatewayID is zero if the claim blocks its own gateway too.
+	CallHash, GatewayID, AttemptID uint64
+	// ConsumedID is the AttemptID of the blocker that a release includes, or zero.
+	ConsumedID uint64
+	// OpenTime and StepTime are those of the first and the latest step. The caller was
+	// waiting after LiveTime, unless that is OpenTime. A release zeroes all, and row.ClaimAbandon only OpenTime.
+	OpenTime, LiveTime, StepTime int64
+}
+
+const (
+	claimMarkedResultBytes = markedResultPrefix + 7*8
+	// openClaimBytes estimates the memory of an entry of Table.openClaims.
+	openClaimBytes = 128
+	// Without memory pressure, an owner keeps the open claims of minKeptHashCount hashes beyond the window.
+	minKeptHashCount = 1024
+)
+
+var errClaimTimeout = errors.New("this call or an equal one of another gateway has no confirmed reply")
+
+// openClaim is the latest mark of a claim that is not released.
+type openClaim struct {
+	claimMark
+	bucketNumber int64
+}
+
+func decodeClaimMark(result []byte) (mark claimMark) {
+	_, _ = binary.Decode(result[markedResultPrefix:], binary.BigEndian, &mark) // The caller has checked the size.
+	return mark
+}
+
+// indexClaimMark ignores a result without a claim mark.
+func (t *Table) indexClaimMark(bucket *timeBucket, result []byte) {
+	if !isResultWithoutCells(result, claimMarkedResultBytes) {
+		return
+	}
+	if bucket.claimGateways == nil {
+		bucket.claimGateways = map[uint64]uint64{}
+	}
+	mark := decodeClaimMark(result)
+	if bucket.hasOtherGateway(mark.CallHash, mark.GatewayID) {
+		bucket.claimGateways[mark.CallHash] = 0
+	} else {
+		bucket.claimGateways[mark.CallHash] = mark.GatewayID
+	}
+	if t.openClaims != nil {
+		t.updateOpenClaims(openClaim{mark, bucket.number})
+	}
+}
+
+func (b *timeBucket) hasOtherGateway(callHash, gatewayID uint64) bool {
+	storedID, exists := b.claimGateways[callHash]
+	return exists && storedID != gatewayID
+}
+
+func (t *Table) updateOpenClaims(step openClaim) {
+	t.deleteOpenClaims(step.CallHash, func(open openClaim) bool {
+		return open.AttemptID == step.AttemptID || open.AttemptID == step.ConsumedID
+	})
+	if step.StepTime != 0 {
+		t.openClaims[step.CallHash] = append(t.openClaims[step.CallHash], step)
+	}
+}
+
+func (t *Table) deleteOpenClaims(callHash uint64, isDeleted func(openClaim) bool) {
+	if t.openClaims[callHash] = slices.DeleteFunc(t.openClaims[callHash], isDeleted); len(t.openClaims[callHash]) == 0 {
+		delete(t.openClaims, callHash)
+	}
+}
+
+// buildOpenClaims sorts the marks, because files are loaded in any order.
+func (t *Table) buildOpenClaims() {
+	var steps []openClaim
+	releasedIDs := map[uint64]bool{}
+	for _, bucket := range t.buckets {
+		for _, span := range bucket.resultSpans {
+			if result := bucket.results[span[0]:span[1]]; isResultWithoutCells(result, claimMarkedResultBytes) {
+				if mark := decodeClaimMark(result); mark.StepTime == 0 {
+					releasedIDs[mark.AttemptID], releasedIDs[mark.ConsumedID] = true, true
+				} else {
+					steps = append(steps, openClaim{mark, bucket.number})
+				}
+			}
+		}
+	}
+	steps = slices.DeleteFunc(steps, func(step openClaim) bool { return releasedIDs[step.AttemptID] })
+	slices.SortFunc(steps, func(a, b openClaim) int { return cmp.Compare(a.StepTime, b.StepTime) })
+	t.openClaims = map[uint64][]openClaim{}
+	for _, step := range steps {
+		t.updateOpenClaims(step)
+	}
+}
+
+// expireOpenClaims deletes the excess among those whose bucket is forgotten, and returns the memory of the rest.
+func (t *Table) expireOpenClaims(window time.Duration) (sizeBytes int64) {
+	for callHash := range t.openClaims {
+		t.deleteOpenClaims(callHash, func(open openClaim) bool {
+			_, exists := t.findBucket(idGroup{issueTime: open.bucketNumber << bucketTimeBits})
+			return !exists && (window < Window || len(t.openClaims) > minKeptHashCount)
+		})
+		sizeBytes += int64(len(t.openClaims[callHash]) * openClaimBytes)
+	}
+	return sizeBytes
+}
+
+// EvaluateClaim returns the result of a step at the region's timestamp, or its rejection. The step takes effect by AddEntry.
+func (t *Table) EvaluateClaim(claim row.Claim, timestamp int64) (result []byte, rejection error) {
+	if t.openClaims == nil {
+		t.buildOpenClaims()
+	}
+	var own, blocker claimMark
+	for _, open := range t.openClaims[claim.CallHash] {
+		timestamp = max(timestamp, open.StepTime+1) // A clock repair lowers the region's clock.
+		if open.AttemptID == claim.AttemptID {
+			own = open.claimMark
+		}
+	}
+	for _, open := range t.openClaims[claim.CallHash] { // They ascend by StepTime.
+		if open.GatewayID != claim.GatewayID && open.LiveTime < own.OpenTime && (blocker.AttemptID == 0 || open.OpenTime == 0) {
+			blocker = open.claimMark
+		}
+	}
+	release := claimMark{CallHash: claim.CallHash, GatewayID: claim.GatewayID, AttemptID: claim.AttemptID}
+	mark, hasBlocker, isMatch := own, blocker.AttemptID != 0, false
+	mark.StepTime = timestamp
+	switch {
+	case claim.Step == row.ClaimOpen:
+		mark = release
+		mark.OpenTime, mark.LiveTime, mark.StepTime = timestamp, timestamp, timestamp
+		isMatch = !slices.ContainsFunc(t.buckets, func(bucket *timeBucket) bool { return bucket.hasOtherGateway(claim.CallHash, claim.GatewayID) }) &&
+			!slices.ContainsFunc(t.openClaims[claim.CallHash], func(open openClaim) bool { return open.GatewayID != claim.GatewayID })
+	case claim.Step == row.ClaimRenew:
+		if own.OpenTime == 0 || hasBlocker && (blocker.OpenTime == 0 || timestamp-blocker.StepTime > row.ClaimTimeout.Microseconds()) {
+			return nil, errClaimTimeout
+		}
+		if own.GatewayID != 0 { // A delayed renewal may follow row.ClaimConsume.
+			mark.LiveTime, isMatch = own.StepTime, !hasBlocker
+		}
+	case claim.Step == row.ClaimConsume && hasBlocker:
+		mark.GatewayID, mark.LiveTime, mark.ConsumedID, isMatch = 0, blocker.LiveTime, blocker.AttemptID, true
+	case claim.Step == row.ClaimAbandon && own.AttemptID != 0:
+		mark.GatewayID, mark.OpenTime = 0, 0
+	default:
+		mark = release
+	}
+	return binary.Append((&row.Result{Matched: isMatch}).Append(make([]byte, 1, claimMarkedResultBytes)), binary.BigEndian, mark)
+}
