@@ -105,3 +105,14 @@ func TestFlippedBitInParquetDeltaIsRefused(t *testing.T) {
 	_, _, err := parseInput(string(damaged), ImportOptions{})
 	require.ErrorIs(t, err, errParquetMismatch)
 }
+
+func TestLengthOfDeltaByteArraysMayOmitPrefixes(t *testing.T) {
+	type note struct {
+		Key  int64  `parquet:"key"`
+		Text string `parquet:"x,delta"`
+	}
+	content := rewriteFooter(t, buildParquet(t, note{1, "ab"}, note{2, "ac"}), func(footer *format.FileMetaData) {
+		footer.RowGroups[0].Columns[1].MetaData.SizeStatistics.UnencodedByteArrayDataBytes = 3
+	})
+	requireOutcome(t, content, ImportOptions{}, "1 m:x=ab|2 m:x=ac")
+}

@@ -57,6 +57,9 @@ func newStatisticsChecker(file *parquet.File, groupIndex, columnIndex int) (*sta
 	hasChecksums, hasDictionary := true, false
 	err := visitPages(file, chunk, func(page *parquetPage) error {
 		hasChecksums = hasChecksums && page.header.CRC != 0
+		if page.encoding == format.DeltaByteArray { // Arrow then records fewer bytes than the values have.
+			checker.expectedBytes = 0
+		}
 		statistics := page.header.DataPageHeader.V.Statistics
 		switch pageIndex := len(checker.pages); {
 		case page.header.Type == format.DictionaryPage:
