@@ -14,6 +14,7 @@ Status: open.
 | --- | --- |
 | Commit each switch to the metastore | Writes would stop at any lag without a coordinator majority, against AVL-6. |
 | Require the consent of a former peer | Writes would stop when both peers fail, which is what that spare is for. |
+| Record the use of a spare on the owner's disk, or in its supervisor | The record is lost with the owner's machine. A clean stop needs none: it stores the log as final (`TestCleanShutdownLeavesNothingToAwait`). |
 | Omit the spare without both peers | Every other spare is as fatal a triple, and the loss of a rack with both peers would wait for a commit. |
 
 The guarantees state the wait for every open segment.

@@ -8,11 +8,25 @@ Status: open. All six waits remain, because ending them can lose acknowledged wr
 
 **Cause.** A restarted node cannot tell that its disk is an old copy. Each case looks the same, to the nodes that answer, as a history in which going on loses acknowledged writes.
 
-**Fix.** None. Two cases looked avoidable, and each attempt at a rule met a counter-example. A and B are the voters, and C is excluded. These are arguments; they were not run in the model.
+**No fix exists** among rules that use the state of the answering coordinators. A and B answer, and C is absent. Four cases have a second history within the guarantees: B's disk is copied, B and C acknowledge a write without A, and B returns on the copy. A has taken no step and B has the same bytes, so any record that a rule adds is the same in both.
 
-- *Slow reboot* (C is silent, B crashes and returns after the lease). A cannot tell this from: B was cut off, C returned, the two went on after 22 s as the manual promises, and B then restarted on an old disk. A permanent exclusion would end the wait, but forbids that recovery with C. Making it permanent only after a minute trades one outage for the other, and does not help the reported case, whose absence is 8 s.
-- *Clean restart* (C is down, A and B stop and start). The rule "both disks record a clean stop under the same permanent exclusion" is safe by itself, but not beside declarations: both stop, A is declared gone, B and C serve, B returns on its earlier disk, and A returns. Both disks then satisfy the rule, and C has the only copy of the writes. Today that history waits for C, with one old disk.
+| Case | How B and C write in the second history |
+| --- | --- |
+| B and C crash together | A is cut off. |
+| All three lose power | A is down. |
+| Slow reboot: C is silent, and B crashes and returns after the lease | B was only cut off, C returned, and the two went on after 22 s, as the manual promises. |
+| Clean restart: C is down, and A and B stop and start | A is declared gone. The manual lets it return later, on any disk. |
 
-[The other cases](absent-coordinator.md#what-still-waits) are unchanged. Five coordinators avoid all of the waits for one absent coordinator.
+`TestWaitingMajorityCannotDetectALostWrite` runs both histories of each case in [the model](absent-coordinator.md#the-model), and compares the states of A and B.
 
-**Tests.** `TestOldDiskWaitsForTheMissingCoordinator` and `TestIntactMajorityRestartsAfterTheLeaseOfASilentWitness` show that going on would lose writes.
+The other two cases:
+
+- *The excluded coordinator returns as a voter crashes.* No write is missing yet. But that voter may be a witness behind a cut, and later seed a second group with an old disk: `TestExcludedSlotCannotReplaceASilentWitness`.
+- *All servers lose power, and one is absent.* Two of a log's three disks may be old or empty: `TestOldAndEmptyDisksDecideNothing`.
+
+**Attempts.**
+
+- *A durable record of a clean stop,* written by each witness of a permanent exclusion, and deleted at its next promise or admission. In the model it ends the wait of the clean restart. Within seven further steps it loses no write without declarations (93,309 states), and one in six steps with them. Today's rules lose none with declarations (194,887 states). `TestStopRecordsLoseAWriteOnlyWithDeclarations` runs all three searches. The rule would need a weaker promise: that a coordinator which was declared gone returns only on an empty disk.
+- *A proof that outlasts its lease* ends the wait of the slow reboot, and loses a write in five steps: `TestModelLosesAWriteWithoutEachRule`. Making every exclusion permanent is safe, but turns the recovery after 22 s into the wait for a silent witness above.
+
+Five coordinators avoid all of the waits for one absent coordinator. On real etcd, `TestOldDiskWaitsForTheMissingCoordinator` and `TestIntactMajorityRestartsAfterTheLeaseOfASilentWitness` show that going on would lose writes.

@@ -33,6 +33,8 @@ type modelLog struct {
 type modelDisk struct {
 	log        modelLog
 	storedTerm uint8
+	// hasStopRecord is set only under trustsStopRecords.
+	hasStopRecord bool
 }
 
 type modelSlot struct {
@@ -45,6 +47,8 @@ type modelSlot struct {
 	hasLease bool
 	// departedSlots is a bit set.
 	departedSlots uint8
+	// isRolledBack is set, only in a model with declarations, until a slot with an old disk has rejoined.
+	isRolledBack bool
 }
 
 type modelState struct {
@@ -66,11 +70,16 @@ const (
 	joinsWithoutPromise  modelDefect = "any slot joins a group that does not serve yet"
 	keepsProofOnPromises modelDefect = "a proof outlasts a promise"
 	keepsDepartures      modelDefect = "a departure outlasts the next admission"
+	trustsStopRecords    modelDefect = "a majority of witnesses that recorded a clean stop seeds a group"
 )
 
 type model struct {
 	slotCount int
 	defect    modelDefect
+	// hasDeclarations lets an operator declare slots gone.
+	hasDeclarations bool
+	// onlyStep, unless empty, selects one step by its text in a trace.
+	onlyStep string
 	// steps holds the first step that reached each state, by its sorted form.
 	steps    map[modelState]modelStep
 	frontier []modelState
@@ -85,13 +94,23 @@ type modelStep struct {
 	slots  uint8
 }
 
+func (s modelStep) String() string { return fmt.Sprint(s.action, listBits(s.slots)) }
+
 // findLoss returns a shortest sequence of at most maxDepth steps that loses a write, or nil.
 func findLoss(slotCount, maxDepth int, defect modelDefect) (trace []string, stateCount int) {
+	return (&model{slotCount: slotCount, defect: defect}).findLossFrom(newModelState(slotCount), maxDepth)
+}
+
+func newModelState(slotCount int) modelState {
 	initial := modelState{commitIndex: 1, oldDisk: modelDisk{log: modelLog{term: 1, index: 1}, storedTerm: 1}}
 	for slot := range slotCount {
 		initial.slots[slot] = modelSlot{modelDisk: initial.oldDisk, isVoter: true, isIntact: true, hasLease: true}
 	}
-	m := &model{slotCount: slotCount, defect: defect, steps: map[modelState]modelStep{initial: {}}, frontier: []modelState{initial}}
+	return initial
+}
+
+func (m *model) findLossFrom(initial modelState, maxDepth int) (trace []string, stateCount int) {
+	m.steps, m.frontier = map[modelState]modelStep{m.sortSlots(initial): {}}, []modelState{initial}
 	for depth := 0; depth < maxDepth && m.lossStep == nil; depth++ {
 		frontier := m.frontier
 		m.frontier = nil
@@ -100,7 +119,7 @@ func findLoss(slotCount, maxDepth int, defect modelDefect) (trace []string, stat
 		}
 	}
 	for step := m.lossStep; step != nil && step.action != ""; step = new(m.steps[m.sortSlots(step.source)]) {
-		trace = slices.Insert(trace, 0, fmt.Sprint(step.action, listBits(step.slots)))
+		trace = slices.Insert(trace, 0, step.String())
 	}
 	return trace, len(m.steps)
 }
@@ -112,7 +131,14 @@ func listBits(set uint8) (indexes []int) {
 	return indexes
 }
 
+func (m *model) isStepSelected(action string, slots uint8) bool {
+	return m.onlyStep == "" || m.onlyStep == modelStep{action: action, slots: slots}.String()
+}
+
 func (m *model) addState(state modelState, action string, slots uint8) {
+	if !m.isStepSelected(action, slots) {
+		return
+	}
 	key := m.sortSlots(state)
 	if _, isKnown := m.steps[key]; !isKnown {
 		m.steps[key] = modelStep{m.current, action, slots}
@@ -154,7 +180,7 @@ func (m *model) sortSlots(state modelState) modelState {
 
 // checkLog records a loss if log, from which a group continues, lacks a write.
 func (m *model) checkLog(log modelLog, action string, slots uint8) {
-	if log.index != m.current.commitIndex {
+	if log.index != m.current.commitIndex && m.isStepSelected(action, slots) {
 		m.lossStep = &modelStep{m.current, action, slots}
 	}
 }
@@ -173,15 +199,31 @@ func (m *model) expandState() {
 	for set := range uint8(1) << m.slotCount {
 		if bits.OnesCount8(set) > m.slotCount/2 {
 			m.commitEntry(set)
-			m.seedGroup(m.current, set, "seed")
-			m.seedGroup(m.expireLeases(set), set, "wait for the lease, then seed")
+			m.seedGroup(m.current, set, "seed", nil)
+			m.seedGroup(m.expireLeases(set), set, "wait for the lease, then seed", nil)
+			m.declareOthersGone(set)
 		}
 	}
 }
 
+// declareOthersGone follows the manual: no process runs outside set, and set has no old disk.
+func (m *model) declareOthersGone(set uint8) {
+	if !m.hasDeclarations || set&1 != 0 && m.current.slots[0].isRolledBack {
+		return
+	}
+	next := m.current
+	var goneSlots []uint32
+	for _, slot := range listBits((1<<m.slotCount - 1) &^ set) {
+		next.slots[slot] = modelSlot{modelDisk: next.slots[slot].modelDisk, isRolledBack: next.slots[slot].isRolledBack}
+		goneSlots = append(goneSlots, uint32(slot))
+	}
+	m.seedGroup(next, set, "declare the others gone, then seed", goneSlots)
+}
+
 func (m *model) restartSlot(slot int, disk modelDisk, action string) {
 	next := m.current
-	next.slots[slot] = modelSlot{modelDisk: disk, isIntact: m.defect == trustsRestartedDisk}
+	isRolledBack := m.hasDeclarations && (next.slots[slot].isRolledBack || disk != next.slots[slot].modelDisk)
+	next.slots[slot] = modelSlot{modelDisk: disk, isIntact: m.defect == trustsRestartedDisk, isRolledBack: isRolledBack}
 	m.addState(next, action, 1<<slot)
 }
 
@@ -193,7 +235,10 @@ func (m *model) restartSlotCleanly(slot int) {
 			next.slots[index].departedSlots |= 1 << slot
 		}
 	}
-	next.slots[slot] = modelSlot{modelDisk: departed.modelDisk}
+	if m.defect == trustsStopRecords && departed.log.isPermanent && m.buildReport(departed).Proof != nil {
+		departed.hasStopRecord = true
+	}
+	next.slots[slot] = modelSlot{modelDisk: departed.modelDisk, isRolledBack: departed.isRolledBack}
 	m.addState(next, "restart cleanly", 1<<slot)
 }
 
@@ -226,7 +271,11 @@ func (m *model) commitEntry(quorum uint8) {
 		for _, isPermanent := range []bool{log.isPermanent, true} {
 			next := m.current.withCommit(quorum, modelLog{log.term, log.index, 1 << slot, isPermanent})
 			next.slots[slot].isVoter = next.slots[slot].isVoter && next.slots[slot].log.term != log.term
-			m.addState(next, "exclude another slot", quorum)
+			action := "exclude another slot"
+			if isPermanent {
+				action = "exclude another slot permanently"
+			}
+			m.addState(next, action, quorum)
 		}
 		cleared := log.withoutExclusion(slot)
 		next := m.current.withCommit(quorum, cleared)
@@ -257,7 +306,7 @@ func (l modelLog) withoutExclusion(slot int) modelLog {
 
 func (s *modelSlot) becomeVoter(log modelLog) {
 	s.log, s.isVoter, s.isIntact, s.isProofDropped, s.isGrowing = log, true, true, false, false
-	s.departedSlots = 0
+	s.departedSlots, s.hasStopRecord, s.isRolledBack = 0, false, false
 }
 
 // joinNewGroup adds slot to each group that does not have a majority yet.
@@ -284,13 +333,17 @@ func (m *model) joinNewGroup(slot int) {
 }
 
 // seedGroup stops the slots in set, and starts a group if planRestart permits it.
-func (m *model) seedGroup(next modelState, set uint8, action string) {
+func (m *model) seedGroup(next modelState, set uint8, action string, goneSlots []uint32) {
 	answers := make(pollResult, m.slotCount)
 	for _, slot := range listBits(set) {
 		next.slots[slot].isVoter, next.slots[slot].isGrowing = false, false
 		answers[slot].report = m.buildReport(next.slots[slot])
+		answers[slot].report.GoneSlots = goneSlots
 	}
 	seedSlot, term := answers.planRestart().seedSlot, uint8(answers.computeSeedTerm()/seedTermIncrement)
+	if seedSlot < 0 && m.defect == trustsStopRecords {
+		seedSlot = next.selectSeedByStopRecords(set)
+	}
 	if seedSlot < 0 {
 		return
 	}
@@ -298,6 +351,7 @@ func (m *model) seedGroup(next modelState, set uint8, action string) {
 	m.checkLog(log, action, set)
 	for _, slot := range listBits(set) {
 		next.slots[slot].promisedTerm, next.slots[slot].isProofDropped = term, m.defect != keepsProofOnPromises
+		next.slots[slot].hasStopRecord = false
 		if m.defect != forgetsPromise {
 			next.slots[slot].storedTerm = term
 		}
@@ -309,6 +363,19 @@ func (m *model) seedGroup(next modelState, set uint8, action string) {
 	next.slots[seedSlot].becomeVoter(log)
 	next.slots[seedSlot].isGrowing = true
 	m.addState(next, action, set)
+}
+
+// selectSeedByStopRecords returns the slot with the longest log, or -1 unless all of set
+// recorded a clean stop in one group and under one exclusion.
+func (s modelState) selectSeedByStopRecords(set uint8) int {
+	seedSlot := slices.MaxFunc(listBits(set), func(a, b int) int { return cmp.Compare(s.slots[a].log.index, s.slots[b].log.index) })
+	for _, slot := range listBits(set) {
+		disk, seedLog := s.slots[slot].modelDisk, s.slots[seedSlot].log
+		if !disk.hasStopRecord || disk.log.term != seedLog.term || disk.log.excludedSlots != seedLog.excludedSlots {
+			return -1
+		}
+	}
+	return seedSlot
 }
 
 func (m *model) buildReport(slot modelSlot) *pb.GateReport {
