@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -28,7 +29,8 @@ var (
 	// ErrUnavailable marks an operation that no server completed in time.
 	ErrUnavailable = errors.New("unavailable")
 	// ErrNoSpace is the ErrUnavailable of a write that was refused at once because disks
-	// are full. Deletions are still accepted.
+	// are full. Deletions are still accepted, unless the disks' reserve is exhausted. The error of
+	// a write that is already in the log at that time also matches [ErrOutcomeUnknown].
 	ErrNoSpace = fmt.Errorf("no disk space: %w", ErrUnavailable)
 	// ErrOverloaded marks an operation that a server kept refusing for load.
 	ErrOverloaded = errors.New("overloaded")
@@ -59,6 +61,9 @@ func (e kindError) Unwrap() []error { return []error{e.cause, e.kind} }
 // convertPermanentError returns the public form of an error that no retry can
 // cure, and nil for any other error.
 func convertPermanentError(err error) error {
+	if clientrpc.IsLogFullError(err) {
+		return kindError{kindError{err, ErrNoSpace}, ErrOutcomeUnknown}
+	}
 	switch rpc.GetCode(err) {
 	case rpc.CodeInvalid:
 		return kindError{err, ErrInvalid}

@@ -59,7 +59,7 @@ Of 327 mutants, 326 were detected, among them all 70 with a new name since f7015
 
 ## A full second rack in the simulation
 
-Seed 41160 at ff3cb2ae filled the disk of the second rack's only server, and required writes to succeed. Since L10 they must get `ErrNoSpace`. `CheckMasked` now accepts that error, only for such a fault and topology, and only after a scan of the whole table has succeeded. That seed also had a snapshot, an ingestion and a write that waited for space instead of failing, so the period does not count toward the 30 s of mutations, snapshots and backups. A first version exempted every operation; an independent model tester found that too weak.
+Seed 41160 at ff3cb2ae filled the disk of the second rack's only server, and required writes to succeed. Since L10 they must get `ErrNoSpace`. `CheckMasked` now accepts that error, only for such a fault and topology, and only after a scan of the whole table has succeeded. The period does not count toward the 30 s of snapshots, restores and backups, which need new files in both racks. Earlier versions exempted every operation, then ingestions, then all mutations. Independent model reviewers found that too weak: it hid [H93](bug-H93-write-waits-for-full-rack.md). No read, write or ingestion is exempt now.
 
 ## A raised TTL before the finalization
 

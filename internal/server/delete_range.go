@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -32,7 +33,11 @@ func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Res
 	}
 	s.deletions.addDeletion(deletionSource{from.identity, s.GetCatalog().GetTable(owned.route.TableId).GetName()}, request.Range)
 	owned.DeleteRange(request.ID, request.Range, s.newWriterGuard(owned.route.TableId, request.WriterToken), func(endKey []byte, err error) {
-		unregister()
+		if errors.Is(err, region.ErrLogFull) {
+			owned.RunAfterPendingWrites(unregister) // The deletion can still apply.
+		} else {
+			unregister()
+		}
 		if err := owned.checkWriteOutcome(err); err != nil {
 			responder.ReplyError(err)
 			return

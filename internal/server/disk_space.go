@@ -40,6 +40,25 @@ func (config *Config) setLogLimits() {
 // checkSpace returns an error if full disks leave fewer than three machines for new files, or
 // only one of several live racks.
 func checkSpace(servers []*pb.Server) error {
+	if shortage := describeSpaceShortage(servers); shortage != "" {
+		return rpc.Errorf(rpc.CodeNoSpace, "%s; only deletions are accepted until space is freed or servers are added", shortage)
+	}
+	return nil
+}
+
+// checkLogSpace returns an error if the log needs a disk whose reserve is exhausted.
+func (n *incarnation) checkLogSpace() error {
+	if !n.log.IsStalledByFullDisk() {
+		return nil
+	}
+	if shortage := describeSpaceShortage(n.server.directory.ListServers()); shortage != "" {
+		return rpc.Errorf(rpc.CodeNoSpace, "%s; the reserve is exhausted, so deletions fail too until space is freed or servers are added", shortage)
+	}
+	return nil
+}
+
+// describeSpaceShortage returns the cause of the error of checkSpace, or "".
+func describeSpaceShortage(servers []*pb.Server) string {
 	var fullIDs []uint64
 	var fullServer *pb.Server
 	for _, server := range servers {
@@ -48,16 +67,16 @@ func checkSpace(servers []*pb.Server) error {
 		}
 	}
 	if fullServer == nil {
-		return nil
+		return ""
 	}
 	best := placement.NewRing(servers).PlaceReplicas(placement.Request{IsExcluded: func(serverID uint64) bool { return slices.Contains(fullIDs, serverID) }})
 	cause := fmt.Sprintf("fewer than %d machines have space", placement.ReplicaCount)
 	if best.IsConfinedToOneRack {
 		cause = "only one rack has space, whose loss would take every copy"
 	} else if best.IsComplete() {
-		return nil
+		return ""
 	}
-	return rpc.Errorf(rpc.CodeNoSpace, "the disk is full on %s, and %s; only deletions are accepted until space is freed or servers are added", fullServer.Name, cause)
+	return fmt.Sprintf("the disk is full on %s, and %s", fullServer.Name, cause)
 }
 
 // getFreeBytes is no limit for a full disk, because new files then go to others. At cluster

@@ -163,6 +163,9 @@ func translateError(err error) error {
 	if stale, ok := errors.AsType[*dedup.StaleRequestError](err); ok {
 		return clientrpc.NewRequestIDError(stale.RegionTime)
 	}
+	if errors.Is(err, region.ErrLogFull) {
+		return clientrpc.NewLogFullError(err)
+	}
 	if code := rpc.GetCode(err); (code == rpc.CodeCorrupt || code == rpc.CodeNoSpace) && !errors.Is(err, region.ErrOutcomeUnknown) {
 		return rpc.Errorf(code, "%w", err)
 	}

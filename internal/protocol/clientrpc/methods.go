@@ -60,6 +60,20 @@ func ParseRequestIDError(err error) (acceptedMicroseconds int64, found bool) {
 	return int64(binary.BigEndian.Uint64(refusal.Detail)), true
 }
 
+// NewLogFullError answers a write whose log record waits for disk space, and may still apply.
+// A client that ignores its detail repeats the request id.
+func NewLogFullError(cause error) error {
+	err := rpc.Errorf(rpc.CodeOutcomeUnknown, "%w", cause)
+	err.Detail = []byte{byte(rpc.CodeNoSpace)}
+	return err
+}
+
+// IsLogFullError reports whether err is from NewLogFullError.
+func IsLogFullError(err error) bool {
+	reply, found := errors.AsType[*rpc.Error](err)
+	return found && reply.Code == rpc.CodeOutcomeUnknown && len(reply.Detail) == 1 && rpc.Code(reply.Detail[0]) == rpc.CodeNoSpace
+}
+
 // CheckClusterID refuses a request that is meant for another cluster, such as an
 // earlier one at the same addresses, whose ids and versions mean nothing here.
 // A requestClusterID of 0 matches every cluster.

@@ -176,11 +176,11 @@ func (c *copySet) replicateRange(ctx context.Context, span logstore.Range, prefe
 }
 
 // uniteServerIDs returns a segment's servers after a replication to holders.
-// Until three have it, the previous servers stay listed: they may return with
+// Unless isComplete, the previous servers stay listed: they may return with
 // their copies. An unchanged set keeps its order.
-func uniteServerIDs(holders, previous []uint64) []uint64 {
+func uniteServerIDs(holders, previous []uint64, isComplete bool) []uint64 {
 	united := slices.DeleteFunc(slices.Clone(previous), func(serverID uint64) bool {
-		return len(holders) == placement.ReplicaCount && !slices.Contains(holders, serverID)
+		return isComplete && !slices.Contains(holders, serverID)
 	})
 	for _, serverID := range holders {
 		if !slices.Contains(united, serverID) {

@@ -24,7 +24,7 @@
 //     or the answers of all three servers, one of them from its original disk. The log
 //     ends at the first gap in the union of the answers. The first stored decision wins.
 //   - Only an accepted loss drops a record that may have been acknowledged.
-//   - A record is replayed only after it has had three copies. Until then it is in
-//     the undecided tail, whose end never grows.
+//   - A record is replayed only after it has had three copies, and not while a full disk
+//     confines them to one of two racks. Until then it is in the undecided tail, whose end never grows.
 //   - An unreadable range is an error, never the end of the log.
 package wal

@@ -72,6 +72,7 @@ func (c *copySet) repairSegment(ctx context.Context, segment *pb.ClosedSegment) 
 	if err != nil {
 		return err
 	}
-	segment.ServerIds = uniteServerIDs(targets, segment.ServerIds)
+	isComplete := len(targets) == placement.ReplicaCount && !c.newRing().IsConfinedToOneRack(targets)
+	segment.ServerIds = uniteServerIDs(targets, segment.ServerIds, isComplete)
 	return nil
 }

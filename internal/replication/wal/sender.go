@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 )
 
@@ -203,6 +204,10 @@ func (w *Writer) handleReply(replied *attempt, index int, err error) {
 	replied.recordReply(index, err == nil, time.Now())
 	if err != nil {
 		w.suspectReplica(replied.segment, index, err)
+		server := w.config.Directory.GetServer(replied.segment.replicas[index].ServerId)
+		if logstore.IsDiskFailure(err) && server.GetDiskState() == pb.DiskState_DISK_STATE_FULL {
+			w.fullDiskFailureAt = time.Now()
+		}
 	}
 	isDue := len(w.queue) > 0 && w.queue[0].isDurable()
 	isBulk := w.nextPosition-w.closed.endPosition >= fullBatchBytes

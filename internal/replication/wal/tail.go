@@ -36,6 +36,7 @@ type tailRecovery struct {
 
 	// endLimit is the end of the stored undecided tail, if there is one. Regions without
 	// a record below it accept writes already, so the log must not grow past it.
+	// discardRefusedRecords lowers it.
 	endLimit   uint64
 	corruptIDs []uint64
 	results    <-chan inspection
@@ -59,6 +60,7 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 		}
 		holders, err := r.replicateRange(ctx, tail, r.listByProgress(tail.Start))
 		switch unreadable, isUnreadable := errors.AsType[*AwaitError](err); {
+		case err == nil && r.lacksSecondRack(holders) && r.discardRefusedRecords():
 		case !isUnreadable:
 			return r.buildState(replicated, tail, holders), cmp.Or(err, r.checkCopyCount(holders))
 		case unreadable.isCorrupt && unreadable.position >= r.findReplicatedPosition():
@@ -74,6 +76,49 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 }
 
 func (r *tailRecovery) findEnd() uint64 { return min(r.findGap(r.state.ClosedPosition), r.endLimit) }
+
+// lacksSecondRack reports whether holders are in one rack because a disk of a live second rack failed a copy.
+func (r *tailRecovery) lacksSecondRack(holders []uint64) bool {
+	return len(holders) == placement.ReplicaCount && len(r.listFailedDisks()) > 0 && r.newRing().IsConfinedToOneRack(holders)
+}
+
+func (r *tailRecovery) listFailedDisks() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.failures)), func(serverID uint64) bool { return !logstore.IsDiskFailure(r.failures[serverID]) })
+}
+
+// discardRefusedRecords lowers endLimit to the end of the copies on the failed disks, and reports
+// whether it did. That needs an authoritative one in each open segment, so no later record was acknowledged.
+func (r *tailRecovery) discardRefusedRecords() bool {
+	failedIDs := r.listFailedDisks()
+	for _, serverID := range failedIDs {
+		for slices.Contains(r.unanswered, serverID) { // Until then, its inventory has only the copies of this attempt.
+			result := <-r.results
+			delete(r.inventories, result.serverID)
+			r.addAnswer(result)
+		}
+	}
+	for _, segment := range r.state.OpenSegments {
+		if !slices.ContainsFunc(segment.Replicas, func(member *pb.SegmentReplica) bool {
+			return slices.Contains(failedIDs, member.ServerId) && r.isAuthoritative(member)
+		}) {
+			return false
+		}
+	}
+	end := r.uniteSyncedRanges(failedIDs).FindGap(r.findReplicatedPosition())
+	if end >= r.findEnd() {
+		return false
+	}
+	r.endLimit = end
+	for _, serverID := range failedIDs {
+		delete(r.failures, serverID)
+	}
+	return true
+}
+
+func (r *tailRecovery) addAnswer(result inspection) {
+	r.addInspection(result)
+	r.unanswered = slices.DeleteFunc(r.unanswered, func(serverID uint64) bool { return serverID == result.serverID })
+}
 
 // divideTail returns the leading records that need no copy, and the rest. The former
 // have had three copies and have lost at most one, like the segments that the writer closed.
@@ -151,12 +196,13 @@ func (r *tailRecovery) buildState(replicated []*pb.ClosedSegment, tail logstore.
 	state.ClosedSegments, state.ClosedPosition = append(state.ClosedSegments, replicated...), tail.End
 	state.MayHaveLostRecords = state.MayHaveLostRecords || r.findEnd() != r.endLimit && slices.ContainsFunc(state.OpenSegments, r.lacksCompleteCopy)
 	mayReturn := func(serverID uint64) bool { return !r.declared.isGone[serverID] }
-	if len(holders) < placement.ReplicaCount && slices.ContainsFunc(listOtherReplicas(state.OpenSegments, holders), mayReturn) {
+	isComplete := len(holders) == placement.ReplicaCount && !r.lacksSecondRack(holders)
+	if !isComplete && slices.ContainsFunc(listOtherReplicas(state.OpenSegments, holders), mayReturn) {
 		state.ClosedPosition = min(r.findReplicatedPosition(), tail.End)
 	}
 	if state.ClosedPosition > tail.Start {
 		state.ClosedSegments = append(state.ClosedSegments, &pb.ClosedSegment{
-			StartPosition: tail.Start, EndPosition: state.ClosedPosition, ServerIds: uniteServerIDs(holders, listTailServers(state)),
+			StartPosition: tail.Start, EndPosition: state.ClosedPosition, ServerIds: uniteServerIDs(holders, listTailServers(state), isComplete),
 		})
 	}
 	if state.ClosedPosition == tail.End {
@@ -193,8 +239,7 @@ func (r *tailRecovery) waitUntilDecided() error {
 		}
 		select {
 		case result := <-r.results:
-			r.addInspection(result)
-			r.unanswered = slices.DeleteFunc(r.unanswered, func(serverID uint64) bool { return serverID == result.serverID })
+			r.addAnswer(result)
 		case <-gracePeriodEnd:
 			return nil
 		}

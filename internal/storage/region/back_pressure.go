@@ -32,6 +32,20 @@ type writeLoad struct {
 // SetSpaceError makes all writes but deletions fail with err, and purges urgent. Nil ends that.
 func (e *Engine) SetSpaceError(err error) { e.spaceError.Store(&err) }
 
+// SetLogSpaceError makes deletions fail with err too, and the replies that wait for the log
+// at the time of the call with err and ErrLogFull. Nil ends the refusal.
+func (e *Engine) SetLogSpaceError(err error) {
+	if err == nil {
+		e.logSpaceError.Store(nil)
+		return
+	}
+	e.logSpaceError.Store(new(err))
+	pendingErr := fmt.Errorf("%w: %w", ErrLogFull, err)
+	for _, r := range e.listRegions() {
+		r.failPendingReplies(pendingErr)
+	}
+}
+
 func (e *Engine) checkSpace() error {
 	if err := e.spaceError.Load(); err != nil {
 		return *err
@@ -63,9 +77,12 @@ func (l *writeLoad) checkGrowth() error {
 	return fmt.Errorf("region %d is larger than the free space of its disk, and is waiting for a split: %w", l.regionID, ErrOverloaded)
 }
 
-// admitWrite refuses a write for lack of memory, or of disk space unless it only deletes.
+// admitWrite refuses a write for lack of memory, or of disk space. A deletion needs space only in the log.
 // mutation is nil for the deletion of a range.
 func (l *writeLoad) admitWrite(set *sourceSet, mutation *row.Mutation) error {
+	if err := l.engine.logSpaceError.Load(); err != nil {
+		return *err
+	}
 	if err := l.checkGrowth(); err != nil && mutation != nil &&
 		(slices.ContainsFunc(mutation.Operations, addsCell) || slices.ContainsFunc(mutation.ElseOperations, addsCell)) {
 		return err

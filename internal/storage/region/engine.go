@@ -78,6 +78,7 @@ type Engine struct {
 	isCompactionUrgent atomic.Bool
 	impairment         atomic.Pointer[string]
 	spaceError         atomic.Pointer[error]
+	logSpaceError      atomic.Pointer[error]
 	counters           engineCounters
 
 	mutex sync.Mutex

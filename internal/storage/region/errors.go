@@ -21,6 +21,8 @@ var (
 	ErrOverloaded = errors.New("region is overloaded")
 	// ErrOutcomeUnknown means that the write may or may not survive recovery.
 	ErrOutcomeUnknown = errors.New("write outcome is unknown")
+	// ErrLogFull is the ErrOutcomeUnknown of a write whose record waits in the log for disk space.
+	ErrLogFull = fmt.Errorf("%w, because its log record is waiting for disk space", ErrOutcomeUnknown)
 	// ErrUnknownFamily means that the schema has no such column family.
 	ErrUnknownFamily = errors.New("unknown column family")
 	// ErrInvalid means that the request violates a limit or a rule.

@@ -2,6 +2,8 @@ package region
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -18,6 +20,8 @@ type pendingReply struct {
 	releaseUptime time.Duration
 	// dependsOnRow is set if the record is the outcome of a read at its own TTL clock.
 	dependsOnRow bool
+	// ignoresFullLog exempts the reply from failPendingReplies.
+	ignoresFullLog bool
 	// queueReply sets these.
 	expiryLimit, changeTime int64
 	done                    func(row.Result, error)
@@ -166,6 +170,38 @@ func (r *Region) popDurableReplies(replies []pendingReply) []pendingReply {
 	return replies
 }
 
+// failPendingReplies sends err instead of the replies that wait for the log. Their records stay
+// pending, and become visible if the log acknowledges them.
+func (r *Region) failPendingReplies(err error) {
+	var failed []pendingReply
+	r.mutex.Lock()
+	for range r.pending.count {
+		reply := r.pending.popReply()
+		if reply.done != nil && !reply.ignoresFullLog {
+			failed = append(failed, reply)
+			reply.done, reply.result = nil, nil
+		}
+		if reply.recordTimestamp != 0 || reply.done != nil {
+			r.pending.pushReply(reply)
+		}
+	}
+	r.mutex.Unlock()
+	for _, reply := range failed {
+		reply.sendReply(err)
+	}
+}
+
+// RunAfterPendingWrites calls callback once every record logged so far is visible, or the
+// region has ended. callback must not block.
+func (r *Region) RunAfterPendingWrites(callback func()) {
+	r.mutex.Lock()
+	isQueued := r.queueReply(pendingReply{ignoresFullLog: true, done: func(row.Result, error) { callback() }})
+	r.mutex.Unlock()
+	if !isQueued {
+		callback()
+	}
+}
+
 // waitUntilDurable returns when every record logged so far is durable.
 func (r *Region) waitUntilDurable(ctx context.Context) error {
 	outcome := make(chan error, 1)
@@ -178,6 +214,9 @@ func (r *Region) waitUntilDurable(ctx context.Context) error {
 	}
 	select {
 	case err := <-outcome:
+		if errors.Is(err, ErrLogFull) { // The caller has no record whose outcome could be unknown.
+			return fmt.Errorf("an earlier %s: %w", err.Error(), ErrUnavailable)
+		}
 		return err
 	case <-ctx.Done():
 		return ctx.Err()

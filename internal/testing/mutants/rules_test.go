@@ -122,6 +122,46 @@ var mutants = []mutant{
 		"replication/logstore", "AccumulatesNoFiles",
 	},
 	{
+		"a write does not wait for a log without space",
+		"server/incarnation.go", "SetLogSpaceError(n.checkLogSpace())", "SetLogSpaceError(nil)",
+		"server", "LogHasNoSpace",
+	},
+	{
+		"a write in a log without space has an unknown outcome",
+		"storage/region/back_pressure.go", "r.failPendingReplies(pendingErr)", "_ = pendingErr; r.failPendingReplies(err)",
+		"server", "LogHasNoSpace",
+	},
+	{
+		"a log without space causes no failover",
+		"server/report.go", "n.checkLogSpace() != nil", "false",
+		"server", "LogHasNoSpace",
+	},
+	{
+		"a deletion in a log without space stays pending",
+		"server/delete_range.go", "owned.RunAfterPendingWrites(unregister)", "unregister()",
+		"server", "WaitsForLogSpace",
+	},
+	{
+		"recovery discards the records that a full second rack lacks",
+		"replication/wal/tail.go", "&& r.discardRefusedRecords()", "&& false",
+		"replication/wal", "FullSecondRackLacks",
+	},
+	{
+		"only an authoritative full disk shortens a log",
+		"replication/wal/tail.go", "member.ServerId) && r.isAuthoritative(member)", "member.ServerId)",
+		"replication/wal", "FullSecondRackLacks",
+	},
+	{
+		"a tail that a full second rack lacks stays undecided",
+		"replication/wal/tail.go", "&& !r.lacksSecondRack(holders)", "",
+		"replication/wal", "FullSecondRackLacks",
+	},
+	{
+		"the repair of a log keeps its copy in a live second rack",
+		"replication/wal/repair.go", "&& !c.newRing().IsConfinedToOneRack(targets)", "",
+		"replication/wal", "MissesAnInspection",
+	},
+	{
 		"a failed probe of a spare is repeated",
 		"replication/wal/registrar.go", "func() { w.probeWhileSpare(ctx, segment) }", "func() { w.probeSegment(ctx, segment) }",
 		"replication/wal", "AfterAFailedProbe",

@@ -13,11 +13,11 @@ func measureLongestWait(operation *history.Operation, options Options) (longest 
 	if operation.Kind == history.KindProbe {
 		return 0
 	}
-	start, needsSpace := operation.Call, slices.Contains([]string{"snapshot", "restore", "backup"}, operation.Client) || operation.Kind == history.KindMutate
+	start, needsNewFile := operation.Call, slices.Contains([]string{"snapshot", "restore", "backup"}, operation.Client)
 	endWait := func(end time.Duration) {
 		wait := end - start
 		for _, period := range options.Faults {
-			if options.ExemptsUnmaskedFaults && !period.IsMasked || needsSpace && period.LacksSpace {
+			if options.ExemptsUnmaskedFaults && !period.IsMasked || needsNewFile && period.LacksSpace {
 				wait -= max(0, min(end, period.End)-max(start, period.Start))
 			}
 		}

@@ -224,6 +224,14 @@ func TestWaitIsExemptOnlyDuringAnUnmaskedFault(t *testing.T) {
 	}
 }
 
+func TestOnlySnapshotsMayWaitForSpace(t *testing.T) {
+	period := history.FaultPeriod{End: time.Minute, IsMasked: true, LacksSpace: true}
+	for clientName, expected := range map[string]time.Duration{"w0": time.Minute, "ingester0": time.Minute, "snapshot": 0} {
+		operation := &history.Operation{Kind: history.KindMutate, Client: clientName, Return: time.Minute}
+		require.Equal(t, expected, measureLongestWait(operation, Options{Faults: []history.FaultPeriod{period}, ExemptsUnmaskedFaults: true}), clientName)
+	}
+}
+
 func TestRefusalNeedsARecentFault(t *testing.T) {
 	for _, testCase := range []struct {
 		refusal     history.Refusal

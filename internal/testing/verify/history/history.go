@@ -88,7 +88,7 @@ type FaultPeriod struct {
 	Start, End time.Duration
 	// IsMasked is set if every region must serve meanwhile.
 	IsMasked, FillsDisks bool
-	// LacksSpace is set if a snapshot or a mutation may wait for disk space meanwhile.
+	// LacksSpace is set if a snapshot, restore or backup may wait for disk space meanwhile.
 	LacksSpace bool
 }
 
