@@ -14,4 +14,6 @@ Status: fixed.
 
 **Cost.** Flushes wait for up to about 15 s, and later ones 1 s each if the address is silent. Meanwhile new data is in one rack, as while the other is down, and the status says so.
 
+**A flapping link** makes the rack slow, not absent. A server that answers within every 8 s still counts, so writes wait for its link, and the status is `unavailable` while one has waited 2 s. On real processes, with about 4 s down and 1 s up, one owner's slowest write took 4.5 s. In 12 simulated patterns, no write or flush took over 11.5 s; without racks, no write took over 2 ms. Leaving the rack sooner would acknowledge writes in one rack.
+
 **Rejected.** Avoiding the server in placement: a failure of the leader's own links would then put all copies in one rack.

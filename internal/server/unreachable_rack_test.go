@@ -42,6 +42,8 @@ func TestUnreachableSecondRackBlocksNoFlush(t *testing.T) {
 				f.KillServer(f.findOwner("row"))
 				f.requireWriteAndFlush()
 				require.NotZero(t, f.getStatus().RackViolationCount)
+				time.Sleep(time.Minute)
+				require.EqualValues(t, 1, f.getStatus().UnderReplicatedCount, "only the log of the unreachable server is not assessed")
 			})
 		})
 	}

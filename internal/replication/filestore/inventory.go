@@ -55,18 +55,21 @@ func (r *Repairer) collectInventory(ctx context.Context, regions []Region, serve
 	for _, server := range servers {
 		reported := &serverInventory{processID: server.ProcessId, hasAnswered: server.Live, storedBytes: storedBytes[server.Id]}
 		result.servers[server.Id] = reported
+		earlier := previous.servers[server.Id]
 		recordAvailability := func(isImpaired bool) {
 			reported.isUnavailable = !reported.hasAnswered || isImpaired || r.store.isSuspected(server.Id)
 			if !reported.isUnavailable && !r.store.isAvoided(server.Id) {
 				return
 			}
 			reported.degradedSince = time.Now()
-			if earlier := previous.servers[server.Id]; earlier != nil && !earlier.degradedSince.IsZero() {
+			if earlier != nil && !earlier.degradedSince.IsZero() {
 				reported.degradedSince = earlier.degradedSince
 			}
 		}
 		files := expectedFiles[server.Id]
-		if !server.Live || len(files) == 0 {
+		// Only an answer ends an unavailability. Otherwise each expiry of a suspicion would restart the grace period.
+		wasUnavailable := earlier != nil && earlier.isUnavailable && earlier.processID == server.ProcessId
+		if !server.Live || len(files) == 0 && !wasUnavailable {
 			recordAvailability(false)
 			continue
 		}

@@ -162,6 +162,11 @@ var mutants = []mutant{
 		"replication/wal", "MissesAnInspection",
 	},
 	{
+		"only an answer makes a server available for repair",
+		"replication/filestore/inventory.go", "earlier.isUnavailable &&", "false &&",
+		"server", "UnreachableSecondRack",
+	},
+	{
 		"a failed probe of a spare is repeated",
 		"replication/wal/registrar.go", "func() { w.probeWhileSpare(ctx, segment) }", "func() { w.probeSegment(ctx, segment) }",
 		"replication/wal", "AfterAFailedProbe",
