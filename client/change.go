@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
@@ -51,6 +52,15 @@ type Change struct {
 
 	// regionClock is zero unless the region's clock was seconds ahead of Time.
 	regionClock int64
+	// deletionCheck is nil unless a ChangeDeleteRange has one. It aliases no page.
+	deletionCheck *change.DeletionCheck
+}
+
+func (extensions) GetDeletionCheck(c *Change) change.DeletionCheck {
+	if c.deletionCheck == nil {
+		return change.DeletionCheck{}
+	}
+	return *c.deletionCheck
 }
 
 func (extensions) GetRegionClock(c *Change) int64 { return max(c.Time, c.regionClock) }
@@ -61,7 +71,11 @@ func decodeChange(entry *change.Entry, cells []row.Cell) (decoded Change, extend
 	switch entry.Kind {
 	case change.KindDeleteRange:
 		decoded.Kind = ChangeDeleteRange
-		_, err = (*row.Range)(&decoded.Keys).Decode(entry.Body)
+		rest, err := (*row.Range)(&decoded.Keys).Decode(entry.Body)
+		if err == nil && len(rest) > 0 {
+			decoded.deletionCheck = &change.DeletionCheck{}
+			_, err = decoded.deletionCheck.Decode(bytes.Clone(rest))
+		}
 		return decoded, cells, err
 	case change.KindFamilies:
 		keys, droppedNames, schema, err := change.DecodeFamilies(entry.Body)

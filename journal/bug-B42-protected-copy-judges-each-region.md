@@ -1,11 +1,12 @@
 # B42: a protected copy follows a deletion or restore of every row
 
-Status: open. The copy now refuses such a call, unless it cannot tell that the regions' changes belong together.
+Status: open. It is fixed for a source at cluster version 3, unless that is an unprotected copy or the deletion is an ingestion's.
 
 - **Found by:** independent model tester, backups.
 - **Symptom:** An unprotected source had rows in four regions. After a restore of all of them, `replicate` replaced every row of the protected copy. After their deletion, it stopped with only one region's rows left. Release 0.4.0 stops at the last region in both cases.
 - **Cause:** The feed has one `delete_range` for each region, each with its own time and without the range of the whole call. The copy judged each by itself.
-- **Fix:** Before it applies a deletion with an end at a region boundary, the command reads ahead, and joins the deletions that meet at such boundaries within 10 s. It judges the joined range by the source's rows before the first part, as in [H59](bug-H59-protected-copy-stops-replication.md).
-- **What remains:** Parts are not joined if they are over 10 s apart, as during an outage or a large restore. Nor are they at a key that is a region boundary neither in the copy's cursor nor now, as after the restore of a snapshot whose regions have merged. An exact fix needs the call's range in each change, which extends the formats of the log and the feed, and was not tried.
-- **Test:** `TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions`, `TestProtectedCopyAcceptsADeletionOfWholeRegionsThatLeftARow`. `TestProtectedCopyRefusesADeletionOfEveryRowWithDelayedRegions` is expected to fail.
-- **Cost:** Only if the copy is protected and the source is not. A deletion that ends at a region boundary can delay the copy by 10 s. Separate calls that meet there within 10 s, and a clock repair of every region, are refused if together they cover every row.
+- **Fix:** Each range deletion in the log and the feed has the result of the source's protection check, which an unprotected table simulates. Only the first request of a `DeleteRange` has the whole range, also from earlier clients. It is acknowledged before the others begin, so the command reads to the feed's present end before it applies a deletion, and holds back possible later parts of a refused call. It completes a check that timed out with the copy's rows at that time.
+- **Without a check:** The command joins deletions that meet at region boundaries within 10 s, and judges the joined range as in [H59](bug-H59-protected-copy-stops-replication.md). It misses parts that are further apart or whose regions have merged, and joins [separate calls](bug-H88-protected-copy-joins-separate-deletions.md). No exact rule exists before cluster version 3: one delayed call and separate calls give the same feed. Removing the guess would leave such a copy only its last region.
+- **What remains:** A copy receives each part as a call of its own, and an ingestion has no range of the whole call, so neither records a check. Passing it on needs new fields in the client's requests, which was not tried.
+- **Tests:** `TestProtectedCopyRefusesADeletionOfEveryRowWithDelayedRegions`, `TestProtectedCopyRefusesARestoreOfEveryRowAfterMerges`, `TestProtectedCopyRefusesLaterPartsThatArriveBeforeTheFirst`. `TestProtectedCopyOfAnUnprotectedCopyRefusesADelayedDeletionOfEveryRow` is expected to fail.
+- **Cost:** In an unprotected table with a change retention, each region's deletion or restore first searches for a remaining row, for up to 250 ms. The command reads a protected copy's backlog twice after a deletion. A deletion that ends at a region boundary delayed `replicate --once` by 10 s, and with a check by under 1 s.

@@ -41,7 +41,8 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 		if err == nil && removesTTL(request) && table.Schema.HasTTL() {
 			err = rpc.Errorf(rpc.CodeInvalid, "table %q has a TTL, which applies to restored cells too; raise or remove it, or restore to a new table", table.Name)
 		}
-		return &pb.SnapshotResolution{SnapshotId: snapshot.Id, TableId: table.GetId()}, err
+		check := protection.SimulateCheck(ctx, a.pool, a.tracker.getCatalog(), table.GetId(), keys)
+		return &pb.SnapshotResolution{SnapshotId: snapshot.Id, TableId: table.GetId(), DeletionCheck: check.Append(nil)}, err
 	}
 	resolved, err := a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {
 		if restore.ReplacesRange {
@@ -227,6 +228,7 @@ func (a *admin) restoreParts(ctx context.Context, restore partRestore, parts []m
 			response, err := callServer(ctx, a.caller, route.Incarnation, noderpc.RestoreRange.Call, &pb.RestoreRangeRequest{
 				Region: newTarget(route), PartId: part.GetID(), StartKey: remaining.Start, EndKey: remaining.End,
 				RequestId: deriveWriteID(restore.requestID, restore.resolved.UnixMicroseconds, remaining.Start), RestoreId: restoreID,
+				DeletionCheck: restore.resolved.DeletionCheck,
 			})
 			if err != nil || bytes.Equal(response.EndKey, remaining.End) {
 				return err

@@ -26,13 +26,15 @@ func (s *Server) serveDeleteRange(from caller, payload []byte, responder rpc.Res
 		responder.ReplyError(err)
 		return
 	}
+	snapshot := s.GetCatalog() // A later one could have a protection that admitRangeDeletion has not enforced.
 	unregister, err := s.admitRangeDeletion(from.ctx, owned.route.TableId, request.Range)
 	if err != nil {
 		responder.ReplyError(err)
 		return
 	}
 	s.deletions.addDeletion(deletionSource{from.identity, s.GetCatalog().GetTable(owned.route.TableId).GetName()}, request.Range)
-	owned.DeleteRange(request.ID, request.Range, s.newWriterGuard(owned.route.TableId, request.WriterToken), func(endKey []byte, err error) {
+	check := protection.SimulateCheck(from.ctx, s.controlPool, snapshot, owned.route.TableId, request.Range)
+	owned.DeleteRange(request.ID, request.Range, check, s.newWriterGuard(owned.route.TableId, request.WriterToken), func(endKey []byte, err error) {
 		if errors.Is(err, region.ErrLogFull) {
 			owned.RunAfterPendingWrites(unregister) // The deletion can still apply.
 		} else {

@@ -5,7 +5,9 @@ import (
 	"errors"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/cluster/protection"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
@@ -31,12 +33,18 @@ func (s *Server) restoreRange(ctx context.Context, request *pb.RestoreRangeReque
 	} else if !owned.HasRestored(request.RestoreId, row.RequestID(request.RequestId), keys) { // A duplicate finds its own rows.
 		return nil, err
 	}
+	var check change.DeletionCheck
+	if _, err := check.Decode(request.DeletionCheck); err != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "deletion_check: %w", err)
+	} else if check.Result == change.CheckPassed {
+		check.Result = max(check.Result, protection.SimulateCheck(ctx, s.controlPool, s.GetCatalog(), owned.route.TableId, keys).Result)
+	}
 	commit := func(ctx context.Context, manifest *pb.Manifest) error {
 		return owned.commitManifestIf(ctx, manifest, metastore.RequirePart(part))
 	}
 	var endKey []byte
 	if id := row.RequestID(request.RequestId); request.RestoreId != 0 {
-		endKey, err = owned.RestoreRangeOnce(ctx, request.RestoreId, id, keys, part.Manifest, commit)
+		endKey, err = owned.RestoreRangeOnce(ctx, request.RestoreId, id, keys, part.Manifest, check, commit)
 	} else {
 		endKey, err = owned.RestoreRange(ctx, id, keys, part.Manifest, commit)
 	}

@@ -10,19 +10,27 @@ package protection
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/noderpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
-// findRowTimeout bounds the wait for one owner.
-const findRowTimeout = 5 * time.Second
+const (
+	// findRowTimeout bounds the wait for one owner.
+	findRowTimeout = 5 * time.Second
+	// simulationTimeout bounds the delay that SimulateCheck adds to a write.
+	simulationTimeout = 250 * time.Millisecond
+)
+
+var errCoversEveryRow = errors.New("the key range covers every row")
 
 // IsEnabled reports whether table, which may be nil, is protected.
 func IsEnabled(table *pb.Table) bool { return len(table.GetAttributes()[row.ProtectionAttribute]) > 0 }
@@ -40,8 +48,33 @@ func CheckOperation(table *pb.Table, operation string) error {
 // rows. It asks the regions' owners through peers, and fails with rpc.CodeUnavailable if
 // the answer depends on one that does not reply, or on a pending deletion or restore.
 func CheckRange(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range) error {
-	table := snapshot.GetTable(tableID)
-	refusal := CheckOperation(table, "a key range that covers every row")
+	return checkRemainingRows(ctx, peers, snapshot, tableID, keys, CheckOperation(snapshot.GetTable(tableID), "a key range that covers every row"))
+}
+
+// SimulateCheck returns the result that CheckRange would have if the table were protected, for the change
+// feed, whose consumer may write a protected copy. For a protected table the caller enforces CheckRange.
+func SimulateCheck(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range) change.DeletionCheck {
+	table, check := snapshot.GetTable(tableID), change.DeletionCheck{Result: change.CheckPassed, Keys: keys}
+	switch {
+	case table.GetSchema().GetChangeRetention() == 0 || clusterversion.Get(snapshot.GetSettings()) < clusterversion.V3:
+		return change.DeletionCheck{}
+	case IsEnabled(table):
+		return check
+	case table.Follower != nil: // A copy receives each region's part of a call as a call of its own.
+		return change.DeletionCheck{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, simulationTimeout)
+	defer cancel()
+	if err := checkRemainingRows(ctx, peers, snapshot, tableID, keys, errCoversEveryRow); errors.Is(err, errCoversEveryRow) {
+		check.Result = change.CheckFailed
+	} else if err != nil {
+		check.Result = change.CheckIncomplete
+	}
+	return check
+}
+
+// checkRemainingRows returns refusal, which may be nil, if keys cover all rows of the table.
+func checkRemainingRows(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range, refusal error) error {
 	if refusal == nil || keys.IsUnbounded() {
 		return refusal
 	}
@@ -60,7 +93,7 @@ func CheckRange(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot
 	if hasPendingRow, err := finder.findRow(ctx, listOutsideRanges(keys)...); !hasPendingRow {
 		return cmp.Or(err, refusal)
 	}
-	return rpc.Errorf(rpc.CodeUnavailable, "deletion_protection waits for a concurrent deletion or restore of the other rows of table %q", table.Name)
+	return rpc.Errorf(rpc.CodeUnavailable, "deletion_protection waits for a concurrent deletion or restore of the other rows of table %q", snapshot.GetTable(tableID).Name)
 }
 
 func listOutsideRanges(keys row.Range) (outside []row.Range) {
@@ -85,6 +118,9 @@ type rowFinder struct {
 // where the rows are that a deletion of many regions leaves.
 func (f rowFinder) findRow(ctx context.Context, ranges ...row.Range) (isFound bool, lastErr error) {
 	for step := range f.routes {
+		if ctx.Err() != nil {
+			return false, cmp.Or[error](lastErr, rpc.Errorf(rpc.CodeUnavailable, "deletion_protection has read %d of %d regions: %v", step, len(f.routes), ctx.Err()))
+		}
 		route := f.routes[step/2]
 		if step%2 == 1 {
 			route = f.routes[len(f.routes)-1-step/2]

@@ -12,8 +12,8 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 )
 
-// The feed has one range deletion for each region of a DeleteRange or a range restore, and does
-// not identify the call. Deletions that meet at a region boundary therefore count as one.
+// The feed has one range deletion for each region of a DeleteRange or a range restore. One without a
+// change.DeletionCheck does not identify the call. Those that meet at a region boundary therefore count as one.
 
 const (
 	// maxPartInterval is the longest time between a deletion and the others that it is joined with.
@@ -45,7 +45,7 @@ func (j *deletionJoiner) addBatch(batch *client.ChangeBatch, isInRound bool) {
 		j.isBoundary[string(position.Keys.Start)] = true
 	}
 	for _, change := range batch.Changes {
-		if change.Kind == client.ChangeDeleteRange && j.touchesBoundary(change.Keys) {
+		if change.Kind == client.ChangeDeleteRange && !isCheckedDeletion(change) && j.touchesBoundary(change.Keys) {
 			j.parts = append(j.parts, joinedDeletion{change.Keys.Clone(), change.Time, change.Time, 1, isInRound})
 		}
 	}
@@ -97,19 +97,20 @@ func (j *deletionJoiner) getAwaitedTime() (awaitedTime int64) {
 	return awaitedTime
 }
 
-// deletionLookahead spares later rounds the changes that readLaterParts has read.
+// deletionLookahead spares later rounds the changes that were read ahead.
 type deletionLookahead struct {
 	// deletions has every range deletion between the applied cursor and cursor.
 	deletions []client.Change
 	cursor    client.ChangeCursor
-	// catchUpTime, unless zero, is the time of the last deletion for which a round has read ahead.
+	// catchUpTime, unless zero, is the time of the last deletion for which a round has waited in readLaterParts.
 	catchUpTime int64
 }
 
 func (l *deletionLookahead) addBatch(batch *client.ChangeBatch) {
 	for _, change := range batch.Changes {
-		if change.Kind == client.ChangeDeleteRange { // A copy of change would retain its page.
-			l.deletions = append(l.deletions, client.Change{Kind: change.Kind, Keys: change.Keys.Clone(), Time: change.Time, Index: change.Index})
+		if change.Kind == client.ChangeDeleteRange {
+			change.Keys = change.Keys.Clone() // They would retain their page.
+			l.deletions = append(l.deletions, change)
 		}
 	}
 	l.cursor = batch.Cursor
@@ -134,9 +135,6 @@ func (l *deletionLookahead) addRound(round *client.ChangeBatch) *client.ChangeBa
 	_, known.Changes = round.Cursor.SplitChanges(l.deletions)
 	l.deletions = nil
 	l.addBatch(round)
-	for _, deletion := range l.deletions {
-		l.catchUpTime = max(l.catchUpTime, deletion.Time)
-	}
 	l.addBatch(known)
 	return known
 }
@@ -145,6 +143,11 @@ func (l *deletionLookahead) addRound(round *client.ChangeBatch) *client.ChangeBa
 // idle regions do not reach that, so it also ends maxPartInterval after it has found the last part.
 func (j *deletionJoiner) readLaterParts(ctx context.Context, source *client.Table, round *client.ChangeBatch, lookahead *deletionLookahead) error {
 	j.addBatch(lookahead.addRound(round), false)
+	for _, change := range round.Changes {
+		if change.Kind == client.ChangeDeleteRange {
+			lookahead.catchUpTime = max(lookahead.catchUpTime, change.Time)
+		}
+	}
 	for awaitedTime, deadline := j.getAwaitedTime(), time.Now().Add(maxPartInterval); lookahead.cursor.GetWatermark() < awaitedTime; {
 		start := time.Now()
 		for batch, err := range source.ReadChanges(ctx, lookahead.cursor, client.ChangeOptions{IgnoresRetention: true}) {
@@ -204,10 +207,13 @@ func (w *copyWriter) findCoveringDeletion(ctx context.Context, round *client.Cha
 
 // checkProtection returns a barrier after passedBarrier that round must wait for, or zero if round may be applied.
 func (w *copyWriter) checkProtection(ctx context.Context, round *client.ChangeBatch, passedBarrier int64) (barrier int64, err error) {
-	if barrier, err = w.findCoveringDeletion(ctx, round); barrier > passedBarrier || err != nil {
+	if barrier, err = w.findRefusedDeletion(ctx, round, passedBarrier); barrier == 0 && err == nil {
+		barrier, err = w.findCoveringDeletion(ctx, round)
+	}
+	if barrier > passedBarrier || err != nil {
 		return barrier, err
 	} else if barrier != 0 {
-		return 0, fmt.Errorf("the range deletions or restores of adjacent regions from %s cover every row, which the copy's deletion_protection refuses; "+
+		return 0, fmt.Errorf("the range deletions or restores from %s cover every row, which the copy's deletion_protection refuses; "+
 			"remove it with: regiondb table alter %s --deletion-protection=false: %w", time.UnixMicro(barrier).UTC().Format(time.RFC3339Nano), w.tableName, client.ErrInvalid)
 	}
 	if barrier, err = w.findBarrier(ctx, round.Changes); barrier == 0 || barrier > passedBarrier {

@@ -71,6 +71,9 @@ func (w *copyWriter) applyChangesOfOtherRows(ctx context.Context) error {
 		}
 		batch.Cursor = replaceFirstRow(batch.Cursor, start.Clip(firstRow).Positions)
 		batch, held = selectRound(held, batch)
+		if barrier, err := w.findRefusedDeletion(ctx, batch, 0); barrier != 0 || err != nil {
+			return err
+		}
 		if err := w.applyRound(ctx, batch); err != nil {
 			return err
 		}
@@ -81,7 +84,7 @@ func (w *copyWriter) applyChangesOfOtherRows(ctx context.Context) error {
 // checkReplacement refuses a round at its barrier if it replaces every row of the copy, unless the
 // source's own protection has let that pass, as it does a clock repair. No server sees such a range.
 func (w *copyWriter) checkReplacement(ctx context.Context, round *client.ChangeBatch) error {
-	if plan := planRound(nil, round.Changes, round.Cursor, false); len(plan.replacedKeys)+len(plan.unfinished) == 0 {
+	if plan := planRound(nil, slices.DeleteFunc(slices.Clone(round.Changes), isPassedDeletion), round.Cursor, false); len(plan.replacedKeys)+len(plan.unfinished) == 0 {
 		return nil
 	}
 	if isProtected, err := hasProtection(ctx, w.source); isProtected || err != nil {

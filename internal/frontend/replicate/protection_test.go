@@ -2,16 +2,28 @@ package replicate
 
 import (
 	"fmt"
+	"reflect"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
+
+// runEachSourceVersion runs check with a feed that has no change.DeletionCheck, and with one that has.
+func runEachSourceVersion(t *testing.T, check func(*fixture)) {
+	t.Parallel()
+	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.Latest} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runSitesWithSourceVersion(t, version, check) })
+	}
+}
 
 func (f *fixture) protectCopy() {
 	require.NoError(f, f.runOnce())
@@ -25,9 +37,9 @@ func (f *fixture) deleteRow(key string) {
 }
 
 func TestProtectedCopyAcceptsDeletionsThatLeftTheSourceARow(t *testing.T) {
-	runSites(t, func(f *fixture) {
+	runEachSourceVersion(t, func(f *fixture) {
 		f.protectCopy()
-		require.NoError(t, f.source.table.Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "c"}}}))
+		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "c"}}}))
 		for range 4 { // The other row then arrives in a later batch than the deletion.
 			f.putRow(f.source.table, "7", string(make([]byte, 200<<10)))
 			f.deleteRow("7")
@@ -36,7 +48,7 @@ func TestProtectedCopyAcceptsDeletionsThatLeftTheSourceARow(t *testing.T) {
 		f.deleteRow("0")
 		f.putRow(f.source.table, "0", "day 3")
 		f.deleteRow("8")
-		require.NoError(t, f.runOnce())
+		require.NoError(f, f.runOnce())
 		f.requireEqualTables()
 	})
 }
@@ -49,8 +61,8 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowOfTheSource(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSites(t, func(f *fixture) {
-				require.NoError(t, f.source.table.CreateSnapshot(f.Context(), "snapshot"))
+			runEachSourceVersion(t, func(f *fixture) {
+				require.NoError(f, f.source.table.CreateSnapshot(f.Context(), "snapshot"))
 				f.putRow(f.source.table, "0", "second")
 				f.protectCopy()
 				expected := f.scanRows(f.destination.table)
@@ -58,9 +70,9 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowOfTheSource(t *testing.T) {
 				time.Sleep(time.Second)
 				f.putRow(f.source.table, "7", "after the mistake")
 				for range 2 {
-					require.ErrorContains(t, f.runOnce(), "deletion_protection")
+					require.ErrorContains(f, f.runOnce(), "deletion_protection")
 				}
-				require.Equal(t, expected, f.scanRows(f.destination.table))
+				require.Equal(f, expected, f.scanRows(f.destination.table))
 			})
 		})
 	}
@@ -81,7 +93,46 @@ func (f *fixture) deleteRange(start, end string) {
 	require.NoError(f, f.source.table.DeleteRange(f.Context(), client.Range{Start: []byte(start), End: []byte(end)}))
 }
 
-// deleteEachRegion logs the same changes as one DeleteRange whose regions each delay it by interval.
+// deleteWithDelayedRegion makes one DeleteRange while the region of delayedKey has no owner for delay.
+func (f *fixture) deleteWithDelayedRegion(start, end, delayedKey string, delay time.Duration) {
+	f.runWithDelayedRegion(delayedKey, delay, func() { f.deleteRange(start, end) })
+}
+
+func (f *fixture) runWithDelayedRegion(delayedKey string, delay time.Duration, write func()) {
+	f.source.SetLeader()
+	time.Sleep(time.Second)
+	f.source.KillServer(f.source.FindOwner(tableName, []byte(delayedKey)))
+	var election sync.WaitGroup
+	defer election.Wait()
+	election.Go(func() {
+		time.Sleep(delay)
+		f.source.SetLeader("coordinator-1")
+	})
+	write()
+}
+
+func (f *fixture) listCheckResults(cursor client.ChangeCursor) (results []change.CheckResult) {
+	for batch, err := range f.source.table.ReadChanges(f.Context(), cursor, client.ChangeOptions{}) {
+		require.NoError(f, err)
+		for _, next := range batch.Changes {
+			if next.Kind == client.ChangeDeleteRange {
+				results = append(results, getCheckResult(&next))
+			}
+		}
+	}
+	return results
+}
+
+// requireRefusal also requires that the copy follows once its protection is removed.
+func (f *fixture) requireRefusal(expected []client.Row) {
+	require.ErrorContains(f, f.runOnce(), "deletion_protection")
+	require.Equal(f, expected, f.scanRows(f.destination.table))
+	require.NoError(f, f.destination.table.Alter(f.Context(), client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: nil}}))
+	require.NoError(f, f.runOnce())
+	f.requireEqualTables()
+}
+
+// deleteEachRegion logs, at cluster version 2, the same changes as one DeleteRange whose regions each delay it by interval.
 func (f *fixture) deleteEachRegion(interval time.Duration) {
 	f.deleteRange("", "3")
 	time.Sleep(interval)
@@ -94,7 +145,14 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions(t *testing.T) {
 	for name, removeRows := range map[string]func(*fixture){
 		"deletion":         func(f *fixture) { f.deleteRange("", "") },
 		"bounded deletion": func(f *fixture) { f.deleteRange("0", "8") },
-		"slow deletion":    func(f *fixture) { f.deleteEachRegion(8 * time.Second) },
+		"slow deletion": func(f *fixture) {
+			status, err := f.source.client.GetStatus(f.Context())
+			if require.NoError(f, err); clusterversion.Version(status.ClusterVersion) == clusterversion.V2 {
+				f.deleteEachRegion(8 * time.Second)
+			} else {
+				f.deleteWithDelayedRegion("", "", "7", 16*time.Second)
+			}
+		},
 		"deletion and merge": func(f *fixture) {
 			f.deleteRange("", "")
 			require.NoError(f, f.source.table.MergeRegion(f.Context(), []byte("4")))
@@ -105,7 +163,7 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions(t *testing.T) {
 	} {
 		for _, isFollowing := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " isFollowing=", isFollowing), func(t *testing.T) {
-				runSites(t, func(f *fixture) {
+				runEachSourceVersion(t, func(f *fixture) {
 					expected := f.fillProtectedCopy()
 					var result <-chan error
 					if isFollowing {
@@ -119,11 +177,7 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions(t *testing.T) {
 						require.Len(f, result, 1)
 						require.ErrorContains(f, <-result, "deletion_protection")
 					}
-					require.ErrorContains(f, f.runOnce(), "deletion_protection")
-					require.Equal(f, expected, f.scanRows(f.destination.table))
-					require.NoError(f, f.destination.table.Alter(f.Context(), client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: nil}}))
-					require.NoError(f, f.runOnce())
-					f.requireEqualTables()
+					f.requireRefusal(expected)
 				})
 			})
 		}
@@ -131,7 +185,7 @@ func TestProtectedCopyRefusesWhatCoveredEveryRowInSeveralRegions(t *testing.T) {
 }
 
 func TestProtectedCopyAcceptsADeletionOfWholeRegionsThatLeftARow(t *testing.T) {
-	runSites(t, func(f *fixture) {
+	runEachSourceVersion(t, func(f *fixture) {
 		f.fillProtectedCopy()
 		f.deleteRange("", "6")
 		require.NoError(f, f.runOnce())
@@ -144,31 +198,9 @@ func TestProtectedCopyAcceptsADeletionOfWholeRegionsThatLeftARow(t *testing.T) {
 	})
 }
 
-func TestProtectedCopyRefusesADeletionOfEveryRowWithDelayedRegions(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runSites(t, func(f *fixture) {
-		expected := f.fillProtectedCopy()
-		f.deleteEachRegion(12 * time.Second)
-		require.ErrorContains(t, f.runOnce(), "deletion_protection")
-		openbug.RequireCorrect(t, assert.ObjectsAreEqual(expected, f.scanRows(f.destination.table)), "the deletion has removed rows of the protected copy")
-	})
-}
-
-func TestProtectedCopyAcceptsSeparateDeletionsOfAdjacentRegions(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runSites(t, func(f *fixture) {
-		f.fillProtectedCopy()
-		f.deleteRange("", "3")
-		f.putRow(f.source.table, "0", "third")
-		time.Sleep(3 * time.Second)
-		f.deleteRange("3", "")
-		openbug.RequireCorrect(t, f.runOnce() == nil, "the copy has refused two deletions that each left the source a row")
-	})
-}
-
 func TestRepeatedDeletionsOfARegionDelayAProtectedCopyForABoundedTime(t *testing.T) {
-	runSites(t, func(f *fixture) {
-		require.NoError(t, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+	runEachSourceVersion(t, func(f *fixture) {
+		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
 		f.protectCopy()
 		f.startProcess()
 		const interval, maxLagIntervalCount = 5 * time.Second, 5
@@ -181,30 +213,173 @@ func TestRepeatedDeletionsOfARegionDelayAProtectedCopyForABoundedTime(t *testing
 			time.Sleep(interval)
 			if expectedIndex := index + 1 - maxLagIntervalCount; expectedIndex >= 0 {
 				copied, err := f.destination.table.Get(f.Context(), fmt.Append(nil, "2-", expectedIndex), nil)
-				require.NoError(t, err)
-				require.NotEmpty(t, copied.Cells, "the copy lacks marker %d after %v", expectedIndex, maxLagIntervalCount*interval)
+				require.NoError(f, err)
+				require.NotEmpty(f, copied.Cells, "the copy lacks marker %d after %v", expectedIndex, maxLagIntervalCount*interval)
 			}
 		}
 	})
 }
 
 func TestProtectedCopyReadsLaterChangesOnceForSeveralRounds(t *testing.T) {
-	runSites(t, func(f *fixture) {
+	runSitesWithSourceVersion(t, clusterversion.V2, func(f *fixture) {
 		f.fillProtectedCopy()
 		writer := f.acquireWriter()
 		f.deleteRange("", "3")
 		round := &client.ChangeBatch{}
 		for batch, err := range f.source.table.ReadChanges(f.Context(), writer.progress.Applied, client.ChangeOptions{}) {
-			require.NoError(t, err)
+			require.NoError(f, err)
 			round.Changes, round.Cursor = append(round.Changes, batch.Changes...), batch.Cursor
 		}
 		f.deleteRange("3", "")
 		for range 2 {
 			firstTime, err := writer.findCoveringDeletion(f.Context(), round)
-			require.NoError(t, err)
-			require.Equal(t, round.Changes[0].Time, firstTime)
+			require.NoError(f, err)
+			require.Equal(f, round.Changes[0].Time, firstTime)
 			// A further read of the feed fails.
-			require.NoError(t, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Duration)}))
+			require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Duration)}))
 		}
+	})
+}
+
+func TestProtectedCopyRefusesADeletionOfEveryRowWithDelayedRegions(t *testing.T) {
+	for end, expectedResult := range map[string]change.CheckResult{"": change.CheckFailed, "8": change.CheckIncomplete} {
+		t.Run("end="+end, func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				f.putRow(f.source.table, "9", "deleted before the call")
+				f.fillProtectedCopy()
+				cursor := f.acquireWriter().progress.Applied
+				_, err := f.source.table.Mutate(f.Context(), client.NewMutation([]byte("9")).DeleteRow())
+				require.NoError(f, err)
+				expected := f.scanRows(f.source.table)
+				f.deleteWithDelayedRegion("0", end, "7", 12*time.Second)
+				require.Contains(f, f.listCheckResults(cursor.Clip(client.Range{End: []byte("3")})), expectedResult)
+				f.requireRefusal(expected)
+			})
+		})
+	}
+}
+
+func TestProtectedCopyAcceptsADeletionWhileTheOtherRowsAreUnavailable(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.protectCopy()
+		cursor := f.acquireWriter().progress.Applied
+		f.putRow(f.source.table, "7", "remains")
+		f.deleteWithDelayedRegion("", "6", "7", 5*time.Second)
+		require.Contains(f, f.listCheckResults(cursor), change.CheckIncomplete)
+		require.NoError(f, f.runOnce())
+		f.requireEqualTables()
+	})
+}
+
+func TestProtectedCopyAcceptsSeparateDeletionsOfAdjacentRegions(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.fillProtectedCopy()
+		f.deleteRange("", "3")
+		f.putRow(f.source.table, "0", "third")
+		time.Sleep(3 * time.Second)
+		f.deleteRange("3", "")
+		start := time.Now()
+		require.NoError(f, f.runOnce())
+		require.Less(f, time.Since(start), time.Second)
+		f.requireEqualTables()
+	})
+}
+
+func TestProtectedCopyRefusesLaterPartsThatArriveBeforeTheFirst(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -30 * time.Second} {
+		t.Run(fmt.Sprint("clockOffset=", clockOffset), func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				expected := f.fillProtectedCopy()[1:]
+				time.Sleep(10 * time.Second)
+				for range 12 { // These exceed one page of the feed.
+					f.putRow(f.source.table, "0", string(make([]byte, 200<<10)))
+				}
+				f.source.GetClock("coordinator-1").SetOffset(clockOffset)
+				time.Sleep(3 * time.Second)
+				f.deleteRange("0", "8")
+				require.ErrorContains(f, f.runOnce(), "deletion_protection")
+				require.Equal(f, expected, f.scanRows(f.destination.table)[1:])
+			})
+		})
+	}
+}
+
+func TestProtectedCopyAppliesEarlierDeletionsBeforeItsRefusal(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.fillProtectedCopy()
+		f.deleteRange("3", "6")
+		time.Sleep(2 * time.Second)
+		f.putRow(f.source.table, "5", "third")
+		time.Sleep(time.Second)
+		expected := f.scanRows(f.source.table)
+		f.deleteRange("", "")
+		// A later protection has not checked that deletion.
+		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: []byte("true")}}))
+		f.requireRefusal(expected)
+	})
+}
+
+func TestProtectedCopyRefusesARestoreOfEveryRowAfterMerges(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		expected := f.fillProtectedCopy()
+		for range 2 {
+			require.NoError(f, f.source.table.MergeRegion(f.Context(), []byte("0")))
+		}
+		require.NoError(f, f.runOnce())
+		require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{End: []byte("8")}))
+		f.requireRefusal(expected)
+	})
+}
+
+func TestProtectedCopyAcceptsADeletionWhoseOtherRowItHasDeletedAlready(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.putRow(f.source.table, "7", "first")
+		f.protectCopy()
+		for range 12 { // The deletion of this row then arrives last.
+			f.putRow(f.source.table, "0", string(make([]byte, 200<<10)))
+		}
+		f.putRow(f.source.table, "1", "first")
+		f.deleteRange("", "3")
+		_, err := f.source.table.Mutate(f.Context(), client.NewMutation([]byte("7")).DeleteRow())
+		require.NoError(f, err)
+		require.NoError(f, f.runOnce())
+		f.requireEqualTables()
+	})
+}
+
+func TestDeletionCheckOutlastsAFailoverAndASplit(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		expected := f.fillProtectedCopy()
+		f.deleteRange("0", "8")
+		f.source.KillServer(f.source.FindOwner(tableName, []byte("0")))
+		require.NoError(f, f.source.table.SplitRegion(f.Context(), []byte("2")))
+		require.NoError(f, f.source.table.Compact(f.Context()))
+		cursor := f.acquireWriter().progress.Applied.Clip(client.Range{End: []byte("3")})
+		require.Equal(f, []change.CheckResult{change.CheckFailed, change.CheckFailed}, f.listCheckResults(cursor))
+		f.requireRefusal(expected)
+	})
+}
+
+func TestProtectedCopyOfAnUnprotectedCopyRefusesADelayedDeletionOfEveryRow(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runSites(t, func(f *fixture) {
+		f.putRow(f.source.table, "7", "first")
+		require.NoError(f, f.runOnce())
+		require.NoError(f, f.destination.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		chained := &fixture{f.T, f.destination, startSite(f.T, memcluster.Options{})}
+		chained.protectCopy()
+		expected := f.scanRows(chained.destination.table)
+		writer := f.acquireWriter()
+		f.deleteRange("", "")
+		chained.runWithDelayedRegion("7", 20*time.Second, func() {
+			for _, keys := range []client.Range{{End: []byte("6")}, {Start: []byte("6")}} {
+				for batch, err := range f.source.table.ReadChanges(f.Context(), writer.progress.Applied.Clip(keys), client.ChangeOptions{}) {
+					require.NoError(f, err)
+					require.NoError(f, writer.writeRangeChanges(f.Context(), batch.Changes))
+				}
+			}
+		})
+		require.ErrorContains(f, chained.runOnce(), "deletion_protection")
+		openbug.RequireCorrect(f.T, reflect.DeepEqual(expected, f.scanRows(chained.destination.table)), "the deletion has removed rows of the protected copy")
 	})
 }

@@ -40,9 +40,13 @@ func startSite(t *testing.T, options memcluster.Options) site {
 }
 
 func runSites(t *testing.T, check func(*fixture)) {
+	runSitesWithSourceVersion(t, clusterversion.Latest, check)
+}
+
+func runSitesWithSourceVersion(t *testing.T, sourceVersion clusterversion.Version, check func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t, startSite(t, memcluster.Options{}), startSite(t, memcluster.Options{})}
+		f := &fixture{t, startSite(t, memcluster.Options{ClusterVersion: sourceVersion}), startSite(t, memcluster.Options{})}
 		require.NoError(t, f.source.client.CreateTable(t.Context(), client.TableSpec{
 			Name: tableName, Families: []client.Family{{Name: "a", MaxVersions: 2}, {Name: "b"}}, SplitKeys: [][]byte{[]byte("3"), []byte("6")}, ChangeRetention: time.Minute,
 		}))

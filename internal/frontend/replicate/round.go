@@ -103,7 +103,7 @@ func (w *copyWriter) applyRangeChanges(ctx context.Context, changes []client.Cha
 			return err
 		}
 	}
-	return w.table.ApplyChanges(ctx, changes)
+	return w.writeRangeChanges(ctx, changes)
 }
 
 // storeFinalProgress follows a complete round.

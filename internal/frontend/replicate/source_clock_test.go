@@ -9,7 +9,6 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestPromotedCopyAcceptsWritesAfterARegionClockAheadOfItsChangeTimes(t *testing.T) {
@@ -76,10 +75,10 @@ func (f *fixture) replaceRowsAfterBackwardStep(remainingKey string) {
 }
 
 func TestProtectedCopyFollowsAnUnprotectedSourceAfterABackwardStep(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runSites(t, func(f *fixture) {
 		f.protectCopy()
 		f.replaceRowsAfterBackwardStep("7")
-		openbug.RequireCorrect(t, f.runOnce() == nil, "the copy has refused a deletion that left the source a row")
+		require.NoError(t, f.runOnce())
+		f.requireEqualTables()
 	})
 }

@@ -40,7 +40,7 @@ type Kind uint8
 const (
 	// KindRow has a row.Delta and an EncodeRegionClock.
 	KindRow Kind = iota + 1
-	// KindDeleteRange has a row.Range.
+	// KindDeleteRange has a row.Range and a DeletionCheck.
 	KindDeleteRange
 	// KindFamilies has a row.Range, the names of the dropped families, and a pb.Schema.
 	KindFamilies

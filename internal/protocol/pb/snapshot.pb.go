@@ -493,7 +493,9 @@ type RestoreRangeRequest struct {
 	StartKey  []byte                 `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey    []byte                 `protobuf:"bytes,5,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// Unless zero, a RestoreReceipt recognizes duplicates, and request_id only gives its start_time.
-	RestoreId     uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId uint64 `protobuf:"fixed64,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// That of the SnapshotResolution.
+	DeletionCheck []byte `protobuf:"bytes,7,opt,name=deletion_check,json=deletionCheck,proto3" json:"deletion_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *RestoreRangeRequest) GetRestoreId() uint64 {
 		return x.RestoreId
 	}
 	return 0
+}
+
+func (x *RestoreRangeRequest) GetDeletionCheck() []byte {
+	if x != nil {
+		return x.DeletionCheck
+	}
+	return nil
 }
 
 type RestoreRangeResponse struct {
@@ -907,7 +916,9 @@ type SnapshotResolution struct {
 	TableId          uint64                 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	UnixMicroseconds int64                  `protobuf:"varint,3,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	// The restore began at cluster version 3 or later, so its writes have a restore_id.
-	UsesReceipts  bool `protobuf:"varint,4,opt,name=uses_receipts,json=usesReceipts,proto3" json:"uses_receipts,omitempty"`
+	UsesReceipts bool `protobuf:"varint,4,opt,name=uses_receipts,json=usesReceipts,proto3" json:"uses_receipts,omitempty"`
+	// The encoded change.DeletionCheck of a range restore, before its first write.
+	DeletionCheck []byte `protobuf:"bytes,5,opt,name=deletion_check,json=deletionCheck,proto3" json:"deletion_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +979,13 @@ func (x *SnapshotResolution) GetUsesReceipts() bool {
 		return x.UsesReceipts
 	}
 	return false
+}
+
+func (x *SnapshotResolution) GetDeletionCheck() []byte {
+	if x != nil {
+		return x.DeletionCheck
+	}
+	return nil
 }
 
 // RestoreSnapshot creates the request's table, or replaces a key range of it.
@@ -1339,7 +1357,7 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\fSTEP_PREPARE\x10\x01\x12\r\n" +
 	"\tSTEP_HOLD\x10\x02\x12\x0e\n" +
 	"\n" +
-	"STEP_STORE\x10\x03\"\xd5\x01\n" +
+	"STEP_STORE\x10\x03\"\xfc\x01\n" +
 	"\x13RestoreRangeRequest\x121\n" +
 	"\x06region\x18\x01 \x01(\v2\x19.regiondb.v1.RegionTargetR\x06region\x12\x1d\n" +
 	"\n" +
@@ -1348,7 +1366,8 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\tstart_key\x18\x04 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x05 \x01(\fR\x06endKey\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x06R\trestoreId\"/\n" +
+	"restore_id\x18\x06 \x01(\x06R\trestoreId\x12%\n" +
+	"\x0edeletion_check\x18\a \x01(\fR\rdeletionCheck\"/\n" +
 	"\x14RestoreRangeResponse\x12\x17\n" +
 	"\aend_key\x18\x01 \x01(\fR\x06endKey\"\x96\x01\n" +
 	"\x18CountExpiredCellsRequest\x12\x17\n" +
@@ -1371,13 +1390,14 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\trevisions\x18\x01 \x03(\v23.regiondb.v1.ListRepairPartsResponse.RevisionsEntryR\trevisions\x1a<\n" +
 	"\x0eRevisionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc9\x01\n" +
 	"\x12SnapshotResolution\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x04R\n" +
 	"snapshotId\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12+\n" +
 	"\x11unix_microseconds\x18\x03 \x01(\x03R\x10unixMicroseconds\x12#\n" +
-	"\ruses_receipts\x18\x04 \x01(\bR\fusesReceipts\"\xfb\x01\n" +
+	"\ruses_receipts\x18\x04 \x01(\bR\fusesReceipts\x12%\n" +
+	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xfb\x01\n" +
 	"\x0fRestoreSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ereplaces_range\x18\x02 \x01(\bR\rreplacesRange\x12\x1b\n" +

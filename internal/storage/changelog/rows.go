@@ -10,10 +10,10 @@ import (
 
 // AddRows adds the untimed entries of a write that deletes ranges and then applies the rows of
 // sources, which are ordered newest first. Their range tombstones must be within those ranges.
-// regionClock is a change.EncodeRegionClock. It calls pace with the size of each entry.
-func (w *Writer) AddRows(ctx context.Context, deletedRanges []row.Range, sources []merge.Source, retention merge.Retention, regionClock []byte, pace func(byteCount int) error) error {
+// regionClock is a change.EncodeRegionClock, and check is that of the deletions. It calls pace with the size of each entry.
+func (w *Writer) AddRows(ctx context.Context, deletedRanges []row.Range, check change.DeletionCheck, sources []merge.Source, retention merge.Retention, regionClock []byte, pace func(byteCount int) error) error {
 	for _, keys := range deletedRanges {
-		if err := w.AddUntimedEntry(change.KindDeleteRange, keys.Append(nil)); err != nil {
+		if err := w.AddUntimedEntry(change.KindDeleteRange, check.Append(keys.Append(nil))); err != nil {
 			return err
 		}
 	}

@@ -55,7 +55,7 @@ func (j *job) writeRowChanges(deletedRanges []row.Range, files []*pb.FileReferen
 		for _, keys := range merge.UniteRanges(deletedRanges) {
 			clipped = append(clipped, keys.Intersect(j.keys))
 		}
-		return writer.AddRows(j.ctx, slices.DeleteFunc(clipped, row.Range.IsEmpty), set.fileSources, retention, regionClock, pace)
+		return writer.AddRows(j.ctx, slices.DeleteFunc(clipped, row.Range.IsEmpty), j.deletionCheck, set.fileSources, retention, regionClock, pace)
 	})
 }
 

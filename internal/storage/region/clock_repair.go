@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/compaction"
@@ -62,6 +63,7 @@ func (r *Region) rewriteFutureTimestamps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	rewrite.deletionCheck = change.DeletionCheck{Result: change.CheckPassed, Keys: r.keys}
 	changes, err := rewrite.writeRowChanges([]row.Range{r.keys}, files, merge.Retention{Schema: set.schema, Now: next.resetExpiryTime}, nil)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/background"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -36,6 +37,8 @@ type job struct {
 	openFiles []*file
 	// commitErr is that of a failed commit of the files, which may still succeed.
 	commitErr error
+	// deletionCheck is that of the range deletions in writeRowChanges.
+	deletionCheck change.DeletionCheck
 
 	// mutex guards writers, because a flush writes two files at once.
 	mutex   sync.Mutex

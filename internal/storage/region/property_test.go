@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -116,7 +117,7 @@ func (c *comparison) getRegion(key []byte) *regiontest.Region {
 func (c *comparison) sendRequest(sent *request) <-chan string {
 	replies := make(chan string, 1)
 	if sent.mutation == nil {
-		c.getRegion(sent.keys.Start).DeleteRange(sent.id, sent.keys, nil, func(endKey []byte, err error) {
+		c.getRegion(sent.keys.Start).DeleteRange(sent.id, sent.keys, change.DeletionCheck{}, nil, func(endKey []byte, err error) {
 			replies <- formatReply(string(endKey), err)
 		})
 	} else {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
 )
@@ -36,7 +37,9 @@ type record struct {
 	delta       row.Delta
 	keys        row.Range
 	change      changelog.Stamp
-	// body is the encoding of delta or keys. appendEncoding and decodePayload set it.
+	// deletionCheck is an encoded change.DeletionCheck.
+	deletionCheck []byte
+	// body is the encoding of delta, or of keys and deletionCheck. appendEncoding and decodePayload set it.
 	body []byte
 }
 
@@ -60,7 +63,7 @@ func (r *record) appendEncoding(buffer []byte) []byte {
 	case recordDelta:
 		buffer = r.delta.Append(buffer)
 	case recordDeleteRange:
-		buffer = r.keys.Append(buffer)
+		buffer = append(r.keys.Append(buffer), r.deletionCheck...)
 	}
 	r.body = buffer[bodyOffset:]
 	return buffer
@@ -97,7 +100,9 @@ func (r *record) decodePayload(payload []byte) error {
 			err = row.ValidateKey(r.delta.Key)
 		}
 	case r.kind == recordDeleteRange:
-		rest, err = r.keys.Decode(rest)
+		if r.deletionCheck, err = r.keys.Decode(rest); err == nil {
+			rest, err = new(change.DeletionCheck).Decode(r.deletionCheck)
+		}
 	}
 	if err == nil && len(rest) > 0 {
 		return fmt.Errorf("log record has %d trailing bytes: %w", len(rest), row.ErrMalformed)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -28,7 +29,7 @@ func (r *Region) RestoreRange(ctx context.Context, id row.RequestID, keys row.Ra
 	}
 	result, err := r.findIngestionResult(id)
 	if errors.Is(err, ErrIngestionAborted) {
-		result, err = r.ingestManifest(ctx, id, keys.Intersect(r.keys), source, linkedFiles{commit: commit})
+		result, err = r.ingestManifest(ctx, id, keys.Intersect(r.keys), source, change.DeletionCheck{}, linkedFiles{commit: commit})
 	}
 	if err != nil {
 		return nil, err
@@ -40,12 +41,13 @@ func (r *Region) RestoreRange(ctx context.Context, id row.RequestID, keys row.Ra
 	return bytes.Clone(decoded.Cells[0].Value), nil
 }
 
-func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.Range, source *pb.Manifest, linked linkedFiles) (encodedResult, error) {
+func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.Range, source *pb.Manifest, check change.DeletionCheck, linked linkedFiles) (encodedResult, error) {
 	ingestion, err := r.BeginIngestion(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer ingestion.Release()
+	ingestion.job.deletionCheck = check
 	if family := ingestion.schema.FindRestrictedFamily(source.Schema); family != nil {
 		return nil, fmt.Errorf("region %d lacks the snapshot's family %q, or has lower limits: %w", r.id, family.Name, ErrUnavailable)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -20,7 +21,7 @@ const maxRestoreReceiptCount = 8
 // RestoreRangeOnce is RestoreRange for a restore of any duration. A request id expires, so it
 // records the replaced keys in a receipt. It returns the end of the keys from keys.Start
 // that this call or an earlier one with restoreID has replaced. id has the restore's start time.
-func (r *Region) RestoreRangeOnce(ctx context.Context, restoreID uint64, id row.RequestID, keys row.Range, source *pb.Manifest, commit ManifestCommitter) (endKey []byte, _ error) {
+func (r *Region) RestoreRangeOnce(ctx context.Context, restoreID uint64, id row.RequestID, keys row.Range, source *pb.Manifest, check change.DeletionCheck, commit ManifestCommitter) (endKey []byte, _ error) {
 	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
 		return nil, err
 	}
@@ -32,7 +33,7 @@ func (r *Region) RestoreRangeOnce(ctx context.Context, restoreID uint64, id row.
 	receipt.StartKeys, receipt.EndKeys = [][]byte{keys.Start}, [][]byte{keys.End}
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	binary.BigEndian.PutUint64(id[:], uint64(clusterTime))
-	_, err = r.ingestManifest(ctx, id, keys, source, linkedFiles{
+	_, err = r.ingestManifest(ctx, id, keys, source, check, linkedFiles{
 		commit: func(ctx context.Context, manifest *pb.Manifest) error {
 			manifest.RestoreReceipts = uniteRestoreReceipts(manifest.RestoreReceipts, receipt)
 			return commit(ctx, manifest)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
@@ -140,7 +141,7 @@ func (s *soak) writeStep() {
 		case index < 35:
 			write(target, append(key[:bytes.IndexByte(key, '#')], "#status"...), drawCells(2*rand.IntN(4), 2)...)
 		case index == 35 && rand.IntN(10) == 0:
-			target.DeleteRange(row.RequestID{}, row.Range{Start: key, End: formatSoakKey(meter, reading+20)}, nil, func([]byte, error) {})
+			target.DeleteRange(row.RequestID{}, row.Range{Start: key, End: formatSoakKey(meter, reading+20)}, change.DeletionCheck{}, nil, func([]byte, error) {})
 		default:
 			write(target, key, deleteRow())
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -17,6 +18,8 @@ type write struct {
 	keys     row.Range
 	guard    Guard
 	done     func(row.Result, error)
+	// deletionCheck is that of record.
+	deletionCheck []byte
 	// hasSequentialID is that of RowWrite.
 	hasSequentialID bool
 	// releaseUptime is that of pendingReply.
@@ -93,12 +96,12 @@ func (r *Region) newRowWrite(id row.RequestID, key []byte, mutation *row.Mutatio
 // DeleteRange deletes the part of keys in the region, which must contain
 // keys.Start. done runs as for Mutate, with the end of the deleted range. For a
 // duplicate that is the original's end, which may predate a split or merge.
-func (r *Region) DeleteRange(id row.RequestID, keys row.Range, guard Guard, done func(endKey []byte, err error)) {
+func (r *Region) DeleteRange(id row.RequestID, keys row.Range, check change.DeletionCheck, guard Guard, done func(endKey []byte, err error)) {
 	if err := errors.Join(keys.Validate(), r.checkContains(keys.Start)); err != nil {
 		done(nil, err)
 		return
 	}
-	r.submitWrites([]write{{id: id, keys: keys.Intersect(r.keys).Clone(), guard: guard, done: func(result row.Result, err error) {
+	r.submitWrites([]write{{id: id, keys: keys.Intersect(r.keys).Clone(), deletionCheck: check.Append(nil), guard: guard, done: func(result row.Result, err error) {
 		switch {
 		case err != nil:
 			done(nil, err)

@@ -64,6 +64,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	*built = record{id: id, timestamp: now.timestamp, expiryLimit: now.expiryLimit}
 	if executed.mutation == nil {
 		buildRangeRecord(built, executed.keys)
+		built.deletionCheck = executed.deletionCheck
 	} else if err := r.buildRowRecord(scratch, set, executed, now); err != nil {
 		return pendingReply{}, err
 	}

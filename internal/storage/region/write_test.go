@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
@@ -45,7 +46,7 @@ func TestGuardRefusesAHeldWrite(t *testing.T) {
 		cut.HoldWrites()
 		var isRevoked atomic.Bool
 		outcome := make(chan error, 1)
-		h.region.DeleteRange(row.RequestID{}, row.Range{}, func() error {
+		h.region.DeleteRange(row.RequestID{}, row.Range{}, change.DeletionCheck{}, func() error {
 			if isRevoked.Load() {
 				return errInjected
 			}
@@ -62,7 +63,7 @@ func TestReadModifyWriteSeesPendingWritesAndWaitsForThem(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.applyOperations("r", appendValue("deleted"))
 		h.Log.Suspend()
-		h.region.DeleteRange(row.RequestID{}, row.Range{}, nil, func([]byte, error) {})
+		h.region.DeleteRange(row.RequestID{}, row.Range{}, change.DeletionCheck{}, nil, func([]byte, error) {})
 		h.submitMutation(row.RequestID{}, "r", appendValue("a"))
 		appended := h.submitMutation(row.RequestID{}, "r", appendValue("b"))
 		rejected := h.submitMutation(row.RequestID{}, "r", incrementValue())

@@ -55,6 +55,16 @@ var consumerMutants = []mutant{
 		"frontend/replicate", "CopyEqualsTheSource",
 	},
 	{
+		"a protected copy applies no later part of a refused deletion",
+		"frontend/replicate/checked_deletion.go", "if isLaterPart || ", "if isLaterPart && false || ",
+		"frontend/replicate", "LaterPartsThatArriveBeforeTheFirst",
+	},
+	{
+		"a later part of a deletion can have an earlier time after a backward step",
+		"frontend/replicate/checked_deletion.go", "if first.Time <= step.End {", "if false {",
+		"frontend/replicate", "LaterPartsThatArriveBeforeTheFirst",
+	},
+	{
 		"an accepted data loss ends the replication into its cluster",
 		"coordinator/data_loss.go", "table.Follower.MayHaveLostData = true", "",
 		"frontend/replicate", "DataLossInTheDestination",

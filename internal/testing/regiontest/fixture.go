@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/protocol/storedfile"
@@ -248,7 +249,7 @@ func (r *Region) Apply(id row.RequestID, key []byte, mutation *row.Mutation) (re
 // ApplyDeleteRange is DeleteRange that waits for the reply.
 func (r *Region) ApplyDeleteRange(id row.RequestID, keys row.Range) (endKey []byte, err error) {
 	replied := make(chan struct{})
-	r.DeleteRange(id, keys, nil, func(replyEndKey []byte, replyErr error) {
+	r.DeleteRange(id, keys, change.DeletionCheck{}, nil, func(replyEndKey []byte, replyErr error) {
 		endKey, err = replyEndKey, replyErr
 		close(replied)
 	})
