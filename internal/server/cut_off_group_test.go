@@ -28,7 +28,6 @@ func TestChangeOfRightsCompletesWhileAGroupOfServersIsCutOff(t *testing.T) {
 }
 
 func TestRangeDeletionWithoutALeaderIsAuditedAfterACrash(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
 		f.mutateRow(newPut("r", "v"))
 		owner := f.findOwner("r")
@@ -43,6 +42,6 @@ func TestRangeDeletionWithoutALeaderIsAuditedAfterACrash(t *testing.T) {
 		records, err := f.OpenClient().ListAuditRecords(t.Context())
 		require.NoError(t, err)
 		isAudited := slices.ContainsFunc(records, func(record client.AuditRecord) bool { return record.Operation == "delete_range" })
-		openbug.RequireCorrect(t, isAudited, "the audit log lacks a range deletion that preceded the crash by 20 s")
+		require.True(t, isAudited, "the audit log lacks a range deletion that preceded the crash by 20 s")
 	})
 }

@@ -81,13 +81,13 @@ func (s *Server) claimDataDirectory(ctx context.Context, clusterID uint64) (logs
 		if claimed.CreationRevision, err = s.metastore.ReadRevision(ctx); err != nil {
 			return stored, err
 		}
-		return claimed.DiskIdentity, writeIdentity(disk, path, claimed)
+		return claimed.DiskIdentity, writeJSONFile(disk, path, claimed)
 	case err != nil || stored.ID != 0 && len(journalNames) > 0:
 		return stored, err
 	}
 	// The directory is from release 0.4.0 or earlier, or it has lost the journal file that each start
 	// creates, and with it what its processes acknowledged. A server with a full or failing disk must start.
-	if err := writeIdentity(disk, path, claimed); err != nil {
+	if err := writeJSONFile(disk, path, claimed); err != nil {
 		s.logger.Warn("the disk id is not stored until a later start", "error", err)
 		if stored.ID == 0 {
 			return stored, nil
@@ -116,7 +116,8 @@ func readDiskIdentity(disk vfs.FS, path string, expected identity) (stored logst
 	return actual.DiskIdentity, nil
 }
 
-func writeIdentity(disk vfs.FS, path string, content identity) error {
+// writeJSONFile replaces the file at path atomically and durably.
+func writeJSONFile(disk vfs.FS, path string, content any) error {
 	temporaryPath := path + ".tmp"
 	file, err := disk.CreateFile(temporaryPath)
 	if err != nil {
