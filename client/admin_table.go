@@ -104,6 +104,7 @@ type TableInfo struct {
 	follower      struct {
 		id, writerToken uint64
 		mayHaveLostData bool
+		sourceClock     int64
 	}
 }
 
@@ -267,6 +268,7 @@ func decodeTable(table *pb.Table) TableInfo {
 		ID: table.Id, Name: table.Name, Families: decodeFamilies(table.Schema), Grants: map[string]Right{}, Attributes: table.Attributes,
 		ChangeRetention: table.Schema.GetChangeRetention(), IsFollower: table.Follower != nil, schemaVersion: table.Schema.GetVersion(),
 	}
+	info.follower.sourceClock = table.Follower.GetSourceClock()
 	info.follower.id, info.follower.writerToken = table.Follower.GetId(), table.Follower.GetWriterToken()
 	info.follower.mayHaveLostData = table.Follower.GetMayHaveLostData()
 	for clientName, level := range table.Grants {

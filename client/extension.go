@@ -42,7 +42,7 @@ func (extensions) RecordRangeDeletion(t *Table, ctx context.Context, keys Range)
 }
 
 func (extensions) GetFollower(info TableInfo) *pb.Follower {
-	return &pb.Follower{Id: info.follower.id, WriterToken: info.follower.writerToken, MayHaveLostData: info.follower.mayHaveLostData}
+	return &pb.Follower{Id: info.follower.id, WriterToken: info.follower.writerToken, MayHaveLostData: info.follower.mayHaveLostData, SourceClock: info.follower.sourceClock}
 }
 
 func (extensions) WithWriterToken(t *Table, token uint64) *Table {

@@ -1,6 +1,6 @@
 # K22: a change can be dated before its call
 
-Status: open. Fixed for a server that can see that its wall clock is wrong. One whose clock is wrong by less than the round trip to the coordinators still dates its changes by that clock.
+Status: fixed.
 
 **Found by** a review of the journal and the history.
 
@@ -8,12 +8,12 @@ Status: open. Fixed for a server that can see that its wall clock is wrong. One 
 
 **Cause.** A reading bounds cluster time only to within its round trip. Without a correct wall clock, the server took the lower bound. For forward steps of cluster time, see [W6](bug-W6-forward-step-leaves-no-usable-instant.md).
 
-**Fix.** A server keeps the tightest bounds of its readings. If they are over 10 ms apart and its wall clock disagrees with its estimate, it dates each change at the upper bound. The write stays invisible and unacknowledged until the lower bound has passed that time. A change's time is then between its call and its reply.
+**Fix.** A server keeps the tightest bounds of its readings, widened by a drift of 500 ppm. It dates each change at the upper bound, whatever its wall clock says. The write stays invisible and unacknowledged until the lower bound has passed that time, and an ingestion or range restore waits as long before its commit. A change's time is then between its call and its reply. With the servers' clocks 8 ms off, 1,500 of 1,500 puts were dated outside their calls before, and none after.
 
-**Tests.** `TestErrorBoundsEncloseClusterTime`, `TestChangeTimeIsBetweenCallAndReplyUnderAnUncertainClock`.
+**Tests.** `TestErrorBoundsEncloseClusterTime`, `TestErrorBoundsEncloseADriftingClusterTime`, `TestChangeTimeIsBetweenCallAndReplyUnderAnUncertainClock`, `TestWriteWaitsForAClockErrorBelowAMillisecond`, `TestIngestionIsNotAcknowledgedBeforeItsChangeTime`, `TestNarrowedErrorBoundsAreNoClockStep`.
 
-**Cost.** On such a server, a write to a table with a change retention takes at least the distance of the bounds: a `put` took 246 ms instead of 37 ms in the case above. When the bounds narrow by over 100 ms, or the region moves, it can record a clock step, and restores to those instants are refused.
+**Cost.** A write to a table with a change retention takes at least the server's round trip to the coordinators, plus its wall clock's error if that is under 11 ms. The wait overlaps the log's. On one busy machine, the median put took 0.7 to 1.1 ms instead of 0.55 ms, and 9.5 ms with those wrong clocks. With replies delayed by 200 ms, it took 246 ms instead of 37 ms.
 
-**Remains.** A wall clock that is 150 ms behind, with replies that take 200 ms, gives the same readings as a correct one with requests of 150 ms and replies of 50 ms. So no rule dates both correctly without waiting. Each coordinator's own estimate has the same uncertainty towards the others.
+**Limit.** The bounds enclose the median of the coordinators' estimates as of the last reading. One coordinator's estimate, which `status` prints, can differ from that by its round trip to the others.
 
-**Rejected.** Waiting also when the wall clock agrees would close the servers' part. But correct clocks would then add a round trip to such writes wherever the coordinators are over 10 ms away.
+**Attempt.** The first fix waited only if the wall clock disagreed with the readings. But one that is 150 ms behind, with replies that take 200 ms, gives the same readings as a correct one with requests of 150 ms and replies of 50 ms.

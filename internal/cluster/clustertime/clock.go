@@ -15,6 +15,10 @@ const (
 	wallTolerance = 10 * time.Millisecond
 	// readingLifetime is how long the reading of a silent coordinator counts.
 	readingLifetime = 2 * time.Second
+	// maxRoundingError is that of offsets in whole microseconds. Every request and reply takes longer.
+	maxRoundingError = 4 * time.Microsecond
+	// Cluster time drifts from the uptime by at most the elapsed time over driftDivisor, which is NTP's limit.
+	driftDivisor = 2000
 )
 
 // Clock is a server's copy of cluster time. It is safe for concurrent use.
@@ -39,6 +43,8 @@ type estimate struct {
 type boundedEstimate struct {
 	estimate
 	bounds offsetBounds
+	// uptime is that of the last reading.
+	uptime time.Duration
 }
 
 // addHold holds expiry if reading does.
@@ -67,7 +73,7 @@ func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime 
 	c.readings[slot] = slotReading{measureOffset(reading.ClusterMicroseconds, sendUptime), reading, sendUptime}
 	var measurements []offsetBounds
 	bounds, wallOffset := c.readings[slot].bounds, c.wall.GetMicroseconds()-clock.GetUptime().Microseconds()
-	next := &boundedEstimate{estimate: estimate{offset: bounds.lower}}
+	next := &boundedEstimate{estimate: estimate{offset: bounds.lower}, uptime: clock.GetUptime()}
 	previous := c.current.Load()
 	if previous != nil {
 		next.offset = previous.offset
@@ -81,21 +87,30 @@ func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime 
 		}
 	}
 	next.bounds = combineBounds(measurements, getMajority(len(measurements)))
-	next.offset = next.bounds.clampOffset(next.offset)
 	if previous != nil {
-		next.bounds = next.bounds.narrowTo(previous.bounds)
+		drift := ((next.uptime - previous.uptime) / driftDivisor).Microseconds()
+		next.bounds = next.bounds.narrowTo(offsetBounds{previous.bounds.lower - drift, previous.bounds.upper + drift})
 	}
+	next.offset = next.bounds.clampOffset(next.offset)
 	c.current.Store(next)
 }
 
-// GetErrorBounds returns by how much ReadTime may be behind and ahead of cluster time. Both are
-// zero if the wall clock agrees with it, or if the readings bound it to within wallTolerance.
+// GetErrorBounds returns by how much ReadTime may be behind and ahead of cluster time.
 func (c *Clock) GetErrorBounds() (maxLag, maxLead time.Duration) {
 	current := c.current.Load()
-	if current == nil || current.bounds.upper-current.bounds.lower <= wallTolerance.Microseconds() || isWithin(c.GetWallClockError(), 0, wallTolerance) {
+	if current == nil {
 		return 0, 0
 	}
-	return time.Duration(current.bounds.upper-current.offset) * time.Microsecond, time.Duration(current.offset-current.bounds.lower) * time.Microsecond
+	// ReadTime can change between the estimate and the wall clock at any call.
+	offsets := offsetBounds{current.offset, current.offset}
+	if wallError := c.GetWallClockError(); isWithin(wallError, 0, wallTolerance+time.Millisecond) {
+		offsets = offsetBounds{current.offset + min(wallError, 0), current.offset + max(wallError, 0)}
+	}
+	lag, lead := max(current.bounds.upper-offsets.lower, 0), max(offsets.upper-current.bounds.lower, 0)
+	if lag+lead <= maxRoundingError.Microseconds() {
+		return 0, 0
+	}
+	return time.Duration(lag) * time.Microsecond, time.Duration(lead) * time.Microsecond
 }
 
 // ReadTime returns cluster time in Unix microseconds, and whether cells must not

@@ -10,7 +10,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/clustertime"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestDelayedFirstReadingKeepsACorrectWallClock(t *testing.T) {
@@ -39,40 +38,43 @@ func recordDelayedReading(copied *clustertime.Clock, requestDelay, replyDelay ti
 	copied.RecordReading(0, reading, sendUptime)
 }
 
-func TestErrorBoundsEncloseClusterTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		wall := &clock.Offset{}
-		wall.SetOffset(time.Hour)
-		copied := clustertime.NewClock(wall)
-		for _, step := range []struct{ requestDelay, replyDelay, expectedLag time.Duration }{
-			{50 * time.Millisecond, 200 * time.Millisecond, 250 * time.Millisecond},
-			{0, 5 * time.Second, 200 * time.Millisecond},
-			{time.Second, time.Millisecond, 0},
-			{time.Second, time.Second, 0},
-		} {
-			recordDelayedReading(copied, step.requestDelay, step.replyDelay)
-			maxLag, maxLead := copied.GetErrorBounds()
-			require.Equal(t, step.expectedLag, maxLag, "step=%v", step)
-			require.Zero(t, maxLead)
-		}
-
-		copied = clustertime.NewClock(&clock.Offset{})
-		recordDelayedReading(copied, time.Second, time.Second)
-		maxLag, maxLead := copied.GetErrorBounds()
-		require.Zero(t, maxLag+maxLead, "the wall clock agrees with the reading")
-	})
+// requireEnclosedTime returns the distance of the error bounds.
+func requireEnclosedTime(t *testing.T, copied *clustertime.Clock, expected time.Time) time.Duration {
+	clusterTime, _ := copied.ReadTime()
+	maxLag, maxLead := copied.GetErrorBounds()
+	require.WithinRange(t, expected, time.UnixMicro(clusterTime).Add(-maxLead), time.UnixMicro(clusterTime).Add(maxLag))
+	return maxLag + maxLead
 }
 
-func TestDelayedReadingDatesNoChangeBeforeItsCall(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
+func TestErrorBoundsEncloseClusterTime(t *testing.T) {
+	for _, wallError := range []time.Duration{0, time.Hour, -150 * time.Millisecond, 40 * time.Millisecond, -8 * time.Millisecond, 8 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			wall := &clock.Offset{}
+			wall.SetOffset(wallError)
+			copied := clustertime.NewClock(wall)
+			for _, step := range []struct{ requestDelay, replyDelay, maxDistance time.Duration }{
+				{50 * time.Millisecond, 200 * time.Millisecond, 250 * time.Millisecond},
+				{0, 5 * time.Second, 215 * time.Millisecond},
+				{time.Second, time.Millisecond, 15 * time.Millisecond},
+				{time.Second, time.Second, 15 * time.Millisecond},
+				{0, 0, min(wallError.Abs(), 8*time.Millisecond)},
+			} {
+				recordDelayedReading(copied, step.requestDelay, step.replyDelay)
+				require.LessOrEqual(t, requireEnclosedTime(t, copied, time.Now()), step.maxDistance, "wallError=%v step=%v", wallError, step)
+			}
+		})
+	}
+}
+
+func TestErrorBoundsEncloseADriftingClusterTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		wall := &clock.Offset{}
-		wall.SetOffset(-150 * time.Millisecond)
-		copied := clustertime.NewClock(wall)
-		recordDelayedReading(copied, 0, 200*time.Millisecond)
-		clusterTime, _ := copied.ReadTime()
-		maxLag, _ := copied.GetErrorBounds()
-		callTime, changeTime := time.Now().UnixMicro(), clusterTime+maxLag.Microseconds()
-		openbug.RequireCorrect(t, changeTime >= callTime, "a change is dated %d microseconds before its call", callTime-changeTime)
+		copied, replyDelay := clustertime.NewClock(&clock.Offset{}), time.Duration(0)
+		for drift := time.Duration(0); drift < 20*time.Millisecond; drift += 20 * time.Microsecond {
+			sendUptime, reading := clock.GetUptime(), &pb.ClockReading{ClusterMicroseconds: time.Now().Add(drift).UnixMicro()}
+			time.Sleep(replyDelay)
+			copied.RecordReading(0, reading, sendUptime)
+			requireEnclosedTime(t, copied, time.Now().Add(drift))
+			replyDelay = 100 * time.Millisecond
+		}
 	})
 }

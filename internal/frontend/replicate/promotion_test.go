@@ -64,6 +64,16 @@ func TestPromotionFailsAfterALaterProcessHasReplacedItsToken(t *testing.T) {
 	})
 }
 
+func TestPromotionWithoutProgressHidesNoWrite(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.copyFutureTimestamp()
+		require.NoError(f, f.destination.client.Table(ProgressTableName).Purge(f.Context()))
+		_, err := Promote(f.Context(), f.destination.client, tableName)
+		require.NoError(f, err)
+		f.requireVisibleWrite()
+	})
+}
+
 func (f *fixture) copyFutureTimestamp() {
 	require.NoError(f, f.runOnce())
 	f.source.stepClusterTime(40 * time.Second)

@@ -54,6 +54,7 @@ func (r *Region) recordClockStep() {
 	if !hasChangeLog(r.manifest) {
 		return
 	}
+	r.updateClockError()
 	if now := r.getWriteTime(); r.changeClock.IsStepUnrecorded(r.changeClock.GetNextStamp(now.clusterTime)) {
 		r.logTime(now)
 	}
@@ -93,13 +94,14 @@ func (r *Region) detectLostChanges(ctx context.Context, logs LogReader) (err err
 	return nil
 }
 
-// updateChangeLog completes manifest, which committed has derived from r.manifest.
-func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdate) {
+// updateChangeLog completes manifest, which committed has derived from r.manifest. It returns
+// the changeHoldDuration of a change that it adds.
+func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdate) (holdDuration time.Duration) {
 	if !hasChangeLog(manifest) {
 		if log := manifest.ChangeLog; log != nil { // A later retention must start above every cursor.
 			manifest.ChangeLog = &pb.ChangeLog{TimeMark: log.TimeMark}
 		}
-		return
+		return 0
 	}
 	if manifest.ChangeLog == nil {
 		manifest.ChangeLog = &pb.ChangeLog{}
@@ -110,6 +112,8 @@ func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdat
 	defer r.mutex.Unlock()
 	switch set := r.sources.Load(); {
 	case committed.setsClock:
+		r.updateClockError()
+		holdDuration = r.changeHoldDuration
 		r.changeClock.AddCommittedFile(log, committed.changes, clusterTime)
 		if !hasChangeLog(r.manifest) {
 			log.StartTime = log.TimeMark
@@ -123,4 +127,5 @@ func (r *Region) updateChangeLog(manifest *pb.Manifest, committed *manifestUpdat
 		changelog.DiscardFiles(log, changelog.GetDiscardTime(manifest, clusterTime))
 	}
 	r.changeClock.StoreInLog(log)
+	return holdDuration
 }

@@ -168,7 +168,6 @@ func (r *Region) HasFutureClock() bool {
 func (r *Region) advanceClock() (lag int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.updateClockError()
 	r.recordClockStep()
 	if r.checkWritable() != nil || getShortestTTL(r.manifest.Schema) == 0 {
 		return 0
@@ -194,6 +193,11 @@ func (r *Region) updateClockError() {
 	var maxLag, maxLead time.Duration
 	if hasChangeLog(r.manifest) {
 		maxLag, maxLead = r.clusterClock.GetErrorBounds()
+	}
+	if maxLag < r.changeClock.MaxLag && !r.pending.isEmpty() {
+		// The lead of a change that is held under the earlier bounds is no step of cluster time.
+		clusterTime, _ := r.clusterClock.ReadTime()
+		maxLag = max(maxLag, min(r.changeClock.MaxLag, time.Duration(r.changeClock.GetTime()-clusterTime)*time.Microsecond))
 	}
 	r.changeClock.MaxLag, r.changeHoldDuration = maxLag, maxLag+maxLead
 }

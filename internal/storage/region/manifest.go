@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -50,7 +51,9 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	manifest = proto.CloneOf(manifest)
 	manifest.RequestFloor, manifest.ForgottenRequests, manifest.ExpiryLimit = horizon.Floor, horizon.Forgotten, expiryLimit
 	committed.update(manifest)
-	r.updateChangeLog(manifest, &committed)
+	if holdDuration := r.updateChangeLog(manifest, &committed); holdDuration > 0 {
+		clock.Sleep(r.lifetime, holdDuration)
+	}
 	written, commit := cmp.Or(committed.job, &job{}), committed.commit
 	if commit == nil {
 		commit = r.commit

@@ -89,8 +89,10 @@ func (r *Region) queueReply(reply pendingReply) bool {
 		return false
 	}
 	reply.expiryLimit, reply.changeTime = r.expiryLimit, r.changeClock.GetTime()
-	if r.changeHoldDuration > time.Millisecond { // No other hold is longer.
-		reply.releaseUptime = clock.GetUptime() + r.changeHoldDuration
+	if r.changeHoldDuration > 0 {
+		if releaseUptime := clock.GetUptime() + r.changeHoldDuration; reply.releaseUptime == 0 || releaseUptime > reply.releaseUptime {
+			reply.releaseUptime = releaseUptime
+		}
 	}
 	r.pending.pushReply(reply)
 	return true
