@@ -1,6 +1,6 @@
 # H67: range restores and writes with a caller's id failed after a backward step
 
-Status: open. The reported case is fixed. A caller's id is still refused, until cluster time has caught up, if the region has forgotten ids of that time or has changed its owner since the step.
+Status: open. The reported case is fixed. A caller's id is still refused, until cluster time has caught up, if the region has forgotten ids of that time.
 
 **Found by** an independent model tester, clocks.
 
@@ -8,8 +8,10 @@ Status: open. The reported case is fixed. A caller's id is still refused, until 
 
 **Cause.** A region refuses ids below its floor, which the wrong time had raised.
 
-**Fix.** A range restore needs no request id from cluster version 3 on. An owner remembers the issue times that its floor has passed without forgetting an id, which is what a step forwards leaves. It accepts a caller's id from those times once they are current again.
+**Fix.** A range restore needs no request id from cluster version 3 on. An owner remembers the issue times that its floor has passed without forgetting an id, which is what a step forwards leaves. It accepts a caller's id from those times once they are current again. From cluster version 3 on, the manifest has those times and the files keep their ids, so a later owner does the same. A standby or a merge keeps the times that both sides have not used.
 
-**Test.** `TestCurrentRequestIDAppliesOnceAfterAStepForwardsAndBack`.
+**Tests.** `TestCurrentRequestIDAppliesOnceAfterAStepForwardsAndBack`, `TestCurrentRequestIDIsAcceptedByANewOwnerAfterABackwardStep`, `TestMergedRegionKeepsOnlyTheTimesThatBothHaveNotUsed`. `TestNewRequestIDOfAForgottenTimeIsAcceptedAfterABackwardStep` shows what remains.
 
-**Rejected.** Lowering the floor, by itself or in `clock repair`: a region cannot tell a new id from a forgotten one of the same issue time, so a late retry would apply twice. Storing the unused times would need every file and standby to keep ids below the floor, which earlier releases drop.
+**Cost.** About 20 bytes in a manifest for each minute-long pause of its writes in the last ten minutes.
+
+**Rejected.** Lowering the floor, by itself or in `clock repair`: a region cannot tell a new id from a forgotten one of the same issue time, so a late retry would apply twice. So the remaining refusal can end only if no id of the last 11 minutes is forgotten. That takes nine times the memory, which the window already gives up under pressure.

@@ -58,6 +58,11 @@ type Manifest struct {
 	RestoreReceipts []*RestoreReceipt `protobuf:"bytes,15,rep,name=restore_receipts,json=restoreReceipts,proto3" json:"restore_receipts,omitempty"`
 	// Each clock repair increases it, at least to the clock that it sets back. Releases up to 0.4.0 ignore it.
 	ClockRepairMark int64 `protobuf:"varint,18,opt,name=clock_repair_mark,json=clockRepairMark,proto3" json:"clock_repair_mark,omitempty"`
+	// Issue times below request_floor of which the files and logs hold every id; sorted and disjoint.
+	// Needs cluster version 3.
+	UnusedRequestTimes []*IssueTimeRange `protobuf:"bytes,19,rep,name=unused_request_times,json=unusedRequestTimes,proto3" json:"unused_request_times,omitempty"`
+	// Unless it is set, the files need no id of those times.
+	HasRequestsBelowFloor bool `protobuf:"varint,21,opt,name=has_requests_below_floor,json=hasRequestsBelowFloor,proto3" json:"has_requests_below_floor,omitempty"`
 	// Absent unless the table has had a change retention. In a snapshot part it starts at time_mark.
 	ChangeLog     *ChangeLog `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3" json:"change_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -204,6 +209,20 @@ func (x *Manifest) GetClockRepairMark() int64 {
 		return x.ClockRepairMark
 	}
 	return 0
+}
+
+func (x *Manifest) GetUnusedRequestTimes() []*IssueTimeRange {
+	if x != nil {
+		return x.UnusedRequestTimes
+	}
+	return nil
+}
+
+func (x *Manifest) GetHasRequestsBelowFloor() bool {
+	if x != nil {
+		return x.HasRequestsBelowFloor
+	}
+	return false
 }
 
 func (x *Manifest) GetChangeLog() *ChangeLog {
@@ -754,7 +773,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xbd\x06\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xc5\a\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -772,7 +791,9 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\rhas_held_rows\x18\r \x01(\bR\vhasHeldRows\x12C\n" +
 	"\x0fupload_receipts\x18\x0e \x03(\v2\x1a.regiondb.v1.UploadReceiptR\x0euploadReceipts\x12F\n" +
 	"\x10restore_receipts\x18\x0f \x03(\v2\x1b.regiondb.v1.RestoreReceiptR\x0frestoreReceipts\x12*\n" +
-	"\x11clock_repair_mark\x18\x12 \x01(\x03R\x0fclockRepairMark\x125\n" +
+	"\x11clock_repair_mark\x18\x12 \x01(\x03R\x0fclockRepairMark\x12M\n" +
+	"\x14unused_request_times\x18\x13 \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x12unusedRequestTimes\x127\n" +
+	"\x18has_requests_below_floor\x18\x15 \x01(\bR\x15hasRequestsBelowFloor\x125\n" +
 	"\n" +
 	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\"\xc4\x02\n" +
 	"\tChangeLog\x120\n" +
@@ -857,16 +878,17 @@ var file_regiondb_v1_manifest_proto_depIdxs = []int32{
 	4,  // 4: regiondb.v1.Manifest.forgotten_requests:type_name -> regiondb.v1.IssueTimeRange
 	2,  // 5: regiondb.v1.Manifest.upload_receipts:type_name -> regiondb.v1.UploadReceipt
 	3,  // 6: regiondb.v1.Manifest.restore_receipts:type_name -> regiondb.v1.RestoreReceipt
-	1,  // 7: regiondb.v1.Manifest.change_log:type_name -> regiondb.v1.ChangeLog
-	6,  // 8: regiondb.v1.ChangeLog.files:type_name -> regiondb.v1.FileReference
-	4,  // 9: regiondb.v1.ChangeLog.clock_steps:type_name -> regiondb.v1.IssueTimeRange
-	8,  // 10: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
-	9,  // 11: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 7: regiondb.v1.Manifest.unused_request_times:type_name -> regiondb.v1.IssueTimeRange
+	1,  // 8: regiondb.v1.Manifest.change_log:type_name -> regiondb.v1.ChangeLog
+	6,  // 9: regiondb.v1.ChangeLog.files:type_name -> regiondb.v1.FileReference
+	4,  // 10: regiondb.v1.ChangeLog.clock_steps:type_name -> regiondb.v1.IssueTimeRange
+	8,  // 11: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
+	9,  // 12: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_manifest_proto_init() }

@@ -26,11 +26,22 @@ type Horizon struct {
 	Floor int64
 	// Forgotten is sorted and disjoint. It is replaced, never modified.
 	Forgotten []*pb.IssueTimeRange
+	// Unused has the issue times below Floor, in whole buckets, of which no id is forgotten. They become
+	// current again when cluster time steps forwards and back. It is sorted, and replaced like Forgotten.
+	Unused []*pb.IssueTimeRange
+	// HasIDsBelowFloor is false only if no applied id is in Unused.
+	HasIDsBelowFloor bool
 }
 
 // GetHorizon returns the horizon that manifest stores.
 func GetHorizon(manifest *pb.Manifest) Horizon {
-	return Horizon{manifest.RequestFloor, manifest.ForgottenRequests}
+	return Horizon{manifest.RequestFloor, manifest.ForgottenRequests, manifest.UnusedRequestTimes, manifest.HasRequestsBelowFloor}
+}
+
+// StoreInManifest is the inverse of GetHorizon.
+func (h *Horizon) StoreInManifest(manifest *pb.Manifest) {
+	manifest.RequestFloor, manifest.ForgottenRequests = h.Floor, h.Forgotten
+	manifest.UnusedRequestTimes, manifest.HasRequestsBelowFloor = h.Unused, h.HasIDsBelowFloor && len(h.Unused) > 0
 }
 
 func (h *Horizon) findForgottenRange(issueTime int64) *pb.IssueTimeRange {
@@ -96,6 +107,7 @@ func (h *Horizon) forgetRange(start, end, now int64, window time.Duration) bool 
 // RaiseFloor refuses every id up to the end of the bucket of issueTime, within which BindToRow moves an id.
 func (h *Horizon) RaiseFloor(issueTime int64) {
 	h.Floor = max(h.Floor, (issueTime>>bucketTimeBits+1)<<bucketTimeBits)
+	h.Unused = nil
 }
 
 // FollowTime drops a forgotten range that has lapsed, and lowers a floor that
@@ -104,6 +116,7 @@ func (h *Horizon) FollowTime(now int64) {
 	if lead := maxRetainedLead.Microseconds(); now != 0 && h.Floor-now > lead {
 		h.Forgotten = UniteIssueTimeRanges(h.Forgotten, []*pb.IssueTimeRange{{Start: (h.Floor - lead) >> bucketTimeBits << bucketTimeBits, End: h.Floor}})
 		h.Floor = now >> bucketTimeBits << bucketTimeBits
+		h.Unused = nil
 	}
 	if len(h.Forgotten) > 0 && h.Forgotten[0].End <= now {
 		h.Forgotten = h.Forgotten[1:]

@@ -63,7 +63,6 @@ type Table struct {
 	Horizon
 	// buckets are ordered by issue time.
 	buckets []*timeBucket
-	unused  unusedTimes
 	// openClaims is by row.Claim.CallHash. It is nil until EvaluateClaim needs it.
 	openClaims map[uint64][]openClaim
 }
@@ -89,14 +88,6 @@ type timeBucket struct {
 type resultKey struct {
 	group  idGroup
 	member uint64
-}
-
-// FollowTime is Horizon.FollowTime. A floor that it lowers makes the unused times meaningless.
-func (t *Table) FollowTime(now int64) {
-	previousFloor := t.Floor
-	if t.Horizon.FollowTime(now); t.Floor != previousFloor {
-		t.ClearUnusedTimes()
-	}
 }
 
 // FindResult returns the result of an applied id, or an error if it cannot tell.
@@ -171,6 +162,7 @@ func (t *Table) AddEntry(entry Entry) {
 	}
 	bucket := t.buckets[index]
 	bucket.idleTime = 0
+	t.HasIDsBelowFloor = t.HasIDsBelowFloor || entry.group.issueTime < t.Floor
 	bucket.members[entry.group] |= entry.members
 	if bucket.fingerprints != nil {
 		bucket.fingerprints[entry.group.getFingerprint()] = true
@@ -208,7 +200,10 @@ func (t *Table) ExpireEntries(elapsed, window time.Duration, now int64) (sizeByt
 		bucket.idleTime += elapsed
 		return now != 0 && t.forgetBucket(bucket, now, window)
 	})
-	t.unused = slices.DeleteFunc(t.unused, func(unused timeRange) bool { return unused.end < now-maxRetainedLead.Microseconds() })
+	for len(t.Unused) > 0 && t.Unused[0].End < now-maxRetainedLead.Microseconds() {
+		t.Unused = t.Unused[1:]
+	}
+	t.HasIDsBelowFloor = len(t.buckets) > 0 && t.buckets[0].number<<bucketTimeBits < t.Floor
 	for _, bucket := range t.buckets {
 		sizeBytes += int64((len(bucket.members)+len(bucket.resultSpans))*requestMapEntryBytes + (len(bucket.fingerprints)+2*len(bucket.callFingerprints)+2*len(bucket.resendTimes))*fingerprintEntryBytes +
 			2*len(bucket.claimGateways)*fingerprintEntryBytes + cap(bucket.results))

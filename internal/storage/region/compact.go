@@ -145,7 +145,7 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 		if inputs != compaction.SelectAllFiles(next.set.manifest) {
 			next.writeTimestamp = min(cmp.Or(next.writeTimestamp, noExpiry), max(reference.WriteTimestamp, 1))
 		}
-		if inheritedTime := getInheritedResultTime(reference); inheritedTime >= horizon.Floor {
+		if inheritedTime := getInheritedResultTime(reference); inheritedTime >= horizon.GetStorageFloor() {
 			next.inheritedResultTime = max(next.inheritedResultTime, inheritedTime)
 		}
 	}
@@ -156,7 +156,7 @@ func (j *job) compactFiles(inputs compaction.Interval, horizon dedup.Horizon, ne
 		if files := next.set.manifest.Files; isMarkedForErasure(files) || hasOverdueResults(files[inputs.Start+index], clusterTime) {
 			addRequest = func(entry dedup.Entry) { addEntry(entry.MapResult(eraseResultData)) }
 		}
-		if err := input.readRequestIDs(horizon.Floor, input.raiseCoalescedMarks(j.keys, next.set.manifest, addRequest)); err != nil {
+		if err := input.readRequestIDs(horizon.GetStorageFloor(), input.raiseCoalescedMarks(j.keys, next.set.manifest, addRequest)); err != nil {
 			return nil, err
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
 	r := c.region
 	r.mutex.Lock()
-	requestFloor := r.requestIDs.Floor
+	requestFloor := r.requestIDs.GetStorageFloor()
 	r.mutex.Unlock()
 	now := limitExpiry(r.readPoint.Load(), r.durableExpiryLimit.Load())
 	if index := r.findNewestDamage(manifest, storedfile.DamageUnreadable); index >= 0 {

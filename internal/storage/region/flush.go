@@ -108,7 +108,7 @@ func (j *job) writeFrozenBuffer(set *sourceSet, expiryTime int64, horizon dedup.
 		next.minHiddenBytes = frozen.measuredRowBytes + frozen.measuringKeys.estimateRowBytes(set.files) + frozen.deletedKeys.estimateRowBytes(set.files)
 	}
 	clusterTime, _ := j.engine.config.Clock.ReadTime()
-	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.Floor, horizon.SkipForgotten(clusterTime, next.requestIDs.AddEntry)); err != nil {
+	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, next.requestIDs.AddEntry)); err != nil {
 		return nil, nil, err
 	}
 	var changeWrite errgroup.Group

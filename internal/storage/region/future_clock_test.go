@@ -276,15 +276,58 @@ func TestFirstReadAfterAnOutageReturnsNoExpiredCell(t *testing.T) {
 }
 
 func TestCurrentRequestIDIsAcceptedByANewOwnerAfterABackwardStep(t *testing.T) {
+	for name, changeOwner := range map[string]func(*harness){
+		"restart": (*harness).restartRegion,
+		"standby": func(h *harness) { h.updateStandby(); h.promoteStandby() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStandby(t, region.Config{}, func(h *harness) {
+				h.clock.SetMicroseconds(startTime + 600*second)
+				forgottenID, currentID := newRequestID(startTime+600*second, 1), newRequestID(startTime+90*second, 2)
+				require.NoError(h.t, h.submitMutation(forgottenID, "r", appendValue("a")).err)
+				for range 90 {
+					h.advanceTime(time.Second)
+					h.updateStandby()
+				}
+				h.flushRegion()
+				h.clock.SetMicroseconds(startTime + 90*second)
+				changeOwner(h)
+				for index, interrupt := range interruptions {
+					interrupt(h)
+					require.NoError(h.t, h.submitMutation(currentID, "r", appendValue("b")).err, index)
+					h.advanceTime(time.Second)
+				}
+				h.advanceTime(90 * time.Second)
+				for _, interrupt := range interruptions {
+					interrupt(h)
+					for _, id := range []row.RequestID{currentID, forgottenID} {
+						h.clock.SetMicroseconds(id.GetIssueTime())
+						h.submitMutation(id, "r", appendValue("c"))
+					}
+				}
+				require.Equal(h.t, "ab", string(h.getCells("r")[0].Value))
+			})
+		})
+	}
+}
+
+func TestMergedRegionKeepsOnlyTheTimesThatBothHaveNotUsed(t *testing.T) {
+	const unit = 1 << 30
+	newManifest := func(floor, start, end int64) *pb.Manifest {
+		return &pb.Manifest{Schema: &pb.Schema{}, RequestFloor: floor * unit, UnusedRequestTimes: []*pb.IssueTimeRange{{Start: start * unit, End: end * unit}}}
+	}
+	merged, err := region.CoalesceManifests(newManifest(5, 1, 4), newManifest(9, 2, 7))
+	require.NoError(t, err)
+	require.EqualExportedValues(t, []*pb.IssueTimeRange{{Start: 2 * unit, End: 4 * unit}, {Start: 5 * unit, End: 7 * unit}}, merged.UnusedRequestTimes)
+}
+
+func TestNewRequestIDOfAForgottenTimeIsAcceptedAfterABackwardStep(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runWithDefaultRegion(t, func(h *harness) {
-		h.clock.SetMicroseconds(startTime + 600*second)
-		require.NoError(h.t, h.submitMutation(newRequestID(startTime+600*second, 1), "r", appendValue("a")).err)
+		require.NoError(h.t, h.submitMutation(newRequestID(startTime, 1), "r", appendValue("a")).err)
 		h.advanceTime(90 * time.Second)
-		h.clock.SetMicroseconds(startTime + 90*second)
-		h.flushRegion()
-		h.restartRegion()
-		err := h.submitMutation(newRequestID(startTime+90*second, 2), "r", appendValue("b")).err
+		h.clock.SetMicroseconds(startTime)
+		err := h.submitMutation(newRequestID(startTime, 2), "r", appendValue("b")).err
 		openbug.RequireCorrect(h.t, err == nil, "a current request id was refused: %v", err)
 	})
 }

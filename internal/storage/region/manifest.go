@@ -49,7 +49,11 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 		return err
 	}
 	manifest = proto.CloneOf(manifest)
-	manifest.RequestFloor, manifest.ForgottenRequests, manifest.ExpiryLimit = horizon.Floor, horizon.Forgotten, expiryLimit
+	if mayMoveToEarlierRelease := r.engine.config.NeedsUnboundRequestIDs; mayMoveToEarlierRelease != nil && mayMoveToEarlierRelease() {
+		horizon.Unused = nil // That release would keep the field, and drop the ids.
+	}
+	horizon.StoreInManifest(manifest)
+	manifest.ExpiryLimit = expiryLimit
 	committed.update(manifest)
 	if holdDuration := r.updateChangeLog(manifest, &committed); holdDuration > 0 {
 		clock.Sleep(r.lifetime, holdDuration)

@@ -53,8 +53,9 @@ func CoalesceManifests(left, right *pb.Manifest) (*pb.Manifest, error) {
 	coalesced.FlushedSequence = max(left.FlushedSequence, right.FlushedSequence)
 	coalesced.TimestampMark = max(left.TimestampMark, right.TimestampMark)
 	coalesced.ClockRepairMark = max(left.ClockRepairMark, right.ClockRepairMark)
-	coalesced.RequestFloor = max(left.RequestFloor, right.RequestFloor)
-	coalesced.ForgottenRequests = dedup.UniteIssueTimeRanges(left.ForgottenRequests, right.ForgottenRequests)
+	horizon := dedup.GetHorizon(coalesced)
+	horizon.AddHorizon(dedup.GetHorizon(right))
+	horizon.StoreInManifest(coalesced)
 	coalesced.UploadReceipts = uniteReceipts(left.UploadReceipts, right.UploadReceipts...)
 	coalesced.RestoreReceipts = uniteRestoreReceipts(coalesced.RestoreReceipts, right.RestoreReceipts...)
 	if left.ExpiryLimit != 0 || right.ExpiryLimit != 0 {

@@ -108,7 +108,6 @@ func (r *Region) Start(epoch uint64, manifest *pb.Manifest, log Log, commit Mani
 	}
 	r.replaceSources(manifest, set.active, set.frozen)
 	r.inheritedFlushTime = time.Now().Add(minInheritedFlushDelay + rand.N(2*minInheritedFlushDelay))
-	r.requestIDs.ClearUnusedTimes() // A standby lacks the ids below its floor.
 	r.inheritMillisecondState()
 	r.epoch, r.log, r.commit, r.state = epoch, log, commit, stateWritable
 	return nil

@@ -90,8 +90,7 @@ func (s *standby) adoptManifest(manifest *pb.Manifest) error {
 
 	// The files no longer hold the ids that the owner has forgotten, and hold some that
 	// were never fed.
-	r.requestIDs.Floor = max(r.requestIDs.Floor, manifest.RequestFloor)
-	r.requestIDs.Forgotten = dedup.UniteIssueTimeRanges(r.requestIDs.Forgotten, manifest.ForgottenRequests)
+	r.requestIDs.AddHorizon(dedup.GetHorizon(manifest))
 	return r.loadRequests(slices.DeleteFunc(slices.Clone(r.sources.Load().files), func(listed *file) bool {
 		return slices.Contains(previous.files, listed)
 	}))

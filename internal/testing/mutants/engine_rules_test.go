@@ -20,7 +20,7 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a compaction carries request ids",
-		"storage/region/compact.go", "input.readRequestIDs(horizon.Floor,", "input.readRequestIDs(1<<62,",
+		"storage/region/compact.go", "input.readRequestIDs(horizon.GetStorageFloor(),", "input.readRequestIDs(1<<62,",
 		"storage/region", "LateRetryDoesNotRestore|EngineMatchesModel",
 	},
 	{

@@ -443,12 +443,12 @@ var mutants = []mutant{
 	},
 	{
 		"a standby adopts the request floor",
-		"storage/region/standby.go", "r.requestIDs.Floor = max(r.requestIDs.Floor, manifest.RequestFloor)", "",
+		"storage/region/standby.go", "r.requestIDs.AddHorizon(dedup.GetHorizon(manifest))", "_ = dedup.Window",
 		"storage/region", "StaleStandbyRefuses",
 	},
 	{
 		"a standby adopts the forgotten request ids",
-		"storage/region/standby.go", "r.requestIDs.Forgotten, manifest.ForgottenRequests)", "r.requestIDs.Forgotten, nil)",
+		"storage/dedup/unused_times.go", "h.Forgotten, other.Forgotten)", "h.Forgotten, nil)",
 		"storage/region", "StaleStandbyRefuses",
 	},
 	{
