@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,7 +19,8 @@ type RequestID [16]byte
 
 // NewRequestID derives an id from a caller's idempotency token and the time of
 // the token's first use. Equal arguments give equal ids. If that time is unknown,
-// pass time.Unix(0, 0): the id then applies again once the region has forgotten it.
+// pass time.Unix(0, 0): the id then applies again once the region has forgotten it,
+// so the client retries a write that may have applied for only 10 s.
 func NewRequestID(issueTime time.Time, token []byte) RequestID {
 	id, digest := row.NewRequestID(issueTime), sha256.Sum256(token)
 	copy(id[8:], digest[:])
@@ -33,7 +35,7 @@ type requestIDSource struct {
 }
 
 func (s *requestIDSource) issueID() row.RequestID {
-	return row.NewRequestID(time.UnixMicro(s.clock.GetMicroseconds() + s.offsetMicroseconds.Load()))
+	return row.NewRequestID(time.UnixMicro(cmp.Or(s.clock.GetMicroseconds()+s.offsetMicroseconds.Load(), 1)))
 }
 
 func (s *requestIDSource) setTime(microseconds int64) {
@@ -60,6 +62,11 @@ func getNextID(id row.RequestID) row.RequestID {
 // throughout the write, whose first attempt used a cached route of the old one.
 var errTableReplaced = errors.New("an attempt was sent to a table that was dropped and created again")
 
+// minRetryWindow is how long a region remembers an id under memory pressure.
+const minRetryWindow = 10 * time.Second
+
+var errIDMayBeForgotten = errors.New("the request id has no issue time, and its region may have forgotten it")
+
 // writeState follows one write across its attempts.
 type writeState struct {
 	id row.RequestID
@@ -74,14 +81,19 @@ type writeState struct {
 	mayHaveApplied bool
 	// identity is that of the latest attempt that failed.
 	identity tableIdentity
+	// retryDeadline is zero unless the caller's id has no issue time.
+	retryDeadline time.Time
 }
 
 // checkTarget refuses another attempt on a new table of the same name, because
-// only the dropped table knew whether the write had applied. A nil writeState is
-// a read.
+// only the dropped table knew whether the write had applied, or after retryDeadline.
+// A nil writeState is a read.
 func (w *writeState) checkTarget(target clientrpc.Target) error {
 	if w != nil && w.mayHaveApplied && getTableIdentity(target) != w.identity {
 		return errTableReplaced
+	}
+	if w != nil && w.mayHaveApplied && !w.retryDeadline.IsZero() && time.Now().After(w.retryDeadline) {
+		return errIDMayBeForgotten
 	}
 	return nil
 }

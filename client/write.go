@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -40,7 +41,11 @@ func (t *Table) Mutate(ctx context.Context, mutation *Mutation) (Result, error) 
 }
 
 func (m *Mutation) newWriteState() writeState {
-	return writeState{id: m.id, fingerprint: m.fingerprint, idSuffix: m.idSuffix, observeID: m.observeID, isCallerID: !m.id.IsZero()}
+	state := writeState{id: m.id, fingerprint: m.fingerprint, idSuffix: m.idSuffix, observeID: m.observeID, isCallerID: !m.id.IsZero()}
+	if state.isCallerID && m.id.GetIssueTime() == 0 {
+		state.retryDeadline = time.Now().Add(minRetryWindow)
+	}
+	return state
 }
 
 // decodeResult converts the reply or the error of a mutation of key.

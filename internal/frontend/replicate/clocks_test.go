@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -84,4 +85,24 @@ func TestRaisedTTLRevivesNoCellInACopyWithAnEarlierTTLClock(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestProtectedCopyCatchesUpAfterABackwardStep(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		f.protectCopy()
+		f.startProcess()
+		f.source.stepClusterTime(-10 * time.Minute)
+		for index := range 12 {
+			f.putRow(f.source.table, fmt.Sprint("2-", index), "marker")
+			for range 3 { // These exceed one page of the feed.
+				f.putRow(f.source.table, "1", string(make([]byte, 800<<10)))
+			}
+			f.deleteRange("3", "6")
+			time.Sleep(5 * time.Second)
+		}
+		copied, err := f.destination.table.Get(f.Context(), []byte("2-6"), nil)
+		require.NoError(f, err)
+		require.NotEmpty(f, copied.Cells, "the copy lags by over 30 s")
+	})
 }

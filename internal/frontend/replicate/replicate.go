@@ -214,8 +214,12 @@ var errBacklog = errors.New("changes before a range deletion are not applied")
 // applyBacklog applies the changes up to the lookahead's catchUpTime, for which the wait has passed.
 func (r *replicator) applyBacklog(ctx context.Context, writer *copyWriter, passedBarrier int64) error {
 	now, err := consumer.GetClusterTime(ctx, r.source, "")
-	if err == nil { // Idle regions would not reach a time after now.
-		err = r.applyRounds(ctx, writer, client.ChangeOptions{Until: min(writer.lookahead.catchUpTime, now.UnixMicroseconds), IgnoresRetention: true}, passedBarrier)
+	if err == nil {
+		options := client.ChangeOptions{Until: writer.lookahead.catchUpTime, IgnoresRetention: true}
+		if options.Until > now.UnixMicroseconds { // Idle regions would not reach it, so the feed ends at each region's last change.
+			options.Until = 0
+		}
+		err = r.applyRounds(ctx, writer, options, passedBarrier)
 	}
 	writer.lookahead.catchUpTime = 0
 	return err
