@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
 const (
@@ -79,4 +81,40 @@ func selectDeletedColumns(tombstoneLists [][]byte) *row.Selection {
 	}
 	selection.SortColumns()
 	return selection
+}
+
+// estimateDeletedBytes returns what the deletions of snapshot hide of older. It samples the stored
+// bytes, and so finds the few large rows that a sample of many deletions omits.
+func estimateDeletedBytes(snapshot *memtable.Snapshot, older []*file) (sizeBytes uint64) {
+	strideBytes := uint64(1)
+	for _, olderFile := range older {
+		fileBytes, _ := olderFile.reader.EstimateSize(row.Range{})
+		strideBytes += fileBytes / maxSampledKeyCount
+	}
+	for _, olderFile := range older {
+		keys, _ := olderFile.reader.SampleRowsBySize(strideBytes)
+		for _, key := range keys {
+			if tombstoneLists := listTombstones(snapshot, key); len(tombstoneLists) > 0 {
+				deletedBytes, _ := olderFile.reader.EstimateRowSize(key, selectDeletedColumns(tombstoneLists))
+				rowBytes, _ := olderFile.reader.EstimateRowSize(key, &row.Selection{})
+				sizeBytes += strideBytes * deletedBytes / max(rowBytes, deletedBytes, 1)
+			}
+		}
+	}
+	return sizeBytes
+}
+
+// listTombstones returns the argument of selectDeletedColumns for the row with key.
+func listTombstones(snapshot *memtable.Snapshot, key []byte) (tombstoneLists [][]byte) {
+	request := &merge.Request{Selection: &row.Selection{}, MayBlock: true}
+	request.SetKey(key)
+	deltas, _ := snapshot.Get(request, nil)
+	for _, delta := range deltas {
+		if delta.Flags&row.Complete != 0 {
+			return [][]byte{nil}
+		} else if len(delta.Tombstones) > 0 {
+			tombstoneLists = append(tombstoneLists, delta.Tombstones)
+		}
+	}
+	return tombstoneLists
 }

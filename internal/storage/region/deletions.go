@@ -70,6 +70,9 @@ func (r *Region) measureDeletions() error {
 	}
 	r.mutex.Unlock()
 	rowBytes += deletedKeys.estimateRowBytes(set.files)
+	if deletedKeys.shift > 0 {
+		rowBytes = max(rowBytes, estimateDeletedBytes(&snapshot, set.files))
+	}
 	r.mutex.Lock()
 	if r.isActiveBuffer(active) {
 		active.measuringKeys, active.measuredRowBytes = deletionSample{}, rowBytes

@@ -138,12 +138,22 @@ func TestDeletedSmallColumnOfAWideRowCausesNoCompaction(t *testing.T) {
 }
 
 func TestLargeRowAmongManyDeletedSmallOnesLeavesAtOnce(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithRegion(t, region.Config{}, &pb.Family{}, func(h *harness) {
 		initialBytes := h.putLargeAndSmallRows(largeValueBytes)
 		for index := range 600 {
 			h.applyOperations(formatKey(701+index), deleteRow())
 		}
+		h.runScheduler(21 * time.Second)
+		require.Less(h.t, h.getFileBytes(), initialBytes-largeValueBytes/2)
+	})
+}
+
+func TestLargeRowThatIsDeletedBeforeAWritePauseLeavesAtOnce(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithRegion(t, region.Config{}, &pb.Family{}, func(h *harness) {
+		initialBytes := h.putLargeAndSmallRows(largeValueBytes)
+		h.applyOperations(formatKey(1000), deleteRow())
+		require.NoError(h.t, h.region.AdvanceClocks(h.t.Context(), &pb.ClockAdvance{MinTimestamp: startTime + second}))
 		h.runScheduler(21 * time.Second)
 		openbug.RequireCorrect(h.t, h.getFileBytes() < initialBytes-largeValueBytes/2, "a deleted row with over an eighth of the region is still stored")
 	})

@@ -1,0 +1,49 @@
+package sstable
+
+import (
+	"bytes"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/merge"
+)
+
+// SampleRowsBySize returns the key of the row at every strideBytes-th stored byte, so a large row recurs.
+// A block's largest row stands for that block.
+func (r *Reader) SampleRowsBySize(strideBytes uint64) (keys [][]byte, _ error) {
+	file, start, end, err := r.locateRange(r.bounds)
+	if err != nil {
+		return nil, err
+	}
+	request := &merge.Request{Selection: &row.Selection{}, MayBlock: true, Access: merge.AccessScan}
+	for offset := start + strideBytes/2; offset < end; offset += strideBytes {
+		var blocks partition
+		_, position, err := r.locateOffset(file, offset, &blocks)
+		if err != nil {
+			return nil, err
+		}
+		payload, err := r.loadDataBlock(blocks.getHandle(position), request)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, selectKeyAtOffset(payload, offset))
+	}
+	return keys, nil
+}
+
+// selectKeyAtOffset takes the first block that ends after offset. The fragments of its wide rows precede it.
+func selectKeyAtOffset(payload []byte, offset uint64) (key []byte) {
+	var rows block
+	var delta row.Delta
+	rows.resetPayload(payload)
+	maxBytes := -1
+	for position := range rows.count {
+		rows.DecodeDelta(position, &delta)
+		if delta.Flags&row.Indirect != 0 && decodeHandle(delta.Data).getEnd() > offset {
+			return bytes.Clone(delta.Key)
+		}
+		if len(delta.Data) > maxBytes {
+			key, maxBytes = append(key[:0], delta.Key...), len(delta.Data)
+		}
+	}
+	return key
+}
