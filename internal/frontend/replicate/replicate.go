@@ -251,7 +251,8 @@ func (r *replicator) applyRoundsToBarrier(ctx context.Context, writer *copyWrite
 			return 0, err
 		}
 		r.Monitor.SetWatermark(batch.Cursor.GetWatermark())
-		if options.Follow && batch.Cursor.GetWatermark() < writer.lookahead.catchUpTime {
+		// After a backward step, the change times of different regions show no backlog.
+		if catchUpTime := writer.lookahead.catchUpTime; options.Follow && catchUpTime != 0 && (batch.Cursor.GetWatermark() < catchUpTime || len(writer.progress.ClockSteps) > 0) {
 			return 0, errBacklog
 		}
 	}
