@@ -80,9 +80,9 @@ func (s *Server) openAsAdmin(ctx context.Context) (*client.Client, error) {
 	return s.delegates.getAuditedClient(ctx)
 }
 
-// authorizeTable checks the caller's right against the cluster's current record.
-func authorizeTable(ctx context.Context, table *client.Table, right pb.Right) (client.TableInfo, error) {
-	info, err := table.Describe(ctx)
+// authorizeTable checks the caller's right against the record that describe returns.
+func authorizeTable(ctx context.Context, describe func(context.Context) (client.TableInfo, error), right pb.Right) (client.TableInfo, error) {
+	info, err := describe(ctx)
 	if err != nil {
 		return info, err
 	}

@@ -207,7 +207,11 @@ func (s *adminService) describeTable(ctx context.Context, resourceName string, r
 	if err != nil {
 		return nil, nil, err
 	}
-	info, err := authorizeTable(ctx, s.getOwnClient().Table(name), right)
+	describe := s.getOwnClient().Table(name).Describe
+	if right == pb.Right_RIGHT_WRITE { // A write needs no coordinator leader, and the servers enforce deletion protection too.
+		describe = s.getOwnClient().Table(name).DescribeLastKnown
+	}
+	info, err := authorizeTable(ctx, describe, right)
 	if err != nil || right <= pb.Right_RIGHT_READ {
 		return nil, convertTable(resourceName, info), err
 	}

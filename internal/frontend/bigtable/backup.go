@@ -58,11 +58,11 @@ func (s *adminService) CreateBackup(ctx context.Context, request *adminpb.Create
 	}
 	// A leader of release 0.4.0 ignores the expiry of that request.
 	if err := cluster.SetSnapshotExpiry(ctx, request.BackupId, request.Backup.ExpireTime.AsTime()); err != nil {
-		return nil, fmt.Errorf("backup %q was created, but may have no expire_time: %w", request.BackupId, err)
+		return nil, newAppliedError("backup %q was created, but may have no expire_time: %v", request.BackupId, err)
 	}
 	backup, err := s.GetBackup(ctx, &adminpb.GetBackupRequest{Name: request.Parent + backupNameSeparator + request.BackupId})
 	if err != nil {
-		return nil, err
+		return nil, newAppliedError("backup %q was created, but describing it failed: %v", request.BackupId, err)
 	}
 	return newFinishedOperation(backup, &adminpb.CreateBackupMetadata{
 		Name: backup.Name, SourceTable: backup.SourceTable, StartTime: backup.StartTime, EndTime: backup.EndTime,
@@ -137,7 +137,7 @@ func (s *adminService) RestoreTable(ctx context.Context, request *adminpb.Restor
 	}
 	_, definition, err := s.describeTable(ctx, request.Parent+tableNameSeparator+request.TableId, pb.Right_RIGHT_ADMIN)
 	if err != nil {
-		return nil, err
+		return nil, newAppliedError("table %q was restored, but describing it failed: %v", request.TableId, err)
 	}
 	return newFinishedOperation(definition, &adminpb.RestoreTableMetadata{Name: definition.Name, SourceType: adminpb.RestoreSourceType_BACKUP})
 }
@@ -158,7 +158,7 @@ func (s *adminService) UndeleteTable(ctx context.Context, request *adminpb.Undel
 	}
 	_, definition, err := s.describeTable(ctx, request.Name, pb.Right_RIGHT_ADMIN)
 	if err != nil {
-		return nil, err
+		return nil, newAppliedError("table %q was undeleted, but describing it failed: %v", name, err)
 	}
 	return newFinishedOperation(definition, &adminpb.UndeleteTableMetadata{Name: definition.Name})
 }

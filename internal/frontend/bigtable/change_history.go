@@ -3,8 +3,10 @@ package bigtable
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
@@ -16,13 +18,9 @@ import (
 func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Range, defaultTime int64) (current client.ChangeCursor, _ error) {
 	const unresolvedTime = change.ProbeTime - 1
 	for probe := client.NewChangeCursor(keys, unresolvedTime); len(probe.Positions) > 0; {
-		var positions []client.ChangePosition
-		for batch, err := range table.ReadChanges(ctx, probe, client.ChangeOptions{Follow: true}) {
-			if err != nil {
-				return current, err
-			}
-			positions = batch.Cursor.Positions
-			break
+		positions, err := readNextPositions(ctx, table, probe)
+		if err != nil {
+			return current, err
 		}
 		hasProgress := slices.ContainsFunc(positions, func(position client.ChangePosition) bool { return position.Time != unresolvedTime })
 		probe.Positions = nil
@@ -40,6 +38,45 @@ func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Ran
 	}
 	slices.SortFunc(current.Positions, func(left, right client.ChangePosition) int { return bytes.Compare(left.Keys.Start, right.Keys.Start) })
 	return current, nil
+}
+
+// maxStartDelay is how long after its call a stream may start at the result of findCurrentCursor.
+const maxStartDelay = 50 * time.Millisecond
+
+// rewindCursor moves current back to callTime. It subtracts the elapsed time from a watermark, which
+// needs no wall clock of the gateway. A watermark lags, so the result may precede callTime slightly.
+func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time) (client.ChangeCursor, error) {
+	positions, err := readNextPositions(ctx, table, current)
+	if err != nil {
+		return current, err
+	}
+	var startTime int64
+	for _, position := range positions {
+		startTime = max(startTime, position.Time-time.Since(callTime).Microseconds())
+	}
+	lowerTimes := func(maxTime int64) {
+		for index := range current.Positions {
+			current.Positions[index].Time = min(current.Positions[index].Time, maxTime)
+		}
+	}
+	lowerTimes(startTime)
+	if _, err = readNextPositions(ctx, table, current); errors.Is(err, client.ErrChangesExpired) {
+		lowerTimes(0) // The retention has just begun, and the first batch resolves this time to its start.
+		current.Positions, err = readNextPositions(ctx, table, current)
+	}
+	return current, err
+}
+
+// readNextPositions returns the positions after one batch from cursor.
+func readNextPositions(ctx context.Context, table *client.Table, cursor client.ChangeCursor) (positions []client.ChangePosition, _ error) {
+	for batch, err := range table.ReadChanges(ctx, cursor, client.ChangeOptions{Follow: true}) {
+		if err != nil {
+			return nil, err
+		}
+		positions = batch.Cursor.Positions
+		break
+	}
+	return positions, nil
 }
 
 // maxFamilyHistoryCount bounds familyHistories, which is emptied when it is full.

@@ -1,9 +1,11 @@
 package bigtable
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -29,9 +31,13 @@ const (
 	changeOverheadBytes = 256
 	// positionBytes is the memory of a decoded page of small changes.
 	positionBytes = 2 * pageBytes
+	// maxStatusBytes keeps the trailers of a status within the 8 KiB that gRPC clients accept.
+	maxStatusBytes = 7 << 10
 	// batchTimeout is how long a stream keeps a batch for a caller that does not read.
 	batchTimeout = 250 * time.Millisecond
 )
+
+var errStreamClosed = errors.New("the change stream has sent its CloseStream")
 
 // changeStreamRequest is a request of either method. Views have no change stream.
 type changeStreamRequest struct{ tableName string }
@@ -39,13 +45,16 @@ type changeStreamRequest struct{ tableName string }
 func (r changeStreamRequest) GetTableName() string        { return r.tableName }
 func (changeStreamRequest) GetAuthorizedViewName() string { return "" }
 
-// openChangeStream returns the table with its current definition.
+// openChangeStream returns the table with its last known definition.
 func (s *Server) openChangeStream(ctx context.Context, resourceName string) (openedTable, client.TableInfo, error) {
 	table, err := s.openTable(ctx, changeStreamRequest{resourceName})
 	if err != nil {
 		return table, client.TableInfo{}, err
 	}
-	info, err := authorizeTable(ctx, s.getOwnClient().Table(table.name), pb.Right_RIGHT_READ)
+	info, err := authorizeTable(ctx, s.getOwnClient().Table(table.name).DescribeLastKnown, pb.Right_RIGHT_READ)
+	if err == nil && info.ChangeRetention == 0 {
+		info, err = table.Describe(ctx)
+	}
 	if err == nil && info.ChangeRetention == 0 {
 		err = status.Errorf(codes.FailedPrecondition, "table %q has no change stream; set its change_stream_config", table.name)
 	}
@@ -90,6 +99,7 @@ type changeReader struct {
 
 // ReadChangeStream streams the changes of a partition, which may be any key range.
 func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamRequest, stream bigtablepb.Bigtable_ReadChangeStreamServer) error {
+	callTime := time.Now()
 	cursor, endTime, err := parseChangeBounds(request)
 	if err != nil {
 		return err
@@ -104,14 +114,30 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 	}
 	if request.StartFrom == nil {
 		cursor, err = findCurrentCursor(ctx, table.Table, cursor.Positions[0].Keys, cursor.GetWatermark())
+		if err == nil && time.Since(callTime) > maxStartDelay {
+			cursor, err = rewindCursor(ctx, table.Table, cursor, callTime)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	r := &changeReader{stream: stream, queue: newSendQueue(stream), cursor: cursor, reservation: s.budget.Work.NewReservation()}
 	defer r.reservation.Release()
-	r.addFamilies(info.Families)
+	// The families must be no older than the cursor. Only the deletion of a row has to wait for them.
+	addCurrentFamilies := func(ctx context.Context) error {
+		current, err := table.Describe(ctx)
+		r.addFamilies(current.Families)
+		return err
+	}
+	schemaContext, cancel := context.WithTimeout(ctx, schemaTimeout)
+	defer cancel()
+	hasFamilies := addCurrentFamilies(schemaContext) == nil
 	r.addDroppedFamilies = sync.OnceValue(func() error {
+		if !hasFamilies {
+			if err := addCurrentFamilies(ctx); err != nil {
+				return err
+			}
+		}
 		dropped, err := s.familyHistories.listDroppedFamilies(ctx, table.Table, info.ID, r.cursor.Positions[0])
 		r.addFamilies(dropped)
 		return err
@@ -121,7 +147,9 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 	}
 	options := client.ChangeOptions{Follow: true, Until: endTime, BeforeRound: r.admitRound}
 	for {
-		if err := r.followChanges(ctx, table.Table, options, heartbeatInterval); !errors.Is(err, errPaused) {
+		if err := r.followChanges(ctx, table.Table, options, heartbeatInterval); errors.Is(err, errStreamClosed) {
+			return nil
+		} else if !errors.Is(err, errPaused) {
 			return err
 		}
 		r.reservation.Resize(int(r.queue.queuedBytes.Load()))
@@ -200,16 +228,16 @@ func (r *changeReader) sendBatch(ctx context.Context, batch *client.ChangeBatch)
 	defer cancel()
 	defer r.reservation.Release()
 	slices.SortFunc(batch.Changes, func(left, right client.Change) int { return compareChanges(&left, &right) })
+	previous := r.cursor
 	for index := range batch.Changes {
 		if r.queue.waitForQueuedBytes(ctx, sendQuotaBytes) != nil {
-			if index > 0 {
-				r.cursor = findCursorAfter(r.cursor, batch, index-1)
-			}
 			return errPaused
 		}
-		if err := r.sendChange(&batch.Changes[index], findCursorAfter(r.cursor, batch, index)); err != nil {
+		cursorAfter := findCursorAfter(previous, batch, index)
+		if err := r.sendChange(&batch.Changes[index], cursorAfter); err != nil {
 			return err
 		}
+		r.cursor = cursorAfter
 	}
 	r.cursor = batch.Cursor
 	return nil
@@ -235,8 +263,18 @@ func (r *changeReader) sendChange(source *client.Change, cursorAfter client.Chan
 		description = "deletion of the rows"
 	}
 	// Unlike the tokens of a CloseStream, which callers follow by themselves, this one needs a decision.
-	return status.Errorf(codes.FailedPrecondition, "a change stream cannot express the %s in [%q, %q) at %s; apply it to your copy, and continue with the token %s",
+	message := fmt.Sprintf("a change stream cannot express the %s in [%q, %q) at %s; apply it to your copy, and continue with the token %s",
 		description, source.Keys.Start, source.Keys.End, formatMicroseconds(source.Time), encodeToken(cursorAfter))
+	if len(url.QueryEscape(message)) > maxStatusBytes {
+		if count := len(cursorAfter.Positions); count > 1 {
+			middleKey := cursorAfter.Positions[count/2].Keys.Start
+			left, right := intersectCursor(r.cursor, client.Range{End: middleKey}), intersectCursor(r.cursor, client.Range{Start: middleKey})
+			return cmp.Or(r.closeWithPartitions(left, right), errStreamClosed)
+		}
+		message = fmt.Sprintf("a change stream cannot express the %.1000s between keys that begin with %.100q and %.100q at %s; copy those rows again, and continue with the token %s",
+			description, source.Keys.Start, source.Keys.End, formatMicroseconds(source.Time), encodeShortToken(cursorAfter))
+	}
+	return status.Error(codes.FailedPrecondition, message)
 }
 
 func (r *changeReader) addFamilies(families []client.Family) {
@@ -253,9 +291,17 @@ func (r *changeReader) sendHeartbeat() error {
 }
 
 func (r *changeReader) splitPartition() error {
-	closing := &bigtablepb.ReadChangeStreamResponse_CloseStream{Status: status.New(codes.OutOfRange, "the partition has split").Proto()}
+	var parts []client.ChangeCursor
 	part := r.cursor
 	for part.Positions = range slices.Chunk(r.cursor.Positions, maxPositionCount/2) {
+		parts = append(parts, part)
+	}
+	return r.closeWithPartitions(parts...)
+}
+
+func (r *changeReader) closeWithPartitions(parts ...client.ChangeCursor) error {
+	closing := &bigtablepb.ReadChangeStreamResponse_CloseStream{Status: status.New(codes.OutOfRange, "the partition has split").Proto()}
+	for _, part := range parts {
 		token := encodeContinuation(part)
 		closing.ContinuationTokens, closing.NewPartitions = append(closing.ContinuationTokens, token), append(closing.NewPartitions, token.Partition)
 	}

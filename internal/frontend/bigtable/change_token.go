@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
@@ -27,6 +30,27 @@ func encodeToken(cursor client.ChangeCursor) string {
 	return base64.RawURLEncoding.EncodeToString(token)
 }
 
+// getShortTokenPrefix binds a token without keys to its partition. No other token has a dot.
+func getShortTokenPrefix(keys client.Range) string {
+	return fmt.Sprintf("%x.", xxhash.Sum64(row.AppendBytes(row.AppendBytes(nil, keys.Start), keys.End)))
+}
+
+// encodeShortToken omits the keys of a cursor with one position. The request that has the token supplies them.
+func encodeShortToken(cursor client.ChangeCursor) string {
+	position := cursor.Positions[0]
+	cursor.Positions = []client.ChangePosition{{Time: position.Time, Index: position.Index}}
+	return getShortTokenPrefix(position.Keys) + encodeToken(cursor)
+}
+
+func intersectCursor(cursor client.ChangeCursor, keys client.Range) client.ChangeCursor {
+	part := client.ChangeCursor{ClusterID: cursor.ClusterID, TableID: cursor.TableID}
+	for _, position := range cursor.Positions {
+		position.Keys = position.Keys.Intersect(keys)
+		part.Positions = appendPosition(part.Positions, position)
+	}
+	return part
+}
+
 func decodeToken(token string) (client.ChangeCursor, error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(token)
 	decoder := row.NewDecoder(encoded)
@@ -45,9 +69,13 @@ func decodeToken(token string) (client.ChangeCursor, error) {
 // joinTokens returns the cursor of tokens, which must cover exactly keys.
 func joinTokens(tokens []*bigtablepb.StreamContinuationToken, keys client.Range) (joined client.ChangeCursor, _ error) {
 	for index, token := range tokens {
-		cursor, err := decodeToken(token.Token)
+		encoded, isShort := strings.CutPrefix(token.Token, getShortTokenPrefix(keys))
+		cursor, err := decodeToken(encoded)
 		if err != nil {
 			return joined, err
+		}
+		if isShort {
+			cursor = intersectCursor(cursor, keys)
 		}
 		if index > 0 && (cursor.ClusterID != joined.ClusterID || cursor.TableID != joined.TableID) {
 			return joined, newInvalidError("continuation tokens 0 and %d are of different tables", index)

@@ -49,7 +49,7 @@ func TestUnknownOutcomePrecedesDeadline(t *testing.T) {
 		entryCodes, err := f.mutateRows(ctx, deletes+fmt.Sprintf(`entries { row_key: "k2" mutations %s } entries { row_key: "k2" mutations %s }`,
 			formatSetCell("2"), formatSetCell("unsent")))
 		require.NoError(t, err)
-		require.Equal(t, append(slices.Repeat([]int32{int32(codes.Unknown)}, clientrpc.MaxBatchSize), int32(codes.Unavailable)), entryCodes,
+		require.Equal(t, append(slices.Repeat([]int32{int32(codes.Unknown)}, clientrpc.MaxBatchSize), int32(codes.FailedPrecondition)), entryCodes,
 			"the entry after the first full frame was never sent")
 
 		f.Fabric.Heal()

@@ -42,6 +42,8 @@ func classifyError(err error) codes.Code {
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return codes.Unknown
+	case errors.Is(err, client.ErrUnresolvedRow): // A client must not retry it, because the earlier write may still apply.
+		return codes.FailedPrecondition
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, admission.ErrTooLarge):
 		return codes.InvalidArgument
 	case errors.Is(err, client.ErrNotFound):
@@ -64,6 +66,11 @@ func classifyError(err error) codes.Code {
 	default:
 		return codes.Internal
 	}
+}
+
+// newAppliedError reports an error that followed a change. Any other code would say that nothing was applied.
+func newAppliedError(format string, arguments ...any) error {
+	return status.Errorf(codes.Unknown, format, arguments...)
 }
 
 func newInvalidError(format string, arguments ...any) error {

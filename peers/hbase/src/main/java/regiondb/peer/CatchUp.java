@@ -56,6 +56,9 @@ public final class CatchUp {
   /** Half of the adapter's limit for one mutation. */
   static final int PUT_CELL_COUNT = 50_000;
 
+  /** A quarter of regiondb's limit for one mutation. */
+  private static final int PUT_BYTES = 8 << 20;
+
   private CatchUp() {}
 
   /** Emits the key of each changed row. */
@@ -101,6 +104,24 @@ public final class CatchUp {
     }
   }
 
+  /** Divides a row into puts within PUT_CELL_COUNT and, unless they have one cell, PUT_BYTES. */
+  static List<Put> divideRow(Result row) throws IOException {
+    List<Put> puts = new ArrayList<>();
+    Put put = null;
+    long putBytes = 0;
+    while (row.advance()) {
+      int cellBytes = row.current().getSerializedSize();
+      if (put == null || put.size() == PUT_CELL_COUNT || putBytes + cellBytes > PUT_BYTES) {
+        put = new Put(row.getRow());
+        putBytes = 0;
+        puts.add(put);
+      }
+      put.add(row.current());
+      putBytes += cellBytes;
+    }
+    return puts;
+  }
+
   private static void replaceRows(Table source, Table target, List<Get> gets)
       throws IOException, InterruptedException {
     Result[] rows = source.get(gets);
@@ -108,16 +129,10 @@ public final class CatchUp {
     List<Put> remainders = new ArrayList<>();
     for (int index = 0; index < rows.length; index++) {
       Delete delete = new Delete(gets.get(index).getRow());
-      Put first = new Put(delete.getRow());
-      Put put = first;
-      for (int cellCount = 0; rows[index].advance(); cellCount++) {
-        if (cellCount > 0 && cellCount % PUT_CELL_COUNT == 0) {
-          put = new Put(delete.getRow());
-          remainders.add(put);
-        }
-        put.add(rows[index].current());
-      }
-      replacements.add(RowMutations.of(first.isEmpty() ? List.of(delete) : List.of(delete, first)));
+      List<Put> puts = divideRow(rows[index]);
+      replacements.add(
+          RowMutations.of(puts.isEmpty() ? List.of(delete) : List.of(delete, puts.remove(0))));
+      remainders.addAll(puts);
     }
     target.batch(replacements, new Object[rows.length]);
     for (Put remainder : remainders) {
@@ -169,7 +184,9 @@ public final class CatchUp {
     for (FileStatus log : fileSystem.globStatus(new Path(root, "WALs/*/*"))) {
       paths.add(log.getPath().toString());
     }
-    for (FileStatus log : fileSystem.listStatus(new Path(root, "oldWALs"))) {
+    // With hbase.separate.oldlogdir.by.regionserver, the archive has subdirectories.
+    for (var logs = fileSystem.listFiles(new Path(root, "oldWALs"), true); logs.hasNext(); ) {
+      FileStatus log = logs.next();
       // A crashed RegionServer can leave a file without a header.
       if (log.getLen() > 0 && log.getModificationTime() >= since.toEpochMilli()) {
         paths.add(log.getPath().toString());

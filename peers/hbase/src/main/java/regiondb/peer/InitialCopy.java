@@ -5,17 +5,32 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
+import org.apache.hadoop.hbase.io.ImmutableBytesWritable;
 import org.apache.hadoop.hbase.mapreduce.CopyTable;
+import org.apache.hadoop.hbase.mapreduce.TableMapper;
+import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.util.GenericOptionsParser;
-import org.apache.hadoop.util.ToolRunner;
 
 /** Runs HBase's CopyTable for every version. It requires an empty target, as it deletes nothing. */
 public final class InitialCopy {
   private InitialCopy() {}
+
+  /** Replaces CopyTable's mapper, whose puts have no limit in bytes. */
+  static final class RowMapper extends TableMapper<ImmutableBytesWritable, Put> {
+    @Override
+    protected void map(ImmutableBytesWritable key, Result row, Context context)
+        throws IOException, InterruptedException {
+      for (Put put : CatchUp.divideRow(row)) {
+        context.write(key, put);
+      }
+    }
+  }
 
   private static void checkTargetIsEmpty(Configuration settings, String name) throws IOException {
     Scan scan = new Scan().setFilter(new FirstKeyOnlyFilter()).setOneRowLimit();
@@ -45,6 +60,11 @@ public final class InitialCopy {
       "--new.name=" + arguments[1],
       arguments[0]
     };
-    System.exit(ToolRunner.run(settings, new CopyTable(), copyArguments));
+    CopyTable copy = new CopyTable();
+    copy.setConf(settings);
+    Job job = copy.createSubmittableJob(copyArguments);
+    job.setJarByClass(InitialCopy.class);
+    job.setMapperClass(RowMapper.class);
+    System.exit(job.waitForCompletion(true) ? 0 : 1);
   }
 }

@@ -1,0 +1,112 @@
+package bigtable
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+)
+
+func TestDelayedChangeStreamStartsAtItsCall(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.enableChangeStream()
+		f.putValue("k8", "earlier")
+		time.Sleep(5 * time.Second)
+		f.Fabric.Block(adapterHost, f.findOwner("k1"))
+		time.AfterFunc(100*time.Millisecond, func() {
+			defer f.Fabric.Heal()
+			assert.NoError(t, f.setNatively("k7", "later"))
+			assert.NoError(t, f.native.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "c"}}}))
+			assert.NoError(t, getError(f.native.Mutate(t.Context(), client.NewMutation([]byte("k7")).DeleteRow())))
+		})
+		changes := f.readChanges(&changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(5 * time.Second))})
+		require.Equal(t, []string{"k7 a:q=later", "k7 -a -b -c"}, listTexts(changes))
+	})
+}
+
+func TestDelayedChangeStreamStartsAtANewRetention(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.native.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+		f.Fabric.SetDelay(30*time.Millisecond, 30*time.Millisecond)
+		require.Empty(t, f.readChanges(&changeRequest{TableName: tableName}))
+	})
+}
+
+func (f *fixture) killCoordinators() {
+	for name := range f.Coordinators {
+		f.KillCoordinator(name)
+	}
+	time.Sleep(5 * time.Second)
+}
+
+// readUntilNow returns the error of a stream that has 20 s to reach the current time.
+func (f *fixture) readUntilNow(request *changeRequest) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 20*time.Second)
+	defer cancel()
+	request.EndTime = timestamppb.Now()
+	return getError(receiveAll(f.data.ReadChangeStream(ctx, request)))
+}
+
+func TestChangeStreamAndDropRowRangeNeedNoCoordinator(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := f.enableChangeStream()
+		f.putValue("k1", "1")
+		f.killCoordinators()
+		require.NoError(t, f.readUntilNow(request))
+		require.NoError(t, getError(f.admin.DropRowRange(t.Context(), parseMessage[adminpb.DropRowRangeRequest](`name: %q row_key_prefix: "k"`, tableName))))
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestChangeStreamPassesARowDeletionWithoutCoordinators(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := f.enableChangeStream()
+		require.NoError(t, f.mutateRow(t.Context(), "k1", deleteText))
+		f.killCoordinators()
+		err := f.readUntilNow(request)
+		openbug.RequireCorrect(t, err == nil, "the stream failed: %v", err)
+	})
+}
+
+func TestRangeDeletionWithLongKeysHasAShortStatus(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		prefix := strings.Repeat("x", 4000)
+		for index := range 3 {
+			require.NoError(t, f.native.SplitRegion(t.Context(), fmt.Append(nil, prefix, index)))
+		}
+		requests := []*changeRequest{f.enableChangeStream()}
+		expected := []string{f.putValue("k1", "1"), f.putValue(prefix+"15", "before")}
+		require.NoError(t, f.native.DeleteRange(t.Context(), client.NewPrefixRange([]byte(prefix+"15"))))
+		expected = append(expected, f.putValue(prefix+"15", "after"))
+		var texts []string
+		errorCount := 0
+		for ; len(requests) > 0; requests = requests[1:] {
+			responses, err := f.readResponses(requests[0])
+			texts = append(texts, listTexts(mergeChanges(t, responses))...)
+			if err != nil {
+				requireStatus(t, codes.FailedPrecondition, "cannot express", err)
+				require.Less(t, len(err.Error()), 8<<10)
+				_, token, _ := strings.Cut(status.Convert(err).Message(), "with the token ")
+				requests, errorCount = append(requests, newResumeRequest(requests[0].Partition, token)), errorCount+1
+				continue
+			}
+			for _, token := range responses[len(responses)-1].GetCloseStream().ContinuationTokens {
+				requests = append(requests, newResumeRequest(token.Partition, token.Token))
+			}
+		}
+		require.Equal(t, 1, errorCount)
+		require.Equal(t, expected, sortByRow(texts))
+	})
+}

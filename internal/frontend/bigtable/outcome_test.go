@@ -1,0 +1,64 @@
+package bigtable
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+)
+
+func TestSuccessorOfAnUnknownEntryIsNotRetryable(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.readValues(t, "")
+		f.Fabric.Block(adapterHost, f.findOwner("k1"))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		entryCodes, err := f.mutateRows(ctx, formatEntry("k1", putText)+strings.Repeat(formatEntry("k2", putText), clientrpc.MaxBatchSize)+formatEntry("k1", deleteText))
+		require.NoError(t, err)
+		require.EqualValues(t, codes.Unknown, entryCodes[0])
+		require.EqualValues(t, codes.FailedPrecondition, entryCodes[len(entryCodes)-1])
+	})
+}
+
+func TestDeadlineAfterAnAppliedAdminCallGivesUnknown(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const replyDelay = 100 * time.Millisecond
+		for name := range f.Servers {
+			f.Fabric.SetLinkDelay(name, adapterHost, replyDelay, replyDelay)
+		}
+		require.NoError(t, f.native.CreateSnapshot(t.Context(), "monday"))
+		observer := f.OpenClient()
+		for timeout := replyDelay; timeout < 10*replyDelay; timeout += replyDelay / 2 {
+			name := fmt.Sprint("copy-", timeout.Milliseconds())
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			_, err := f.admin.RestoreTable(ctx, parseMessage[adminpb.RestoreTableRequest](`parent: %q table_id: %q backup: %q`, instanceName, name, backupName))
+			cancel()
+			if status.Code(err) == codes.Unavailable {
+				require.ErrorIs(t, getError(observer.Table(name).Describe(t.Context())), client.ErrTableNotFound, "err=%v", err)
+			}
+		}
+	})
+}
+
+func TestValuePredicateWorksOnAWideRow(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for index := range 60 {
+			require.NoError(t, getError(f.native.Mutate(t.Context(), client.NewMutation([]byte("k1")).Set("a", fmt.Sprint(index), make([]byte, 1<<20)))))
+		}
+		_, err := f.data.CheckAndMutateRow(t.Context(), parseMessage[bigtablepb.CheckAndMutateRowRequest](
+			`table_name: %q row_key: "k1" predicate_filter { value_range_filter { start_value_closed: "x" } } false_%s`, tableName, putText))
+		openbug.RequireCorrect(t, err == nil, "the call failed: %v", err)
+	})
+}

@@ -1,0 +1,15 @@
+# B62: the HBase migration failed on a row above 32 MiB
+
+Status: fixed.
+
+**Found by** an independent model tester, clients.
+
+**Symptom.** `InitialCopy` and `CatchUp` failed on a row of 35,040 cells of 1,000 bytes.
+
+**Cause.** They divided a row only by its number of cells.
+
+**Fix.** Both divide it into puts of at most 8 MiB too.
+
+**Tests.** The tester's run against a local HBase. The repository has no test of it.
+
+**Cost.** A row above 8 MiB is not copied atomically.
