@@ -383,3 +383,21 @@ func TestProtectedCopyOfAnUnprotectedCopyRefusesADelayedDeletionOfEveryRow(t *te
 		openbug.RequireCorrect(f.T, reflect.DeepEqual(expected, f.scanRows(chained.destination.table)), "the deletion has removed rows of the protected copy")
 	})
 }
+
+func TestProtectedCopyRefusesPassedLaterPartsThatArriveBeforeTheFirst(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		expected, cursor := f.fillProtectedCopy()[1:], f.acquireWriter().progress.Applied
+		for range 12 { // These exceed one page of the feed.
+			f.putRow(f.source.table, "0", string(make([]byte, 200<<10)))
+		}
+		f.source.DelayLinks(f.source.FindOwner(tableName, []byte("0")), []string{memcluster.ClientHost}, 100*time.Millisecond)
+		result := make(chan error, 1)
+		go func() { result <- f.source.table.DeleteRange(f.Context(), client.Range{}) }()
+		time.Sleep(50 * time.Millisecond)
+		f.putRow(f.source.table, "1", "after the first part")
+		require.NoError(f, <-result)
+		require.ElementsMatch(f, []change.CheckResult{change.CheckFailed, change.CheckPassed, change.CheckPassed}, f.listCheckResults(cursor))
+		require.ErrorContains(f, f.runOnce(), "deletion_protection")
+		require.Equal(f, expected, f.scanRows(f.destination.table)[1:])
+	})
+}
