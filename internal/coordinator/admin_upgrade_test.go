@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/server"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
@@ -98,4 +99,24 @@ func TestStopCheckNamesWhatAStopWouldEndanger(t *testing.T) {
 		require.Positive(t, counters["regiondb_regions"])
 		require.Equal(t, counters["regiondb_regions"], counters["regiondb_regions_with_standby"])
 	})
+}
+
+func TestFinalizationWaitsForEveryServer(t *testing.T) {
+	for name, isAlreadyRaised := range map[string]bool{"first request": false, "repeated request": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: clusterversion.V2})
+				administrator := cluster.OpenClient()
+				time.Sleep(time.Second)
+				cluster.DelayLinks("server-4", []string{"coordinator-1", "coordinator-2", "coordinator-3"}, 50*time.Millisecond)
+				if isAlreadyRaised {
+					require.NoError(t, metastore.NewStore(cluster.Metastore).RaiseClusterVersion(t.Context(), clusterversion.Latest))
+				}
+				require.NoError(t, administrator.FinalizeUpgrade(t.Context()))
+				for name, running := range cluster.Servers {
+					require.Equal(t, clusterversion.Latest, running.GetClusterVersion(), name)
+				}
+			})
+		})
+	}
 }

@@ -160,13 +160,14 @@ func (s *Server) followCatalog(ctx context.Context) {
 		if err != nil {
 			return // ctx ended
 		}
+		// A report that confirms the catalog version must imply its cluster version.
+		s.version.Raise(clusterversion.Get(delta.GetSettings()))
 		if err := s.catalog.Apply(delta); err != nil {
 			s.logger.Error("apply catalog delta", "error", err)
 			clock.Sleep(ctx, retryInterval)
 			continue
 		}
 		snapshot := s.catalog.GetSnapshot()
-		s.version.Raise(clusterversion.Get(snapshot.GetSettings()))
 		if delta.SinceVersion == 0 || len(delta.Servers)+len(delta.RemovedServerIds) > 0 {
 			s.directory.SetServers(snapshot.ListServers())
 			s.engine.SetSpaceError(checkSpace(snapshot.ListServers()))
