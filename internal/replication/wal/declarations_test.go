@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
 
@@ -103,5 +105,59 @@ func TestGoneServerIsNotAwaitedBesideAnOriginalDisk(t *testing.T) {
 		c.requireAwaited(log.recoverLog(), c.nodes[0])
 		c.declareGone(c.nodes[0])
 		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
+// crashWithDamagedRecord stops all nodes, and restarts the first with an inverted byte in the
+// record at recordIndex of the 10 that the returned log has acknowledged.
+func (c *testCluster) crashWithDamagedRecord(recordIndex int) *testLog {
+	const recordCount, entryHeaderBytes = 10, 28
+	log := c.startLog(c.nodes[0])
+	for range recordCount {
+		log.writeRecords(1, 100)
+	}
+	for _, node := range c.nodes {
+		c.killNode(node)
+		c.fenceNode(node)
+	}
+	ranges, err := logstore.ScanDirectory(c.nodes[0].disk, testDirectory)
+	require.NoError(c, err)
+	entryBytes := entryHeaderBytes + int64(ranges[log.incarnation][0].GetSize())/recordCount
+	c.corruptJournal(c.nodes[0], int64(recordIndex)*entryBytes+entryBytes/2)
+	c.startNode(c.nodes[0])
+	require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
+	return log
+}
+
+func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
+	t.Run("gone servers", func(t *testing.T) {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			log := c.crashWithDamagedRecord(3)
+			c.declareGone(c.nodes[1:]...)
+			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+			copyCount, err := CountRemainingCopies(c.Context(), c.coordinator, log.incarnation, func(serverID uint64) bool { return serverID != c.nodes[0].record.Id })
+			require.NoError(c, err)
+			require.Zero(c, copyCount)
+			c.startNode(c.nodes[1])
+			require.Len(c, log.requireRecovery(), 10)
+		})
+	})
+	t.Run("replaced disks", func(t *testing.T) {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			log := c.crashWithDamagedRecord(3)
+			accepted := Acceptance{MaxIncarnation: math.MaxUint64}
+			for _, node := range c.nodes[1:] {
+				node.disk = memfs.New()
+				c.startNode(node)
+				accepted.ServerIDs = append(accepted.ServerIDs, node.record.Id)
+			}
+			var awaited *AwaitError
+			require.ErrorAs(c, log.recoverLog(), &awaited)
+			require.ElementsMatch(c, accepted.ServerIDs, awaited.LackingIDs)
+			hasDropped, err := DropMissingRecords(c.Context(), c.coordinator, log.incarnation, accepted)
+			require.NoError(c, err)
+			require.True(c, hasDropped)
+			require.True(c, log.getStoredState().IsFinal)
+		})
 	})
 }

@@ -23,7 +23,8 @@
 //   - Recovery needs, for each open segment, the seal of one registered process
 //     or the answers of all three servers, one of them from its original disk. The log
 //     ends at the first gap in the union of the answers. The first stored decision wins.
-//   - Only an accepted loss drops a record that may have been acknowledged.
+//   - Only an accepted loss drops a record that may have been acknowledged. A gap below
+//     verified records may be damage, so the absent disks that may fill it are awaited.
 //   - A record is replayed only after it has had three copies, and not while a full disk
 //     confines them to one of two racks. Until then it is in the undecided tail, whose end never grows.
 //   - An unreadable range is an error, never the end of the log.

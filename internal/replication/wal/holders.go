@@ -33,10 +33,14 @@ func CountRemainingCopies(ctx context.Context, environment Environment, incarnat
 			minCount = min(minCount, copies.countClosedCopies(segment, isGone))
 		}
 	}
+	tail := &tailRecovery{copySet: copies, state: state.LogState, stateRevision: state.revision}
+	// The records of a segment without an answer are a gap too, but no evidence of damage.
+	hasAllSegments := !slices.ContainsFunc(open, func(segment *pb.OpenSegment) bool { return !tail.hasOriginalCopy(segment) })
 	for _, segment := range open {
 		if slices.ContainsFunc(listReplicaIDs(segment.Replicas), isGone) {
+			isDamaged := hasAllSegments && tail.mayLackDamagedRecord(segment)
 			minCount = min(minCount, len(slices.DeleteFunc(slices.Clone(segment.Replicas), func(member *pb.SegmentReplica) bool {
-				return isGone(member.ServerId) || copies.isDiskReplaced(member, state.revision)
+				return isGone(member.ServerId) || copies.isDiskReplaced(member, state.revision) || isDamaged && copies.hasAnswered(member.ServerId)
 			})))
 		}
 	}

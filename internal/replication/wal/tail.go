@@ -252,6 +252,7 @@ func (r *tailRecovery) waitUntilDecided() error {
 // segment acknowledged, and its seal prevents further ones. Any other process
 // may run on an old or empty disk, so without an authoritative one all three must answer.
 // One of them must do so from its original disk, unless an operator accepted the loss.
+// The same acceptance is needed to end the log at a gap that another disk may fill.
 // No answer can add to a complete copy of an undecided tail.
 func (r *tailRecovery) listAwaitedServers() (awaited []uint64) {
 	if r.findEnd() == r.endLimit {
@@ -265,6 +266,9 @@ func (r *tailRecovery) listAwaitedServers() (awaited []uint64) {
 		blocking := slices.DeleteFunc(slices.Clone(serverIDs), func(serverID uint64) bool { return r.hasAnswered(serverID) || r.declared.isGone[serverID] })
 		if !r.hasOriginalCopy(segment) {
 			blocking = r.listUnacceptedServers(r.declared, serverIDs)
+		} else if r.mayLackDamagedRecord(segment) {
+			originalIDs := r.listOriginalServers(segment)
+			blocking = slices.DeleteFunc(r.listUnacceptedServers(r.declared, serverIDs), func(serverID uint64) bool { return slices.Contains(originalIDs, serverID) })
 		}
 		awaited = append(awaited, blocking...)
 	}
@@ -280,11 +284,35 @@ func (r *tailRecovery) isAuthoritative(member *pb.SegmentReplica) bool {
 // hasOriginalCopy reports whether a member of segment has answered from the disk to which it appended.
 // A corrupt copy counts only if all members have, so that no other copy of the record can exist.
 func (r *tailRecovery) hasOriginalCopy(segment *pb.OpenSegment) bool {
-	originals := slices.DeleteFunc(slices.Clone(segment.Replicas), func(member *pb.SegmentReplica) bool {
+	originalIDs := r.listOriginalServers(segment)
+	return len(originalIDs) == len(segment.Replicas) ||
+		slices.ContainsFunc(originalIDs, func(serverID uint64) bool { return !slices.Contains(r.corruptIDs, serverID) })
+}
+
+// listOriginalServers returns the members of segment that have answered from the disks to which they appended.
+func (r *tailRecovery) listOriginalServers(segment *pb.OpenSegment) []uint64 {
+	return listReplicaIDs(slices.DeleteFunc(slices.Clone(segment.Replicas), func(member *pb.SegmentReplica) bool {
 		return !r.hasAnswered(member.ServerId) || r.isDiskReplaced(member, r.stateRevision)
-	})
-	return len(originals) == len(segment.Replicas) ||
-		slices.ContainsFunc(listReplicaIDs(originals), func(serverID uint64) bool { return !slices.Contains(r.corruptIDs, serverID) })
+	}))
+}
+
+// mayLackDamagedRecord reports whether the answers have records above a gap that an absent disk of
+// segment may fill. A restarted store omits a damaged record from its inventory, as it does a torn write.
+// The gap counts as a torn write if two original copies lack the record and one of them has no later one.
+func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
+	gap := r.findGap(r.state.ClosedPosition)
+	hasLaterRecords := func(serverID uint64) bool {
+		return slices.ContainsFunc(r.inventories[serverID].Synced, func(span logstore.Range) bool { return span.Start > gap })
+	}
+	originalIDs := r.listOriginalServers(segment)
+	if len(originalIDs) == len(segment.Replicas) || slices.ContainsFunc(segment.Replicas, r.isAuthoritative) ||
+		!slices.ContainsFunc(r.listAnswered(), hasLaterRecords) {
+		return false
+	}
+	isIntact := func(serverID uint64) bool {
+		return !hasLaterRecords(serverID) && !slices.Contains(r.corruptIDs, serverID)
+	}
+	return len(originalIDs) == 1 || !slices.ContainsFunc(originalIDs, isIntact)
 }
 
 // listLackingServers returns the members of the open segments that have answered from other disks, or with a corrupt copy.
@@ -303,7 +331,7 @@ func (r *tailRecovery) listLackingServers() (serverIDs []uint64) {
 func (r *tailRecovery) lacksCompleteCopy(segment *pb.OpenSegment) bool {
 	isSilent := func(member *pb.SegmentReplica) bool { return !r.hasAnswered(member.ServerId) }
 	return !slices.ContainsFunc(segment.Replicas, r.isAuthoritative) &&
-		(slices.ContainsFunc(segment.Replicas, isSilent) || !r.hasOriginalCopy(segment))
+		(slices.ContainsFunc(segment.Replicas, isSilent) || !r.hasOriginalCopy(segment) || r.mayLackDamagedRecord(segment))
 }
 
 // listByProgress returns the servers that answered, longest copy first.

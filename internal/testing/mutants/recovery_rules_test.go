@@ -14,6 +14,11 @@ var recoveryMutants = []mutant{
 		"replication/wal", "LongTailWithTwoCopiesOfItsEnd",
 	},
 	{
+		"a gap below verified records needs an accepted loss",
+		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
+		"replication/wal", "GapInTheOnlyOriginalCopy",
+	},
+	{
 		"a tail with one live copy is copied",
 		"replication/wal/tail.go", "r.countLiveMachines(holders) < placement.ReplicaCount-1", "len(holders) == 0",
 		"replication/wal", "LongTailWithOneLiveCopy",
