@@ -103,20 +103,23 @@ func TestStopCheckNamesWhatAStopWouldEndanger(t *testing.T) {
 
 func TestFinalizationWaitsForEveryServer(t *testing.T) {
 	for name, isAlreadyRaised := range map[string]bool{"first request": false, "repeated request": true} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: clusterversion.V2})
-				administrator := cluster.OpenClient()
-				time.Sleep(time.Second)
-				cluster.DelayLinks("server-4", []string{"coordinator-1", "coordinator-2", "coordinator-3"}, 50*time.Millisecond)
-				if isAlreadyRaised {
-					require.NoError(t, metastore.NewStore(cluster.Metastore).RaiseClusterVersion(t.Context(), clusterversion.Latest))
-				}
-				require.NoError(t, administrator.FinalizeUpgrade(t.Context()))
-				for name, running := range cluster.Servers {
-					require.Equal(t, clusterversion.Latest, running.GetClusterVersion(), name)
-				}
+		// The server that forwards the request has the catalog before it replies.
+		for _, delayedServer := range []string{"server-1", "server-2", "server-3", "server-4"} {
+			t.Run(name+", "+delayedServer, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					cluster := memcluster.Start(t, memcluster.Options{ServerCount: 4, ClusterVersion: clusterversion.V2})
+					administrator := cluster.OpenClient()
+					time.Sleep(time.Second)
+					cluster.DelayLinks(delayedServer, []string{"coordinator-1", "coordinator-2", "coordinator-3"}, 50*time.Millisecond)
+					if isAlreadyRaised {
+						require.NoError(t, metastore.NewStore(cluster.Metastore).RaiseClusterVersion(t.Context(), clusterversion.Latest))
+					}
+					require.NoError(t, administrator.FinalizeUpgrade(t.Context()))
+					for name, running := range cluster.Servers {
+						require.Equal(t, clusterversion.Latest, running.GetClusterVersion(), name)
+					}
+				})
 			})
-		})
+		}
 	}
 }
