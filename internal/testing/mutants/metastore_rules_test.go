@@ -4,6 +4,31 @@ func init() { mutants = append(mutants, metastoreMutants...) }
 
 var metastoreMutants = []mutant{
 	{
+		"metastore: a diverged member answers no call",
+		"cluster/metastore/etcd/kv.go", "err = i.applyVerifier.verifyRevision()", "err = nil",
+		"cluster/metastore/etcd", "DivergedMemberAcknowledgesNothing",
+	},
+	{
+		"metastore: an outcome without a write is verified",
+		"cluster/metastore/etcd/kv.go", "err = i.applyVerifier.verifyOutcome(request, response)", "err = nil",
+		"cluster/metastore/etcd", "WrongOutcomeWithoutAWrite",
+	},
+	{
+		"metastore: an entry that decodes as empty is verified",
+		"cluster/metastore/etcd/kv.go", "stored = append(stored, convertEntry(found))", "if found.ModRevision != 0 { stored = append(stored, convertEntry(found)) }",
+		"cluster/metastore/etcd", "EntryThatDecodesAsEmpty",
+	},
+	{
+		"metastore: a forced start skips terms",
+		"cluster/metastore/etcd/gate.go", "term = computeForcedTerm(term, time.Now())", "term++",
+		"cluster/metastore/etcd", "LogOfADeclaredSlotSeedsNoLaterGroup",
+	},
+	{
+		"metastore: a log without the cluster id counts as empty",
+		"cluster/metastore/etcd/restart_plan.go", "isEmpty(report) || p.lacksClusterID(report)", "isEmpty(report)",
+		"cluster/metastore/etcd", "LogsWithoutTheClusterIDCountAsEmpty",
+	},
+	{
 		"metastore: a log is offered only with its checksum",
 		"cluster/metastore/etcd/database_scan.go", "if k.revision != revision || k.checksum != checksum {", "if false {",
 		"cluster/metastore/etcd", "DamagedDatabaseSeedsNoGroup",
@@ -40,7 +65,7 @@ var metastoreMutants = []mutant{
 	},
 	{
 		"metastore: a log without the cluster id seeds no group",
-		"cluster/metastore/etcd/restart_plan.go", "if p.countSlots(hasClusterID) > 0 {", "if false {",
+		"cluster/metastore/etcd/restart_plan.go", "return p.lacksClusterID(p[slot].report)", "return false",
 		"cluster/metastore/etcd", "ClusterWithoutIDSeedsNoOtherCluster",
 	},
 	{

@@ -36,7 +36,17 @@ const (
 	minRevisionGap = 1 << 36
 	// revisionsPerMillisecond exceeds any rate of commits, and keeps revisions below 2^53.
 	revisionsPerMillisecond = 64
+	// minTermGap exceeds the terms of 1,023 groups, and does not depend on a clock.
+	minTermGap = 1024 * seedTermIncrement
+	// maxTermMilliseconds keeps a wrong clock from overflowing the term.
+	maxTermMilliseconds = 1 << 63 / seedTermIncrement
 )
+
+// computeForcedTerm raises term above that of any log that a declaration abandons. The slots
+// that answer may know none of that log's groups, which can include an earlier forced start.
+func computeForcedTerm(term uint64, now time.Time) uint64 {
+	return max(term+minTermGap, uint64(min(max(0, now.UnixMilli()), maxTermMilliseconds))*seedTermIncrement)
+}
 
 // computeForcedRevision returns a revision, and a region id, that no lost write can have used.
 // The clock separates it from the result of an earlier forced start whose disks are lost too.

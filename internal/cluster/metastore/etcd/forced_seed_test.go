@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,5 +86,41 @@ func TestOnlyAnAcceptedLossEndsCursorsAndReplications(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []bool{isLossy, isLossy, !isLossy}, []bool{table.Follower.MayHaveLostData, manifest.ChangeLog.GetHasLostFile(), server.Live})
 		})
+	}
+}
+
+func TestLogOfADeclaredSlotSeedsNoLaterGroup(t *testing.T) {
+	for name, hasForcedStart := range map[string]bool{"after restarts": false, "after a forced start and restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3)
+			c.stopNodes(0, 1, 2)
+			oldDirectory := c.copyDisk(2)
+			if hasForcedStart {
+				c.acceptLossOfTwoDisks()
+				c.stopNodes(0, 1, 2)
+			}
+			for range 3 {
+				c.startNodes(0, 1, 2)
+				c.waitUntilReady(0, 1, 2)
+				c.stopNodes(0, 1, 2)
+			}
+			abandonedDirectory := c.copyDisk(0)
+			c.nodes[2].directory = oldDirectory
+			c.acceptLossOfTwoDisks()
+			c.writeKeys(2, 5)
+			c.requireAllKeys(0, 1, 2)
+			c.stopNodes(0, 1, 2)
+			c.nodes[0].directory = abandonedDirectory
+			c.startNodes(0, 1, 2)
+			c.requireAllKeys(0, 1, 2)
+		})
+	}
+}
+
+func TestForcedTermIncreasesWithAnyClock(t *testing.T) {
+	for _, year := range []int{1, 1970, 2030, 2500, 9999} {
+		term := computeForcedTerm(seedTermIncrement, time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC))
+		require.Greater(t, term, uint64(minTermGap), "year %d", year)
+		require.LessOrEqual(t, term, uint64(1<<63), "year %d", year)
 	}
 }

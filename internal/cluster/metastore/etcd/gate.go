@@ -145,11 +145,17 @@ func (m *Member) collectPromises(ctx context.Context, answers pollResult, term u
 	if promises.planRestart().seedSlot != m.slot {
 		return 0, fmt.Errorf("a proof lapsed after the poll: %w", errRetry)
 	}
-	return promises.getSeedKind(), m.gate.leaveGate(term)
+	if kind = promises.getSeedKind(); kind != answers.getSeedKind() {
+		return 0, fmt.Errorf("the seed kind is %d, but term %d was computed for kind %d: %w", kind, term, answers.getSeedKind(), errRetry)
+	}
+	return kind, m.gate.leaveGate(term)
 }
 
 func (m *Member) seedGroup(ctx context.Context, log verifiedLog, answers pollResult) (*instance, error) {
 	term, exclusion := answers.computeSeedTerm(), m.getProvenExclusion()
+	if answers.getSeedKind() != seedComplete {
+		term = computeForcedTerm(term, time.Now())
+	}
 	kind, err := m.collectPromises(ctx, answers, term)
 	if err != nil {
 		return nil, err

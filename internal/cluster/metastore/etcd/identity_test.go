@@ -124,3 +124,27 @@ func TestLearnerRefusesTheDatabaseOfAnotherCluster(t *testing.T) {
 	require.ErrorIs(t, c.waitForExit(0), errForeignDatabase)
 	require.DirExists(t, memberDirectory)
 }
+
+func TestLogsWithoutTheClusterIDCountAsEmpty(t *testing.T) {
+	c := startCluster(t, 3)
+	c.initializeCluster()
+	c.stopNodes(0)
+	c.writeKeys(1, 5)
+	c.stopNodes(1, 2)
+	ownDirectories := []string{c.copyDisk(0), c.copyDisk(1), c.copyDisk(2)}
+	for slot := range c.nodes {
+		c.emptyDisk(slot)
+		c.startNode(slot, allowBootstrap)
+	}
+	c.waitUntilReady(0, 1, 2)
+	c.stopNodes(0, 1, 2)
+	c.nodes[0].directory = ownDirectories[0]
+	c.startNodes(0, 1, 2)
+	c.waitUntilAwaiting(0, "coordinator-1:1 has a metastore log without the cluster's id")
+	require.True(t, c.waitForProposal(0).Declaration.AcceptDataLoss)
+
+	c.stopNodes(1, 2)
+	c.nodes[1].directory, c.nodes[2].directory = ownDirectories[1], ownDirectories[2]
+	c.startNodes(1, 2)
+	c.requireAllKeys(0, 1, 2)
+}

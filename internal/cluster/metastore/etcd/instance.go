@@ -53,8 +53,9 @@ type instance struct {
 
 	links atomic.Pointer[linkState]
 
-	disk      disk
-	checksums checksumTracker
+	disk          disk
+	checksums     checksumTracker
+	applyVerifier applyVerifier
 	// damage is set by stopIfDamaged.
 	damage atomic.Pointer[error]
 	// scrubExpiry is the uptime until which the last scrub counts as recent.
@@ -76,6 +77,12 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 	if checkpoint == nil {
 		return nil, errors.Join(fmt.Errorf("%s has no checkpoint", directory), err)
 	}
+	var started atomic.Pointer[instance]
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(addApplyHook(m.disk.zapLogger, func(request *etcdserverpb.TxnRequest) {
+		if i := started.Load(); i != nil {
+			_ = i.stopIfDamaged(i.applyVerifier.predictRevision(request))
+		}
+	}))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", directory, err)
@@ -83,10 +90,12 @@ func (m *Member) startInstance(directory string) (*instance, error) {
 	i := &instance{
 		etcd: etcd, server: etcd.Server, directory: directory, backgroundSlots: make(chan struct{}, maxBackgroundTxnCount),
 		disk: m.disk, scrubRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1),
+		applyVerifier: applyVerifier{server: etcd.Server},
 	}
 	i.ctx, i.cancel = context.WithCancel(context.Background())
 	i.leaderContext.Store(&i.ctx)
 	i.links.Store(&linkState{})
+	started.Store(i)
 	i.attachCallBarrier()
 	i.workers.Go(i.followLeaderChanges)
 	i.workers.Go(func() { m.trackChecksums(i, checkpoint) })
@@ -130,7 +139,6 @@ func (m *Member) buildEtcdConfig(directory string) (*embed.Config, error) {
 	config.QuotaBackendBytes = quotaBytes
 	config.MaxRequestBytes = 2 * metastore.MaxTxnBytes
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.disk.zapLogger)
 	if files := m.config.TLS; files != nil {
 		config.PeerTLSInfo = etcdtransport.TLSInfo{
 			CertFile: files.CertificateFile, KeyFile: files.KeyFile, TrustedCAFile: files.AuthorityFile, ClientCertAuth: true,

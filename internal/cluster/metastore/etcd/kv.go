@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -41,7 +40,8 @@ func (i *instance) callServer(ctx context.Context, timeout time.Duration, call f
 	})
 }
 
-// callLocal runs call while the database is open, and stops the instance if call finds damage.
+// callLocal runs call while the database is open, and stops the instance if call finds damage
+// or may have seen the effect of a wrongly applied transaction.
 func (i *instance) callLocal(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
 	i.calls.RLock()
 	defer i.calls.RUnlock()
@@ -51,7 +51,11 @@ func (i *instance) callLocal(ctx context.Context, timeout time.Duration, call fu
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(i.ctx, cancel)()
-	return i.stopIfDamaged(call(ctx))
+	err := call(ctx)
+	if err == nil {
+		err = i.applyVerifier.verifyRevision()
+	}
+	return i.stopIfDamaged(err)
 }
 
 // Txn implements metastore.KV.
@@ -69,14 +73,22 @@ func (i *instance) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnR
 	}
 	var response *etcdserverpb.TxnResponse
 	err := i.callServer(ctx, callTimeout, func(ctx context.Context) (err error) {
-		response, err = i.server.Txn(ctx, convertTxn(txn))
+		request := convertTxn(txn)
+		if response, err = i.server.Txn(ctx, request); err == nil {
+			err = i.applyVerifier.verifyOutcome(request, response)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	result := convertTxnResponse(txn, response)
-	stored := slices.DeleteFunc(slices.Clone(result.Entries), func(entry *metastore.Entry) bool { return entry.Revision == 0 && entry.Value == nil })
+	var stored []*metastore.Entry
+	for _, operation := range response.Responses {
+		for _, found := range operation.GetResponseRange().GetKvs() {
+			stored = append(stored, convertEntry(found))
+		}
+	}
 	if err := i.verifyEntries(ctx, result.Revision, stored); err != nil {
 		// The transaction may have committed, so the cause must not match metastore.ErrCompacted.
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "verify the result of a transaction: %s", err.Error())

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"golang.org/x/time/rate"
@@ -82,5 +83,33 @@ func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 }
 
 func (c slogCore) Sync() error {
+	return nil
+}
+
+// addApplyHook returns a logger with which etcd calls beforeApply, on its apply goroutine, for each
+// transaction of the Raft log. etcd has no such hook, but passes the request to a debug message.
+func addApplyHook(logger *zap.Logger, beforeApply func(*etcdserverpb.TxnRequest)) *zap.Logger {
+	return zap.New(zapcore.NewTee(logger.Core(), applyHookCore(beforeApply)))
+}
+
+type applyHookCore func(*etcdserverpb.TxnRequest)
+
+func (c applyHookCore) Enabled(level zapcore.Level) bool  { return level == zapcore.DebugLevel }
+func (c applyHookCore) With([]zapcore.Field) zapcore.Core { return c }
+func (c applyHookCore) Sync() error                       { return nil }
+
+func (c applyHookCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if entry.Message == "Apply" {
+		return checked.AddCore(entry, c)
+	}
+	return checked
+}
+
+func (c applyHookCore) Write(_ zapcore.Entry, fields []zapcore.Field) error {
+	for _, field := range fields {
+		if request, _ := field.Interface.(*etcdserverpb.InternalRaftRequest); request.GetTxn() != nil {
+			c(request.Txn)
+		}
+	}
 	return nil
 }

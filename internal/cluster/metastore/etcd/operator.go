@@ -53,6 +53,8 @@ func (p pollResult) describeWait() (descriptions []string) {
 			descriptions = append(descriptions, answer.describeSlot("has no metastore log"))
 		case isEmpty(report) && !report.Bootstrap:
 			descriptions = append(descriptions, answer.describeSlot("is empty and was started without --bootstrap"))
+		case !isEmpty(report) && p.lacksClusterID(report):
+			descriptions = append(descriptions, answer.describeSlot("has a metastore log without the cluster's id; check its --data-dir"))
 		}
 	}
 	return descriptions
@@ -65,7 +67,7 @@ func (p pollResult) buildProposal() *pb.DeclarationProposal {
 		return nil
 	}
 	proposal := &pb.DeclarationProposal{Declaration: &pb.DeclareGone{Names: p.listNames(missingSlots)}}
-	withoutLog := p.listSlots(func(report *pb.GateReport) bool { return isSilent(report) || isEmpty(report) })
+	withoutLog := p.listSlots(func(report *pb.GateReport) bool { return isSilent(report) || p.countsAsEmpty(report) })
 	restarted := p.listSlots(func(report *pb.GateReport) bool { return report.GetLastIndex() != 0 && !report.IsIntact })
 	switch {
 	case len(p.listWitnesses()) > 0 || p.countSlots((*pb.GateReport).GetIsIntact) >= p.getMajority():

@@ -63,9 +63,12 @@ func (m *Member) handleReport(ctx context.Context, request *pb.GateRequest) (*pb
 	}
 	report := m.getReport()
 	if voter := m.voter.Load(); voter != nil && request.ChecksumRevision != 0 && report.TracksChecksum && voter.isSameGroup(report) {
-		ctx, cancel := context.WithTimeout(ctx, reportTimeout/2)
-		defer cancel()
-		if checksum, err := voter.checksums.getChecksum(ctx, request.ChecksumRevision); err == nil {
+		var checksum uint64
+		err := voter.callLocal(ctx, reportTimeout/2, func(ctx context.Context) (err error) {
+			checksum, err = voter.checksums.getChecksum(ctx, request.ChecksumRevision)
+			return err
+		})
+		if err == nil {
 			report.Checksum = &checksum
 		}
 	}

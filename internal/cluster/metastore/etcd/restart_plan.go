@@ -27,9 +27,20 @@ func isEmpty(report *pb.GateReport) bool    { return isStopped(report) && report
 
 func hasClusterID(report *pb.GateReport) bool { return report.GetClusterId() != 0 }
 
+// lacksClusterID reports whether a slot's log is known to lack the id that another slot has.
+// The id is committed, so such a log is outdated, or that of another cluster.
+func (p pollResult) lacksClusterID(report *pb.GateReport) bool {
+	return isStopped(report) && report.ClusterId != nil && !hasClusterID(report) && p.countSlots(hasClusterID) > 0
+}
+
+// countsAsEmpty reports whether a slot's disk proves nothing about the cluster's writes.
+func (p pollResult) countsAsEmpty(report *pb.GateReport) bool {
+	return isEmpty(report) || p.lacksClusterID(report)
+}
+
 func (p pollResult) planRestart() restartPlan {
 	plan := restartPlan{seedSlot: -1}
-	candidates, silent, empty := p.listSlots(isAnswered), p.listSlots(isSilent), p.listSlots(isEmpty)
+	candidates, silent, empty := p.listSlots(isAnswered), p.listSlots(isSilent), p.listSlots(p.countsAsEmpty)
 	mayHaveServed := len(silent) > 0 || p.countSlots((*pb.GateReport).GetHasServed) > 0
 	switch {
 	case len(candidates) < p.getMajority() || p.hasSeveralClusters():
@@ -46,10 +57,7 @@ func (p pollResult) planRestart() restartPlan {
 	if witnesses := p.listWitnesses(); len(plan.missingSlots) > 0 && (p.hasQuorumOfVoters(witnesses) || p.hasDepartedVoter(witnesses)) {
 		candidates, plan.missingSlots = witnesses, nil
 	}
-	if p.countSlots(hasClusterID) > 0 {
-		// The id is committed, so a log without it is outdated, or that of another cluster.
-		candidates = slices.DeleteFunc(candidates, func(slot int) bool { return p[slot].report.ClusterId != nil && !hasClusterID(p[slot].report) })
-	}
+	candidates = slices.DeleteFunc(candidates, func(slot int) bool { return p.lacksClusterID(p[slot].report) })
 	if len(candidates) > 0 && p.countSlots(isRunning) == 0 && !slices.ContainsFunc(plan.missingSlots, p.isAwaited) {
 		plan.seedSlot = slices.MaxFunc(candidates, func(a, b int) int {
 			return cmp.Or(cmp.Compare(p[a].report.LastTerm, p[b].report.LastTerm), cmp.Compare(p[a].report.LastIndex, p[b].report.LastIndex))
