@@ -52,6 +52,8 @@ type Change struct {
 
 	// regionClock is zero unless the region's clock was seconds ahead of Time.
 	regionClock int64
+	// expiryTime is the TTL clock of a ChangeFamilies, or zero if a release up to 0.4.0 wrote it.
+	expiryTime int64
 	// deletionCheck is nil unless a ChangeDeleteRange has one. It aliases no page.
 	deletionCheck *change.DeletionCheck
 }
@@ -64,6 +66,8 @@ func (extensions) GetDeletionCheck(c *Change) change.DeletionCheck {
 }
 
 func (extensions) GetRegionClock(c *Change) int64 { return max(c.Time, c.regionClock) }
+
+func (extensions) GetExpiryTime(c *Change) int64 { return cmp.Or(c.expiryTime, c.Time) }
 
 // decodeChange appends the cells of entry to cells, which the result aliases.
 func decodeChange(entry *change.Entry, cells []row.Cell) (decoded Change, extended []row.Cell, err error) {
@@ -79,7 +83,7 @@ func decodeChange(entry *change.Entry, cells []row.Cell) (decoded Change, extend
 		return decoded, cells, err
 	case change.KindFamilies:
 		keys, droppedNames, schema, err := change.DecodeFamilies(entry.Body)
-		decoded.DeletedFamilies = droppedNames
+		decoded.DeletedFamilies, decoded.expiryTime = droppedNames, schema.PreviousExpiryTime
 		decoded.Kind, decoded.Keys, decoded.Families, decoded.SchemaVersion = ChangeFamilies, Range(keys), decodeFamilies(schema), schema.Version
 		return decoded, cells, err
 	}

@@ -2,11 +2,16 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 const restoreTimeKey = "cluster/restore-time"
@@ -27,7 +32,7 @@ func (a *admin) allocateRestoreTime(ctx context.Context, clusterTime int64) (int
 // canHoldExpiry reports whether every server obeys pb.Table.HoldsExpiry.
 func (a *admin) canHoldExpiry() bool { return a.tracker.getClusterVersion() >= clusterversion.V3 }
 
-// advanceClocks applies advance to every region of table.
+// advanceClocks applies advance to the regions of table in its key range.
 func (a *admin) advanceClocks(ctx context.Context, table *pb.Table, advance *pb.ClockAdvance) error {
 	if advance.MinExpiryTime != 0 && !table.IsTemporary && table.Follower == nil {
 		return rpc.Errorf(rpc.CodeInvalid, "min_expiry_time=%d needs a copy or a temporary table, but table %q is neither", advance.MinExpiryTime, table.Name)
@@ -37,7 +42,14 @@ func (a *admin) advanceClocks(ctx context.Context, table *pb.Table, advance *pb.
 		return err
 	}
 	if now.IsExpiryHeld && table.Follower == nil { // The replayed instant is by this cluster's unconfirmed time.
-		advance = &pb.ClockAdvance{MinTimestamp: advance.MinTimestamp, MinExpiryTime: min(advance.MinExpiryTime, now.GetHoldTime())}
+		advance = proto.CloneOf(advance)
+		advance.MinExpiryTime = min(advance.MinExpiryTime, now.GetHoldTime())
 	}
-	return a.callOwners(ctx, table.Id, selectRoutes(table.Id), &pb.MaintainRegionsRequest{ClockAdvance: advance})
+	keys := row.Range{Start: advance.StartKey, End: advance.EndKey}
+	listRoutes := func(snapshot *catalog.Snapshot) []*pb.Route {
+		return slices.DeleteFunc(selectRoutes(table.Id)(snapshot), func(route *pb.Route) bool {
+			return keys.Intersect(row.Range{Start: route.StartKey, End: route.EndKey}).IsEmpty()
+		})
+	}
+	return a.callOwners(ctx, table.Id, listRoutes, &pb.MaintainRegionsRequest{ClockAdvance: advance})
 }

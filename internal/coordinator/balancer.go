@@ -93,9 +93,11 @@ func (b *balancer) collectBalanceInput(planner *planning.Planner) (servers []*pl
 			planner.AddStoredBytes(region.Manifest)
 			if open.RegionReport != nil && sample.time.Sub(open.firstSeen) >= stabilizationDelay && !b.isExempt(route.RegionId) &&
 				snapshot.GetTable(route.TableId).GetState() == pb.Table_STATE_READY {
+				// A merge takes the later TTL clock, and a replay sets one for each region.
+				canMerge := isEmptied(region.Manifest, open.RegionReport) && !snapshot.GetTable(route.TableId).GetHoldsExpiry()
 				regions = append(regions, &planning.MovableRegion{
 					RatedRegion: region, SizeBytes: open.FileBytes, CanSplit: !b.lacksSplitKey.Get(route.RegionId),
-					IsEmptied: isEmptied(region.Manifest, open.RegionReport), IsUnderReplicated: open.UnderReplicatedFileCount > 0,
+					IsEmptied: canMerge, IsUnderReplicated: open.UnderReplicatedFileCount > 0,
 					IsDisplaced: isDisplaced[route.RegionId],
 				})
 			}

@@ -53,7 +53,11 @@ func (a *admin) getClusterTime(ctx context.Context, tableName string) (*pb.Clust
 		return nil, err
 	}
 	steps, err := a.timeKeeper.ListSteps(ctx, tableID)
-	return &pb.ClusterTime{UnixMicroseconds: now.ClusterMicroseconds, Steps: steps}, err
+	if err != nil {
+		return nil, err
+	}
+	holds, err := a.timeKeeper.ListExpiryHolds(ctx)
+	return &pb.ClusterTime{UnixMicroseconds: now.ClusterMicroseconds, Steps: steps, ExpiryHolds: holds}, err
 }
 
 // addClockStatus fills in cluster time and the clock warnings.

@@ -36,6 +36,8 @@ var (
 	DecodeChanges = functions.DecodeChanges
 	// GetRegionClock returns a time that the clock of a row's region exceeded by less than pb.MaxClockLead at its change.
 	GetRegionClock = functions.GetRegionClock
+	// GetExpiryTime returns the TTL clock up to which the region of a ChangeFamilies applied the previous families.
+	GetExpiryTime = functions.GetExpiryTime
 	// GetDeletionCheck returns the change.DeletionCheck of a change, or the zero value.
 	GetDeletionCheck = functions.GetDeletionCheck
 )

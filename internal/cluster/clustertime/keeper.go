@@ -124,7 +124,12 @@ func (k *Keeper) ConfirmTime(ctx context.Context, markedStore *metastore.Store) 
 		return rpc.Errorf(rpc.CodeInvalid, "no majority of the coordinators' clocks agrees within %v; correct them first", agreementTolerance)
 	}
 	checkpoint := &pb.TimeCheckpoint{UnixMicroseconds: addUptime(agreedOffset)}
-	result, err := markedStore.CommitMarked(ctx, &metastore.Txn{Puts: []*metastore.Entry{metastore.NewPut(checkpointKey, checkpoint)}, Reads: []string{checkpointKey}})
+	holdLog, err := k.readHoldLog(ctx, checkpoint.UnixMicroseconds)
+	if err != nil {
+		return err
+	}
+	puts := []*metastore.Entry{metastore.NewPut(checkpointKey, checkpoint), metastore.NewPut(holdLogKey, holdLog)}
+	result, err := markedStore.CommitMarked(ctx, &metastore.Txn{Puts: puts, Reads: []string{checkpointKey}})
 	if err != nil {
 		return err
 	}

@@ -235,6 +235,7 @@ func (f *follower) writeSegment(ctx context.Context) error {
 	if now := f.clusterTime.Load(); now != nil {
 		f.header.ClockSteps = consumer.UniteTimeRanges(append(f.header.ClockSteps, now.ClockSteps...))
 		f.header.SkippedTimes = consumer.UniteTimeRanges(append(f.header.SkippedTimes, now.SkippedTimes...))
+		f.header.ExpiryHolds = now.ExpiryHolds
 	}
 	content, err := encodeSegment(f.header, f.entries)
 	if err != nil {

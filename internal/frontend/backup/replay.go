@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -24,7 +25,10 @@ type replay struct {
 	store objectstore.Store
 	// The replayed changes follow after, the backup's cursor for the restored keys, and end covers them.
 	after, end client.ChangeCursor
-	instant    int64
+	// expiryTime is the source's TTL clock at instant.
+	instant, expiryTime int64
+	// requestedKeys are the restored keys if instant is a requested one, and else nil.
+	requestedKeys *client.Range
 	// definition, unless nil, is that of the last segment of path.
 	definition *tableDefinition
 	path       []*segment
@@ -56,6 +60,9 @@ func planReplay(ctx context.Context, store objectstore.Store, selected *pb.Backu
 		return selected, nil, nil
 	}
 	planned := &replay{store: store, after: covered.cursor.Clip(options.Keys)}
+	if !options.At.IsZero() {
+		planned.requestedKeys = &options.Keys
+	}
 	if err := planned.selectEnd(ctx, covered, options.At); err != nil || planned.path == nil {
 		return covered.manifest, nil, err
 	}
@@ -98,6 +105,7 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	if !requested.IsZero() {
 		r.instant = requested.UnixMicro()
 	}
+	r.expiryTime = consumer.GetExpiryTime(header.ExpiryHolds, r.instant)
 	stepErr := pointintime.CheckClockSteps(header.ClockSteps, r.instant)
 	if !requested.IsZero() {
 		stepErr = cmp.Or(stepErr, pointintime.CheckSkippedTimes(header.SkippedTimes, r.instant))
@@ -129,7 +137,7 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 func (r *replay) verifySegments(ctx context.Context, progress *Progress) (failures error) {
 	for _, stored := range r.path {
 		single := *r
-		single.path = []*segment{stored}
+		single.path, single.requestedKeys = []*segment{stored}, nil
 		for _, err := range single.readChanges(ctx, progress) {
 			failures = errors.Join(failures, err)
 		}
@@ -142,13 +150,16 @@ func (r *replay) verifySegments(ctx context.Context, progress *Progress) (failur
 
 // readChanges yields the changes that the backup lacks, up to the end.
 func (r *replay) readChanges(ctx context.Context, progress *Progress) iter.Seq2[[]client.Change, error] {
+	isCounted := make([]atomic.Bool, len(r.path)) // A replay may read a segment twice.
 	return consumer.ReadAhead(ctx, func(ctx context.Context) iter.Seq2[[]client.Change, error] {
 		return func(yield func([]client.Change, error) bool) {
-			for _, stored := range r.path {
+			familyReports := consumer.FamilyReports{}
+			for index, stored := range r.path {
 				_, entries, err := readSegment(ctx, r.store, stored)
 				for err == nil && len(entries) > 0 {
 					var changes []client.Change
-					if changes, entries, err = r.cutChanges(entries); err == nil && !yield(changes, nil) {
+					changes, entries, err = r.cutChanges(entries)
+					if familyReports.AddChanges(changes); err == nil && !yield(changes, nil) {
 						return
 					}
 				}
@@ -156,7 +167,14 @@ func (r *replay) readChanges(ctx context.Context, progress *Progress) iter.Seq2[
 					yield(nil, err)
 					return
 				}
-				progress.CopiedBytes.Add(stored.SizeBytes)
+				if !isCounted[index].Swap(true) {
+					progress.CopiedBytes.Add(stored.SizeBytes)
+				}
+			}
+			if r.requestedKeys != nil {
+				if err := pointintime.CheckFamilyReports(familyReports, *r.requestedKeys); err != nil {
+					yield(nil, err)
+				}
 			}
 		}
 	})

@@ -205,7 +205,7 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 				return err
 			})
 		}
-		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, j.replay.instant, j.replay.readChanges(ctx, j.options.Progress))
+		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, j.replay.expiryTime, j.replay.readChanges(ctx, j.options.Progress))
 		if err != nil {
 			return fmt.Errorf("%w; no table was changed", err)
 		}

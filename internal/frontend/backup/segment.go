@@ -49,6 +49,8 @@ type segmentHeader struct {
 	ClockSteps    []client.TimeRange `json:"clock_steps,omitempty"`
 	SkippedTimes  []client.TimeRange `json:"skipped_times,omitempty"`
 	SchemaVersion uint64             `json:"schema_version,omitempty"`
+	// ExpiryHolds are all that the cluster had recorded.
+	ExpiryHolds []client.TimeRange `json:"expiry_holds,omitempty"`
 	// Definition is nil if a release up to 0.4.0 wrote the segment.
 	Definition *tableDefinition `json:"definition,omitempty"`
 }

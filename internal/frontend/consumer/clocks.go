@@ -17,6 +17,8 @@ type ClusterTime struct {
 	UnixMicroseconds int64
 	// ClockSteps are as in client.ChangeBatch. SkippedTimes were passed by forward steps.
 	ClockSteps, SkippedTimes []client.TimeRange
+	// ExpiryHolds are the intervals in which the TTL clocks did not advance. A current one ends at math.MaxInt64.
+	ExpiryHolds []client.TimeRange
 }
 
 // GetClusterTime returns this machine's time, without steps, if the leader is of a release up to 0.4.0.
@@ -33,7 +35,20 @@ func GetClusterTime(ctx context.Context, cluster *client.Client, tableName strin
 			result.SkippedTimes = append(result.SkippedTimes, client.TimeRange{Start: start, End: end})
 		}
 	}
+	for _, hold := range response.GetClusterTime().GetExpiryHolds() {
+		result.ExpiryHolds = append(result.ExpiryHolds, client.TimeRange{Start: hold.FromMicroseconds, End: hold.ToMicroseconds})
+	}
 	return result, err
+}
+
+// GetExpiryTime returns the TTL clock at instant of a cluster with expiryHolds.
+func GetExpiryTime(expiryHolds []client.TimeRange, instant int64) int64 {
+	for _, hold := range expiryHolds {
+		if hold.Contains(instant) {
+			return hold.Start
+		}
+	}
+	return instant
 }
 
 // RaiseTimestampMark returns the highest of mark and the timestamps in changes that their
@@ -51,7 +66,7 @@ func RaiseTimestampMark(mark int64, changes []client.Change) int64 {
 	return mark
 }
 
-// AdvanceClocks applies advance to every region of a table.
+// AdvanceClocks applies advance to the regions of a table in its key range.
 func AdvanceClocks(ctx context.Context, cluster *client.Client, tableName string, advance *pb.ClockAdvance) error {
 	maintain := &pb.MaintainRegions{ClockAdvance: advance}
 	_, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_MaintainRegions{MaintainRegions: maintain}})

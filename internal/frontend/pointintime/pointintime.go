@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - The result has every change with a time up to the instant, and no later one.
-//   - Its TTL clock is at the instant, so the restore decides which cells have expired since.
+//   - Its TTL clock is the source's at the instant, so the restore decides which cells have expired since.
 //   - No table but the clone is written before the result is complete.
 package pointintime
 
@@ -21,7 +21,6 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
-	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 // ErrNotCovered marks an instant to which a table cannot be restored.
@@ -69,12 +68,17 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 	if err := checkInstant(ctx, cluster, source, instant); err != nil {
 		return nil, err
 	}
+	now, err := consumer.GetClusterTime(ctx, cluster, source)
+	if err != nil {
+		return nil, err
+	}
+	expiryTime := consumer.GetExpiryTime(now.ExpiryHolds, instant)
 	for droppedNames := []string{}; ; {
 		baseName, cursor, err := selectBase(ctx, cluster, source, keys, instant, droppedNames)
 		if err != nil {
 			return nil, err
 		}
-		staging, err := Replay(ctx, cluster, baseName, keys, instant, readChanges(ctx, cluster, source, baseName, keys, cursor, instant))
+		staging, err := Replay(ctx, cluster, baseName, keys, expiryTime, readChanges(ctx, cluster, source, baseName, keys, cursor, instant))
 		if !errors.Is(err, client.ErrNotFound) {
 			return staging, err
 		}
@@ -136,10 +140,11 @@ func readChanges(
 			yield(nil, err)
 			return
 		}
-		familyReports := map[uint64][]client.Change{}
+		familyReports := consumer.FamilyReports{}
 		for batch, err := range source.ReadChanges(ctx, cursor, client.ChangeOptions{Until: instant, IgnoresRetention: true}) {
 			if err == nil {
-				err = checkBatch(batch, instant, familyReports)
+				familyReports.AddChanges(batch.Changes)
+				err = CheckClockSteps(batch.ClockSteps, instant)
 			}
 			if err != nil {
 				yield(nil, err)
@@ -149,7 +154,7 @@ func readChanges(
 			}
 		}
 		// Cluster time may have stepped back before an idle region reached the instant.
-		if err := cmp.Or(checkFamilyReports(familyReports, keys), checkInstant(ctx, cluster, sourceName, instant)); err != nil {
+		if err := cmp.Or(CheckFamilyReports(familyReports, keys), checkInstant(ctx, cluster, sourceName, instant)); err != nil {
 			yield(nil, err)
 		}
 	}
@@ -185,25 +190,10 @@ func CheckClockSteps(steps []client.TimeRange, instant int64) error {
 	return nil
 }
 
-// checkBatch adds the changes of families in batch to familyReports, by schema version.
-func checkBatch(batch *client.ChangeBatch, instant int64, familyReports map[uint64][]client.Change) error {
-	for _, change := range batch.Changes {
-		if change.Kind == client.ChangeFamilies {
-			familyReports[change.SchemaVersion] = append(familyReports[change.SchemaVersion], change)
-		}
-	}
-	return CheckClockSteps(batch.ClockSteps, instant)
-}
-
-// checkFamilyReports refuses an instant at which only some regions of keys had changed their families.
-func checkFamilyReports(familyReports map[uint64][]client.Change, keys client.Range) error {
-	for _, reports := range familyReports {
-		ranges := []row.Range{{End: keys.Start}, {Start: keys.End}}
-		ranges = slices.DeleteFunc(ranges, row.Range.IsUnbounded)
-		for _, report := range reports {
-			ranges = append(ranges, row.Range(report.Keys))
-		}
-		if !row.IsPartition(ranges) {
+// CheckFamilyReports refuses an instant at which only some regions of keys had changed their families.
+func CheckFamilyReports(familyReports consumer.FamilyReports, keys client.Range) error {
+	for schemaVersion, reports := range familyReports {
+		if !familyReports.CoversKeys(schemaVersion, keys) {
 			return fmt.Errorf("%w: the change of families at %s was still in progress", ErrNotCovered, consumer.FormatTime(reports[0].Time))
 		}
 	}

@@ -18,20 +18,21 @@ import (
 
 const renewalInterval = 2 * time.Second
 
-// Replay stages a snapshot with the changes of keys that follow it, up to instant.
-func Replay(ctx context.Context, cluster *client.Client, baseName string, keys client.Range, instant int64, batches iter.Seq2[[]client.Change, error]) (*Staging, error) {
+// Replay stages a snapshot with the changes of keys that follow it. expiryTime is the source's TTL
+// clock after them. batches may be iterated a second time during the first.
+func Replay(ctx context.Context, cluster *client.Client, baseName string, keys client.Range, expiryTime int64, batches iter.Seq2[[]client.Change, error]) (*Staging, error) {
 	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, cluster: cluster}
 	staging.stopRenewals = clock.StartRepeating(ctx, renewalInterval, func(ctx context.Context) {
 		// If the table expires, its next use fails.
 		_, _ = extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: staging.Name, Operation: &pb.AdminRequest_RenewTable{RenewTable: &pb.Empty{}}})
 	})
-	if err := staging.buildRows(ctx, baseName, instant, batches); err != nil {
+	if err := staging.buildRows(ctx, baseName, expiryTime, batches); err != nil {
 		return nil, errors.Join(err, staging.Discard(ctx))
 	}
 	return staging, nil
 }
 
-func (s *Staging) buildRows(ctx context.Context, baseName string, instant int64, batches iter.Seq2[[]client.Change, error]) error {
+func (s *Staging) buildRows(ctx context.Context, baseName string, expiryTime int64, batches iter.Seq2[[]client.Change, error]) error {
 	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true, HoldsExpiry: true}
 	response, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
 	if err != nil {
@@ -43,23 +44,24 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, instant int64,
 		return err
 	}
 	s.baseResult, s.families = response.RestoreResult, info.Families
+	reports := &reportReader{batches: batches, keys: s.Keys, finalExpiryTime: expiryTime}
 	for changes, err := range batches {
 		if err != nil {
 			return err
 		}
-		if err := s.applyChanges(ctx, changes); err != nil {
+		if err := s.applyChanges(ctx, changes, reports); err != nil {
 			return err
 		}
 		s.ChangeCount, s.TimestampMark = s.ChangeCount+len(changes), consumer.RaiseTimestampMark(s.TimestampMark, changes)
 	}
-	if err := s.advanceClocks(ctx, s.TimestampMark, instant); err != nil {
+	if err := s.advanceClocks(ctx, s.TimestampMark, expiryTime); err != nil {
 		return err
 	}
 	return clone.CreateSnapshot(ctx, s.Name)
 }
 
-// applyChanges lets the cells expire that had expired in the source before each change of families.
-func (s *Staging) applyChanges(ctx context.Context, changes []client.Change) error {
+// applyChanges lets the cells expire that had expired in the source before each raise of a TTL.
+func (s *Staging) applyChanges(ctx context.Context, changes []client.Change, reports *reportReader) error {
 	if slices.ContainsFunc(changes, consumer.IsWide) { // No reader sees the parts.
 		var parts []client.Change
 		for _, change := range changes {
@@ -73,16 +75,20 @@ func (s *Staging) applyChanges(ctx context.Context, changes []client.Change) err
 		if next.Kind != client.ChangeFamilies || slices.Equal(next.Families, s.families) {
 			continue
 		}
+		if err := clone.ApplyChanges(ctx, changes[start:index]); err != nil {
+			return err
+		}
 		if family, isRaised := consumer.FindRaisedTTL(s.families, next.Families); isRaised {
 			if err := s.requireHeldExpiry(fmt.Sprintf("the TTL of family %q was raised at %s", family.Name, consumer.FormatTime(next.Time))); err != nil {
 				return err
 			}
-		}
-		if err := clone.ApplyChanges(ctx, changes[start:index]); err != nil {
-			return err
-		}
-		if err := s.advanceClocks(ctx, 0, next.Time); err != nil {
-			return err
+			expiries, err := reports.listReports(changes[index:])
+			if err == nil {
+				err = s.expireRanges(ctx, expiries)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		s.families, start = next.Families, index
 	}

@@ -26,26 +26,50 @@ const (
 	cellOverheadBytes = 80
 )
 
-// recordRaisedTTLs precedes the change of families, after which the earlier TTLs are unknown.
-func (w *copyWriter) recordRaisedTTLs(ctx context.Context, change client.Change) error {
+// recordRaisedTTLs precedes the change of families at changes[0], after which the earlier TTLs are unknown.
+func (w *copyWriter) recordRaisedTTLs(ctx context.Context, changes []client.Change) error {
 	info, err := w.table.Describe(ctx)
 	if err != nil {
 		return err
 	}
 	earlierTTLs := map[string]time.Duration{}
 	for _, family := range info.Families {
-		if _, isRaised := consumer.FindRaisedTTL([]client.Family{family}, change.Families); isRaised {
+		if _, isRaised := consumer.FindRaisedTTL([]client.Family{family}, changes[0].Families); isRaised {
 			earlierTTLs[family.Name] = family.TTL
 		}
 	}
 	if len(earlierTTLs) > 0 {
-		if err := w.expireCells(ctx, change.Time); err != nil {
+		raiseTime, err := w.findLastExpiryTime(ctx, changes)
+		if err == nil {
+			err = w.expireCells(ctx, raiseTime)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	maps.Copy(earlierTTLs, w.progress.EarlierTTLs)
 	w.progress.EarlierTTLs = earlierTTLs
 	return w.store.storeProgress(ctx, w.progress)
+}
+
+// findLastExpiryTime returns the highest TTL clock at which a region of the source applied the
+// change of families at changes[0]. Some regions may report it after the pending round.
+func (w *copyWriter) findLastExpiryTime(ctx context.Context, changes []client.Change) (expiryTime int64, _ error) {
+	schemaVersion, reports := changes[0].SchemaVersion, consumer.FamilyReports{}
+	if reports.AddChanges(changes); !reports.CoversKeys(schemaVersion, client.Range{}) {
+		for batch, err := range w.source.ReadChanges(ctx, *w.progress.Pending, client.ChangeOptions{IgnoresRetention: true}) {
+			if err != nil {
+				return 0, err
+			}
+			if reports.AddChanges(batch.Changes); reports.CoversKeys(schemaVersion, client.Range{}) {
+				break
+			}
+		}
+	}
+	for _, report := range reports[schemaVersion] {
+		expiryTime = max(expiryTime, report.ExpiryTime)
+	}
+	return expiryTime, nil
 }
 
 // expireCells expires the cells of the copy that had expired in the source at raiseTime. The

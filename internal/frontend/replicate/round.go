@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -97,9 +96,8 @@ func (w *copyWriter) applyPendingRound(ctx context.Context, plan roundPlan) erro
 }
 
 func (w *copyWriter) applyRangeChanges(ctx context.Context, changes []client.Change) error {
-	if reports := slices.DeleteFunc(slices.Clone(changes), func(change client.Change) bool { return change.Kind != client.ChangeFamilies }); len(reports) > 0 {
-		last := slices.MaxFunc(reports, func(left, right client.Change) int { return cmp.Compare(left.Time, right.Time) })
-		if err := w.recordRaisedTTLs(ctx, last); err != nil {
+	if index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Kind == client.ChangeFamilies }); index >= 0 {
+		if err := w.recordRaisedTTLs(ctx, changes[index:]); err != nil {
 			return err
 		}
 	}

@@ -115,8 +115,10 @@ func DecodeRegionClock(input []byte) int64 {
 	return int64(max(regionClock, sourceClock))
 }
 
-// EncodeFamilies returns the body of a KindFamilies that replaces previous with next.
-func EncodeFamilies(keys row.Range, previous, next *pb.Schema) ([]byte, error) {
+// EncodeFamilies returns the body of a KindFamilies that replaces previous with next when the TTL clock is expiryTime.
+func EncodeFamilies(keys row.Range, previous, next *pb.Schema, expiryTime int64) ([]byte, error) {
+	next = proto.CloneOf(next)
+	next.PreviousExpiryTime = expiryTime
 	var droppedNames []byte
 	for _, family := range previous.GetFamilies() {
 		if name := []byte(family.Name); next.FindFamily(name) == nil {

@@ -908,8 +908,10 @@ type ClusterTime struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	UnixMicroseconds int64                  `protobuf:"varint,1,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	Steps            []*TimeStep            `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The intervals in which expiry was held, without ids. A current hold ends at the maximum int64.
+	ExpiryHolds   []*TimeStep `protobuf:"bytes,3,rep,name=expiry_holds,json=expiryHolds,proto3" json:"expiry_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterTime) Reset() {
@@ -952,6 +954,13 @@ func (x *ClusterTime) GetUnixMicroseconds() int64 {
 func (x *ClusterTime) GetSteps() []*TimeStep {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *ClusterTime) GetExpiryHolds() []*TimeStep {
+	if x != nil {
+		return x.ExpiryHolds
 	}
 	return nil
 }
@@ -3092,10 +3101,11 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0erestore_result\x18\x15 \x01(\v2\x1a.regiondb.v1.RestoreResultR\rrestoreResult\x12D\n" +
 	"\x0fsnapshot_cursor\x18\x1e \x01(\v2\x1b.regiondb.v1.SnapshotCursorR\x0esnapshotCursor\x12%\n" +
 	"\x0estart_revision\x18\x1f \x01(\x03R\rstartRevision\x12;\n" +
-	"\fcluster_time\x18  \x01(\v2\x18.regiondb.v1.ClusterTimeR\vclusterTime\"g\n" +
+	"\fcluster_time\x18  \x01(\v2\x18.regiondb.v1.ClusterTimeR\vclusterTime\"\xa1\x01\n" +
 	"\vClusterTime\x12+\n" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12+\n" +
-	"\x05steps\x18\x02 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\",\n" +
+	"\x05steps\x18\x02 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\x128\n" +
+	"\fexpiry_holds\x18\x03 \x03(\v2\x15.regiondb.v1.TimeStepR\vexpiryHolds\",\n" +
 	"\x0eRequestHorizon\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"<\n" +
 	"\fAdminOutcome\x12\x12\n" +
@@ -3407,42 +3417,43 @@ var file_regiondb_v1_admin_proto_depIdxs = []int32{
 	48, // 39: regiondb.v1.AdminResponse.snapshot_cursor:type_name -> regiondb.v1.SnapshotCursor
 	2,  // 40: regiondb.v1.AdminResponse.cluster_time:type_name -> regiondb.v1.ClusterTime
 	49, // 41: regiondb.v1.ClusterTime.steps:type_name -> regiondb.v1.TimeStep
-	50, // 42: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
-	31, // 43: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
-	50, // 44: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
-	32, // 45: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
-	33, // 46: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
-	8,  // 47: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
-	34, // 48: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
-	51, // 49: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
-	52, // 50: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
-	15, // 51: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
-	53, // 52: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
-	54, // 53: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
-	55, // 54: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
-	56, // 55: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
-	57, // 56: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
-	21, // 57: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
-	20, // 58: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
-	19, // 59: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
-	21, // 60: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
-	38, // 61: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
-	16, // 62: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
-	58, // 63: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
-	28, // 64: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
-	59, // 65: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
-	24, // 66: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
-	25, // 67: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
-	26, // 68: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
-	35, // 69: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
-	29, // 70: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
-	36, // 71: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
-	60, // 72: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	49, // 42: regiondb.v1.ClusterTime.expiry_holds:type_name -> regiondb.v1.TimeStep
+	50, // 43: regiondb.v1.CreateTable.families:type_name -> regiondb.v1.Family
+	31, // 44: regiondb.v1.CreateTable.attributes:type_name -> regiondb.v1.CreateTable.AttributesEntry
+	50, // 45: regiondb.v1.AlterTable.set_families:type_name -> regiondb.v1.Family
+	32, // 46: regiondb.v1.AlterTable.set_attributes:type_name -> regiondb.v1.AlterTable.SetAttributesEntry
+	33, // 47: regiondb.v1.AlterTable.expected_families:type_name -> regiondb.v1.AlterTable.ExpectedFamiliesEntry
+	8,  // 48: regiondb.v1.AlterTable.expected_definition:type_name -> regiondb.v1.TableDefinition
+	34, // 49: regiondb.v1.TableDefinition.attributes:type_name -> regiondb.v1.TableDefinition.AttributesEntry
+	51, // 50: regiondb.v1.MaintainRegions.clock_advance:type_name -> regiondb.v1.ClockAdvance
+	52, // 51: regiondb.v1.SetServerState.state:type_name -> regiondb.v1.Server.State
+	15, // 52: regiondb.v1.DeclarationProposal.declaration:type_name -> regiondb.v1.DeclareGone
+	53, // 53: regiondb.v1.SetGrant.right:type_name -> regiondb.v1.Right
+	54, // 54: regiondb.v1.RegionStatus.route:type_name -> regiondb.v1.Route
+	55, // 55: regiondb.v1.RegionStatus.report:type_name -> regiondb.v1.RegionReport
+	56, // 56: regiondb.v1.ServerStatus.server:type_name -> regiondb.v1.Server
+	57, // 57: regiondb.v1.CoordinatorStatus.version:type_name -> regiondb.v1.NodeVersion
+	21, // 58: regiondb.v1.EventLog.events:type_name -> regiondb.v1.Event
+	20, // 59: regiondb.v1.ClusterStatus.coordinators:type_name -> regiondb.v1.CoordinatorStatus
+	19, // 60: regiondb.v1.ClusterStatus.servers:type_name -> regiondb.v1.ServerStatus
+	21, // 61: regiondb.v1.ClusterStatus.events:type_name -> regiondb.v1.Event
+	38, // 62: regiondb.v1.ClusterStatus.settings:type_name -> regiondb.v1.Settings
+	16, // 63: regiondb.v1.ClusterStatus.proposal:type_name -> regiondb.v1.DeclarationProposal
+	58, // 64: regiondb.v1.ClusterStatus.retention:type_name -> regiondb.v1.RetentionStatus
+	28, // 65: regiondb.v1.ClusterStatus.traffic:type_name -> regiondb.v1.TrafficSample
+	59, // 66: regiondb.v1.ClusterStatus.busiest_clients:type_name -> regiondb.v1.ClientUsage
+	24, // 67: regiondb.v1.ClusterStatus.repair:type_name -> regiondb.v1.RepairStatus
+	25, // 68: regiondb.v1.ClusterStatus.compaction:type_name -> regiondb.v1.CompactionStatus
+	26, // 69: regiondb.v1.ClusterStatus.consumers:type_name -> regiondb.v1.ConsumerStatus
+	35, // 70: regiondb.v1.CompactionStatus.largest_jobs:type_name -> regiondb.v1.CompactionStatus.Job
+	29, // 71: regiondb.v1.TrafficSample.operations:type_name -> regiondb.v1.OperationTraffic
+	36, // 72: regiondb.v1.ServerCounters.values:type_name -> regiondb.v1.ServerCounters.ValuesEntry
+	60, // 73: regiondb.v1.CompactionStatus.Job.progress:type_name -> regiondb.v1.CompactionReport
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_admin_proto_init() }

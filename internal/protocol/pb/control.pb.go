@@ -576,6 +576,9 @@ type ClockAdvance struct {
 	MinTimestamp int64 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Lower bound of a TTL clock that stands still. It does not pass cluster time.
 	MinExpiryTime int64 `protobuf:"varint,2,opt,name=min_expiry_time,json=minExpiryTime,proto3" json:"min_expiry_time,omitempty"`
+	// The affected keys. Each bound is a region boundary, or empty for unbounded. Needs cluster version 3.
+	StartKey      []byte `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte `protobuf:"bytes,4,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +625,20 @@ func (x *ClockAdvance) GetMinExpiryTime() int64 {
 		return x.MinExpiryTime
 	}
 	return 0
+}
+
+func (x *ClockAdvance) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *ClockAdvance) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
 }
 
 // RegionReport describes one open region. Counts are cumulative per epoch.
@@ -1607,10 +1624,12 @@ const file_regiondb_v1_control_proto_rawDesc = "" +
 	"\x12forgotten_consumer\x18\b \x01(\v2\x1b.regiondb.v1.ConsumerReportR\x11forgottenConsumer\x12>\n" +
 	"\rclock_advance\x18\t \x01(\v2\x19.regiondb.v1.ClockAdvanceR\fclockAdvance\x12(\n" +
 	"\x10mark_for_erasure\x18\n" +
-	" \x01(\bR\x0emarkForErasure\"[\n" +
+	" \x01(\bR\x0emarkForErasure\"\x91\x01\n" +
 	"\fClockAdvance\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x03R\fminTimestamp\x12&\n" +
-	"\x0fmin_expiry_time\x18\x02 \x01(\x03R\rminExpiryTime\"\x8a\x04\n" +
+	"\x0fmin_expiry_time\x18\x02 \x01(\x03R\rminExpiryTime\x12\x1b\n" +
+	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x04 \x01(\fR\x06endKey\"\x8a\x04\n" +
 	"\fRegionReport\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +

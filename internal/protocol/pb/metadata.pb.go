@@ -530,8 +530,10 @@ type Schema struct {
 	Families []*Family              `protobuf:"bytes,2,rep,name=families,proto3" json:"families,omitempty"`
 	// How long the table keeps its changes; zero for not at all. Needs cluster version 2.
 	ChangeRetentionMicroseconds int64 `protobuf:"varint,3,opt,name=change_retention_microseconds,json=changeRetentionMicroseconds,proto3" json:"change_retention_microseconds,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Set only in an entry of a change log: the TTL clock up to which the region applied the previous schema.
+	PreviousExpiryTime int64 `protobuf:"varint,4,opt,name=previous_expiry_time,json=previousExpiryTime,proto3" json:"previous_expiry_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -581,6 +583,13 @@ func (x *Schema) GetFamilies() []*Family {
 func (x *Schema) GetChangeRetentionMicroseconds() int64 {
 	if x != nil {
 		return x.ChangeRetentionMicroseconds
+	}
+	return 0
+}
+
+func (x *Schema) GetPreviousExpiryTime() int64 {
+	if x != nil {
+		return x.PreviousExpiryTime
 	}
 	return 0
 }
@@ -1743,11 +1752,12 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\fmin_versions\x18\x04 \x01(\rR\vminVersions\x127\n" +
 	"\n" +
 	"aggregator\x18\x05 \x01(\x0e2\x17.regiondb.v1.AggregatorR\n" +
-	"aggregator\"\x97\x01\n" +
+	"aggregator\"\xc9\x01\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
-	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\"\xdf\x05\n" +
+	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
+	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xdf\x05\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +

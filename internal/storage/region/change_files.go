@@ -60,12 +60,12 @@ func (j *job) writeRowChanges(deletedRanges []row.Range, files []*pb.FileReferen
 }
 
 // writeFamilyChange writes the change from previous to next, if their families differ.
-func (j *job) writeFamilyChange(previous, next *pb.Schema) (*pb.FileReference, error) {
+func (j *job) writeFamilyChange(previous, next *pb.Schema, expiryTime int64) (*pb.FileReference, error) {
 	if next.ChangeRetentionMicroseconds == 0 || slices.EqualFunc(previous.Families, next.Families, func(left, right *pb.Family) bool { return proto.Equal(left, right) }) {
 		return nil, nil
 	}
 	return j.writeChanges(previous, func(writer *changelog.Writer, _ func(int) error) error {
-		body, err := change.EncodeFamilies(j.keys, previous, next)
+		body, err := change.EncodeFamilies(j.keys, previous, next, expiryTime)
 		if err != nil {
 			return err
 		}

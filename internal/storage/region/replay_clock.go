@@ -1,6 +1,7 @@
 package region
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -21,6 +22,9 @@ func (r *Region) SetReplayRules(table *pb.Table) {
 // AdvanceClocks raises the region's clock, and its TTL clock if that stands still. Writes pause
 // for one flush and one commit, unless both clocks have passed their bounds or will with the next record.
 func (r *Region) AdvanceClocks(ctx context.Context, advance *pb.ClockAdvance) error {
+	if keys := r.keys.Intersect(row.Range{Start: advance.StartKey, End: advance.EndKey}); !bytes.Equal(keys.Start, r.keys.Start) || !bytes.Equal(keys.End, r.keys.End) {
+		return fmt.Errorf("advance the clocks of region %d: it has keys outside start_key=%.64q to end_key=%.64q: %w", r.id, advance.StartKey, advance.EndKey, ErrInvalid)
+	}
 	if _, isNeeded := r.getAdvancedTime(advance); !isNeeded {
 		return nil
 	}

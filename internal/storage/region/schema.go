@@ -16,7 +16,7 @@ import (
 const maxSchemaCompactionCount, maxSchemaChangeCount = 2, 8
 
 // SetSchema switches to schema, unless its version is not higher. Writes pause
-// for one flush and one commit, so no memtable or log spans two schemas.
+// for one flush, one change file and one commit, so no memtable or log spans two schemas.
 //
 // If a family is dropped or its limits change, the existing files are from then
 // on merged as a group under the previous limits, until a compaction has
@@ -37,22 +37,22 @@ func (r *Region) SetSchema(ctx context.Context, schema *pb.Schema) error {
 	// The change file has one small entry, so a full disk accepts it as it does a flush.
 	write := r.engine.newJob(ctx, r.keys, r.GetManifest(), pb.FilePurpose_FILE_PURPOSE_FLUSH)
 	defer write.releaseFiles()
-	changes, err := write.writeFamilyChange(previous, schema)
-	if err != nil {
-		return err
-	}
 	if err := r.pauseWrites(ctx, true); err != nil {
 		return err
 	}
 	defer r.resumeWrites()
 	r.mutex.Lock()
-	now, version := r.getWriteTime(), r.manifest.Schema.Version
+	now, version, timestampMark := r.getWriteTime(), r.manifest.Schema.Version, r.manifest.TimestampMark
 	r.mutex.Unlock()
 	if version != previous.Version {
 		return fmt.Errorf("change the schema of region %d: a concurrent call has set version=%d: %w", r.id, version, ErrUnavailable)
 	}
 	if now.clusterTime == 0 && schema.ChangeRetentionMicroseconds > 0 {
 		return fmt.Errorf("change the schema of region %d: %w", r.id, errNoClusterTime)
+	}
+	changes, err := write.writeFamilyChange(previous, schema, limitExpiry(max(timestampMark, now.clusterTime), now.expiryLimit))
+	if err != nil {
+		return err
 	}
 	return r.commitChange(ctx, manifestUpdate{job: write, changes: changes, setsClock: true, update: func(manifest *pb.Manifest) {
 		manifest.TimestampMark, manifest.ExpiryLimit = max(manifest.TimestampMark, now.clusterTime), now.expiryLimit

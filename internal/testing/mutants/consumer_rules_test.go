@@ -111,7 +111,7 @@ var consumerMutants = []mutant{
 	},
 	{
 		"a replay expires cells before it raises a TTL",
-		"frontend/pointintime/replay.go", "s.advanceClocks(ctx, 0, next.Time)", "ctx.Err()",
+		"frontend/pointintime/replay.go", "s.expireRanges(ctx, expiries)", "s.expireRanges(ctx, expiries[:0])",
 		"frontend/backup", "RestoreReplaysFamilies",
 	},
 	{

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+)
+
+func (f fixture) setSourceTTL(ttl time.Duration) {
+	require.NoError(f, f.table.Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "m", TTL: ttl}}}))
+}
+
+// coverPastInstants takes the first backup, or stores the changes since the last call.
+func (f fixture) coverPastInstants() {
+	stopFollower := f.startFollower(f.store, 24*time.Hour)
+	time.Sleep(coverageDelay)
+	require.ErrorIs(f, stopFollower(), context.Canceled)
+}
+
+func TestRestoreAroundATTLRaiseThatOneServerDelays(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.setSourceTTL(time.Hour)
+		f.coverPastInstants()
+		require.NoError(f, f.table.SplitRegion(f.Context(), formatKey(15)))
+		for index := 0; index < rowCount; index += 5 {
+			mutation := client.NewMutation(formatKey(index))
+			for offset := 200 * time.Millisecond; offset < 30*time.Second; offset += 200 * time.Millisecond {
+				mutation.SetAt("m", offset.String(), time.Now().Add(offset-time.Hour).UnixMicro(), []byte("v"))
+			}
+			_, err := f.table.Mutate(f.Context(), mutation)
+			require.NoError(f, err)
+		}
+		owner := f.cluster.FindOwner(sourceName, formatKey(15))
+		f.cluster.DelayLinks(owner, []string{"coordinator-1"}, 300*time.Millisecond)
+		time.AfterFunc(2*time.Second, func() { f.cluster.DelayLinks(owner, []string{"coordinator-1"}, 0) })
+		f.setSourceTTL(24 * time.Hour)
+		state := f.recordState()
+		f.coverPastInstants()
+		assert.Equal(f, state.rows, f.restoreAndPurge(RestoreOptions{At: state.instant}))
+		assert.Equal(f, state.rows[5:25], f.restoreAndPurge(RestoreOptions{At: state.instant, Keys: client.Range{Start: formatKey(5), End: formatKey(25)}}))
+		firstTime := state.instant.UnixMicro()
+		for batch, err := range f.table.ReadChanges(f.Context(), client.NewChangeCursor(client.Range{}, 0), client.ChangeOptions{}) {
+			require.NoError(f, err)
+			for _, change := range batch.Changes {
+				if change.Kind == client.ChangeFamilies && change.Families[0].TTL == 24*time.Hour {
+					firstTime = min(firstTime, change.Time)
+				}
+			}
+		}
+		f.requireUncovered(time.UnixMicro(firstTime), "still in progress")
+	})
+}
+
+func TestRestoreRepeatsAHoldOfExpiry(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setSourceTTL(10 * time.Minute)
+		f.coverPastInstants()
+		const outageDuration = 20 * time.Minute
+		f.cluster.KillCoordinator("coordinator-1")
+		f.cluster.GetClock("coordinator-1").SetOffset(outageDuration)
+		f.cluster.StartCoordinator("coordinator-1")
+		time.Sleep(20 * time.Second)
+		held := f.recordState()
+		require.Len(f, held.rows, rowCount)
+		f.setSourceTTL(24 * time.Hour)
+		require.NoError(f, f.client.ConfirmTime(f.Context()))
+		time.Sleep(3 * time.Second)
+		confirmed := f.recordState()
+		f.coverPastInstants()
+		assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: confirmed.instant.Add(outageDuration)}))
+		assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: held.instant.Add(outageDuration), ShouldRemoveTTL: true}))
+		staging, err := pointintime.Stage(f.Context(), f.client, sourceName, client.Range{}, held.instant.Add(outageDuration))
+		require.NoError(f, err)
+		assert.Equal(f, held.rows, f.scanRows(staging.Name))
+		require.NoError(f, staging.Discard(f.Context()))
+	})
+}

@@ -1,0 +1,41 @@
+package pointintime_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+)
+
+func TestReplayRaisesATTLAtEachRegionsTime(t *testing.T) {
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: time.Minute}}}))
+		for _, key := range []string{"row1", "row2", "row4", "row6"} {
+			f.putRow(key, "v")
+		}
+		require.NoError(t, f.table.CreateSnapshot(t.Context(), "base"))
+		rows, earlyTime := f.scanRows(tableName, client.Range{}), time.Now().UnixMicro()
+		time.Sleep(2 * time.Minute)
+		lateTime := getInstant().UnixMicro()
+		newReport := func(startKey, endKey string, changeTime int64) client.Change {
+			return client.Change{
+				Kind: client.ChangeFamilies, Keys: client.Range{Start: []byte(startKey), End: []byte(endKey)}, Time: changeTime,
+				Families: []client.Family{{Name: family, TTL: time.Hour}}, SchemaVersion: 9,
+			}
+		}
+		// The base has a region boundary only at row3.
+		reports := []client.Change{newReport("", "row2", earlyTime), newReport("row5", "", earlyTime), newReport("row2", "row5", lateTime)}
+		for _, testCase := range []struct{ reportCount, batchSize int }{{3, 3}, {3, 1}, {2, 1}} {
+			staging, err := pointintime.Replay(t.Context(), f.client, "base", client.Range{}, lateTime, func(yield func([]client.Change, error) bool) {
+				slices.Chunk(reports[:testCase.reportCount], testCase.batchSize)(func(batch []client.Change) bool { return yield(batch, nil) })
+			})
+			require.NoError(t, err)
+			require.Equal(t, []string{rows[0], rows[3]}, f.scanRows(staging.Name, client.Range{}), testCase)
+			require.NoError(t, staging.Discard(t.Context()))
+		}
+	})
+}
