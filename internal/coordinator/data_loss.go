@@ -23,6 +23,9 @@ type storedDeclaration struct {
 	consequence string
 	// losesData is set if the operator has accepted that writes can be lost.
 	losesData bool
+	// coversAbsentServer is set if a named server is down, or another one is declared gone. Otherwise
+	// only abandonMissingData can drop data, and it refuses a declaration that drops none.
+	coversAbsentServer bool
 	// servers is in the order of the declaration's names.
 	servers []*pb.Server
 	// maxIncarnation is the highest one at the assessment. Later disks are not part of the loss.
@@ -100,7 +103,9 @@ func (a *admin) storeDeclaration(ctx context.Context, request *pb.AdminRequest, 
 		return stored, err
 	}
 	stored.consequence, stored.losesData = proposal.Consequence, proposal.Declaration.AcceptDataLoss && declaration.AcceptDataLoss
-	if stored.losesData && !isRepeated {
+	stored.coversAbsentServer = slices.ContainsFunc(assessed, (*pb.Server).GetIsDeclaredGone) ||
+		slices.ContainsFunc(stored.servers, func(server *pb.Server) bool { return !server.Live })
+	if stored.losesData && stored.coversAbsentServer && !isRepeated {
 		if err := a.markFollowersIncomplete(ctx); err != nil {
 			return stored, err
 		}
@@ -157,7 +162,7 @@ func (a *admin) acceptLossOfGoneServers(ctx context.Context, assessed []*pb.Serv
 // markFollowersIncomplete precedes a declaration that can lose writes, because the progress of
 // a replication would go on claiming them.
 func (a *admin) markFollowersIncomplete(ctx context.Context) error {
-	followers := slices.DeleteFunc(a.tracker.getCatalog().ListTables(), func(table *pb.Table) bool { return table.Follower == nil })
+	followers := slices.DeleteFunc(a.tracker.getCatalog().ListTables(), func(table *pb.Table) bool { return table.Follower == nil || table.Follower.MayHaveLostData })
 	for _, follower := range followers {
 		_, err := a.store.UpdateTable(ctx, follower.Id, func(table *pb.Table) error {
 			if table.Follower != nil {

@@ -15,7 +15,8 @@ func listDiskProblems(status *pb.ClusterStatus) (problems []Problem) {
 	if names, _ := listServers(status, hasFullDisk); len(names) > 0 {
 		cause := describeNodes(names, "has a full disk", "have full disks")
 		problems = append(problems, Problem{
-			"free disk space or add servers", cause, "To free space, delete rows, shorten a TTL, or drop snapshots or tables with `--purge`; " + cause,
+			"free disk space or add servers", cause,
+			"Add servers, or remove other programs' files. Unless the reserve is exhausted, you can also delete rows, shorten a TTL, or drop snapshots or tables with `--purge`; " + cause,
 		})
 	}
 	if len(status.DamagedRegions) > 0 {

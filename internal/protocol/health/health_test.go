@@ -36,7 +36,7 @@ func TestSummaryNamesStateCauseAndAction(t *testing.T) {
 		{"cut", func(s *pb.ClusterStatus) { s.Cuts = []string{"s1 cannot reach s2"} }, `^degraded: repair the network.*\ns1 cannot reach s2`},
 		{"clock", func(s *pb.ClusterStatus) { s.ClockWarnings = []string{"s1 is ahead"} }, `^degraded: check the clocks.*\ns1 is ahead`},
 		{"nearly full disk", func(s *pb.ClusterStatus) { s.Servers[1].Server.DiskState = pb.DiskState_DISK_STATE_HIGH }, `^healthy.*\nPlan .* s1 has a nearly full disk`},
-		{"full disk", func(s *pb.ClusterStatus) { s.Servers[1].Server.DiskState = pb.DiskState_DISK_STATE_FULL }, `^degraded: free disk space .* s1 has a full disk`},
+		{"full disk", func(s *pb.ClusterStatus) { s.Servers[1].Server.DiskState = pb.DiskState_DISK_STATE_FULL }, `^degraded: free disk space .* s1 has a full disk\.\nAdd servers.* Unless the reserve is exhausted, .*delete rows`},
 		{"dead coordinator", func(s *pb.ClusterStatus) { s.Coordinators[0].Reachable = false }, `^degraded: start or reconnect c1, because it does not answer`},
 		{"joining coordinator", func(s *pb.ClusterStatus) { s.Coordinators[0].IsJoining = true }, `^degraded: stop no coordinator, because c1 has no vote`},
 		{"warning is not the cause of an outage", func(s *pb.ClusterStatus) {

@@ -431,8 +431,10 @@ type InspectLogResponse struct {
 	DiskId uint64 `protobuf:"fixed64,5,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// A revision that the metastore had before that directory was first used. Zero means unknown.
 	DiskCreationRevision int64 `protobuf:"varint,6,opt,name=disk_creation_revision,json=diskCreationRevision,proto3" json:"disk_creation_revision,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The highest end position of an entry whose records failed verification when the process started, or zero.
+	UnverifiedEndPosition uint64 `protobuf:"varint,7,opt,name=unverified_end_position,json=unverifiedEndPosition,proto3" json:"unverified_end_position,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *InspectLogResponse) Reset() {
@@ -503,6 +505,13 @@ func (x *InspectLogResponse) GetDiskId() uint64 {
 func (x *InspectLogResponse) GetDiskCreationRevision() int64 {
 	if x != nil {
 		return x.DiskCreationRevision
+	}
+	return 0
+}
+
+func (x *InspectLogResponse) GetUnverifiedEndPosition() uint64 {
+	if x != nil {
+		return x.UnverifiedEndPosition
 	}
 	return 0
 }
@@ -724,7 +733,7 @@ const file_regiondb_v1_log_proto_rawDesc = "" +
 	"\tserver_id\x18\x01 \x01(\x04R\bserverId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04seal\x18\x03 \x01(\bR\x04seal\x12'\n" +
-	"\x0fhas_surrendered\x18\x04 \x01(\bR\x0ehasSurrendered\"\xaf\x02\n" +
+	"\x0fhas_surrendered\x18\x04 \x01(\bR\x0ehasSurrendered\"\xe7\x02\n" +
 	"\x12InspectLogResponse\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12:\n" +
@@ -732,7 +741,8 @@ const file_regiondb_v1_log_proto_rawDesc = "" +
 	"\rintact_ranges\x18\x03 \x03(\v2\x15.regiondb.v1.LogRangeR\fintactRanges\x123\n" +
 	"\x15acknowledged_position\x18\x04 \x01(\x04R\x14acknowledgedPosition\x12\x17\n" +
 	"\adisk_id\x18\x05 \x01(\x06R\x06diskId\x124\n" +
-	"\x16disk_creation_revision\x18\x06 \x01(\x03R\x14diskCreationRevision\"h\n" +
+	"\x16disk_creation_revision\x18\x06 \x01(\x03R\x14diskCreationRevision\x126\n" +
+	"\x17unverified_end_position\x18\a \x01(\x04R\x15unverifiedEndPosition\"h\n" +
 	"\fRecordFilter\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

@@ -27,6 +27,12 @@ func (r *Repairer) Relocate(ctx context.Context, region Region, replicaServerIDs
 	if machineCount < placement.ReplicaCount {
 		return rpc.Errorf(rpc.CodeUnavailable, "relocate: servers %v are on %d live machines, need %d", replicaServerIDs, machineCount, placement.ReplicaCount)
 	}
+	ring := placement.NewRing(r.store.config.Membership.ListServers())
+	if ring.IsConfinedToOneRack(replicaServerIDs) && slices.ContainsFunc(region.GetManifest().ListAllFiles(), func(reference *pb.FileReference) bool {
+		return !ring.IsConfinedToOneRack(reference.File.ReplicaServerIds)
+	}) {
+		return rpc.Errorf(rpc.CodeUnavailable, "relocate: servers %v are in only one of several live racks", replicaServerIDs)
+	}
 	regionID := region.GetManifest().RegionId
 	var repairDelay time.Duration
 	r.isRelocating.Set(regionID, true, math.MaxInt64)

@@ -84,7 +84,12 @@ func (s *Store) scanJournal() error {
 		}
 		for index, file := range files {
 			for _, found := range results[index] {
-				s.logs[found.incarnation] = s.logs[found.incarnation].addEntry(found.incarnation, found.span, file, found.offset)
+				if found.span.GetSize() > 0 {
+					s.logs[found.incarnation] = s.logs[found.incarnation].addEntry(found.incarnation, found.span, file, found.offset)
+				}
+				if found.declaredEnd > found.span.End {
+					s.unverifiedEnds[found.incarnation] = max(s.unverifiedEnds[found.incarnation], found.declaredEnd)
+				}
 			}
 		}
 	}
@@ -96,14 +101,15 @@ type scannedEntry struct {
 	incarnation uint64
 	span        Range
 	offset      int64
+	// declaredEnd is the end position in the entry's header.
+	declaredEnd uint64
 }
 
 func listVerifiedEntries(data []byte, marker uint64) (entries []scannedEntry) {
 	for offset, found := range iterateEntries(data, marker) {
+		declaredEnd := found.getRange().End
 		found.records = verifyRecords(found.records, found.incarnation, found.position)
-		if len(found.records) > 0 {
-			entries = append(entries, scannedEntry{found.incarnation, found.getRange(), int64(offset)})
-		}
+		entries = append(entries, scannedEntry{found.incarnation, found.getRange(), int64(offset), declaredEnd})
 	}
 	return entries
 }

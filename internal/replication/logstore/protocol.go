@@ -67,6 +67,7 @@ func InspectLog(ctx context.Context, client *rpc.Client, request *pb.InspectLogR
 	return Inventory{
 		ProcessID: response.ProcessId, Synced: decodeRanges(response.SyncedRanges), Intact: decodeRanges(response.IntactRanges),
 		AcknowledgedPosition: response.AcknowledgedPosition, Disk: DiskIdentity{response.DiskId, response.DiskCreationRevision},
+		UnverifiedEndPosition: response.UnverifiedEndPosition,
 	}, nil
 }
 
@@ -113,12 +114,13 @@ func (s *Store) handleInspect(ctx context.Context, request *pb.InspectLogRequest
 	}
 	inventory := s.inspectLog(request.Incarnation, request.Seal)
 	return &pb.InspectLogResponse{
-		ProcessId:            inventory.ProcessID,
-		SyncedRanges:         encodeRanges(inventory.Synced),
-		IntactRanges:         encodeRanges(inventory.Intact),
-		AcknowledgedPosition: inventory.AcknowledgedPosition,
-		DiskId:               inventory.Disk.ID,
-		DiskCreationRevision: inventory.Disk.CreationRevision,
+		ProcessId:             inventory.ProcessID,
+		SyncedRanges:          encodeRanges(inventory.Synced),
+		IntactRanges:          encodeRanges(inventory.Intact),
+		AcknowledgedPosition:  inventory.AcknowledgedPosition,
+		DiskId:                inventory.Disk.ID,
+		DiskCreationRevision:  inventory.Disk.CreationRevision,
+		UnverifiedEndPosition: inventory.UnverifiedEndPosition,
 	}, nil
 }
 

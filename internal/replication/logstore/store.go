@@ -64,6 +64,8 @@ type Store struct {
 	activeFile *journalFile        // the only one that can gain extents, or nil
 	// acknowledgedPositions holds, by incarnation, the highest one of any append.
 	acknowledgedPositions map[uint64]uint64
+	// unverifiedEnds holds Inventory.UnverifiedEndPosition by incarnation. Only Open writes it.
+	unverifiedEnds map[uint64]uint64
 	// removingFiles are in neither list, and still on the disk.
 	removingFiles []*journalFile
 	// hasCopied is the result of HasCopiedSinceExpiry. It needs no lock.
@@ -91,6 +93,7 @@ func Open(config Config) (*Store, error) {
 		logs:                  map[uint64]logIndex{},
 		sealed:                map[uint64]bool{},
 		acknowledgedPositions: map[uint64]uint64{},
+		unverifiedEnds:        map[uint64]uint64{},
 	}
 	if err := s.scanJournal(); err != nil {
 		return nil, fmt.Errorf("open replica store %s: %w", config.Directory, err)
@@ -137,6 +140,8 @@ type Inventory struct {
 	// AcknowledgedPosition is the highest one that this process received. It is not stored.
 	AcknowledgedPosition uint64
 	Disk                 DiskIdentity
+	// UnverifiedEndPosition is the highest end of an entry that was torn or damaged at Open, or zero.
+	UnverifiedEndPosition uint64
 }
 
 func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
@@ -148,6 +153,6 @@ func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
 	log := s.logs[incarnation]
 	return Inventory{
 		ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false),
-		AcknowledgedPosition: s.acknowledgedPositions[incarnation], Disk: s.config.Disk,
+		AcknowledgedPosition: s.acknowledgedPositions[incarnation], Disk: s.config.Disk, UnverifiedEndPosition: s.unverifiedEnds[incarnation],
 	}
 }

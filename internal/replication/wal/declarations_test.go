@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func (c *testCluster) declareGone(nodes ...*testNode) {
@@ -108,9 +109,9 @@ func TestGoneServerIsNotAwaitedBesideAnOriginalDisk(t *testing.T) {
 	})
 }
 
-// crashWithDamagedRecord stops all nodes, and restarts the first with an inverted byte in the
-// record at recordIndex of the 10 that the returned log has acknowledged.
-func (c *testCluster) crashWithDamagedRecord(recordIndex int) *testLog {
+// crashWithDamagedRecord stops all nodes, and restarts the first with an inverted byte at entryOffset in the
+// entry at recordIndex of the 10 that the returned log has acknowledged.
+func (c *testCluster) crashWithDamagedRecord(recordIndex int, entryOffset int64) *testLog {
 	const recordCount, entryHeaderBytes = 10, 28
 	log := c.startLog(c.nodes[0])
 	for range recordCount {
@@ -123,7 +124,7 @@ func (c *testCluster) crashWithDamagedRecord(recordIndex int) *testLog {
 	ranges, err := logstore.ScanDirectory(c.nodes[0].disk, testDirectory)
 	require.NoError(c, err)
 	entryBytes := entryHeaderBytes + int64(ranges[log.incarnation][0].GetSize())/recordCount
-	c.corruptJournal(c.nodes[0], int64(recordIndex)*entryBytes+entryBytes/2)
+	c.corruptJournal(c.nodes[0], int64(recordIndex)*entryBytes+entryOffset)
 	c.startNode(c.nodes[0])
 	require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
 	return log
@@ -132,7 +133,7 @@ func (c *testCluster) crashWithDamagedRecord(recordIndex int) *testLog {
 func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	t.Run("gone servers", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashWithDamagedRecord(3)
+			log := c.crashWithDamagedRecord(3, 80)
 			c.declareGone(c.nodes[1:]...)
 			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
 			copyCount, err := CountRemainingCopies(c.Context(), c.coordinator, log.incarnation, func(serverID uint64) bool { return serverID != c.nodes[0].record.Id })
@@ -144,7 +145,7 @@ func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	})
 	t.Run("replaced disks", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashWithDamagedRecord(3)
+			log := c.crashWithDamagedRecord(3, 80)
 			accepted := Acceptance{MaxIncarnation: math.MaxUint64}
 			for _, node := range c.nodes[1:] {
 				node.disk = memfs.New()
@@ -159,5 +160,24 @@ func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 			require.True(c, hasDropped)
 			require.True(c, log.getStoredState().IsFinal)
 		})
+	})
+}
+
+func TestDamagedLastEntryOfTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.crashWithDamagedRecord(9, 80)
+		c.declareGone(c.nodes[1:]...)
+		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+		c.startNode(c.nodes[1])
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
+func TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.crashWithDamagedRecord(9, 0)
+		c.declareGone(c.nodes[1:]...)
+		openbug.RequireCorrect(c, log.recoverLog() != nil, "the log was recovered without its last acknowledged record")
 	})
 }

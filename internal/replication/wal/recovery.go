@@ -67,6 +67,15 @@ type Acceptance struct {
 	ServerIDs []uint64
 	// MaxIncarnation is as pb.Server.MaxAcceptedIncarnation, but must not be zero.
 	MaxIncarnation uint64
+	// PrepareLoss, unless nil, must succeed before a state without some records is stored.
+	PrepareLoss func(context.Context) error
+}
+
+func (a Acceptance) prepareLoss(ctx context.Context) error {
+	if a.PrepareLoss == nil {
+		return nil
+	}
+	return a.PrepareLoss(ctx)
 }
 
 // DropMissingRecords recovers the log of a fenced incarnation without the records that the
@@ -105,8 +114,10 @@ func (e Environment) recoverLog(ctx context.Context, incarnation uint64, accepte
 			copySet: newCopySet(e, incarnation), state: state.LogState, stateRevision: state.revision, declared: declared,
 			isExpired: record.State == pb.Incarnation_STATE_EXPIRED || record.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS,
 		}).recoverTail(ctx)
+		if err == nil && recovered.MayHaveLostRecords && !state.MayHaveLostRecords {
+			hasDropped, err = true, accepted.prepareLoss(ctx)
+		}
 		if err == nil && !proto.Equal(recovered, state.LogState) {
-			hasDropped = recovered.MayHaveLostRecords && !state.MayHaveLostRecords
 			// A failed swap means that another recovery has stored its result.
 			state, _, err = e.swapState(ctx, incarnation, storedState{recovered, state.revision})
 		}
@@ -114,12 +125,12 @@ func (e Environment) recoverLog(ctx context.Context, incarnation uint64, accepte
 			return state, false, err
 		}
 	}
-	lostBytes, err := e.dropLostRecords(ctx, incarnation, state, declared)
+	lostBytes, err := e.dropLostRecords(ctx, incarnation, state, declared, accepted)
 	return state, hasDropped || lostBytes > 0, err
 }
 
 // dropLostRecords cuts the ranges that no server has out of each closed segment whose loss is accepted.
-func (e Environment) dropLostRecords(ctx context.Context, incarnation uint64, state storedState, declared declarations) (lostBytes uint64, err error) {
+func (e Environment) dropLostRecords(ctx context.Context, incarnation uint64, state storedState, declared declarations, accepted Acceptance) (lostBytes uint64, err error) {
 	affected := slices.DeleteFunc(slices.Clone(state.ClosedSegments), func(segment *pb.ClosedSegment) bool {
 		return !slices.ContainsFunc(segment.ServerIds, func(serverID uint64) bool {
 			return declared.isLost[serverID] || declared.maxAcceptedIncarnations[serverID] > 0
@@ -144,6 +155,9 @@ func (e Environment) dropLostRecords(ctx context.Context, incarnation uint64, st
 	}
 	if lostBytes == 0 {
 		return 0, nil
+	}
+	if err := accepted.prepareLoss(ctx); err != nil {
+		return 0, err
 	}
 	e.Logger.Warn("dropping lost log records", "log", incarnation, "bytes", lostBytes)
 	state.ClosedSegments, state.MayHaveLostRecords = kept, true

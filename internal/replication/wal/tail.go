@@ -299,15 +299,18 @@ func (r *tailRecovery) listOriginalServers(segment *pb.OpenSegment) []uint64 {
 // mayLackDamagedRecord reports whether the answers have records above a gap that an absent disk of
 // segment may fill. A restarted store omits a damaged record from its inventory, as it does a torn write.
 // The gap counts as a torn write if two original copies lack the record and one of them has no later one.
+// An unverified last entry is suspect only in the sole original copy.
 func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
 	gap := r.findGap(r.state.ClosedPosition)
 	hasLaterRecords := func(serverID uint64) bool {
 		return slices.ContainsFunc(r.inventories[serverID].Synced, func(span logstore.Range) bool { return span.Start > gap })
 	}
 	originalIDs := r.listOriginalServers(segment)
-	if len(originalIDs) == len(segment.Replicas) || slices.ContainsFunc(segment.Replicas, r.isAuthoritative) ||
-		!slices.ContainsFunc(r.listAnswered(), hasLaterRecords) {
+	if len(originalIDs) == len(segment.Replicas) || slices.ContainsFunc(segment.Replicas, r.isAuthoritative) {
 		return false
+	}
+	if !slices.ContainsFunc(r.listAnswered(), hasLaterRecords) {
+		return len(originalIDs) == 1 && r.inventories[originalIDs[0]].UnverifiedEndPosition > gap
 	}
 	isIntact := func(serverID uint64) bool {
 		return !hasLaterRecords(serverID) && !slices.Contains(r.corruptIDs, serverID)
