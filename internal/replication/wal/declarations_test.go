@@ -130,10 +130,11 @@ func (c *testCluster) crashWithDamagedRecord(recordIndex int, entryOffset int64)
 	return log
 }
 
+// The damage is in the header of the entry, so that the later records are its only evidence.
 func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	t.Run("gone servers", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashWithDamagedRecord(3, 80)
+			log := c.crashWithDamagedRecord(3, 0)
 			c.declareGone(c.nodes[1:]...)
 			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
 			copyCount, err := CountRemainingCopies(c.Context(), c.coordinator, log.incarnation, func(serverID uint64) bool { return serverID != c.nodes[0].record.Id })
@@ -145,7 +146,7 @@ func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	})
 	t.Run("replaced disks", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashWithDamagedRecord(3, 80)
+			log := c.crashWithDamagedRecord(3, 0)
 			accepted := Acceptance{MaxIncarnation: math.MaxUint64}
 			for _, node := range c.nodes[1:] {
 				node.disk = memfs.New()

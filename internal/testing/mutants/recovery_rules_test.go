@@ -14,6 +14,11 @@ var recoveryMutants = []mutant{
 		"replication/wal", "LongTailWithTwoCopiesOfItsEnd",
 	},
 	{
+		"an unverified last entry of the sole copy needs an accepted loss",
+		"replication/wal/tail.go", "UnverifiedEndPosition > gap", "UnverifiedEndPosition > gap && false",
+		"replication/wal", "DamagedLastEntry",
+	},
+	{
 		"a gap below verified records needs an accepted loss",
 		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
 		"replication/wal", "GapInTheOnlyOriginalCopy",
