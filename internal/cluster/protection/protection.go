@@ -53,6 +53,7 @@ func CheckRange(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot
 
 // SimulateCheck returns the result that CheckRange would have if the table were protected, for the change
 // feed, whose consumer may write a protected copy. For a protected table the caller enforces CheckRange.
+// Keys without a row pass even if they are unbounded or the other regions are unavailable.
 func SimulateCheck(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64, keys row.Range) change.DeletionCheck {
 	table, check := snapshot.GetTable(tableID), change.DeletionCheck{Result: change.CheckPassed, Keys: keys}
 	switch {
@@ -65,9 +66,24 @@ func SimulateCheck(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snaps
 	}
 	ctx, cancel := context.WithTimeout(ctx, simulationTimeout)
 	defer cancel()
-	if err := checkRemainingRows(ctx, peers, snapshot, tableID, keys, errCoversEveryRow); errors.Is(err, errCoversEveryRow) {
+	isEmpty := make(chan bool)
+	go func() { // Either search can take the whole timeout, and a pass of one ends the other.
+		finder := rowFinder{peers: peers, snapshot: snapshot, routes: slices.Collect(snapshot.IterateRoutes(tableID))}
+		coversRow, err := finder.findRow(ctx, keys)
+		if !coversRow && err == nil {
+			cancel()
+		}
+		isEmpty <- !coversRow && err == nil
+	}()
+	err := checkRemainingRows(ctx, peers, snapshot, tableID, keys, errCoversEveryRow)
+	if err == nil {
+		cancel()
+	}
+	switch {
+	case <-isEmpty || err == nil:
+	case errors.Is(err, errCoversEveryRow):
 		check.Result = change.CheckFailed
-	} else if err != nil {
+	default:
 		check.Result = change.CheckIncomplete
 	}
 	return check

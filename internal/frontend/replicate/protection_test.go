@@ -271,6 +271,33 @@ func TestProtectedCopyAcceptsADeletionWhileTheOtherRowsAreUnavailable(t *testing
 	})
 }
 
+func TestProtectedCopyFollowsWhatCoveredNoRow(t *testing.T) {
+	for name, write := range map[string]func(*fixture){
+		"deletion": func(f *fixture) { f.deleteRange("", "") },
+		"restore": func(f *fixture) {
+			require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
+		},
+		"outage": func(f *fixture) {
+			cursor := f.acquireWriter().progress.Applied
+			f.deleteWithDelayedRegion("0", "3", "7", 5*time.Second)
+			require.Equal(f, []change.CheckResult{change.CheckPassed}, f.listCheckResults(cursor))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				f.fillProtectedCopy()
+				for _, stored := range f.scanRows(f.source.table) {
+					_, err := f.source.table.Mutate(f.Context(), client.NewMutation(stored.Key).DeleteRow())
+					require.NoError(f, err)
+				}
+				write(f)
+				require.NoError(f, f.runOnce())
+				f.requireEqualTables()
+			})
+		})
+	}
+}
+
 func TestProtectedCopyAcceptsSeparateDeletionsOfAdjacentRegions(t *testing.T) {
 	runSites(t, func(f *fixture) {
 		f.fillProtectedCopy()

@@ -144,9 +144,10 @@ func readCertificates(path string) (certificates []*x509.Certificate, _ error) {
 		}
 		certificates = append(certificates, certificate)
 	}
-	// pem.Decode skips a damaged block.
-	if len(content) > 0 && len(certificates) == 0 || blockCount < bytes.Count(content, []byte(blockStart)) {
-		return certificates, fmt.Errorf("load %s: expected only intact PEM certificates", path)
+	// pem.Decode skips a damaged block, and a certificate in UTF-16 or DER, which has a zero byte.
+	markerCount := max(bytes.Count(content, []byte(blockStart)), bytes.Count(content, []byte("-----END")))
+	if len(content) > 0 && len(certificates) == 0 || blockCount < markerCount || bytes.IndexByte(content, 0) >= 0 {
+		return certificates, fmt.Errorf("load %s: expected only intact PEM certificates in UTF-8", path)
 	}
 	return certificates, nil
 }

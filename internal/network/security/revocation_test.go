@@ -1,6 +1,7 @@
 package security
 
 import (
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -107,6 +108,7 @@ func TestRevocationCoversEveryCertificateOfAFile(t *testing.T) {
 		return string(content)
 	}
 	admin, billing, authority := readFile("admin/tls.crt"), readFile("clients/billing/tls.crt"), readFile("admin/ca.crt")
+	block, _ := pem.Decode([]byte(billing))
 	for name, test := range map[string]struct {
 		content       string
 		expectedCount int
@@ -121,6 +123,10 @@ func TestRevocationCoversEveryCertificateOfAFile(t *testing.T) {
 		"node":             {admin + readFile("node/tls.crt"), 0, "new authority"},
 		"authority":        {authority, 0, "new authority"},
 		"truncated":        {admin[:100] + "\n" + billing, 0, "intact PEM"},
+		"text":             {"subject=admin\n" + admin + "subject=billing\n" + billing, 2, ""},
+		"damaged start":    {admin[1:] + billing, 0, "intact PEM"},
+		"appended UTF-16":  {admin + strings.Join(strings.Split(billing, ""), "\x00"), 0, "intact PEM"},
+		"appended DER":     {admin + string(block.Bytes), 0, "intact PEM"},
 		"empty":            {"", 0, "no PEM certificate"},
 	} {
 		t.Run(name, func(t *testing.T) {
