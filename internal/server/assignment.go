@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
@@ -152,6 +154,21 @@ func (n *incarnation) openRegion(stored metastore.Region, slots replaySlots) err
 	return nil
 }
 
+// commitUndecidedClock keeps stored equal to the metastore's state.
+func (o *ownedRegion) commitUndecidedClock(stored *metastore.Region) error {
+	o.owner.clockCommitSlots <- struct{}{}
+	defer func() { <-o.owner.clockCommitSlots }()
+	return o.CommitUndecidedClock(func(timestampMark int64) error {
+		manifest := proto.CloneOf(stored.Manifest)
+		manifest.TimestampMark, manifest.ExpiryLimit = timestampMark, 0
+		err := o.commitManifest(o.owner.ctx, manifest)
+		if err == nil {
+			stored.Manifest, stored.ManifestRevision = manifest, o.manifestRevision.Load()
+		}
+		return err
+	})
+}
+
 // scheduleReopening replaces a region with undecided records, which serves only reads,
 // once their log is final.
 func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Region) {
@@ -162,6 +179,8 @@ func (n *incarnation) scheduleReopening(owned *ownedRegion, stored metastore.Reg
 			isFinal, err := n.server.logReader.IsFinal(n.ctx, owned.GetUndecidedLog())
 			if isFinal {
 				err = n.openRegion(stored, newReplaySlots())
+			} else if err == nil {
+				err = owned.commitUndecidedClock(&stored)
 			}
 			if err != nil && n.ctx.Err() == nil {
 				n.server.logger.Warn("reopen region", "region", owned.route.RegionId, "error", err)

@@ -217,3 +217,31 @@ func TestAcknowledgedRowsAreReadableWithTwoMachines(t *testing.T) {
 		})
 	}
 }
+
+func TestCellsOfOtherRowsExpireWhileTheTailIsUndecided(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, cluster *fixture) {
+		require.NoError(t, cluster.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "expiring", TTL: 20 * time.Second}}}))
+		_, err := cluster.table.Mutate(t.Context(), client.NewMutation([]byte("other")).Set("expiring", "q", nil))
+		require.NoError(t, err)
+		f := cluster.crashDuringPut(2)
+		time.Sleep(30 * time.Second)
+		f.requireOnlyRowsUndecided(5, 6)
+		incarnations := f.listSurvivorIncarnations()
+
+		f.startCrashedServers()
+		require.Equal(t, "new", f.getValue("row005"))
+		require.NoError(t, f.table.Flush(t.Context()))
+		require.Equal(t, f.putRows(10, "newer"), f.scanTable())
+		require.Equal(t, incarnations, f.listSurvivorIncarnations(), "a commit with a stale revision ends the incarnation")
+	})
+}
+
+func (f tailFixture) listSurvivorIncarnations() map[string]uint64 {
+	incarnations := map[string]uint64{}
+	for _, record := range f.Servers[f.survivors[0]].GetCatalog().ListServers() {
+		if slices.Contains(f.survivors, record.Name) {
+			incarnations[record.Name] = record.Incarnation
+		}
+	}
+	return incarnations
+}

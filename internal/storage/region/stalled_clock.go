@@ -44,7 +44,7 @@ func (s *scheduler) startClockCommits(stalled []stalledRegion) {
 // example, would bring back the value of a cell that a read has seen expire. The caller holds the mutex.
 func (r *Region) canCommitClock(now writeTime) bool {
 	for offset := range r.pending.count {
-		if reply := &r.pending.replies[(r.pending.first+offset)%len(r.pending.replies)]; reply.dependsOnRow || reply.expiryLimit != 0 {
+		if reply := &r.pending.replies[(r.pending.first+offset)%len(r.pending.replies)]; reply.dependsOnRow && now.timestamp > reply.readExpiryTime || reply.expiryLimit != 0 {
 			return false
 		}
 	}
@@ -64,6 +64,24 @@ func (r *Region) commitClock() error {
 			r.timestamp, manifest.TimestampMark = now.timestamp, now.timestamp
 		}
 	}})
+}
+
+// CommitUndecidedClock is commitClock for a region with undecided records, after it has refused a read. Their rows
+// are unreadable, so they restore no cell that a read omitted. commit stores a TimestampMark without an ExpiryLimit.
+func (r *Region) CommitUndecidedClock(commit func(timestampMark int64) error) error {
+	r.mutex.Lock()
+	now := r.getWriteTime()
+	r.mutex.Unlock()
+	if !r.hasRefusedRead.Swap(false) || now.timestamp <= r.readPoint.Load() || cmp.Or(now.expiryLimit, r.undecided.clock.expiryLimit, r.durableExpiryLimit.Load()) != 0 {
+		return nil
+	}
+	err := commit(now.timestamp)
+	if err == nil {
+		r.mutex.Lock()
+		r.publishReadPoint(now.timestamp, 0)
+		r.mutex.Unlock()
+	}
+	return err
 }
 
 // ErrOverdueCell refuses a read of a cell that has expired by cluster time, but not by the durable TTL clock.

@@ -30,6 +30,8 @@ type write struct {
 	hasAwaitedMillisecond bool
 	// resolution is set once a mutation that reads its row has been evaluated.
 	resolution *resolution
+	// readExpiryTime is that of the resolution that the record has.
+	readExpiryTime int64
 	// memory is what a deferred write holds from its resolution to its reply.
 	memory *admission.Reservation
 	// delta is nil, or the effect of mutation; see prebuildDelta.

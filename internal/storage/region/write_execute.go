@@ -84,7 +84,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	}
 	return pendingReply{
 		done: executed.done, result: built.result, recordTimestamp: built.timestamp, releaseUptime: executed.releaseUptime,
-		dependsOnRow: executed.mutation != nil && executed.delta == nil && resolve.NeedsRead(executed.mutation),
+		dependsOnRow: executed.mutation != nil && executed.delta == nil && resolve.NeedsRead(executed.mutation), readExpiryTime: executed.readExpiryTime,
 	}, nil
 }
 
@@ -129,7 +129,7 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 			executed.retryUptime = r.getMillisecondEnd(resolved.time.cellTimestamp)
 			return ErrWouldBlock
 		}
-		operations, now = resolved.operations, resolved.time
+		operations, now, executed.readExpiryTime = resolved.operations, resolved.time, resolved.readExpiryTime
 		if len(resendResult) == 0 || len(resolved.result) > len(encodeResult(&row.Result{Matched: true})) {
 			built.result = resolved.result // It has cells or a rejection.
 		}

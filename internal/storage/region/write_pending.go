@@ -20,6 +20,8 @@ type pendingReply struct {
 	releaseUptime time.Duration
 	// dependsOnRow is set if the record is the outcome of a read at its own TTL clock.
 	dependsOnRow bool
+	// readExpiryTime is that of the resolution of such a record.
+	readExpiryTime int64
 	// ignoresFullLog exempts the reply from failPendingReplies.
 	ignoresFullLog bool
 	// queueReply sets these.

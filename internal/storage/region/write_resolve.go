@@ -3,8 +3,10 @@ package region
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/resolve"
 )
@@ -16,6 +18,8 @@ type resolution struct {
 	time       writeTime
 	operations []row.Operation
 	result     encodedResult
+	// readExpiryTime is the lowest getFirstExpiryTime of the mutation's reads.
+	readExpiryTime int64
 }
 
 // resolveMutation evaluates mutation as the write at now, which is after
@@ -25,7 +29,7 @@ func (e *Engine) resolveMutation(
 ) (*resolution, error) {
 	scratch := e.readScratches.Get().(*readScratch)
 	defer e.releaseReadScratch(scratch)
-	expiryTime := now.getExpiryTime()
+	expiryTime, readExpiryTime := now.getExpiryTime(), int64(noExpiry)
 	readRow := func(selection *row.Selection) (*row.Row, error) {
 		scratch.prepareQuery(set, now.timestamp, expiryTime, selection, mayBlock)
 		scratch.query.Memory = memory
@@ -34,8 +38,9 @@ func (e *Engine) resolveMutation(
 		}
 		current, err := scratch.reader.GetRow(&scratch.query, key)
 		if current == nil {
-			current = &row.Row{}
+			return &row.Row{}, err
 		}
+		readExpiryTime = min(readExpiryTime, getFirstExpiryTime(set.schema, selection, current))
 		return current, err
 	}
 	times := resolve.Times{CellTimestamp: now.cellTimestamp, Granularity: now.granularity, ExpiryTime: expiryTime, MinRoundedTimestamp: now.minRoundedTimestamp}
@@ -45,10 +50,23 @@ func (e *Engine) resolveMutation(
 	case err != nil:
 		return nil, err
 	case outcome.Rejection != nil:
-		return &resolution{time: now, result: encodeRejection(outcome.Rejection)}, nil
+		return &resolution{time: now, result: encodeRejection(outcome.Rejection), readExpiryTime: readExpiryTime}, nil
 	default:
-		return &resolution{time: now, operations: outcome.Operations, result: encodeResult(&outcome.Result)}, nil
+		return &resolution{time: now, operations: outcome.Operations, result: encodeResult(&outcome.Result), readExpiryTime: readExpiryTime}, nil
 	}
+}
+
+// getFirstExpiryTime returns a TTL clock up to which no cell of selected, the result of selection, expires.
+func getFirstExpiryTime(schema *pb.Schema, selection *row.Selection, selected *row.Row) int64 {
+	expiryTime := int64(noExpiry)
+	for _, family := range schema.Families {
+		isFamily := func(name []byte) bool { return string(name) == family.Name }
+		if family.TtlMicroseconds > 0 && (len(selection.Families)+len(selection.Columns) == 0 || slices.ContainsFunc(selection.Families, isFamily) ||
+			slices.ContainsFunc(selection.Columns, func(column row.Column) bool { return isFamily(column.Family) })) {
+			expiryTime = selected.MinTimestamp + min(expiryTime-selected.MinTimestamp, family.TtlMicroseconds)
+		}
+	}
+	return expiryTime
 }
 
 // resolveWithMutex returns ErrWouldBlock if the row is large or needs a file.

@@ -9,6 +9,11 @@ var engineMutants = []mutant{
 		"../client", "ScanOfEveryPair|ScanAdvancesByTheReply",
 	},
 	{
+		"engine: a committed clock expires no cell that a pending write has read",
+		"storage/region/stalled_clock.go", "now.timestamp > reply.readExpiryTime", "false",
+		"storage/region", "PendingAppendRestoresNoCell|CellsExpireUntilTheExpiry",
+	},
+	{
 		"engine: a duplicate is not applied",
 		"storage/region/write_execute.go", "if isApplied {", "if isApplied && false {",
 		"storage/region", "LateRetryDoesNotRestore",
