@@ -10,9 +10,7 @@ Status: fixed.
 
 **Fix.** Before etcd applies a transaction, each member evaluates its conditions on etcd's key index, which is in memory, and predicts the next revision. It compares the revision before the next transaction, and before it returns a result, delivers events, stores a checkpoint or reports a checksum. A mismatch stops it, and it rejoins. The member that returns an outcome without a write verifies that on the index too.
 
-A transaction also took an entry that decoded without a revision and a value for an absent key. It now verifies every entry that etcd found.
-
-**Tests.** `TestDivergedMemberAcknowledgesNothing`, `TestWrongOutcomeWithoutAWriteIsNotReturned`, `TestEntryThatDecodesAsEmptyIsNotAbsent`.
+**Tests.** `TestDivergedMemberAcknowledgesNothing`, `TestWrongOutcomeWithoutAWriteIsNotReturned`, `TestTransientDamageLeavesNoDivergence`.
 
 **Cost.** One index lookup per condition on each member. etcd has no hook for applied requests, so the member takes them from the debug message `Apply`; the first test fails if an etcd release drops it. Entries that etcd applies before `StartEtcd` returns are not verified; their database was just written from a verified one.
 

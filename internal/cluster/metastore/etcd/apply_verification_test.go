@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +76,25 @@ func TestEntryThatDecodesAsEmptyIsNotAbsent(t *testing.T) {
 	})
 	_, err := serving.Txn(c.getContext(), &metastore.Txn{Reads: []string{markedKey}})
 	require.ErrorContains(t, err, "metastore database is damaged")
+}
+
+func TestTransientDamageLeavesNoDivergence(t *testing.T) {
+	c := startCluster(t, 3)
+	revision, leader := c.writeMarkedKey(), c.findLeader()
+	follower := (leader + 1) % 3
+	damaged, intact := c.nodes[follower].serving.Load(), c.nodes[leader].serving.Load()
+	// A member that stops waits for its calls, so the directory remains until the repair.
+	damaged.calls.RLock()
+	unlockCalls := sync.OnceFunc(damaged.calls.RUnlock)
+	defer unlockCalls()
+	c.flipRevisionBit(follower)
+	c.commitTxn(leader, newConditionalPut(revision))
+	committedIndex := intact.server.CommittedIndex()
+	c.waitUntil("the transaction is applied", func() bool { return damaged.server.AppliedIndex() >= committedIndex || damaged.getDamage() != nil })
+	c.flipRevisionBit(follower)
+	unlockCalls()
+
+	entry, err := metastore.GetEntry(c.getContext(), c.nodes[follower], "conditional")
+	require.NoError(t, err)
+	require.NotZero(t, entry.Revision)
 }
