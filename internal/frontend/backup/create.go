@@ -119,6 +119,7 @@ func (s *session) buildManifest(ctx context.Context, snapshot *pb.Snapshot) (*pb
 func (s *session) writeBackup(ctx context.Context, manifest *pb.BackupManifest) (Created, error) {
 	created := Created{Info: describeBackup(manifest), manifest: manifest}
 	if err := s.copyMissingFiles(ctx, manifest, &created); err != nil {
+		runCleanup(ctx, func(ctx context.Context) error { return putChecksummed(ctx, s.store, stopMarkerPrefix+created.ID, nil) })
 		return created, fmt.Errorf("%w; the same command continues with the files that are still missing", err)
 	}
 	if err := writeManifest(ctx, s.store, completeDirectory, manifest); err != nil {

@@ -23,6 +23,10 @@ const (
 	formatVersion = 3
 	// These hold manifests by id: those of complete backups, and the claims of the others.
 	completeDirectory, runningDirectory = "backups/", "running/"
+	// stopMarkerPrefix and an id name an empty object, which records that the command of that claim has ended.
+	stopMarkerPrefix = runningDirectory + "stopped-"
+	// StateIncomplete is the Info.State of a backup that runs or was interrupted.
+	StateIncomplete = "incomplete"
 )
 
 // idPattern matches TIME-SOURCE, where SOURCE is CLUSTER-TABLE. Ids sort by time.
@@ -151,6 +155,15 @@ func selectBackup(ctx context.Context, store objectstore.Store, id, tableName st
 // List returns the complete backups in store, oldest first, and then the incomplete ones
 // that no later backup has superseded.
 func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
+	return listBackups(ctx, store, false)
+}
+
+// ListHolders is List with the superseded incomplete backups, whose files a prune may have spared.
+func ListHolders(ctx context.Context, store objectstore.Store) ([]Info, error) {
+	return listBackups(ctx, store, true)
+}
+
+func listBackups(ctx context.Context, store objectstore.Store, includesSuperseded bool) ([]Info, error) {
 	if old, err := openVersion1(store); err != nil {
 		return nil, err
 	} else if old != nil {
@@ -177,7 +190,7 @@ func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
 			}
 		}
 		for _, stored := range manifests {
-			if stored.id <= newestIDs[stored.source] {
+			if stored.id <= newestIDs[stored.source] && !includesSuperseded {
 				continue
 			}
 			newestIDs[stored.source] = stored.id
@@ -186,7 +199,7 @@ func List(ctx context.Context, store objectstore.Store) ([]Info, error) {
 				backups = append(backups, describeBackup(manifest))
 				firstTime, lastTime, isCovered := readableTree.findCoverage(manifest).getTimes()
 				if directory == runningDirectory {
-					backups[len(backups)-1].State = "incomplete"
+					backups[len(backups)-1].State = StateIncomplete
 				} else if missing := copies.selectFilesBelow(copyArchived, listFiles(manifest)); len(missing) > 0 {
 					backups[len(backups)-1].State = fmt.Sprintf("damaged: %d of its files are missing or have another size", len(missing))
 				} else if archived := copies.selectFilesBelow(copyUsable, listFiles(manifest)); len(archived) > 0 {

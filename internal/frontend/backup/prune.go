@@ -145,6 +145,17 @@ func (p *pruner) isKept(id string) bool {
 	return isCounted && !slices.ContainsFunc(p.expired, func(expired storedManifest) bool { return expired.id == id })
 }
 
+// isAbandoned reports whether the command of the claim with id has ended, and a later backup of its source is complete.
+func (p *pruner) isAbandoned(id string, claims []objectstore.Object) bool {
+	source := idPattern.FindStringSubmatch(id)[1]
+	for completeID, group := range p.groups {
+		if group.source == source && completeID > id {
+			return slices.ContainsFunc(claims, func(object objectstore.Object) bool { return object.Name == stopMarkerPrefix+id })
+		}
+	}
+	return false
+}
+
 // findGarbage fails if a kept backup is unreadable or lacks a file. A backup that completes
 // meanwhile has its claim read first, or its manifest later.
 func (p *pruner) findGarbage(ctx context.Context) (found garbage, _ error) {
@@ -154,11 +165,12 @@ func (p *pruner) findGarbage(ctx context.Context) (found garbage, _ error) {
 	}
 	isClaimed := map[string]bool{}
 	for _, object := range claims {
-		if !idPattern.MatchString(path.Base(getFinalName(object.Name))) {
+		name, isMarker := strings.CutPrefix(getFinalName(object.Name), stopMarkerPrefix)
+		if id := path.Base(name); !idPattern.MatchString(id) {
 			continue
-		} else if time.Since(object.ModificationTime) >= claimTimeout {
+		} else if time.Since(object.ModificationTime) >= claimTimeout || p.isAbandoned(id, claims) {
 			found.staleNames = append(found.staleNames, object.Name)
-		} else if getFinalName(object.Name) == object.Name {
+		} else if !isMarker && name == object.Name {
 			files, err := p.readFiles(ctx, object)
 			if err != nil {
 				return found, err

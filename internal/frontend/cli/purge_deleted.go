@@ -34,13 +34,16 @@ func newPurgeDeletedCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			backups, err := backup.List(run.ctx, store)
+			backups, err := backup.ListHolders(run.ctx, store)
 			if err != nil {
 				return err
 			}
 			for _, info := range backups {
 				if info.Table == tableName || info.Table == "" { // An unreadable backup has no table.
-					const advice = "back up again, then `regiondb backups prune --keep 1`; if it is of a dropped table, first delete backups/ID"
+					advice := "back up again, then `regiondb backups prune --keep 1`; if it is of a dropped table, first delete backups/ID"
+					if info.State == backup.StateIncomplete {
+						advice = "it is incomplete: back up again, then `regiondb backups prune --keep 1`; if its command was killed, 20 minutes after that"
+					}
 					backupHolders = append(backupHolders, []any{"backup " + info.ID + " in " + location, info.Time.Format(time.RFC3339), advice})
 				} else {
 					otherTableNames[info.Table] = true

@@ -142,7 +142,7 @@ func (b *Bucket) translateError(action, name string, err error) error {
 	switch {
 	case response.StatusCode == http.StatusNotFound:
 		code = rpc.CodeNotFound
-	case response.StatusCode == http.StatusTooManyRequests, transientCodes[response.Code]:
+	case transientStatuses[response.StatusCode], transientCodes[response.Code]:
 	case response.StatusCode >= http.StatusMultipleChoices && response.StatusCode < http.StatusInternalServerError,
 		isUntrusted, lookup != nil && lookup.IsNotFound && !b.hasResolvedHost.Load():
 		code = rpc.CodeInvalid
@@ -153,8 +153,14 @@ func (b *Bucket) translateError(action, name string, err error) error {
 // transientCodes are the refusals that a new request, with current credentials, can overcome.
 var transientCodes = map[string]bool{
 	"RequestTimeout": true, "IncompleteBody": true, "ExpiredToken": true, "TokenRefreshRequired": true,
-	"BadDigest": true, "XAmzContentSHA256Mismatch": true,
+	"BadDigest": true, "XAmzContentSHA256Mismatch": true, "OperationAborted": true, "ConditionalRequestConflict": true,
 }
+
+// statusClientClosedRequest is a proxy's status for a broken connection.
+const statusClientClosedRequest = 499
+
+// transientStatuses are transient with any body, because a proxy sends no S3 error code.
+var transientStatuses = map[int]bool{http.StatusRequestTimeout: true, http.StatusTooManyRequests: true, statusClientClosedRequest: true}
 
 // PutObject implements Store. It holds the object in memory, or one part at a time of one
 // above maxSinglePutBytes.

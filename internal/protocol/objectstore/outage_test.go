@@ -83,3 +83,12 @@ func TestFullDirectoryIsWorthARetryButAWrongPathIsNot(t *testing.T) {
 	require.NoError(t, directory.PutObject(t.Context(), "a", strings.NewReader("v"), 1))
 	require.Equal(t, rpc.CodeInternal, rpc.GetCode(directory.PutObject(t.Context(), "a/b", strings.NewReader("v"), 1)))
 }
+
+func TestProxyTimeoutIsTransient(t *testing.T) {
+	for status, expected := range map[int]rpc.Code{408: rpc.CodeUnavailable, 499: rpc.CodeUnavailable, 403: rpc.CodeInvalid} {
+		bucket := openMockBucket(t, "id", func(response http.ResponseWriter, _ *http.Request) {
+			http.Error(response, "<html></html>", status)
+		})
+		require.Equal(t, expected, rpc.GetCode(bucket.PutObject(t.Context(), "a", strings.NewReader("v"), 1)), status)
+	}
+}
