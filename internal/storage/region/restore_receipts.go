@@ -9,14 +9,21 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
-// maxRestoreReceiptCount bounds Manifest.RestoreReceipts.
-const maxRestoreReceiptCount = 8
+const (
+	// Manifest.RestoreReceipts has the newest minRestoreReceiptCount receipts, and more up to maxRestoreReceiptBytes.
+	minRestoreReceiptCount = 8
+	maxRestoreReceiptBytes = 16 << 10
+	// summaryRestoreID marks a receipt that replaces earlier ones, and whose keys include theirs.
+	summaryRestoreID = 0
+)
 
 // RestoreRangeOnce is RestoreRange for a restore of any duration. A request id expires, so it
 // records the replaced keys in a receipt. It returns the end of the keys from keys.Start
@@ -66,10 +73,14 @@ func (r *Region) findReplacedKeys(restore *pb.RestoreReceipt, keys row.Range) (p
 		return keys, false, err
 	}
 	receipts := r.manifest.RestoreReceipts
-	if len(receipts) >= maxRestoreReceiptCount && compareRestoreReceipts(restore, receipts[0]) < 0 {
-		return keys, false, fmt.Errorf("region %d has applied %d later restores, and has forgotten this one: %w", r.id, len(receipts), ErrInvalid)
+	index, isFound := slices.BinarySearchFunc(receipts, restore, compareRestoreReceipts)
+	overlapsKeys := func(replaced row.Range) bool { return !replaced.Intersect(keys).IsEmpty() }
+	for _, later := range receipts[index:] {
+		if later.RestoreId == summaryRestoreID && slices.ContainsFunc(listReplacedRanges(later), overlapsKeys) {
+			return keys, false, fmt.Errorf("region %d has applied %d later restores, and has forgotten this one: %w", r.id, len(receipts)-index-1, ErrInvalid)
+		}
 	}
-	if index, isFound := slices.BinarySearchFunc(receipts, restore, compareRestoreReceipts); isFound {
+	if isFound {
 		for _, replaced := range listReplacedRanges(receipts[index]) {
 			if replaced.Contains(keys.Start) {
 				return keys.Intersect(replaced), true, nil
@@ -92,7 +103,7 @@ func listReplacedRanges(receipt *pb.RestoreReceipt) (ranges []row.Range) {
 	return ranges
 }
 
-// uniteRestoreReceipts drops a receipt only from a full list whose first one is later.
+// uniteRestoreReceipts replaces the oldest receipts of a full list with a summary.
 func uniteRestoreReceipts(left []*pb.RestoreReceipt, right ...*pb.RestoreReceipt) []*pb.RestoreReceipt {
 	united := slices.Clone(left)
 	for _, added := range right {
@@ -107,5 +118,29 @@ func uniteRestoreReceipts(left []*pb.RestoreReceipt, right ...*pb.RestoreReceipt
 		}
 		united[index] = combined
 	}
-	return united[max(len(united)-maxRestoreReceiptCount, 0):]
+	byteCount := 0
+	for index, receipt := range slices.Backward(united) {
+		if byteCount += proto.Size(receipt); byteCount > maxRestoreReceiptBytes && len(united)-index > minRestoreReceiptCount {
+			united[index] = summarizeRestoreReceipts(united[:index+1])
+			return united[index:]
+		}
+	}
+	return united
+}
+
+// summarizeRestoreReceipts returns a receipt that sorts after each restore of receipts, and spans their keys.
+func summarizeRestoreReceipts(receipts []*pb.RestoreReceipt) *pb.RestoreReceipt {
+	var ranges []row.Range
+	for _, receipt := range receipts {
+		ranges = merge.UniteRanges(ranges, listReplacedRanges(receipt))
+	}
+	last := receipts[len(receipts)-1]
+	summary := &pb.RestoreReceipt{RestoreId: summaryRestoreID, StartTime: last.StartTime}
+	if len(ranges) > 0 {
+		summary.StartKeys, summary.EndKeys = [][]byte{ranges[0].Start}, [][]byte{ranges[len(ranges)-1].End}
+	}
+	if last.RestoreId != summaryRestoreID {
+		summary.StartTime++
+	}
+	return summary
 }
