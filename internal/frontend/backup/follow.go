@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,8 @@ type follower struct {
 	next    segment
 	header  segmentHeader
 	entries []byte
+	// uncheckedNames are those of the segments that isPathBroken has not seen after a child was written.
+	uncheckedNames []string
 	// schemaVersion is that of the last written header.
 	schemaVersion atomic.Uint64
 	// clusterTime is the last answer of a coordinator leader, or nil.
@@ -64,10 +67,7 @@ func Follow(ctx context.Context, cluster *client.Client, tableName string, store
 	f := &follower{FollowOptions: options, cluster: cluster, store: store, tableName: tableName}
 	var base *pb.BackupManifest
 	if err == nil {
-		err = f.Monitor.RetryTransient(ctx, func() (err error) {
-			base, err = f.selectStart(ctx, table.ID)
-			return err
-		})
+		base, err = f.retrySelectStart(ctx, table.ID)
 	}
 	if err == nil {
 		f.fetchClusterTime(ctx)
@@ -75,7 +75,7 @@ func Follow(ctx context.Context, cluster *client.Client, tableName string, store
 		backupContext, stopBackups := context.WithCancel(ctx)
 		var backups sync.WaitGroup
 		backups.Go(func() { f.repeatBackups(backupContext, base) })
-		err = f.Monitor.RetryTransient(ctx, func() error { return f.copyChanges(ctx) })
+		err = f.copyWithoutGaps(ctx, table.ID)
 		stopBackups()
 		backups.Wait()
 	}
@@ -180,7 +180,7 @@ func (f *follower) startTree(base *pb.BackupManifest) {
 // markWritten makes the next segment the child of last, whose header is f.header.
 func (f *follower) markWritten(last *segment) {
 	f.next = segment{sourceHash: last.sourceHash, tableID: last.tableID, depth: last.depth + 1, startTime: last.endTime, parentID: last.id}
-	f.entries = f.entries[:0]
+	f.entries, f.uncheckedNames = f.entries[:0], append(f.uncheckedNames, last.formatName())
 	f.schemaVersion.Store(f.header.SchemaVersion)
 	f.Monitor.SetWatermark(last.watermark)
 }
@@ -196,6 +196,7 @@ func (f *follower) checkCursor(ctx context.Context) error {
 func (f *follower) copyChanges(ctx context.Context) error {
 	var writeTime time.Time
 	if len(f.entries) > 0 {
+		f.recordDefinition(ctx)
 		if err := f.writeSegment(ctx); err != nil {
 			return err
 		}
@@ -204,6 +205,7 @@ func (f *follower) copyChanges(ctx context.Context) error {
 	for batch, err := range f.cluster.Table(f.tableName).ReadChanges(ctx, f.header.Cursor, client.ChangeOptions{Follow: true, Consumer: f.Monitor.Name}) {
 		if err != nil {
 			if hasUnwrittenBatch {
+				f.recordDefinition(context.WithoutCancel(ctx))
 				runCleanup(ctx, f.writeSegment) // The cluster may be lost for good.
 			}
 			return err
@@ -214,10 +216,59 @@ func (f *follower) copyChanges(ctx context.Context) error {
 			f.recordDefinition(ctx)
 			if err := f.writeSegment(ctx); err != nil {
 				return err
+			} else if f.isPathBroken(ctx) {
+				return errBrokenPath
 			}
 		}
 	}
 	return nil
+}
+
+var errBrokenPath = errors.New("the location has lost a segment after the newest backup")
+
+// copyWithoutGaps resumes from the last segment that continues the newest backup whenever a later one is lost.
+func (f *follower) copyWithoutGaps(ctx context.Context, tableID uint64) error {
+	for {
+		err := f.Monitor.RetryTransient(ctx, func() error { return f.copyChanges(ctx) })
+		if !errors.Is(err, errBrokenPath) {
+			return err
+		}
+		f.Monitor.Logger.Error("copying changes again", "error", err)
+		if _, err := f.retrySelectStart(ctx, tableID); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *follower) retrySelectStart(ctx context.Context, tableID uint64) (base *pb.BackupManifest, err error) {
+	err = f.Monitor.RetryTransient(ctx, func() (err error) {
+		base, err = f.selectStart(ctx, tableID)
+		return err
+	})
+	return base, err
+}
+
+// isPathBroken reports whether the segments after the newest backup have a gap, as after a write to
+// an unmounted volume. It lists them only if it cannot open a parent. The next call repeats a failed check.
+func (f *follower) isPathBroken(ctx context.Context) (hasGap bool) {
+	for ; len(f.uncheckedNames) > 1; f.uncheckedNames = f.uncheckedNames[1:] {
+		if object, err := f.store.OpenObject(ctx, f.uncheckedNames[0]); err != nil || object.Close() != nil {
+			break
+		}
+	}
+	if len(f.uncheckedNames) <= 1 {
+		return false
+	}
+	base, err := f.findNewestBackup(ctx, f.next.tableID)
+	if err == nil && base != nil { // Otherwise repeatBackups takes one.
+		var tree segmentTree
+		tree, err = listSegments(ctx, f.store)
+		hasGap = err == nil && tree.findCoverage(base).hasGap
+	}
+	if err == nil {
+		f.uncheckedNames = f.uncheckedNames[len(f.uncheckedNames)-1:]
+	}
+	return hasGap
 }
 
 func (f *follower) addBatch(batch *client.ChangeBatch) {
@@ -296,6 +347,6 @@ func (f *follower) recordDefinition(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, segmentInterval)
 	defer cancel()
 	if info, err := f.cluster.Table(f.tableName).DescribeLastKnown(ctx); err == nil && info.ID == f.header.Cursor.TableID {
-		f.header.Definition = &tableDefinition{Grants: info.Grants, Attributes: info.Attributes}
+		f.header.Definition = &tableDefinition{Grants: info.Grants, Attributes: info.Attributes, Watermark: f.header.Cursor.GetWatermark()}
 	}
 }

@@ -29,7 +29,7 @@ type replay struct {
 	instant, expiryTime int64
 	// requestedKeys are the restored keys if instant is a requested one, and else nil.
 	requestedKeys *client.Range
-	// definition, unless nil, is that of the last segment of path.
+	// definition, unless nil, is that of the last segment of path, and was read after the backup.
 	definition *tableDefinition
 	path       []*segment
 }
@@ -115,6 +115,8 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	switch _, _, isCovered := covered.getTimes(); {
 	case stepErr != nil && !requested.IsZero():
 		return stepErr
+	case covered.last.endTime < covered.cursor.GetWatermark():
+		return nil
 	case stepErr != nil:
 		// The watermark stands still during a step, so the latest state has every complete write.
 		r.end, r.path = header.Cursor, covered.listPath(math.MaxInt64)
@@ -129,7 +131,9 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	if last := r.path[len(r.path)-1]; last != covered.last {
 		header, _, err = readSegment(ctx, r.store, last)
 	}
-	r.definition = header.Definition
+	if header.Definition != nil && header.Definition.Watermark >= covered.cursor.GetWatermark() {
+		r.definition = header.Definition
+	}
 	return err
 }
 

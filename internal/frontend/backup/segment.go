@@ -59,6 +59,8 @@ type segmentHeader struct {
 type tableDefinition struct {
 	Grants     map[string]client.Right `json:"grants"`
 	Attributes map[string][]byte       `json:"attributes"`
+	// Watermark is that of the cursor when the definition was read. Later segments repeat it while no read succeeds.
+	Watermark int64 `json:"watermark"`
 }
 
 // hashSource shortens the CLUSTER-TABLE of a backup's id.

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+)
+
+func TestLatestStateHasNoRightThatWasRevokedBeforeItsBackup(t *testing.T) {
+	for _, scenario := range []string{"backward step", "final segment", "final segment without a coordinator"} {
+		t.Run(scenario, func(t *testing.T) {
+			runWithRetention(t, time.Hour, func(f fixture) {
+				require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightWrite))
+				stopFollower := f.startFollower(f.store, time.Hour)
+				if scenario == "backward step" {
+					f.stepClusterTime(-20 * time.Second)
+					time.Sleep(coverageDelay)
+					require.ErrorIs(f, stopFollower(), context.Canceled)
+					time.Sleep(30 * time.Second)
+				}
+				require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightNone))
+				f.createBackup()
+				time.Sleep(1500 * time.Millisecond)
+				switch scenario {
+				case "final segment":
+					require.ErrorIs(f, stopFollower(), context.Canceled)
+				case "final segment without a coordinator":
+					f.cluster.KillCoordinator("coordinator-1")
+					require.ErrorIs(f, stopFollower(), context.Canceled)
+					f.cluster.StartCoordinator("coordinator-1")
+					time.Sleep(10 * time.Second)
+				}
+				restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{})
+				require.NoError(f, err)
+				require.Empty(f, restored.Grants)
+			})
+		})
+	}
+}
+
+func TestFollowerCopiesAgainWhatItWroteToAnUnmountedVolume(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		defer f.startFollower(f.store, time.Hour)() //nolint:errcheck // It is canceled.
+		states := []tableState{f.changeRows(0)}
+		volumePath := filepath.Join(f.TempDir(), "volume")
+		require.NoError(f, os.Rename(f.store.String(), volumePath))
+		states = append(states, f.changeRows(1))
+		time.Sleep(coverageDelay)
+		require.NoError(f, os.RemoveAll(f.store.String()))
+		require.NoError(f, os.Rename(volumePath, f.store.String()))
+		states = append(states, f.changeRows(2))
+		time.Sleep(2 * coverageDelay)
+		f.requireStates(states...)
+	})
+}
