@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** an independent model tester, backups.
 
-**Symptom.** A restore that replayed a raised TTL revived cells in regions that had changed later than the first report, and lost cells in those that had changed earlier. `restore --at` also accepted an instant during the change. A copy whose cluster held expiry revived cells if the reports spanned rounds.
+**Symptom.** A restore that replayed a raised TTL revived cells in regions that had changed later than the first report, and lost cells in those that had changed earlier. `restore --at` also accepted an instant during the change (B74). A copy whose cluster held expiry revived cells if the reports spanned rounds (W76).
 
 **Cause.** The first report alters the whole table, and its time was taken for that of every region.
 

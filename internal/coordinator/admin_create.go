@@ -61,7 +61,7 @@ func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, defini
 	if err := a.waitUntilOpen(ctx, table.Id, 0); err != nil {
 		return err
 	}
-	return a.waitForRestoreBase(ctx, table.Id, 0)
+	return a.waitForRestoreBase(ctx, table)
 }
 
 // claimTableName returns the stored table that the request of definition

@@ -96,7 +96,7 @@ func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter 
 	if err := a.waitUntilOpen(ctx, table.Id, altered.Schema.Version); err != nil {
 		return err
 	}
-	return a.waitForRestoreBase(ctx, table.Id, altered.Schema.Version)
+	return a.waitForRestoreBase(ctx, altered.Table)
 }
 
 // waitForSchema returns the table's schema version once every manifest has it.

@@ -42,7 +42,7 @@ func (l *leader) startRestoreBaseTasks(c clusterView, clusterTime int64, isExpir
 		if !base.IsRestoreBase || base.State == pb.Snapshot_STATE_DELETING {
 			continue
 		}
-		table, age := c.Tables[base.Table.Id].Table, time.Duration(clusterTime-base.UnixMicroseconds)*time.Microsecond
+		table := c.Tables[base.Table.Id].Table
 		switch {
 		case !keepsChanges(table):
 			l.tasks.startTask("delete snapshot", id, l.admin.deleteSnapshot)
@@ -50,11 +50,13 @@ func (l *leader) startRestoreBaseTasks(c clusterView, clusterTime int64, isExpir
 			hasRecentBase[table.Id] = true
 		default:
 			readyBases[table.Id] = append(readyBases[table.Id], base.Snapshot)
-			isCurrent := base.Table.Schema.Version == table.Schema.Version && maps.EqualFunc(base.Table.Attributes, table.Attributes, bytes.Equal)
-			hasRecentBase[table.Id] = hasRecentBase[table.Id] || isCurrent && age.Abs() < table.Schema.GetRestoreBaseInterval()
 		}
 	}
 	for tableID, bases := range readyBases {
+		table, newest := c.Tables[tableID].Table, slices.MaxFunc(bases, compareSnapshotIDs)
+		if age := time.Duration(clusterTime-newest.UnixMicroseconds) * time.Microsecond; hasDefinition(newest, table) && age.Abs() < table.Schema.GetRestoreBaseInterval() {
+			hasRecentBase[tableID] = true
+		}
 		for _, base := range selectUnneededBases(bases, c.Tables[tableID].Schema, clusterTime, isExpiryHeld) {
 			l.tasks.startTask("delete snapshot", base.Id, l.admin.deleteSnapshot)
 		}
@@ -66,11 +68,19 @@ func (l *leader) startRestoreBaseTasks(c clusterView, clusterTime int64, isExpir
 	}
 }
 
+func compareSnapshotIDs(left, right *pb.Snapshot) int { return cmp.Compare(left.Id, right.Id) }
+
+// hasDefinition reports whether base has the attributes of table, and its schema or a later one.
+func hasDefinition(base *pb.Snapshot, table *pb.Table) bool {
+	return base.Table.Schema.Version >= table.Schema.Version && maps.EqualFunc(base.Table.Attributes, table.Attributes, bytes.Equal)
+}
+
 // selectUnneededBases returns those of a table's bases that are beyond the lifetime of its
 // changes and precede no instant that lacks a later base. If there are none, but over
-// maxBaseCount bases, it returns the one whose neighbors are closest to each other.
+// maxBaseCount bases, it returns the one whose neighbors are closest to each other. It prefers
+// one with its predecessor's attributes, because no change records those.
 func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryHeld bool) []*pb.Snapshot {
-	slices.SortFunc(bases, func(left, right *pb.Snapshot) int { return cmp.Compare(left.Id, right.Id) })
+	slices.SortFunc(bases, compareSnapshotIDs)
 	isOlder := func(base *pb.Snapshot, age time.Duration) bool {
 		return !isExpiryHeld && clusterTime-base.UnixMicroseconds > age.Microseconds()
 	}
@@ -86,9 +96,10 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 		return unneeded
 	}
 	getGap := func(index int) int64 { return bases[index+1].UnixMicroseconds - bases[index-1].UnixMicroseconds }
+	isRedundant := func(index int) bool { return hasDefinition(bases[index], bases[index-1].Table) }
 	closest := 1
 	for index := 2; index < len(bases)-1; index++ {
-		if getGap(index) < getGap(closest) {
+		if isRedundant(index) && !isRedundant(closest) || isRedundant(index) == isRedundant(closest) && getGap(index) < getGap(closest) {
 			closest = index
 		}
 	}
@@ -131,22 +142,31 @@ func (a *admin) createRestoreBase(ctx context.Context, tableID uint64, tableName
 }
 
 // waitForRestoreBase returns when a restore to any later instant can start from a snapshot
-// with schemaVersion or a later one, or at once if there is no room for one.
-func (a *admin) waitForRestoreBase(ctx context.Context, tableID, schemaVersion uint64) error {
-	hasRoom := true
+// with definition or a later one, or at once if there is no room for one.
+func (a *admin) waitForRestoreBase(ctx context.Context, definition *pb.Table) error {
+	tableID, hasRoom := definition.Id, true
+	if keepsChanges(definition) { // The mirror must not have an earlier definition.
+		if err := a.tracker.mirror.Sync(ctx); err != nil {
+			return err
+		}
+	}
 	err := a.tracker.waitUntil(ctx, func(c clusterView) bool {
 		table := c.Tables[tableID].Table
 		if !keepsChanges(table) {
 			return true
 		}
+		var newest *pb.Snapshot
 		isPending := false
 		for _, base := range c.Snapshots {
 			if base.IsRestoreBase && base.Table.Id == tableID {
-				if base.State == pb.Snapshot_STATE_READY && base.Table.Schema.Version >= schemaVersion {
-					return true
+				if base.State == pb.Snapshot_STATE_READY && base.Id > newest.GetId() {
+					newest = base.Snapshot
 				}
 				isPending = isPending || base.State == pb.Snapshot_STATE_CREATING
 			}
+		}
+		if newest != nil && (hasDefinition(newest, definition) || hasDefinition(newest, table)) {
+			return true
 		}
 		hasRoom = isPending || c.hasRoomForBase(tableID)
 		return !hasRoom

@@ -39,3 +39,21 @@ func TestReplayRaisesATTLAtEachRegionsTime(t *testing.T) {
 		}
 	})
 }
+
+func TestRangeRestoreOfAFutureTimestampExpiresNoOtherRow(t *testing.T) {
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 8 * time.Second}}}))
+		expiryTime := time.Now().Add(8 * time.Second)
+		f.putRow("row1", "outside the range")
+		_, err := f.table.Mutate(t.Context(), client.NewMutation([]byte("row2")).SetAt(family, "q", expiryTime.Add(time.Second).UnixMicro(), nil))
+		require.NoError(t, err)
+		keys := client.Range{Start: []byte("row2")}
+		staging, err := pointintime.Stage(t.Context(), f.client, tableName, keys, getInstant())
+		require.NoError(t, err)
+		_, err = staging.RestoreTable(t.Context(), f.table, client.RestoreOptions{Keys: &keys})
+		require.NoError(t, err)
+		isExpired := len(f.scanRows(tableName, client.Range{End: keys.Start})) == 0
+		require.Equal(t, time.Now().After(expiryTime), isExpired)
+		require.NoError(t, staging.Discard(t.Context()))
+	})
+}

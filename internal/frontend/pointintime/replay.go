@@ -54,6 +54,9 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, expiryTime int
 		}
 		s.ChangeCount, s.TimestampMark = s.ChangeCount+len(changes), consumer.RaiseTimestampMark(s.TimestampMark, changes)
 	}
+	if err := s.waitForTimestampMark(ctx); err != nil {
+		return err
+	}
 	if err := s.advanceClocks(ctx, s.TimestampMark, expiryTime); err != nil {
 		return err
 	}
@@ -93,6 +96,16 @@ func (s *Staging) applyChanges(ctx context.Context, changes []client.Change, rep
 		s.families, start = next.Families, index
 	}
 	return clone.ApplyChanges(ctx, changes[start:])
+}
+
+// waitForTimestampMark waits until cluster time has reached a mark that is up to pb.MaxClockLead
+// ahead. The TTL clock of a restored region would follow such a mark, and expire cells early.
+func (s *Staging) waitForTimestampMark(ctx context.Context) error {
+	now, err := consumer.GetClusterTime(ctx, s.cluster, "")
+	if lead := time.UnixMicro(s.TimestampMark).Sub(time.UnixMicro(now.UnixMicroseconds)); err == nil && lead > 0 && lead <= pb.MaxClockLead && !clock.Sleep(ctx, lead) {
+		return ctx.Err()
+	}
+	return err
 }
 
 func (s *Staging) advanceClocks(ctx context.Context, timestamp, expiryTime int64) error {

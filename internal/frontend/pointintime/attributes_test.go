@@ -1,0 +1,46 @@
+package pointintime_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+)
+
+func TestInstantAfterAnAttributeChangeHasTheNewAttributes(t *testing.T) {
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		f.setOwnerAttribute("billing")
+		instant := getInstant()
+		for index := range 9 { // Each iteration adds a base, so the last ones follow the deletion of bases.
+			f.requireOwnerAttribute(instant, "billing")
+			require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Duration(index+2) * time.Hour)}))
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+func TestInstantAfterARevertedAttributeChangeHasTheOriginalAttributes(t *testing.T) {
+	runCluster(t, time.Hour, func(_ *testing.T, f *fixture) {
+		for _, owner := range []string{"billing", "sales", "billing"} {
+			f.setOwnerAttribute(owner)
+			time.Sleep(10 * time.Second)
+		}
+		f.requireOwnerAttribute(getInstant(), "billing")
+	})
+}
+
+func (f *fixture) setOwnerAttribute(owner string) {
+	require.NoError(f.t, f.table.Alter(f.t.Context(), client.TableChange{SetAttributes: map[string][]byte{"owner": []byte(owner)}}))
+}
+
+func (f *fixture) requireOwnerAttribute(instant time.Time, expected string) {
+			staging, err := pointintime.Stage(f.t.Context(), f.client, tableName, client.Range{}, instant)
+			require.NoError(f.t, err)
+			info, err := f.client.Table(staging.Name).Describe(f.t.Context())
+			require.NoError(f.t, err)
+			require.Equal(f.t, expected, string(info.Attributes["owner"]))
+			require.NoError(f.t, staging.Discard(f.t.Context()))
+}
