@@ -37,10 +37,10 @@ func (f *fixture) setOwnerAttribute(owner string) {
 }
 
 func (f *fixture) requireOwnerAttribute(instant time.Time, expected string) {
-			staging, err := pointintime.Stage(f.t.Context(), f.client, tableName, client.Range{}, instant)
-			require.NoError(f.t, err)
-			info, err := f.client.Table(staging.Name).Describe(f.t.Context())
-			require.NoError(f.t, err)
-			require.Equal(f.t, expected, string(info.Attributes["owner"]))
-			require.NoError(f.t, staging.Discard(f.t.Context()))
+	staging, err := pointintime.Stage(f.t.Context(), f.client, tableName, client.Range{}, instant)
+	require.NoError(f.t, err)
+	info, err := f.client.Table(staging.Name).Describe(f.t.Context())
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, string(info.Attributes["owner"]))
+	require.NoError(f.t, staging.Discard(f.t.Context()))
 }
