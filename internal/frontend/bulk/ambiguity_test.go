@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -343,7 +344,7 @@ func TestColumnNameWithConversionFromUTC(t *testing.T) {
 		requireOutcome(t, input, options, "1710513000 m:x=1")
 	}
 	requireOutcome(t, "utc_to_est,x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{utc_to_est:unix}", TimeZone: "America/New_York"}, "1710513000 m:x=1")
-	for _, name := range []string{"valid_to_utc", "time_utc_to", "utc_total_time"} {
+	for _, name := range []string{"mgmt_to_date", "valid_to_utc", "time_utc_to", "utc_total_time"} {
 		requireOutcome(t, name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}"}, "1710513000 m:x=1")
 	}
 }
@@ -378,5 +379,39 @@ func TestRowWithExcessFieldsIsNoHeader(t *testing.T) {
 		"n,size in \"\nA,large\nB,small":                       "the header may be line 1 or line 2",
 	} {
 		requireOutcome(t, input, ImportOptions{}, "error: "+expected)
+	}
+}
+
+func TestRowBelowIncompleteHeaderIsNoHeader(t *testing.T) {
+	for _, input := range []string{",,state\nReno,US,NV\nTroy,US,NY", "size in \",n\nlarge,A\nsmall,B", "size \"in\"\tn\rlarge\tA\rsmall\tB", "\"n\" ,city\nA,Reno\nB,Troy"} {
+		requireOutcome(t, input, ImportOptions{}, "error: the header may be line 1 or line 2")
+	}
+	for _, title := range []string{`Report "March"`, `Report "March",,`, ",Report,"} {
+		requireOutcome(t, title+"\nn,x,y\nA,1,2", ImportOptions{}, "A m:x=1 m:y=2")
+	}
+}
+
+func TestTitleOfSeveralCellsIsNoHeader(t *testing.T) {
+	for input, headerLine := range map[string]int{
+		"Report,March,\nn,x,y\nA,1,2":                    2,
+		"Report,,March\nn,x,y\nA,1,2":                    2,
+		"Date:;2024-03-01;\nCount:;1;\n;;\nn;x;y\nA;1;2": 4,
+		"Report,March,North\nid,x,y\nA,1,2":              2,
+	} {
+		requireOutcome(t, input, ImportOptions{}, "error: the header may be line 1 or line "+strconv.Itoa(headerLine))
+		requireOutcome(t, input, ImportOptions{HeaderLine: headerLine}, "A m:x=1 m:y=2")
+	}
+	requireOutcome(t, "n,x,\nA,b,c", ImportOptions{HeaderLine: 1}, "A m:column_3=c m:x=b")
+	requireOutcome(t, "n,x,\nA,1,c\nB,e,f", ImportOptions{}, "A m:column_3=c m:x=1|B m:column_3=f m:x=e")
+	requireOutcome(t, "n,x\nBoise,ID\nReno,NV", ImportOptions{}, "Boise m:x=ID|Reno m:x=NV")
+}
+
+func TestRepeatedTitleIsNoRow(t *testing.T) {
+	const input = "Report,March\nid,x\nA,1\nReport,April\nid,x\nB,2"
+	for _, options := range []ImportOptions{{KeyTemplate: "id"}, {HeaderLine: 2}} {
+		requireOutcome(t, input, options, "error: line 4: resembles a title")
+		requireOutcome(t, "A,total,1\nid,x\nA,1", options, "A m:x=1")
+		options.HasSingleHeader = true
+		requireOutcome(t, "A,March\nid,x\nA,1", options, "A m:x=1")
 	}
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/csv"
@@ -29,6 +30,8 @@ type csvHeader struct {
 	hasPreamble bool
 	// alternativeLine is 0, or an earlier line that may be the header, with this one as a row.
 	alternativeLine int
+	// titles are the cells of each earlier record that has at least two.
+	titles [][]string
 }
 
 func newCSVParser(source io.Reader, delimiter rune) *csv.Reader {
@@ -80,10 +83,55 @@ func findHeader(sample []byte, mapper *recordMapper, options *ImportOptions) (be
 		return best, fmt.Errorf("the header may be line %d or above it, because the key is only in directory names; pass --header-line or --delimiter", best.line)
 	}
 	best.hasKey = best.hasKey || isKeyInPath
+	const ambiguityFormat = "the header may be line %d or line %d; pass --key or --header-line"
 	if best.alternativeLine != 0 {
-		return best, fmt.Errorf("the header may be line %d or line %d; pass --key or --header-line", best.alternativeLine, best.line)
+		return best, fmt.Errorf(ambiguityFormat, best.alternativeLine, best.line)
+	}
+	if options.HeaderLine == 0 && findDefaultKeyColumn(best.names) < 0 {
+		if laterLine := best.findLaterHeaderLine(sample); laterLine != 0 {
+			return best, fmt.Errorf(ambiguityFormat, best.line, laterLine)
+		}
 	}
 	return best, nil
+}
+
+// findLaterHeaderLine returns 0, or a line without numbers that may be the header, with h as a title: the
+// first line that fills more of h's fields than h, or one that declares a key above a line with a number.
+func (h *csvHeader) findLaterHeaderLine(sample []byte) int {
+	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), h.delimiter)
+	keyLine := 0
+	for range maxPreambleCount {
+		record, err := parser.Read()
+		if err != nil {
+			continue
+		}
+		later := csvHeader{names: parseNames(record)}
+		later.line, _ = parser.FieldPos(0)
+		switch nameCount := countNames(later.names); {
+		case later.line <= h.line || nameCount == 0 || len(later.names) > h.fieldCount:
+		case nameCount > countNames(h.names):
+			if later.hasNumber() || (h.names[0] == "" && len(later.names) <= len(h.names)) { // The latter is an unnamed index.
+				return 0
+			}
+			return later.line
+		case keyLine != 0 && later.hasNumber():
+			return keyLine
+		case !later.hasNumber() && findDefaultKeyColumn(later.names) >= 0:
+			keyLine = later.line
+		default:
+			keyLine = 0
+		}
+	}
+	return 0
+}
+
+// splitLine returns the fields of a line of sample, with quotation marks as data.
+func splitLine(sample []byte, line int, delimiter rune) []string {
+	lines, text := bufio.NewReader(newRecordInput(bytes.NewReader(sample), sample)), ""
+	for range line {
+		text, _ = lines.ReadString('\n') // The last line may have no line end.
+	}
+	return strings.Split(text, string(delimiter))
 }
 
 // listFittingDelimiters returns the delimiter of best if that declares a key, or else those of the candidates
@@ -145,7 +193,9 @@ func findHeaderWithDelimiter(sample []byte, delimiter rune, minNameCount int, ma
 	template := mapper.template
 	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), delimiter)
 	hasPreamble, maxNameCount := false, 0
-	malformedLine, unnamedIndexLine := 0, 0 // Either may be a header, although it has no two names.
+	var earlierRecords [][]string
+	// Either may be a header, although it has no two names. The key of unnamedIndexLines is the number of fields.
+	malformedLine, unnamedIndexLines := 0, map[int]int{}
 	for range max(maxPreambleCount, options.HeaderLine) {
 		record, err := parser.Read()
 		if err == io.EOF {
@@ -155,19 +205,19 @@ func findHeaderWithDelimiter(sample []byte, delimiter rune, minNameCount int, ma
 		if err == nil {
 			line, _ = parser.FieldPos(0)
 		}
+		names := parseNames(options.unmaskQuotes(record))
+		nameCount, titles := countNames(names), earlierRecords
+		if nameCount >= 2 && len(earlierRecords) < maxPreambleCount {
+			earlierRecords = append(earlierRecords, names)
+		}
 		if options.HeaderLine != 0 && line != options.HeaderLine {
 			continue
 		}
-		names := parseNames(options.unmaskQuotes(record))
-		nameCount := countNames(names)
 		hasEnoughNames := nameCount >= minNameCount || (options.HeaderLine != 0 && nameCount > 0 && len(record) >= minNameCount)
 		if isKeyOnly := slices.Equal(names, []string{keyColumnName}); err == nil && (hasEnoughNames || isKeyOnly) {
-			header := csvHeader{delimiter: delimiter, line: line, names: names, fieldCount: len(record), hasPreamble: hasPreamble}
+			header := csvHeader{delimiter: delimiter, line: line, names: names, fieldCount: len(record), hasPreamble: hasPreamble, titles: titles}
 			if template == nil {
-				header.alternativeLine = malformedLine
-				if len(names) == 2 {
-					header.alternativeLine = cmp.Or(malformedLine, unnamedIndexLine)
-				}
+				header.alternativeLine = cmp.Or(malformedLine, unnamedIndexLines[len(names)])
 				header.hasKey = findDefaultKeyColumn(names) >= 0 && nameCount > countNames(first.names)
 				if header.hasKey && first.line != 0 { // It may be a row with excess fields, or below a header with an empty name.
 					resemblesRow := nameCount <= maxNameCount && header.hasNumber()
@@ -185,10 +235,11 @@ func findHeaderWithDelimiter(sample []byte, delimiter rune, minNameCount int, ma
 			if first.line == 0 || (template != nil && nameCount > countNames(first.names)) {
 				first = header
 			}
-		} else if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError && len(record) > 0 {
+		} else if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError &&
+			(len(record) > 0 || countNames(parseNames(splitLine(sample, parseErr.StartLine, delimiter))) >= 2) {
 			malformedLine = parseErr.StartLine
-		} else if len(names) == 2 {
-			unnamedIndexLine = line
+		} else if len(names) >= 2 {
+			unnamedIndexLines[len(names)] = line
 		}
 		hasPreamble = hasPreamble || nameCount > 0 || err != nil
 	}
@@ -246,6 +297,13 @@ func (h *csvHeader) mayBeRepeatedBy(record []string) bool {
 		}
 	}
 	return false
+}
+
+// resemblesTitle reports whether record has the first cell and the number of cells of a title, as in concatenated files.
+func (h *csvHeader) resemblesTitle(record []string) bool {
+	return slices.ContainsFunc(h.titles, func(title []string) bool {
+		return title[0] != "" && title[0] == trimHeaderField(record[0]) && len(title) == len(parseNames(record))
+	})
 }
 
 func trimHeaderField(text string) string {

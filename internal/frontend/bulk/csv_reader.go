@@ -103,6 +103,9 @@ func (r *csvReader) readRow() (client.Row, int, error) {
 		} else if isHeader {
 			continue
 		}
+		if !r.options.HasSingleHeader && r.header.resemblesTitle(record) {
+			return client.Row{}, r.line, &lineError{r.line, errors.New("resembles a title above the header; --single-header reads it as a row")}
+		}
 		var result client.Row
 		err = r.parseFields(record)
 		if err == nil {

@@ -116,3 +116,23 @@ func TestLengthOfDeltaByteArraysMayOmitPrefixes(t *testing.T) {
 	})
 	requireOutcome(t, content, ImportOptions{}, "1 m:x=ab|2 m:x=ac")
 }
+
+func TestUnreadableColumnIndexIsIgnored(t *testing.T) {
+	content := rewriteFooter(t, buildParquet(t, struct{ Key, Value int64 }{1, 17}), func(footer *format.FileMetaData) {
+		column := &footer.RowGroups[0].Columns[1]
+		column.ColumnIndexOffset = column.OffsetIndexOffset
+	})
+	requireOutcome(t, content, ImportOptions{}, "1 m:Value=17")
+}
+
+func TestTextBoundsOfParquetJSAreIgnored(t *testing.T) {
+	type note struct{ Key, Text string }
+	const expectedRows = "a m:Text=ｱ|b m:Text=😀"
+	for writer, expected := range map[string]string{"parquet.js": expectedRows, "@dsnp/parquetjs": expectedRows, "parquet-mr": "error: outside the recorded"} {
+		content := rewriteFooter(t, buildParquet(t, note{"a", "ｱ"}, note{"b", "😀"}), func(footer *format.FileMetaData) {
+			statistics := &footer.RowGroups[0].Columns[1].MetaData.Statistics
+			footer.CreatedBy, statistics.MinValue, statistics.MaxValue = writer, []byte("😀"), []byte("ｱ") // The order of UTF-16.
+		})
+		requireOutcome(t, content, ImportOptions{}, expected)
+	}
+}

@@ -51,7 +51,7 @@ func newStatisticsChecker(file *parquet.File, groupIndex, columnIndex int) (*sta
 	var index format.ColumnIndex
 	if column.ColumnIndexOffset > 0 {
 		if _, err := decodeThriftAt(file, column.ColumnIndexOffset, &index); err != nil {
-			return nil, fmt.Errorf("read the column index: %w", err)
+			index = format.ColumnIndex{} // No value depends on it, and parquet.js omits a required field.
 		}
 	}
 	hasChecksums, hasDictionary := true, false
@@ -122,6 +122,9 @@ func hasSignedOrder(columnType parquet.Type) bool {
 
 func selectComparison(file *parquet.File, columnIndex int) func(a, b parquet.Value) int {
 	columnType := file.Root().Columns()[columnIndex].Type()
+	if writer := file.Metadata().CreatedBy; columnType.Kind() >= parquet.ByteArray && (writer == "parquet.js" || writer == "@dsnp/parquetjs") {
+		return nil // They compare the JavaScript values instead of the bytes.
+	}
 	// Polars up to 1.33, which states no version, has wrong bounds for unsigned integers, wide decimals and floats beside a NaN.
 	isOldPolars := file.Metadata().CreatedBy == "Polars" || strings.HasPrefix(file.Metadata().CreatedBy, "Arrow2")
 	switch logical := getAnnotation(columnType).(type) {

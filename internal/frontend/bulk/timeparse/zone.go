@@ -16,7 +16,7 @@ var (
 	utcNamePattern   = regexp.MustCompile(`(?i)\b(utc|gmt)|(utc|[^m]gmt)\b`)
 	estimatedPattern = regexp.MustCompile(`\b[Ee]st\b`)
 	// conversionNamePattern matches a name whose values may have been converted from UTC, as in utc_to_berlin and utc_est.
-	conversionNamePattern = regexp.MustCompile(`(?i)(utc|gmt)\W*((to\b|2|>|→)\W*\pL|est\b)`)
+	conversionNamePattern = regexp.MustCompile(`(?i)(utc|(^|[^m])gmt)\W*((to\b|2|>|→)\W*\pL|est\b)`)
 	easternNamePattern    = regexp.MustCompile(`(?i)(utc|gmt) to est$`)
 	// offsetNamePattern captures a number that may be the hours of an offset, as in utc8.
 	offsetNamePattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:plus|minus|[−–])? ?0?([1-9]|1[0-4])(?:00|30|45)?\b`)
