@@ -1,6 +1,7 @@
 package bigtable
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -31,6 +32,8 @@ type callClaim struct {
 	key   []byte
 	// writes are those that a resend would repeat.
 	writes []*pending.Write
+	// unverifiedWrites are withheld, and their rows can show their effect before the first attempt has applied.
+	unverifiedWrites []*pending.Write
 	// isBlocked is set if the call may be a resend, and isDeliberate if it equals another gateway's but is none.
 	isBlocked, isDeliberate bool
 }
@@ -78,9 +81,12 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 	claim.isBlocked = isMatched || !isNew && !claim.waitForBlockers(ctx, call)
 	// A confirmed reply can still be lost by a proxy, or stay unread.
 	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && claim.writes[0].ReplyNumber == 0
-	for _, write := range claim.writes {
+	for index, write := range claim.writes {
 		if claim.isBlocked && !write.IsMatched {
 			write.IsMatched, write.IsWithheld = true, true
+			if !slices.ContainsFunc(sources[index].GetMutations(), hasCurrentTimestamp) {
+				claim.unverifiedWrites = append(claim.unverifiedWrites, write)
+			}
 		}
 	}
 	return claim, nil
@@ -107,6 +113,18 @@ func (c *callClaim) waitForBlockers(ctx context.Context, call *pending.Call) boo
 	return false
 }
 
+// verifySuccesses fails the unverifiedWrites whose first attempt may still apply, and undo a later write.
+func (c *callClaim) verifySuccesses(ctx context.Context) {
+	if !slices.ContainsFunc(c.unverifiedWrites, func(write *pending.Write) bool { return write.Err == nil }) {
+		return
+	}
+	if isMatch, _ := c.sendStep(ctx, row.ClaimVerify); !isMatch { // An error is no match.
+		for _, write := range c.unverifiedWrites {
+			write.Err = cmp.Or(write.Err, errEqualWrite)
+		}
+	}
+}
+
 // scheduleRelease follows the outcomes of the writes, and releases claim once the caller has the reply.
 // After a lost reply, a claim that stands for a write is abandoned.
 func (s *Server) scheduleRelease(ctx context.Context, claim *callClaim, call *pending.Call) {
@@ -118,7 +136,11 @@ func (s *Server) scheduleRelease(ctx context.Context, claim *callClaim, call *pe
 		hasConsumed, err := claim.sendStep(ctx, row.ClaimConsume)
 		mayHaveWritten = mayHaveWritten || hasConsumed || err != nil
 	}
-	claim.writes = nil
+	abandonStep := row.ClaimAbandon
+	if slices.ContainsFunc(claim.writes, isUnknown) {
+		abandonStep = row.ClaimAbandonUnknown
+	}
+	claim.writes, claim.unverifiedWrites = nil, nil
 	s.releases.Add(1)
 	call.ObserveConfirmation(func(isConfirmed bool) {
 		defer s.releases.Done()
@@ -127,7 +149,7 @@ func (s *Server) scheduleRelease(ctx context.Context, claim *callClaim, call *pe
 		} else {
 			s.abandoningCount.Add(1)
 			defer s.abandoningCount.Add(-1)
-			claim.sendLastStep(row.ClaimAbandon)
+			claim.sendLastStep(abandonStep)
 		}
 	})
 }

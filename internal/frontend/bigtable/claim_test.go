@@ -87,12 +87,12 @@ func TestRepetitionThatFollowsAnUnknownOutcomeAtOnceApplies(t *testing.T) {
 
 func TestSuccessOfAnEqualCallKeepsTheClaimOfALostReply(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		second := f.dialBalancedGateway("second")
-		f.loseBalancedReply(putText)
-		require.NoError(t, f.mutateRow(t.Context(), "k1", putText))
-		require.NoError(t, second.mutateRow(t.Context(), "k1", putText), "the row shows the effect")
+		write, second := formatSetNow("1"), f.dialBalancedGateway("second")
+		f.loseBalancedReply(write)
+		require.NoError(t, f.mutateRow(t.Context(), "k1", write))
+		require.NoError(t, second.mutateRow(t.Context(), "k1", write), "the row shows the effect")
 		f.deleteWrittenRow("k1")
-		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", putText))
+		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", write))
 	})
 }
 
@@ -186,5 +186,61 @@ func TestResendThroughProxyWithoutForwardingHeaderUndoesNoLaterWrite(t *testing.
 		f.deleteWrittenRow("k1")
 		require.Equal(t, codes.Unknown, sendTimedBatch(t, caller, time.Minute, entry))
 		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestResentDeletionIsNotAcknowledgedBeforeItsFirstAttemptEnds(t *testing.T) {
+	for name, timeout := range map[string]time.Duration{"open claim": time.Minute, "abandoned claim": 20 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				first, second := f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
+				require.NoError(t, f.native.SplitRegion(t.Context(), []byte("k2")))
+				if f.findOwner("k1") == f.findOwner("k2") {
+					require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k2"), ""))
+				}
+				entries := formatEntry("k1", deleteText) + formatEntry("k2", deleteText)
+				require.NoError(t, getError(first.mutateRows(t.Context(), entries)))
+				f.Fabric.Block("first", f.findOwner("k2"))
+				ctx, cancel := context.WithCancel(t.Context())
+				defer time.AfterFunc(timeout, cancel).Stop()
+				go func() { _, _ = first.mutateRows(ctx, entries) }()
+				time.Sleep(30 * time.Millisecond)
+				f.Fabric.Isolate("first")
+				entryCodes, err := second.mutateRows(t.Context(), entries)
+				require.NoError(t, err)
+				require.EqualValues(t, codes.Unknown, entryCodes[1], "the first attempt can still delete a later write")
+			})
+		})
+	}
+}
+
+func TestResendSucceedsIfItsFirstAttemptHasEnded(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first, second := f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
+		f.Fabric.Block("first", "first-caller")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Error(t, first.mutateRow(ctx, "k1", deleteText))
+		time.Sleep(20 * time.Second)
+		require.NoError(t, second.mutateRow(t.Context(), "k1", deleteText), "the claim was abandoned after the deletion")
+
+		write := formatSetNow("1")
+		third := f.dialBalancedGateway("third")
+		f.Fabric.Block("third", "third-caller")
+		go func() { _ = third.mutateRow(t.Context(), "k1", write) }()
+		time.Sleep(50 * time.Millisecond)
+		f.Fabric.Isolate("third")
+		require.NoError(t, second.mutateRow(t.Context(), "k1", write), "only the first attempt can have written this timestamp")
+	})
+}
+
+func TestConsumedClaimStaysReleasedAtANewOwner(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		second := f.dialBalancedGateway("second")
+		f.loseBalancedReply(putText)
+		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", putText))
+		time.Sleep(time.Second)
+		require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), ""))
+		require.NoError(t, second.mutateRow(t.Context(), "k1", putText), "a deliberate repetition")
 	})
 }

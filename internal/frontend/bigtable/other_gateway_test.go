@@ -32,6 +32,28 @@ func TestFirstAttemptThatFollowsItsResendUndoesNoLaterWrite(t *testing.T) {
 	})
 }
 
+func TestFirstAttemptThatReachesItsGatewayAfterItsResendUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, delayed := t.Context(), f.dialBalancedGateway("delayed")
+		f.Fabric.SetLinkDelay("delayed-caller", "delayed", time.Second, time.Second)
+		f.Fabric.Block("delayed", "delayed-caller") // The caller leaves this connection.
+		go func() { _ = delayed.mutateRow(withAttempt(ctx, 0), "k1", putText) }()
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 1), "k1", putText))
+		f.deleteWrittenRow("k1")
+		time.Sleep(20 * time.Second)
+		require.Empty(t, f.readValues(t, ""))
+
+		entryCodes, err := f.mutateRows(withAttempt(ctx, 0), formatEntry("k1", putText)+formatEntry("k1", deleteText))
+		require.NoError(t, err)
+		require.EqualValues(t, codes.OK, entryCodes[1])
+		require.Empty(t, f.readValues(t, ""), "a skipped entry must not follow its successor")
+		entryCodes, err = f.mutateRows(withAttempt(ctx, 0), formatEntry("k1", deleteText)+formatEntry("k1", putText))
+		require.NoError(t, err)
+		require.Equal(t, []int32{0, 0}, entryCodes)
+		f.deleteWrittenRow("k1")
+	})
+}
+
 func TestMatchedResendKeepsItsCondition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.mutateRow(withAttempt(t.Context(), 0), "k1", putText))

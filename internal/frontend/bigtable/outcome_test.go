@@ -62,3 +62,22 @@ func TestValuePredicateWorksOnAWideRow(t *testing.T) {
 		openbug.RequireCorrect(t, err == nil, "the call failed: %v", err)
 	})
 }
+
+func TestAppliedSuccessorOfAnUnknownResentEntryIsNotRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		entries := formatEntry("k1", deleteText)
+		for index := range clientrpc.MaxBatchSize {
+			entries += formatEntry(fmt.Sprint("k1-", index), deleteText)
+		}
+		entries += formatEntry("k1", putText)
+		caller, connection := f.dialFrom("caller", adapterHost+":3")
+		f.Fabric.Block(adapterHost, "caller")
+		go func() { _, _ = caller.mutateRows(t.Context(), entries) }()
+		time.Sleep(3 * time.Minute) // The request ids expire.
+		connection.Close()
+		require.Len(t, f.readValues(t, ""), 1)
+		entryCodes, err := f.mutateRows(t.Context(), entries)
+		require.NoError(t, err)
+		require.EqualValues(t, codes.Unknown, entryCodes[len(entryCodes)-1])
+	})
+}

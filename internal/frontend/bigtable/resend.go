@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -98,12 +99,16 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	endFingerprint := s.fingerprintCall(ctx, sources, writes, claim != nil && claim.isDeliberate)
 	defer endFingerprint()
 	mutations, isConditional := make([]*client.Mutation, 0, len(writes)), make([]bool, len(writes))
+	var sentKeys [][]byte
+	var isSkippable []bool
 	for index, write := range writes {
 		if isConditional[index] = current.isResend && write.Digest != 0; isConditional[index] {
 			write.Mutation.If(extension.FingerprintIsNew)
 		}
 		if !write.IsWithheld {
-			mutations = append(mutations, write.Mutation)
+			mayFollowResend := current.isMarked && !current.isResend && write.Digest != 0 && !write.IsMatched
+			extension.SetSkipAfterResend(write.Mutation, mayFollowResend)
+			mutations, sentKeys, isSkippable = append(mutations, write.Mutation), append(sentKeys, sources[index].GetRowKey()), append(isSkippable, mayFollowResend)
 		}
 	}
 	var results []client.BatchResult
@@ -111,6 +116,7 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		results = slices.Repeat([]client.BatchResult{{Err: claimErr}}, len(mutations))
 	} else {
 		results = table.mutateRows(ctx, mutations)
+		table.repeatSkippedWrites(ctx, call, mutations, results, listRepeatableIndexes(sentKeys, isSkippable, results))
 	}
 	requiredLimits := map[*pending.Write]versionLimits{}
 	var reads errgroup.Group
@@ -133,13 +139,52 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 				write.Err = table.checkEffect(ctx, sources[index], limits)
 				return nil
 			})
-		case write.IsMatched && classifyError(result.Err) == codes.Unavailable:
+		case write.IsMatched && (classifyError(result.Err) == codes.Unavailable || errors.Is(result.Err, client.ErrUnresolvedRow) || errors.Is(result.Err, client.ErrNoSpace)):
 			write.Err = fmt.Errorf("an equal write may be this call's first attempt: %w: %w", client.ErrOutcomeUnknown, result.Err)
 		}
 	}
 	_ = reads.Wait() // Each write has its own error.
 	table.checkVersionLimits(ctx, requiredLimits)
+	if claim != nil {
+		claim.verifySuccesses(ctx)
+	}
 	return call, nil
+}
+
+// listRepeatableIndexes returns the results that row.SkipsAfterResend has skipped, and whose repetition keeps the order of their row.
+func listRepeatableIndexes(keys [][]byte, isSkippable []bool, results []client.BatchResult) (indexes []int) {
+	for index, result := range results {
+		if isSkippable[index] && result.Err == nil && result.Matched {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	minIndexes := map[string]int{}
+	for index, result := range results {
+		if key := string(keys[index]); errors.Is(result.Err, client.ErrOutcomeUnknown) {
+			minIndexes[key] = len(results)
+		} else if _, isSkipped := slices.BinarySearch(indexes, index); !isSkipped {
+			minIndexes[key] = max(minIndexes[key], index)
+		}
+	}
+	return slices.DeleteFunc(indexes, func(index int) bool { return index < minIndexes[string(keys[index])] })
+}
+
+// repeatSkippedWrites replaces the results at indexes if the caller still waits. The resends that preceded them were then of other calls.
+func (t openedTable) repeatSkippedWrites(ctx context.Context, call *pending.Call, mutations []*client.Mutation, results []client.BatchResult, indexes []int) {
+	if len(indexes) == 0 || !call.ProbeCaller(ctx) {
+		return
+	}
+	var repeated []*client.Mutation
+	for _, index := range indexes {
+		extension.SetSkipAfterResend(mutations[index], false)
+		repeated = append(repeated, mutations[index])
+	}
+	for repeatedIndex, result := range t.mutateRows(ctx, repeated) {
+		results[indexes[repeatedIndex]] = result
+	}
 }
 
 func (t openedTable) mutateRows(ctx context.Context, mutations []*client.Mutation) []client.BatchResult {

@@ -28,6 +28,10 @@ const (
 	ClaimConsume
 	// ClaimAbandon says that the reply is lost. The claim then blocks the calls of every gateway.
 	ClaimAbandon
+	// ClaimAbandonUnknown is ClaimAbandon for a call with a write that may still apply.
+	ClaimAbandonUnknown
+	// ClaimVerify matches if no blocker can still write, because each has had ClaimAbandon.
+	ClaimVerify
 )
 
 // Claim is the Value of a ConditionClaim. It records a gateway's call, which its caller may resend to another gateway.
@@ -45,7 +49,7 @@ func (c Claim) EncodeCondition() Condition {
 
 // GetClaim decodes the Value of a ConditionClaim.
 func (c *Condition) GetClaim() (claim Claim, _ error) {
-	if _, err := binary.Decode(c.Value, binary.BigEndian, &claim); err != nil || claim.Step < ClaimOpen || claim.Step > ClaimAbandon {
+	if _, err := binary.Decode(c.Value, binary.BigEndian, &claim); err != nil || claim.Step < ClaimOpen || claim.Step > ClaimVerify {
 		return claim, fmt.Errorf("claim of %d bytes with step=%d is malformed: %w", len(c.Value), claim.Step, ErrInvalid)
 	}
 	return claim, nil

@@ -152,6 +152,9 @@ const (
 	// ReplacesFinerVersions says that the caller reads timestamps in milliseconds. A SetCell at
 	// a whole millisecond then replaces the newest version within that millisecond.
 	ReplacesFinerVersions
+	// SkipsAfterResend applies a mutation without a condition only if its row has had no remembered write with
+	// its fingerprint and ConditionNewFingerprint, of any issue time. Otherwise Result.Matched is set.
+	SkipsAfterResend
 
 	mutationFlagsShift, callNonceShift = 8, 16
 )

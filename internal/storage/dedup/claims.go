@@ -14,7 +14,8 @@ import (
 type claimMark struct {
 	// GatewayID is zero if the claim blocks its own gateway too.
 	CallHash, GatewayID, AttemptID uint64
-	// ConsumedID is the AttemptID of the blocker that a release includes, or zero.
+	// ConsumedID is the AttemptID of the blocker that a release includes, or zero. row.ClaimAbandonUnknown
+	// replaces a zero with AttemptID, so an abandoned claim has zero only if no write is left to apply.
 	ConsumedID uint64
 	// OpenTime and StepTime are those of the first and the latest step. The caller was
 	// waiting after LiveTime, unless that is OpenTime. A release zeroes all, and row.ClaimAbandon only OpenTime.
@@ -122,6 +123,7 @@ func (t *Table) EvaluateClaim(claim row.Claim, timestamp int64) (result []byte, 
 		t.buildOpenClaims()
 	}
 	var own, blocker claimMark
+	mayStillWrite := false
 	for _, open := range t.openClaims[claim.CallHash] {
 		timestamp = max(timestamp, open.StepTime+1) // A clock repair lowers the region's clock.
 		if open.AttemptID == claim.AttemptID {
@@ -129,11 +131,15 @@ func (t *Table) EvaluateClaim(claim row.Claim, timestamp int64) (result []byte, 
 		}
 	}
 	for _, open := range t.openClaims[claim.CallHash] { // They ascend by StepTime.
-		if open.GatewayID != claim.GatewayID && open.LiveTime < own.OpenTime && (blocker.AttemptID == 0 || open.OpenTime == 0) {
+		if open.GatewayID == claim.GatewayID || open.LiveTime >= own.OpenTime {
+			continue
+		}
+		mayStillWrite = mayStillWrite || open.OpenTime != 0 || open.ConsumedID != 0
+		if blocker.AttemptID == 0 || open.OpenTime == 0 {
 			blocker = open.claimMark
 		}
 	}
-	release := claimMark{CallHash: claim.CallHash, GatewayID: claim.GatewayID, AttemptID: claim.AttemptID}
+	release := claimMark{CallHash: claim.CallHash, GatewayID: claim.GatewayID, AttemptID: claim.AttemptID, ConsumedID: own.ConsumedID}
 	mark, hasBlocker, isMatch := own, blocker.AttemptID != 0, false
 	mark.StepTime = timestamp
 	switch {
@@ -153,6 +159,10 @@ func (t *Table) EvaluateClaim(claim row.Claim, timestamp int64) (result []byte, 
 		mark.GatewayID, mark.LiveTime, mark.ConsumedID, isMatch = 0, blocker.LiveTime, blocker.AttemptID, true
 	case claim.Step == row.ClaimAbandon && own.AttemptID != 0:
 		mark.GatewayID, mark.OpenTime = 0, 0
+	case claim.Step == row.ClaimAbandonUnknown && own.AttemptID != 0:
+		mark.GatewayID, mark.OpenTime, mark.ConsumedID = 0, 0, cmp.Or(own.ConsumedID, own.AttemptID)
+	case claim.Step == row.ClaimVerify && own.AttemptID != 0:
+		isMatch = !mayStillWrite
 	default:
 		mark = release
 	}

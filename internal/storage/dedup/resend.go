@@ -53,6 +53,11 @@ func (t *Table) HasLaterResend(id row.RequestID, key []byte) bool {
 	return false
 }
 
+// HasResend is HasLaterResend for any issue time.
+func (t *Table) HasResend(id row.RequestID, key []byte) bool {
+	return t.HasLaterResend(row.RequestID{}.WithFingerprint(id.GetFingerprint()), key)
+}
+
 // getCallPrefix returns the part of the call fingerprint that the ids of g share.
 func (g idGroup) getCallPrefix() uint64 { return g.prefix & (row.CallFingerprintMask >> memberBits) }
 

@@ -30,6 +30,8 @@ func (r *Region) checkResend(executed *write, now writeTime) (result encodedResu
 		return encodeResult(&row.Result{Matched: true}), false
 	case executed.id.GetIssueTime() != 0 && r.requestIDs.HasLaterResend(executed.id, executed.key):
 		return encodeRejection(errOvertaken), false
+	case executed.mutation.Flags&row.SkipsAfterResend != 0 && r.requestIDs.HasResend(executed.id, executed.key):
+		return encodeResult(&row.Result{Matched: true}), false
 	default:
 		return nil, true
 	}

@@ -1,0 +1,4 @@
+package extension
+
+// SetSkipAfterResend sets or clears row.SkipsAfterResend.
+var SetSkipAfterResend = functions.SetSkipAfterResend
