@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** A fingerprinted write carries a random 48-bit *call nonce*. The region stores it in the result of the call's first write in each bitmap of ids, so it is logged and flushed. A duplicate with another nonce counts as skipped: it gets `Unknown` unless the row shows its effect.
 
-**Tests.** `TestEqualCallWithTheSameRequestIDIsSkipped`; `TestFingerprintedInputSucceedsAfterALostServerReply` guards the other direction.
+**Tests.** `TestEqualCallWithTheSameRequestIDIsSkipped` for the region, and `TestEqualCallsOfTwoGatewaysGetDifferentNonces` for the gateway; `TestFingerprintedInputSucceedsAfterALostServerReply` guards the other direction.
 
 **Cost.** 9 bytes in the log and about 57 in memory, for each such single write or 64 entries of a batch. Servers of earlier releases ignore the nonce, so upgrade them before the gateways.
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -36,6 +37,26 @@ func TestEqualCallWithTheSameRequestIDIsSkipped(t *testing.T) {
 			changeOwner()
 			require.False(t, isSkipped(row.MaxCallNonce), "the first call and its retries")
 			require.True(t, isSkipped(1), "another gateway's call")
+		}
+	})
+}
+
+// Claims separate the issue times of simultaneous calls, so this test sets the request id that two gateways may both draw.
+func TestEqualCallsOfTwoGatewaysGetDifferentNonces(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(forwardedForHeader, "192.0.2.1"))
+		id := client.NewRequestID(time.Now(), []byte("equal calls"))
+		request := parseMessage[bigtablepb.MutateRowRequest](`row_key: "k1" %s`, formatSetNow("1"))
+		for _, hostName := range []string{"first", "second"} {
+			gateway, _ := f.startAdapter(hostName, nil)
+			mutation := client.NewMutation(request.RowKey).Set("a", "q", nil).WithRequestID(id)
+			endCall := gateway.fingerprintCall(ctx, []rowWrite{request}, []pending.Write{{Mutation: mutation}}, false)
+			for attemptIndex := range 2 {
+				result, err := f.native.Mutate(t.Context(), mutation)
+				require.NoError(t, err)
+				require.Equal(t, hostName == "second", result.Matched, "whether the region skipped attempt %d of gateway %q", attemptIndex, hostName)
+			}
+			endCall()
 		}
 	})
 }

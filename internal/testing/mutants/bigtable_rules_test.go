@@ -19,6 +19,11 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "FailsInsteadOfSkipping",
 	},
 	{
+		"gateway: each fingerprinted call has its own nonce",
+		"frontend/bigtable/call_fingerprint.go", "1+rand.Uint64N(row.MaxCallNonce)", "uint64(0)",
+		"frontend/bigtable", "GetDifferentNonces",
+	},
+	{
 		"gateway: a request id is in the file before it is sent",
 		"frontend/bigtable/pending/call.go", "extension.ObserveRequestID(write.Mutation, write.record.storeID)", "_ = extension.ObserveRequestID",
 		"frontend/bigtable", "ResendAfterCrash",
