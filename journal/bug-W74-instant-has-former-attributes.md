@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Only bases record attributes. The alteration waited for a base with its schema version alone, and any recent base with the current attributes prevented a new one.
 
-**Fix.** Both checks compare the newest base. Of over seven bases, one with its predecessor's attributes is deleted first. If every candidate has other attributes than its predecessor, one is still deleted, and its instants get the earlier attributes (W78).
+**Fix.** Both checks compare the newest base. Of over seven bases, one with its predecessor's attributes is deleted first, within the limit of B75. If every candidate has other attributes than its predecessor, one is still deleted, and its instants get the earlier attributes (W78).
 
 **Tests.** `TestInstantAfterAnAttributeChangeHasTheNewAttributes`, `TestInstantAfterARevertedAttributeChangeHasTheOriginalAttributes`.
 

@@ -4,7 +4,7 @@ Status: open.
 
 **Found by** the model that fixed W74.
 
-**Symptom.** After over six changes of attributes within the retention, `snapshot restore --at` gives some instants the attributes of an earlier one.
+**Symptom.** If the changes of attributes and the periodic bases of the retention together need over seven bases, `snapshot restore --at` gives some instants the attributes of an earlier one.
 
 **Cause.** Only bases record attributes, and a table keeps seven (B12).
 

@@ -75,10 +75,11 @@ func hasDefinition(base *pb.Snapshot, table *pb.Table) bool {
 	return base.Table.Schema.Version >= table.Schema.Version && maps.EqualFunc(base.Table.Attributes, table.Attributes, bytes.Equal)
 }
 
-// selectUnneededBases returns those of a table's bases that are beyond the lifetime of its
-// changes and precede no instant that lacks a later base. If there are none, but over
+// selectUnneededBases returns those of a table's bases that precede no instant that lacks a later
+// base, and are beyond the lifetime of its changes or maxBaseCount. If there are none, but over
 // maxBaseCount bases, it returns the one whose neighbors are closest to each other. It prefers
-// one with its predecessor's attributes, because no change records those.
+// one with its predecessor's attributes, because no change records those, unless the changes
+// since that predecessor would be discarded before the successor covers the retention.
 func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryHeld bool) []*pb.Snapshot {
 	slices.SortFunc(bases, compareSnapshotIDs)
 	isOlder := func(base *pb.Snapshot, age time.Duration) bool {
@@ -88,7 +89,7 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 	for index, base := range bases {
 		// After the retention was shortened, the next base is up to one former interval later.
 		isNeeded := index+1 == len(bases) || !isOlder(bases[index+1], schema.GetChangeRetention())
-		if isOlder(base, schema.GetChangeLifetime()) && !isNeeded {
+		if !isNeeded && (isOlder(base, schema.GetChangeLifetime()) || len(bases)-len(unneeded) > maxBaseCount) {
 			unneeded = append(unneeded, base)
 		}
 	}
@@ -96,7 +97,10 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 		return unneeded
 	}
 	getGap := func(index int) int64 { return bases[index+1].UnixMicroseconds - bases[index-1].UnixMicroseconds }
-	isRedundant := func(index int) bool { return hasDefinition(bases[index], bases[index-1].Table) }
+	maxGap := (schema.GetChangeLifetime() - schema.GetChangeRetention()).Microseconds()
+	isRedundant := func(index int) bool {
+		return getGap(index) <= maxGap && hasDefinition(bases[index], bases[index-1].Table)
+	}
 	closest := 1
 	for index := 2; index < len(bases)-1; index++ {
 		if isRedundant(index) && !isRedundant(closest) || isRedundant(index) == isRedundant(closest) && getGap(index) < getGap(closest) {

@@ -1,6 +1,7 @@
 package pointintime_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -29,6 +30,25 @@ func TestInstantAfterARevertedAttributeChangeHasTheOriginalAttributes(t *testing
 			time.Sleep(10 * time.Second)
 		}
 		f.requireOwnerAttribute(getInstant(), "billing")
+	})
+}
+
+func TestAttributeChangesKeepEveryInstantOfTheRetention(t *testing.T) {
+	const retention, sampleCount = 80 * time.Second, 8
+	runCluster(t, retention, func(_ *testing.T, f *fixture) {
+		for index := range 5 {
+			f.setOwnerAttribute(fmt.Sprint(index))
+		}
+		var instants []time.Time
+		var states [][]string
+		for index := range 2*sampleCount + 2 {
+			f.putRow("row1", fmt.Sprint(index))
+			instants, states = append(instants, getInstant()), append(states, f.scanRows(tableName, client.Range{}))
+			if oldest := index + 1 - sampleCount; oldest >= 0 {
+				f.requireRows(instants[oldest], states[oldest])
+			}
+			time.Sleep(retention / sampleCount)
+		}
 	})
 }
 
