@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A [claim](bug-L39-resend-to-other-gateway.md) withheld the resend, which succeeded because the row was empty already. Nothing stopped the first attempt.
 
-**Fix.** Such a write succeeds only if each blocking claim was abandoned with definite outcomes, or if the row has a cell with the write's current timestamp.
+**Fix.** Such a write succeeds only if each blocking claim was abandoned with definite outcomes. An exception for current timestamps caused [L92](bug-L92-cell-of-another-call-acknowledges-resend.md).
 
 **Tests.** `TestResentDeletionIsNotAcknowledgedBeforeItsFirstAttemptEnds`; `TestResendSucceedsIfItsFirstAttemptHasEnded` guards the other direction.
 
-**Cost.** One more step of the claim. Without a current timestamp, the resend gets `Unknown` if the first gateway is dead or silent, or lost its caller during the write.
+**Cost.** One more step of the claim. The resend gets `Unknown` if the first gateway is dead or silent, or lost its caller during the write.

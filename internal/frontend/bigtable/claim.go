@@ -81,12 +81,10 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 	claim.isBlocked = isMatched || !isNew && !claim.waitForBlockers(ctx, call)
 	// A confirmed reply can still be lost by a proxy, or stay unread.
 	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && claim.writes[0].ReplyNumber == 0
-	for index, write := range claim.writes {
+	for _, write := range claim.writes {
 		if claim.isBlocked && !write.IsMatched {
 			write.IsMatched, write.IsWithheld = true, true
-			if !slices.ContainsFunc(sources[index].GetMutations(), hasCurrentTimestamp) {
-				claim.unverifiedWrites = append(claim.unverifiedWrites, write)
-			}
+			claim.unverifiedWrites = append(claim.unverifiedWrites, write)
 		}
 	}
 	return claim, nil

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+
+	"github.com/kobalt-grid/regiondb/client"
 )
 
 var throughBalancer = grpc.WithAuthority("balancer:3")
@@ -85,14 +87,23 @@ func TestRepetitionThatFollowsAnUnknownOutcomeAtOnceApplies(t *testing.T) {
 	})
 }
 
+// abandonBalancedCall applies write to k1 through a gateway that loses the reply and abandons its claim.
+func (f *fixture) abandonBalancedCall(write string) {
+	caller := f.dialBalancedGateway("first")
+	f.Fabric.Block("first", "first-caller")
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+	defer cancel()
+	require.Error(f.t, caller.mutateRow(ctx, "k1", write))
+	time.Sleep(20 * time.Second)
+}
+
 func TestSuccessOfAnEqualCallKeepsTheClaimOfALostReply(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		write, second := formatSetNow("1"), f.dialBalancedGateway("second")
-		f.loseBalancedReply(write)
-		require.NoError(t, f.mutateRow(t.Context(), "k1", write))
-		require.NoError(t, second.mutateRow(t.Context(), "k1", write), "the row shows the effect")
+		second := f.dialBalancedGateway("second")
+		f.abandonBalancedCall(putText)
+		require.NoError(t, second.mutateRow(t.Context(), "k1", putText), "the row shows the effect")
 		f.deleteWrittenRow("k1")
-		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", write))
+		requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", putText))
 	})
 }
 
@@ -216,22 +227,34 @@ func TestResentDeletionIsNotAcknowledgedBeforeItsFirstAttemptEnds(t *testing.T) 
 
 func TestResendSucceedsIfItsFirstAttemptHasEnded(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		first, second := f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
-		f.Fabric.Block("first", "first-caller")
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		require.Error(t, first.mutateRow(ctx, "k1", deleteText))
-		time.Sleep(20 * time.Second)
-		require.NoError(t, second.mutateRow(t.Context(), "k1", deleteText), "the claim was abandoned after the deletion")
-
-		write := formatSetNow("1")
-		third := f.dialBalancedGateway("third")
-		f.Fabric.Block("third", "third-caller")
-		go func() { _ = third.mutateRow(t.Context(), "k1", write) }()
-		time.Sleep(50 * time.Millisecond)
-		f.Fabric.Isolate("third")
-		require.NoError(t, second.mutateRow(t.Context(), "k1", write), "only the first attempt can have written this timestamp")
+		f.abandonBalancedCall(deleteText)
+		require.NoError(t, f.dialBalancedGateway("second").mutateRow(t.Context(), "k1", deleteText), "the claim was abandoned after the deletion")
 	})
+}
+
+func TestCellOfAnotherCallAcknowledgesNoResend(t *testing.T) {
+	for name, timestampOffset := range map[string]time.Duration{"equal cell": 0, "displacing cell": time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.native.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "a", MaxVersions: 1}}}))
+				first, second := f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
+				require.NoError(t, f.native.SplitRegion(t.Context(), []byte("k2")))
+				if f.findOwner("k1") == f.findOwner("k2") {
+					require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k2"), ""))
+				}
+				entries := formatEntry("k1", deleteText) + formatEntry("k2", formatSetNow("1"))
+				require.NoError(t, f.mutateRow(t.Context(), "k2", formatSetAt(time.Now().Add(timestampOffset), "1")))
+				first.readValues(t, "")
+				f.Fabric.Block("first", f.findOwner("k2"))
+				go func() { _, _ = first.mutateRows(t.Context(), entries) }()
+				time.Sleep(30 * time.Millisecond)
+				f.Fabric.Isolate("first")
+				entryCodes, err := second.mutateRows(t.Context(), entries)
+				require.NoError(t, err)
+				require.EqualValues(t, codes.Unknown, entryCodes[1], "the first attempt can still undo a later deletion")
+			})
+		})
+	}
 }
 
 func TestConsumedClaimStaysReleasedAtANewOwner(t *testing.T) {
