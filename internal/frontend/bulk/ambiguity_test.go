@@ -415,3 +415,10 @@ func TestRepeatedTitleIsNoRow(t *testing.T) {
 		requireOutcome(t, "A,March\nid,x\nA,1", options, "A m:x=1")
 	}
 }
+
+func TestRepeatedTitleAfterEmptyCellsIsNoRow(t *testing.T) {
+	const firstFile = ",Report,March\nx,id,y\n1,A,1\n"
+	options := ImportOptions{KeyTemplate: "id"}
+	requireOutcome(t, firstFile+",Report,April\nx,id,y\n2,B,2", options, "error: line 4: resembles a title")
+	requireOutcome(t, firstFile+",B,2\n3,Report,3", options, "A m:x=1 m:y=1|B m:y=2|Report m:x=3 m:y=3")
+}

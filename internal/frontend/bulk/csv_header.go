@@ -299,10 +299,17 @@ func (h *csvHeader) mayBeRepeatedBy(record []string) bool {
 	return false
 }
 
-// resemblesTitle reports whether record has the first cell and the number of cells of a title, as in concatenated files.
+// resemblesTitle reports whether record has the first nonempty cell and the number of cells of a title, as in concatenated files.
 func (h *csvHeader) resemblesTitle(record []string) bool {
 	return slices.ContainsFunc(h.titles, func(title []string) bool {
-		return title[0] != "" && title[0] == trimHeaderField(record[0]) && len(title) == len(parseNames(record))
+		for index := range min(len(title), len(record)) {
+			if title[index] != trimHeaderField(record[index]) {
+				break
+			} else if title[index] != "" {
+				return len(title) == len(parseNames(record))
+			}
+		}
+		return false
 	})
 }
 
