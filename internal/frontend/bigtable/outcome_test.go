@@ -81,3 +81,25 @@ func TestAppliedSuccessorOfAnUnknownResentEntryIsNotRefused(t *testing.T) {
 		require.EqualValues(t, codes.Unknown, entryCodes[len(entryCodes)-1])
 	})
 }
+
+func TestAppliedEntryOfAMarkedResendIsNotRefusedWithoutARecord(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		entries := formatEntry("k1", deleteText)
+		for index := range clientrpc.MaxBatchSize {
+			entries += formatEntry(fmt.Sprint("k1-", index), deleteText)
+		}
+		entries += formatEntry("k1", putText)
+		require.NoError(t, getError(f.mutateRows(withAttempt(t.Context(), 0), entries)))
+		second := f.dialNewAdapter("second")
+		require.Len(t, second.readValues(t, ""), 1)
+		for name := range f.Servers {
+			f.Fabric.Block(name, "second")
+		}
+		ctx, cancel := context.WithTimeout(withAttempt(t.Context(), 1), time.Second)
+		defer cancel()
+		entryCodes, err := second.mutateRows(ctx, entries)
+		f.Fabric.Heal()
+		require.NoError(t, err)
+		require.EqualValues(t, codes.Unknown, entryCodes[len(entryCodes)-1])
+	})
+}

@@ -139,7 +139,8 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 				write.Err = table.checkEffect(ctx, sources[index], limits)
 				return nil
 			})
-		case write.IsMatched && (classifyError(result.Err) == codes.Unavailable || errors.Is(result.Err, client.ErrUnresolvedRow) || errors.Is(result.Err, client.ErrNoSpace)):
+		case write.IsMatched && classifyError(result.Err) == codes.Unavailable,
+			(write.IsMatched || current.isResend) && (errors.Is(result.Err, client.ErrUnresolvedRow) || errors.Is(result.Err, client.ErrNoSpace)):
 			write.Err = fmt.Errorf("an equal write may be this call's first attempt: %w: %w", client.ErrOutcomeUnknown, result.Err)
 		}
 	}
