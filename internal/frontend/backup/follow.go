@@ -54,6 +54,8 @@ type follower struct {
 	schemaVersion atomic.Uint64
 	// clusterTime is the last answer of a coordinator leader, or nil.
 	clusterTime atomic.Pointer[consumer.ClusterTime]
+	// hasLeader is set if the last call of fetchClusterTime succeeded.
+	hasLeader atomic.Bool
 }
 
 // Follow stores the changes of tableName that follow its newest backup in store, until ctx ends
@@ -90,7 +92,8 @@ func Follow(ctx context.Context, cluster *client.Client, tableName string, store
 func (f *follower) fetchClusterTime(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, segmentInterval)
 	defer cancel()
-	if now, err := consumer.GetClusterTime(ctx, f.cluster, f.tableName); err == nil {
+	now, err := consumer.GetClusterTime(ctx, f.cluster, f.tableName)
+	if f.hasLeader.Store(err == nil); err == nil {
 		f.clusterTime.Store(&now)
 	}
 }
@@ -346,7 +349,20 @@ func (f *follower) isBackupMissing(ctx context.Context, newest *pb.BackupManifes
 func (f *follower) recordDefinition(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, segmentInterval)
 	defer cancel()
-	if info, err := f.cluster.Table(f.tableName).DescribeLastKnown(ctx); err == nil && info.ID == f.header.Cursor.TableID {
-		f.header.Definition = &tableDefinition{Grants: info.Grants, Attributes: info.Attributes, Watermark: f.header.Cursor.GetWatermark()}
+	table, previous := f.cluster.Table(f.tableName), f.header.Definition
+	if f.hasLeader.Load() {
+		if info, err := table.Describe(ctx); err == nil && info.ID == f.header.Cursor.TableID {
+			f.header.Definition = &tableDefinition{Grants: info.Grants, Attributes: info.Attributes, Watermark: f.header.Cursor.GetWatermark()}
+		}
+	} else if info, err := table.DescribeLastKnown(ctx); err == nil && info.ID == f.header.Cursor.TableID && previous != nil {
+		// A server's catalog may be older than previous or than a backup, so it only lowers rights.
+		ascendingRights := []client.Right{client.RightRead, client.RightWrite, client.RightAdmin}
+		for name, right := range previous.Grants {
+			if lastKnown, isGranted := info.Grants[name]; !isGranted {
+				delete(previous.Grants, name)
+			} else if slices.Index(ascendingRights, lastKnown) < slices.Index(ascendingRights, right) {
+				previous.Grants[name] = lastKnown
+			}
+		}
 	}
 }

@@ -44,6 +44,30 @@ func TestLatestStateHasNoRightThatWasRevokedBeforeItsBackup(t *testing.T) {
 	}
 }
 
+func TestStaleCatalogRestoresNoRevokedRight(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		const staleServer = "server-1"
+		require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightWrite))
+		defer f.startFollower(f.store, time.Hour)() //nolint:errcheck // It is canceled.
+		f.cluster.Fabric.Isolate(staleServer)
+		require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightNone))
+		time.Sleep(50 * time.Millisecond)
+		f.cluster.KillCoordinator("coordinator-1")
+		f.cluster.Fabric.ResetConnections("coordinator-1", staleServer)
+		f.cluster.Fabric.Heal()
+		isRevoked := false
+		for range 30 {
+			time.Sleep(segmentInterval)
+			restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{IsDryRun: true})
+			require.NoError(f, err)
+			if isRevoked = isRevoked || len(restored.Grants) == 0; isRevoked {
+				require.Empty(f, restored.Grants)
+			}
+		}
+		require.True(f, isRevoked)
+	})
+}
+
 func TestFollowerCopiesAgainWhatItWroteToAnUnmountedVolume(t *testing.T) {
 	runWithRetention(t, time.Hour, func(f fixture) {
 		defer f.startFollower(f.store, time.Hour)() //nolint:errcheck // It is canceled.
