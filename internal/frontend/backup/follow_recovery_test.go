@@ -49,9 +49,13 @@ func TestStaleCatalogRestoresNoRevokedRight(t *testing.T) {
 		const staleServer = "server-1"
 		require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightWrite))
 		defer f.startFollower(f.store, time.Hour)() //nolint:errcheck // It is canceled.
-		f.cluster.Fabric.Isolate(staleServer)
-		require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightNone))
-		time.Sleep(50 * time.Millisecond)
+		f.cluster.Fabric.Partition([]string{staleServer}, []string{"coordinator-1"})
+		ctx, cancel := context.WithTimeout(f.Context(), 200*time.Millisecond)
+		defer cancel()
+		for range 16 { // Each call selects a random server, and staleServer cannot forward it.
+			go func() { _ = f.table.Grant(ctx, "billing", client.RightNone) }()
+		}
+		<-ctx.Done()
 		f.cluster.KillCoordinator("coordinator-1")
 		f.cluster.Fabric.ResetConnections("coordinator-1", staleServer)
 		f.cluster.Fabric.Heal()
