@@ -65,6 +65,10 @@ Seed 41160 at ff3cb2ae filled the disk of the second rack's only server, and req
 
 Seed 42622 at 84a4bb2a restored across a raised TTL before cluster version 3, and took the documented refusal for an error. The check now accepts it, but only if the version was below 3 before the restore began.
 
+## A drain of a removed server
+
+`TestServerRemovedUnderFaultsLeavesThreeCopies` failed once at ad570c04: a random drain chose the server that the scenario was removing, and correctly got `ErrNotFound`, which T3's check does not accept. The simulation now accepts that error from a drain, only for a server that a scenario has added.
+
 ## Reproductions that no longer fit
 
 - B16's script restarts the only coordinator with a wrong clock as soon as the cluster serves. On a fast machine that is within a second, probably before the first checkpoint of cluster time, and the run is inconclusive, on 0.4.0 too. With a pause of 2 s it passes, and fails on 0.4.0.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -131,6 +132,16 @@ func (s *simulation) awaitTrigger() (busyServer string) {
 	return busyServer
 }
 
+// drainServer accepts the absence of a server outside serverNames, which a scenario
+// has added and may be removing concurrently.
+func (s *simulation) drainServer(ctx context.Context, name string) error {
+	err := s.client.DrainServer(ctx, name)
+	if errors.Is(err, client.ErrNotFound) && name != "" && !slices.Contains(s.serverNames, name) {
+		return nil
+	}
+	return err
+}
+
 // startRegionAction returns the owner of the region that it acts on. The action
 // may time out.
 func (s *simulation) startRegionAction() (owner string) {
@@ -148,7 +159,7 @@ func (s *simulation) startRegionAction() (owner string) {
 		"flush":   table.FlushRegion,
 		"compact": table.CompactRegion,
 		"alter":   func(ctx context.Context, _ []byte) error { return table.Alter(ctx, change) },
-		"drain":   func(ctx context.Context, _ []byte) error { return s.client.DrainServer(ctx, owner) },
+		"drain":   func(ctx context.Context, _ []byte) error { return s.drainServer(ctx, owner) },
 		"undrain": func(ctx context.Context, _ []byte) error { return s.client.UndrainServer(ctx, otherServer) },
 	}
 	name := fault.DrawOne(s.random, slices.Sorted(maps.Keys(actions))...)
