@@ -1,6 +1,6 @@
 # B66: a range restore failed when eight restores of other keys overtook it
 
-Status: fixed.
+Status: not reproduced since the fix. The code still allows the narrower case in the [known issues](../README.md#known-issues).
 
 - **Found by:** independent model tester, backups.
 - **Symptom:** Of 32 restores of disjoint prefixes, four at a time, the largest failed and was applied in part.

@@ -1,6 +1,6 @@
 # H100: a protected copy refused a restore into an empty table
 
-Status: fixed.
+Status: not reproduced since the fix. The code still allows the narrower case in the [known issues](../README.md#known-issues).
 
 - **Found by:** independent model tester, recent fixes of certificates and the feed.
 - **Symptom:** An unprotected source had no row. After `snapshot restore --all` or `delete-range --all`, `replicate` stopped and named the copy's protection. After a range restore during another region's outage, it stopped with half of the restored rows.

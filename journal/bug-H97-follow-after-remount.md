@@ -1,6 +1,6 @@
 # H97: after a short unmount, `backup --follow` stored nothing restorable
 
-Status: fixed.
+Status: not reproduced since the fix. The code still allows the narrower case in the [known issues](../README.md#known-issues).
 
 - **Found by:** independent model tester, backups.
 - **Symptom:** The command showed no lag, but the latest state was refused until the next backup.

@@ -1,6 +1,6 @@
 # L71: an interrupted promotion hid later writes
 
-Status: fixed.
+Status: not reproduced since the fix. The code still allows the narrower case in the [known issues](../README.md#known-issues).
 
 - **Found by:** a lead of an independent model tester, clocks.
 - **Symptom:** The source's time was ahead, and `replicate` copied a write during `table promote`, which then was interrupted. The table accepted a put and did not return it. A second `promote` changed nothing.

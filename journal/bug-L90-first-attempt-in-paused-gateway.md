@@ -1,6 +1,6 @@
 # L90: a paused gateway applied Java's first attempt after its resend
 
-Status: fixed.
+Status: not reproduced since the fix. The code still allows the narrower case in the [known issues](../README.md#known-issues).
 
 **Found by** an independent model tester, review of the gateway's fixes.
 

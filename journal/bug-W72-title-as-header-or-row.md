@@ -1,6 +1,6 @@
 # W72: `import` confuses a title, the header and a row
 
-Status: fixed.
+Status: open. The reported cases are fixed. `TestTitleAsWideAsHeaderIsNoHeader` is expected to fail.
 
 **Found by** an independent model tester, review of the import fixes.
 
