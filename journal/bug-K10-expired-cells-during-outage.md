@@ -15,7 +15,7 @@ Status: fixed.
 **Cost.** Up to 16 commits a second for each server whose log is stalled. Regions that have refused a read come first. Each read of a table with a TTL reads the clock. A pin that has such a cell fails with `ErrConflict`. The read of such a cell waits for as long as the log is stalled and:
 
 - the coordinators have no majority;
-- an increment, append or conditional write is pending, and a cell that it read has expired ([H99](bug-H99-unfinished-write-blocks-expiry.md)); or
+- an increment, append or conditional write of its row is pending, and a cell that it read has expired ([H99](bug-H99-unfinished-write-blocks-expiry.md)); or
 - the last record held expiry or was in the future.
 
 **Attempt.** Reads used cluster time less a second, if that was later. A cell that a read had omitted then returned after a restart under a hold of expiry; a backward step would do the same. `TestCellThatAReadOmittedWhileTheLogStalledDoesNotReturnUnderAHold` shows that, so the change was dropped.

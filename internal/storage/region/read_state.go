@@ -61,7 +61,7 @@ func (r *readState) acquireFiles() (*sourceSet, int64) {
 		return nil, 0
 	}
 	defer set.releaseReference()
-	files := &sourceSet{manifest: set.manifest, schema: set.schema, files: set.files}
+	files := &sourceSet{manifest: set.manifest, schema: set.schema, files: set.files, lagging: set.lagging}
 	files.referenceCount.Store(1)
 	for _, listed := range files.files {
 		listed.referenceCount.Add(1)
@@ -75,8 +75,17 @@ func (r *readState) publishReadPoint(timestamp, expiryLimit int64) {
 	r.readPoint.Store(timestamp)
 }
 
-// getExpiryTime returns the TTL clock of a read of set. Load readPoint first.
+// getExpiryTime returns the TTL clock that every row of set has reached. Load readPoint first.
 func (r *readState) getExpiryTime(set *sourceSet, readPoint int64) int64 {
+	expiryTime := r.getDurableExpiryTime(set, readPoint)
+	if set.lagging.isPendingAt(readPoint) {
+		return min(expiryTime, set.lagging.expiryTime)
+	}
+	return expiryTime
+}
+
+// getDurableExpiryTime is getExpiryTime for the rows outside set.lagging.
+func (r *readState) getDurableExpiryTime(set *sourceSet, readPoint int64) int64 {
 	// The mark exceeds readPoint while RepairClock replaces set.
 	// The limit may be that of a later set, in which the cells that had expired are gone.
 	return max(limitExpiry(max(readPoint, set.manifest.TimestampMark), r.durableExpiryLimit.Load()), getFlushedExpiryTime(set.manifest))

@@ -72,6 +72,8 @@ type Region struct {
 	requestIDs  dedup.Table
 	changeClock changelog.Clock
 	pending     pendingQueue
+	// lagging is that of the next sourceSet.
+	lagging *laggingRows
 	// deferred holds the writes behind a read-modify-write that reads a file.
 	deferred      []*write
 	deferredBytes int

@@ -29,6 +29,8 @@ type sourceSet struct {
 	// tail describes the last tailCount of fileSources, if that is not zero.
 	tail      *sstable.Union
 	tailCount int
+	// lagging is nil, or the rows to which the TTL clock of manifest does not apply.
+	lagging *laggingRows
 }
 
 // With minTailedFileCount files or more, a short scan first tries the newest
@@ -139,7 +141,12 @@ func (s *sourceSet) releaseReference() {
 // replaceSources publishes a new set. The caller holds the mutex.
 func (r *Region) replaceSources(manifest *pb.Manifest, active, frozen *writeBuffer, addedFiles ...*file) {
 	previous := r.sources.Load()
-	r.sources.Store(r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files)))
+	next := r.engine.newSourceSet(manifest, active, frozen, slices.Concat(addedFiles, previous.files))
+	if !r.lagging.isPendingAt(r.readPoint.Load()) { // RepairClock lowers the read point after this call.
+		r.lagging = nil
+	}
+	next.lagging = r.lagging
+	r.sources.Store(next)
 	r.manifest = manifest
 	r.changeClock.AdoptLog(manifest.ChangeLog)
 	previous.releaseReference()

@@ -40,11 +40,10 @@ func (s *scheduler) startClockCommits(stalled []stalledRegion) {
 	}
 }
 
-// canCommitClock reports whether the manifest may take the TTL clock of now. A pending increment, for
-// example, would bring back the value of a cell that a read has seen expire. The caller holds the mutex.
+// canCommitClock reports whether the manifest may take the TTL clock of now. The caller holds the mutex.
 func (r *Region) canCommitClock(now writeTime) bool {
 	for offset := range r.pending.count {
-		if reply := &r.pending.replies[(r.pending.first+offset)%len(r.pending.replies)]; reply.dependsOnRow && now.timestamp > reply.readExpiryTime || reply.expiryLimit != 0 {
+		if r.pending.getReply(offset).expiryLimit != 0 {
 			return false
 		}
 	}
@@ -62,6 +61,7 @@ func (r *Region) commitClock() error {
 		if now := r.getWriteTime(); r.canCommitClock(now) {
 			r.trackCellTime(now.timestamp, now.clusterTime)
 			r.timestamp, manifest.TimestampMark = now.timestamp, now.timestamp
+			r.lagging = r.pending.findLaggingRows(now.timestamp)
 		}
 	}})
 }

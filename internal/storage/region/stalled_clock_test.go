@@ -1,7 +1,9 @@
 package region_test
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +11,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // runWithPendingAppend stalls the log at an append to a cell that expires in 30 s.
@@ -39,10 +40,98 @@ func TestCellsExpireUntilTheExpiryOfTheCellOfAPendingAppend(t *testing.T) {
 }
 
 func TestOtherRowsStayReadableAfterTheCellOfAPendingAppendHasExpired(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithPendingAppend(t, func(h *harness) {
 		h.advanceTime(70 * time.Second)
-		err := h.getReadError("late", nil)
-		openbug.RequireCorrect(h.t, err == nil, "a row without a pending write is unreadable: %v", err)
+		require.Empty(h.t, h.getValues("late"))
+		require.ErrorIs(h.t, h.getReadError("appended", nil), region.ErrOverdueCell)
+		h.Log.Resume()
+		synctest.Wait()
+		require.Empty(h.t, h.getValues("appended"), "the result of the append has expired too")
+	})
+}
+
+// scanKeys returns the keys that a scan of the whole region yields before its end or error.
+func (h *harness) scanKeys(reverse bool) (scannedKeys []string, err error) {
+	view := h.region.AcquireView()
+	defer view.Release()
+	for keys := (row.Range{}); ; {
+		var page row.PageBuilder
+		resumeKey, isEnd, err := view.Scan(keys, reverse, region.ScanLimits{}, nil, &page, true)
+		var rows row.PageReader
+		for rows.Reset(page.GetBuffer()); rows.Next(); {
+			scannedKeys = append(scannedKeys, string(rows.Row.Key))
+		}
+		switch {
+		case isEnd || err != nil:
+			return scannedKeys, err
+		case reverse:
+			keys.End = resumeKey
+		default:
+			keys.Start = resumeKey
+		}
+	}
+}
+
+func TestScanStopsAtTheExpiredCellOfAPendingAppend(t *testing.T) {
+	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second, MaxVersions: 1}, func(h *harness) {
+		for _, key := range []string{"a", "e"} {
+			h.applyOperations(key, setVersion("q", startTime+600*second, "v"))
+		}
+		for _, key := range []string{"b", "c", "d"} {
+			h.applyOperations(key, setCell("q", "v"))
+		}
+		h.advanceTime(50 * time.Second)
+		h.Log.Suspend()
+		h.submitMutation(row.RequestID{}, "c", appendValue("w"))
+		h.advanceTime(20 * time.Second)
+		for reverse, expectedKey := range map[bool]string{false: "a", true: "e"} {
+			keys, err := h.scanKeys(reverse)
+			require.ErrorIs(h.t, err, region.ErrOverdueCell)
+			require.Equal(h.t, []string{expectedKey}, keys)
+		}
+		h.Log.Resume()
+		keys, err := h.scanKeys(false)
+		require.NoError(h.t, err)
+		require.Equal(h.t, []string{"a", "c", "e"}, keys)
+	})
+}
+
+func TestRowsOfPendingAppendsStayReadableWhileMinVersionsKeepsTheirCells(t *testing.T) {
+	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second, MinVersions: 1}, func(h *harness) {
+		expectedKeys := []string{"a", "b", "c", "d", "e"}
+		for _, key := range expectedKeys {
+			h.applyOperations(key, setCell("q", "v"))
+		}
+		h.applyOperations("b", setCell("q", "newest"))
+		h.Log.Suspend()
+		defer h.Log.Resume()
+		for _, key := range []string{"a", "c", "d"} {
+			h.submitMutation(row.RequestID{}, key, appendValue("w"))
+		}
+		h.advanceTime(70 * time.Second)
+		require.Equal(h.t, "v", h.getValues("c"))
+		require.Equal(h.t, "newest", h.getValues("b"))
+		for _, reverse := range []bool{false, true} {
+			keys, err := h.scanKeys(reverse)
+			require.NoError(h.t, err)
+			require.Equal(h.t, expectedKeys, keys)
+			slices.Reverse(expectedKeys)
+		}
+	})
+}
+
+func TestCompactionKeepsTheExpiredCellOfAPendingAppend(t *testing.T) {
+	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second, MaxVersions: 1}, func(h *harness) {
+		h.applyOperations("r", setCell("q", "v"))
+		h.flushRegion()
+		h.advanceTime(50 * time.Second)
+		h.Log.Suspend()
+		h.submitMutation(row.RequestID{}, "r", appendValue("w"))
+		h.advanceTime(20 * time.Second)
+		require.NoError(h.t, h.region.UpdateManifest(h.t.Context(), func(manifest *pb.Manifest) { manifest.Files[0].IsMarkedForCompaction = true }))
+		require.NoError(h.t, h.region.CompactMarkedFiles())
+		require.ErrorIs(h.t, h.getReadError("r", nil), region.ErrOverdueCell)
+		h.Log.Resume()
+		require.Equal(h.t, "vw", h.getValues("r"))
 	})
 }

@@ -15,8 +15,7 @@ import (
 type undecidedRows struct {
 	// incarnation names the log. It is zero if the region has no undecided record.
 	incarnation uint64
-	// ranges are sorted and disjoint.
-	ranges []row.Range
+	ranges      rangeSet
 	// clock is that of the last record. If it was acknowledged, reads have seen the cells of all
 	// rows expire by it.
 	clock writeTime
@@ -45,13 +44,28 @@ func (u *undecidedRows) addRecord(incarnation uint64, payload []byte) error {
 
 func (u *undecidedRows) uniteRanges() { u.ranges = merge.UniteRanges(u.ranges) }
 
-// findRange returns the index of the first range that ends after key.
-func (u *undecidedRows) findRange(key []byte) int {
-	return sort.Search(len(u.ranges), func(index int) bool { return u.ranges[index].EndsAfter(key) })
+// rangeSet is sorted and disjoint.
+type rangeSet []row.Range
+
+// clipBeforeFirst returns the part of keys that a scan covers before it reaches first, a range
+// of s. That part is invalid if the scan starts inside first.
+func (s rangeSet) clipBeforeFirst(keys row.Range, reverse bool) (preceding, first row.Range, startsInside bool) {
+	firstIndex, _ := merge.SearchRanges(s, keys.Start)
+	lastIndex := sort.Search(len(s), func(index int) bool { return !keys.EndsAfter(s[index].Start) }) - 1
+	switch {
+	case firstIndex > lastIndex:
+		return keys, row.Range{}, false
+	case reverse:
+		keys.Start = s[lastIndex].End
+		return keys, s[lastIndex], len(keys.Start) == 0 || keys.IsEmpty()
+	default:
+		keys.End = s[firstIndex].Start
+		return keys, s[firstIndex], len(keys.End) == 0 || keys.IsEmpty()
+	}
 }
 
 func (u *undecidedRows) checkKey(key []byte) error {
-	if index := u.findRange(key); index < len(u.ranges) && u.ranges[index].Contains(key) {
+	if index, containsKey := merge.SearchRanges(u.ranges, key); containsKey {
 		return u.newError(u.ranges[index])
 	}
 	return nil
@@ -60,22 +74,11 @@ func (u *undecidedRows) checkKey(key []byte) error {
 // clipScan returns the part of keys that a scan covers before its first undecided row.
 // It fails if that part is empty.
 func (u *undecidedRows) clipScan(keys row.Range, reverse bool) (row.Range, error) {
-	first := u.findRange(keys.Start)
-	last := sort.Search(len(u.ranges), func(index int) bool { return !keys.EndsAfter(u.ranges[index].Start) }) - 1
-	switch {
-	case first > last:
-	case reverse:
-		keys.Start = u.ranges[last].End
-		if len(keys.Start) == 0 || keys.IsEmpty() {
-			return keys, u.newError(u.ranges[last])
-		}
-	default:
-		keys.End = u.ranges[first].Start
-		if len(keys.End) == 0 || keys.IsEmpty() {
-			return keys, u.newError(u.ranges[first])
-		}
+	preceding, first, startsInside := u.ranges.clipBeforeFirst(keys, reverse)
+	if startsInside {
+		return preceding, u.newError(first)
 	}
-	return keys, nil
+	return preceding, nil
 }
 
 func (u *undecidedRows) newError(keys row.Range) error {

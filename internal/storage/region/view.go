@@ -50,7 +50,7 @@ func (r *Region) AcquireView() View {
 	if sources == nil {
 		return View{region: r}
 	}
-	expiryTime := r.getExpiryTime(sources, readPoint)
+	expiryTime := r.getDurableExpiryTime(sources, readPoint)
 	return View{region: r, sources: sources, readPoint: readPoint, expiryTime: expiryTime, overdueTime: r.getOverdueTime(sources.schema, expiryTime)}
 }
 
@@ -74,6 +74,11 @@ func (v *View) Get(key []byte, selection *row.Selection, page *row.PageBuilder, 
 	if err != nil {
 		return err
 	}
+	if lagging := v.sources.lagging; lagging.isPendingAt(v.readPoint) {
+		if _, isLagging := merge.SearchRanges(lagging.ranges, key); isLagging {
+			lagging.applyClock(&scratch.query)
+		}
+	}
 	err = scratch.reader.Get(&scratch.query, key, page)
 	v.finishRead(scratch, key, err)
 	return v.region.handleOverdueCell(err)
@@ -91,29 +96,37 @@ func (v *View) Scan(keys row.Range, reverse bool, limits ScanLimits, selection *
 	if err != nil {
 		return nil, false, err
 	}
-	start, clippedStart, end, clippedEnd := keys.Start, clipped.Start, keys.End, clipped.End
-	if reverse {
-		start, clippedStart, end, clippedEnd = end, clippedEnd, start, clippedStart
-	}
-	if clipped.IsEmpty() || !bytes.Equal(start, clippedStart) {
+	start, end := getScanBounds(keys, reverse)
+	if clippedStart, _ := getScanBounds(clipped, reverse); clipped.IsEmpty() || !bytes.Equal(start, clippedStart) {
 		return nil, false, fmt.Errorf("scan region %d from key %q, reverse=%t: %w", v.region.id, start, reverse, ErrOutOfRange)
 	}
 	scratch, err := v.startRead(selection, mayBlock)
 	if err != nil {
 		return nil, false, err
 	}
+	if lagging := v.sources.lagging; lagging.isPendingAt(v.readPoint) {
+		clipped = lagging.clipScan(clipped, reverse, &scratch.query)
+	}
 	previousRowCount := page.GetRowCount()
 	resumeKey, isEnd, err = scratch.reader.Scan(&scratch.query, clipped, reverse, merge.Limits{RowCount: limits.RowCount, Bytes: limits.Bytes}, page)
 	if invariants.Enabled && err == nil {
 		assertScannedRows(page, previousRowCount, clipped, reverse, resumeKey)
 	}
-	if isEnd && !bytes.Equal(end, clippedEnd) {
+	if _, clippedEnd := getScanBounds(clipped, reverse); isEnd && !bytes.Equal(end, clippedEnd) {
 		resumeKey, isEnd = clippedEnd, false
 	}
 	v.region.counters.scannedRowCount.Add(uint64(page.GetRowCount() - previousRowCount))
 	resumeKey = page.CopyResumeKey(resumeKey)
 	v.finishRead(scratch, start, err)
 	return resumeKey, isEnd, v.region.handleOverdueCell(err)
+}
+
+// getScanBounds returns the bounds of keys in the order of a scan.
+func getScanBounds(keys row.Range, reverse bool) (start, end []byte) {
+	if reverse {
+		return keys.End, keys.Start
+	}
+	return keys.Start, keys.End
 }
 
 func (v *View) startRead(selection *row.Selection, mayBlock bool) (*readScratch, error) {

@@ -84,7 +84,7 @@ func (r *Region) executeWrite(executed *write, scratch *writeScratch) (pendingRe
 	}
 	return pendingReply{
 		done: executed.done, result: built.result, recordTimestamp: built.timestamp, releaseUptime: executed.releaseUptime,
-		dependsOnRow: executed.mutation != nil && executed.delta == nil && resolve.NeedsRead(executed.mutation), readExpiryTime: executed.readExpiryTime,
+		readKey: executed.getReadKey(), readExpiryTime: executed.readExpiryTime,
 	}, nil
 }
 

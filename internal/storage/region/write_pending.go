@@ -18,8 +18,8 @@ type pendingReply struct {
 	recordTimestamp int64
 	// releaseUptime is zero, or the clock.GetUptime before which the record is neither visible nor acknowledged.
 	releaseUptime time.Duration
-	// dependsOnRow is set if the record is the outcome of a read at its own TTL clock.
-	dependsOnRow bool
+	// readKey is nil unless the record is the outcome of a read, at its own TTL clock, of cells that can expire.
+	readKey []byte
 	// readExpiryTime is that of the resolution of such a record.
 	readExpiryTime int64
 	// ignoresFullLog exempts the reply from failPendingReplies.
@@ -50,6 +50,10 @@ type pendingQueue struct {
 func (q *pendingQueue) isEmpty() bool { return q.count == 0 }
 
 func (q *pendingQueue) peekReply() *pendingReply { return &q.replies[q.first] }
+
+func (q *pendingQueue) getReply(offset int) *pendingReply {
+	return &q.replies[(q.first+offset)&(len(q.replies)-1)]
+}
 
 // getHoldDuration returns the time until the releaseUptime of the first reply, or zero.
 func (q *pendingQueue) getHoldDuration() time.Duration {

@@ -10,8 +10,18 @@ var engineMutants = []mutant{
 	},
 	{
 		"engine: a committed clock expires no cell that a pending write has read",
-		"storage/region/stalled_clock.go", "now.timestamp > reply.readExpiryTime", "false",
+		"storage/region/lagging_rows.go", "expiryTime > reply.readExpiryTime", "false",
 		"storage/region", "PendingAppendRestoresNoCell|CellsExpireUntilTheExpiry",
+	},
+	{
+		"engine: a scan omits no cell that a pending write has read",
+		"storage/region/lagging_rows.go", "l.applyClock(query)", "_ = query",
+		"storage/region", "ScanStopsAtTheExpiredCellOfAPendingAppend",
+	},
+	{
+		"engine: a compaction drops no cell that a pending write has read",
+		"storage/region/read_state.go", "min(expiryTime, set.lagging.expiryTime)", "expiryTime",
+		"storage/region", "CompactionKeepsTheExpiredCellOfAPendingAppend",
 	},
 	{
 		"engine: a duplicate is not applied",
