@@ -45,16 +45,18 @@ func (s *deletionSample) addDeletion(delta *row.Delta) {
 }
 
 // estimateRowBytes returns what the deleted cells occupy in older. The result only guides
-// compaction, so an unreadable block counts as nothing.
+// compaction, and writes may wait for it, so a file is not read again after a failure.
 func (s deletionSample) estimateRowBytes(older []*file) (sizeBytes uint64) {
 	tombstonesByKey := map[string][][]byte{}
 	for _, deletion := range s.deletions {
 		tombstonesByKey[string(deletion.key)] = append(tombstonesByKey[string(deletion.key)], deletion.tombstones)
 	}
-	for key, tombstoneLists := range tombstonesByKey {
-		selection := selectDeletedColumns(tombstoneLists)
-		for _, olderFile := range older {
-			rowBytes, _ := olderFile.reader.EstimateRowSize([]byte(key), selection)
+	for _, olderFile := range older {
+		for key, tombstoneLists := range tombstonesByKey {
+			rowBytes, err := olderFile.reader.EstimateRowSize([]byte(key), selectDeletedColumns(tombstoneLists))
+			if err != nil {
+				break
+			}
 			if len(tombstoneLists) == 1 { // A key that recurs stands for no other row.
 				rowBytes <<= s.shift
 			}

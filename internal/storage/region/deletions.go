@@ -47,14 +47,18 @@ func (s *scheduler) startMeasurement(regions []*Region) {
 		active := set.active
 		if count := active.deletionCount.Load(); count > active.measuredCount && r.getBufferState().isWritable {
 			r.schedule.measurementTime, active.measuredCount = time.Now(), count
-			s.startJob(r, measurementJob, r.measureDeletions)
+			s.startJob(r, measurementJob, func() error { return r.measureDeletions(r.lifetime) })
 			return
 		}
 	}
 }
 
 // measureDeletions sets the hiddenBytes of the active buffer.
-func (r *Region) measureDeletions() error {
+func (r *Region) measureDeletions(ctx context.Context) error {
+	if err := r.acquireLock(ctx, r.measurementLock); err != nil {
+		return err
+	}
+	defer r.measurementLock.releaseLock()
 	set, _ := r.acquireSources()
 	if set == nil {
 		return ErrClosed

@@ -103,14 +103,11 @@ func (r *Region) flushFrozenBuffer(ctx context.Context, isPaced bool) error {
 func (j *job) writeFrozenBuffer(set *sourceSet, expiryTime int64, horizon dedup.Horizon) (files []*pb.FileReference, changes *pb.FileReference, err error) {
 	frozen := set.frozen
 	next := &sortedFile{set: set, olderCount: len(set.files), expiryTime: expiryTime, deletionTimestamp: frozen.deletionTimestamp}
-	next.minHiddenBytes = frozen.hiddenBytes.Load()
 	var snapshot memtable.Snapshot
 	snapshot.Reset(&frozen.table, frozen.lastTimestamp)
-	if j.isPaced { // No write waits for these reads.
-		next.minHiddenBytes = frozen.measuredRowBytes + frozen.measuringKeys.estimateRowBytes(set.files) + frozen.deletedKeys.estimateRowBytes(set.files)
-		if frozen.measuringKeys.shift+frozen.deletedKeys.shift > 0 {
-			next.minHiddenBytes = max(next.minHiddenBytes, estimateDeletedBytes(&snapshot, set.files))
-		}
+	next.minHiddenBytes = frozen.measuredRowBytes + frozen.measuringKeys.estimateRowBytes(set.files) + frozen.deletedKeys.estimateRowBytes(set.files)
+	if frozen.measuringKeys.shift+frozen.deletedKeys.shift > 0 {
+		next.minHiddenBytes = max(next.minHiddenBytes, estimateDeletedBytes(&snapshot, set.files))
 	}
 	clusterTime, _ := j.engine.config.Clock.ReadTime()
 	if err := dedup.DecodeBlock(frozen.requestIDs.Data, horizon.GetStorageFloor(), horizon.SkipForgotten(clusterTime, next.requestIDs.AddEntry)); err != nil {

@@ -58,7 +58,7 @@ func (e *Engine) openFiles(route *pb.Route, manifest *pb.Manifest, bufferAccount
 	}
 	r := &Region{
 		engine: e, id: route.RegionId, tableID: route.TableId, keys: row.Range{Start: route.StartKey, End: route.EndKey},
-		pauseLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
+		pauseLock: make(cancelableLock, 1), measurementLock: make(cancelableLock, 1), flushLock: make(cancelableLock, 1), commitLock: make(cancelableLock, 1),
 		manifest: manifest, epoch: route.Epoch, bufferAccount: bufferAccount,
 		sequence: manifest.FlushedSequence, recordClock: recordClock{clusterClock: e.config.Clock, granularity: 1},
 		writeLoad:  writeLoad{engine: e, regionID: route.RegionId},

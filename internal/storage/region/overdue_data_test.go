@@ -9,7 +9,6 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 const largeValueBytes = 100_000
@@ -149,12 +148,18 @@ func TestLargeRowAmongManyDeletedSmallOnesLeavesAtOnce(t *testing.T) {
 }
 
 func TestLargeRowThatIsDeletedBeforeAWritePauseLeavesAtOnce(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	runWithRegion(t, region.Config{}, &pb.Family{}, func(h *harness) {
-		initialBytes := h.putLargeAndSmallRows(largeValueBytes)
-		h.applyOperations(formatKey(1000), deleteRow())
-		require.NoError(h.t, h.region.AdvanceClocks(h.t.Context(), &pb.ClockAdvance{MinTimestamp: startTime + second}))
-		h.runScheduler(21 * time.Second)
-		openbug.RequireCorrect(h.t, h.getFileBytes() < initialBytes-largeValueBytes/2, "a deleted row with over an eighth of the region is still stored")
-	})
+	for name, flushRegion := range map[string]func(*harness) error{
+		"pause": func(h *harness) error {
+			return h.region.AdvanceClocks(h.t.Context(), &pb.ClockAdvance{MinTimestamp: startTime + second})
+		},
+		"stop": func(h *harness) error { return h.region.FlushUnpaced(h.t.Context()) },
+	} {
+		runWithRegion(t, region.Config{}, &pb.Family{}, func(h *harness) {
+			initialBytes := h.putLargeAndSmallRows(largeValueBytes)
+			h.applyOperations(formatKey(1000), deleteRow())
+			require.NoError(h.t, flushRegion(h))
+			h.runScheduler(10 * time.Second)
+			require.Less(h.t, h.getFileBytes(), initialBytes-largeValueBytes/2, name)
+		})
+	}
 }

@@ -66,6 +66,10 @@ func (r *Region) pauseWrites(ctx context.Context, cancelsCompaction bool) (err e
 			r.resumeWrites()
 		}
 	}()
+	// The last flush then looks up only the rows that are deleted from now on.
+	if err := r.measureDeletions(ctx); err != nil {
+		return err
+	}
 	const smallFlushBytes, maxEarlyFlushCount = 256 << 10, 3
 	for range maxEarlyFlushCount {
 		if state := r.getBufferState(); !state.hasFrozen && state.activeBytes <= smallFlushBytes {

@@ -54,8 +54,8 @@ type Region struct {
 	writeLoad writeLoad
 
 	// These locks are acquired in this order, and compactor.lock after the first.
-	pauseLock, flushLock, commitLock cancelableLock
-	compactor                        compactor
+	pauseLock, measurementLock, flushLock, commitLock cancelableLock
+	compactor                                         compactor
 
 	// schedule belongs to the engine's scheduler.
 	schedule regionSchedule
