@@ -1,6 +1,6 @@
 # L88: declare-gone without the flag drops a damaged last entry
 
-Status: open. Fixed if the entry's header is intact.
+Status: open. Fixed if the entry's header or first record identifies its log.
 
 **Found by** an independent model tester, core, as the remainder of [L69](bug-L69-declaration-truncates-damaged-log.md).
 
@@ -8,12 +8,15 @@ Status: open. Fixed if the entry's header is intact.
 
 **Cause.** No verified record lies above the gap.
 
-**Fix.** A store reports the end of each entry whose records failed verification at its start. If the sole original copy has one above the gap, recovery and `declare-gone` need the accepted loss.
+**Fix.** A store reports the end of each entry that failed verification at a start. If every remaining original copy has one above the gap, recovery and `declare-gone` need the accepted loss.
 
-**Cost.** A torn write on the sole original copy needs the flag too. `InspectLogResponse` has a new field, which earlier releases ignore and do not send.
+- A record's checksum depends on its log and position, so it identifies an entry with a damaged header. The store tries the end of each extent, and each change of one byte of the header.
+- Before it releases the damaged file, the store appends a placeholder with the same end. Keeping the file instead would have blocked erasure.
 
-**What remains.** Damage that includes the entry's header; the same last entry damaged on two remaining disks, which counts as a torn write; and a second restart after the store has reclaimed the damaged file.
+**Cost.** A write that is torn on every remaining original copy needs the flag too. `InspectLogResponse` has a new field, which earlier releases ignore and do not send. They skip placeholders. A disk that cannot append keeps the damaged file.
 
-**Proof that no check of the disk is complete.** Take one history that ends before the last append, and one in which it is acknowledged and its bytes then read as zeros. The remaining disk and the metastore are equal in both, so recovery decides both alike. It can keep the record only by also waiting in the first, which is every plain declaration beside restarted servers. The other remaining cases have no such proof.
+**What remains.** An entry that has lost both its header and its first record, as in a zeroed sector. Likewise the first entry of a run of records on a disk, with several wrong bytes in its incarnation and position.
 
-**Tests.** `TestDamagedLastEntryOfTheOnlyOriginalCopyNeedsAnAcceptedLoss`. `TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss` is expected to fail.
+**Proof that no check of the disk is complete.** Take one history that ends before the last append, and one in which it is acknowledged and its bytes then read as zeros. The remaining disk and the metastore are equal in both, so recovery decides both alike. It can keep the record only by also waiting in the first, which is every plain declaration beside restarted servers. Other bytes than zeros have no such proof, but name no log, and recycled files and torn writes leave such bytes too.
+
+**Tests.** `TestDamagedLastEntryOfTheOnlyOriginalCopyNeedsAnAcceptedLoss`, `TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss`, `TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss`, `TestDamagedHeaderHidesNoLastEntry`, `TestUnverifiedEndOutlastsItsFileUntilTheTruncation`, and four mutants. `TestZeroedLastEntryNeedsAnAcceptedLoss` is expected to fail.

@@ -74,3 +74,34 @@ func TestFailedDiskAccumulatesNoFilesOrErrors(t *testing.T) {
 	s.reopenStore(s.disk.Crash(nil))
 	s.requireReadable(0, Range{0, s.getEnd(0)})
 }
+
+type unremovableFS struct{ vfs.FS }
+
+func (unremovableFS) RemoveFile(string) error { return syscall.EIO }
+
+func TestFailedSyncsAndRemovalsAccumulateNoFiles(t *testing.T) {
+	for _, failsDirectory := range []bool{false, true} {
+		s := newTestStore(t)
+		s.config.FS = unremovableFS{s.disk}
+		s.disk.SetFault(func(operation memfs.Operation, path string) error {
+			if (path == testDirectory) != failsDirectory {
+				return nil
+			}
+			return failOperation(memfs.OperationSync)(operation, path)
+		})
+		for range 100 {
+			require.True(t, IsDiskFailure(<-s.startAppend(s.newRequest(1, 10))))
+		}
+		names, err := s.disk.ListDirectory(testDirectory)
+		require.NoError(t, err)
+		require.Len(t, names, 2)
+
+		s.config.FS = s.disk
+		s.disk.SetFault(nil)
+		s.appendRecords(2, 1, 10)
+		for range 3 {
+			require.NoError(t, s.ExpireFiles(t.Context()))
+		}
+		s.requireReadable(2, Range{0, s.getEnd(2)})
+	}
+}

@@ -31,6 +31,11 @@ func appendEntry(buffer []byte, e entry) []byte {
 	return append(buffer, e.records...)
 }
 
+// decodeEntry ignores the marker and the length: the records are all of data after the header.
+func decodeEntry(data []byte) entry {
+	return entry{binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:]), data[entryHeaderBytes:]}
+}
+
 // iterateEntries yields the offset and the unverified contents of each entry
 // in data. A truncated entry yields the bytes that are present.
 func iterateEntries(data []byte, marker uint64) iter.Seq2[int, entry] {
@@ -44,11 +49,7 @@ func iterateEntries(data []byte, marker uint64) iter.Seq2[int, entry] {
 			}
 			header := data[offset:]
 			endOffset := min(offset+entryHeaderBytes+int(binary.LittleEndian.Uint32(header[24:])), len(data))
-			if !yield(offset, entry{
-				incarnation: binary.LittleEndian.Uint64(header[8:]),
-				position:    binary.LittleEndian.Uint64(header[16:]),
-				records:     data[offset+entryHeaderBytes : endOffset],
-			}) {
+			if !yield(offset, decodeEntry(data[offset:endOffset])) {
 				return
 			}
 			// The length is trusted only if it leads to another entry.

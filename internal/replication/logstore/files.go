@@ -69,6 +69,7 @@ func (s *Store) scanJournal() error {
 		s.files = append(s.files, file)
 	}
 	var buffers [scanConcurrency][]byte
+	var orphans []orphanRecord
 	for files := range slices.Chunk(s.files, scanConcurrency) {
 		var scans errgroup.Group
 		var results [scanConcurrency][]scannedEntry
@@ -88,11 +89,13 @@ func (s *Store) scanJournal() error {
 					s.logs[found.incarnation] = s.logs[found.incarnation].addEntry(found.incarnation, found.span, file, found.offset)
 				}
 				if found.declaredEnd > found.span.End {
-					s.unverifiedEnds[found.incarnation] = max(s.unverifiedEnds[found.incarnation], found.declaredEnd)
+					s.raiseUnverifiedEnd(found.incarnation, found.declaredEnd, file)
 				}
 			}
+			orphans = append(orphans, listOrphanRecords(file, buffers[index], results[index])...)
 		}
 	}
+	s.attributeOrphans(orphans)
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
@@ -167,12 +170,13 @@ func readFileRange(handle vfs.Reader, offset, endOffset int64, buffer []byte) ([
 // startFile makes a new file active. It recycles a spare file if there is one,
 // because overwriting allocated blocks syncs no metadata.
 func (s *Store) startFile() (*journalFile, vfs.File, error) {
-	// On a disk that can neither create nor remove a file, each append would add one to remove.
-	if s.uncreatedFile != nil {
-		if err := s.removeFile(s.uncreatedFile); err != nil {
+	// On a disk that can neither write nor remove a file, each append would add one to remove.
+	// The latest one stays, because a directory without files counts as a new disk.
+	if len(s.unwrittenFiles) > 1 {
+		if err := s.removeFile(s.unwrittenFiles[0]); err != nil {
 			return nil, nil, err
 		}
-		s.uncreatedFile = nil
+		s.unwrittenFiles = s.unwrittenFiles[1:]
 	}
 	file := &journalFile{version: formatVersion, marker: rand.Uint64(), creationTime: time.Now()}
 	var spare *journalFile
@@ -195,12 +199,11 @@ func (s *Store) startFile() (*journalFile, vfs.File, error) {
 			return nil, nil, err
 		}
 		openFile = s.config.FS.OpenFile
+	} else {
+		s.unwrittenFiles = append(s.unwrittenFiles, file)
 	}
 	handle, err := openFile(s.getPath(file))
 	if err != nil {
-		if spare == nil {
-			s.uncreatedFile = file
-		}
 		return nil, nil, err
 	}
 	if err := s.config.FS.SyncDirectory(s.config.Directory); err != nil {

@@ -68,7 +68,7 @@ type appendGroup struct {
 // an error, onSynced runs once, on the journal goroutine; it must not block.
 // CodeFenced means that the log is sealed.
 func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
-	if request.Mode != AppendCopy || request.Incarnation == probeIncarnation {
+	if request.Mode != AppendCopy || request.Incarnation == probeIncarnation || len(request.Records) == placeholderBytes {
 		return s.queueAppend(request, onSynced)
 	}
 	return s.queueAppend(request, func(err error) {
@@ -235,7 +235,7 @@ func (w *journalWriter) finishGroup(offset int64, err error) {
 	s.mutex.Lock()
 	s.syncStart = time.Time{}
 	if err == nil && len(w.group.data) > 0 {
-		w.file.sizeBytes = w.sizeBytes
+		w.file.sizeBytes, s.unwrittenFiles = w.sizeBytes, nil
 		s.counters.SyncCount++
 	}
 	for index, pending := range appends {
@@ -244,7 +244,9 @@ func (w *journalWriter) finishGroup(offset int64, err error) {
 			continue
 		}
 		appends[index].err = s.checkSeal(pending.mode, pending.incarnation)
-		if pending.span.GetSize() > 0 {
+		if pending.span.GetSize() == placeholderBytes {
+			s.raiseUnverifiedEnd(pending.incarnation, pending.span.End, w.file)
+		} else if pending.span.GetSize() > 0 {
 			s.logs[pending.incarnation] = s.logs[pending.incarnation].addEntry(pending.incarnation, pending.span, w.file, offset+int64(pending.offset))
 			s.counters.AppendCount++
 		}

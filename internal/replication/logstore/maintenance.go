@@ -17,21 +17,26 @@ import (
 // slackFileCount is by how many files the journal may exceed twice its live bytes.
 const slackFileCount = 4
 
-// ListIncarnations returns the logs of which the store holds records.
+// ListIncarnations returns the logs of which the store holds records or an unverified end.
 func (s *Store) ListIncarnations() []uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Sorted(maps.Keys(s.logs))
+	incarnations := slices.AppendSeq(slices.Collect(maps.Keys(s.logs)), maps.Keys(s.unverifiedEnds))
+	slices.Sort(incarnations)
+	return slices.Compact(incarnations)
 }
 
 // WatchGrowth returns the channel that receives a signal, for one receiver,
 // when the journal starts another file.
 func (s *Store) WatchGrowth() <-chan struct{} { return s.grown }
 
-// TruncateLog forgets the extents of a log that end at or below position.
+// TruncateLog forgets the extents and the unverified entries of a log that end at or below position.
 func (s *Store) TruncateLog(incarnation, position uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.unverifiedEnds[incarnation].position <= position {
+		delete(s.unverifiedEnds, incarnation)
+	}
 	intact := s.logs[incarnation].listRanges(false)
 	s.removeExtents(incarnation, func(candidate *extent) bool {
 		return candidate.span.End <= position || candidate.isDamaged && intact.ContainsRange(candidate.span)
@@ -60,7 +65,7 @@ func (s *Store) ReclaimSpace(ctx context.Context) error {
 			return errors.Join(err, s.releaseEmptyFiles())
 		}
 	}
-	return s.releaseEmptyFiles()
+	return errors.Join(s.appendPlaceholders(ctx), s.releaseEmptyFiles())
 }
 
 // ExpireFiles returns when no current file receives further records, or will be recycled.
@@ -186,6 +191,9 @@ func (s *Store) releaseEmptyFiles() (err error) {
 	s.mutex.Lock()
 	removed := s.removingFiles
 	liveBytes, _ := s.countLiveBytes()
+	for _, end := range s.unverifiedEnds {
+		liveBytes[end.file] += placeholderBytes
+	}
 	s.files, s.spareFiles = slices.Concat(s.spareFiles, s.files), nil
 	s.files = slices.DeleteFunc(s.files, func(file *journalFile) bool {
 		switch {

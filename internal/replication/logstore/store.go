@@ -64,8 +64,8 @@ type Store struct {
 	activeFile *journalFile        // the only one that can gain extents, or nil
 	// acknowledgedPositions holds, by incarnation, the highest one of any append.
 	acknowledgedPositions map[uint64]uint64
-	// unverifiedEnds holds Inventory.UnverifiedEndPosition by incarnation. Only Open writes it.
-	unverifiedEnds map[uint64]uint64
+	// unverifiedEnds is keyed by incarnation. Its files are not released.
+	unverifiedEnds map[uint64]unverifiedEnd
 	// removingFiles are in neither list, and still on the disk.
 	removingFiles []*journalFile
 	// hasCopied is the result of HasCopiedSinceExpiry. It needs no lock.
@@ -78,8 +78,8 @@ type Store struct {
 	counters          Counters
 	isClosed          bool
 
-	// uncreatedFile may exist, empty, although its creation failed. Only runJournal uses it.
-	uncreatedFile *journalFile
+	// unwrittenFiles were created, or may have been, since the last successful write. Only runJournal uses them.
+	unwrittenFiles []*journalFile
 }
 
 // Open indexes the journal in config.Directory and starts to accept appends.
@@ -93,7 +93,7 @@ func Open(config Config) (*Store, error) {
 		logs:                  map[uint64]logIndex{},
 		sealed:                map[uint64]bool{},
 		acknowledgedPositions: map[uint64]uint64{},
-		unverifiedEnds:        map[uint64]uint64{},
+		unverifiedEnds:        map[uint64]unverifiedEnd{},
 	}
 	if err := s.scanJournal(); err != nil {
 		return nil, fmt.Errorf("open replica store %s: %w", config.Directory, err)
@@ -140,7 +140,7 @@ type Inventory struct {
 	// AcknowledgedPosition is the highest one that this process received. It is not stored.
 	AcknowledgedPosition uint64
 	Disk                 DiskIdentity
-	// UnverifiedEndPosition is the highest end of an entry that was torn or damaged at Open, or zero.
+	// UnverifiedEndPosition is the highest end of an entry that was torn or damaged at any Open and is not truncated, or zero.
 	UnverifiedEndPosition uint64
 }
 
@@ -153,6 +153,6 @@ func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
 	log := s.logs[incarnation]
 	return Inventory{
 		ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false),
-		AcknowledgedPosition: s.acknowledgedPositions[incarnation], Disk: s.config.Disk, UnverifiedEndPosition: s.unverifiedEnds[incarnation],
+		AcknowledgedPosition: s.acknowledgedPositions[incarnation], Disk: s.config.Disk, UnverifiedEndPosition: s.unverifiedEnds[incarnation].position,
 	}
 }

@@ -109,32 +109,45 @@ func TestGoneServerIsNotAwaitedBesideAnOriginalDisk(t *testing.T) {
 	})
 }
 
-// crashWithDamagedRecord stops all nodes, and restarts the first with an inverted byte at entryOffset in the
-// entry at recordIndex of the 10 that the returned log has acknowledged.
-func (c *testCluster) crashWithDamagedRecord(recordIndex int, entryOffset int64) *testLog {
-	const recordCount, entryHeaderBytes = 10, 28
+// testEntryBytes is the size of each journal entry of crashAfterTenRecords.
+const testEntryBytes = 28 + logstore.RecordHeaderBytes + 100
+
+// crashAfterTenRecords stops all nodes after the returned log has acknowledged 10 entries.
+func (c *testCluster) crashAfterTenRecords() *testLog {
 	log := c.startLog(c.nodes[0])
-	for range recordCount {
+	for range 10 {
 		log.writeRecords(1, 100)
 	}
 	for _, node := range c.nodes {
 		c.killNode(node)
 		c.fenceNode(node)
 	}
-	ranges, err := logstore.ScanDirectory(c.nodes[0].disk, testDirectory)
-	require.NoError(c, err)
-	entryBytes := entryHeaderBytes + int64(ranges[log.incarnation][0].GetSize())/recordCount
-	c.corruptJournal(c.nodes[0], int64(recordIndex)*entryBytes+entryOffset)
-	c.startNode(c.nodes[0])
 	require.NoError(c, c.metadata.MarkExpired(c.Context(), log.incarnation))
 	return log
 }
 
-// The damage is in the header of the entry, so that the later records are its only evidence.
+// crashWithDamagedRecord is crashAfterTenRecords, but restarts the first node with an inverted
+// byte at entryOffset in the entry at recordIndex.
+func (c *testCluster) crashWithDamagedRecord(recordIndex int, entryOffset int64) *testLog {
+	log := c.crashAfterTenRecords()
+	c.corruptJournal(c.nodes[0], int64(recordIndex)*testEntryBytes+entryOffset)
+	c.startNode(c.nodes[0])
+	return log
+}
+
+// crashWithZeroedEntry is crashWithDamagedRecord for an entry that reads as zeros.
+func (c *testCluster) crashWithZeroedEntry(recordIndex int64) *testLog {
+	log := c.crashAfterTenRecords()
+	c.zeroEntry(c.nodes[0], recordIndex)
+	c.startNode(c.nodes[0])
+	return log
+}
+
+// The entry is zeroed, so that the later records are its only evidence.
 func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	t.Run("gone servers", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashWithDamagedRecord(3, 0)
+			log := c.crashWithZeroedEntry(3)
 			c.declareGone(c.nodes[1:]...)
 			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
 			copyCount, err := CountRemainingCopies(c.Context(), c.coordinator, log.incarnation, func(serverID uint64) bool { return serverID != c.nodes[0].record.Id })
@@ -146,7 +159,7 @@ func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	})
 	t.Run("replaced disks", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
-			log := c.crashWithDamagedRecord(3, 0)
+			log := c.crashWithZeroedEntry(3)
 			accepted := Acceptance{MaxIncarnation: math.MaxUint64}
 			for _, node := range c.nodes[1:] {
 				node.disk = memfs.New()
@@ -175,9 +188,53 @@ func TestDamagedLastEntryOfTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) 
 }
 
 func TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss(t *testing.T) {
+	for entryOffset := range int64(24) { // The marker, the incarnation and the position.
+		runCluster(t, 3, 1, func(c *testCluster) {
+			log := c.crashWithDamagedRecord(9, entryOffset)
+			c.declareGone(c.nodes[1:]...)
+			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+			c.startNode(c.nodes[1])
+			require.Len(c, log.requireRecovery(), 10)
+		})
+	}
+}
+
+func TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.crashWithDamagedRecord(9, 80)
+		c.corruptJournal(c.nodes[1], 9*testEntryBytes+90)
+		c.startNode(c.nodes[1])
+		c.declareGone(c.nodes[2])
+		c.requireAwaited(log.recoverLog(), c.nodes[2])
+		c.startNode(c.nodes[2])
+		require.Len(c, log.requireRecovery(), 10)
+	})
+}
+
+func (c *testCluster) zeroEntry(node *testNode, recordIndex int64) {
+	names, err := node.disk.ListDirectory(testDirectory)
+	require.NoError(c, err)
+	require.Len(c, names, 1)
+	file, err := node.disk.OpenFile(testDirectory + "/" + names[0])
+	require.NoError(c, err)
+	_, err = file.WriteAt(make([]byte, testEntryBytes), recordIndex*testEntryBytes)
+	require.NoError(c, err)
+}
+
+func TestTornLastEntryBesideAnIntactCopyNeedsNoAcceptedLoss(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.crashWithDamagedRecord(9, 80)
+		c.zeroEntry(c.nodes[1], 9)
+		c.startNode(c.nodes[1])
+		c.declareGone(c.nodes[2])
+		require.NoError(c, log.recoverLog())
+	})
+}
+
+func TestZeroedLastEntryNeedsAnAcceptedLoss(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runCluster(t, 3, 1, func(c *testCluster) {
-		log := c.crashWithDamagedRecord(9, 0)
+		log := c.crashWithZeroedEntry(9)
 		c.declareGone(c.nodes[1:]...)
 		openbug.RequireCorrect(c, log.recoverLog() != nil, "the log was recovered without its last acknowledged record")
 	})

@@ -296,10 +296,9 @@ func (r *tailRecovery) listOriginalServers(segment *pb.OpenSegment) []uint64 {
 	}))
 }
 
-// mayLackDamagedRecord reports whether the answers have records above a gap that an absent disk of
-// segment may fill. A restarted store omits a damaged record from its inventory, as it does a torn write.
-// The gap counts as a torn write if two original copies lack the record and one of them has no later one.
-// An unverified last entry is suspect only in the sole original copy.
+// mayLackDamagedRecord reports whether the answers have records or unverified entries above a gap that an absent
+// disk of segment may fill. A restarted store omits a damaged record from its inventory, as it does a torn write.
+// The gap counts as a torn write if two original copies lack the record and one of them has nothing above it.
 func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
 	gap := r.findGap(r.state.ClosedPosition)
 	hasLaterRecords := func(serverID uint64) bool {
@@ -309,13 +308,11 @@ func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
 	if len(originalIDs) == len(segment.Replicas) || slices.ContainsFunc(segment.Replicas, r.isAuthoritative) {
 		return false
 	}
-	if !slices.ContainsFunc(r.listAnswered(), hasLaterRecords) {
-		return len(originalIDs) == 1 && r.inventories[originalIDs[0]].UnverifiedEndPosition > gap
-	}
 	isIntact := func(serverID uint64) bool {
-		return !hasLaterRecords(serverID) && !slices.Contains(r.corruptIDs, serverID)
+		hasUnverifiedEntry := r.inventories[serverID].UnverifiedEndPosition > gap
+		return !hasLaterRecords(serverID) && !hasUnverifiedEntry && !slices.Contains(r.corruptIDs, serverID)
 	}
-	return len(originalIDs) == 1 || !slices.ContainsFunc(originalIDs, isIntact)
+	return len(originalIDs) == 1 && slices.ContainsFunc(r.listAnswered(), hasLaterRecords) || !slices.ContainsFunc(originalIDs, isIntact)
 }
 
 // listLackingServers returns the members of the open segments that have answered from other disks, or with a corrupt copy.

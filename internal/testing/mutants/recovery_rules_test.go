@@ -19,6 +19,21 @@ var recoveryMutants = []mutant{
 		"replication/wal", "DamagedLastEntry",
 	},
 	{
+		"an unverified last entry of both remaining copies needs an accepted loss",
+		"replication/wal/tail.go", "UnverifiedEndPosition > gap", "UnverifiedEndPosition > gap && len(originalIDs) == 1",
+		"replication/wal", "DamagedOnTwoDisks",
+	},
+	{
+		"a record after a damaged entry header is an unverified end",
+		"replication/logstore/files.go", "s.attributeOrphans(orphans)", "s.attributeOrphans(orphans[:0])",
+		"replication/logstore", "DamagedHeaderHidesNoLastEntry",
+	},
+	{
+		"the file of an unverified end stays until its placeholder is synced",
+		"replication/logstore/maintenance.go", "liveBytes[end.file] += placeholderBytes", "liveBytes[end.file] += 0",
+		"replication/logstore", "UnverifiedEndOutlastsItsFile",
+	},
+	{
 		"a gap below verified records needs an accepted loss",
 		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
 		"replication/wal", "GapInTheOnlyOriginalCopy",

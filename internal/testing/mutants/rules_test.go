@@ -118,7 +118,7 @@ var mutants = []mutant{
 	},
 	{
 		"a failed creation of a journal file is cleaned up before the next",
-		"replication/logstore/files.go", "s.uncreatedFile = file", "",
+		"replication/logstore/files.go", "s.unwrittenFiles = append(s.unwrittenFiles, file)", "s.unwrittenFiles = nil",
 		"replication/logstore", "AccumulatesNoFiles",
 	},
 	{
