@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The replay took change times and the instant for the source's TTL clock.
 
-**Fix.** A change of families carries its region's TTL clock. `clock confirm` stores the hold that it ends, and segments copy the holds. An instant during a hold has the TTL clock of its start, which is known to within a minute, as in the restore of a snapshot (L91).
+**Fix.** A change of families carries its region's TTL clock. `clock confirm` stores the hold that it ends, and segments copy the holds. L91 has the rule for an instant during a hold.
 
 **Tests.** `TestRestoreRepeatsAHoldOfExpiry`.
 

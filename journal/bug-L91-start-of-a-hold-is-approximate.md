@@ -1,13 +1,17 @@
-# L91: a replay knows the start of a hold only to within a minute
+# L91: a replay knew the start of a hold only to within a minute
 
-Status: open.
+Status: fixed.
 
 **Found by** the model that fixed L85.
 
-**Symptom.** A restore to an instant during a hold of expiry omits the cells that were due up to a minute after the cluster stopped, although the table had them.
+**Symptom.** A restore to an instant during a hold of expiry omitted the cells that were due up to a minute after the cluster stopped, although the table had them. If the servers had outlasted the coordinators, it revived the cells that had expired meanwhile.
 
-**Cause.** The recorded start is the last checkpoint of cluster time plus its interval. Each region's TTL clock stopped somewhere in that interval, so an earlier start would revive cells.
+**Cause.** The recorded start is the last checkpoint of cluster time plus its interval. Each region's TTL clock stops at a time of its own, before or after that.
 
-**Attempt.** Recording the holds (L85) cut the error from the length of the outage to a minute. A complete fix needs each region to record its TTL clock at the start of a hold in its change log, and has not been tried.
+**Fix.** The leader takes a base, and `backup --follow` a backup, when a hold begins. Their parts have each region's TTL clock, which a replay to an instant of that hold leaves as it is. So does every restore during the hold in which its part was cut (`Manifest.hold_time`). From an earlier base, a restore is refused if its target would retain a cell whose TTL had ended at the instant.
 
-**Tests.** `TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire` is expected to fail.
+**Tests.** `TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire`, `TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused`, `TestRestoresDuringAHoldHaveTheCellsThatWereAboutToExpire`.
+
+**Cost.** One more snapshot and backup for each hold, the refusal, and a scan of the restored keys that decides it. `TestRestoreRepeatsAHoldOfExpiry` now needs a backup during its hold, and expects the refusal before it.
+
+**Rejected.** A change with the TTL clock would need a kind that earlier consumers cannot decode.

@@ -132,6 +132,11 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 		return err
 	}
 	source := proto.CloneOf(snapshot.Table)
+	if instant := request.GetRestoreSnapshot().GetAttributeTime(); instant != 0 {
+		if err := a.replayAttributeChanges(ctx, source, instant); err != nil {
+			return err
+		}
+	}
 	definition.Schema, definition.Attributes, definition.Grants = source.Schema, source.Attributes, source.Grants
 	definition.FormerIds = slices.Concat(source.FormerIds, []uint64{source.Id})
 	editDefinition(definition)

@@ -80,6 +80,9 @@ func (a *admin) alterTable(ctx context.Context, request *pb.AdminRequest, alter 
 			if table.Schema.Version != appliedVersion {
 				return fmt.Errorf("table %q has another schema change in progress", table.Name)
 			}
+			if err := a.recordAttributeChange(table, alter.SetAttributes); err != nil {
+				return err
+			}
 			return applyAlteration(table, alter)
 		})
 		if err == nil && altered.Schema.Version > appliedVersion {

@@ -85,6 +85,7 @@ func (l *leader) runTerm() {
 		now := l.timeKeeper.ReadClock()
 		l.tracker.viewCluster(func(c clusterView) {
 			l.startDueTasks(c)
+			l.startRestoreBaseTasks(c, now)
 			l.startSnapshotTasks(c, now.ClusterMicroseconds, now.IsExpiryHeld)
 		})
 		clock.WaitForSignal(l.tasks.ctx, membershipChanged, reconcileInterval)
@@ -141,7 +142,6 @@ func (l *leader) startDueTasks(c clusterView) {
 }
 
 func (l *leader) startSnapshotTasks(c clusterView, clusterTime int64, isExpiryHeld bool) {
-	l.startRestoreBaseTasks(c, clusterTime, isExpiryHeld)
 	for id, snapshot := range c.Snapshots {
 		switch expiryTime := getExpiryTime(snapshot, clusterTime); {
 		case snapshot.State == pb.Snapshot_STATE_CREATING:

@@ -15,7 +15,7 @@ import (
 )
 
 // A restore to an instant is a snapshot plus the changes since. So the leader snapshots each
-// table with a change retention at intervals, and after each schema change.
+// table with a change retention at intervals, after each schema change, and when expiry becomes held.
 
 const minChangeRetention, maxChangeRetention = time.Second, 10 * 366 * 24 * time.Hour
 
@@ -36,7 +36,8 @@ func keepsChanges(table *pb.Table) bool {
 	return table.GetState() == pb.Table_STATE_READY && table.Schema.GetChangeRetention() > 0
 }
 
-func (l *leader) startRestoreBaseTasks(c clusterView, clusterTime int64, isExpiryHeld bool) {
+func (l *leader) startRestoreBaseTasks(c clusterView, now *pb.ClockReading) {
+	clusterTime, isExpiryHeld := now.ClusterMicroseconds, now.IsExpiryHeld
 	hasRecentBase, readyBases := map[uint64]bool{}, map[uint64][]*pb.Snapshot{}
 	for id, base := range c.Snapshots {
 		if !base.IsRestoreBase || base.State == pb.Snapshot_STATE_DELETING {
@@ -55,7 +56,8 @@ func (l *leader) startRestoreBaseTasks(c clusterView, clusterTime int64, isExpir
 	for tableID, bases := range readyBases {
 		table, newest := c.Tables[tableID].Table, slices.MaxFunc(bases, compareSnapshotIDs)
 		if age := time.Duration(clusterTime-newest.UnixMicroseconds) * time.Microsecond; hasDefinition(newest, table) && age.Abs() < table.Schema.GetRestoreBaseInterval() {
-			hasRecentBase[tableID] = true
+			// Only a base that was cut during a hold has the times at which the TTL clocks stopped.
+			hasRecentBase[tableID] = hasRecentBase[tableID] || !table.Schema.HasTTL() || newest.UnixMicroseconds >= now.GetHoldTime() || now.GetHoldTime() == clusterTime
 		}
 		for _, base := range selectUnneededBases(bases, c.Tables[tableID].Schema, clusterTime, isExpiryHeld) {
 			l.tasks.startTask("delete snapshot", base.Id, l.admin.deleteSnapshot)

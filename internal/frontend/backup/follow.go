@@ -59,7 +59,8 @@ type follower struct {
 }
 
 // Follow stores the changes of tableName that follow its newest backup in store, until ctx ends
-// or no retry can help. It takes a backup if there is none, at intervals, and after a change of families.
+// or no retry can help. It takes a backup if there is none, at intervals, after a change of families,
+// and when expiry becomes held.
 func Follow(ctx context.Context, cluster *client.Client, tableName string, store objectstore.Store, options FollowOptions) error {
 	// A wrong address fails here, where a later outage is waited for.
 	table, err := describeFollowedTable(ctx, cluster, tableName)
@@ -314,7 +315,7 @@ func (f *follower) repeatBackups(ctx context.Context, newest *pb.BackupManifest)
 		// Change time includes the time before this process, but stands still during a clock step.
 		cursor, _ := getCursor(newest)
 		age := max(time.Since(lastTime), time.UnixMicro(f.Monitor.GetWatermark()).Sub(time.UnixMicro(cursor.GetLastTime())))
-		isDue := age >= f.BackupInterval || f.schemaVersion.Load() > newest.Table.Schema.Version
+		isDue := age >= f.BackupInterval || f.schemaVersion.Load() > newest.Table.Schema.Version || f.precedesExpiryHold(newest)
 		if !isDue && time.Since(checkTime) >= presenceCheckInterval {
 			isDue, checkTime = f.isBackupMissing(ctx, newest), time.Now()
 		}
@@ -330,6 +331,16 @@ func (f *follower) repeatBackups(ctx context.Context, newest *pb.BackupManifest)
 			clock.Sleep(ctx, backupRetryInterval)
 		}
 	}
+}
+
+// precedesExpiryHold reports whether newest lacks the times at which the current hold has stopped the TTL clocks.
+func (f *follower) precedesExpiryHold(newest *pb.BackupManifest) bool {
+	now := f.clusterTime.Load()
+	if now == nil || !newest.Table.Schema.HasTTL() {
+		return false
+	}
+	hold, isHeld := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
+	return isHeld && newest.UnixMicroseconds < hold.Start
 }
 
 // isBackupMissing reports whether the location has lost newest and has no later backup of its

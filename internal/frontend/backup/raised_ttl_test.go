@@ -66,6 +66,8 @@ func TestRestoreRepeatsAHoldOfExpiry(t *testing.T) {
 		f.cluster.GetClock("coordinator-1").SetOffset(outageDuration)
 		f.cluster.StartCoordinator("coordinator-1")
 		time.Sleep(20 * time.Second)
+		beforeBackup := f.recordState()
+		f.coverPastInstants()
 		held := f.recordState()
 		require.Len(f, held.rows, rowCount)
 		f.setSourceTTL(24 * time.Hour)
@@ -75,9 +77,31 @@ func TestRestoreRepeatsAHoldOfExpiry(t *testing.T) {
 		f.coverPastInstants()
 		assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: confirmed.instant.Add(outageDuration)}))
 		assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: held.instant.Add(outageDuration), ShouldRemoveTTL: true}))
+		_, err := Restore(f.Context(), f.client, "refused", f.store, RestoreOptions{At: beforeBackup.instant.Add(outageDuration), ShouldRemoveTTL: true})
+		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
 		staging, err := pointintime.Stage(f.Context(), f.client, sourceName, client.Range{}, held.instant.Add(outageDuration))
 		require.NoError(f, err)
 		assert.Equal(f, held.rows, f.scanRows(staging.Name))
 		require.NoError(f, staging.Discard(f.Context()))
+	})
+}
+
+func TestRestoresDuringAHoldHaveTheCellsThatWereAboutToExpire(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setSourceTTL(30 * time.Second)
+		defer f.startFollower(f.store, 24*time.Hour)() //nolint:errcheck // It is canceled.
+		f.cluster.KillCoordinator("coordinator-1")
+		f.cluster.GetClock("coordinator-1").SetOffset(time.Hour)
+		f.cluster.StartCoordinator("coordinator-1")
+		time.Sleep(30 * time.Second)
+		expected := f.scanRows(sourceName)
+		require.Len(f, expected, rowCount)
+		assert.Equal(f, expected, f.restoreAndPurge(RestoreOptions{}))
+		assert.Equal(f, expected, f.restoreAndPurge(RestoreOptions{ShouldRemoveTTL: true}))
+		backupID := f.createBackup().ID
+		assert.Equal(f, expected, f.restoreAndPurge(RestoreOptions{ID: backupID}))
+		require.NoError(f, f.client.CreateTable(f.Context(), client.TableSpec{Name: "empty", Families: []client.Family{{Name: "m", TTL: 30 * time.Second}}}))
+		assert.Equal(f, expected, f.restoreRows("empty", RestoreOptions{ID: backupID, MayReplaceRows: true}))
+		assert.Equal(f, expected, f.restoreRows(sourceName, RestoreOptions{MayReplaceRows: true}))
 	})
 }

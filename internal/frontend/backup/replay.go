@@ -25,8 +25,9 @@ type replay struct {
 	store objectstore.Store
 	// The replayed changes follow after, the backup's cursor for the restored keys, and end covers them.
 	after, end client.ChangeCursor
-	// expiryTime is the source's TTL clock at instant.
-	instant, expiryTime int64
+	instant    int64
+	// expiryHolds are those of the last segment.
+	expiryHolds []client.TimeRange
 	// requestedKeys are the restored keys if instant is a requested one, and else nil.
 	requestedKeys *client.Range
 	// definition, unless nil, is that of the last segment of path, and was read after the backup.
@@ -105,7 +106,7 @@ func (r *replay) selectEnd(ctx context.Context, covered coverage, requested time
 	if !requested.IsZero() {
 		r.instant = requested.UnixMicro()
 	}
-	r.expiryTime = consumer.GetExpiryTime(header.ExpiryHolds, r.instant)
+	r.expiryHolds = header.ExpiryHolds
 	stepErr := pointintime.CheckClockSteps(header.ClockSteps, r.instant)
 	if !requested.IsZero() {
 		stepErr = cmp.Or(stepErr, pointintime.CheckSkippedTimes(header.SkippedTimes, r.instant))

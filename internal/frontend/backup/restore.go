@@ -205,7 +205,8 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 				return err
 			})
 		}
-		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, j.replay.expiryTime, j.replay.readChanges(ctx, j.options.Progress))
+		times := pointintime.ReplayTimes{BaseTime: j.manifest.UnixMicroseconds, Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds}
+		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, times, j.replay.readChanges(ctx, j.options.Progress))
 		if err != nil {
 			return fmt.Errorf("%w; no table was changed", err)
 		}

@@ -41,14 +41,14 @@ func GetClusterTime(ctx context.Context, cluster *client.Client, tableName strin
 	return result, err
 }
 
-// GetExpiryTime returns the TTL clock at instant of a cluster with expiryHolds.
-func GetExpiryTime(expiryHolds []client.TimeRange, instant int64) int64 {
+// FindExpiryHold returns the one of expiryHolds that contains instant.
+func FindExpiryHold(expiryHolds []client.TimeRange, instant int64) (_ client.TimeRange, isFound bool) {
 	for _, hold := range expiryHolds {
 		if hold.Contains(instant) {
-			return hold.Start
+			return hold, true
 		}
 	}
-	return instant
+	return client.TimeRange{}, false
 }
 
 // RaiseTimestampMark returns the highest of mark and the timestamps in changes that their

@@ -2,6 +2,7 @@ package pointintime_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,45 @@ func TestAttributeChangesKeepEveryInstantOfTheRetention(t *testing.T) {
 			time.Sleep(retention / sampleCount)
 		}
 	})
+}
+
+func TestInstantAmongManyAttributeChangesHasItsAttributes(t *testing.T) {
+	runCluster(t, time.Hour, func(_ *testing.T, f *fixture) {
+		owners := strings.Split("a,b,,c,a,d,e,,f,g,h,i,j,k", ",")
+		for index, instant := range f.setOwnerAttributes(owners) {
+			f.requireOwnerAttribute(instant, owners[index])
+		}
+	})
+}
+
+func TestInstantBeyondTheAttributeHistoryIsExactOrRefused(t *testing.T) {
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		var owners []string
+		for index := range 12 {
+			owners = append(owners, fmt.Sprint(index, strings.Repeat("x", 20<<10)))
+		}
+		refusalCount := 0
+		for index, instant := range f.setOwnerAttributes(owners) {
+			if staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant); err != nil {
+				require.ErrorContains(t, err, "their history is limited")
+				refusalCount++
+			} else {
+				require.NoError(t, staging.Discard(t.Context()))
+				f.requireOwnerAttribute(instant, owners[index])
+			}
+		}
+		require.Equal(t, 6, refusalCount, "7 of 13 bases remain")
+	})
+}
+
+// setOwnerAttributes returns an instant after each alteration, once the leader has deleted the excess bases.
+func (f *fixture) setOwnerAttributes(owners []string) (instants []time.Time) {
+	for _, owner := range owners {
+		f.setOwnerAttribute(owner)
+		instants = append(instants, getInstant())
+	}
+	time.Sleep(30 * time.Second)
+	return instants
 }
 
 func (f *fixture) setOwnerAttribute(owner string) {

@@ -5,6 +5,7 @@
 // Invariants:
 //   - The result has every change with a time up to the instant, and no later one.
 //   - Its TTL clock is the source's at the instant, so the restore decides which cells have expired since.
+//     If that clock is unknown it is earlier, and CheckTarget refuses a restore that depends on it.
 //   - No table but the clone is written before the result is complete.
 package pointintime
 
@@ -45,6 +46,7 @@ type Staging struct {
 	// baseResult.HoldsExpiry is unset before cluster version 3. The clone then expires cells by
 	// the current time, and baseResult counts those of the base.
 	baseResult *pb.RestoreResult
+	times      ReplayTimes
 	// families are the clone's.
 	families     []client.Family
 	cluster      *client.Client
@@ -72,17 +74,17 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 	if err != nil {
 		return nil, err
 	}
-	expiryTime := consumer.GetExpiryTime(now.ExpiryHolds, instant)
 	for droppedNames := []string{}; ; {
-		baseName, cursor, err := selectBase(ctx, cluster, source, keys, instant, droppedNames)
+		base, cursor, err := selectBase(ctx, cluster, source, keys, instant, droppedNames)
 		if err != nil {
 			return nil, err
 		}
-		staging, err := Replay(ctx, cluster, baseName, keys, expiryTime, readChanges(ctx, cluster, source, baseName, keys, cursor, instant))
+		times := ReplayTimes{BaseTime: base.Time.UnixMicro(), Instant: instant, AttributeTime: instant, ExpiryHolds: now.ExpiryHolds}
+		staging, err := Replay(ctx, cluster, base.Name, keys, times, readChanges(ctx, cluster, source, base.Name, keys, cursor, instant))
 		if !errors.Is(err, client.ErrNotFound) {
 			return staging, err
 		}
-		droppedNames = append(droppedNames, baseName)
+		droppedNames = append(droppedNames, base.Name)
 	}
 }
 
@@ -96,14 +98,14 @@ func confirmBase(ctx context.Context, source *client.Table, baseName string, key
 }
 
 // selectBase returns the newest snapshot of source whose keys hold no change after instant.
-func selectBase(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant int64, excludedNames []string) (string, client.ChangeCursor, error) {
+func selectBase(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant int64, excludedNames []string) (client.SnapshotInfo, client.ChangeCursor, error) {
 	table := cluster.Table(source)
 	if err := checkRetention(ctx, table, keys, instant); err != nil {
-		return "", client.ChangeCursor{}, err
+		return client.SnapshotInfo{}, client.ChangeCursor{}, err
 	}
 	snapshots, err := cluster.ListSnapshots(ctx)
 	if err != nil {
-		return "", client.ChangeCursor{}, err
+		return client.SnapshotInfo{}, client.ChangeCursor{}, err
 	}
 	snapshots = slices.DeleteFunc(snapshots, func(snapshot client.SnapshotInfo) bool { return slices.Contains(excludedNames, snapshot.Name) })
 	slices.SortFunc(snapshots, func(left, right client.SnapshotInfo) int { return right.Time.Compare(left.Time) })
@@ -117,10 +119,10 @@ func selectBase(ctx context.Context, cluster *client.Client, source string, keys
 		}
 		cursor = cursor.Clip(keys)
 		if err != nil || !slices.ContainsFunc(cursor.Positions, func(position client.ChangePosition) bool { return position.Time > instant }) {
-			return snapshot.Name, cursor, err
+			return snapshot, cursor, err
 		}
 	}
-	return "", client.ChangeCursor{}, fmt.Errorf("%w: the table had no change retention then, or no snapshot was complete yet", ErrNotCovered)
+	return client.SnapshotInfo{}, client.ChangeCursor{}, fmt.Errorf("%w: the table had no change retention then, or no snapshot was complete yet", ErrNotCovered)
 }
 
 // checkRetention has the owner of the first key judge instant, by cluster time.

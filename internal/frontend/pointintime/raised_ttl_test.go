@@ -30,7 +30,7 @@ func TestReplayRaisesATTLAtEachRegionsTime(t *testing.T) {
 		// The base has a region boundary only at row3.
 		reports := []client.Change{newReport("", "row2", earlyTime), newReport("row5", "", earlyTime), newReport("row2", "row5", lateTime)}
 		for _, testCase := range []struct{ reportCount, batchSize int }{{3, 3}, {3, 1}, {2, 1}} {
-			staging, err := pointintime.Replay(t.Context(), f.client, "base", client.Range{}, lateTime, func(yield func([]client.Change, error) bool) {
+			staging, err := pointintime.Replay(t.Context(), f.client, "base", client.Range{}, pointintime.ReplayTimes{Instant: lateTime}, func(yield func([]client.Change, error) bool) {
 				slices.Chunk(reports[:testCase.reportCount], testCase.batchSize)(func(batch []client.Change) bool { return yield(batch, nil) })
 			})
 			require.NoError(t, err)

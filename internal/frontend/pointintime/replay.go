@@ -18,22 +18,32 @@ import (
 
 const renewalInterval = 2 * time.Second
 
-// Replay stages a snapshot with the changes of keys that follow it. expiryTime is the source's TTL
-// clock after them. batches may be iterated a second time during the first.
-func Replay(ctx context.Context, cluster *client.Client, baseName string, keys client.Range, expiryTime int64, batches iter.Seq2[[]client.Change, error]) (*Staging, error) {
-	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, cluster: cluster}
+// ReplayTimes are in the source's cluster time, in microseconds.
+type ReplayTimes struct {
+	// The base was cut at BaseTime, and the changes end at Instant.
+	BaseTime, Instant int64
+	// AttributeTime is that of pb.RestoreSnapshot.
+	AttributeTime int64
+	// ExpiryHolds are those of consumer.ClusterTime.
+	ExpiryHolds []client.TimeRange
+}
+
+// Replay stages a snapshot with the changes of keys that follow it. batches may be iterated a
+// second time during the first.
+func Replay(ctx context.Context, cluster *client.Client, baseName string, keys client.Range, times ReplayTimes, batches iter.Seq2[[]client.Change, error]) (*Staging, error) {
+	staging := &Staging{Name: fmt.Sprintf("restoring-%016x", rand.Uint64()), Keys: keys, times: times, cluster: cluster}
 	staging.stopRenewals = clock.StartRepeating(ctx, renewalInterval, func(ctx context.Context) {
 		// If the table expires, its next use fails.
 		_, _ = extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: staging.Name, Operation: &pb.AdminRequest_RenewTable{RenewTable: &pb.Empty{}}})
 	})
-	if err := staging.buildRows(ctx, baseName, expiryTime, batches); err != nil {
+	if err := staging.buildRows(ctx, baseName, batches); err != nil {
 		return nil, errors.Join(err, staging.Discard(ctx))
 	}
 	return staging, nil
 }
 
-func (s *Staging) buildRows(ctx context.Context, baseName string, expiryTime int64, batches iter.Seq2[[]client.Change, error]) error {
-	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true, HoldsExpiry: true}
+func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.Seq2[[]client.Change, error]) error {
+	restore := &pb.RestoreSnapshot{Name: baseName, IsTemporary: true, HoldsExpiry: true, AttributeTime: s.times.AttributeTime}
 	response, err := extension.CallAdmin(s.cluster, ctx, &pb.AdminRequest{Table: s.Name, Operation: &pb.AdminRequest_RestoreSnapshot{RestoreSnapshot: restore}})
 	if err != nil {
 		return fmt.Errorf("clone snapshot %q: %w", baseName, err)
@@ -44,6 +54,10 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, expiryTime int
 		return err
 	}
 	s.baseResult, s.families = response.RestoreResult, info.Families
+	expiryTime := s.times.Instant
+	if _, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, expiryTime); isHeld {
+		expiryTime = 0 // Each region keeps the TTL clock of its base.
+	}
 	reports := &reportReader{batches: batches, keys: s.Keys, finalExpiryTime: expiryTime}
 	for changes, err := range batches {
 		if err != nil {
@@ -137,10 +151,13 @@ func (s *Staging) CheckTarget(ctx context.Context, target *client.Table, options
 			families = append(families, client.Family{Name: family.Name})
 		}
 	}
-	if family, isRaised := consumer.FindRaisedTTL(s.families, families); isRaised {
-		return s.requireHeldExpiry(fmt.Sprintf("the restored table retains the cells of family %q for longer than its TTL of %v at that time", family.Name, family.TTL))
+	family, isRaised := consumer.FindRaisedTTL(s.families, families)
+	if isRaised {
+		if err := s.requireHeldExpiry(fmt.Sprintf("the restored table retains the cells of family %q for longer than its TTL of %v at that time", family.Name, family.TTL)); err != nil {
+			return err
+		}
 	}
-	return nil
+	return s.checkUnknownExpiry(ctx, isRaised)
 }
 
 // RestoreTable restores the staged snapshot, and counts the cells that have expired since the instant.
@@ -152,6 +169,9 @@ func (s *Staging) RestoreTable(ctx context.Context, target *client.Table, option
 	result, err := target.Restore(ctx, options)
 	if !s.baseResult.GetHoldsExpiry() && slices.ContainsFunc(s.families, func(family client.Family) bool { return family.TTL > 0 }) {
 		result.ExpiredCellCount, result.IsCountPartial = result.ExpiredCellCount+s.baseResult.GetExpiredCellCount(), true
+	}
+	if _, isUnknown := s.findHoldAfterBase(); isUnknown && result.ExpiredCellCount > 0 { // Some may have expired before the instant.
+		result.ExpiredCellCount, result.IsCountPartial = 0, true
 	}
 	return result, err
 }

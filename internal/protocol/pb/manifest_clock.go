@@ -20,15 +20,17 @@ func (x *ClockReading) GetHoldTime() int64 {
 
 // AdvanceClock brings the manifest of a snapshot or a backup to now, so that a region that
 // opens it never shows a cell that has expired since. While expiry is held, the TTL clock
-// advances only to the start of the hold. It does not follow the manifest's clock into the future.
+// advances only to the start of the hold, and not at all if the manifest was cut during that hold.
+// It does not follow the manifest's clock into the future.
 func (x *Manifest) AdvanceClock(now *ClockReading) {
 	if !now.IsExpiryHeld && x.TimestampMark-now.ClusterMicroseconds <= MaxClockLead.Microseconds() {
 		x.ExpiryLimit = 0
 	} else {
 		x.holdExpiry()
-		x.ExpiryLimit = max(x.ExpiryLimit, now.GetHoldTime())
 		if !now.IsExpiryHeld {
 			x.ExpiryLimit = max(x.ExpiryLimit, now.ClusterMicroseconds)
+		} else if x.HoldTime != now.GetHoldTime() {
+			x.ExpiryLimit = max(x.ExpiryLimit, now.GetHoldTime())
 		}
 	}
 	x.TimestampMark = max(x.TimestampMark, now.ClusterMicroseconds)

@@ -387,7 +387,7 @@ func (x Server_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Server_State.Descriptor instead.
 func (Server_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{4, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Incarnation_State int32
@@ -438,7 +438,7 @@ func (x Incarnation_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incarnation_State.Descriptor instead.
 func (Incarnation_State) EnumDescriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6, 0}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Family is a column family and its retention limits.
@@ -616,9 +616,12 @@ type Table struct {
 	// The TTL clocks of this temporary table move only by a ClockAdvance. Needs cluster version 3.
 	HoldsExpiry bool `protobuf:"varint,12,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
 	// The ids that the table had before each of its undrops. Only a prune reads them.
-	FormerIds     []uint64 `protobuf:"varint,13,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerIds []uint64 `protobuf:"varint,13,rep,packed,name=former_ids,json=formerIds,proto3" json:"former_ids,omitempty"`
+	// The latest alterations of attributes under a change retention, oldest first. Only a restore
+	// to an instant reads them. Releases up to 0.4.0 ignore them, and add none.
+	AttributeChanges []*AttributeChange `protobuf:"bytes,20,rep,name=attribute_changes,json=attributeChanges,proto3" json:"attribute_changes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -735,6 +738,77 @@ func (x *Table) GetFormerIds() []uint64 {
 	return nil
 }
 
+func (x *Table) GetAttributeChanges() []*AttributeChange {
+	if x != nil {
+		return x.AttributeChanges
+	}
+	return nil
+}
+
+// AttributeChange records one alteration of a table's attributes.
+type AttributeChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Consecutive from 1.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Cluster time.
+	UnixMicroseconds int64 `protobuf:"varint,2,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	// The changed entries of AlterTable.set_attributes. Empty if they were discarded for their size.
+	SetAttributes map[string][]byte `protobuf:"bytes,3,rep,name=set_attributes,json=setAttributes,proto3" json:"set_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributeChange) Reset() {
+	*x = AttributeChange{}
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeChange) ProtoMessage() {}
+
+func (x *AttributeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
+func (*AttributeChange) Descriptor() ([]byte, []int) {
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AttributeChange) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AttributeChange) GetUnixMicroseconds() int64 {
+	if x != nil {
+		return x.UnixMicroseconds
+	}
+	return 0
+}
+
+func (x *AttributeChange) GetSetAttributes() map[string][]byte {
+	if x != nil {
+		return x.SetAttributes
+	}
+	return nil
+}
+
 // Follower marks a table that `replicate` keeps equal to one of another cluster.
 type Follower struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -753,7 +827,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +839,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[3]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +852,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{3}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Follower) GetId() uint64 {
@@ -857,7 +931,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +943,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[4]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +956,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{4}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Server) GetId() uint64 {
@@ -1051,7 +1125,7 @@ type NodeVersion struct {
 
 func (x *NodeVersion) Reset() {
 	*x = NodeVersion{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1137,7 @@ func (x *NodeVersion) String() string {
 func (*NodeVersion) ProtoMessage() {}
 
 func (x *NodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[5]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1150,7 @@ func (x *NodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVersion.ProtoReflect.Descriptor instead.
 func (*NodeVersion) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{5}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeVersion) GetRelease() string {
@@ -1115,7 +1189,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1201,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[6]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1214,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{6}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Incarnation) GetId() uint64 {
@@ -1201,7 +1275,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1287,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[7]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1300,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{7}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetRegionId() uint64 {
@@ -1314,7 +1388,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1400,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[8]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1413,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{8}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetCompactionPaused() bool {
@@ -1381,7 +1455,7 @@ type ClientUsage struct {
 
 func (x *ClientUsage) Reset() {
 	*x = ClientUsage{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1467,7 @@ func (x *ClientUsage) String() string {
 func (*ClientUsage) ProtoMessage() {}
 
 func (x *ClientUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[9]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1480,7 @@ func (x *ClientUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientUsage.ProtoReflect.Descriptor instead.
 func (*ClientUsage) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{9}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClientUsage) GetName() string {
@@ -1449,7 +1523,7 @@ type CatalogDelta struct {
 
 func (x *CatalogDelta) Reset() {
 	*x = CatalogDelta{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1535,7 @@ func (x *CatalogDelta) String() string {
 func (*CatalogDelta) ProtoMessage() {}
 
 func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[10]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1548,7 @@ func (x *CatalogDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDelta.ProtoReflect.Descriptor instead.
 func (*CatalogDelta) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{10}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatalogDelta) GetSinceVersion() int64 {
@@ -1559,7 +1633,7 @@ type CatalogDeltaPart struct {
 
 func (x *CatalogDeltaPart) Reset() {
 	*x = CatalogDeltaPart{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1645,7 @@ func (x *CatalogDeltaPart) String() string {
 func (*CatalogDeltaPart) ProtoMessage() {}
 
 func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[11]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1658,7 @@ func (x *CatalogDeltaPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogDeltaPart.ProtoReflect.Descriptor instead.
 func (*CatalogDeltaPart) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{11}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogDeltaPart) GetTransferId() uint64 {
@@ -1624,7 +1698,7 @@ type StoredFile struct {
 
 func (x *StoredFile) Reset() {
 	*x = StoredFile{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1710,7 @@ func (x *StoredFile) String() string {
 func (*StoredFile) ProtoMessage() {}
 
 func (x *StoredFile) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[12]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1723,7 @@ func (x *StoredFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredFile.ProtoReflect.Descriptor instead.
 func (*StoredFile) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{12}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredFile) GetIncarnation() uint64 {
@@ -1698,7 +1772,7 @@ type LogSource struct {
 
 func (x *LogSource) Reset() {
 	*x = LogSource{}
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1784,7 @@ func (x *LogSource) String() string {
 func (*LogSource) ProtoMessage() {}
 
 func (x *LogSource) ProtoReflect() protoreflect.Message {
-	mi := &file_regiondb_v1_metadata_proto_msgTypes[13]
+	mi := &file_regiondb_v1_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1797,7 @@ func (x *LogSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSource.ProtoReflect.Descriptor instead.
 func (*LogSource) Descriptor() ([]byte, []int) {
-	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{13}
+	return file_regiondb_v1_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogSource) GetIncarnation() uint64 {
@@ -1757,7 +1831,7 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x13.regiondb.v1.FamilyR\bfamilies\x12B\n" +
 	"\x1dchange_retention_microseconds\x18\x03 \x01(\x03R\x1bchangeRetentionMicroseconds\x120\n" +
-	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xdf\x05\n" +
+	"\x14previous_expiry_time\x18\x04 \x01(\x03R\x12previousExpiryTime\"\xaa\x06\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1774,7 +1848,8 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\fis_temporary\x18\v \x01(\bR\visTemporary\x12!\n" +
 	"\fholds_expiry\x18\f \x01(\bR\vholdsExpiry\x12\x1d\n" +
 	"\n" +
-	"former_ids\x18\r \x03(\x04R\tformerIds\x1aM\n" +
+	"former_ids\x18\r \x03(\x04R\tformerIds\x12I\n" +
+	"\x11attribute_changes\x18\x14 \x03(\v2\x1c.regiondb.v1.AttributeChangeR\x10attributeChanges\x1aM\n" +
 	"\vGrantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\x1a=\n" +
@@ -1785,7 +1860,14 @@ const file_regiondb_v1_metadata_proto_rawDesc = "" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DROPPING\x10\x02\x12\x13\n" +
-	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"\x8d\x01\n" +
+	"\x0fSTATE_RETAINING\x10\x03J\x04\b\a\x10\b\"\xf4\x01\n" +
+	"\x0fAttributeChange\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
+	"\x11unix_microseconds\x18\x02 \x01(\x03R\x10unixMicroseconds\x12V\n" +
+	"\x0eset_attributes\x18\x03 \x03(\v2/.regiondb.v1.AttributeChange.SetAttributesEntryR\rsetAttributes\x1a@\n" +
+	"\x12SetAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8d\x01\n" +
 	"\bFollower\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
 	"\fwriter_token\x18\x02 \x01(\x06R\vwriterToken\x12+\n" +
@@ -1934,7 +2016,7 @@ func file_regiondb_v1_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_regiondb_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(Aggregator)(0),          // 0: regiondb.v1.Aggregator
 	(Right)(0),               // 1: regiondb.v1.Right
@@ -1947,48 +2029,52 @@ var file_regiondb_v1_metadata_proto_goTypes = []any{
 	(*Family)(nil),           // 8: regiondb.v1.Family
 	(*Schema)(nil),           // 9: regiondb.v1.Schema
 	(*Table)(nil),            // 10: regiondb.v1.Table
-	(*Follower)(nil),         // 11: regiondb.v1.Follower
-	(*Server)(nil),           // 12: regiondb.v1.Server
-	(*NodeVersion)(nil),      // 13: regiondb.v1.NodeVersion
-	(*Incarnation)(nil),      // 14: regiondb.v1.Incarnation
-	(*Route)(nil),            // 15: regiondb.v1.Route
-	(*Settings)(nil),         // 16: regiondb.v1.Settings
-	(*ClientUsage)(nil),      // 17: regiondb.v1.ClientUsage
-	(*CatalogDelta)(nil),     // 18: regiondb.v1.CatalogDelta
-	(*CatalogDeltaPart)(nil), // 19: regiondb.v1.CatalogDeltaPart
-	(*StoredFile)(nil),       // 20: regiondb.v1.StoredFile
-	(*LogSource)(nil),        // 21: regiondb.v1.LogSource
-	nil,                      // 22: regiondb.v1.Table.GrantsEntry
-	nil,                      // 23: regiondb.v1.Table.AttributesEntry
-	nil,                      // 24: regiondb.v1.Settings.ClientLimitsEntry
+	(*AttributeChange)(nil),  // 11: regiondb.v1.AttributeChange
+	(*Follower)(nil),         // 12: regiondb.v1.Follower
+	(*Server)(nil),           // 13: regiondb.v1.Server
+	(*NodeVersion)(nil),      // 14: regiondb.v1.NodeVersion
+	(*Incarnation)(nil),      // 15: regiondb.v1.Incarnation
+	(*Route)(nil),            // 16: regiondb.v1.Route
+	(*Settings)(nil),         // 17: regiondb.v1.Settings
+	(*ClientUsage)(nil),      // 18: regiondb.v1.ClientUsage
+	(*CatalogDelta)(nil),     // 19: regiondb.v1.CatalogDelta
+	(*CatalogDeltaPart)(nil), // 20: regiondb.v1.CatalogDeltaPart
+	(*StoredFile)(nil),       // 21: regiondb.v1.StoredFile
+	(*LogSource)(nil),        // 22: regiondb.v1.LogSource
+	nil,                      // 23: regiondb.v1.Table.GrantsEntry
+	nil,                      // 24: regiondb.v1.Table.AttributesEntry
+	nil,                      // 25: regiondb.v1.AttributeChange.SetAttributesEntry
+	nil,                      // 26: regiondb.v1.Settings.ClientLimitsEntry
 }
 var file_regiondb_v1_metadata_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Family.aggregator:type_name -> regiondb.v1.Aggregator
 	8,  // 1: regiondb.v1.Schema.families:type_name -> regiondb.v1.Family
 	9,  // 2: regiondb.v1.Table.schema:type_name -> regiondb.v1.Schema
 	5,  // 3: regiondb.v1.Table.state:type_name -> regiondb.v1.Table.State
-	22, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
-	23, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
-	11, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
-	6,  // 7: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
-	13, // 8: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
-	3,  // 9: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
-	2,  // 10: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
-	7,  // 11: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
-	2,  // 12: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
-	4,  // 13: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
-	24, // 14: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
-	15, // 15: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
-	10, // 16: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
-	12, // 17: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
-	16, // 18: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
-	19, // 19: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
-	1,  // 20: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 4: regiondb.v1.Table.grants:type_name -> regiondb.v1.Table.GrantsEntry
+	24, // 5: regiondb.v1.Table.attributes:type_name -> regiondb.v1.Table.AttributesEntry
+	12, // 6: regiondb.v1.Table.follower:type_name -> regiondb.v1.Follower
+	11, // 7: regiondb.v1.Table.attribute_changes:type_name -> regiondb.v1.AttributeChange
+	25, // 8: regiondb.v1.AttributeChange.set_attributes:type_name -> regiondb.v1.AttributeChange.SetAttributesEntry
+	6,  // 9: regiondb.v1.Server.state:type_name -> regiondb.v1.Server.State
+	14, // 10: regiondb.v1.Server.version:type_name -> regiondb.v1.NodeVersion
+	3,  // 11: regiondb.v1.Server.disk_state:type_name -> regiondb.v1.DiskState
+	2,  // 12: regiondb.v1.Server.lease_rule:type_name -> regiondb.v1.LeaseRule
+	7,  // 13: regiondb.v1.Incarnation.state:type_name -> regiondb.v1.Incarnation.State
+	2,  // 14: regiondb.v1.Incarnation.lease_rule:type_name -> regiondb.v1.LeaseRule
+	4,  // 15: regiondb.v1.Route.cause:type_name -> regiondb.v1.RouteCause
+	26, // 16: regiondb.v1.Settings.client_limits:type_name -> regiondb.v1.Settings.ClientLimitsEntry
+	16, // 17: regiondb.v1.CatalogDelta.routes:type_name -> regiondb.v1.Route
+	10, // 18: regiondb.v1.CatalogDelta.tables:type_name -> regiondb.v1.Table
+	13, // 19: regiondb.v1.CatalogDelta.servers:type_name -> regiondb.v1.Server
+	17, // 20: regiondb.v1.CatalogDelta.settings:type_name -> regiondb.v1.Settings
+	20, // 21: regiondb.v1.CatalogDelta.part:type_name -> regiondb.v1.CatalogDeltaPart
+	1,  // 22: regiondb.v1.Table.GrantsEntry.value:type_name -> regiondb.v1.Right
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_metadata_proto_init() }
@@ -2002,7 +2088,7 @@ func file_regiondb_v1_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_metadata_proto_rawDesc), len(file_regiondb_v1_metadata_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -999,7 +999,10 @@ type RestoreSnapshot struct {
 	Follower    *Follower `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
 	IsTemporary bool      `protobuf:"varint,6,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
 	// Asks for Table.holds_expiry.
-	HoldsExpiry   bool `protobuf:"varint,7,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
+	HoldsExpiry bool `protobuf:"varint,7,opt,name=holds_expiry,json=holdsExpiry,proto3" json:"holds_expiry,omitempty"`
+	// Unless zero, the created table gets the attributes that the snapshot's table had at this
+	// later cluster time. Releases up to 0.4.0 ignore it.
+	AttributeTime int64 `protobuf:"varint,8,opt,name=attribute_time,json=attributeTime,proto3" json:"attribute_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1084,13 @@ func (x *RestoreSnapshot) GetHoldsExpiry() bool {
 		return x.HoldsExpiry
 	}
 	return false
+}
+
+func (x *RestoreSnapshot) GetAttributeTime() int64 {
+	if x != nil {
+		return x.AttributeTime
+	}
+	return 0
 }
 
 type SetSnapshotExpiry struct {
@@ -1397,7 +1407,7 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12+\n" +
 	"\x11unix_microseconds\x18\x03 \x01(\x03R\x10unixMicroseconds\x12#\n" +
 	"\ruses_receipts\x18\x04 \x01(\bR\fusesReceipts\x12%\n" +
-	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xfb\x01\n" +
+	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xa2\x02\n" +
 	"\x0fRestoreSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ereplaces_range\x18\x02 \x01(\bR\rreplacesRange\x12\x1b\n" +
@@ -1405,7 +1415,8 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x121\n" +
 	"\bfollower\x18\x05 \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\x12!\n" +
 	"\fis_temporary\x18\x06 \x01(\bR\visTemporary\x12!\n" +
-	"\fholds_expiry\x18\a \x01(\bR\vholdsExpiry\"X\n" +
+	"\fholds_expiry\x18\a \x01(\bR\vholdsExpiry\x12%\n" +
+	"\x0eattribute_time\x18\b \x01(\x03R\rattributeTime\"X\n" +
 	"\x11SetSnapshotExpiry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x13expiry_microseconds\x18\x02 \x01(\x03R\x12expiryMicroseconds\"\xa6\x02\n" +

@@ -67,7 +67,11 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 	hasLaterExpiry := source.Schema.HasTTL() && getFlushedExpiryTime(source) > ingestion.beginTime.getExpiryTime()
 	// A region that was empty or absent when expiry was held has an older TTL clock than the hold.
 	if now := readClock(r.engine.config.Clock); ingestion.schema.HasTTL() && ingestion.beginTime.getExpiryTime() < now.CheckpointMicroseconds {
-		if err := r.AdvanceClocks(ctx, &pb.ClockAdvance{MinExpiryTime: now.GetHoldTime()}); err != nil {
+		expiryTime := now.GetHoldTime()
+		if source.HoldTime == expiryTime {
+			expiryTime = min(expiryTime, getFlushedExpiryTime(source))
+		}
+		if err := r.AdvanceClocks(ctx, &pb.ClockAdvance{MinExpiryTime: expiryTime}); err != nil {
 			return nil, err
 		}
 	}

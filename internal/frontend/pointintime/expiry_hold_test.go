@@ -1,0 +1,91 @@
+package pointintime_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+)
+
+// holdClockOffset is the lead of cluster time after holdExpiry.
+const holdClockOffset = time.Hour
+
+// holdExpiry stops the coordinators, calls runDuringOutage, and restarts them with holdClockOffset.
+func (f *fixture) holdExpiry(runDuringOutage func()) {
+	names := []string{"coordinator-1", "coordinator-2", "coordinator-3"}
+	for _, name := range names {
+		f.KillCoordinator(name)
+		f.GetClock(name).SetOffset(holdClockOffset)
+	}
+	runDuringOutage()
+	for _, name := range names {
+		f.StartCoordinator(name)
+	}
+	time.Sleep(20 * time.Second)
+}
+
+// restoreRows returns the rows of a new table that is restored to instant.
+func (f *fixture) restoreRows(instant time.Time, options client.RestoreOptions) ([]string, error) {
+	staging, err := pointintime.Stage(f.t.Context(), f.client, tableName, client.Range{}, instant)
+	require.NoError(f.t, err)
+	defer func() { require.NoError(f.t, staging.Discard(f.t.Context())) }()
+	targetName := "from-" + staging.Name
+	if _, err := staging.RestoreTable(f.t.Context(), f.client.Table(targetName), options); err != nil {
+		return nil, err
+	}
+	return f.scanRows(targetName, client.Range{}), nil
+}
+
+func TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
+	// The servers' TTL clocks stop before the recorded start of the hold, or after it.
+	for _, outageDuration := range []time.Duration{0, 2 * time.Minute} {
+		t.Run(outageDuration.String(), func(t *testing.T) {
+			runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+				const ttl, rowCount = 5 * time.Minute, 50
+				require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: ttl}}}))
+				for index := range rowCount {
+					timestamp := time.Now().Add(time.Duration(index+1)*5*time.Second - ttl).UnixMicro()
+					_, err := f.table.Mutate(t.Context(), client.NewMutation(fmt.Append(nil, "row", index)).SetAt(family, "q", timestamp, nil))
+					require.NoError(t, err)
+				}
+				time.Sleep(12 * time.Second)
+				f.holdExpiry(func() { time.Sleep(outageDuration) })
+				instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+				require.NotEmpty(t, expected)
+				require.Less(t, len(expected), rowCount)
+				for _, shouldRemoveTTL := range []bool{false, true} {
+					actual, err := f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: shouldRemoveTTL})
+					require.NoError(t, err)
+					require.Equal(t, expected, actual, "shouldRemoveTTL=%v", shouldRemoveTTL)
+				}
+			})
+		})
+	}
+}
+
+func TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused(t *testing.T) {
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 80 * time.Second}}}))
+		f.putRow("row1", "v")
+		expected := f.scanRows(tableName, client.Range{})
+		beforeExpiry, afterExpiry := time.Now().Add(70*time.Second), time.Now().Add(90*time.Second)
+		f.holdExpiry(func() { time.Sleep(100 * time.Second) })
+		actual, err := f.restoreRows(beforeExpiry, client.RestoreOptions{ShouldRemoveTTL: true})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		_, err = f.restoreRows(afterExpiry, client.RestoreOptions{})
+		require.ErrorIs(t, err, pointintime.ErrNotCovered)
+
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		time.Sleep(5 * time.Second)
+		_, err = f.restoreRows(afterExpiry, client.RestoreOptions{ShouldRemoveTTL: true})
+		require.ErrorContains(t, err, `whether a cell of row "row1" had expired`)
+		actual, err = f.restoreRows(afterExpiry, client.RestoreOptions{})
+		require.NoError(t, err)
+		require.Empty(t, actual)
+	})
+}
