@@ -422,3 +422,17 @@ func TestRepeatedTitleAfterEmptyCellsIsNoRow(t *testing.T) {
 	requireOutcome(t, firstFile+",Report,April\nx,id,y\n2,B,2", options, "error: line 4: resembles a title")
 	requireOutcome(t, firstFile+",B,2\n3,Report,3", options, "A m:x=1 m:y=1|B m:y=2|Report m:x=3 m:y=3")
 }
+
+func TestColumnNameWithConversionToUTC(t *testing.T) {
+	for _, name := range []string{"cet_to_utc", "LocalToUtc", "CEST->UTC", "local_2_gmt", "time_cet_as_utc", "local time in UTC", "berlin_to_utc"} {
+		input, options := name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}", TimeZone: "UTC"}
+		requireOutcome(t, input, options, "1710513000 m:x=1")
+		options.TimeZone = "Europe/Berlin"
+		requireOutcome(t, input, options, "error: the column's name says UTC")
+		options.ShouldForceTimeZone = true
+		requireOutcome(t, input, options, "1710509400 m:x=1")
+	}
+	for _, name := range []string{"time in UTC-4", "valid_to_utc-04", "utc_to_local"} {
+		requireOutcome(t, name+",x\n2024-03-15 10:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}", TimeZone: "America/New_York"}, "1710513000 m:x=1")
+	}
+}

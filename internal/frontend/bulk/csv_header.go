@@ -88,41 +88,11 @@ func findHeader(sample []byte, mapper *recordMapper, options *ImportOptions) (be
 		return best, fmt.Errorf(ambiguityFormat, best.alternativeLine, best.line)
 	}
 	if options.HeaderLine == 0 && findDefaultKeyColumn(best.names) < 0 {
-		if laterLine := best.findLaterHeaderLine(sample); laterLine != 0 {
+		if laterLine := best.findLaterHeaderLine(sample, options); laterLine != 0 {
 			return best, fmt.Errorf(ambiguityFormat, best.line, laterLine)
 		}
 	}
 	return best, nil
-}
-
-// findLaterHeaderLine returns 0, or a line without numbers that may be the header, with h as a title: the
-// first line that fills more of h's fields than h, or one that declares a key above a line with a number.
-func (h *csvHeader) findLaterHeaderLine(sample []byte) int {
-	parser := newCSVParser(newRecordInput(bytes.NewReader(sample), sample), h.delimiter)
-	keyLine := 0
-	for range maxPreambleCount {
-		record, err := parser.Read()
-		if err != nil {
-			continue
-		}
-		later := csvHeader{names: parseNames(record)}
-		later.line, _ = parser.FieldPos(0)
-		switch nameCount := countNames(later.names); {
-		case later.line <= h.line || nameCount == 0 || len(later.names) > h.fieldCount:
-		case nameCount > countNames(h.names):
-			if later.hasNumber() || (h.names[0] == "" && len(later.names) <= len(h.names)) { // The latter is an unnamed index.
-				return 0
-			}
-			return later.line
-		case keyLine != 0 && later.hasNumber():
-			return keyLine
-		case !later.hasNumber() && findDefaultKeyColumn(later.names) >= 0:
-			keyLine = later.line
-		default:
-			keyLine = 0
-		}
-	}
-	return 0
 }
 
 // splitLine returns the fields of a line of sample, with quotation marks as data.
@@ -339,8 +309,8 @@ func (h *csvHeader) hasNumber() bool {
 
 // checkIsNotData refuses a header that is probably the first row of an input
 // without one, because that row would be lost.
-func (h *csvHeader) checkIsNotData() error {
-	if !h.hasKey && h.hasNumber() {
+func (h *csvHeader) checkIsNotData(options *ImportOptions) error {
+	if !h.hasKey && options.HeaderLine == 0 && h.hasNumber() {
 		return errors.New("the header " + formatNames(h.names) + " has a number; pass --columns if the input has no header, or --key if it has")
 	}
 	return nil

@@ -53,7 +53,7 @@ func newCSVReader(source io.Reader, sample []byte, mapper *recordMapper, options
 		}
 		header = csvHeader{delimiter: delimiter, names: options.ColumnNames}
 		err = mapper.setNames(header.listUniqueNames())
-	} else if cause := cmp.Or(header.checkIsNotData(), mapper.setNames(header.listUniqueNames())); cause != nil {
+	} else if cause := cmp.Or(header.checkIsNotData(options), mapper.setNames(header.listUniqueNames())); cause != nil {
 		err = &lineError{header.line, cause}
 	}
 	if err != nil {

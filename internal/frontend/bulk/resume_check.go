@@ -130,8 +130,8 @@ func (s *stager) checkCommittedRows(ctx context.Context, table *client.Table, pa
 			if state, err := s.readUploadState(ctx, table, upload); err != nil {
 				return err
 			} else if state.missingKey != nil && !state.hasUploadTimestamp {
-				return fmt.Errorf("cells that the interrupted run wrote are gone, as in row %.64q, through a restore or a deletion; "+
-					"--keep-deletions writes only the remaining rows", state.missingKey)
+				return fmt.Errorf("cells that the interrupted run wrote have other values or are gone, as in row %.64q, through a later write, "+
+					"a deletion or a restore; --keep-deletions keeps them as they are, and writes only the remaining rows", state.missingKey)
 			}
 		}
 	}

@@ -205,24 +205,43 @@ func TestImportWithoutBulkRemovesCheckpointOfSameRows(t *testing.T) {
 	}
 }
 
+// downgradeCheckpoint removes the fields that release 0.4.0 does not record.
+func (f fixture) downgradeCheckpoint(options ImportOptions) {
+	paths, err := filepath.Glob(filepath.Join(options.CheckpointDirectory, "*.json"))
+	require.NoError(f, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(f, err)
+	newFields := regexp.MustCompile("parser_version|table_name|row_digest|timestamps|uploads")
+	require.NoError(f, os.WriteFile(paths[0], newFields.ReplaceAll(content, []byte("unknown")), 0o600))
+}
+
+func TestCheckpointWithoutTimestampsNamesOverwrittenCells(t *testing.T) {
+	runAfterPartialImport(t, "", func(f fixture, table *client.Table, options ImportOptions) {
+		f.downgradeCheckpoint(options)
+		_, err := table.Mutate(f.Context(), client.NewMutation([]byte("a")).Set("m", "x", []byte("later")))
+		require.NoError(f, err)
+		_, err = importText(f.Context(), table, options, resumedInput)
+		require.ErrorContains(f, err, `have other values or are gone, as in row "a", through a later write`)
+		options.ShouldKeepDeletions = true
+		_, err = importText(f.Context(), table, options, resumedInput)
+		require.NoError(f, err)
+		require.Equal(f, []string{"a m:x=later", "b m:x=new", "z m:x=new"}, f.formatRows(table))
+	})
+}
+
 func TestCheckpointWithoutTableNameIsRefusedAfterUndrop(t *testing.T) {
 	for _, timestamp := range []string{"", "1999-01-01T00:00:00Z"} {
 		runAfterPartialImport(t, timestamp, func(f fixture, table *client.Table, options ImportOptions) {
-			paths, err := filepath.Glob(filepath.Join(options.CheckpointDirectory, "*.json"))
-			require.NoError(f, err)
-			content, err := os.ReadFile(paths[0])
-			require.NoError(f, err)
-			newFields := regexp.MustCompile("parser_version|table_name|row_digest|timestamps|uploads")
-			require.NoError(f, os.WriteFile(paths[0], newFields.ReplaceAll(content, []byte("unknown")), 0o600))
+			f.downgradeCheckpoint(options)
 			other := f.createTable("other")
 			options.ListTables = f.client.ListTables
 			for range 2 {
-				_, err = importText(f.Context(), other, options, resumedInput)
+				_, err := importText(f.Context(), other, options, resumedInput)
 				require.NoError(f, err)
 			}
 			require.NoError(f, table.Drop(f.Context()))
 			require.NoError(f, table.Undrop(f.Context()))
-			_, err = importText(f.Context(), f.createTable("empty"), options, resumedInput)
+			_, err := importText(f.Context(), f.createTable("empty"), options, resumedInput)
 			require.NoError(f, err)
 			_, err = importText(f.Context(), table, options, resumedInput)
 			require.ErrorContains(f, err, "undropped or restored")

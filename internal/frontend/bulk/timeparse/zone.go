@@ -18,6 +18,8 @@ var (
 	// conversionNamePattern matches a name whose values may have been converted from UTC, as in utc_to_berlin and utc_est.
 	conversionNamePattern = regexp.MustCompile(`(?i)(utc|(^|[^m])gmt)\W*((to\b|2|>|→)\W*\pL|est\b)`)
 	easternNamePattern    = regexp.MustCompile(`(?i)(utc|gmt) to est$`)
+	// sourceZonePattern matches the words before UTC in a name whose values were converted to it, as in cet_to_utc.
+	sourceZonePattern = regexp.MustCompile(`(?i)^.*(?:\b(?:to|as|in)\b|2|>|→)\W*(utc|gmt)`)
 	// offsetNamePattern captures a number that may be the hours of an offset, as in utc8.
 	offsetNamePattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:plus|minus|[−–])? ?0?([1-9]|1[0-4])(?:00|30|45)?\b`)
 )
@@ -137,7 +139,7 @@ func (p *Parser) CheckOptionZone(columnName string, instant time.Time) error {
 	if match := offsetNamePattern.FindStringSubmatch(words); match != nil && match[1] == strconv.Itoa(max(offsetSeconds, -offsetSeconds)/3600) {
 		return nil
 	}
-	if utcNamePattern.MatchString(words) && !isLocalName(words) && !p.isZoneForced {
+	if utcNamePattern.MatchString(words) && !isLocalName(sourceZonePattern.ReplaceAllString(words, "$1")) && !p.isZoneForced {
 		return ContradictionError{fmt.Errorf("has no UTC offset, and the column's name says UTC, but --time-zone is %s; pass --time-zone UTC, or --force-time-zone", p.location)}
 	}
 	return nil
