@@ -168,6 +168,9 @@ func (b *batch) buildFrames(first int) (map[*rpc.Client]*batchFrame, error) {
 				entry.write.setID(id)
 				id = getNextID(id)
 			}
+			if err := entry.write.checkID(); err != nil {
+				return frames, err
+			}
 			distance := 0
 			entry.predecessor = nil
 			if hasPredecessor {

@@ -100,7 +100,7 @@ func (extensions) SkipResend(m *Mutation, idSuffix, callNonce uint64) {
 
 func (extensions) ReplaceFinerVersions(m *Mutation) { m.mutation.Flags |= row.ReplacesFinerVersions }
 
-func (extensions) ObserveRequestID(m *Mutation, observeID func(row.RequestID)) {
+func (extensions) ObserveRequestID(m *Mutation, observeID func(row.RequestID) error) {
 	m.observeID = observeID
 }
 

@@ -10,7 +10,7 @@ type Mutation struct {
 	id            row.RequestID
 	fingerprint   uint32
 	idSuffix      uint64
-	observeID     func(row.RequestID)
+	observeID     func(row.RequestID) error
 	mutation      row.Mutation
 	isInElse      bool
 	allowsExpired bool

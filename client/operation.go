@@ -96,6 +96,10 @@ func (o *operation) sendUntilAnswered(method rpc.Method, target clientrpc.Target
 			break
 		}
 		current.request = encode(current.request[:0], destination.target)
+		err = write.checkID()
+		if err != nil {
+			break
+		}
 		current.sendRequest(o, method, &destination)
 		err = current.awaitReply(o)
 		if err == nil {

@@ -73,8 +73,9 @@ type writeState struct {
 	// fingerprint and idSuffix, unless zero, are those of each id that the client issues.
 	fingerprint uint32
 	idSuffix    uint64
-	// observeID, unless nil, gets each such id before it is sent.
-	observeID func(row.RequestID)
+	// observeID, unless nil, gets each such id before it is sent. idErr is its last result.
+	observeID func(row.RequestID) error
+	idErr     error
 	// isCallerID is set if the caller chose id, and may have used it before.
 	isCallerID bool
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
@@ -109,8 +110,16 @@ func (w *writeState) getID(ids *requestIDSource) row.RequestID {
 func (w *writeState) setID(issued row.RequestID) {
 	w.id = issued.WithFingerprint(w.fingerprint).WithSuffix(w.idSuffix)
 	if w.observeID != nil {
-		w.observeID(w.id)
+		w.idErr = w.observeID(w.id)
 	}
+}
+
+// checkID returns an error if the id must not be sent. A nil writeState is a read.
+func (w *writeState) checkID() error {
+	if w == nil {
+		return nil
+	}
+	return w.idErr
 }
 
 // discardUnusedID lets the next attempt have a current id, if that is safe.

@@ -2,8 +2,6 @@ package client
 
 import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 
-func (extensions) SetSkipAfterResend(m *Mutation, isEnabled bool) {
-	if m.mutation.Flags &^= row.SkipsAfterResend; isEnabled {
-		m.mutation.Flags |= row.SkipsAfterResend
-	}
+func (extensions) SetSkipAfterResend(m *Mutation, resendVersion uint64) {
+	m.mutation.Flags, m.mutation.ResendVersion = m.mutation.Flags|row.SkipsAfterResend, resendVersion
 }

@@ -1,17 +1,19 @@
-# L90: a paused gateway applied Java's first attempt after its resend
+# L90: a paused gateway applied a first attempt after its resend
 
-Status: not reproduced since the fix. The code still allows the narrower case in the [known issues](../README.md#known-issues).
+Status: fixed.
 
-**Found by** an independent model tester, review of the gateway's fixes.
+**Found by** an independent model tester, review of the gateway's fixes. The two later cases by a model developer, with a clock that pauses a simulated gateway.
 
-**Symptom.** With the Java client and the fault of [L87](bug-L87-withheld-deletion-is-acknowledged.md), 10 and 16 acknowledged rows vanished in two runs.
+**Symptom.** With the Java client and the fault of [L87](bug-L87-withheld-deletion-is-acknowledged.md), 10 and 16 acknowledged rows vanished in two runs. After the first fix, a deleted row still reappeared if the pause followed that fix's ping, or, with any client, exceeded the retry window.
 
-**Cause.** [L37](bug-L37-marked-resend-across-gateways.md) ordered attempts by the issue times of their ids. A gateway that reads a call late issues its id after the resend's.
+**Cause.** [L37](bug-L37-marked-resend-across-gateways.md) ordered attempts by the issue times of their ids. A gateway that reads a call late, or pauses, issues its id after the resend's. After the retry window, the region has forgotten the resend, and accepts that current id.
 
-**Fix.** A region skips a marked first attempt if it remembers an equal resend of any issue time. The gateway then pings the caller. One that still waits has not resent this call, so the gateway sends the write again.
+**Fix.**
 
-**Test.** `TestFirstAttemptThatReachesItsGatewayAfterItsResendUndoesNoLaterWrite`.
+- A region skips a marked first attempt if it remembers an equal resend of any issue time, and returns a *resend version*, which each further resend changes. The gateway then pings the caller. One that still waits has not resent this call, so the gateway sends the write again, on the condition that the version is unchanged. No clocks are compared.
+- A resend that gets the id of such a skipped write from a shared state directory changes no version. So it gets `Unknown`.
+- A gateway sends an id only if the caller was waiting within 5 s before its issue, as an acknowledged ping shows. The check follows the issue, so a later pause makes the id old. The region skips a delayed marked attempt within 10 s of the oldest time that it remembers, and refuses an older one.
 
-**Cost.** For the retry window after a resend, an equal write takes a ping and a second write. It is not sent again if a later entry of its batch has changed the same row, and then gets `Unknown` unless the row shows its effect. Servers of earlier releases ignore the flag.
+**Tests.** `TestFirstAttemptThatReachesItsGatewayAfterItsResendUndoesNoLaterWrite`, `TestDelayedAttemptIsNotAdmittedAfterItsResendIsForgotten`, and `paused_gateway_test.go`.
 
-**Limit.** That second write has only the protection of L37. It misses a pause between the ping and the write's id.
+**Cost.** For the retry window after a resend, an equal write takes a ping and a second write. It is not sent again if a later entry of its batch has changed the same row, or another resend intervenes, and then gets `Unknown` unless the row shows its effect. Servers of earlier releases ignore the flag. A write on a connection that was idle for 5 s takes one more round trip to its caller.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The exception is removed: every write that a claim withholds succeeds only if each blocking claim was abandoned with definite outcomes.
 
-**Test.** `TestCellOfAnotherCallAcknowledgesNoResend`. `TestSuccessOfAnEqualCallKeepsTheClaimOfALostReply` now uses an abandoned claim, since no call succeeds beside an open one, and `TestResendSucceedsIfItsFirstAttemptHasEnded` no longer requires the exception.
+**Test.** `TestCellOfAnotherCallAcknowledgesNoResend`. `TestSuccessOfAnEqualCallKeepsTheClaimOfALostReply` now uses an abandoned claim, since no call succeeds beside an open one, and `TestResendSucceedsIfItsFirstAttemptHasEnded` requires success after an abandoned claim, with and without a current timestamp.
 
 **Cost.** The cost of L87 now applies to writes with a current timestamp too.

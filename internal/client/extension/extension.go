@@ -74,7 +74,8 @@ var (
 	// ReplaceFinerVersions sets row.ReplacesFinerVersions.
 	ReplaceFinerVersions = functions.ReplaceFinerVersions
 	// ObserveRequestID calls observeID with each id that the client issues for mutation, before it
-	// sends that id. An id is replaced only if no attempt with it can have applied.
+	// sends that id. An id is replaced only if no attempt with it can have applied. An error
+	// of observeID ends the write, or its batch, without sending that id.
 	ObserveRequestID = functions.ObserveRequestID
 	// FingerprintIsNew holds unless the region has seen another mutation with this one's
 	// fingerprint within its retry window. It permits no Else.

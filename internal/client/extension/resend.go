@@ -1,4 +1,4 @@
 package extension
 
-// SetSkipAfterResend sets or clears row.SkipsAfterResend.
+// SetSkipAfterResend sets row.SkipsAfterResend and the ResendVersion.
 var SetSkipAfterResend = functions.SetSkipAfterResend

@@ -230,6 +230,11 @@ func TestResendSucceedsIfItsFirstAttemptHasEnded(t *testing.T) {
 		f.abandonBalancedCall(deleteText)
 		require.NoError(t, f.dialBalancedGateway("second").mutateRow(t.Context(), "k1", deleteText), "the claim was abandoned after the deletion")
 	})
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		write := formatSetNow("1")
+		f.abandonBalancedCall(write)
+		require.NoError(t, f.dialBalancedGateway("second").mutateRow(t.Context(), "k1", write), "the claim was abandoned after the write with a current timestamp")
+	})
 }
 
 func TestCellOfAnotherCallAcknowledgesNoResend(t *testing.T) {

@@ -77,11 +77,15 @@ func (f *fixture) startAdapter(hostName string, tlsConfig *tls.Config) (*Server,
 }
 
 func (f *fixture) startAdapterWithState(hostName, stateDirectory string, tlsConfig *tls.Config) (*Server, string) {
+	return f.startAdapterWithConfig(hostName, Config{StateDirectory: stateDirectory, TLS: tlsConfig})
+}
+
+// startAdapterWithConfig sets the network, the seeds and the logger of config.
+func (f *fixture) startAdapterWithConfig(hostName string, config Config) (*Server, string) {
 	host, address := f.Fabric.GetHost(hostName), hostName+":3"
 	listener, err := host.Listen(address)
 	require.NoError(f.t, err)
-	config := Config{StateDirectory: stateDirectory, TLS: tlsConfig, Client: client.Config{Network: host}, Logger: slog.New(slog.DiscardHandler)}
-	config.Client.Seeds = f.GetClientConfig().Seeds
+	config.Client.Network, config.Client.Seeds, config.Logger = host, f.GetClientConfig().Seeds, slog.New(slog.DiscardHandler)
 	adapter, err := Start(listener, config)
 	require.NoError(f.t, err)
 	f.t.Cleanup(adapter.Close)

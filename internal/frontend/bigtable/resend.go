@@ -107,7 +107,9 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		}
 		if !write.IsWithheld {
 			mayFollowResend := current.isMarked && !current.isResend && write.Digest != 0 && !write.IsMatched
-			extension.SetSkipAfterResend(write.Mutation, mayFollowResend)
+			if mayFollowResend {
+				extension.SetSkipAfterResend(write.Mutation, 0)
+			}
 			mutations, sentKeys, isSkippable = append(mutations, write.Mutation), append(sentKeys, sources[index].GetRowKey()), append(isSkippable, mayFollowResend)
 		}
 	}
@@ -132,6 +134,8 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		// A region skips a write whose condition does not match, or whose call fingerprint does.
 		isSkipped := result.Err == nil && result.Matched != isConditional[index]
 		switch {
+		case write.IsMatched && hasResendVersion(result): // The process that issued the id may still repeat the write.
+			write.Err = errEqualWrite
 		case write.IsMatched && (result.Err == nil || isIDExpired) || isSkipped:
 			limits := versionLimits{}
 			requiredLimits[write] = limits
@@ -152,10 +156,15 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	return call, nil
 }
 
+// hasResendVersion reports whether result is that of a write that row.SkipsAfterResend has skipped.
+func hasResendVersion(result client.BatchResult) bool {
+	return result.Err == nil && result.Matched && len(result.Cells) > 0
+}
+
 // listRepeatableIndexes returns the results that row.SkipsAfterResend has skipped, and whose repetition keeps the order of their row.
 func listRepeatableIndexes(keys [][]byte, isSkippable []bool, results []client.BatchResult) (indexes []int) {
 	for index, result := range results {
-		if isSkippable[index] && result.Err == nil && result.Matched {
+		if isSkippable[index] && hasResendVersion(result) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -174,13 +183,14 @@ func listRepeatableIndexes(keys [][]byte, isSkippable []bool, results []client.B
 }
 
 // repeatSkippedWrites replaces the results at indexes if the caller still waits. The resends that preceded them were then of other calls.
+// The region skips a write again if it has had another resend since.
 func (t openedTable) repeatSkippedWrites(ctx context.Context, call *pending.Call, mutations []*client.Mutation, results []client.BatchResult, indexes []int) {
 	if len(indexes) == 0 || !call.ProbeCaller(ctx) {
 		return
 	}
 	var repeated []*client.Mutation
 	for _, index := range indexes {
-		extension.SetSkipAfterResend(mutations[index], false)
+		extension.SetSkipAfterResend(mutations[index], uint64(results[index].Cells[0].Timestamp))
 		repeated = append(repeated, mutations[index])
 	}
 	for repeatedIndex, result := range t.mutateRows(ctx, repeated) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
@@ -135,7 +136,12 @@ type Mutation struct {
 	// CallNonce is zero, or a random number up to MaxCallNonce. It distinguishes calls whose
 	// request ids collide, because a call fingerprint leaves an id only eight random bits.
 	CallNonce uint64
+	// ResendVersion is the operand of SkipsAfterResend, and with that flag is encoded instead of CallNonce.
+	ResendVersion uint64
 }
+
+// MaxCallerSilence bounds the time from the last evidence that a gateway's caller is waiting to the issue of a request id.
+const MaxCallerSilence = 5 * time.Second
 
 // MaxCallNonce is the largest Mutation.CallNonce, which is encoded above the flags.
 const MaxCallNonce = 1<<(64-callNonceShift) - 1
@@ -152,8 +158,9 @@ const (
 	// ReplacesFinerVersions says that the caller reads timestamps in milliseconds. A SetCell at
 	// a whole millisecond then replaces the newest version within that millisecond.
 	ReplacesFinerVersions
-	// SkipsAfterResend applies a mutation without a condition only if its row has had no remembered write with
-	// its fingerprint and ConditionNewFingerprint, of any issue time. Otherwise Result.Matched is set.
+	// SkipsAfterResend applies a mutation without a condition only if Mutation.ResendVersion is current. That
+	// version changes with each write of the row with its fingerprint and ConditionNewFingerprint, and is zero if
+	// the region remembers none. Otherwise the Result has Matched, and one cell with the version as its timestamp.
 	SkipsAfterResend
 
 	mutationFlagsShift, callNonceShift = 8, 16
@@ -169,7 +176,7 @@ type Result struct {
 
 // Append appends the mutation's encoding.
 func (m *Mutation) Append(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(buffer, m.CallNonce<<callNonceShift|uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
+	buffer = binary.AppendUvarint(buffer, (m.CallNonce|m.ResendVersion)<<callNonceShift|uint64(m.Flags)<<mutationFlagsShift|uint64(m.Condition.Kind))
 	if m.Condition.Kind != ConditionNone {
 		buffer = AppendBytes(buffer, m.Condition.Family)
 		buffer = AppendBytes(buffer, m.Condition.Qualifier)
@@ -217,6 +224,9 @@ func (m *Mutation) DecodeCharged(input []byte, memory *admission.Reservation) ([
 	decoder := NewDecoder(input)
 	header := decoder.ReadUvarint()
 	m.Condition, m.Flags, m.CallNonce = Condition{Kind: ConditionKind(header)}, MutationFlags(header>>mutationFlagsShift), header>>callNonceShift
+	if m.ResendVersion = 0; m.Flags&SkipsAfterResend != 0 {
+		m.CallNonce, m.ResendVersion = 0, m.CallNonce
+	}
 	if m.Condition.Kind != ConditionNone {
 		m.Condition.Family, m.Condition.Qualifier = decoder.ReadBytes(), decoder.ReadBytes()
 		m.Condition.Value = decoder.ReadBytes()

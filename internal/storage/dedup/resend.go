@@ -9,7 +9,7 @@ import (
 )
 
 // The result of a write with row.ConditionNewFingerprint ends in a resend mark: a hash of its
-// fingerprint and row, and its issue time. Earlier releases store and ignore it.
+// fingerprint and row, and its issue time, raised above that of each earlier mark. Earlier releases store and ignore it.
 const (
 	// markedResultPrefix bytes precede the mark: a kind of 0, whether the condition held, and a cell count of 0.
 	markedResultPrefix = 3
@@ -21,8 +21,9 @@ func hashResend(id row.RequestID, key []byte) uint64 {
 }
 
 // AppendResendMark appends the mark of a write to the row with key to its result, which has no cells.
-func AppendResendMark(result []byte, id row.RequestID, key []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(result, hashResend(id, key)), uint64(id.GetIssueTime()))
+func (t *Table) AppendResendMark(result []byte, id row.RequestID, key []byte) []byte {
+	markTime := max(id.GetIssueTime(), findLastResendTime(t.buckets, id, key)+1)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(result, hashResend(id, key)), uint64(markTime))
 }
 
 // isResultWithoutCells reports whether result has the prefix of a mark, and sizeBytes in total.
@@ -45,17 +46,22 @@ func (b *timeBucket) indexResendMark(result []byte) {
 // HasLaterResend reports whether the row with key had a resend that has the fingerprint of id and was issued after it.
 func (t *Table) HasLaterResend(id row.RequestID, key []byte) bool {
 	index, _ := t.findBucket(idGroup{issueTime: id.GetIssueTime()})
-	for _, bucket := range t.buckets[index:] {
-		if len(bucket.resendTimes) > 0 && bucket.resendTimes[hashResend(id, key)] > id.GetIssueTime() {
-			return true
-		}
-	}
-	return false
+	return findLastResendTime(t.buckets[index:], id, key) > id.GetIssueTime()
 }
 
-// HasResend is HasLaterResend for any issue time.
-func (t *Table) HasResend(id row.RequestID, key []byte) bool {
-	return t.HasLaterResend(row.RequestID{}.WithFingerprint(id.GetFingerprint()), key)
+// GetResendVersion returns the current row.Mutation.ResendVersion for the fingerprint of id and the row with key.
+func (t *Table) GetResendVersion(id row.RequestID, key []byte) uint64 {
+	return uint64(findLastResendTime(t.buckets, id, key)) & row.MaxCallNonce
+}
+
+// findLastResendTime returns zero if buckets have no mark with the fingerprint of id and the row with key.
+func findLastResendTime(buckets []*timeBucket, id row.RequestID, key []byte) (markTime int64) {
+	for _, bucket := range buckets {
+		if len(bucket.resendTimes) > 0 {
+			markTime = max(markTime, bucket.resendTimes[hashResend(id, key)])
+		}
+	}
+	return markTime
 }
 
 // getCallPrefix returns the part of the call fingerprint that the ids of g share.

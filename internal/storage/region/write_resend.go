@@ -24,17 +24,26 @@ func (r *Region) checkResend(executed *write, now writeTime) (result encodedResu
 	case condition.Kind == row.ConditionNewFingerprint:
 		// A window that memory pressure has shortened may have lost the first attempt.
 		isWindowComplete := r.requestIDs.Floor <= now.clusterTime-dedup.Window.Microseconds()
-		isAdmitted = isWindowComplete && !r.requestIDs.HasFingerprint(executed.id.GetFingerprint())
-		return dedup.AppendResendMark((&row.Result{Matched: isAdmitted}).Append([]byte{resultValue}), executed.id, executed.key), isAdmitted
+		isAdmitted = isWindowComplete && !r.mayHaveForgottenResend(executed.id, now) && !r.requestIDs.HasFingerprint(executed.id.GetFingerprint())
+		return r.requestIDs.AppendResendMark((&row.Result{Matched: isAdmitted}).Append([]byte{resultValue}), executed.id, executed.key), isAdmitted
 	case executed.mutation.Flags&row.SkipsResend != 0 && r.requestIDs.HasCallFingerprint(executed.id, executed.key):
 		return encodeResult(&row.Result{Matched: true}), false
 	case executed.id.GetIssueTime() != 0 && r.requestIDs.HasLaterResend(executed.id, executed.key):
 		return encodeRejection(errOvertaken), false
-	case executed.mutation.Flags&row.SkipsAfterResend != 0 && r.requestIDs.HasResend(executed.id, executed.key):
-		return encodeResult(&row.Result{Matched: true}), false
-	default:
-		return nil, true
+	case executed.mutation.Flags&row.SkipsAfterResend != 0:
+		version := r.requestIDs.GetResendVersion(executed.id, executed.key)
+		if version != executed.mutation.ResendVersion || r.mayHaveForgottenResend(executed.id, now) {
+			return encodeResult(&row.Result{Matched: true, Cells: []row.Cell{{Timestamp: int64(version)}}}), false
+		}
 	}
+	return nil, true
+}
+
+// mayHaveForgottenResend reports whether id is delayed, and so close to the floor that a resend of its call may be below
+// it. That resend's id can precede id by row.MaxCallerSilence, and by the difference between two gateways' clocks.
+func (r *Region) mayHaveForgottenResend(id row.RequestID, now writeTime) bool {
+	margin := row.MaxCallerSilence.Microseconds()
+	return id.GetIssueTime() < min(r.requestIDs.Floor+2*margin, now.clusterTime-margin)
 }
 
 // hasCollidingID reports whether the remembered storedID may be that of an equal call other than

@@ -22,3 +22,19 @@ func TestResendIsNotAdmittedAfterAShortenedWindow(t *testing.T) {
 		require.Equal(t, expected, isAdmitted, "delay=%v", delay)
 	}
 }
+
+func TestDelayedAttemptIsNotAdmittedAfterItsResendIsForgotten(t *testing.T) {
+	const fingerprint, elapsed = 7, dedup.Window + 5*time.Second
+	resendTime, r := time.Unix(1_800_000_000, 0), &Region{}
+	now := resendTime.Add(elapsed)
+	r.requestIDs.AddEntry(dedup.NewEntry(row.NewRequestID(resendTime).WithFingerprint(fingerprint), nil))
+	r.requestIDs.ExpireEntries(elapsed, dedup.Window, now.UnixMicro())
+	require.False(t, r.requestIDs.HasFingerprint(fingerprint))
+	for _, mutation := range []*row.Mutation{{Flags: row.SkipsAfterResend}, {Condition: row.Condition{Kind: row.ConditionNewFingerprint}}} {
+		for issueTime, expected := range map[time.Time]bool{resendTime.Add(row.MaxCallerSilence): false, now: true} {
+			attempt := &write{id: row.NewRequestID(issueTime).WithFingerprint(fingerprint), mutation: mutation}
+			_, isAdmitted := r.checkResend(attempt, writeTime{clusterTime: now.UnixMicro()})
+			require.Equal(t, expected, isAdmitted, "issueTime=%v mutation=%+v", issueTime, mutation)
+		}
+	}
+}

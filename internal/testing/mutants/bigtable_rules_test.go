@@ -25,8 +25,18 @@ var bigtableMutants = []mutant{
 	},
 	{
 		"gateway: a request id is in the file before it is sent",
-		"frontend/bigtable/pending/call.go", "extension.ObserveRequestID(write.Mutation, write.record.storeID)", "_ = extension.ObserveRequestID",
+		"frontend/bigtable/pending/call.go", "write.record.storeID(id)", "",
 		"frontend/bigtable", "ResendAfterCrash",
+	},
+	{
+		"gateway: a late request id is sent only if its caller answers a ping",
+		"frontend/bigtable/pending/call.go", "return c.checkCallerLiveness(ctx, id)", "return nil",
+		"frontend/bigtable", "PauseBeyondTheRetryWindow",
+	},
+	{
+		"gateway: each resend changes the resend version",
+		"storage/dedup/resend.go", "findLastResendTime(t.buckets, id, key)+1", "0",
+		"frontend/bigtable", "PauseBeforeTheRepetition",
 	},
 	{
 		"gateway: a matched write succeeds only if the row shows its effect",

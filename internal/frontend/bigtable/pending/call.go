@@ -64,6 +64,8 @@ type Call struct {
 	// confirmationDeadline is zero, or expiryTime less the longest possible delay of the request.
 	confirmationDeadline time.Time
 	finished             chan struct{}
+	// liveIssueTime is zero, or a time on the clock of the request ids at which the caller had not given up the call.
+	liveIssueTime time.Time
 	// isLost is set once the caller may have given up the call.
 	isLost, isResolved bool
 	// matchedUnread has the unread records that the call repeats.
@@ -129,8 +131,15 @@ func (t *Tracker) addCall(ctx context.Context, c *Call, options Options) error {
 	}
 	t.matchUnread(c)
 	for index := range c.writes {
-		if err := t.addWrite(&c.writes[index], options); err != nil {
+		write := &c.writes[index]
+		if err := t.addWrite(write, options); err != nil {
 			return err
+		}
+		if write.record != nil {
+			extension.ObserveRequestID(write.Mutation, func(id row.RequestID) error {
+				write.record.storeID(id)
+				return c.checkCallerLiveness(ctx, id)
+			})
 		}
 	}
 	return nil
@@ -227,10 +236,28 @@ func (t *Tracker) addWrite(write *Write, options Options) (err error) {
 	var content record
 	content.setDigest(write.Digest)
 	content.setPlaceholderID()
-	if write.record, err = t.file.allocateRecord(content); err != nil {
-		return err
+	write.record, err = t.file.allocateRecord(content)
+	return err
+}
+
+// checkCallerLiveness fails unless the caller was waiting within row.MaxCallerSilence before the issue of id.
+// Otherwise a region could accept id after it has forgotten the caller's resend to another gateway.
+func (c *Call) checkCallerLiveness(ctx context.Context, id row.RequestID) error {
+	issueTime := time.UnixMicro(id.GetIssueTime())
+	if c.liveIssueTime.IsZero() {
+		// The monotonic clock may stand still while the machine is suspended.
+		sendTime := c.connection.GetEarliestSendTime(c.streamID)
+		c.liveIssueTime = issueTime.Add(-max(time.Since(sendTime), time.Since(sendTime.Round(0))))
 	}
-	extension.ObserveRequestID(write.Mutation, write.record.storeID)
+	if issueTime.Sub(c.liveIssueTime).Abs() <= row.MaxCallerSilence {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if !c.ProbeCaller(ctx) {
+		return fmt.Errorf("the caller has answered no ping within %v or its deadline, and may have resent the call: %w", confirmationTimeout, client.ErrUnavailable)
+	}
+	c.liveIssueTime = issueTime
 	return nil
 }
 
@@ -238,7 +265,7 @@ func (t *Tracker) addWrite(write *Write, options Options) (err error) {
 func (c *Call) ProbeCaller(ctx context.Context) bool {
 	c.tracker.mutex.Lock()
 	defer c.tracker.mutex.Unlock()
-	return c.tracker.awaitEvent(ctx, c.connection.SendProbe()) && c.connection.GetState() == pingconn.StateOpen && !c.isAbandoned()
+	return c.tracker.awaitEvent(ctx, c.connection.SendProbe()) && !c.connection.HasEnded() && !c.isAbandoned()
 }
 
 // ObserveConfirmation runs onResolved on a new goroutine when the reply is confirmed or lost. It must precede Finish.

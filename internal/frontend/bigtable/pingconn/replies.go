@@ -50,6 +50,13 @@ func (w *replyWatcher) WatchReply(streamID uint32, onEnd func(isReceived bool)) 
 	return !w.isClosed
 }
 
+// HasEnded reports whether the connection is closed. A caller's GOAWAY alone does not end its calls.
+func (w *replyWatcher) HasEnded() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isClosed
+}
+
 // UnwatchReply releases the callback of a reply.
 func (w *replyWatcher) UnwatchReply(streamID uint32) { w.takeCallback(streamID) }
 
