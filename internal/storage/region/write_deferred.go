@@ -27,8 +27,9 @@ func (r *Region) deferWrite(original *write) error {
 	if len(r.deferred) >= maxDeferredCount || r.deferredBytes >= maxDeferredBytes {
 		return fmt.Errorf("write to region %d: %d writes are waiting for a file read: %w", r.id, len(r.deferred), ErrOverloaded)
 	}
-	copied := &write{id: original.id, key: bytes.Clone(original.key), keys: original.keys, guard: original.guard, memory: new(r.engine.config.Budget.Work.NewReservation())}
-	copied.hasSequentialID = original.hasSequentialID
+	copied := new(*original)
+	copied.key, copied.memory = bytes.Clone(original.key), new(r.engine.config.Budget.Work.NewReservation())
+	copied.delta, copied.scratch, copied.retryUptime = nil, nil, 0 // These belong to the attempt that has ended.
 	done := original.done
 	copied.done = func(result row.Result, err error) {
 		done(result, err)

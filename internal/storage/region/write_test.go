@@ -59,6 +59,31 @@ func TestGuardRefusesAHeldWrite(t *testing.T) {
 	})
 }
 
+func TestDeferredRangeDeletionKeepsItsDeletionCheck(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		h.enableChangeLog()
+		cut, err := h.region.PrepareCut(h.t.Context())
+		require.NoError(h.t, err)
+		cut.HoldWrites()
+		keys, outcome := row.Range{Start: []byte("a"), End: []byte("b")}, make(chan error, 1)
+		check := change.DeletionCheck{Result: change.CheckPassed, Keys: row.Range{Start: []byte("a"), End: []byte("z")}}
+		h.region.DeleteRange(row.RequestID{}, keys, check, nil, func(_ []byte, err error) { outcome <- err })
+		cut.Release()
+		require.NoError(h.t, <-outcome)
+
+		view := h.region.AcquireView()
+		defer view.Release()
+		page, err := view.ReadChanges(change.Query{MaxSchemaVersion: h.region.GetManifest().Schema.Version}, true)
+		require.NoError(h.t, err)
+		var entry change.Entry
+		for rest := page.Entries; entry.Kind != change.KindDeleteRange; {
+			rest, err = entry.Decode(rest)
+			require.NoError(h.t, err)
+		}
+		require.Equal(h.t, check.Append(keys.Append(nil)), entry.Body)
+	})
+}
+
 func TestReadModifyWriteSeesPendingWritesAndWaitsForThem(t *testing.T) {
 	runWithDefaultRegion(t, func(h *harness) {
 		h.applyOperations("r", appendValue("deleted"))

@@ -20,7 +20,7 @@ var consumerMutants = []mutant{
 	},
 	{
 		"a write that has waited passes its guard again",
-		"storage/region/write_deferred.go", "guard: original.guard,", "",
+		"storage/region/write_deferred.go", "copied := new(*original)", "copied := new(*original); copied.guard = nil",
 		"storage/region", "GuardRefusesAHeldWrite",
 	},
 	{
