@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** The fix of V11 recognized a skipped block only by its `-----BEGIN`.
 - **Fix:** An unmatched `-----END` or a zero byte refuses the file too. The same holds for `revoked.crt`.
 - **Test:** `TestRevocationCoversEveryCertificateOfAFile`.
-- **Limit:** Base64 text without either marker counts as a comment.
+- **Remainder:** [V15](bug-V15-revocation-skips-unmarked-certificate.md), a certificate without either marker.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -124,6 +125,12 @@ func readRevocations(path string) ([]*x509.Certificate, error) {
 	return certificates, err
 }
 
+var (
+	pemBlockPattern = regexp.MustCompile(`(?s)-----BEGIN.*?-----END`)
+	// base64DERPattern matches the start of an ASN.1 sequence of 256 bytes or more, such as a certificate.
+	base64DERPattern = regexp.MustCompile(`MII[A-Za-z0-9+/]{40}`)
+)
+
 // readCertificates returns the certificates in path; with an error, those that precede it. It skips keys.
 func readCertificates(path string) (certificates []*x509.Certificate, _ error) {
 	content, err := os.ReadFile(path)
@@ -146,7 +153,8 @@ func readCertificates(path string) (certificates []*x509.Certificate, _ error) {
 	}
 	// pem.Decode skips a damaged block, and a certificate in UTF-16 or DER, which has a zero byte.
 	markerCount := max(bytes.Count(content, []byte(blockStart)), bytes.Count(content, []byte("-----END")))
-	if len(content) > 0 && len(certificates) == 0 || blockCount < markerCount || bytes.IndexByte(content, 0) >= 0 {
+	hasUnmarkedBlock := base64DERPattern.Match(pemBlockPattern.ReplaceAll(content, nil))
+	if len(content) > 0 && len(certificates) == 0 || blockCount < markerCount || hasUnmarkedBlock || bytes.IndexByte(content, 0) >= 0 {
 		return certificates, fmt.Errorf("load %s: expected only intact PEM certificates in UTF-8", path)
 	}
 	return certificates, nil

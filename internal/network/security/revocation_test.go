@@ -1,6 +1,7 @@
 package security
 
 import (
+	"encoding/base64"
 	"encoding/pem"
 	"fmt"
 	"os"
@@ -114,20 +115,23 @@ func TestRevocationCoversEveryCertificateOfAFile(t *testing.T) {
 		expectedCount int
 		expectedError string
 	}{
-		"two certificates": {admin + billing, 2, ""},
-		"duplicate":        {admin + admin, 1, ""},
-		"two chains":       {admin + authority + billing + authority, 2, ""},
-		"key first":        {readFile("admin/tls.key") + authority + admin, 1, ""},
-		"byte order marks": {"\ufeff" + admin + "\ufeff" + billing, 2, ""},
-		"no line end":      {strings.TrimSpace(admin) + billing, 2, ""},
-		"node":             {admin + readFile("node/tls.crt"), 0, "new authority"},
-		"authority":        {authority, 0, "new authority"},
-		"truncated":        {admin[:100] + "\n" + billing, 0, "intact PEM"},
-		"text":             {"subject=admin\n" + admin + "subject=billing\n" + billing, 2, ""},
-		"damaged start":    {admin[1:] + billing, 0, "intact PEM"},
-		"appended UTF-16":  {admin + strings.Join(strings.Split(billing, ""), "\x00"), 0, "intact PEM"},
-		"appended DER":     {admin + string(block.Bytes), 0, "intact PEM"},
-		"empty":            {"", 0, "no PEM certificate"},
+		"two certificates":   {admin + billing, 2, ""},
+		"duplicate":          {admin + admin, 1, ""},
+		"two chains":         {admin + authority + billing + authority, 2, ""},
+		"key first":          {readFile("admin/tls.key") + authority + admin, 1, ""},
+		"byte order marks":   {"\ufeff" + admin + "\ufeff" + billing, 2, ""},
+		"no line end":        {strings.TrimSpace(admin) + billing, 2, ""},
+		"node":               {admin + readFile("node/tls.crt"), 0, "new authority"},
+		"authority":          {authority, 0, "new authority"},
+		"truncated":          {admin[:100] + "\n" + billing, 0, "intact PEM"},
+		"text":               {"subject=admin\n" + admin + "subject=billing\n" + billing, 2, ""},
+		"damaged start":      {admin[1:] + billing, 0, "intact PEM"},
+		"typographic dashes": {admin + strings.ReplaceAll(billing, "-----", "\u2014\u2013"), 0, "intact PEM"},
+		"no markers":         {admin + base64.StdEncoding.EncodeToString(block.Bytes), 0, "intact PEM"},
+		"fingerprint":        {"sha256=" + strings.Repeat("0a1B", 16) + "\n" + admin, 1, ""},
+		"appended UTF-16":    {admin + strings.Join(strings.Split(billing, ""), "\x00"), 0, "intact PEM"},
+		"appended DER":       {admin + string(block.Bytes), 0, "intact PEM"},
+		"empty":              {"", 0, "no PEM certificate"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
