@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix:** If a failed disk confines the tail to one rack, recovery ends the log where that disk's copy ends. This needs its registered process in each open segment, which proves that no later record was acknowledged. Otherwise those records stay undecided. Recovery and repair keep the second rack listed.
 - **Tests:** `TestRecoveryDiscardsTheRecordsThatAFullSecondRackLacks`, `TestRecoveryLeavesUndecidedWhatARestartedFullSecondRackLacks`, `TestRepairKeepsTheCopyOfALiveSecondRackThatMissesAnInspection`.
 - **Cost:** If the full server has restarted too, the undecided rows are unreadable, and writes to their regions wait, until it has space or is down.
-- **Limit:** A recovery still does not wait for a second rack that is silent. The flush that follows stores the records there, or the rack counts as down.
+- **Remainder:** [L95](bug-L95-recovery-skips-silent-rack.md), a second rack that is silent.

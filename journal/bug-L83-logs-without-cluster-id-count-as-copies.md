@@ -13,3 +13,5 @@ Status: fixed.
 **Tests.** `TestLogsWithoutTheClusterIDCountAsEmpty`.
 
 **Cost.** A full restart also waits for a declaration if two of five coordinators have been absent since before the cluster got its id.
+
+**Limit.** The rule cannot cover a coordinator that still runs release 0.4.0 or earlier. Its report has no id, so a log of a mistaken bootstrap and one that missed the latest group give the same report. Counting both as empty would stop every full restart during an upgrade. Its directory is covered once the current binary runs on it.

@@ -105,6 +105,44 @@ func TestRecoveryLeavesUndecidedWhatARestartedFullSecondRackLacks(t *testing.T) 
 	})
 }
 
+// recoverBesideSilentRack returns a log after one recovery, which c.nodes[3], the live second rack, did not
+// answer. That node has the 10 acknowledged records, and none of the pendingCount later ones.
+func (c *testCluster) recoverBesideSilentRack(pendingCount int) *testLog {
+	c.setRack(c.nodes[:3], "first")
+	c.publishDirectory()
+	log := c.startLog(c.nodes[0])
+	log.writeRecords(10, 100)
+	c.fabric.Isolate(c.nodes[3].name)
+	for range pendingCount {
+		require.NoError(c, log.appendRecord(100))
+	}
+	time.Sleep(time.Second)
+	c.restartNode(c.nodes[0], nil)
+	c.setRack(c.nodes[:1], "first")
+	c.publishDirectory()
+	require.NoError(c, log.recoverLog())
+	return log
+}
+
+func TestRecoveryKeepsTheCopyOfASilentSecondRack(t *testing.T) {
+	runCluster(t, 4, 1, func(c *testCluster) {
+		log := c.recoverBesideSilentRack(0)
+		require.True(c, log.getStoredState().IsFinal)
+		c.fabric.Heal()
+		c.requireSurvivalOfFirstRackLoss(log)
+	})
+}
+
+func TestRecordInOneRackIsUndecidedUntilTheSilentRackIsDown(t *testing.T) {
+	runCluster(t, 4, 1, func(c *testCluster) {
+		log := c.recoverBesideSilentRack(1)
+		require.NotNil(c, log.getStoredState().UndecidedTail)
+		c.killNode(c.nodes[3])
+		c.fenceNode(c.nodes[3])
+		require.Len(c, log.requireRecovery(), 11)
+	})
+}
+
 func TestRepairKeepsTheCopyOfALiveSecondRackThatMissesAnInspection(t *testing.T) {
 	runCluster(t, 4, 1, func(c *testCluster) {
 		c.setRack(c.nodes[:3], "first")

@@ -77,9 +77,9 @@ func (r *tailRecovery) recoverTail(ctx context.Context) (*pb.LogState, error) {
 
 func (r *tailRecovery) findEnd() uint64 { return min(r.findGap(r.state.ClosedPosition), r.endLimit) }
 
-// lacksSecondRack reports whether holders are in one rack because a disk of a live second rack failed a copy.
+// lacksSecondRack reports whether holders are in one rack although a second is live: it failed a copy, or did not answer.
 func (r *tailRecovery) lacksSecondRack(holders []uint64) bool {
-	return len(holders) == placement.ReplicaCount && len(r.listFailedDisks()) > 0 && r.newRing().IsConfinedToOneRack(holders)
+	return len(holders) == placement.ReplicaCount && r.newRing().IsConfinedToOneRack(holders)
 }
 
 func (r *tailRecovery) listFailedDisks() []uint64 {

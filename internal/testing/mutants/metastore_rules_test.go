@@ -4,6 +4,21 @@ func init() { mutants = append(mutants, metastoreMutants...) }
 
 var metastoreMutants = []mutant{
 	{
+		"metastore: a log without the cluster id is not intact",
+		"cluster/metastore/etcd/operator.go", " && !p.countsAsEmpty(report)", "",
+		"cluster/metastore/etcd", "WithoutTheClusterIDProveNothing",
+	},
+	{
+		"metastore: a log without the cluster id is no witness",
+		"cluster/metastore/etcd/restart_plan.go", " && !p.lacksClusterID(answer.report)", "",
+		"cluster/metastore/etcd", "WithoutTheClusterIDProveNothing",
+	},
+	{
+		"metastore: the log confirms an exclusion after the checkpoint",
+		"cluster/metastore/etcd/witness.go", "appliedCount > 0 &&", "false &&",
+		"cluster/metastore/etcd", "DamagedExclusionAfterTheCheckpoint",
+	},
+	{
 		"metastore: a diverged member answers no call",
 		"cluster/metastore/etcd/kv.go", "err = i.applyVerifier.verifyRevision()", "err = nil",
 		"cluster/metastore/etcd", "DivergedMemberAcknowledgesNothing",

@@ -34,6 +34,11 @@ var recoveryMutants = []mutant{
 		"replication/logstore", "UnverifiedEndOutlastsItsFile",
 	},
 	{
+		"a tail in one rack is incomplete beside a silent second rack",
+		"replication/wal/tail.go", "r.newRing().IsConfinedToOneRack(holders)", "len(r.listFailedDisks()) > 0 && r.newRing().IsConfinedToOneRack(holders)",
+		"replication/wal", "SilentSecondRack",
+	},
+	{
 		"a gap below verified records needs an accepted loss",
 		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
 		"replication/wal", "GapInTheOnlyOriginalCopy",

@@ -210,6 +210,32 @@ func TestRevisionsAfterTheCheckpointComeFromTheLog(t *testing.T) {
 	c.requireMarkedValue(0)
 }
 
+func TestDamagedExclusionAfterTheCheckpointProvesNothing(t *testing.T) {
+	c := startMarkedCluster(t, 1)
+	voter := c.nodes[0].serving.Load()
+	checkpoint, err := readCheckpoint(voter.directory)
+	require.NoError(t, err)
+	exclusion := &pb.Exclusion{Slot: new(uint32(4)), IsPermanent: true}
+	require.NoError(t, voter.updateExclusion(c.getContext(), func(*pb.Exclusion) *pb.Exclusion { return exclusion }))
+	c.stopNodes(0)
+	require.NoError(t, voter.disk.writeCheckpoint(voter.directory, checkpoint))
+	voter.checkpointIndex.Store(checkpoint.AppliedIndex)
+	stopped, err := voter.disk.readStoppedVoter(voter, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, stopped.getProof(false).GetSlot())
+
+	const slotOffset = 2 // after the version byte and the field's tag
+	c.damageText(0, string(metastore.EncodeValue(exclusion)), func(file *os.File, offset int64) { c.flipBit(file, offset+slotOffset) })
+	log, err := voter.disk.readLog(voter.directory)
+	require.NoError(t, err)
+	_, err = voter.disk.verifyLog(log)
+	require.NoError(t, err, "the checkpoint does not cover the exclusion")
+	stopped, err = voter.disk.readStoppedVoter(voter, 0)
+	require.NoError(t, err)
+	require.Nil(t, stopped.getProof(true))
+	require.Contains(t, stopped.listBlockedSlots(5), uint32(4))
+}
+
 func TestDirectoryWithoutCheckpointStartsAGroup(t *testing.T) {
 	c := startMarkedCluster(t, 1)
 	c.stopNodes(0)

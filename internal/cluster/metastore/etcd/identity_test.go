@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 func (c *testCluster) initializeCluster() {
@@ -147,4 +148,23 @@ func TestLogsWithoutTheClusterIDCountAsEmpty(t *testing.T) {
 	c.nodes[1].directory, c.nodes[2].directory = ownDirectories[1], ownDirectories[2]
 	c.startNodes(1, 2)
 	c.requireAllKeys(0, 1, 2)
+}
+
+func TestIntactLogsWithoutTheClusterIDProveNothing(t *testing.T) {
+	for name, proof := range map[string]*pb.ExclusionProof{"intact majority": nil, "witnesses": {RaftClusterId: 9}} {
+		t.Run(name, func(t *testing.T) {
+			outdated := &pb.GateReport{StopId: 1, LastTerm: 5, LastIndex: 100, HasServed: true, ClusterId: new(uint64(7))}
+			bootstrapped := &pb.GateReport{StopId: 2, LastTerm: 3, LastIndex: 10, HasServed: true, ClusterId: new(uint64(0)), IsIntact: true, Proof: proof}
+			answers := pollResult{
+				{coordinator: &pb.Coordinator{Name: "a"}, report: outdated},
+				{coordinator: &pb.Coordinator{Name: "b"}, report: bootstrapped},
+				{coordinator: &pb.Coordinator{Name: "c"}, report: bootstrapped},
+			}
+			require.Negative(t, answers.planRestart().seedSlot)
+			proposal := answers.buildProposal()
+			require.Equal(t, []string{"b", "c"}, proposal.GetDeclaration().GetNames())
+			require.True(t, proposal.Declaration.AcceptDataLoss, proposal.Consequence)
+			require.Equal(t, seedLossy, answers.getSeedKind())
+		})
+	}
 }

@@ -69,8 +69,9 @@ func (p pollResult) buildProposal() *pb.DeclarationProposal {
 	proposal := &pb.DeclarationProposal{Declaration: &pb.DeclareGone{Names: p.listNames(missingSlots)}}
 	withoutLog := p.listSlots(func(report *pb.GateReport) bool { return isSilent(report) || p.countsAsEmpty(report) })
 	restarted := p.listSlots(func(report *pb.GateReport) bool { return report.GetLastIndex() != 0 && !report.IsIntact })
+	intactCount := p.countSlots(func(report *pb.GateReport) bool { return report.GetIsIntact() && !p.countsAsEmpty(report) })
 	switch {
-	case len(p.listWitnesses()) > 0 || p.countSlots((*pb.GateReport).GetIsIntact) >= p.getMajority():
+	case len(p.listWitnesses()) > 0 || intactCount >= p.getMajority():
 		proposal.Consequence = "Nothing is lost: coordinators that have not restarted hold every metadata write."
 	case len(withoutLog) < p.getMajority():
 		proposal.Consequence = fmt.Sprintf("Nothing is lost, unless the disk of %s was replaced by an older copy.",

@@ -90,7 +90,7 @@ func (p pollResult) isUnblockedIntactMajority() bool {
 // without the excluded slot contains one of them. Their best log has every write.
 func (p pollResult) listWitnesses() []int {
 	for _, answer := range p {
-		if proof := answer.report.GetProof(); proof != nil {
+		if proof := answer.report.GetProof(); proof != nil && !p.lacksClusterID(answer.report) {
 			witnesses := p.listSlots(func(report *pb.GateReport) bool { return proto.Equal(report.GetProof(), proof) })
 			if len(witnesses) >= p.getMajority()-1 {
 				return witnesses

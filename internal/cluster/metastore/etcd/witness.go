@@ -94,7 +94,13 @@ func (d disk) readStoppedVoter(voter *instance, exclusionLease time.Duration) (*
 			stopped.memberIDs[member.Name] = uint64(member.ID)
 		}
 	}
-	for _, value := range append([][]byte{appliedValue}, listExclusionPuts(selectWrites(log.entries, appliedIndex))...) {
+	laterValues := listExclusionPuts(selectWrites(log.entries, appliedIndex))
+	// loadLog verifies the database only up to its checkpoint, so the log must confirm a later exclusion.
+	unverifiedValues := listExclusionPuts(selectWrites(log.entries, voter.checkpointIndex.Load()))
+	if appliedCount := len(unverifiedValues) - len(laterValues); appliedCount > 0 && !bytes.Equal(unverifiedValues[appliedCount-1], appliedValue) {
+		stopped.isProofDropped, laterValues = true, unverifiedValues
+	}
+	for _, value := range append([][]byte{appliedValue}, laterValues...) {
 		exclusion := &pb.Exclusion{}
 		if err := metastore.DecodeValue(&metastore.Entry{Key: exclusionKey, Value: value, Revision: 1}, exclusion); err != nil {
 			return nil, err
