@@ -239,3 +239,17 @@ func TestZeroedLastEntryNeedsAnAcceptedLoss(t *testing.T) {
 		openbug.RequireCorrect(c, log.recoverLog() != nil, "the log was recovered without its last acknowledged record")
 	})
 }
+
+func TestPlainDeclarationRecordsNoLoss(t *testing.T) {
+	for goneCount := 1; goneCount <= 2; goneCount++ {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			log := c.crashAfterTenRecords()
+			for _, node := range c.nodes[goneCount:] {
+				c.startNode(node)
+			}
+			c.declareGone(c.nodes[:goneCount]...)
+			require.Len(c, log.requireRecovery(), 10)
+			require.False(c, log.getStoredState().MayHaveLostRecords)
+		})
+	}
+}

@@ -327,11 +327,14 @@ func (r *tailRecovery) listLackingServers() (serverIDs []uint64) {
 	return serverIDs
 }
 
-// lacksCompleteCopy reports whether only a declaration has decided segment.
+// lacksCompleteCopy reports whether an accepted loss has decided segment. A plain declaration
+// asserts that the remaining original disks are complete.
 func (r *tailRecovery) lacksCompleteCopy(segment *pb.OpenSegment) bool {
-	isSilent := func(member *pb.SegmentReplica) bool { return !r.hasAnswered(member.ServerId) }
+	isLost := func(member *pb.SegmentReplica) bool {
+		return !r.hasAnswered(member.ServerId) && r.declared.isLost[member.ServerId]
+	}
 	return !slices.ContainsFunc(segment.Replicas, r.isAuthoritative) &&
-		(slices.ContainsFunc(segment.Replicas, isSilent) || !r.hasOriginalCopy(segment) || r.mayLackDamagedRecord(segment))
+		(slices.ContainsFunc(segment.Replicas, isLost) || !r.hasOriginalCopy(segment) || r.mayLackDamagedRecord(segment))
 }
 
 // listByProgress returns the servers that answered, longest copy first.

@@ -39,6 +39,11 @@ var recoveryMutants = []mutant{
 		"replication/wal", "SilentSecondRack",
 	},
 	{
+		"a plain declaration records no loss",
+		"replication/wal/tail.go", " && r.declared.isLost[member.ServerId]", "",
+		"replication/wal", "PlainDeclarationRecordsNoLoss",
+	},
+	{
 		"a gap below verified records needs an accepted loss",
 		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
 		"replication/wal", "GapInTheOnlyOriginalCopy",
