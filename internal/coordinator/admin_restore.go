@@ -41,7 +41,10 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 		if err == nil && removesTTL(request) && table.Schema.HasTTL() {
 			err = rpc.Errorf(rpc.CodeInvalid, "table %q has a TTL, which applies to restored cells too; raise or remove it, or restore to a new table", table.Name)
 		}
-		check := protection.SimulateCheck(ctx, a.pool, a.tracker.getCatalog(), table.GetId(), keys)
+		if err != nil {
+			return nil, err
+		}
+		check, err := protection.SimulateRestoreCheck(ctx, a.pool, a.tracker.getCatalog, table.Id, keys)
 		return &pb.SnapshotResolution{SnapshotId: snapshot.Id, TableId: table.GetId(), DeletionCheck: check.Append(nil)}, err
 	}
 	resolved, err := a.restoreOnce(ctx, request, resolve, func(resolved *pb.SnapshotResolution) error {

@@ -37,7 +37,11 @@ func (s *Server) restoreRange(ctx context.Context, request *pb.RestoreRangeReque
 	if _, err := check.Decode(request.DeletionCheck); err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "deletion_check: %w", err)
 	} else if check.Result == change.CheckPassed {
-		check.Result = max(check.Result, protection.SimulateCheck(ctx, s.controlPool, s.GetCatalog(), owned.route.TableId, keys).Result)
+		ownCheck, err := protection.SimulateRestoreCheck(ctx, s.controlPool, s.GetCatalog, owned.route.TableId, keys)
+		if err != nil {
+			return nil, err
+		}
+		check.Result = max(check.Result, ownCheck.Result)
 	}
 	commit := func(ctx context.Context, manifest *pb.Manifest) error {
 		return owned.commitManifestIf(ctx, manifest, metastore.RequirePart(part))

@@ -12,8 +12,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
@@ -66,27 +68,50 @@ func SimulateCheck(ctx context.Context, peers *rpc.Pool, snapshot *catalog.Snaps
 	}
 	ctx, cancel := context.WithTimeout(ctx, simulationTimeout)
 	defer cancel()
-	isEmpty := make(chan bool)
-	go func() { // Either search can take the whole timeout, and a pass of one ends the other.
-		finder := rowFinder{peers: peers, snapshot: snapshot, routes: slices.Collect(snapshot.IterateRoutes(tableID))}
-		coversRow, err := finder.findRow(ctx, keys)
-		if !coversRow && err == nil {
+	var coversRow, isEmpty bool
+	var search sync.WaitGroup
+	search.Go(func() { // Either search can take the whole timeout, and a pass of one ends the other.
+		var err error
+		coversRow, err = newRowFinder(peers, snapshot, tableID).findRow(ctx, keys)
+		if isEmpty = !coversRow && err == nil; isEmpty {
 			cancel()
 		}
-		isEmpty <- !coversRow && err == nil
-	}()
+	})
 	err := checkRemainingRows(ctx, peers, snapshot, tableID, keys, errCoversEveryRow)
 	if err == nil {
 		cancel()
 	}
+	search.Wait()
 	switch {
-	case <-isEmpty || err == nil:
-	case errors.Is(err, errCoversEveryRow):
+	case isEmpty || err == nil:
+	case errors.Is(err, errCoversEveryRow) && (coversRow || !keys.IsUnbounded()): // That error implies a row only in bounded keys.
 		check.Result = change.CheckFailed
 	default:
 		check.Result = change.CheckIncomplete
 	}
 	return check
+}
+
+// SimulateRestoreCheck is SimulateCheck that waits until it knows whether keys have a row. A copy cannot
+// decide that, because it also has the restore's own rows. The restore needs those regions anyway.
+func SimulateRestoreCheck(ctx context.Context, peers *rpc.Pool, getCatalog func() *catalog.Snapshot, tableID uint64, keys row.Range) (change.DeletionCheck, error) {
+	// An owner that stays live and fails maxFailureCount searches has unreadable rows, which the restore may repair.
+	const maxFailureCount, retryInterval = 3, time.Second
+	check := SimulateCheck(ctx, peers, getCatalog(), tableID, keys)
+	for failureCount := 0; check.Result == change.CheckIncomplete && failureCount < maxFailureCount; {
+		finder := newRowFinder(peers, getCatalog(), tableID)
+		switch coversRow, err := finder.findRow(ctx, keys); {
+		case coversRow:
+			return check, nil
+		case err == nil:
+			check.Result = change.CheckPassed
+		case !clock.Sleep(ctx, retryInterval):
+			return check, err
+		case finder.hasLiveOwners(keys):
+			failureCount++
+		}
+	}
+	return check, nil
 }
 
 // checkRemainingRows returns refusal, which may be nil, if keys cover all rows of the table.
@@ -97,7 +122,8 @@ func checkRemainingRows(ctx context.Context, peers *rpc.Pool, snapshot *catalog.
 	if clusterversion.Get(snapshot.GetSettings()) < clusterversion.V2 {
 		return nil // The owners may not know noderpc.FindRow.
 	}
-	finder := rowFinder{peers: peers, snapshot: snapshot, routes: slices.Collect(snapshot.IterateRoutes(tableID)), skipsPendingDeletions: true}
+	finder := newRowFinder(peers, snapshot, tableID)
+	finder.skipsPendingDeletions = true
 	if leavesRow, err := finder.findRow(ctx, listOutsideRanges(keys)...); leavesRow || err != nil {
 		return err
 	}
@@ -128,6 +154,16 @@ type rowFinder struct {
 	routes   []*pb.Route
 
 	skipsPendingDeletions bool
+}
+
+func newRowFinder(peers *rpc.Pool, snapshot *catalog.Snapshot, tableID uint64) rowFinder {
+	return rowFinder{peers: peers, snapshot: snapshot, routes: slices.Collect(snapshot.IterateRoutes(tableID))}
+}
+
+func (f rowFinder) hasLiveOwners(keys row.Range) bool {
+	return !slices.ContainsFunc(f.routes, func(route *pb.Route) bool {
+		return !keys.Intersect(row.Range{Start: route.StartKey, End: route.EndKey}).IsEmpty() && !f.snapshot.GetServer(route.ServerId).GetLive()
+	})
 }
 
 // findRow reports whether one of ranges has a row. It starts at both ends of the table,

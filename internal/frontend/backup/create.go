@@ -33,6 +33,7 @@ type Created struct {
 
 // Create takes a snapshot of tableName, and copies those of its files that store lacks.
 func Create(ctx context.Context, cluster *client.Client, tableName string, store objectstore.Store, options Options) (created Created, _ error) {
+	store = objectstore.RequireMounts(store)
 	table, err := cluster.Table(tableName).Describe(ctx)
 	if err != nil {
 		return created, err

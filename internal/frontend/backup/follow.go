@@ -26,6 +26,8 @@ const (
 	backupRetryInterval = time.Minute
 	// presenceCheckInterval is the time between the checks that the location still has the newest backup.
 	presenceCheckInterval = 10 * time.Second
+	// gapCheckInterval is the time between the listings of all segments.
+	gapCheckInterval = 5 * time.Minute
 )
 
 // FollowOptions configure Follow.
@@ -50,6 +52,8 @@ type follower struct {
 	entries []byte
 	// uncheckedNames are those of the segments that isPathBroken has not seen after a child was written.
 	uncheckedNames []string
+	// mayHaveGap makes isPathBroken list the segments.
+	mayHaveGap atomic.Bool
 	// schemaVersion is that of the last written header.
 	schemaVersion atomic.Uint64
 	// clusterTime is the last answer of a coordinator leader, or nil.
@@ -62,6 +66,7 @@ type follower struct {
 // or no retry can help. It takes a backup if there is none, at intervals, after a change of families,
 // and when expiry becomes held.
 func Follow(ctx context.Context, cluster *client.Client, tableName string, store objectstore.Store, options FollowOptions) error {
+	store = objectstore.RequireMounts(store)
 	// A wrong address fails here, where a later outage is waited for.
 	table, err := describeFollowedTable(ctx, cluster, tableName)
 	if err == nil {
@@ -253,14 +258,14 @@ func (f *follower) retrySelectStart(ctx context.Context, tableID uint64) (base *
 }
 
 // isPathBroken reports whether the segments after the newest backup have a gap, as after a write to
-// an unmounted volume. It lists them only if it cannot open a parent. The next call repeats a failed check.
+// an unmounted volume. It lists them only if it cannot open a parent, or after mayHaveGap. The next call repeats a failed check.
 func (f *follower) isPathBroken(ctx context.Context) (hasGap bool) {
 	for ; len(f.uncheckedNames) > 1; f.uncheckedNames = f.uncheckedNames[1:] {
 		if object, err := f.store.OpenObject(ctx, f.uncheckedNames[0]); err != nil || object.Close() != nil {
 			break
 		}
 	}
-	if len(f.uncheckedNames) <= 1 {
+	if !f.mayHaveGap.Swap(false) && len(f.uncheckedNames) <= 1 {
 		return false
 	}
 	base, err := f.findNewestBackup(ctx, f.next.tableID)
@@ -311,13 +316,19 @@ func (f *follower) writeSegment(ctx context.Context) error {
 // repeatBackups bounds what a restore replays, and lets a prune delete segments. Its failures
 // do not interrupt the segments.
 func (f *follower) repeatBackups(ctx context.Context, newest *pb.BackupManifest) {
-	for lastTime, checkTime := time.Now(), time.Now(); clock.Sleep(ctx, time.Second); {
+	for lastTime, checkTime, gapCheckTime := time.Now(), time.Now(), time.Now(); clock.Sleep(ctx, time.Second); {
 		// Change time includes the time before this process, but stands still during a clock step.
 		cursor, _ := getCursor(newest)
 		age := max(time.Since(lastTime), time.UnixMicro(f.Monitor.GetWatermark()).Sub(time.UnixMicro(cursor.GetLastTime())))
 		isDue := age >= f.BackupInterval || f.schemaVersion.Load() > newest.Table.Schema.Version || f.precedesExpiryHold(newest)
 		if !isDue && time.Since(checkTime) >= presenceCheckInterval {
 			isDue, checkTime = f.isBackupMissing(ctx, newest), time.Now()
+		}
+		if !isDue && time.Since(gapCheckTime) >= gapCheckInterval {
+			// The changes of an older gap could leave the retention before they are copied again.
+			gapAge := f.measureGapAge(ctx, newest.Table.Id)
+			isDue, gapCheckTime = gapAge > newest.Table.Schema.GetChangeRetention()/2, time.Now()
+			f.mayHaveGap.Store(gapAge > 0 && !isDue)
 		}
 		if !isDue {
 			continue
@@ -331,6 +342,26 @@ func (f *follower) repeatBackups(ctx context.Context, newest *pb.BackupManifest)
 			clock.Sleep(ctx, backupRetryInterval)
 		}
 	}
+}
+
+// measureGapAge returns by how much the written segments are ahead of those that continue the newest backup, or zero after a failure.
+func (f *follower) measureGapAge(ctx context.Context, tableID uint64) time.Duration {
+	writtenTime := f.Monitor.GetWatermark()
+	newest, err := f.findNewestBackup(ctx, tableID) // A prune may have deleted the segments before another command's backup.
+	if newest == nil || err != nil {
+		return 0
+	}
+	tree, err := listSegments(ctx, f.store)
+	covered := tree.findCoverage(newest)
+	coveredTime := covered.cursor.GetWatermark()
+	if covered.last != nil {
+		coveredTime = max(coveredTime, covered.last.watermark)
+	}
+	if err != nil || !covered.hasGap || coveredTime >= writtenTime {
+		return 0
+	}
+	f.Monitor.Logger.Error("the location has lost a segment", "after", consumer.FormatTime(coveredTime))
+	return time.Duration(writtenTime-coveredTime) * time.Microsecond
 }
 
 // precedesExpiryHold reports whether newest lacks the times at which the current hold has stopped the TTL clocks.

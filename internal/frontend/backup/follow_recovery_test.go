@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 )
 
 func TestLatestStateHasNoRightThatWasRevokedBeforeItsBackup(t *testing.T) {
@@ -85,5 +88,79 @@ func TestFollowerCopiesAgainWhatItWroteToAnUnmountedVolume(t *testing.T) {
 		states = append(states, f.changeRows(2))
 		time.Sleep(2 * coverageDelay)
 		f.requireStates(states...)
+	})
+}
+
+func TestLatestStateHasNoRightThatWasRevokedDuringABackwardStep(t *testing.T) {
+	for _, isFollowing := range []bool{false, true} {
+		t.Run(fmt.Sprint("isFollowing=", isFollowing), func(t *testing.T) {
+			runWithRetention(t, time.Hour, func(f fixture) {
+				require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightWrite))
+				stopFollower := f.startFollower(f.store, time.Hour)
+				time.Sleep(70 * time.Second) // No backup may be dated before the first one.
+				f.stepClusterTime(-time.Minute)
+				f.createBackup()
+				time.Sleep(coverageDelay)
+				if !isFollowing {
+					require.ErrorIs(f, stopFollower(), context.Canceled)
+				}
+				require.NoError(f, f.table.Grant(f.Context(), "billing", client.RightNone))
+				if isFollowing {
+					time.Sleep(coverageDelay)
+					require.ErrorIs(f, stopFollower(), context.Canceled)
+				} else {
+					f.createBackup()
+				}
+				restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{IsDryRun: true})
+				require.NoError(f, err)
+				require.Empty(f, restored.Grants)
+			})
+		})
+	}
+}
+
+func TestFollowerReplacesAnOlderSegmentThatWasDeleted(t *testing.T) {
+	for _, retention := range []time.Duration{time.Hour, time.Minute} {
+		t.Run(fmt.Sprint("retention=", retention), func(t *testing.T) {
+			runWithRetention(t, retention, func(f fixture) {
+				stopFollower := f.startFollower(f.store, time.Hour)
+				state := f.changeRows(0)
+				time.Sleep(3 * coverageDelay)
+				tree, err := listSegments(f.Context(), f.store)
+				require.NoError(f, err)
+				require.NoError(f, f.store.DeleteObject(f.Context(), tree[1].Name))
+				time.Sleep(5*time.Minute + coverageDelay)
+				require.ErrorIs(f, stopFollower(), context.Canceled)
+				require.Equal(f, state.rows, f.restoreAndPurge(RestoreOptions{}))
+				if retention == time.Hour {
+					f.requireStates(state)
+				}
+			})
+		})
+	}
+}
+
+// A symbolic link to another file system replaces a mount, which would need root.
+func TestFollowerWritesNothingBelowAMountPoint(t *testing.T) {
+	volumePath, err := os.MkdirTemp("/dev/shm", "regiondb-volume-") //nolint:usetesting // It needs another file system.
+	if err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(volumePath)) })
+	if os.Rename(volumePath, filepath.Join(t.TempDir(), "moved")) == nil {
+		t.Skip("/dev/shm has the file system of the temporary directory")
+	}
+	runWithRetention(t, time.Hour, func(f fixture) {
+		mountPoint := filepath.Join(f.TempDir(), "mount")
+		require.NoError(f, os.Symlink(volumePath, mountPoint))
+		f.store = objectstore.Directory(filepath.Join(mountPoint, "location"))
+		defer f.startFollower(f.store, time.Hour)() //nolint:errcheck // It is canceled.
+		require.NoError(f, errors.Join(os.Remove(mountPoint), os.Mkdir(mountPoint, 0o700)))
+		state := f.changeRows(0)
+		time.Sleep(2 * time.Minute)
+		require.NoError(f, os.Remove(mountPoint), "the mount point is empty")
+		require.NoError(f, os.Symlink(volumePath, mountPoint))
+		time.Sleep(3 * coverageDelay)
+		f.requireStates(state)
 	})
 }

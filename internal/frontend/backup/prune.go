@@ -27,6 +27,9 @@ type Pruned struct {
 	BackupIDs []string
 	FileCount int
 	SizeBytes int64
+	// SparedFileCount files with SparedBytes stay only for backups that run or were interrupted.
+	SparedFileCount int
+	SparedBytes     int64
 }
 
 // Prune deletes all but the newest keptCount backups of each table of each cluster, and
@@ -69,6 +72,9 @@ func Prune(ctx context.Context, store objectstore.Store, keptCount int, isDryRun
 		}
 	}
 	pruned := Pruned{FileCount: len(plan.files) + len(segments)}
+	for _, object := range plan.sparedFiles {
+		pruned.SparedFileCount, pruned.SparedBytes = pruned.SparedFileCount+1, pruned.SparedBytes+object.SizeBytes
+	}
 	for _, stored := range p.expired {
 		pruned.BackupIDs = append(pruned.BackupIDs, stored.id)
 	}
@@ -100,6 +106,8 @@ type backupGroup struct {
 type garbage struct {
 	inventory *inventory
 	files     map[string]objectstore.Object
+	// sparedFiles would be in files without the claims.
+	sparedFiles map[string]objectstore.Object
 	// keptFiles are those of the kept backups, by ObjectName.
 	keptFiles map[string]backupfile.File
 	// staleNames are the lapsed claims, and the deletion lists that other prunes have left.
@@ -210,6 +218,10 @@ func (p *pruner) findGarbage(ctx context.Context) (found garbage, _ error) {
 		}
 	}
 	found.files, found.staleNames = selectUnneededObjects(found.inventory, isClaimed, bestStates), append(found.staleNames, found.inventory.finishedLists...)
+	found.sparedFiles = selectUnneededObjects(found.inventory, nil, bestStates)
+	for name := range found.files {
+		delete(found.sparedFiles, name)
+	}
 	return found, nil
 }
 

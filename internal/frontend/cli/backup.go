@@ -263,6 +263,10 @@ func newBackupsCommand() *cobra.Command {
 			for _, deleted := range append(pruned.BackupIDs, describeFiles(pruned.FileCount, pruned.SizeBytes)) {
 				fmt.Fprintln(prune.OutOrStdout(), outcome, deleted)
 			}
+			if pruned.SparedFileCount > 0 {
+				fmt.Fprintf(prune.ErrOrStderr(), "kept %s of backups that are running or were interrupted; prune again 20 minutes after an interruption\n",
+					describeFiles(pruned.SparedFileCount, pruned.SparedBytes))
+			}
 			return nil
 		}),
 	)

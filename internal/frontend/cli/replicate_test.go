@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,21 +67,48 @@ func checkConsumerCommands(t *testing.T) {
 	requireSuccess(t, "table drop followed --purge")
 }
 
+func createAdminCertificate(t *testing.T, directory string) *security.Credentials {
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "admin")))
+	_, err := security.CreateCertificates(directory, nil, nil)
+	require.NoError(t, err)
+	credentials, err := security.Load(filepath.Join(directory, "admin"))
+	require.NoError(t, err)
+	return credentials
+}
+
+func TestReplicateLoadsANewCertificateForItsDestination(t *testing.T) {
+	sourceDirectory, directory := t.TempDir(), t.TempDir()
+	createAdminCertificate(t, sourceDirectory)
+	createAdminCertificate(t, directory)
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // It never replies, so the command runs until its timeout.
+	require.NoError(t, err)
+	address, command := listener.Addr().String(), NewRootCommand()
+	command.SetArgs([]string{
+		"replicate", "readings", "--timeout", "1m", "--cluster", address, "--certs", filepath.Join(sourceDirectory, "admin"),
+		"--to", address, "--to-certs", filepath.Join(directory, "admin"),
+	})
+	logReader, logWriter := io.Pipe()
+	defer logReader.Close()
+	command.SetErr(logWriter)
+	var execution sync.WaitGroup
+	t.Cleanup(execution.Wait)
+	execution.Go(func() { logWriter.CloseWithError(errors.Join(command.ExecuteContext(t.Context()), listener.Close())) })
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	createAdminCertificate(t, directory)
+	for lines := bufio.NewScanner(logReader); !strings.Contains(lines.Text(), "reloaded the certificate"); {
+		require.True(t, lines.Scan(), "the command has ended without a reload")
+	}
+}
+
 func TestConsumerLoadsANewCertificate(t *testing.T) {
 	directory := t.TempDir()
-	createCertificate := func() *security.Credentials {
-		require.NoError(t, os.RemoveAll(filepath.Join(directory, "admin")))
-		_, err := security.CreateCertificates(directory, nil, nil)
-		require.NoError(t, err)
-		credentials, err := security.Load(filepath.Join(directory, "admin"))
-		require.NoError(t, err)
-		return credentials
-	}
 	synctest.Test(t, func(t *testing.T) {
-		createCertificate()
+		createAdminCertificate(t, directory)
 		command := newClientCommand(&cobra.Command{}, time.Minute, func(run *invocation, _ []string) error {
 			time.Sleep(time.Minute + time.Second)
-			expected := createCertificate().GetExpiry()
+			expected := createAdminCertificate(t, directory).GetExpiry()
 			time.Sleep(2 * time.Second)
 			require.Equal(t, expected, run.credentials.GetExpiry())
 			return nil

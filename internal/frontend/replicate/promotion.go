@@ -47,8 +47,8 @@ var errTokenReplaced = errors.New("another process has replaced the writer token
 
 // promoteFollower fences the writer before it advances the clocks, so the table is never writable with earlier ones.
 func promoteFollower(ctx context.Context, cluster *client.Client, tableName string, follower *pb.Follower) (Promotion, error) {
-	swapToken := func(token, newToken uint64) error {
-		err := replaceToken(ctx, cluster, tableName, token, newToken)
+	swapToken := func(token, newToken uint64, families ...*pb.Family) error {
+		err := replaceToken(ctx, cluster, tableName, token, newToken, families...)
 		if errors.Is(err, client.ErrInvalid) && token != 0 {
 			if info, describeErr := cluster.Table(tableName).Describe(ctx); describeErr == nil && extension.GetFollower(info).GetWriterToken() != token {
 				return errTokenReplaced
@@ -67,10 +67,13 @@ func promoteFollower(ctx context.Context, cluster *client.Client, tableName stri
 	if _, err := adoptSourceClock(ctx, store, tableName, follower); err != nil {
 		return Promotion{}, err
 	}
-	if err := swapToken(ownToken, 0); err != nil {
+	families, err := selectUnchangedFamily(ctx, cluster.Table(tableName), ownToken)
+	if err == nil {
+		err = swapToken(ownToken, 0, families...)
+	}
+	if err != nil {
 		return Promotion{}, err
 	}
-	// A leader of release 0.4.0 ignores ownToken, so a process that has started since may have written.
 	stored, err := adoptSourceClock(ctx, store, tableName, follower)
 	if stored != nil && !follower.MayHaveLostData {
 		// A source whose time was ahead may have stepped back since the last store.
@@ -78,6 +81,21 @@ func promoteFollower(ctx context.Context, cluster *client.Client, tableName stri
 	}
 	_ = store.deleteProgress(ctx) // It only ends a process that has nothing to write.
 	return promotion, err
+}
+
+// selectUnchangedFamily returns one family as the table has it while its writer token is ownToken, or none.
+// A leader of release 0.4.0 checks the token of a promotion only if that also sets a family.
+func selectUnchangedFamily(ctx context.Context, table *client.Table, ownToken uint64) ([]*pb.Family, error) {
+	info, err := table.Describe(ctx)
+	if err != nil || ownToken == 0 {
+		return nil, err
+	} else if extension.GetFollower(info).WriterToken != ownToken {
+		return nil, errTokenReplaced
+	} else if len(info.Families) == 0 {
+		return nil, nil
+	}
+	family := info.Families[0]
+	return []*pb.Family{{Name: family.Name, MaxVersions: uint32(family.MaxVersions), TtlMicroseconds: family.TTL.Microseconds()}}, nil
 }
 
 // adoptSourceClock advances the copy's clocks past the server timestamps that it has received,

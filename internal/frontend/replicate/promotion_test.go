@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,25 @@ func TestPromotionFailsAfterALaterProcessHasReplacedItsToken(t *testing.T) {
 		staleToken := f.acquireWriter().sourceClock.writerToken
 		f.acquireWriter()
 		require.ErrorIs(f, replaceToken(f.Context(), f.destination.client, tableName, staleToken, 0), client.ErrInvalid)
+	})
+}
+
+// A leader of release 0.4.0 checks the token only then.
+func TestPromotionSetsAFamilyAndChangesNone(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "a", MaxVersions: 3, MinVersions: 2, TTL: time.Hour}}}))
+		f.protectCopy()
+		expected, err := f.destination.table.Describe(f.Context())
+		require.NoError(f, err)
+		_, err = Promote(f.Context(), f.destination.client, tableName)
+		require.NoError(f, err)
+		actual, err := f.destination.table.Describe(f.Context())
+		require.NoError(f, err)
+		require.Equal(f, expected.Families, actual.Families)
+		records, err := f.destination.client.ListAuditRecords(f.Context())
+		require.NoError(f, err)
+		records = slices.DeleteFunc(records, func(record client.AuditRecord) bool { return record.Operation != "alter_table" })
+		require.Contains(f, records[len(records)-1].Arguments, "set_families")
 	})
 }
 

@@ -277,6 +277,16 @@ func TestProtectedCopyFollowsWhatCoveredNoRow(t *testing.T) {
 		"restore": func(f *fixture) {
 			require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
 		},
+		"deletion with a delayed region": func(f *fixture) { f.deleteWithDelayedRegion("", "", "7", 15*time.Second) },
+		"restore with a delayed region": func(f *fixture) {
+			f.runWithDelayedRegion("7", 15*time.Second, func() {
+				require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
+			})
+		},
+		"restore with a slow link": func(f *fixture) {
+			f.source.DelayLinks(f.source.FindOwner(tableName, []byte("7")), []string{"coordinator-1"}, 150*time.Millisecond)
+			require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
+		},
 		"outage": func(f *fixture) {
 			cursor := f.acquireWriter().progress.Applied
 			f.deleteWithDelayedRegion("0", "3", "7", 5*time.Second)

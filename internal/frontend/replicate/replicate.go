@@ -138,8 +138,8 @@ func wrapConflict(err, kind error) error {
 func drawNonzero() uint64 { return rand.Uint64() | 1 }
 
 // replaceToken promotes the table if newToken is zero.
-func replaceToken(ctx context.Context, cluster *client.Client, tableName string, token, newToken uint64) error {
-	alter := &pb.AlterTable{WriterToken: token, NewWriterToken: &newToken}
+func replaceToken(ctx context.Context, cluster *client.Client, tableName string, token, newToken uint64, families ...*pb.Family) error {
+	alter := &pb.AlterTable{WriterToken: token, NewWriterToken: &newToken, SetFamilies: families}
 	_, err := extension.CallAdmin(cluster, ctx, &pb.AdminRequest{Table: tableName, Operation: &pb.AdminRequest_AlterTable{AlterTable: alter}})
 	return err
 }

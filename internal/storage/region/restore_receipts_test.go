@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestRangeRestoreOutlastsLaterRestoresOfOtherKeys(t *testing.T) {
@@ -37,5 +38,27 @@ func TestRangeRestoreOutlastsLaterRestoresOfOtherKeys(t *testing.T) {
 			}
 			require.Equal(h.t, "later", h.getValues(formatKey(index)))
 		}
+	})
+}
+
+func TestRangeRestoreOutlastsLaterRestoresOnBothSidesOfItsKeys(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithDefaultRegion(t, func(h *harness) {
+		const restoreCount = 600
+		snapshot := h.region.GetManifest()
+		restoreRow := func(index int, sequence int64) error {
+			keys := row.Range{Start: []byte(formatKey(index)), End: []byte(formatKey(index + 1))}
+			_, err := h.region.RestoreRangeOnce(h.t.Context(), uint64(sequence), newRequestID(startTime+sequence, uint64(sequence)<<32), keys, snapshot,
+				change.DeletionCheck{}, func(context.Context, *pb.Manifest) error { return nil })
+			return err
+		}
+		for index := range restoreCount {
+			require.NoError(h.t, restoreRow(2*index, int64(index+2)))
+			if index%32 == 0 {
+				h.compactRegion()
+			}
+		}
+		err := restoreRow(1, 1)
+		openbug.RequireCorrect(h.t, err == nil, "the first attempt of the earliest restore has failed: %v", err)
 	})
 }
