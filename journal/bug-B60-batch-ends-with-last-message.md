@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The fix of [B43](bug-B43-new-batch-taken-for-resend.md) covered only a reply's first message. A resend has other writes before the unread ones only if those had failed.
 
-**Fix.** The record of a message matches only a whole call, unless an earlier write has failed.
+**Fix.** The record of a message matches only a whole call, unless an earlier write has failed. Since [a reply is one message](bug-L39-resend-to-other-gateway.md), there is no exception.
 
 **Tests.** `TestBatchThatEndsWithTheLastMessageOfAnEarlierBatchIsNoResend`.
 

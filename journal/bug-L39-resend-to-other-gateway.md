@@ -40,7 +40,12 @@ Google's Go client sent increments through a TCP balancer of two gateways. The c
 
 Without a fault no call failed, even with 1,500 callers of one counter. The tests are in `claim_test.go`.
 
-**Cost of claims.** Two more writes for each call, one of them before the call's own, and at least a third if another gateway has equal calls. They count towards a client's limit, and each takes about 160 bytes for the retry window. A batch waits for the region of its first row. A call gets `Unknown` if an equal one at another gateway runs for over 5 s. One lost reply can cost an `Unknown` at its own gateway and another elsewhere. Servers of earlier releases refuse a claim, and the call goes on without.
+**Cost of claims.** Two more writes for each call, one of them before the call's own, and at least a third if another gateway has equal calls. The first counts towards a client's limit, and each takes about 160 bytes for the retry window. A batch waits for the region of its first row. A proxied call gets `Unknown` if an equal one at another gateway runs for over 5 s. One lost reply can cost an `Unknown` at its own gateway and another elsewhere. Servers of earlier releases refuse a claim, and the call goes on without.
+
+**Third fix: no resend of a part.** Fingerprints and claims cover a whole call, and a part of a batch has another hash. A client resent a part that had applied in two cases, both in `partial_resend_test.go`:
+
+- It received only the first messages of a reply of over 2,000 entries. A reply is now one message, in which error texts beyond 1 MiB are omitted. So unread records no longer match a suffix, and `TestResendOfUnreadReplyUndoesNoLaterWrite` lost its case of a partly read reply.
+- An entry of a whole resend got `Unavailable`. It now gets `Unknown` if an equal call is known and another entry has a final outcome.
 
 **Why the rest has no fix.** Take two runs in which a write W applies, its reply is confirmed, and another caller then deletes the row.
 
@@ -60,7 +65,6 @@ The Go and Python clients put no id or attempt number in a call. So every gatewa
 
 - A gateway with over 131,072 records of lost replies can forget any that is 10 minutes old. A Python batch's unread reply is remembered for 10 minutes after its deadline, which is that client's default timeout.
 - Fingerprints and claims last for the retry window, 75 s or under memory pressure 10 s. Without such pressure, a region keeps the open claims of 1,024 calls until it changes its owner.
-- Both cover a whole call. A resend of only a part of a batch has another hash; that takes a reply of over 2,000 entries of which only the first messages arrive.
 
 **Rejected, by calculation.**
 

@@ -23,6 +23,25 @@ var (
 	pendingWritePool  sync.Pool
 )
 
+// newMutateHandler exempts the later steps of a row.Claim from the client's limit. A step
+// that waits for row.ClaimTimeout gives an equal call an unknown outcome.
+func (s *Server) newMutateHandler() rpc.Handler {
+	handleLimited := s.limitRate(s.handleMutate)
+	return func(call *rpc.Call) {
+		if s.getConnection(call).account.GetExceededLimit() == 0 || isLaterClaimStep(call.Payload) {
+			s.handleMutate(call)
+		} else {
+			handleLimited(call)
+		}
+	}
+}
+
+func isLaterClaimStep(payload []byte) bool {
+	var request clientrpc.MutateRequest
+	allowance := admission.NewAllowance(0)
+	return request.DecodeCharged(payload, &allowance) == nil && request.Mutation.Condition.IsLaterClaimStep()
+}
+
 // handleMutate hands a mutation to its region on the connection's goroutine. One that
 // must wait for the region, the lease or memory starts again from the queue.
 func (s *Server) handleMutate(call *rpc.Call) {
@@ -54,7 +73,10 @@ func (s *Server) submitMutation(from caller, payload []byte, detachCall func() r
 	if err != nil {
 		return err
 	}
-	owned, err := s.admitWrite(&from, &request.Target, 0)
+	if !request.Mutation.Condition.IsLaterClaimStep() {
+		from.account.Charge(1)
+	}
+	owned, err := s.admitUnchargedWrite(&from, &request.Target, 0)
 	if err != nil {
 		from.observeLatency(s.metrics.writeLatency, time.Now(), err)
 		return err
@@ -80,10 +102,14 @@ func (s *Server) decodeMutation(from *caller, payload []byte, request *clientrpc
 }
 
 func (s *Server) admitWrite(from *caller, target *clientrpc.Target, writerToken uint64) (*ownedRegion, error) {
+	from.account.Charge(1)
+	return s.admitUnchargedWrite(from, target, writerToken)
+}
+
+func (s *Server) admitUnchargedWrite(from *caller, target *clientrpc.Target, writerToken uint64) (*ownedRegion, error) {
 	if target.TableID == clientrpc.SystemTableID {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "table %s is read-only", clientrpc.SystemTableName)
 	}
-	from.account.Charge(1)
 	owned, err := s.admitRequest(from, target, pb.Right_RIGHT_WRITE, func(owned *ownedRegion) bool { return owned.isServing(from) })
 	if err != nil {
 		return nil, err

@@ -111,6 +111,9 @@ func (s *adminService) UpdateTable(ctx context.Context, request *adminpb.UpdateT
 			change.SetAttributes = map[string][]byte{row.ProtectionAttribute: encodeFlag(definition.DeletionProtection)}
 			continue
 		}
+		if config := request.Table.ChangeStreamConfig; config != nil && config.RetentionPeriod == nil {
+			return nil, newInvalidError("change_stream_config has no retention_period; to disable the change stream and discard its changes, omit change_stream_config from the table")
+		}
 		retention, err := decodeChangeRetention(request.Table)
 		if err != nil {
 			return nil, err

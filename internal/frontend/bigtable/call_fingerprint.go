@@ -82,8 +82,8 @@ func hashCall(ctx context.Context, scope string, sources []rowWrite, writes []pe
 }
 
 // fingerprintCall gives the writes of an unmarked call with a current timestamp their call
-// fingerprints, unless isDeliberate. The caller runs endCall once each write has its outcome.
-func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes []pending.Write, isDeliberate bool) (endCall func()) {
+// fingerprints, unless claim.isDeliberate. claim may be nil. The caller runs endCall once each write has its outcome.
+func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes []pending.Write, claim *callClaim) (endCall func()) {
 	if parseAttempt(ctx).isMarked {
 		return func() {}
 	}
@@ -92,7 +92,8 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 	if !slices.ContainsFunc(sources, func(source rowWrite) bool { return slices.ContainsFunc(source.GetMutations(), hasCurrentTimestamp) }) {
 		return func() {}
 	}
-	isNew := s.recentCalls.addCall(hash) && !isDeliberate
+	isNew, hasApplied := s.recentCalls.addCall(hash)
+	isNew = isNew && (claim == nil || !claim.isDeliberate)
 	// The ids of equal calls that two gateways issue in one microsecond may have the same random byte.
 	randomBits, nonce := rand.Uint64()&^row.CallFingerprintMask, 1+rand.Uint64N(row.MaxCallNonce)
 	for index, write := range repeated {
@@ -106,15 +107,24 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 		return slices.ContainsFunc(repeated, func(write *pending.Write) bool { return write.Err != nil && classifyError(write.Err) == code })
 	}
 	return func() {
+		// A client resends only the unavailable writes, and a part of a call has other fingerprints.
+		isPartlyFinal := slices.ContainsFunc(repeated, func(write *pending.Write) bool { return classifyError(write.Err) != codes.Unavailable })
+		if isNew && isPartlyFinal && (hasApplied || claim != nil && claim.hasEqualCall) {
+			for _, write := range repeated {
+				write.Err = markOutcomeUnknown(write.Err)
+			}
+		}
 		// A client resends after Unavailable. A proxy confirms replies that it may still lose.
 		if isNew && hasStatus(codes.Unavailable) || isProxied && !hasStatus(codes.Unknown) {
-			s.recentCalls.removeCall(hash)
+			hasSuccess := slices.ContainsFunc(repeated, func(write *pending.Write) bool { return write.Err == nil })
+			s.recentCalls.removeCall(hash, hasApplied || isProxied && hasSuccess)
 		}
 	}
 }
 
 // recentCalls has the hashes of the calls whose repetition at this gateway gets no fingerprint, so
 // that it applies if it is deliberate. Package pending recognizes one that may be a resend.
+// A hash with the value false is removed, but its call has applied, and a proxy may have lost the reply.
 type recentCalls struct {
 	mutex             sync.Mutex
 	current, previous map[uint64]bool
@@ -122,21 +132,27 @@ type recentCalls struct {
 	startTime time.Time
 }
 
-// addCall reports whether hash was absent.
-func (r *recentCalls) addCall(hash uint64) (isNew bool) {
+// addCall reports whether hash was absent or removed, and the hasApplied of its removeCall.
+func (r *recentCalls) addCall(hash uint64) (isNew, hasApplied bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.startTime) > generationDuration || len(r.current) >= maxGenerationCallCount {
 		r.current, r.previous, r.startTime = map[uint64]bool{}, r.current, time.Now()
 	}
-	isNew = !r.current[hash] && !r.previous[hash]
+	isPresent, isKnown := r.current[hash]
+	if !isKnown {
+		isPresent, isKnown = r.previous[hash]
+	}
 	r.current[hash] = true
-	return isNew
+	return !isPresent, isKnown && !isPresent
 }
 
-func (r *recentCalls) removeCall(hash uint64) {
+func (r *recentCalls) removeCall(hash uint64, hasApplied bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.current, hash)
 	delete(r.previous, hash)
+	if hasApplied {
+		r.current[hash] = false
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -45,7 +46,7 @@ const maxStartDelay = 50 * time.Millisecond
 
 // rewindCursor moves current back to callTime. It subtracts the elapsed time from a watermark, which
 // needs no wall clock of the gateway. A watermark lags, so the result may precede callTime slightly.
-func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time) (client.ChangeCursor, error) {
+func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time, retention time.Duration) (client.ChangeCursor, error) {
 	positions, err := readNextPositions(ctx, table, current)
 	if err != nil {
 		return current, err
@@ -63,6 +64,9 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 	if _, err = readNextPositions(ctx, table, current); errors.Is(err, client.ErrChangesExpired) {
 		lowerTimes(0) // The retention has just begun, and the first batch resolves this time to its start.
 		current.Positions, err = readNextPositions(ctx, table, current)
+		if delay := time.Since(callTime); err == nil && delay >= retention {
+			err = fmt.Errorf("the stream started %v after its call, expected less than the retention of %v: %w", delay, retention, client.ErrChangesExpired)
+		}
 	}
 	return current, err
 }

@@ -87,7 +87,7 @@ func (w *changeWriter) sendMessage() {
 	if w.err == nil {
 		w.err = w.queue.sendMessage(&bigtablepb.ReadChangeStreamResponse{StreamRecord: &bigtablepb.ReadChangeStreamResponse_DataChange_{DataChange: w.message}})
 	}
-	w.message, w.sizeBytes = &dataChange{Type: w.message.Type}, 0
+	w.message, w.sizeBytes = &dataChange{Type: bigtablepb.ReadChangeStreamResponse_DataChange_CONTINUATION}, 0
 }
 
 func encodeTimestamp(microseconds int64) *timestamppb.Timestamp {

@@ -110,3 +110,56 @@ func TestRangeDeletionWithLongKeysHasAShortStatus(t *testing.T) {
 		require.Equal(t, expected, sortByRow(texts))
 	})
 }
+
+func TestDelayedChangeStreamAtANewRetentionHasEachLaterChange(t *testing.T) {
+	for _, retentionAge := range []time.Duration{0, 100 * time.Millisecond, time.Second} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			require.NoError(t, f.native.Alter(t.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+			time.Sleep(retentionAge)
+			f.Fabric.SetLinkDelay(adapterHost, f.findOwner("k1"), 100*time.Millisecond, 100*time.Millisecond)
+			time.AfterFunc(10*time.Millisecond, func() { assert.NoError(t, f.setNatively("k1", "later")) })
+			changes := f.readChanges(&changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(5 * time.Second))})
+			require.Equal(t, []string{"k1 a:q=later"}, listTexts(changes), "retentionAge=%v", retentionAge)
+		})
+	}
+}
+
+func TestChangeStreamThatIsDelayedBeyondItsRetentionFails(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const retention = 2 * time.Second
+		require.NoError(t, f.native.Alter(t.Context(), client.TableChange{ChangeRetention: new(retention)}))
+		time.Sleep(2 * retention)
+		f.Fabric.Block(adapterHost, f.findOwner("k1"))
+		time.AfterFunc(100*time.Millisecond, func() { assert.NoError(t, f.setNatively("k1", "later")) })
+		time.AfterFunc(3*retention, f.Fabric.Heal)
+		_, err := receiveAll(f.data.ReadChangeStream(t.Context(), &changeRequest{TableName: tableName, EndTime: timestamppb.New(time.Now().Add(5 * retention))}))
+		requireStatus(t, codes.FailedPrecondition, "not retained", err)
+	})
+}
+
+func TestUpdateWithoutARetentionPeriodKeepsTheChanges(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := f.enableChangeStream()
+		expected := []string{f.putValue("k1", "1")}
+		for _, path := range []string{"change_stream_config", "change_stream_config.retention_period"} {
+			requireStatus(t, codes.InvalidArgument, "retention_period", f.updateTable(t.Context(), "change_stream_config {}", path))
+		}
+		require.Equal(t, expected, listTexts(f.readChanges(request)))
+	})
+}
+
+func TestLaterMessagesOfAChangeAreContinuations(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := f.enableChangeStream()
+		require.NoError(t, f.setNatively("k1", strings.Repeat("x", 3*changeMessageBytes)))
+		responses, err := f.readResponses(request)
+		require.NoError(t, err)
+		var typeNames []string
+		for _, response := range responses {
+			if message := response.GetDataChange(); message != nil {
+				typeNames = append(typeNames, message.Type.String())
+			}
+		}
+		require.Equal(t, []string{"USER", "CONTINUATION", "CONTINUATION"}, typeNames)
+	})
+}

@@ -115,7 +115,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 	if request.StartFrom == nil {
 		cursor, err = findCurrentCursor(ctx, table.Table, cursor.Positions[0].Keys, cursor.GetWatermark())
 		if err == nil && time.Since(callTime) > maxStartDelay {
-			cursor, err = rewindCursor(ctx, table.Table, cursor, callTime)
+			cursor, err = rewindCursor(ctx, table.Table, cursor, callTime, info.ChangeRetention)
 		}
 		if err != nil {
 			return err

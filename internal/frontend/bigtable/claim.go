@@ -22,8 +22,12 @@ import (
 // is confirmed. A caller ends an attempt before it sends the next. So of two equal calls, neither is
 // a resend if the caller of each had its reply, or was waiting for it, after the other had arrived.
 
-// consumeTimeout bounds row.ClaimConsume, which may follow the deadline that reserveReplyTime sets.
-const consumeTimeout = 100 * time.Millisecond
+const (
+	// consumeTimeout bounds row.ClaimConsume, which may follow the deadline that reserveReplyTime sets.
+	consumeTimeout = 100 * time.Millisecond
+	// renewalInterval paces the steps of a call whose writes are slow. An equal call waits for up to two of them.
+	renewalInterval = row.ClaimTimeout / 5
+)
 
 // callClaim is the open claim of a call.
 type callClaim struct {
@@ -36,6 +40,8 @@ type callClaim struct {
 	unverifiedWrites []*pending.Write
 	// isBlocked is set if the call may be a resend, and isDeliberate if it equals another gateway's but is none.
 	isBlocked, isDeliberate bool
+	// hasEqualCall is set if the region remembers an equal call of another gateway.
+	hasEqualCall, isProxied bool
 }
 
 func drawClaimID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
@@ -56,7 +62,7 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 	if isProxied { // It may rewrite the authority for each gateway.
 		target = ""
 	}
-	claim := &callClaim{Claim: row.Claim{GatewayID: s.gatewayID, AttemptID: drawClaimID()}, table: table}
+	claim := &callClaim{Claim: row.Claim{GatewayID: s.gatewayID, AttemptID: drawClaimID()}, table: table, isProxied: isProxied}
 	sources, claim.writes, claim.CallHash = hashCall(ctx, target, sources, writes)
 	index := slices.IndexFunc(sources, func(source rowWrite) bool { return row.ValidateKey(source.GetRowKey()) == nil })
 	if index < 0 {
@@ -73,6 +79,8 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 		return nil, err
 	case errors.Is(err, client.ErrInvalid): // The server is of an earlier release, or the table takes no writes.
 		return nil, nil
+	case errors.Is(err, client.ErrNoSpace): // The region has not looked for the claim of a first attempt.
+		return nil, markOutcomeUnknown(err)
 	case err != nil:
 		return nil, err
 	}
@@ -80,7 +88,8 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 	isMatched := !slices.ContainsFunc(claim.writes, func(write *pending.Write) bool { return !write.IsMatched })
 	claim.isBlocked = isMatched || !isNew && !claim.waitForBlockers(ctx, call)
 	// A confirmed reply can still be lost by a proxy, or stay unread.
-	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && claim.writes[0].ReplyNumber == 0
+	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && !claim.writes[0].MayBeUnread
+	claim.hasEqualCall = !isNew
 	for _, write := range claim.writes {
 		if claim.isBlocked && !write.IsMatched {
 			write.IsMatched, write.IsWithheld = true, true
@@ -91,8 +100,9 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 }
 
 func (c *callClaim) sendStep(ctx context.Context, step row.ClaimStep) (isMatch bool, _ error) {
-	c.Step = step
-	result, err := c.table.Mutate(ctx, extension.NewClaimMutation(c.key, c.Claim))
+	claim := c.Claim
+	claim.Step = step
+	result, err := c.table.Mutate(ctx, extension.NewClaimMutation(c.key, claim))
 	return result.Matched, err
 }
 
@@ -109,6 +119,26 @@ func (c *callClaim) waitForBlockers(ctx context.Context, call *pending.Call) boo
 		}
 	}
 	return false
+}
+
+// startRenewals renews the claim while the caller waits for slow writes, so that equal calls do not exceed row.ClaimTimeout.
+// It omits a proxied call, because a proxy can answer pings long after its caller has left.
+func (c *callClaim) startRenewals(ctx context.Context, call *pending.Call) (stopRenewals func()) {
+	if c.isBlocked || c.isProxied {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(renewalInterval, func() {
+		for call.ProbeCaller(ctx) {
+			if _, err := c.sendStep(ctx, row.ClaimRenew); err != nil || !clock.Sleep(ctx, renewalInterval) {
+				return
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // verifySuccesses fails the unverifiedWrites whose first attempt may still apply, and undo a later write.

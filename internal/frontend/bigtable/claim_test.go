@@ -272,3 +272,28 @@ func TestConsumedClaimStaysReleasedAtANewOwner(t *testing.T) {
 		require.NoError(t, second.mutateRow(t.Context(), "k1", putText), "a deliberate repetition")
 	})
 }
+
+func TestEqualIncrementsOfALimitedClientAllApply(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const gatewayCount, callerCount, writeCount, operationsPerSecond = 2, 16, 4, 10
+		f.createAggregateFamilies()
+		var callers sync.WaitGroup
+		for index := range gatewayCount {
+			hostName := fmt.Sprint("gateway-", index)
+			require.NoError(t, f.OpenClient().SetClientLimit(t.Context(), hostName, operationsPerSecond))
+			caller := f.dialBalancedGateway(hostName)
+			for range callerCount {
+				callers.Go(func() {
+					time.Sleep(time.Second) // The limit reaches the servers.
+					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+					defer cancel()
+					for range writeCount {
+						assert.NoError(t, caller.mutateRow(ctx, "k1", formatAddToCell("sum", 0, 1)))
+					}
+				})
+			}
+		}
+		callers.Wait()
+		require.Equal(t, []int64{gatewayCount * callerCount * writeCount}, f.readIntegers())
+	})
+}

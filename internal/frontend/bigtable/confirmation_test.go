@@ -98,44 +98,45 @@ func TestEqualWritesOnLiveConnectionsAllApply(t *testing.T) {
 	})
 }
 
+// largeBatchEntryCount is the number of outcomes in each message of release 0.4.0.
+const largeBatchEntryCount = 2000
+
 func TestResendOfUnreadReplyUndoesNoLaterWrite(t *testing.T) {
 	const timeout = 3 * time.Second
 	var entries []string
-	for index := range entriesPerMessage {
+	for index := range largeBatchEntryCount {
 		entries = append(entries, formatEntry(fmt.Sprint("k4-", index), deleteText))
 	}
 	entries = append(entries, formatEntry("k1", putText))
 	for _, isRestarted := range []bool{false, true} {
-		for _, readCount := range []int{0, entriesPerMessage} {
-			runWithFixture(t, func(t *testing.T, f *fixture) {
-				directory := t.TempDir()
-				gateway, address := f.startAdapterWithState("gateway", directory, nil)
-				caller := f.dialAdapter(address, asPythonClient)
-				sendEntries := func(entries []string) codes.Code {
-					ctx, cancel := context.WithTimeout(t.Context(), timeout)
-					defer cancel()
-					entryCodes, err := caller.mutateRows(ctx, strings.Join(entries, ""))
-					require.NoError(t, err)
-					f.readValues(t, "") // The acknowledgment of the ping arrives meanwhile.
-					return codes.Code(slices.Max(entryCodes))
-				}
-				for range 3 { // A repetition before the deadline is deliberate.
-					time.Sleep(timeout / 2)
-					require.Equal(t, codes.OK, sendEntries(entries))
-					f.deleteWrittenRow("k1")
-				}
-				if isRestarted {
-					gateway.Close()
-					_, address = f.startAdapterWithState("restarted", directory, nil)
-					caller = f.dialAdapter(address, asPythonClient)
-				}
-				time.Sleep(timeout)
-				require.Equal(t, codes.Unknown, sendEntries(entries[readCount:]))
-				require.Empty(t, f.readValues(t, ""))
-				require.Equal(t, codes.OK, sendEntries(entries[readCount:]), "a deliberate write after the unknown outcome")
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			directory := t.TempDir()
+			gateway, address := f.startAdapterWithState("gateway", directory, nil)
+			caller := f.dialAdapter(address, asPythonClient)
+			sendEntries := func(entries []string) codes.Code {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				entryCodes, err := caller.mutateRows(ctx, strings.Join(entries, ""))
+				require.NoError(t, err)
+				f.readValues(t, "") // The acknowledgment of the ping arrives meanwhile.
+				return codes.Code(slices.Max(entryCodes))
+			}
+			for range 3 { // A repetition before the deadline is deliberate.
+				time.Sleep(timeout / 2)
+				require.Equal(t, codes.OK, sendEntries(entries))
 				f.deleteWrittenRow("k1")
-			})
-		}
+			}
+			if isRestarted {
+				gateway.Close()
+				_, address = f.startAdapterWithState("restarted", directory, nil)
+				caller = f.dialAdapter(address, asPythonClient)
+			}
+			time.Sleep(timeout)
+			require.Equal(t, codes.Unknown, sendEntries(entries))
+			require.Empty(t, f.readValues(t, ""))
+			require.Equal(t, codes.OK, sendEntries(entries), "a deliberate write after the unknown outcome")
+			f.deleteWrittenRow("k1")
+		})
 	}
 }
 

@@ -50,7 +50,7 @@ func TestEqualCallsOfTwoGatewaysGetDifferentNonces(t *testing.T) {
 		for _, hostName := range []string{"first", "second"} {
 			gateway, _ := f.startAdapter(hostName, nil)
 			mutation := client.NewMutation(request.RowKey).Set("a", "q", nil).WithRequestID(id)
-			endCall := gateway.fingerprintCall(ctx, []rowWrite{request}, []pending.Write{{Mutation: mutation}}, false)
+			endCall := gateway.fingerprintCall(ctx, []rowWrite{request}, []pending.Write{{Mutation: mutation}}, nil)
 			for attemptIndex := range 2 {
 				result, err := f.native.Mutate(t.Context(), mutation)
 				require.NoError(t, err)
@@ -126,7 +126,7 @@ func TestBatchThatEndsWithTheLastMessageOfAnEarlierBatchIsNoResend(t *testing.T)
 		const timeout = 2 * time.Second
 		_, address := f.startAdapter("gateway", nil)
 		caller, lastEntry := f.dialAdapter(address, asPythonClient), formatEntry("k1", putText)
-		require.Equal(t, codes.OK, sendTimedBatch(t, caller, timeout, strings.Repeat(formatEntry("k4", deleteText), entriesPerMessage)+lastEntry))
+		require.Equal(t, codes.OK, sendTimedBatch(t, caller, timeout, strings.Repeat(formatEntry("k4", deleteText), largeBatchEntryCount)+lastEntry))
 		f.deleteWrittenRow("k1")
 		time.Sleep(timeout)
 		require.Equal(t, codes.OK, sendTimedBatch(t, caller, timeout, formatEntry("k2", putText)+lastEntry))

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
@@ -63,6 +64,23 @@ func parseAttempt(ctx context.Context) (parsed attempt) {
 	return parsed
 }
 
+// markOutcomeUnknown converts the error of a possible resend, which says nothing about its first attempt. err may be nil.
+func markOutcomeUnknown(err error) error {
+	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
+		return err
+	}
+	return fmt.Errorf("an equal write may be this call's first attempt: %w: %w", client.ErrOutcomeUnknown, err)
+}
+
+// markRefusal is markOutcomeUnknown for a marked resend. It keeps codes.Unavailable, so that the client goes on
+// retrying, and a gRPC status, with which the gateway refuses each attempt of a malformed request.
+func (a attempt) markRefusal(err error) error {
+	if _, isStatus := status.FromError(err); !a.isResend || isStatus || classifyError(err) == codes.Unavailable {
+		return err
+	}
+	return markOutcomeUnknown(err)
+}
+
 // mayLeaveReplyUnread reports whether the caller of a MutateRows resends, unmarked, what
 // its gRPC library has received but its program has not read by the deadline.
 func mayLeaveReplyUnread(ctx context.Context) bool {
@@ -86,8 +104,8 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 			current.hashWrite(scope, source, &writes[index])
 		}
 	}
-	// A write with a ReplyNumber leaves an unread record instead.
-	mayIgnoreLateReply := len(writes) == 1 && writes[0].ReplyNumber == 0 && mayLeaveReplyUnread(ctx) && isRepeatable(sources[0])
+	// A write with MayBeUnread leaves an unread record instead.
+	mayIgnoreLateReply := len(writes) == 1 && !writes[0].MayBeUnread && mayLeaveReplyUnread(ctx) && isRepeatable(sources[0])
 	call, err := s.pendingWrites.BeginCall(ctx, writes, pending.Options{MayBeResend: !current.isFirst, MayIgnoreLateReply: mayIgnoreLateReply})
 	if err != nil {
 		return nil, err
@@ -95,8 +113,10 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	claim, claimErr := s.claimCall(ctx, table.Table, call, sources, writes)
 	if claim != nil {
 		defer s.scheduleRelease(ctx, claim, call)
+		stopRenewals := claim.startRenewals(ctx, call)
+		defer stopRenewals()
 	}
-	endFingerprint := s.fingerprintCall(ctx, sources, writes, claim != nil && claim.isDeliberate)
+	endFingerprint := s.fingerprintCall(ctx, sources, writes, claim)
 	defer endFingerprint()
 	mutations, isConditional := make([]*client.Mutation, 0, len(writes)), make([]bool, len(writes))
 	var sentKeys [][]byte
@@ -143,9 +163,10 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 				write.Err = table.checkEffect(ctx, sources[index], limits)
 				return nil
 			})
-		case write.IsMatched && classifyError(result.Err) == codes.Unavailable,
-			(write.IsMatched || current.isResend) && (errors.Is(result.Err, client.ErrUnresolvedRow) || errors.Is(result.Err, client.ErrNoSpace)):
-			write.Err = fmt.Errorf("an equal write may be this call's first attempt: %w: %w", client.ErrOutcomeUnknown, result.Err)
+		case write.IsMatched:
+			write.Err = markOutcomeUnknown(result.Err)
+		default:
+			write.Err = current.markRefusal(result.Err)
 		}
 	}
 	_ = reads.Wait() // Each write has its own error.

@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// entriesPerMessage keeps a message of failed entries under 4 MiB.
-	entriesPerMessage = 2000
+	// The entries of a reply have omittedErrorText once their texts exceed maxErrorTextBytes.
+	// That keeps row.MaxOperationCount failed entries under the 4 MiB that clients accept.
+	maxErrorTextBytes = 1 << 20
+	omittedErrorText  = "text omitted"
 	// A check-and-mutate whose row changes between its read and its write tries
 	// again up to maxCheckAttemptCount times.
 	maxCheckAttemptCount = 100
@@ -34,11 +36,11 @@ const (
 func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
 	table, err := s.openTable(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, parseAttempt(ctx).markRefusal(err)
 	}
 	mutation, err := table.convertWrite(request)
 	if err != nil {
-		return nil, err
+		return nil, parseAttempt(ctx).markRefusal(err)
 	}
 	writes := []pending.Write{{Mutation: mutation}}
 	call, err := s.applyWrites(ctx, table, []rowWrite{request}, writes)
@@ -55,34 +57,37 @@ func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateR
 
 // MutateRows applies each entry atomically, and those of one row in order. Once
 // it has started to write it fails only entries, because after an error of the
-// whole call clients send all of them again.
+// whole call clients send all of them again. The reply is one message, because a client
+// that receives only some outcomes resends the other entries, which no claim identifies.
 func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream bigtablepb.Bigtable_MutateRowsServer) error {
 	ctx, cancel := reserveReplyTime(stream.Context())
 	defer cancel()
 	table, err := s.openTable(ctx, request)
 	if err != nil {
-		return err
+		return parseAttempt(ctx).markRefusal(err)
 	}
 	operationCount := countOperations(request.Entries)
 	if operationCount == 0 || operationCount > row.MaxOperationCount {
 		return newInvalidError("request has %d mutations, expected 1 to %d", operationCount, row.MaxOperationCount)
 	}
 	outcomes, success := make([]*bigtablepb.MutateRowsResponse_Entry, len(request.Entries)), &statuspb.Status{}
+	errorTextBytes := 0
 	setOutcome := func(index int, err error) {
-		outcomes[index] = &bigtablepb.MutateRowsResponse_Entry{Index: int64(index), Status: cmp.Or(convertError(err).Proto(), success)}
+		outcome := cmp.Or(convertError(err).Proto(), success)
+		if errorTextBytes += len(outcome.Message); err != nil && errorTextBytes > maxErrorTextBytes {
+			outcome.Message = omittedErrorText
+		}
+		outcomes[index] = &bigtablepb.MutateRowsResponse_Entry{Index: int64(index), Status: outcome}
 	}
 	sources, writes, indexes := make([]rowWrite, 0, len(outcomes)), make([]pending.Write, 0, len(outcomes)), make([]int, 0, len(outcomes))
 	mayBeUnread := mayLeaveReplyUnread(ctx)
 	for index, entry := range request.Entries {
 		mutation, err := table.convertWrite(entry)
 		if err != nil {
-			setOutcome(index, err)
+			setOutcome(index, parseAttempt(ctx).markRefusal(err))
 			continue
 		}
-		write := pending.Write{Mutation: mutation}
-		if mayBeUnread && isRepeatable(entry) {
-			write.ReplyNumber = 1 + index/entriesPerMessage
-		}
+		write := pending.Write{Mutation: mutation, MayBeUnread: mayBeUnread && isRepeatable(entry)}
 		sources, writes, indexes = append(sources, entry), append(writes, write), append(indexes, index)
 	}
 	call, err := s.applyWrites(ctx, table, sources, writes)
@@ -96,12 +101,7 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 	for writeIndex, write := range writes {
 		setOutcome(indexes[writeIndex], write.Err)
 	}
-	for entries := range slices.Chunk(outcomes, entriesPerMessage) {
-		if err := stream.Send(&bigtablepb.MutateRowsResponse{Entries: entries}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return stream.Send(&bigtablepb.MutateRowsResponse{Entries: outcomes})
 }
 
 // findTableError returns an error if every mutation was refused because the table

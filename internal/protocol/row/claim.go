@@ -47,6 +47,15 @@ func (c Claim) EncodeCondition() Condition {
 	return Condition{Kind: ConditionClaim, Value: value}
 }
 
+// IsLaterClaimStep reports whether c is a ConditionClaim with a step other than ClaimOpen.
+func (c *Condition) IsLaterClaimStep() bool {
+	if c.Kind != ConditionClaim {
+		return false
+	}
+	claim, err := c.GetClaim()
+	return err == nil && claim.Step != ClaimOpen
+}
+
 // GetClaim decodes the Value of a ConditionClaim.
 func (c *Condition) GetClaim() (claim Claim, _ error) {
 	if _, err := binary.Decode(c.Value, binary.BigEndian, &claim); err != nil || claim.Step < ClaimOpen || claim.Step > ClaimVerify {

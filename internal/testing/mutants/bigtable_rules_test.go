@@ -50,7 +50,7 @@ var bigtableMutants = []mutant{
 	},
 	{
 		"gateway: a reply is confirmed only by a later ping",
-		"frontend/bigtable/pending/call.go", "if c.isLost || len(c.records)+len(c.unreadDigests) == 0 && c.onResolved == nil {", "if t.resolveCall(c, !c.isLost); true {",
+		"frontend/bigtable/pending/call.go", "if c.isLost || len(c.records) == 0 && c.unreadDigest == 0 && c.onResolved == nil {", "if t.resolveCall(c, !c.isLost); true {",
 		"frontend/bigtable", "ResendAfterLostReply",
 	},
 	{

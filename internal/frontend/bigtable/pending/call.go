@@ -24,9 +24,8 @@ type Write struct {
 	// Digest is zero for a write that is not tracked.
 	Digest   Digest
 	Mutation *client.Mutation
-	// ReplyNumber counts from 1 the message that has the outcome, if the caller would resend the
-	// write after receiving that message but not reading it. Otherwise it is zero.
-	ReplyNumber int
+	// MayBeUnread is set if the caller would resend the write after receiving the reply but not reading it.
+	MayBeUnread bool
 	// IsMatched is set by BeginCall if the write may be a resend. Mutation then has the id of
 	// the earlier attempt, and a success may be that attempt's, with no effect of this one.
 	IsMatched bool
@@ -74,9 +73,9 @@ type Call struct {
 	onResolved func(isConfirmed bool)
 
 	// Finish sets the remaining fields.
-	records       []*mappedRecord
-	unreadDigests []Digest
-	replyTime     time.Time
+	records      []*mappedRecord
+	unreadDigest Digest
+	replyTime    time.Time
 }
 
 // BeginCall gives each mutation a request id that a resend will get too. For a possible resend,
@@ -289,12 +288,12 @@ func (c *Call) Finish() {
 			t.file.freeRecord(write.record)
 		}
 	}
-	c.unreadDigests = c.listUnreadDigests()
+	c.unreadDigest = c.getUnreadDigest()
 	c.isLost = c.isAbandoned()
 	c.writes, c.stream, c.replyTime = nil, nil, time.Now()
 	close(c.finished)
 	t.repliedCalls[c] = true
-	if c.isLost || len(c.records)+len(c.unreadDigests) == 0 && c.onResolved == nil {
+	if c.isLost || len(c.records) == 0 && c.unreadDigest == 0 && c.onResolved == nil {
 		t.resolveCall(c, false)
 	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // gRPC's C library acknowledges a ping on a thread of its own, but fails a streaming call at its
-// deadline unless the program has read every message. Its caller then resends the writes of the
-// unread messages. So each message of such a confirmed reply leaves an unread record: the digest
+// deadline unless the program has read the reply. Its caller then resends the writes.
+// So such a confirmed reply leaves an unread record: the digest
 // of those writes together, and in place of an id the deadline, before which nothing matches it.
 
 // unreadMarker follows the deadline in an unread record.
@@ -43,60 +43,40 @@ func prependDigest(first, rest Digest) Digest {
 	return Digest(max(xxhash.Sum64(encoded[:]), 1))
 }
 
-// markWholeCall returns the digest of a list of writes that no other write precedes. Only a caller
-// that has read a message can put that message's failed writes before the unread ones.
-func markWholeCall(digest Digest) Digest { return prependDigest(0, digest) }
-
-// listUnreadDigests returns a digest for each message from which on a write may have applied.
-func (c *Call) listUnreadDigests() (digests []Digest) {
-	// A success may have gone to a deliberate equal call, so it leaves the matched record as it is.
-	if c.expiryTime.IsZero() || len(c.matchedUnread) > 0 && !slices.ContainsFunc(c.writes, func(write Write) bool { return write.isUnknown() }) {
-		return nil
-	}
-	var digest Digest
-	replyNumber, mayHaveApplied := 0, false
-	firstFailureIndex := slices.IndexFunc(c.writes, func(write Write) bool { return write.ReplyNumber != 0 && write.Err != nil })
-	for index, write := range slices.Backward(c.writes) {
-		if write.ReplyNumber == 0 {
-			continue
-		}
-		digest, mayHaveApplied = prependDigest(write.Digest, digest), mayHaveApplied || write.mayHaveApplied()
-		if !mayHaveApplied {
-			continue
-		}
-		if write.ReplyNumber != replyNumber {
-			digests, replyNumber = append(digests, 0), write.ReplyNumber
-		}
-		digests[len(digests)-1] = digest
-		if firstFailureIndex < 0 || firstFailureIndex >= index {
-			digests[len(digests)-1] = markWholeCall(digest)
+// hashUnreadWrites returns the digest of the writes with MayBeUnread.
+func (c *Call) hashUnreadWrites() (digest Digest) {
+	for _, write := range slices.Backward(c.writes) {
+		if write.MayBeUnread {
+			digest = prependDigest(write.Digest, digest)
 		}
 	}
-	return digests
+	return prependDigest(0, digest)
 }
 
-// matchUnread withholds the longest suffix of the writes that repeats an unread record after its deadline.
+// getUnreadDigest returns zero if the call needs no new unread record.
+func (c *Call) getUnreadDigest() Digest {
+	// A success may have gone to a deliberate equal call, so it leaves the matched record as it is.
+	if c.expiryTime.IsZero() || len(c.matchedUnread) > 0 && !slices.ContainsFunc(c.writes, func(write Write) bool { return write.isUnknown() }) ||
+		!slices.ContainsFunc(c.writes, func(write Write) bool { return write.MayBeUnread && write.mayHaveApplied() }) {
+		return 0
+	}
+	return c.hashUnreadWrites()
+}
+
+// matchUnread withholds the writes of a call that repeats an unread record after its deadline.
 func (t *Tracker) matchUnread(c *Call) {
-	if slices.ContainsFunc(c.writes, func(write Write) bool { return write.ReplyNumber == 0 }) {
+	if slices.ContainsFunc(c.writes, func(write Write) bool { return !write.MayBeUnread }) {
 		return // A resend has no such write.
 	}
 	t.releaseClosedConnections()
-	var digest Digest
-	start, now := len(c.writes), time.Now()
-	matchSuffix := func(index int, digest Digest) {
-		for _, connection := range [...]*pingconn.Conn{c.connection, nil} {
-			if unread := t.unread[connection][digest]; unread != nil && now.After(unread.getDeadline()) {
-				start, c.matchedUnread = index, append(c.matchedUnread, unreadKey{connection, digest})
+	digest := c.hashUnreadWrites()
+	for _, connection := range [...]*pingconn.Conn{c.connection, nil} {
+		if unread := t.unread[connection][digest]; unread != nil && time.Now().After(unread.getDeadline()) {
+			c.matchedUnread = append(c.matchedUnread, unreadKey{connection, digest})
+			for index := range c.writes {
+				c.writes[index].IsMatched, c.writes[index].IsWithheld = true, true
 			}
 		}
-	}
-	for index, write := range slices.Backward(c.writes) {
-		digest = prependDigest(write.Digest, digest)
-		matchSuffix(index, digest)
-	}
-	matchSuffix(0, markWholeCall(digest))
-	for index := start; index < len(c.writes); index++ {
-		c.writes[index].IsMatched, c.writes[index].IsWithheld = true, true
 	}
 }
 
@@ -109,25 +89,17 @@ func (c *Call) getEarliestResendTime(latestArrivalTime time.Time) time.Time {
 	return latestArrivalTime.Add(max(0, remaining-remaining/25-maxDelay))
 }
 
-// addUnread stores the unread records of a confirmed call. They replace those that it matched.
+// addUnread stores the unread record of a confirmed call. It replaces those that the call matched.
 func (t *Tracker) addUnread(c *Call) error {
-	if len(c.unreadDigests) == 0 {
+	if c.unreadDigest == 0 {
 		return nil
 	}
-	var added []*mappedRecord
-	deadline := c.getEarliestResendTime(c.replyTime)
-	for _, digest := range c.unreadDigests {
-		var content record
-		content.setDigest(digest)
-		content.setDeadline(deadline)
-		allocated, err := t.file.allocateRecord(content)
-		if err != nil {
-			for _, unused := range added {
-				t.file.freeRecord(unused)
-			}
-			return err
-		}
-		added = append(added, allocated)
+	var content record
+	content.setDigest(c.unreadDigest)
+	content.setDeadline(c.getEarliestResendTime(c.replyTime))
+	added, err := t.file.allocateRecord(content)
+	if err != nil {
+		return err
 	}
 	for _, key := range c.matchedUnread {
 		if matched := t.unread[key.connection][key.digest]; matched != nil {
@@ -135,9 +107,7 @@ func (t *Tracker) addUnread(c *Call) error {
 			t.file.freeRecord(matched)
 		}
 	}
-	for _, unread := range added {
-		t.putUnread(c.connection, unread)
-	}
+	t.putUnread(c.connection, added)
 	return nil
 }
 
