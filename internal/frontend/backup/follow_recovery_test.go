@@ -164,3 +164,26 @@ func TestFollowerWritesNothingBelowAMountPoint(t *testing.T) {
 		f.requireStates(state)
 	})
 }
+
+func TestPruneDeletesTheSegmentsOfASourceWithoutABackup(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.coverPastInstants()
+		stored := f.listObjects(completeDirectory)[0]
+		manifest, err := readManifest(f.Context(), f.store, stored)
+		require.NoError(f, err)
+		f.restoreRows("other", RestoreOptions{})
+		_, err = Create(f.Context(), f.client, "other", f.store, Options{})
+		require.NoError(f, err)
+		countPrunedSegments := func() int {
+			segmentCount := len(f.listObjects(segmentDirectory))
+			_, err := Prune(f.Context(), f.store, 1, false)
+			require.NoError(f, err)
+			return segmentCount - len(f.listObjects(segmentDirectory))
+		}
+		require.NoError(f, errors.Join(f.store.DeleteObject(f.Context(), stored.Name), writeManifest(f.Context(), f.store, runningDirectory, manifest)))
+		require.Zero(f, countPrunedSegments(), "a backup is running")
+		require.NoError(f, f.store.DeleteObject(f.Context(), runningDirectory+formatID(manifest)))
+		require.Positive(f, countPrunedSegments())
+		require.Empty(f, f.listObjects(segmentDirectory))
+	})
+}

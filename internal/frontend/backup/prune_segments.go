@@ -2,13 +2,14 @@ package backup
 
 import (
 	"context"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/objectstore"
 )
 
 // findUnneededSegments returns those that end before the oldest kept backup of their table, or of
 // their source if that table has none. Later backups, running ones included, have later cursors,
-// so no claim or deletion list is needed.
+// so no claim or deletion list is needed. A source without any backup needs no segment.
 func (p *pruner) findUnneededSegments(ctx context.Context) (unneeded []objectstore.Object, _ error) {
 	type tableKey struct{ sourceHash, tableID uint64 }
 	tableTimes, sourceTimes := map[tableKey]int64{}, map[uint64]int64{}
@@ -22,15 +23,36 @@ func (p *pruner) findUnneededSegments(ctx context.Context) (unneeded []objectsto
 		tableTimes[tableKey{sourceHash, group.tableID}], sourceTimes[sourceHash] = oldestTime, max(sourceTimes[sourceHash], oldestTime)
 	}
 	objects, err := listObjects(ctx, p.store, segmentDirectory)
+	if err != nil {
+		return nil, err
+	}
+	hasManifest, err := p.listBackedUpSources(ctx)
 	for _, object := range objects {
 		parsed, isValid := parseSegment(object)
 		oldestTime, hasBackup := tableTimes[tableKey{parsed.sourceHash, parsed.tableID}]
 		if !hasBackup {
 			oldestTime = sourceTimes[parsed.sourceHash]
 		}
-		if isValid && parsed.endTime <= oldestTime {
+		if _, isKept := sourceTimes[parsed.sourceHash]; isValid && (parsed.endTime <= oldestTime || !isKept && !hasManifest[parsed.sourceHash]) {
 			unneeded = append(unneeded, object)
 		}
 	}
 	return unneeded, err
+}
+
+// listBackedUpSources returns the hashes of the sources with a running or complete backup.
+func (p *pruner) listBackedUpSources(ctx context.Context) (map[uint64]bool, error) {
+	hasManifest := map[uint64]bool{}
+	for _, directory := range []string{runningDirectory, completeDirectory} {
+		manifests, err := listManifests(ctx, p.store, directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, stored := range manifests {
+			if directory == completeDirectory || time.Since(stored.ModificationTime) < claimTimeout {
+				hasManifest[hashSource(stored.id)] = true
+			}
+		}
+	}
+	return hasManifest, nil
 }

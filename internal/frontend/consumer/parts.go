@@ -14,29 +14,40 @@ const (
 
 // IsWide reports whether DivideChange divides change. A change can exceed the request that caused
 // it, by its timestamps and the results of appends.
-func IsWide(change client.Change) bool { return countPartCells(change.Cells) < len(change.Cells) }
-
-// DivideChange appends parts with the effect of change, of which only the first deletes. A part
-// has one cell, or fits any memory budget.
-func DivideChange(parts []client.Change, change client.Change) []client.Change {
-	for {
-		part, cellCount := change, countPartCells(change.Cells)
-		part.Cells = change.Cells[:cellCount:cellCount]
-		if parts = append(parts, part); cellCount == len(change.Cells) {
-			return parts
-		}
-		// Without a time, no part is combined with another again.
-		change = client.Change{Kind: client.ChangePut, Key: change.Key, Cells: change.Cells[cellCount:]}
-	}
+func IsWide(change client.Change) bool {
+	deletionCount, cellCount := countPartOperations(change)
+	return deletionCount < len(change.DeletedColumns) || cellCount < len(change.Cells)
 }
 
-func countPartCells(cells []client.Cell) int {
+// DivideChange appends parts with the effect of change, whose deletions precede its cells. A part
+// has one cell, or fits any memory budget.
+func DivideChange(parts []client.Change, change client.Change) []client.Change {
+	for IsWide(change) {
+		part := change
+		deletionCount, cellCount := countPartOperations(change)
+		part.DeletedColumns, part.Cells = change.DeletedColumns[:deletionCount:deletionCount], change.Cells[:cellCount:cellCount]
+		parts = append(parts, part)
+		// Without a time, no part is combined with another again.
+		change = client.Change{Kind: client.ChangePut, Key: change.Key, DeletedColumns: change.DeletedColumns[deletionCount:], Cells: change.Cells[cellCount:]}
+	}
+	return append(parts, change)
+}
+
+// countPartOperations returns how many of the deleted columns and cells of change its first part has.
+func countPartOperations(change client.Change) (deletionCount, cellCount int) {
 	sizeBytes := 0
-	for index, cell := range cells {
-		sizeBytes += cellOverheadBytes + len(cell.Family) + len(cell.Qualifier) + len(cell.Value)
+	for index, column := range change.DeletedColumns {
+		sizeBytes += cellOverheadBytes + len(column.Family) + len(column.Qualifier)
 		if index > 0 && sizeBytes > maxPartBytes {
-			return index
+			return index, 0
 		}
 	}
-	return len(cells)
+	deletionCount = len(change.DeletedColumns)
+	for index, cell := range change.Cells {
+		sizeBytes += cellOverheadBytes + len(cell.Family) + len(cell.Qualifier) + len(cell.Value)
+		if deletionCount+index > 0 && sizeBytes > maxPartBytes {
+			return deletionCount, index
+		}
+	}
+	return deletionCount, len(change.Cells)
 }

@@ -78,6 +78,32 @@ func TestRowBeyondOneMutationIsOneWriteInTheCopy(t *testing.T) {
 	})
 }
 
+func TestColumnDeletionsBeyondOneMutationAreOneWriteInTheCopy(t *testing.T) {
+	for _, counts := range []struct{ cellCount, deletionCount int }{{1000, 99_500}, {10_000, 100_500}} {
+		t.Run(fmt.Sprintf("%+v", counts), func(t *testing.T) {
+			runSites(t, func(f *fixture) {
+				_, err := f.source.table.MutateBatch(f.Context(), []*client.Mutation{newPut("40", "older"), newPut("40", "newer").Set("a", "7", nil).Set("b", "7", nil)})
+				require.NoError(t, err)
+				require.NoError(t, f.runOnce())
+				mutations := []*client.Mutation{newLargeMutation("40", "added", counts.cellCount, 0), client.NewMutation([]byte("40")), client.NewMutation([]byte("40"))}
+				for index := range counts.deletionCount {
+					mutations[1+index%2].DeleteColumn("a", fmt.Sprint(index))
+				}
+				_, err = f.source.table.MutateBatch(f.Context(), mutations)
+				require.NoError(t, err)
+				// A pending round makes the changes one round, whatever the pages of the feed.
+				writer := f.acquireWriter()
+				for batch, err := range f.source.table.ReadChanges(f.Context(), writer.progress.Applied, client.ChangeOptions{}) {
+					require.NoError(t, err)
+					writer.progress.Pending = &batch.Cursor
+				}
+				require.NoError(t, writer.storeFinalProgress(f.Context()))
+				f.requireOneWritePerRow()
+			})
+		})
+	}
+}
+
 func TestEarlierWriterCommitsNoIngestion(t *testing.T) {
 	runSites(t, func(f *fixture) {
 		run := newSortedRun(newPut("1", "delayed"))

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bulk"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 )
 
@@ -41,6 +42,14 @@ func (w *copyWriter) writeWideRow(ctx context.Context, change client.Change) err
 			return err
 		}
 	}
+	// Only the first mutation of an ingested row may delete.
+	if divided := consumer.DivideChange(nil, change); len(divided) > 1 && len(divided[1].DeletedColumns) > 0 {
+		cells, err := w.listResultingCells(ctx, change)
+		if err != nil {
+			return err
+		}
+		return w.writeWideRow(ctx, client.Change{Kind: client.ChangePut, Key: change.Key, DeletesRow: true, Cells: cells})
+	}
 	change.Cells = slices.SortedFunc(slices.Values(change.Cells), func(left, right client.Cell) int {
 		return cmp.Or(left.GetColumn().Compare(right.GetColumn()), cmp.Compare(right.Timestamp, left.Timestamp))
 	})
@@ -61,4 +70,18 @@ func (w *copyWriter) writeWideRow(ctx context.Context, change client.Change) err
 		return fmt.Errorf("a row with %d cells exceeds one mutation, and needs servers of release 0.5.0 or later in the destination cluster: %w", len(change.Cells), err)
 	}
 	return err
+}
+
+// listResultingCells returns the cells that change leaves in its row of the copy, which has no other writer.
+func (w *copyWriter) listResultingCells(ctx context.Context, change client.Change) ([]client.Cell, error) {
+	info, err := w.table.Describe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current := client.Change{Key: change.Key}
+	err = bulk.ScanRows(ctx, w.table, newKeyRange(change.Key, change.Key), info.Families, client.Selection{}, func(part client.Row) error {
+		current.Cells = append(current.Cells, part.Clone().Cells...)
+		return nil
+	})
+	return collapseRow([]client.Change{current, change}, []int{0, 1}).Cells, err
 }
