@@ -83,7 +83,7 @@ func (a *admin) executeMove(ctx context.Context, request *pb.AdminRequest, move 
 		if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil {
 			return err
 		}
-		planner := a.loads.newPlanner()
+		planner := a.loads.newRequestPlanner(func(serverID uint64) bool { return serverID != ownerID })
 		target, err := a.selectMoveTarget(planner, region, move.GetTargetServer())
 		if err != nil {
 			return err
@@ -169,7 +169,7 @@ func (a *admin) removeBoundary(ctx context.Context, request *pb.AdminRequest, ke
 		if isFinal, err := a.hasFinalOutcome(ctx, request); isFinal || err != nil {
 			return err
 		}
-		planner := a.loads.newPlanner()
+		planner := a.loads.newRequestPlanner(func(serverID uint64) bool { return serverID == left.Route.ServerId || serverID == right.Route.ServerId })
 		canReceive := func(route *pb.Route) bool {
 			owner := planner.Candidates[route.ServerId]
 			return owner != nil && owner.IsEligible && owner.Incarnation == route.Incarnation

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-grid/regiondb/internal/coordinator/planning"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/replication/wal"
 )
@@ -36,9 +37,12 @@ func (b *balancer) drainRegions(ctx context.Context, server *pb.Server, cause st
 	defer cancel()
 	// A random group keeps a region that cannot move from blocking the others.
 	rand.Shuffle(len(regions), func(i, j int) { regions[i], regions[j] = regions[j], regions[i] })
-	planner := b.loads.newPlanner()
+	var planner *planning.Planner
 	var group errgroup.Group
-	if server.State != pb.Server_STATE_ACTIVE {
+	if server.State == pb.Server_STATE_ACTIVE {
+		planner = b.loads.newPlanner()
+	} else {
+		planner = b.loads.newRequestPlanner(func(serverID uint64) bool { return serverID != server.Id })
 		group.SetLimit(moveStreamCount) // An operator's drain is not urgent.
 	}
 	for _, region := range regions[:min(len(regions), maxConcurrentDrainCount)] {

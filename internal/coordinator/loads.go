@@ -63,15 +63,30 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 // eligible, the active ones whose impairment has ended become so.
 func (m *loadModel) newCreationPlanner() *planning.Planner {
 	planner := m.newPlanner()
-	if len(planner.Eligible) > 0 {
-		return planner
+	m.admitRecoveredServers(planner, func(*planning.Candidate) bool { return true })
+	return planner
+}
+
+// newRequestPlanner is newPlanner for an operator's request that needs one of the servers that isTarget
+// accepts. The request does not wait out impairmentExclusion if that covers them all.
+func (m *loadModel) newRequestPlanner(isTarget func(serverID uint64) bool) *planning.Planner {
+	planner := m.newPlanner()
+	m.admitRecoveredServers(planner, func(candidate *planning.Candidate) bool {
+		return isTarget(candidate.Id) && !candidate.IsDemoted() && m.sampler.getRecentSample(candidate.Incarnation) != nil
+	})
+	return planner
+}
+
+// admitRecoveredServers makes the active targets whose impairment has ended eligible, unless a target already is.
+func (m *loadModel) admitRecoveredServers(planner *planning.Planner, isTarget func(*planning.Candidate) bool) {
+	if slices.ContainsFunc(planner.Eligible, isTarget) {
+		return
 	}
 	for _, serverID := range slices.Sorted(maps.Keys(planner.Candidates)) {
 		candidate := planner.Candidates[serverID]
 		sample := m.sampler.latestSamples.Get(candidate.Incarnation)
-		if candidate.State == pb.Server_STATE_ACTIVE && sample != nil && sample.report.Impairment == "" {
+		if isTarget(candidate) && candidate.State == pb.Server_STATE_ACTIVE && sample != nil && sample.report.Impairment == "" {
 			candidate.IsEligible, planner.Eligible = true, append(planner.Eligible, candidate)
 		}
 	}
-	return planner
 }
