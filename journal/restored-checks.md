@@ -45,13 +45,21 @@ A run without success was checked only by the checker's unit test. Of CI's 40 se
 
 What remains weaker:
 
-- A run's faults are seconds apart, so after the first one they explain every `ErrOverloaded`. The bound of 30 s on a call still applies.
-- A region operation's `ErrOverloaded`, timeout or unavailability needs no fault, and no region operation must succeed.
+- The checks of restore chains and of the change feed have many steps, and may time out as a whole. The feed must catch up at the end of a run.
 - No compact page was seen under random faults, in `verify` or the simulation.
 - Runs with wrong clocks, CI's new one included, do not check that the feed has each write at its time.
 - At the threshold of 128 bytes, the writer queues 128 fragments instead of four.
 - Half of the simulation's upgrades start at cluster version 1, instead of all; the others start at 2.
 - Inputs that 0.4.0 accepted are now refused, and their tests changed: a Bigtable token without `start_time`, a request id over 10 minutes ahead, an imported key that equals a `--null` text, and a time such as `09:30-05:00`, whose offset could be the end of an interval.
+
+## The rest of T3
+
+A run's faults are seconds apart, so they explained every `ErrOverloaded`. A region operation could always time out, after 10 s.
+
+- The client promises to retry until the deadline. So `ErrOverloaded` before it is now a violation under any fault, and so is a region operation's early timeout or `ErrUnavailable`.
+- Region operations are in the history, with the bound of 30 s and the required success of other calls. Their timeout is a minute, and the end of a run waits for them instead of canceling them.
+
+That found [H101](bug-H101-requests-wait-after-impairment.md).
 
 ## Mutants
 

@@ -18,7 +18,6 @@ const (
 	maxFaultsPerRound = 4
 	// triggerTimeout bounds the wait for an event to inject a fault at.
 	triggerTimeout = 2 * time.Second
-	actionTimeout  = 10 * time.Second
 )
 
 func (s *simulation) runRound() {
@@ -142,8 +141,7 @@ func (s *simulation) drainServer(ctx context.Context, name string) error {
 	return err
 }
 
-// startRegionAction returns the owner of the region that it acts on. The action
-// may time out.
+// startRegionAction returns the owner of the region that it acts on.
 func (s *simulation) startRegionAction() (owner string) {
 	table, key := s.client.Table(tableName), fmt.Appendf(nil, "row%05d", s.random.IntN(keyCount))
 	owner, otherServer := s.FindOwner(tableName, key), fault.DrawOne(s.random, s.serverNames...)
@@ -164,10 +162,6 @@ func (s *simulation) startRegionAction() (owner string) {
 	}
 	name := fault.DrawOne(s.random, slices.Sorted(maps.Keys(actions))...)
 	s.load.RecordEvent("start_"+name, string(key))
-	s.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.t.Context(), actionTimeout)
-		defer cancel()
-		s.load.RecordRegionAction(name, string(key), actions[name](ctx, key))
-	})
+	s.load.StartRegionAction(name, string(key), func(ctx context.Context) error { return actions[name](ctx, key) })
 	return owner
 }

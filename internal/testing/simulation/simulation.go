@@ -60,7 +60,7 @@ type simulation struct {
 
 	load   loggedLoad
 	client *client.Client
-	// tasks awaits the region actions and the late metastore commits.
+	// tasks awaits the late metastore commits.
 	tasks sync.WaitGroup
 }
 

@@ -132,6 +132,8 @@ func describeOperation(operation *history.Operation) string {
 		subject = fmt.Sprintf("%s -> %+v", operation.Key, operation.Row)
 	case history.KindMutate:
 		subject = fmt.Sprintf("%s %+v -> %+v", operation.Key, operation.Mutation, operation.Result)
+	case history.KindRegionAction:
+		subject = operation.Key
 	default:
 		subject = fmt.Sprintf("%+v", operation.Range)
 	}

@@ -43,7 +43,7 @@ func divideByRow(recorded *history.History) rowSteps {
 		switch {
 		case operation.Kind == history.KindScan:
 			rows.addScan(recorded.Keys, operation)
-		case !isOK && operation.Outcome != history.OutcomeUnknown:
+		case operation.Kind == history.KindRegionAction, !isOK && operation.Outcome != history.OutcomeUnknown:
 		case operation.Kind == history.KindMutate:
 			rows.addWrite(operation.Key, operation, operation.Mutation)
 		case operation.Kind == history.KindDeleteRange:

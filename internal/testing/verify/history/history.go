@@ -25,6 +25,8 @@ const (
 	KindMutate      Kind = "mutate"
 	KindDeleteRange Kind = "delete_range"
 	KindScan        Kind = "scan"
+	// KindRegionAction is an administrative call such as a move or a split, which Client names.
+	KindRegionAction Kind = "region_action"
 )
 
 // Outcome says how an operation ended.
@@ -36,7 +38,7 @@ const (
 	// OutcomeUnavailable is a timeout or a retryable error; nothing applied.
 	OutcomeUnavailable Outcome = "unavailable"
 	// OutcomeRefused is a write that names a dropped family, or that its batch abandoned
-	// after an unknown outcome in its row; nothing applied.
+	// after an unknown outcome in its row, or a region action that does not fit the table; nothing applied.
 	OutcomeRefused Outcome = "refused"
 	// OutcomeUnknown is a write that may have applied, or may still apply.
 	OutcomeUnknown Outcome = "unknown"

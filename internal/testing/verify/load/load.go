@@ -79,6 +79,10 @@ type Load struct {
 	stores      []Store
 	stop        context.CancelFunc
 	tasks       sync.WaitGroup
+	// regionActionCtx outlasts stop, so that the end of a run hides no region action that hangs.
+	regionActionCtx     context.Context
+	cancelRegionActions context.CancelFunc
+	regionActions       sync.WaitGroup
 }
 
 // Start creates and fills the table, and starts the workers, the probes and the
@@ -115,8 +119,10 @@ func Start(ctx context.Context, options Options) (*Load, error) {
 	}
 	runCtx, stop := context.WithCancel(ctx)
 	l.stop = stop
+	l.regionActionCtx, l.cancelRegionActions = context.WithCancel(ctx)
 	if err := l.startTasks(runCtx, random); err != nil {
 		l.stopTasks()
+		l.awaitRegionActions(runCtx)
 		l.closeClients()
 		return nil, err
 	}
@@ -175,7 +181,7 @@ func (l *Load) startTasks(ctx context.Context, random *rand.Rand) (err error) {
 	l.regionCount.Store(initialRegionCount)
 	for range regionActorCount {
 		actionRandom := forkRandom()
-		l.tasks.Go(func() { l.runRegionActions(ctx, actionRandom) })
+		l.regionActions.Go(func() { l.runRegionActions(ctx, actionRandom) })
 	}
 	// The second client's connections fail.
 	for index, store := range l.stores[1:min(len(l.stores), 3)] {
@@ -260,10 +266,11 @@ func (l *Load) WaitUntilAvailable(ctx context.Context) error {
 }
 
 // Finish stops the load, reads every row by both scan directions and by gets,
-// and closes the clients. A final read that fails until ctx ends is recorded as
-// an error.
+// waits for the region actions in progress, and closes the clients. A final read
+// that fails until ctx ends is recorded as an error.
 func (l *Load) Finish(ctx context.Context) *history.History {
 	defer l.closeClients()
+	defer l.awaitRegionActions(ctx)
 	l.stopTasks()
 	call := l.recorder.getTime()
 	err := l.retryTableOperation(ctx, func(ctx context.Context) error {
@@ -300,6 +307,13 @@ func (l *Load) retryTableOperation(ctx context.Context, operation func(context.C
 func (l *Load) stopTasks() {
 	l.stop()
 	l.tasks.Wait()
+}
+
+// awaitRegionActions cancels the region actions that are in progress when ctx ends.
+func (l *Load) awaitRegionActions(ctx context.Context) {
+	defer l.cancelRegionActions()
+	defer context.AfterFunc(ctx, l.cancelRegionActions)()
+	l.regionActions.Wait()
 }
 
 func (l *Load) closeClients() {

@@ -43,5 +43,5 @@ func TestLoadRecordsEveryKindOfOperationAcrossFailover(t *testing.T) {
 			acknowledgedKinds[operation.Kind] = true
 		}
 	}
-	require.Len(t, acknowledgedKinds, 5)
+	require.Len(t, acknowledgedKinds, 6)
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -89,13 +90,22 @@ func classifyError(err error) history.Outcome {
 		return history.OutcomeOK
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return history.OutcomeUnknown
-	case errors.Is(err, errDroppedFamily), errors.Is(err, errAbandoned):
+	case errors.Is(err, errDroppedFamily), errors.Is(err, errAbandoned), errors.Is(err, errExpectedRefusal):
 		return history.OutcomeRefused
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrOverloaded),
 		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return history.OutcomeUnavailable
 	}
 	return history.OutcomeError
+}
+
+// checkDeadlineError returns err, or an unexpected error if err is ErrOverloaded although ctx has not
+// ended. The client promises to retry an overloaded server until the deadline, under any fault.
+func checkDeadlineError(ctx context.Context, err error) error {
+	if ctx.Err() == nil && errors.Is(err, client.ErrOverloaded) {
+		return fmt.Errorf("ErrOverloaded before the deadline of the call: %s", err.Error())
+	}
+	return err
 }
 
 func classifyRefusal(err error) history.Refusal {
@@ -123,7 +133,7 @@ func (s session) readRows(ctx context.Context, keys ...string) error {
 		if err == nil {
 			operation.Row = rows[index]
 		}
-		s.recordOperation(operation, err)
+		s.recordOperation(operation, checkDeadlineError(ctx, err))
 	}
 	return err
 }
@@ -139,7 +149,7 @@ func (s session) writeRows(ctx context.Context, writes ...Write) (err error) {
 		if reply.IsOrdered {
 			operation.BatchIndex = index + 1
 		}
-		s.recordOperation(operation, reply.Err)
+		s.recordOperation(operation, checkDeadlineError(ctx, reply.Err))
 		if err == nil {
 			err = reply.Err
 		}
@@ -150,7 +160,7 @@ func (s session) writeRows(ctx context.Context, writes ...Write) (err error) {
 func (s session) deleteRange(ctx context.Context, keys history.Range) error {
 	operation := history.Operation{Kind: history.KindDeleteRange, Client: s.name, Call: s.getTime(), Range: keys}
 	err := s.store.DeleteRange(ctx, keys)
-	s.recordOperation(operation, err)
+	s.recordOperation(operation, checkDeadlineError(ctx, err))
 	return err
 }
 
@@ -161,6 +171,6 @@ func (s session) scanRange(ctx context.Context, keys history.Range, rowDelay tim
 		operation.Rows = append(operation.Rows, history.ScannedRow{Key: key, Row: row, Time: s.getTime()})
 		time.Sleep(rowDelay)
 	})
-	s.recordOperation(operation, err)
+	s.recordOperation(operation, checkDeadlineError(ctx, err))
 	return err
 }
