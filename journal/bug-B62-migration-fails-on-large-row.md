@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Both divide it into puts of at most 8 MiB too.
 
-**Tests.** The tester's run against a local HBase. The repository has no test of it.
+**Tests.** `MigrationTest.dividesRowAboveTheByteLimit`. `peers/hbase/check-migration` copies such a row with each job.
 
 **Cost.** A row above 8 MiB is not copied atomically.

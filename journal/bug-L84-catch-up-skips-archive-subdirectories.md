@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** It lists the archive recursively.
 
-**Tests.** The tester's run against a local HBase. The repository has no test of it.
+**Tests.** `MigrationTest.listsLogsInSubdirectoriesOfTheArchive`, and the tester's run against a local HBase.
 
 **Cost.** None.

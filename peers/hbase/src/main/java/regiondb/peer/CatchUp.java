@@ -177,7 +177,7 @@ public final class CatchUp {
   }
 
   /** Lists the archive last, so that a log that moves there meanwhile is not missed. */
-  private static List<String> listLogs(Configuration settings, Instant since) throws IOException {
+  static List<String> listLogs(Configuration settings, Instant since) throws IOException {
     Path root = CommonFSUtils.getWALRootDir(settings);
     FileSystem fileSystem = root.getFileSystem(settings);
     List<String> paths = new ArrayList<>();

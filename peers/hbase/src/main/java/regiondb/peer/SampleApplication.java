@@ -52,6 +52,7 @@ public final class SampleApplication {
             table.delete(new Delete(formatKey(11)).addFamilyVersion(READINGS, FIRST_TIMESTAMP + 1));
           }
           case "write-wide-row" -> table.put(buildWidePut(settings.getInt("first.row", 0) + 20));
+          case "write-large-row" -> table.put(buildLargePut(settings.getInt("first.row", 0) + 22));
           case "write-asynchronously" ->
               table.put(
                   new Put(formatKey(21))
@@ -104,6 +105,15 @@ public final class SampleApplication {
     Put put = new Put(formatKey(rowIndex));
     for (int index = 0; index <= 100_000; index++) {
       put.addColumn(READINGS, toBytes(index), FIRST_TIMESTAMP, KWH);
+    }
+    return put;
+  }
+
+  /** Exceeds regiondb's limit of 32 MiB per mutation. */
+  private static Put buildLargePut(int rowIndex) {
+    Put put = new Put(formatKey(rowIndex));
+    for (int index = 0; index < 35_040; index++) {
+      put.addColumn(READINGS, toBytes(index), FIRST_TIMESTAMP, toBytes("x".repeat(1000)));
     }
     return put;
   }
