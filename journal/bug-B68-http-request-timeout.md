@@ -6,4 +6,4 @@ Status: fixed.
 - **Symptom:** The command exited when a proxy answered one upload with 408.
 - **Cause:** Every 4xx status without a known S3 code was final, except 429.
 - **Fix:** 408, 499, `OperationAborted` and `ConditionalRequestConflict` are retried.
-- **Test:** `TestProxyTimeoutIsTransient`.
+- **Test:** `TestProxyTimeoutIsTransient`, `TestConcurrentRequestConflictIsTransient`.

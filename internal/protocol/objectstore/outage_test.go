@@ -92,3 +92,14 @@ func TestProxyTimeoutIsTransient(t *testing.T) {
 		require.Equal(t, expected, rpc.GetCode(bucket.PutObject(t.Context(), "a", strings.NewReader("v"), 1)), status)
 	}
 }
+
+func TestConcurrentRequestConflictIsTransient(t *testing.T) {
+	for code, expected := range map[string]rpc.Code{
+		"OperationAborted": rpc.CodeUnavailable, "ConditionalRequestConflict": rpc.CodeUnavailable, "InvalidBucketState": rpc.CodeInvalid,
+	} {
+		bucket := openMockBucket(t, "id", func(response http.ResponseWriter, _ *http.Request) {
+			http.Error(response, "<Error><Code>"+code+"</Code></Error>", http.StatusConflict)
+		})
+		require.Equal(t, expected, rpc.GetCode(bucket.PutObject(t.Context(), "a", strings.NewReader("v"), 1)), code)
+	}
+}

@@ -1,0 +1,11 @@
+# H104: full disks refuse writes beyond the bound of 30 seconds
+
+Status: open. `TestThreeMachinesWithSpaceAcceptWritesBesideAFullRack` is expected to fail.
+
+**Found by** an independent model reviewer, comparison of the guarantees with those of 0.4.0.
+
+**Symptom.** Writes fail with `ErrNoSpace` while fewer than three machines have space, as in 0.4.0, and also while all machines with space are in one of several live racks. The availability promise of 0.4.0 has neither exception.
+
+**Cause.** A write needs three copies, and since the fix of [L10](bug-L10-full-rack.md) two racks.
+
+**Why it stays.** A full disk cannot store a copy. So an accepted write would have fewer than three, or all in one rack, whose loss must lose no data. 0.4.0 accepted the latter, and lost it. Using the full rack's reserve only delays the refusal, and takes the space that deletions need.
