@@ -11,6 +11,7 @@ type Mutation struct {
 	fingerprint   uint32
 	idSuffix      uint64
 	observeID     func(row.RequestID) error
+	observeResend func()
 	mutation      row.Mutation
 	isInElse      bool
 	allowsExpired bool

@@ -76,6 +76,9 @@ type writeState struct {
 	// observeID, unless nil, gets each such id before it is sent. idErr is its last result.
 	observeID func(row.RequestID) error
 	idErr     error
+	// observeResend is nil without row.SkipsAfterResend, whose operand is resendVersion.
+	observeResend func()
+	resendVersion uint64
 	// isCallerID is set if the caller chose id, and may have used it before.
 	isCallerID bool
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
@@ -145,6 +148,13 @@ func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requ
 		}
 		w.id = row.RequestID{}
 		return true
+	}
+	if version, found := clientrpc.ParseResendVersionError(err); found && w.observeResend != nil {
+		w.resendVersion = version
+		w.observeResend()
+		if w.discardUnusedID(); !w.id.IsZero() {
+			w.setID(w.id) // observeID must follow observeResend for a retained id too.
+		}
 	}
 	switch rpc.GetCode(err) {
 	case rpc.CodeOutcomeUnknown, rpc.CodeFenced, rpc.CodeInternal:

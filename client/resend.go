@@ -2,6 +2,6 @@ package client
 
 import "github.com/kobalt-grid/regiondb/internal/protocol/row"
 
-func (extensions) SetSkipAfterResend(m *Mutation, resendVersion uint64) {
-	m.mutation.Flags, m.mutation.ResendVersion = m.mutation.Flags|row.SkipsAfterResend, resendVersion
+func (extensions) SetSkipAfterResend(m *Mutation, observeResend func()) {
+	m.mutation.Flags, m.observeResend = m.mutation.Flags|row.SkipsAfterResend, observeResend
 }

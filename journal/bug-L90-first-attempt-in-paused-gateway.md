@@ -10,10 +10,9 @@ Status: fixed.
 
 **Fix.**
 
-- A region skips a marked first attempt if it remembers an equal resend of any issue time, and returns a *resend version*, which each further resend changes. The gateway then pings the caller. One that still waits has not resent this call, so the gateway sends the write again, on the condition that the version is unchanged. No clocks are compared.
-- A resend that gets the id of such a skipped write from a shared state directory changes no version. So it gets `Unknown`.
-- A gateway sends an id only if the caller was waiting within 5 s before its issue, as an acknowledged ping shows. The check follows the issue, so a later pause makes the id old. The region skips a delayed marked attempt within 10 s of the oldest time that it remembers, and refuses an older one.
+- A region refuses a marked first attempt if it remembers an equal resend of any issue time, and returns a *resend version*, which each further resend changes. The gateway then pings the caller. One that still waits has not resent this call, so the gateway sends the write again, on the condition that the version is unchanged. No clocks are compared.
+- A gateway sends an id only if the caller was waiting within 5 s before its issue, as an acknowledged ping shows. The check follows the issue, so a later pause makes the id old. The region refuses a delayed marked attempt within 10 s of the oldest time that it remembers, and any older id.
 
 **Tests.** `TestFirstAttemptThatReachesItsGatewayAfterItsResendUndoesNoLaterWrite`, `TestDelayedAttemptIsNotAdmittedAfterItsResendIsForgotten`, and `paused_gateway_test.go`.
 
-**Cost.** For the retry window after a resend, an equal write takes a ping and a second write. It is not sent again if a later entry of its batch has changed the same row, or another resend intervenes, and then gets `Unknown` unless the row shows its effect. Servers of earlier releases ignore the flag. A write on a connection that was idle for 5 s takes one more round trip to its caller.
+**Cost.** For the retry window after a resend, an equal write takes a ping and a second write. Servers of earlier releases ignore the flag. A write on a connection that was idle for 5 s takes one more round trip to its caller.

@@ -19,10 +19,12 @@ import (
 func findCurrentCursor(ctx context.Context, table *client.Table, keys client.Range, defaultTime int64) (current client.ChangeCursor, _ error) {
 	const unresolvedTime = change.ProbeTime - 1
 	for probe := client.NewChangeCursor(keys, unresolvedTime); len(probe.Positions) > 0; {
-		positions, err := readNextPositions(ctx, table, probe)
-		if err != nil {
+		var err error
+		if probe, err = readNextCursor(ctx, table, probe); err != nil {
 			return current, err
 		}
+		positions := probe.Positions
+		current.ClusterID, current.TableID = probe.ClusterID, probe.TableID
 		hasProgress := slices.ContainsFunc(positions, func(position client.ChangePosition) bool { return position.Time != unresolvedTime })
 		probe.Positions = nil
 		for _, position := range positions {
@@ -47,12 +49,12 @@ const maxStartDelay = 50 * time.Millisecond
 // rewindCursor moves current back to callTime. It subtracts the elapsed time from a watermark, which
 // needs no wall clock of the gateway. A watermark lags, so the result may precede callTime slightly.
 func rewindCursor(ctx context.Context, table *client.Table, current client.ChangeCursor, callTime time.Time, retention time.Duration) (client.ChangeCursor, error) {
-	positions, err := readNextPositions(ctx, table, current)
+	next, err := readNextCursor(ctx, table, current)
 	if err != nil {
 		return current, err
 	}
 	var startTime int64
-	for _, position := range positions {
+	for _, position := range next.Positions {
 		startTime = max(startTime, position.Time-time.Since(callTime).Microseconds())
 	}
 	lowerTimes := func(maxTime int64) {
@@ -61,9 +63,9 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 		}
 	}
 	lowerTimes(startTime)
-	if _, err = readNextPositions(ctx, table, current); errors.Is(err, client.ErrChangesExpired) {
+	if _, err = readNextCursor(ctx, table, current); errors.Is(err, client.ErrChangesExpired) {
 		lowerTimes(0) // The retention has just begun, and the first batch resolves this time to its start.
-		current.Positions, err = readNextPositions(ctx, table, current)
+		current, err = readNextCursor(ctx, table, current)
 		if delay := time.Since(callTime); err == nil && delay >= retention {
 			err = fmt.Errorf("the stream started %v after its call, expected less than the retention of %v: %w", delay, retention, client.ErrChangesExpired)
 		}
@@ -71,16 +73,16 @@ func rewindCursor(ctx context.Context, table *client.Table, current client.Chang
 	return current, err
 }
 
-// readNextPositions returns the positions after one batch from cursor.
-func readNextPositions(ctx context.Context, table *client.Table, cursor client.ChangeCursor) (positions []client.ChangePosition, _ error) {
+// readNextCursor returns the cursor after one batch from cursor.
+func readNextCursor(ctx context.Context, table *client.Table, cursor client.ChangeCursor) (client.ChangeCursor, error) {
 	for batch, err := range table.ReadChanges(ctx, cursor, client.ChangeOptions{Follow: true}) {
 		if err != nil {
-			return nil, err
+			return cursor, err
 		}
-		positions = batch.Cursor.Positions
+		cursor = batch.Cursor
 		break
 	}
-	return positions, nil
+	return cursor, nil
 }
 
 // maxFamilyHistoryCount bounds familyHistories, which is emptied when it is full.

@@ -163,3 +163,19 @@ func TestLaterMessagesOfAChangeAreContinuations(t *testing.T) {
 		require.Equal(t, []string{"USER", "CONTINUATION", "CONTINUATION"}, typeNames)
 	})
 }
+
+func TestTokenOfAnImmediateSplitBelongsToItsTable(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for index := range maxPositionCount {
+			require.NoError(t, f.native.SplitRegion(t.Context(), fmt.Append(nil, "k1-", index)))
+		}
+		f.enableChangeStream()
+		responses, err := receiveAll(f.data.ReadChangeStream(t.Context(), &changeRequest{TableName: tableName}))
+		require.NoError(t, err)
+		token := responses[0].GetCloseStream().ContinuationTokens[0]
+		require.NoError(t, f.native.Drop(t.Context()))
+		f.createTable(t)
+		f.enableChangeStream()
+		requireStatus(t, codes.DataLoss, "tableID", getError(f.readResponses(newResumeRequest(token.Partition, token.Token))))
+	})
+}

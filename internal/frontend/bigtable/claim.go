@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -36,15 +34,15 @@ type callClaim struct {
 	key   []byte
 	// writes are those that a resend would repeat.
 	writes []*pending.Write
-	// unverifiedWrites are withheld, and their rows can show their effect before the first attempt has applied.
-	unverifiedWrites []*pending.Write
+	// predecessorID is the GatewayID of row.ClaimVerifyOthers.
+	predecessorID uint64
+	// hasRecords is set if each of writes has matched a record of this gateway.
+	hasRecords bool
 	// isBlocked is set if the call may be a resend, and isDeliberate if it equals another gateway's but is none.
 	isBlocked, isDeliberate bool
 	// hasEqualCall is set if the region remembers an equal call of another gateway.
 	hasEqualCall, isProxied bool
 }
-
-func drawClaimID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 // needsClaim reports whether the caller may resend to another gateway without marking the resend.
 func needsClaim(ctx context.Context, isProxied bool) bool {
@@ -62,7 +60,9 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 	if isProxied { // It may rewrite the authority for each gateway.
 		target = ""
 	}
-	claim := &callClaim{Claim: row.Claim{GatewayID: s.gatewayID, AttemptID: drawClaimID()}, table: table, isProxied: isProxied}
+	claim := &callClaim{table: table, predecessorID: s.pendingWrites.PredecessorID, isProxied: isProxied}
+	claim.GatewayID = s.pendingWrites.ProcessID
+	claim.AttemptID = max(claim.GatewayID&row.ClaimOriginMask|uint64(s.claimCount.Add(1)), 1)
 	sources, claim.writes, claim.CallHash = hashCall(ctx, target, sources, writes)
 	index := slices.IndexFunc(sources, func(source rowWrite) bool { return row.ValidateKey(source.GetRowKey()) == nil })
 	if index < 0 {
@@ -85,15 +85,14 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 		return nil, err
 	}
 	// A call that this gateway has matched itself need not wait.
-	isMatched := !slices.ContainsFunc(claim.writes, func(write *pending.Write) bool { return !write.IsMatched })
-	claim.isBlocked = isMatched || !isNew && !claim.waitForBlockers(ctx, call)
+	claim.hasRecords = !slices.ContainsFunc(claim.writes, func(write *pending.Write) bool { return !write.IsMatched })
+	claim.isBlocked = claim.hasRecords || !isNew && !claim.waitForBlockers(ctx, call)
 	// A confirmed reply can still be lost by a proxy, or stay unread.
 	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && !claim.writes[0].MayBeUnread
 	claim.hasEqualCall = !isNew
 	for _, write := range claim.writes {
 		if claim.isBlocked && !write.IsMatched {
 			write.IsMatched, write.IsWithheld = true, true
-			claim.unverifiedWrites = append(claim.unverifiedWrites, write)
 		}
 	}
 	return claim, nil
@@ -101,7 +100,9 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 
 func (c *callClaim) sendStep(ctx context.Context, step row.ClaimStep) (isMatch bool, _ error) {
 	claim := c.Claim
-	claim.Step = step
+	if claim.Step = step; step == row.ClaimVerifyOthers {
+		claim.GatewayID = c.predecessorID
+	}
 	result, err := c.table.Mutate(ctx, extension.NewClaimMutation(c.key, claim))
 	return result.Matched, err
 }
@@ -141,13 +142,18 @@ func (c *callClaim) startRenewals(ctx context.Context, call *pending.Call) (stop
 	}
 }
 
-// verifySuccesses fails the unverifiedWrites whose first attempt may still apply, and undo a later write.
+// verifySuccesses fails the writes of a blocked call whose first attempt may still apply, and undo a later write.
+// Their rows can show their effect before it has applied, and their records may be those of another call.
 func (c *callClaim) verifySuccesses(ctx context.Context) {
-	if !slices.ContainsFunc(c.unverifiedWrites, func(write *pending.Write) bool { return write.Err == nil }) {
+	if !c.isBlocked || !c.hasEqualCall || !slices.ContainsFunc(c.writes, func(write *pending.Write) bool { return write.Err == nil }) {
 		return
 	}
-	if isMatch, _ := c.sendStep(ctx, row.ClaimVerify); !isMatch { // An error is no match.
-		for _, write := range c.unverifiedWrites {
+	step := row.ClaimVerify
+	if c.hasRecords {
+		step = row.ClaimVerifyOthers
+	}
+	if isMatch, _ := c.sendStep(ctx, step); !isMatch { // An error is no match.
+		for _, write := range c.writes {
 			write.Err = cmp.Or(write.Err, errEqualWrite)
 		}
 	}
@@ -168,7 +174,7 @@ func (s *Server) scheduleRelease(ctx context.Context, claim *callClaim, call *pe
 	if slices.ContainsFunc(claim.writes, isUnknown) {
 		abandonStep = row.ClaimAbandonUnknown
 	}
-	claim.writes, claim.unverifiedWrites = nil, nil
+	claim.writes = nil
 	s.releases.Add(1)
 	call.ObserveConfirmation(func(isConfirmed bool) {
 		defer s.releases.Done()

@@ -47,9 +47,7 @@ func TestUnavailableEntryOfAProxiedResendIsNotRetryable(t *testing.T) {
 	for _, hostName := range []string{"first", "second"} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			callers := map[string]stubs{"first": f.dialBalancedGateway("first"), "second": f.dialBalancedGateway("second")}
-			if f.findOwner("k1") == f.findOwner("k7") {
-				require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k7"), ""))
-			}
+			f.separateOwners()
 			ctx, entries := withProxyHeader(t.Context()), formatEntry("k1", formatSetNow("1"))+formatEntry("k7", putText)
 			require.NoError(t, getError(callers["first"].mutateRows(ctx, entries)))
 			// The owner of k7 refuses every request for 100 s.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
@@ -62,7 +61,7 @@ func TestPauseBeforeTheRepetitionOfASkippedWriteUndoesNoLaterWrite(t *testing.T)
 	}
 }
 
-func TestResendWithTheIDOfASkippedWriteIsNotAcknowledged(t *testing.T) {
+func TestResendWithTheIDOfASkippedWriteStopsItsRepetition(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		ctx, stateDirectory, pausedClock := t.Context(), t.TempDir(), &pausingClock{pauseDuration: 4 * time.Second}
 		paused := f.dialGatewayWithClock("paused", stateDirectory, pausedClock)
@@ -72,9 +71,10 @@ func TestResendWithTheIDOfASkippedWriteIsNotAcknowledged(t *testing.T) {
 		go func() { _ = paused.mutateRow(withAttempt(ctx, 0), "k1", putText) }()
 		time.Sleep(100 * time.Millisecond)
 		f.Fabric.Isolate("paused-caller")
-		err := successor.mutateRow(withAttempt(ctx, 1), "k1", putText)
-		time.Sleep(pausedClock.pauseDuration)
-		requireStatus(t, codes.Unknown, "first attempt", err)
+		require.NoError(t, successor.mutateRow(withAttempt(ctx, 1), "k1", putText))
+		f.deleteWrittenRow("k1")
+		time.Sleep(20 * time.Second)
+		require.Empty(t, f.readValues(t, ""))
 	})
 }
 

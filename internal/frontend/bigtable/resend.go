@@ -119,18 +119,15 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	endFingerprint := s.fingerprintCall(ctx, sources, writes, claim)
 	defer endFingerprint()
 	mutations, isConditional := make([]*client.Mutation, 0, len(writes)), make([]bool, len(writes))
-	var sentKeys [][]byte
-	var isSkippable []bool
 	for index, write := range writes {
 		if isConditional[index] = current.isResend && write.Digest != 0; isConditional[index] {
 			write.Mutation.If(extension.FingerprintIsNew)
 		}
 		if !write.IsWithheld {
-			mayFollowResend := current.isMarked && !current.isResend && write.Digest != 0 && !write.IsMatched
-			if mayFollowResend {
-				extension.SetSkipAfterResend(write.Mutation, 0)
+			if current.isMarked && !current.isResend && write.Digest != 0 && !write.IsMatched {
+				extension.SetSkipAfterResend(write.Mutation, call.RequireProbe)
 			}
-			mutations, sentKeys, isSkippable = append(mutations, write.Mutation), append(sentKeys, sources[index].GetRowKey()), append(isSkippable, mayFollowResend)
+			mutations = append(mutations, write.Mutation)
 		}
 	}
 	var results []client.BatchResult
@@ -138,35 +135,41 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		results = slices.Repeat([]client.BatchResult{{Err: claimErr}}, len(mutations))
 	} else {
 		results = table.mutateRows(ctx, mutations)
-		table.repeatSkippedWrites(ctx, call, mutations, results, listRepeatableIndexes(sentKeys, isSkippable, results))
 	}
-	requiredLimits := map[*pending.Write]versionLimits{}
-	var reads errgroup.Group
-	reads.SetLimit(maxEffectReadCount)
+	var matchedIndexes []int
 	for index := range writes {
 		write := &writes[index]
 		var result client.BatchResult
 		if !write.IsWithheld {
 			result, results = results[0], results[1:]
 		}
-		write.Err = result.Err
 		_, isIDExpired := clientrpc.ParseRequestIDError(result.Err)
+		write.IsSettled = result.Err == nil || isIDExpired
 		// A region skips a write whose condition does not match, or whose call fingerprint does.
 		isSkipped := result.Err == nil && result.Matched != isConditional[index]
 		switch {
-		case write.IsMatched && hasResendVersion(result): // The process that issued the id may still repeat the write.
-			write.Err = errEqualWrite
 		case write.IsMatched && (result.Err == nil || isIDExpired) || isSkipped:
-			limits := versionLimits{}
+			matchedIndexes = append(matchedIndexes, index)
+		case write.IsMatched:
+			write.Err = markOutcomeUnknown(result.Err)
+		default:
+			write.Err = current.markRefusal(result.Err)
+		}
+	}
+	call.SettleRecords(errEqualWrite)
+	if current.isResend {
+		table.storeResendMarks(ctx, current, sources, writes)
+	}
+	requiredLimits := map[*pending.Write]versionLimits{}
+	var reads errgroup.Group
+	reads.SetLimit(maxEffectReadCount)
+	for _, index := range matchedIndexes {
+		if write, limits := &writes[index], (versionLimits{}); write.Err == nil {
 			requiredLimits[write] = limits
 			reads.Go(func() error {
 				write.Err = table.checkEffect(ctx, sources[index], limits)
 				return nil
 			})
-		case write.IsMatched:
-			write.Err = markOutcomeUnknown(result.Err)
-		default:
-			write.Err = current.markRefusal(result.Err)
 		}
 	}
 	_ = reads.Wait() // Each write has its own error.
@@ -177,45 +180,22 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	return call, nil
 }
 
-// hasResendVersion reports whether result is that of a write that row.SkipsAfterResend has skipped.
-func hasResendVersion(result client.BatchResult) bool {
-	return result.Err == nil && result.Matched && len(result.Cells) > 0
-}
-
-// listRepeatableIndexes returns the results that row.SkipsAfterResend has skipped, and whose repetition keeps the order of their row.
-func listRepeatableIndexes(keys [][]byte, isSkippable []bool, results []client.BatchResult) (indexes []int) {
-	for index, result := range results {
-		if isSkippable[index] && hasResendVersion(result) {
-			indexes = append(indexes, index)
+// storeResendMarks fails each matched write of a marked resend unless its region has recorded the resend. The
+// matched id may be that of another call, and then does not stop this one's first attempt at another gateway.
+func (t openedTable) storeResendMarks(ctx context.Context, current attempt, sources []rowWrite, writes []pending.Write) {
+	var marks []*client.Mutation
+	var markedWrites []*pending.Write
+	for index := range writes {
+		if write := &writes[index]; write.IsMatched && write.Err == nil {
+			mark := pending.Write{Mutation: client.NewMutation(sources[index].GetRowKey()).If(extension.FingerprintIsNew)}
+			current.hashWrite("", sources[index], &mark)
+			marks, markedWrites = append(marks, mark.Mutation), append(markedWrites, write)
 		}
 	}
-	if len(indexes) == 0 {
-		return nil
-	}
-	minIndexes := map[string]int{}
-	for index, result := range results {
-		if key := string(keys[index]); errors.Is(result.Err, client.ErrOutcomeUnknown) {
-			minIndexes[key] = len(results)
-		} else if _, isSkipped := slices.BinarySearch(indexes, index); !isSkipped {
-			minIndexes[key] = max(minIndexes[key], index)
+	for index, result := range t.mutateRows(ctx, marks) {
+		if classifyError(result.Err) != codes.InvalidArgument { // A server of an earlier release has no marks.
+			markedWrites[index].Err = markOutcomeUnknown(result.Err)
 		}
-	}
-	return slices.DeleteFunc(indexes, func(index int) bool { return index < minIndexes[string(keys[index])] })
-}
-
-// repeatSkippedWrites replaces the results at indexes if the caller still waits. The resends that preceded them were then of other calls.
-// The region skips a write again if it has had another resend since.
-func (t openedTable) repeatSkippedWrites(ctx context.Context, call *pending.Call, mutations []*client.Mutation, results []client.BatchResult, indexes []int) {
-	if len(indexes) == 0 || !call.ProbeCaller(ctx) {
-		return
-	}
-	var repeated []*client.Mutation
-	for _, index := range indexes {
-		extension.SetSkipAfterResend(mutations[index], uint64(results[index].Cells[0].Timestamp))
-		repeated = append(repeated, mutations[index])
-	}
-	for repeatedIndex, result := range t.mutateRows(ctx, repeated) {
-		results[indexes[repeatedIndex]] = result
 	}
 }
 

@@ -75,9 +75,9 @@ type Server struct {
 	serving         sync.WaitGroup
 	health          *health.Server
 	budget          *admission.Budget
-	// gatewayID identifies the claims of this process, and releases counts those that it may still release.
-	gatewayID uint64
-	releases  sync.WaitGroup
+	// claimCount numbers the claims of this process, and releases counts those that it may still release.
+	claimCount atomic.Uint32
+	releases   sync.WaitGroup
 	// abandoningCount is the number of row.ClaimAbandon steps in progress.
 	abandoningCount atomic.Int64
 	// callCount is the number of calls in progress.
@@ -104,7 +104,7 @@ type (
 
 // Start serves on listener until Close, which also closes listener.
 func Start(listener net.Listener, config Config) (*Server, error) {
-	s := &Server{logger: config.Logger, health: health.NewServer(), delegates: delegatedClients{config: config.Client}, gatewayID: drawClaimID()}
+	s := &Server{logger: config.Logger, health: health.NewServer(), delegates: delegatedClients{config: config.Client}}
 	certificate := s.delegates.loadCertificate()
 	err := s.delegates.replaceClients()
 	if err != nil {

@@ -53,11 +53,28 @@ func NewRequestIDError(acceptedMicroseconds int64) error {
 
 // ParseRequestIDError returns the argument of NewRequestIDError, if err is one.
 func ParseRequestIDError(err error) (acceptedMicroseconds int64, found bool) {
+	detail, found := parseIntegerDetail(err, rpc.CodeOutcomeUnknown)
+	return int64(detail), found
+}
+
+// NewResendVersionError refuses a mutation with row.SkipsAfterResend. version is the region's.
+func NewResendVersionError(version uint64) error {
+	err := rpc.Errorf(rpc.CodeUnavailable, "the region may have had a resend of this write")
+	err.Detail = binary.BigEndian.AppendUint64(nil, version)
+	return err
+}
+
+// ParseResendVersionError returns the argument of NewResendVersionError, if err is one.
+func ParseResendVersionError(err error) (version uint64, found bool) {
+	return parseIntegerDetail(err, rpc.CodeUnavailable)
+}
+
+func parseIntegerDetail(err error, code rpc.Code) (detail uint64, found bool) {
 	refusal, found := errors.AsType[*rpc.Error](err)
-	if !found || refusal.Code != rpc.CodeOutcomeUnknown || len(refusal.Detail) != 8 {
+	if !found || refusal.Code != code || len(refusal.Detail) != 8 {
 		return 0, false
 	}
-	return int64(binary.BigEndian.Uint64(refusal.Detail)), true
+	return binary.BigEndian.Uint64(refusal.Detail), true
 }
 
 // NewLogFullError answers a write whose log record waits for disk space, and may still apply.

@@ -32,12 +32,18 @@ const (
 	ClaimAbandonUnknown
 	// ClaimVerify matches if no blocker can still write, because each has had ClaimAbandon.
 	ClaimVerify
+	// ClaimVerifyOthers is ClaimVerify that ignores the writes of two gateway processes, whose records
+	// the caller has: those with the origin of its AttemptID, and of its GatewayID.
+	ClaimVerifyOthers
 )
+
+// ClaimOriginMask selects the origin of an AttemptID, which is the same part of its process's GatewayID.
+const ClaimOriginMask = (1<<32 - 1) << 32
 
 // Claim is the Value of a ConditionClaim. It records a gateway's call, which its caller may resend to another gateway.
 type Claim struct {
 	Step ClaimStep
-	// CallHash is equal for all attempts of a call. GatewayID and AttemptID are random and nonzero.
+	// CallHash is equal for all attempts of a call. GatewayID and AttemptID are unique and nonzero.
 	CallHash, GatewayID, AttemptID uint64
 }
 
@@ -58,7 +64,7 @@ func (c *Condition) IsLaterClaimStep() bool {
 
 // GetClaim decodes the Value of a ConditionClaim.
 func (c *Condition) GetClaim() (claim Claim, _ error) {
-	if _, err := binary.Decode(c.Value, binary.BigEndian, &claim); err != nil || claim.Step < ClaimOpen || claim.Step > ClaimVerify {
+	if _, err := binary.Decode(c.Value, binary.BigEndian, &claim); err != nil || claim.Step < ClaimOpen || claim.Step > ClaimVerifyOthers {
 		return claim, fmt.Errorf("claim of %d bytes with step=%d is malformed: %w", len(c.Value), claim.Step, ErrInvalid)
 	}
 	return claim, nil

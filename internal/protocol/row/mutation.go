@@ -91,7 +91,7 @@ const (
 	// ConditionDigestEquals holds if Row.GetDigest of the cells of GetSelection is Value.
 	ConditionDigestEquals
 	// ConditionNewFingerprint holds if no other request id that the region remembers
-	// has the fingerprint of the mutation's.
+	// has the fingerprint of the mutation's. Without operations it only records a resend, and earlier releases refuse it.
 	ConditionNewFingerprint
 	// ConditionSelectionExists holds if GetSelection selects a cell, and
 	// ConditionSelectionAbsent if it selects none.
@@ -160,7 +160,7 @@ const (
 	ReplacesFinerVersions
 	// SkipsAfterResend applies a mutation without a condition only if Mutation.ResendVersion is current. That
 	// version changes with each write of the row with its fingerprint and ConditionNewFingerprint, and is zero if
-	// the region remembers none. Otherwise the Result has Matched, and one cell with the version as its timestamp.
+	// the region remembers none. Otherwise it is refused, with the version, and is not logged.
 	SkipsAfterResend
 
 	mutationFlagsShift, callNonceShift = 8, 16

@@ -31,6 +31,9 @@ func (m *Mutation) validateCondition() error {
 		if len(m.ElseOperations) > 0 {
 			return fmt.Errorf("mutation has else-operations but no condition on the row: %w", ErrInvalid)
 		}
+		if condition.Kind == ConditionNewFingerprint && len(m.Operations) == 0 {
+			return nil
+		}
 		return validateSize("operation count", len(m.Operations), 1, MaxOperationCount)
 	case ConditionClaim:
 		if _, err := condition.GetClaim(); err != nil {

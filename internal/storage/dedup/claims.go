@@ -38,6 +38,13 @@ type openClaim struct {
 	bucketNumber int64
 }
 
+// isIgnoredBy implements row.ClaimVerifyOthers. A claim that has consumed a blocker stands for that one's writes too.
+func (m *claimMark) isIgnoredBy(claim row.Claim) bool {
+	origin := m.AttemptID & row.ClaimOriginMask
+	return claim.Step == row.ClaimVerifyOthers && (m.ConsumedID == 0 || m.ConsumedID == m.AttemptID) &&
+		(origin == claim.AttemptID&row.ClaimOriginMask || origin == claim.GatewayID&row.ClaimOriginMask)
+}
+
 func decodeClaimMark(result []byte) (mark claimMark) {
 	_, _ = binary.Decode(result[markedResultPrefix:], binary.BigEndian, &mark) // The caller has checked the size.
 	return mark
@@ -134,7 +141,7 @@ func (t *Table) EvaluateClaim(claim row.Claim, timestamp int64) (result []byte, 
 		if open.GatewayID == claim.GatewayID || open.LiveTime >= own.OpenTime {
 			continue
 		}
-		mayStillWrite = mayStillWrite || open.OpenTime != 0 || open.ConsumedID != 0
+		mayStillWrite = mayStillWrite || (open.OpenTime != 0 || open.ConsumedID != 0) && !open.isIgnoredBy(claim)
 		if blocker.AttemptID == 0 || open.OpenTime == 0 {
 			blocker = open.claimMark
 		}
@@ -161,7 +168,7 @@ func (t *Table) EvaluateClaim(claim row.Claim, timestamp int64) (result []byte, 
 		mark.GatewayID, mark.OpenTime = 0, 0
 	case claim.Step == row.ClaimAbandonUnknown && own.AttemptID != 0:
 		mark.GatewayID, mark.OpenTime, mark.ConsumedID = 0, 0, cmp.Or(own.ConsumedID, own.AttemptID)
-	case claim.Step == row.ClaimVerify && own.AttemptID != 0:
+	case (claim.Step == row.ClaimVerify || claim.Step == row.ClaimVerifyOthers) && own.AttemptID != 0:
 		isMatch = !mayStillWrite
 	default:
 		mark = release

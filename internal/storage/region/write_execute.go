@@ -113,6 +113,9 @@ func (r *Region) buildRowRecord(scratch *writeScratch, set *sourceSet, executed 
 	if built.result = resendResult; !isAdmitted {
 		return nil
 	}
+	if err := r.checkResendVersion(executed, now); err != nil {
+		return err
+	}
 	needsRead := needsNewestVersions(executed.mutation, now) || executed.delta == nil && resolve.NeedsRead(executed.mutation)
 	if needsRead {
 		resolved := executed.resolution

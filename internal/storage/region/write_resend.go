@@ -2,6 +2,7 @@ package region
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
@@ -30,13 +31,32 @@ func (r *Region) checkResend(executed *write, now writeTime) (result encodedResu
 		return encodeResult(&row.Result{Matched: true}), false
 	case executed.id.GetIssueTime() != 0 && r.requestIDs.HasLaterResend(executed.id, executed.key):
 		return encodeRejection(errOvertaken), false
-	case executed.mutation.Flags&row.SkipsAfterResend != 0:
-		version := r.requestIDs.GetResendVersion(executed.id, executed.key)
-		if version != executed.mutation.ResendVersion || r.mayHaveForgottenResend(executed.id, now) {
-			return encodeResult(&row.Result{Matched: true, Cells: []row.Cell{{Timestamp: int64(version)}}}), false
-		}
+	default:
+		return nil, true
 	}
-	return nil, true
+}
+
+// ResendVersionError refuses a mutation with row.SkipsAfterResend.
+type ResendVersionError struct {
+	// Version is the current row.Mutation.ResendVersion.
+	Version uint64
+}
+
+func (e *ResendVersionError) Error() string {
+	return fmt.Sprintf("the write may follow its resend: resendVersion=%d", e.Version)
+}
+
+// checkResendVersion implements row.SkipsAfterResend. A batch holds back the later writes of
+// a row after a write that is not logged, so their order is kept. The caller holds the mutex.
+func (r *Region) checkResendVersion(executed *write, now writeTime) error {
+	if executed.mutation.Flags&row.SkipsAfterResend == 0 {
+		return nil
+	}
+	version := r.requestIDs.GetResendVersion(executed.id, executed.key)
+	if version != executed.mutation.ResendVersion || r.mayHaveForgottenResend(executed.id, now) {
+		return &ResendVersionError{version}
+	}
+	return nil
 }
 
 // mayHaveForgottenResend reports whether id is delayed, and so close to the floor that a resend of its call may be below

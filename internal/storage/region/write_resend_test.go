@@ -34,6 +34,7 @@ func TestDelayedAttemptIsNotAdmittedAfterItsResendIsForgotten(t *testing.T) {
 		for issueTime, expected := range map[time.Time]bool{resendTime.Add(row.MaxCallerSilence): false, now: true} {
 			attempt := &write{id: row.NewRequestID(issueTime).WithFingerprint(fingerprint), mutation: mutation}
 			_, isAdmitted := r.checkResend(attempt, writeTime{clusterTime: now.UnixMicro()})
+			isAdmitted = isAdmitted && r.checkResendVersion(attempt, writeTime{clusterTime: now.UnixMicro()}) == nil
 			require.Equal(t, expected, isAdmitted, "issueTime=%v mutation=%+v", issueTime, mutation)
 		}
 	}

@@ -34,6 +34,16 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "PauseBeyondTheRetryWindow",
 	},
 	{
+		"gateway: a call that may follow its resend needs a ping",
+		"frontend/bigtable/pending/arrivals.go", "slot.otherOffset > sendOffset", "sendOffset < 0",
+		"frontend/bigtable", "ResendAtOneGateway",
+	},
+	{
+		"gateway: a matched call ignores only the claims whose records it has",
+		"storage/dedup/claims.go", "origin == claim.AttemptID&row.ClaimOriginMask", "true",
+		"frontend/bigtable", "RecordOfAnotherCall",
+	},
+	{
 		"gateway: each resend changes the resend version",
 		"storage/dedup/resend.go", "findLastResendTime(t.buckets, id, key)+1", "0",
 		"frontend/bigtable", "PauseBeforeTheRepetition",

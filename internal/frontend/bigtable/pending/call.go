@@ -31,6 +31,8 @@ type Write struct {
 	IsMatched bool
 	// IsWithheld is set with IsMatched if that id is not known. Mutation must not be sent.
 	IsWithheld bool
+	// IsSettled says that the id of Mutation has applied, or can no longer apply. It must be set before SettleRecords.
+	IsSettled bool
 	// Err is the outcome that the caller is sent. It must be set before Finish.
 	Err error
 
@@ -112,6 +114,9 @@ func (t *Tracker) addCall(ctx context.Context, c *Call, options Options) error {
 	defer t.mutex.Unlock()
 	c.isLost = !c.connection.WatchReply(c.streamID, c.endReply)
 	earlier := t.indexCall(c)
+	if t.arrivals.recordCall(c) {
+		c.RequireProbe()
+	}
 	for time.Since(t.tickTime) > pauseThreshold && ctx.Err() == nil {
 		t.awaitEvent(ctx, t.ticked)
 	}
@@ -129,6 +134,9 @@ func (t *Tracker) addCall(ctx context.Context, c *Call, options Options) error {
 		return fmt.Errorf("callers have not confirmed the replies to %d writes, limit %d: %w", recordCount, maxRecordCount, admission.ErrExhausted)
 	}
 	t.matchUnread(c)
+	if options.MayBeResend {
+		t.prioritizeUnsettledRecords(c.writes)
+	}
 	for index := range c.writes {
 		write := &c.writes[index]
 		if err := t.addWrite(write, options); err != nil {
@@ -221,6 +229,39 @@ func (c *Call) isAbandoned() bool {
 	return time.Since(c.replyTime) > confirmationTimeout
 }
 
+// prioritizeUnsettledRecords makes addWrite use the ids that may still apply, even for withheld writes.
+// Equal writes of one batch get their ids in ascending order, and the last ones are those that are not settled.
+func (t *Tracker) prioritizeUnsettledRecords(writes []Write) {
+	equalWrites := map[Digest][]*Write{}
+	for index := range writes {
+		if write := &writes[index]; len(t.unconfirmed[write.Digest]) > 0 {
+			equalWrites[write.Digest] = append(equalWrites[write.Digest], write)
+		}
+	}
+	for digest, equal := range equalWrites {
+		var unsettled, settled []unconfirmedRecord
+		for _, candidate := range t.unconfirmed[digest] {
+			if candidate.mayStillApply() {
+				unsettled = append(unsettled, candidate)
+			} else {
+				settled = append(settled, candidate)
+			}
+		}
+		sentCount := len(equal)
+		if equal[0].IsWithheld {
+			sentCount = min(sentCount, len(unsettled))
+		}
+		for _, write := range equal[len(equal)-sentCount:] {
+			write.IsWithheld = false
+		}
+		records := slices.Concat(unsettled, settled)
+		slices.SortFunc(records[:min(sentCount, len(records))], func(a, b unconfirmedRecord) int {
+			return slices.Compare(a.record[digestBytes:], b.record[digestBytes:])
+		})
+		t.unconfirmed[digest] = records
+	}
+}
+
 func (t *Tracker) addWrite(write *Write, options Options) (err error) {
 	if write.Digest == 0 || write.IsWithheld {
 		return nil
@@ -237,6 +278,36 @@ func (t *Tracker) addWrite(write *Write, options Options) (err error) {
 	content.setPlaceholderID()
 	write.record, err = t.file.allocateRecord(content)
 	return err
+}
+
+// RequireProbe makes the next request id of the call wait for ProbeCaller.
+func (c *Call) RequireProbe() { c.liveIssueTime = time.UnixMicro(0) }
+
+// SettleRecords follows the writes. It sets the Err of each matched write that has none to unknownErr
+// if an equal write may still apply, because that may be its first attempt.
+func (c *Call) SettleRecords(unknownErr error) {
+	if !slices.ContainsFunc(c.writes, func(write Write) bool { return write.IsMatched }) {
+		return
+	}
+	settledIDs, mayStillApply := map[row.RequestID]bool{}, map[Digest]bool{}
+	for _, write := range c.writes {
+		if write.IsSettled && !write.IsWithheld {
+			settledIDs[write.matchedID] = true
+		}
+	}
+	c.tracker.mutex.Lock()
+	defer c.tracker.mutex.Unlock()
+	for _, digest := range c.digests {
+		for _, equal := range c.tracker.unconfirmed[digest] {
+			equal.isSettled = equal.isSettled || settledIDs[equal.getID()]
+			mayStillApply[digest] = mayStillApply[digest] || equal.mayStillApply()
+		}
+	}
+	for index := range c.writes {
+		if write := &c.writes[index]; write.IsMatched && write.Err == nil && mayStillApply[write.Digest] {
+			write.Err = unknownErr
+		}
+	}
 }
 
 // checkCallerLiveness fails unless the caller was waiting within row.MaxCallerSilence before the issue of id.
@@ -277,15 +348,19 @@ func (c *Call) Finish() {
 	defer t.mutex.Unlock()
 	for index := range c.writes {
 		write := &c.writes[index]
-		if write.IsMatched && write.isUnknown() {
+		// The caller may resend without reading the unknown outcome, and must then get the id that may still apply.
+		keepsRecord := write.MayBeUnread && !c.expiryTime.IsZero() && !write.IsSettled
+		if write.IsMatched && write.isUnknown() && !keepsRecord {
 			c.records = t.takeUnconfirmed(c.records, write.Digest, write.matchedID)
 		}
 		switch {
 		case write.record == nil:
-		case write.record.hasIssuedID() && write.mayHaveApplied():
-			c.records = append(c.records, write.record)
-		default:
+		case !write.record.hasIssuedID() || !write.mayHaveApplied():
 			t.file.freeRecord(write.record)
+		case keepsRecord:
+			t.addUnconfirmed([]*mappedRecord{write.record})
+		default:
+			write.record.isSettled, c.records = write.IsSettled, append(c.records, write.record)
 		}
 	}
 	c.unreadDigest = c.getUnreadDigest()

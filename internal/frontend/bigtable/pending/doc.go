@@ -12,4 +12,5 @@
 //     that receive their replies are independent.
 //   - Until it expires, an unconfirmed record is deleted only after a caller has
 //     confirmed an unknown outcome for it. That call accounts for one more application.
+//   - A matched write succeeds only if the id of no equal unconfirmed record may still apply.
 package pending

@@ -45,7 +45,11 @@ func (r *record) hasIssuedID() bool { return r.getID().GetIssueTime() > placehol
 type mappedRecord struct {
 	record
 	mapped *record
+	// isSettled is Write.IsSettled, and is not stored.
+	isSettled bool
 }
+
+func (r *mappedRecord) mayStillApply() bool { return r.hasIssuedID() && !r.isSettled }
 
 // storeCopy updates the mapping. That faults if the disk fails, or if a copy-on-write file system is full.
 func (r *mappedRecord) storeCopy() (err error) {
@@ -158,7 +162,7 @@ func (f *recordFile) allocateRecord(content record) (*mappedRecord, error) {
 	}
 	last := len(f.freeRecords) - 1
 	allocated := f.freeRecords[last]
-	allocated.record = content
+	allocated.record, allocated.isSettled = content, false
 	if err := allocated.storeCopy(); err != nil {
 		return nil, err
 	}

@@ -3,10 +3,13 @@ package pending
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
@@ -37,10 +40,13 @@ type Tracker struct {
 	stopTicks context.CancelFunc
 	ticking   sync.WaitGroup
 	isClosed  atomic.Bool
+	// ProcessID is random and nonzero. PredecessorID is that of a process whose records this one matches, or else ProcessID.
+	ProcessID, PredecessorID uint64
 
 	mutex        sync.Mutex
 	file         *recordFile
 	predecessors predecessors
+	arrivals     arrivalTable
 	// Each record of file belongs to one of these three. calls have not been resolved.
 	calls       map[Digest][]*Call
 	unconfirmed map[Digest][]unconfirmedRecord
@@ -58,6 +64,9 @@ type unconfirmedRecord struct {
 	expiryTick uint64
 }
 
+// deriveProcessID hashes the random name of a process's record file.
+func deriveProcessID(path string) uint64 { return max(xxhash.Sum64String(filepath.Base(path)), 1) }
+
 // Open returns a tracker with the records that other processes have left in directory.
 func Open(directory string) (*Tracker, error) {
 	file, err := createRecordFile(directory)
@@ -68,7 +77,13 @@ func Open(directory string) (*Tracker, error) {
 		file: file, calls: map[Digest][]*Call{}, unconfirmed: map[Digest][]unconfirmedRecord{}, unread: map[*pingconn.Conn]map[Digest]*mappedRecord{},
 		repliedCalls: map[*Call]bool{}, tickTime: time.Now(), ticked: make(chan struct{}),
 	}
-	if err := errors.Join(t.predecessors.openFiles(directory, file.path), t.importEndedFiles()); err != nil {
+	t.arrivals.startTime = t.tickTime
+	err = t.predecessors.openFiles(directory, file.path)
+	t.ProcessID, t.PredecessorID = deriveProcessID(file.path), deriveProcessID(file.path)
+	if len(t.predecessors.files) > 0 {
+		t.PredecessorID = deriveProcessID(t.predecessors.files[0].Name())
+	}
+	if err := errors.Join(err, t.importEndedFiles()); err != nil {
 		return nil, errors.Join(err, t.predecessors.closeFiles(), file.closeFile())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
