@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -12,6 +14,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.AbstractBigtableConnection;
 import org.apache.hadoop.hbase.client.Admin;
@@ -22,11 +25,14 @@ import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.RowMutations;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.mapreduce.TableMapReduceUtil;
 import org.apache.hadoop.hbase.mapreduce.TableOutputFormat;
 import org.apache.hadoop.hbase.mapreduce.WALInputFormat;
 import org.apache.hadoop.hbase.mapreduce.WALPlayer;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
@@ -51,6 +57,7 @@ public final class CatchUp {
   private static final String SOURCE_PROPERTY = "catchup.source.table";
   private static final String TARGET_PROPERTY = TableOutputFormat.OUTPUT_TABLE;
   private static final String SINCE_PROPERTY = "catchup.since";
+  private static final String ENABLE_TIME_PROPERTY = "catchup.accepted.enable.time";
   private static final int BATCH_ROW_COUNT = 500;
 
   /** Half of the adapter's limit for one mutation. */
@@ -63,6 +70,9 @@ public final class CatchUp {
 
   /** Emits the key of each changed row. */
   static final class KeyMapper extends Mapper<WALKey, WALEdit, BytesWritable, NullWritable> {
+    /** The families that every region had when it opened or closed; null before the first. */
+    private Set<String> commonFamilies;
+
     @Override
     protected void map(WALKey key, WALEdit edit, Context context)
         throws IOException, InterruptedException {
@@ -77,6 +87,44 @@ public final class CatchUp {
         } else if (WALEdit.getBulkLoadDescriptor(cell) != null) {
           throw new IOException(
               "a bulk load bypassed the log, so drop the target table and repeat the copy: " + key);
+        } else if (WALEdit.getRegionEventDescriptor(cell) != null
+            && key.getWriteTime() >= settings.getLong(SINCE_PROPERTY, 0) + OVERLAP.toMillis()) {
+          Set<String> families = new TreeSet<>();
+          for (var store : WALEdit.getRegionEventDescriptor(cell).getStoresList()) {
+            families.add(store.getFamilyName().toStringUtf8());
+          }
+          if (commonFamilies != null) {
+            families.retainAll(commonFamilies);
+          }
+          commonFamilies = families;
+        }
+      }
+    }
+
+    /** Refuses a target with cells in a family that was dropped, which logs no row. */
+    @Override
+    protected void cleanup(Context context) throws IOException {
+      if (commonFamilies == null) {
+        return;
+      }
+      Configuration settings = context.getConfiguration();
+      TableName name = getTableName(settings, TARGET_PROPERTY);
+      try (Connection connection = openTargetConnection(settings);
+          Admin admin = connection.getAdmin();
+          Table target = connection.getTable(name)) {
+        for (byte[] family : admin.getDescriptor(name).getColumnFamilyNames()) {
+          if (commonFamilies.contains(Bytes.toString(family))) {
+            continue;
+          }
+          Scan scan = new Scan().addFamily(family).setFilter(new FirstKeyOnlyFilter()).setLimit(1);
+          try (var scanner = target.getScanner(scan)) {
+            if (scanner.next() != null) {
+              throw new IOException(
+                  ("the source lacked the family %s after SINCE, so drop it in the target, add it"
+                          + " again if the source has it, and repeat this run with the same SINCE")
+                      .formatted(Bytes.toString(family)));
+            }
+          }
         }
       }
     }
@@ -172,6 +220,26 @@ public final class CatchUp {
     }
   }
 
+  /** A restore of a snapshot and a truncation log no row, but both need a disabled table. */
+  private static void checkEnableTime(Configuration settings, Instant since) throws IOException {
+    TableName name = getTableName(settings, SOURCE_PROPERTY);
+    try (Connection connection = ConnectionFactory.createConnection(settings);
+        Table meta = connection.getTable(TableName.META_TABLE_NAME)) {
+      Cell state =
+          meta.get(new Get(name.getName()))
+              .getColumnLatestCell(HConstants.TABLE_FAMILY, HConstants.TABLE_STATE_QUALIFIER);
+      Instant enableTime = Instant.ofEpochMilli(state.getTimestamp());
+      if (!enableTime.isBefore(since)
+          && !enableTime.toString().equals(settings.get(ENABLE_TIME_PROPERTY))) {
+        throw new IllegalArgumentException(
+            ("SOURCE=%s was enabled at %s, after SINCE; if it was restored, truncated, altered or"
+                    + " created again, drop the target table and repeat the copy; otherwise pass"
+                    + " -D%s=%2$s")
+                .formatted(name, enableTime, ENABLE_TIME_PROPERTY));
+      }
+    }
+  }
+
   private static TableName getTableName(Configuration settings, String property) {
     return TableName.valueOf(settings.get(property));
   }
@@ -215,6 +283,7 @@ public final class CatchUp {
     settings.setLong(SINCE_PROPERTY, since.toEpochMilli());
     openTargetConnection(settings).close();
     prepareSource(settings, getTableName(settings, SOURCE_PROPERTY));
+    checkEnableTime(settings, since.plus(OVERLAP));
     // The paths contain commas.
     settings.set(WALPlayer.INPUT_FILES_SEPARATOR_KEY, ";");
     settings.set(FileInputFormat.INPUT_DIR, String.join(";", listLogs(settings, since)));

@@ -26,6 +26,7 @@ import org.apache.hadoop.util.GenericOptionsParser;
 /** The application that the script check-migration migrates. It knows only HBase's API. */
 public final class SampleApplication {
   private static final TableName TABLE = TableName.valueOf("readings");
+  private static final String SNAPSHOT_NAME = "readings-snapshot";
   private static final byte[] READINGS = toBytes("m");
   private static final byte[] STATUS = toBytes("s");
   private static final byte[] KWH = toBytes("kwh");
@@ -58,6 +59,16 @@ public final class SampleApplication {
                   new Put(formatKey(21))
                       .addColumn(READINGS, KWH, toBytes("unsynced"))
                       .setDurability(Durability.ASYNC_WAL));
+          case "snapshot" -> connection.getAdmin().snapshot(SNAPSHOT_NAME, TABLE);
+          case "restore-snapshot" -> {
+            connection.getAdmin().disableTable(TABLE);
+            connection.getAdmin().restoreSnapshot(SNAPSHOT_NAME);
+            connection.getAdmin().enableTable(TABLE);
+          }
+          case "recreate-family" -> {
+            connection.getAdmin().deleteColumnFamily(TABLE, STATUS);
+            connection.getAdmin().addColumnFamily(TABLE, ColumnFamilyDescriptorBuilder.of(STATUS));
+          }
           case "archive-logs" -> archiveLogs(connection);
           case "print" -> printCells(table);
           default -> throw new IllegalArgumentException("unknown step " + step);
