@@ -31,7 +31,7 @@ func (t *Table) ApplyChanges(ctx context.Context, changes []Change) error {
 		switch {
 		case err != nil:
 		case applied.Kind == ChangeDeleteRange:
-			err = t.DeleteRange(ctx, applied.Keys)
+			err = t.deleteRange(ctx, applied.Keys, t.selectRelayedCheck(applied))
 		case applied.Kind == ChangeFamilies:
 			schemaVersion, err = applied.SchemaVersion, t.replaceFamilies(ctx, applied.Families)
 		default:
@@ -43,6 +43,14 @@ func (t *Table) ApplyChanges(ctx context.Context, changes []Change) error {
 		progress.recordPart(nil)
 	}
 	return progress.markOutcome(t.applyRowChanges(ctx, changes[rowsStart:], &progress))
+}
+
+// selectRelayedCheck returns the failed check of a deletion that is applied to a copy, and otherwise none.
+func (t *Table) selectRelayedCheck(deletion *Change) change.DeletionCheck {
+	if check := deletion.deletionCheck; t.writerToken != 0 && check != nil && check.Result == change.CheckFailed {
+		return *check
+	}
+	return change.DeletionCheck{}
 }
 
 func (c *Change) isOfRow() bool { return c.Kind == ChangePut || c.Kind == ChangeDelete }
@@ -111,8 +119,15 @@ func (c *Change) measureCells() (sizeBytes int) {
 
 func (t *Table) replaceFamilies(ctx context.Context, families []Family) error {
 	info, err := t.Describe(ctx)
-	if err != nil || slices.Equal(info.Families, families) {
+	if err != nil {
 		return err
+	}
+	if slices.Equal(info.Families, families) {
+		// This waits for the regions after an interrupted alteration, which a caller without the right has not made.
+		if err := t.Alter(ctx, TableChange{}); !errors.Is(err, ErrPermissionDenied) {
+			return err
+		}
+		return nil
 	}
 	alteration := TableChange{SetFamilies: families}
 	for _, existing := range info.Families {

@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/consumer"
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clusterversion"
 )
 
 // From cluster version 3, a range deletion in the feed has the result that the source's deletion
@@ -28,6 +29,8 @@ func getCheckResult(next *client.Change) change.CheckResult {
 func isCheckedDeletion(next client.Change) bool { return getCheckResult(&next) != change.CheckAbsent }
 
 func isPassedDeletion(next client.Change) bool { return getCheckResult(&next) == change.CheckPassed }
+
+func isFailedDeletion(next client.Change) bool { return getCheckResult(&next) == change.CheckFailed }
 
 // findRefusedDeletion returns zero unless round may have parts of a call that a protected copy refuses, or
 // can check only at a barrier after passedBarrier. It then returns the least time of that call and those parts.
@@ -99,6 +102,10 @@ func findFirstPartTime(first client.Change, deletions []client.Change, clockStep
 // writeRangeChanges applies changes of key ranges in order. A deletion that has passed the source's check
 // can cover every row of the copy, whose regions are at different times. It then deletes one row by itself.
 func (w *copyWriter) writeRangeChanges(ctx context.Context, changes []client.Change) error {
+	changes, err := w.removeUnsupportedChecks(ctx, changes)
+	if err != nil {
+		return err
+	}
 	for {
 		index := slices.IndexFunc(changes, isPassedDeletion)
 		if index < 0 {
@@ -120,4 +127,21 @@ func (w *copyWriter) writeRangeChanges(ctx context.Context, changes []client.Cha
 		}
 		changes = changes[index+1:]
 	}
+}
+
+// removeUnsupportedChecks removes the failed checks, which ApplyChanges relays to the copy's own feed, before cluster version 3.
+func (w *copyWriter) removeUnsupportedChecks(ctx context.Context, changes []client.Change) ([]client.Change, error) {
+	if !slices.ContainsFunc(changes, isFailedDeletion) {
+		return changes, nil
+	}
+	if status, err := w.store.cluster.GetStatus(ctx); err != nil || clusterversion.Version(status.ClusterVersion) >= clusterversion.V3 {
+		return changes, err
+	}
+	changes = slices.Clone(changes)
+	for index, next := range changes {
+		if isFailedDeletion(next) {
+			changes[index] = client.Change{Kind: client.ChangeDeleteRange, Keys: next.Keys}
+		}
+	}
+	return changes, nil
 }

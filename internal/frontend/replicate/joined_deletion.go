@@ -45,7 +45,8 @@ func (j *deletionJoiner) addBatch(batch *client.ChangeBatch, isInRound bool) {
 		j.isBoundary[string(position.Keys.Start)] = true
 	}
 	for _, change := range batch.Changes {
-		if change.Kind == client.ChangeDeleteRange && !isCheckedDeletion(change) && j.touchesBoundary(change.Keys) {
+		// A source that is a copy has only the failed checks, and may apply the other parts first.
+		if change.Kind == client.ChangeDeleteRange && (!isCheckedDeletion(change) || isFailedDeletion(change)) && j.touchesBoundary(change.Keys) {
 			j.parts = append(j.parts, joinedDeletion{change.Keys.Clone(), change.Time, change.Time, 1, isInRound})
 		}
 	}

@@ -397,27 +397,66 @@ func TestDeletionCheckOutlastsAFailoverAndASplit(t *testing.T) {
 	})
 }
 
+// startChainedCopy returns a protected copy of the unprotected copy, and its rows. The source's snapshot has others.
+func (f *fixture) startChainedCopy() (*fixture, []client.Row) {
+	f.putRow(f.source.table, "4", "first")
+	f.fillProtectedCopy()
+	require.NoError(f, f.destination.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour), SetAttributes: map[string][]byte{row.ProtectionAttribute: nil}}))
+	chained := &fixture{f.T, f.destination, startSite(f.T, memcluster.Options{})}
+	chained.protectCopy()
+	return chained, f.scanRows(chained.destination.table)
+}
+
 func TestProtectedCopyOfAnUnprotectedCopyRefusesADelayedDeletionOfEveryRow(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runSites(t, func(f *fixture) {
-		f.putRow(f.source.table, "7", "first")
-		require.NoError(f, f.runOnce())
-		require.NoError(f, f.destination.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
-		chained := &fixture{f.T, f.destination, startSite(f.T, memcluster.Options{})}
-		chained.protectCopy()
-		expected := f.scanRows(chained.destination.table)
+		chained, expected := f.startChainedCopy()
 		writer := f.acquireWriter()
 		f.deleteRange("", "")
 		chained.runWithDelayedRegion("7", 20*time.Second, func() {
-			for _, keys := range []client.Range{{End: []byte("6")}, {Start: []byte("6")}} {
-				for batch, err := range f.source.table.ReadChanges(f.Context(), writer.progress.Applied.Clip(keys), client.ChangeOptions{}) {
-					require.NoError(f, err)
-					require.NoError(f, writer.writeRangeChanges(f.Context(), batch.Changes))
-				}
-			}
+			f.copyDeletions(writer, client.Range{End: []byte("6")})
+			f.copyDeletions(writer, client.Range{Start: []byte("6")})
 		})
-		require.ErrorContains(f, chained.runOnce(), "deletion_protection")
-		openbug.RequireCorrect(f.T, reflect.DeepEqual(expected, f.scanRows(chained.destination.table)), "the deletion has removed rows of the protected copy")
+		chained.requireRefusal(expected)
+	})
+}
+
+func TestProtectedCopyOfAnUnprotectedCopyRefusesLaterPartsThatPrecedeTheFirst(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		chained, expected := f.startChainedCopy()
+		writer := f.acquireWriter()
+		f.deleteRange("", "")
+		f.copyDeletions(writer, client.Range{Start: []byte("3")})
+		time.Sleep(5 * time.Second)
+		f.copyDeletions(writer, client.Range{End: []byte("3")})
+		chained.requireRefusal(expected)
+	})
+}
+
+func (f *fixture) copyDeletions(writer *copyWriter, keys client.Range) {
+	for batch, err := range f.source.table.ReadChanges(f.Context(), writer.progress.Applied.Clip(keys), client.ChangeOptions{}) {
+		require.NoError(f, err)
+		require.NoError(f, writer.writeRangeChanges(f.Context(), batch.Changes))
+	}
+}
+
+func TestCopyAtClusterVersion2ReceivesNoDeletionCheck(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.destination = startSite(f.T, memcluster.Options{ClusterVersion: clusterversion.V2})
+		f.startChainedCopy()
+		f.deleteRange("", "")
+		require.NoError(f, f.runOnce())
+		f.requireEqualTables()
+	})
+}
+
+func TestProtectedCopyOfAnUnprotectedCopyRefusesARestoreOfEveryRow(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runSites(t, func(f *fixture) {
+		chained, expected := f.startChainedCopy()
+		require.NoError(f, f.source.table.RestoreRange(f.Context(), "snapshot", client.Range{}))
+		require.NoError(f, f.runOnce())
+		err := chained.runOnce()
+		openbug.RequireCorrect(f.T, reflect.DeepEqual(expected, f.scanRows(chained.destination.table)), "the restore has replaced rows of the protected copy; err=%v", err)
 	})
 }
 

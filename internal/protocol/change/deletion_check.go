@@ -8,7 +8,8 @@ type CheckResult uint8
 
 // The results.
 const (
-	// CheckAbsent is that of a write before cluster version 3, of an ingestion, or of an unprotected copy.
+	// CheckAbsent is that of a write before cluster version 3, of an ingestion, or of an unprotected
+	// copy, unless its source's check has failed.
 	CheckAbsent CheckResult = iota
 	CheckPassed
 	// CheckIncomplete means that the protection would have waited for a region or a concurrent write.

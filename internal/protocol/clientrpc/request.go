@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -165,11 +166,13 @@ type DeleteRangeRequest struct {
 	Range  row.Range
 	// WriterToken is zero, or that of a pb.Follower.
 	WriterToken uint64
+	// SourceCheck is that of the deletion in the follower's source. It needs WriterToken and cluster version 3.
+	SourceCheck change.DeletionCheck
 }
 
 // Append appends the request's encoding.
 func (r *DeleteRangeRequest) Append(buffer []byte) []byte {
-	return appendWriterToken(r.Range.Append(append(r.Target.appendHeader(buffer), r.ID[:]...)), r.WriterToken)
+	return r.SourceCheck.Append(appendWriterToken(r.Range.Append(append(r.Target.appendHeader(buffer), r.ID[:]...)), r.WriterToken))
 }
 
 // Decode sets the request from payload.
@@ -178,7 +181,13 @@ func (r *DeleteRangeRequest) Decode(payload []byte) error {
 	copy(r.ID[:], decoder.ReadFixed(row.RequestIDBytes))
 	r.Range = decoder.ReadRange()
 	r.Target.Key = r.Range.Start
-	decodeToken := func(input []byte) ([]byte, error) { return cutWriterToken(input, &r.WriterToken), nil }
+	decodeToken := func(input []byte) ([]byte, error) {
+		tokenBytes := min(len(input), 8)
+		if rest := cutWriterToken(input[:tokenBytes], &r.WriterToken); len(rest) > 0 {
+			return input, nil
+		}
+		return r.SourceCheck.Decode(input[tokenBytes:])
+	}
 	return cmp.Or(decodeLastField(&decoder, "delete range request", decodeToken), markInvalid(validateRange(r.Range)))
 }
 

@@ -35,7 +35,7 @@ func listRequestCases() map[string]requestCase {
 		"scan":         {&ScanRequest{target, keys, false, 5, 100, selection}, func() testRequest { return &ScanRequest{} }},
 		"reverse scan": {&ScanRequest{reverseTarget, keys, true, 5, 100, selection}, func() testRequest { return &ScanRequest{} }},
 		"mutate":       {&MutateRequest{target, id, mutation, 0}, func() testRequest { return &MutateRequest{} }},
-		"delete range": {&DeleteRangeRequest{target, id, keys, 0}, func() testRequest { return &DeleteRangeRequest{} }},
+		"delete range": {&DeleteRangeRequest{Target: target, ID: id, Range: keys}, func() testRequest { return &DeleteRangeRequest{} }},
 	}
 }
 
