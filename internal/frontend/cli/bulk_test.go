@@ -54,6 +54,10 @@ func checkBulkCommands(t *testing.T) {
 	requireFailure(t, "restore restored --all "+backup, `no backup of table "restored"`)
 	require.Contains(t, requireSummary(t, "restore restored --all "+backup+" --backup "+backups[0].ID), "restored 1 row")
 	require.Equal(t, expectedLines, requireSuccess(t, "scan restored --json"))
+	// A claim that is not newer than the last complete backup is superseded.
+	require.NoError(t, os.CopyFS(filepath.Join(backup, "running"), os.DirFS(filepath.Join(backup, "backups"))))
+	holders := requireSuccess(t, "purge-deleted readings --backups "+backup)
+	require.Equal(t, 2, strings.Count(holders, "backup "+backups[0].ID), "expected the backup and the claim in %s", holders)
 
 	importCommand = "import imported " + writeTemporaryFile(t, "key,x\nr,1\n") + " " + writeTemporaryFile(t, "key,y\nr,2\n") + " --timestamp 2024-03-15T00:00Z"
 	require.Regexp(t, "^imported 1 row .* from 2 lines", requireSummary(t, importCommand))
