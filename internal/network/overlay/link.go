@@ -70,6 +70,8 @@ type link struct {
 	nextCheckTime time.Time
 	// isRelayTried holds the addresses of the current pass over the servers.
 	isRelayTried map[string]bool
+	// hasReachedRelay describes the last search, and hasProbedEveryServer the current failure.
+	hasReachedRelay, hasProbedEveryServer bool
 }
 
 func newLink(address string) *link {
@@ -151,6 +153,7 @@ func (n *Network) checkLink(ctx context.Context, link *link, isStalled bool) {
 		link.checkBackoff.Reset()
 	}
 	link.state.Store(uint32(state))
+	link.hasProbedEveryServer = link.hasProbedEveryServer && state > StateRelayed && !n.config.isFenced(link.address)
 	link.nextCheckTime = time.Now().Add(min(link.checkBackoff.TakeDelay(), maxInterval))
 	// After several failed searches, only a new write or dial starts another. That for a fenced server is still due.
 	if isStalled && (state <= StateRelayed || link.checkBackoff.HasReachedMax() && !n.config.isFenced(link.address)) {
@@ -184,6 +187,10 @@ func (n *Network) selectRoute(ctx context.Context, link *link, current []string,
 // replaceRoute is selectRoute after a probe through current has failed with probeErr.
 func (n *Network) replaceRoute(ctx context.Context, address string, current []string, probeErr error) (relays []string, state State) {
 	relays, isFound := n.searchPaths(ctx, address)
+	// A dead server is normally fenced before the second search.
+	if link := n.getLink(address); !isFound && link.getState() > StateRelayed {
+		relays, isFound = n.probeEveryServer(ctx, link)
+	}
 	if !isFound {
 		return nil, classifyProbe(current, probeErr)
 	}

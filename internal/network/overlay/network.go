@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kobalt-grid/regiondb/internal/base/release"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -43,6 +44,8 @@ type Network struct {
 	config     Config
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// isProbingEveryServer is set during probeEveryServer.
+	isProbingEveryServer atomic.Bool
 
 	mutex sync.Mutex
 	links map[string]*link // by address

@@ -16,6 +16,8 @@ const (
 	// maxSampledServerCount bounds the servers that one search tries as relays,
 	// so that its cost does not grow with the cluster. Successive searches try every server.
 	maxSampledServerCount = 12
+	// probeEveryServer tries relayBatchSize servers per probeTimeout.
+	relayBatchSize = 128
 	// coordinatorDelay lets a path through servers win, which keeps the
 	// coordinators off the path of writes wherever that is possible.
 	coordinatorDelay = 200 * time.Millisecond
@@ -33,12 +35,29 @@ func (n *Network) probePath(ctx context.Context, relays []string, address string
 	return reachedCount, err
 }
 
+func (n *Network) removeEndpoints(relays []string, address string) []string {
+	return slices.DeleteFunc(relays, func(relay string) bool { return relay == address || relay == n.config.Address })
+}
+
+// shuffleServers returns the servers in random order, without this node and address.
+func (n *Network) shuffleServers(address string) []string {
+	servers := n.removeEndpoints(slices.Clone(n.config.ListServers()), address)
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	return servers
+}
+
 // sampleRelays returns the coordinators and some servers, without this node and address.
 func (n *Network) sampleRelays(address string) []string {
-	isEndpoint := func(other string) bool { return other == address || other == n.config.Address }
-	servers := slices.DeleteFunc(slices.Clone(n.config.ListServers()), isEndpoint)
-	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
-	return slices.DeleteFunc(slices.Concat(n.getLink(address).takeUntriedServers(servers), n.config.ListCoordinators()), isEndpoint)
+	sample := slices.Concat(n.getLink(address).takeUntriedServers(n.shuffleServers(address)), n.config.ListCoordinators())
+	// Links fail together, so the relays of another link are likely to work.
+	if relayed := n.ListAddresses(StateRelayed); len(relayed) > 0 {
+		for _, relay := range n.getLink(relayed[rand.N(len(relayed))]).route.Load().relays {
+			if !slices.Contains(sample, relay) {
+				sample = append(sample, relay)
+			}
+		}
+	}
+	return n.removeEndpoints(sample, address)
 }
 
 // takeUntriedServers returns up to maxSampledServerCount of servers, which it reorders. It
@@ -71,7 +90,8 @@ func (n *Network) searchPaths(ctx context.Context, address string) (relays []str
 	if n.config.isFenced(address) {
 		return nil, false
 	}
-	unreached := n.sampleRelays(address)
+	link, unreached := n.getLink(address), n.sampleRelays(address)
+	link.hasReachedRelay = false
 	for frontier := [][]string{nil}; len(frontier) > 0; {
 		var candidates [][]string
 		for _, prefix := range frontier {
@@ -83,9 +103,37 @@ func (n *Network) searchPaths(ctx context.Context, address string) (relays []str
 		if relays != nil {
 			return relays, true
 		}
+		link.hasReachedRelay = link.hasReachedRelay || len(pathsByRelay) > 0
 		frontier = slices.Collect(maps.Values(pathsByRelay))
 		unreached = slices.DeleteFunc(unreached, func(relay string) bool { return pathsByRelay[relay] != nil })
 	}
+	return nil, false
+}
+
+// probeEveryServer follows a failed searchPaths, and tries each server as the only relay. Every peer
+// of a silent node may call it, so it runs once for each failure, and for one link at a time. All servers
+// are peers of a coordinator, so for that it runs only on a node that has reached no relay.
+func (n *Network) probeEveryServer(ctx context.Context, link *link) (relays []string, isFound bool) {
+	var candidates [][]string
+	for _, server := range n.shuffleServers(link.address) {
+		candidates = append(candidates, []string{server})
+	}
+	if len(candidates) <= maxSampledServerCount || link.hasProbedEveryServer ||
+		link.hasReachedRelay && slices.Contains(n.config.ListCoordinators(), link.address) || n.isProbingEveryServer.Swap(true) {
+		return nil, false
+	}
+	defer n.isProbingEveryServer.Store(false)
+	nextBatchTime := time.Now()
+	for batch := range slices.Chunk(candidates, relayBatchSize) {
+		if !clock.Sleep(ctx, time.Until(nextBatchTime)) || link.hasAnswered.Load() || n.config.isFenced(link.address) {
+			return nil, false
+		}
+		nextBatchTime = time.Now().Add(probeTimeout)
+		if relays, _ := n.probeCandidates(ctx, batch, link.address); relays != nil {
+			return relays, true
+		}
+	}
+	link.hasProbedEveryServer = true
 	return nil, false
 }
 

@@ -1,25 +1,33 @@
 package overlay
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
+// listServerNames returns serverCount names, each after a space.
+func listServerNames(serverCount int) string {
+	var names strings.Builder
+	for index := range serverCount {
+		fmt.Fprint(&names, " server-", index)
+	}
+	return names.String()
+}
+
 // runWithOneRelay runs "a", "b" and candidateCount other servers, of which only "c" reaches "b".
 // The link between "a" and "b" still works.
 func runWithOneRelay(t *testing.T, candidateCount int, test func(t *testing.T, f *fixture)) {
-	var others strings.Builder
-	for index := range candidateCount - 1 {
-		fmt.Fprint(&others, " server-", index)
-	}
-	runNodes(t, "a b c"+others.String(), func(t *testing.T, f *fixture) {
-		f.cutLinks("b", "coordinator"+others.String())
+	others := listServerNames(candidateCount - 1)
+	runNodes(t, "a b c"+others, func(t *testing.T, f *fixture) {
+		f.cutLinks("b", "coordinator"+others)
 		test(t, f)
 	})
 }
@@ -38,12 +46,59 @@ func TestSuccessiveSearchesTryEveryServer(t *testing.T) {
 }
 
 func TestOnlyRelayOfALargeClusterIsFoundWithinThirtySeconds(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
-	for range 10 {
-		runWithOneRelay(t, 500, func(t *testing.T, f *fixture) {
+	for _, candidateCount := range []int{500, 1000} {
+		runWithOneRelay(t, candidateCount, func(_ *testing.T, f *fixture) {
 			f.cutLinks("a", "b")
+			f.requireEcho(30 * time.Second)
+		})
+	}
+}
+
+func TestNodeThatReachesOneServerOfALargeClusterFindsAllItsPeers(t *testing.T) {
+	runWithOneRelay(t, 500, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		var dials errgroup.Group
+		for name := range strings.FieldsSeq("coordinator" + listServerNames(20)) {
+			dials.Go(func() error {
+				for ; ; time.Sleep(100 * time.Millisecond) {
+					if conn, err := f.networks["b"].Dial(ctx, name+port); err == nil {
+						return conn.Close()
+					} else if ctx.Err() != nil {
+						return err
+					}
+				}
+			})
+		}
+		require.NoError(t, dials.Wait())
+	})
+}
+
+func TestSilentPeerCausesAtMostOnePassOverAllServers(t *testing.T) {
+	const serverCount = 500
+	for name, passCount := range map[string]int{"b": 1, "coordinator": 0} {
+		runNodes(t, "a b"+listServerNames(serverCount), func(t *testing.T, f *fixture) {
+			f.Isolate(name)
+			const maxSearchCount = 10
+			for range 60 {
+				f.networks["a"].getLink(name + port).recordWrite()
+				time.Sleep(time.Second)
+			}
+			require.Less(t, int(f.dialCount.Load()), 2*(passCount*serverCount+maxSearchCount*(maxSampledServerCount+2)), name)
+		})
+	}
+}
+
+func TestOnlyLinkBetweenTwoLargeGroupsIsFoundWithinThirtySeconds(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	groupA := "a" + listServerNames(250)
+	groupB := "b" + strings.ReplaceAll(listServerNames(250), "server", "other")
+	for range 5 {
+		runNodes(t, "c d "+groupA+" "+groupB, func(t *testing.T, f *fixture) {
+			f.cutLinks("coordinator "+groupA, "d "+groupB)
+			f.cutLinks("c", groupB)
 			err := f.callEcho(30 * time.Second)
-			openbug.RequireCorrect(t, err == nil, "no relay was found within 30 s: %v", err)
+			openbug.RequireCorrect(t, err == nil, "the path through c and d was not found within 30 s: %v", err)
 		})
 	}
 }
