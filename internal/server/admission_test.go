@@ -178,3 +178,45 @@ func TestScanEndsItsPagesEarlyWhileMemoryIsExhausted(t *testing.T) {
 		require.Equal(t, expectedRowCount, index)
 	})
 }
+
+func TestCountOfLargeRowsEndsItsPagesEarlyWhileMemoryIsExhausted(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, f *fixture, budget *admission.Budget) {
+		const expectedRowCount = 20
+		f.putRows(expectedRowCount, string(make([]byte, largeValueBytes)))
+		require.NoError(t, f.table.Flush(t.Context()))
+		// The large size class is full, and the medium one has room for a scan of one row.
+		for _, byteCount := range []int{requestBudgetBytes / 3, requestBudgetBytes / 12} {
+			competitor := budget.Work.NewReservation()
+			competitor.Resize(byteCount)
+			defer competitor.Release()
+		}
+		keys := client.Range{End: []byte("s")}
+		for _, err := range f.table.Scan(t.Context(), keys, client.ScanOptions{}) {
+			require.NoError(t, err)
+		}
+		rowCount, err := f.table.Count(t.Context(), keys)
+		require.NoError(t, err)
+		require.EqualValues(t, expectedRowCount, rowCount)
+	})
+}
+
+func TestPageThatBypassesTheLimiterNeedsASlot(t *testing.T) {
+	runWithLargeRows(t, func(t *testing.T, f *fixture, _ *admission.Budget) {
+		const slotDelay = 300 * time.Millisecond
+		owner, start := f.Servers[f.findOwner("small")], time.Now()
+		for owner.GetScanLimiter().TryAcquire() {
+			defer owner.GetScanLimiter().Release()
+		}
+		slots := owner.GetShortPageSlots()
+		for range cap(slots) {
+			slots <- struct{}{}
+		}
+		time.AfterFunc(slotDelay, func() { <-slots })
+		for range 2 {
+			for _, err := range f.table.Scan(t.Context(), client.Range{Start: []byte("small")}, client.ScanOptions{Limit: 100}) {
+				require.NoError(t, err)
+			}
+			require.GreaterOrEqual(t, time.Since(start), slotDelay)
+		}
+	})
+}

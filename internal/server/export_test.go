@@ -10,3 +10,6 @@ func (s *Server) GetScanLimiter() *processors.Limiter { return s.scanLimiter }
 
 // GetFileStore returns the store of sorted files.
 func (s *Server) GetFileStore() storedfile.Store { return s.files }
+
+// GetShortPageSlots returns the semaphore of the pages that bypass the limiter.
+func (s *Server) GetShortPageSlots() chan struct{} { return s.shortPageSlots }

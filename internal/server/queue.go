@@ -21,14 +21,19 @@ var errQueueFull = rpc.Errorf(rpc.CodeOverloaded, "queue the request: %w", admis
 type requestQueue struct {
 	goroutines  syncutil.WorkerGroup
 	queuedCount atomic.Int64
-	// waitingCount counts the requests in runBoundedWait.
-	waitingCount atomic.Int64
+	// waitingCount counts the requests in runBoundedWait, and waitingShortPageCount those that wait in scanShortPage.
+	waitingCount, waitingShortPageCount atomic.Int64
 }
 
 // runBoundedWait refuses to wait behind so many requests that they would fill the queue.
 func (s *Server) runBoundedWait(wait func()) error {
-	waitingCount := s.queue.waitingCount.Add(1)
-	defer s.queue.waitingCount.Add(-1)
+	return s.runCountedWait(&s.queue.waitingCount, wait)
+}
+
+// runCountedWait is runBoundedWait among the requests that share counter.
+func (s *Server) runCountedWait(counter *atomic.Int64, wait func()) error {
+	waitingCount := counter.Add(1)
+	defer counter.Add(-1)
 	if waitingCount > 2*int64(s.config.Budget.MaxWaiterCount) {
 		s.metrics.refusals.Inc()
 		return errQueueFull

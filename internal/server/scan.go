@@ -11,8 +11,12 @@ import (
 
 // A page of under maxShortPageRows does not wait for the scan limiter, unless its connection has
 // other pages in progress. See journal/fair-clients.md. It then ends at maxShortPageBytes, because
-// every connection may build one at once, and consecutive such pages of a scan count together.
+// every connection may request one at once, and consecutive such pages of a scan count together.
 const maxShortPageRows, maxShortPageBytes = 256, 32 << 10
+
+// bytesPerShortPage of the requests' share permit one such page at a time, because the buffers of
+// its sources are uncharged.
+const bytesPerShortPage = 4 << 20
 
 func (r *reader) appendScan(reply, payload []byte) ([]byte, error) {
 	if err := r.scan.Decode(payload); err != nil {
@@ -61,14 +65,17 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 	bypassedRowCount := &r.from.connection.bypassedRowCount
 	if !r.server.scanLimiter.TryAcquire() {
 		if isOnlyPage && r.reducer == nil && (request.MaxRows < maxShortPageRows || bypassedRowCount.Load() < maxShortPageRows) {
-			short := *request
-			short.MaxBytes = min(cmp.Or(request.MaxBytes, maxShortPageBytes), maxShortPageBytes)
-			trailer, err := r.scanRows(&view, reply, &short, min(request.MaxRows, maxShortPageRows))
+			var trailer clientrpc.ScanTrailer
+			reply, trailer, err = r.scanShortPage(&view, reply, *request)
 			if err != nil || trailer.IsEnd || trailer.RowCount < maxShortPageRows {
 				if bypassedRowCount.Add(int64(trailer.RowCount)); trailer.IsEnd || trailer.RowCount == request.MaxRows {
 					bypassedRowCount.Store(0)
 				}
 				return finishPage(trailer, err)
+			}
+			if len(reply) == 0 { // A waiting page holds no large buffer.
+				r.recycleBuffer(r.page.GetBuffer())
+				reply = nil
 			}
 		}
 		if err := r.server.runBoundedWait(func() { r.server.scanLimiter.Acquire(r.from.account, r.from.connection) }); err != nil {
@@ -85,6 +92,21 @@ func (r *reader) appendScanPage(reply []byte, request *clientrpc.ScanRequest, fi
 		return reply, err
 	}
 	return finishPage(r.scanRows(&view, reply, request, request.MaxRows))
+}
+
+// scanShortPage is scanRows for a page that bypasses the scan limiter. It returns reply, or a large buffer if that is empty.
+func (r *reader) scanShortPage(view *region.View, reply []byte, request clientrpc.ScanRequest) ([]byte, clientrpc.ScanTrailer, error) {
+	slots := r.server.shortPageSlots
+	if err := r.server.runCountedWait(&r.server.queue.waitingShortPageCount, func() { slots <- struct{}{} }); err != nil {
+		return reply, clientrpc.ScanTrailer{}, err
+	}
+	defer func() { <-slots }()
+	if len(reply) == 0 {
+		reply = r.borrowLargeBuffer()
+	}
+	request.MaxBytes = min(cmp.Or(request.MaxBytes, maxShortPageBytes), maxShortPageBytes)
+	trailer, err := r.scanRows(view, reply, &request, min(request.MaxRows, maxShortPageRows))
+	return reply, trailer, err
 }
 
 // scanRows builds r.page after reply, and returns the part of the trailer that describes it.

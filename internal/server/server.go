@@ -130,8 +130,10 @@ type Server struct {
 	consumers consumerRegistry
 	// Scans may wait for a file while they hold a slot, so replays have their own limiter.
 	scanLimiter, replayLimiter *processors.Limiter
-	usage                      usage.Ledger
-	slowRequestLimiter         *rate.Limiter
+	// shortPageSlots is a semaphore for the pages that bypass scanLimiter.
+	shortPageSlots     chan struct{}
+	usage              usage.Ledger
+	slowRequestLimiter *rate.Limiter
 	// burstCount counts the calls of beginBurst that have not ended.
 	burstCount atomic.Int32
 

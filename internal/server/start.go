@@ -53,6 +53,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		background:           background.NewBudget(0),
 		stopped:              make(chan struct{}),
 		slowRequestLimiter:   rate.NewLimiter(slowRequestLogsPerSecond, slowRequestLogsPerSecond),
+		shortPageSlots:       make(chan struct{}, max(config.Budget.CapacityBytes/bytesPerShortPage, 1)),
 		scanLimiter:          processors.NewLimiter(),
 		replayLimiter:        processors.NewLimiter(),
 	}

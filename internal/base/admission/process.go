@@ -14,6 +14,8 @@ const (
 	largestShare = 8
 	// encodingBytes is tolerated above the limit, for the key and names of a value of that size.
 	encodingBytes = 64 << 10
+	// Connections are overdrawn in multiples of connectionStepBytes, because each growth wakes the watcher.
+	connectionStepBytes = 1 << 20
 )
 
 // ErrTooLarge means that no retry can succeed in a process with this memory budget.
@@ -22,9 +24,10 @@ var ErrTooLarge = errors.New("too large for the memory budget")
 // Process is what the budgets of one process share. The zero Process limits no size.
 type Process struct {
 	// MemoryBytes is the budget of the whole process.
-	MemoryBytes    int64
-	overdrawnBytes atomic.Int64
-	onOverdraft    atomic.Pointer[func()]
+	MemoryBytes     int64
+	connectionBytes atomic.Int64
+	overdrawnBytes  atomic.Int64
+	onOverdraft     atomic.Pointer[func()]
 }
 
 // CheckSize returns ErrTooLarge if subject, a request or a row with at least byteCount
@@ -43,6 +46,14 @@ func (p *Process) GetOverdrawnBytes() int64 { return p.overdrawnBytes.Load() }
 
 // WatchOverdrafts has notify called whenever GetOverdrawnBytes has grown. notify must not block.
 func (p *Process) WatchOverdrafts(notify func()) { p.onOverdraft.Store(&notify) }
+
+// ChargeConnection counts the stacks and state of a connection as overdrawn. A negative byteCount releases them.
+func (p *Process) ChargeConnection(byteCount int64) {
+	totalBytes := p.connectionBytes.Add(byteCount)
+	if stepCount := totalBytes/connectionStepBytes - (totalBytes-byteCount)/connectionStepBytes; stepCount != 0 {
+		p.addOverdrawnBytes(int(stepCount * connectionStepBytes))
+	}
+}
 
 func (p *Process) addOverdrawnBytes(byteCount int) {
 	p.overdrawnBytes.Add(int64(byteCount))

@@ -156,6 +156,8 @@ func (c *Call) startHandler(ctx context.Context, handler AsyncHandler, callCount
 	}
 	server.goroutines.Go(func() {
 		defer callCount.Add(-1)
+		server.budget.ChargeConnection(GoroutineBytes)
+		defer server.budget.ChargeConnection(-GoroutineBytes)
 		defer cancel()
 		if isPooled {
 			defer payload.returnToPool()

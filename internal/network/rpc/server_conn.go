@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// connectionBytes is what a connection is charged for its goroutine and state.
+	connectionBytes = GoroutineBytes + 4<<10
 	// maxDetachedCalls bounds the unanswered calls of one connection.
 	maxDetachedCalls = 1 << 14
 	// replyBatchBytes is the size at which pipelined replies are written.
@@ -57,6 +59,8 @@ type serverConn struct {
 
 func (s *Server) serveConnection(conn net.Conn) {
 	defer s.connectionCount.Add(-1)
+	s.budget.ChargeConnection(connectionBytes)
+	defer s.budget.ChargeConnection(-connectionBytes)
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	c := &serverConn{server: s, cancel: cancel, writer: frameWriter{hasStallTimeout: true}, memory: s.budget.Requests.NewReservation()}

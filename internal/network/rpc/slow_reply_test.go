@@ -72,3 +72,19 @@ func TestSeveralSlowRepliesDelayNoOtherRead(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionsAreChargedUntilTheyEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, server, client := startMemoryPair(t)
+		conns := make([]io.Closer, 1024)
+		for index := range conns {
+			conns[index] = dialRaw(t, client)
+		}
+		require.EqualValues(t, len(conns)*connectionBytes, server.budget.GetOverdrawnBytes())
+		for _, conn := range conns {
+			require.NoError(t, conn.Close())
+		}
+		time.Sleep(time.Second)
+		require.Zero(t, server.budget.GetOverdrawnBytes())
+	})
+}

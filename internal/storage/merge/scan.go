@@ -23,7 +23,8 @@ const (
 	defaultDeltaCount = 32 << 10
 	// maxPageBytes leaves room in a frame for a last row of row.MaxRowBytes.
 	maxPageBytes = 4 << 20
-	// A page of minShortenedPageBytes ends if there is no memory for twice its largest step.
+	// A page of minShortenedPageBytes ends if there is no memory for twice its largest step. So does
+	// one that has loaded that much of a wide row, as a count does, if there is none for another.
 	minShortenedPageBytes = 4 << 10
 	// maxShortScanRowCount is the highest limit of a scan that is cached as a get.
 	maxShortScanRowCount = 32
@@ -110,11 +111,12 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 	mayCopy := selection.TimeRange.End == 0 && !selection.ReducesCells()
 	endRowCount, endSize := page.GetRowCount()+limits.RowCount, page.GetSize()+limits.Bytes
 	r.unselectedCount = 0
-	startSize, maxStepBytes := page.GetSize(), 0
+	startSize, maxStepBytes, maxLoadedBytes := page.GetSize(), 0, 0
 	for page.GetRowCount() < endRowCount && page.GetSize() < endSize && merger.stats.SkippedCount+r.unselectedCount < limits.DeltaCount {
-		previousSize := page.GetSize()
+		previousSize, previousLoadedBytes := page.GetSize(), r.request.WideBlockBytes
 		// A refused charge discards the page, so under overload most work would be repeated.
-		if previousSize-startSize >= minShortenedPageBytes && !r.request.Memory.TryReserveAhead(2*pageCopyCount*maxStepBytes) {
+		if max(previousSize-startSize, maxLoadedBytes) >= minShortenedPageBytes &&
+			!r.request.Memory.TryReserveAhead(max(2*pageCopyCount*maxStepBytes, (1+RowCopyCount)*maxLoadedBytes)) {
 			return nil
 		}
 		hasRow, err := merger.startRow()
@@ -134,6 +136,7 @@ func (r *Reader) fillPage(limits Limits, page *row.PageBuilder) error {
 			return err
 		}
 		maxStepBytes = max(maxStepBytes, page.GetSize()-previousSize)
+		maxLoadedBytes = max(maxLoadedBytes, r.request.WideBlockBytes-previousLoadedBytes)
 	}
 	return nil
 }
