@@ -15,3 +15,5 @@ Status: open. The reported case is fixed. A caller's id is still refused, until 
 **Cost.** About 20 bytes in a manifest for each minute-long pause of its writes in the last ten minutes.
 
 **Rejected.** Lowering the floor, by itself or in `clock repair`: a region cannot tell a new id from a forgotten one of the same issue time, so a late retry would apply twice. So the remaining refusal can end only if no id of the last 11 minutes is forgotten. That takes nine times the memory, which the window already gives up under pressure.
+
+**No complete fix exists.** A region must refuse every id that it has applied, and this bug asks it to accept every other id of the same issue time. So it must know the exact set of applied ids for every time to which the clock can return. Ids are arbitrary and a step has no bound, so that set grows without limit. With bounded memory, two different sets have the same stored state, and an id that is in only one of them is either applied twice or refused. A Bloom filter of forgotten ids would make refusals rarer, but is unsafe: the delayed first attempt of a Bigtable call has an id that no region has seen, and once the mark of its resend is forgotten, only the floor refuses it.

@@ -12,7 +12,7 @@ Status: fixed.
 
 **Tests.** `TestCellExpiresWhileTheLogRefusesWrites`, `TestOnlyReadsOfExpiredCellsAreRefusedWhileNothingCanBeStored`, `TestFirstReadAfterAnOutageReturnsNoExpiredCell`; `TestPendingAppendRestoresNoCellThatAReadOmitted` guards the other direction.
 
-**Cost.** Up to 16 commits a second for each server whose log is stalled. Regions that have refused a read come first. Each read of a table with a TTL reads the clock. A pin that has such a cell fails with `ErrConflict`. The read of such a cell waits for as long as the log is stalled and:
+**Cost.** Up to 16 commits a second for each server whose log is stalled. A region that refuses a read adds [one a second](bug-H107-clock-commits-of-many-regions.md). Each read of a table with a TTL reads the clock. A pin that has such a cell fails with `ErrConflict`. The read of such a cell waits for as long as the log is stalled and:
 
 - the coordinators have no majority;
 - an increment, append or conditional write of its row is pending, and a cell that it read has expired ([H99](bug-H99-unfinished-write-blocks-expiry.md)); or

@@ -169,7 +169,7 @@ func (r *Region) advanceClock() (lag int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.recordClockStep()
-	if r.checkWritable() != nil || getShortestTTL(r.manifest.Schema) == 0 {
+	if !r.canAdvanceClock() || getShortestTTL(r.manifest.Schema) == 0 {
 		return 0
 	}
 	set, now := r.sources.Load(), r.getWriteTime()

@@ -60,7 +60,9 @@ type Engine struct {
 	endLifetime context.CancelFunc
 	workers     sync.WaitGroup
 	wakeups     chan struct{}
-	feedSignals chan struct{}
+	// clockRequests has the regions that need commitClock for a refused read.
+	clockRequests chan *Region
+	feedSignals   chan struct{}
 
 	readScratches, writeScratches sync.Pool
 	results                       resultCache
@@ -97,7 +99,7 @@ func NewEngine(config Config) *Engine {
 	config.Background = cmp.Or(config.Background, background.NewBudget(0))
 	e := &Engine{config: config, startTime: time.Now(), cache: blockcache.New(config.MemoryBytes), wakeups: make(chan struct{}, 1)}
 	e.memory.totalBytes, e.results.sizeBytes = config.MemoryBytes, &e.memory.results
-	e.feedSignals = make(chan struct{}, 1)
+	e.feedSignals, e.clockRequests = make(chan struct{}, 1), make(chan *Region, maxClockRequestCount)
 	e.schemaCompactionSlots, e.schemaChangeSlots = make(cancelableLock, maxSchemaCompactionCount), make(cancelableLock, maxSchemaChangeCount)
 	e.largeCellsMemory = semaphore.NewWeighted(e.memory.getShareBytes(largeCellsPercent))
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())

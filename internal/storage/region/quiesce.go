@@ -88,12 +88,16 @@ func (r *Region) pauseWrites(ctx context.Context, cancelsCompaction bool) (err e
 		return err
 	}
 	r.mutex.Lock()
-	r.changeState(stateWritable, statePaused)
+	r.isFlushingForPause = r.changeState(stateWritable, statePaused)
 	if cancelsCompaction && r.compactor.cancel != nil {
 		r.compactor.cancel()
 	}
 	r.mutex.Unlock()
-	return r.flushBuffers(ctx, false)
+	err = r.flushBuffers(ctx, false)
+	r.mutex.Lock()
+	r.isFlushingForPause = false
+	r.mutex.Unlock()
+	return err
 }
 
 // waitForMetastore keeps a pause from beginning while no manifest can be committed. Only the

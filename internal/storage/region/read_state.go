@@ -20,8 +20,10 @@ type readState struct {
 	readPoint atomic.Int64
 	// durableExpiryLimit is that of the record at readPoint.
 	durableExpiryLimit atomic.Int64
-	// hasRefusedRead is set by a read that met an overdue cell since the last commitClock began.
+	// hasRefusedRead is set by a read that met an overdue cell since the last CommitUndecidedClock began.
 	hasRefusedRead atomic.Bool
+	// hasClockRequest is set while the region is in Engine.clockRequests.
+	hasClockRequest atomic.Bool
 }
 
 // acquireSources pins the current set and returns it with a read point that

@@ -66,6 +66,8 @@ type Region struct {
 	log      Log
 	commit   ManifestCommitter
 	state    state
+	// isFlushingForPause is set from the start of statePaused until pauseWrites returns.
+	isFlushingForPause bool
 	// sequence is that of the last record, durable or not.
 	sequence uint64
 	recordClock

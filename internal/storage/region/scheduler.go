@@ -120,6 +120,10 @@ func (s *scheduler) scheduleJobs() {
 			s.finishJob(result)
 			s.startNextJobs(result)
 			continue
+		case r := <-s.getClockRequests():
+			r.hasClockRequest.Store(false)
+			s.startClockCommit(r)
+			continue
 		case <-s.engine.wakeups:
 		}
 		regions := s.engine.listRegions()
@@ -156,7 +160,7 @@ func (s *scheduler) startNextJobs(result jobResult) {
 		s.startWarming(regions)
 	case measurementJob:
 		s.startMeasurement(regions)
-	case clockJob: // Only a tick starts the next one.
+	case clockJob: // Only a tick or a refused read starts the next one.
 	default:
 		s.startChangeLogJob(regions)
 	}

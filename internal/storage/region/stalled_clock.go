@@ -18,8 +18,10 @@ const (
 	maxClockLag = 900 * time.Millisecond
 	// maxExpiryDelay is how long after its expiry a read may return a cell.
 	maxExpiryDelay = time.Second
-	// maxClockCommitCount bounds the commits of one server and tick.
+	// maxClockCommitCount bounds the concurrent commits of one server.
 	maxClockCommitCount = 8
+	// maxClockRequestCount bounds the regions that wait for a commit after a refused read.
+	maxClockRequestCount = 4096
 )
 
 type stalledRegion struct {
@@ -28,16 +30,44 @@ type stalledRegion struct {
 	lag int64
 }
 
-// startClockCommits prefers the regions that have refused a read, and then those with the largest lag.
+// startClockCommits prefers the regions with the largest lag.
 func (s *scheduler) startClockCommits(stalled []stalledRegion) {
 	slices.SortFunc(stalled, func(a, b stalledRegion) int { return cmp.Compare(b.lag, a.lag) })
-	awaited := slices.DeleteFunc(slices.Clone(stalled), func(candidate stalledRegion) bool { return !candidate.region.hasRefusedRead.Load() })
-	for _, candidate := range slices.Concat(awaited, stalled) {
-		if r := candidate.region; s.runningCounts[clockJob] < maxClockCommitCount && r.schedule.jobs[clockJob].canStart(time.Now()) {
-			r.hasRefusedRead.Store(false)
-			s.startJob(r, clockJob, r.commitClock)
-		}
+	for _, candidate := range stalled {
+		s.startClockCommit(candidate.region)
 	}
+}
+
+func (s *scheduler) startClockCommit(r *Region) {
+	if s.runningCounts[clockJob] < maxClockCommitCount && r.schedule.jobs[clockJob].canStart(time.Now()) {
+		s.startJob(r, clockJob, r.commitClock)
+	}
+}
+
+// getClockRequests returns nil while no further commit can start.
+func (s *scheduler) getClockRequests() <-chan *Region {
+	if s.runningCounts[clockJob] >= maxClockCommitCount {
+		return nil
+	}
+	return s.engine.clockRequests
+}
+
+// requestClockCommit does not block. The retry of the read repeats a request that finds the queue full.
+func (r *Region) requestClockCommit() {
+	if r.hasClockRequest.Swap(true) {
+		return
+	}
+	select {
+	case r.engine.clockRequests <- r:
+	default:
+		r.hasClockRequest.Store(false)
+	}
+}
+
+// canAdvanceClock is true during the flush of a pause too, which can wait for the log. The caller of
+// pauseWrites reads the clocks only after that flush. The caller holds the mutex.
+func (r *Region) canAdvanceClock() bool {
+	return r.state == stateWritable || r.state == statePaused && r.isFlushingForPause
 }
 
 // canCommitClock reports whether the manifest may take the TTL clock of now. The caller holds the mutex.
@@ -47,7 +77,7 @@ func (r *Region) canCommitClock(now writeTime) bool {
 			return false
 		}
 	}
-	return r.checkWritable() == nil && len(r.deferred) == 0 && now.expiryLimit == 0 && r.durableExpiryLimit.Load() == 0
+	return r.canAdvanceClock() && len(r.deferred) == 0 && now.expiryLimit == 0 && r.durableExpiryLimit.Load() == 0
 }
 
 // commitClock raises the clock of the next record before that of the reads, so no write has to pause.
@@ -112,6 +142,8 @@ func (r *Region) handleOverdueCell(err error) error {
 		return err
 	}
 	r.hasRefusedRead.Store(true)
-	r.advanceClock()
+	if r.advanceClock() >= maxClockLag.Microseconds() {
+		r.requestClockCommit()
+	}
 	return fmt.Errorf("%w, but region %d has yet to store that time in its log or manifest: %w", err, r.id, ErrUnavailable)
 }

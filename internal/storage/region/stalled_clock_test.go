@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/region"
+	"github.com/kobalt-grid/regiondb/internal/testing/regiontest"
 )
 
 // runWithPendingAppend stalls the log at an append to a cell that expires in 30 s.
@@ -133,5 +134,45 @@ func TestCompactionKeepsTheExpiredCellOfAPendingAppend(t *testing.T) {
 		require.ErrorIs(h.t, h.getReadError("r", nil), region.ErrOverdueCell)
 		h.Log.Resume()
 		require.Equal(h.t, "vw", h.getValues("r"))
+	})
+}
+
+func TestRefusedReadsOfManyRegionsCommitTheirClocksAtOnce(t *testing.T) {
+	runWithDefaultRegion(t, func(h *harness) {
+		regions := make([]*regiontest.Region, 200)
+		for index := range regions {
+			h.setRegion(h.CreateRegion(row.Range{}, newSchema(1, &pb.Family{TtlMicroseconds: 5 * second})))
+			h.applyOperations("r", setCell("q", "v"))
+			regions[index] = h.region
+		}
+		h.Log.Suspend()
+		defer h.Log.Resume()
+		h.advanceTime(time.Second)
+		h.advanceTime(time.Second)
+		h.clock.AddDuration(5 * time.Second)
+		for _, h.region = range regions {
+			require.ErrorIs(h.t, h.getReadError("r", nil), region.ErrOverdueCell)
+		}
+		synctest.Wait()
+		for _, h.region = range regions {
+			require.Empty(h.t, h.getValues("r"))
+		}
+	})
+}
+
+func TestCellsExpireWhileASchemaChangeWaitsForTheLog(t *testing.T) {
+	runWithPendingAppend(t, func(h *harness) {
+		outcome := make(chan error, 1)
+		go func() {
+			outcome <- h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{TtlMicroseconds: 600 * second, MaxVersions: 1}))
+		}()
+		synctest.Wait()
+		h.advanceTime(20 * time.Second)
+		require.Empty(h.t, outcome)
+		require.Empty(h.t, h.getValues("early"))
+		h.Log.Resume()
+		require.NoError(h.t, <-outcome)
+		require.Empty(h.t, h.getValues("early"), "the raised TTL restores no cell")
+		require.Equal(h.t, "vw", h.getValues("appended"))
 	})
 }
