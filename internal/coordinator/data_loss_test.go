@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"encoding/json"
 	"maps"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/syncutil"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -78,6 +80,66 @@ func TestLogsAwaitTheirDisksAfterAStartOnEmptyDirectories(t *testing.T) {
 		f.waitUntilHealthy()
 		f.requireRows()
 	})
+}
+
+func TestFilesAwaitTheirDisksAfterACleanStop(t *testing.T) {
+	for name, acceptsDataLoss := range map[string]bool{"original disks": false, "accepted loss": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+				f.writeRows("flushed")
+				time.Sleep(4 * time.Minute) // The request ids expire, so that an opening region reads no file.
+				require.NoError(t, f.table.Flush(t.Context()))
+				names := slices.Sorted(maps.Keys(f.Servers))
+				for _, name := range names {
+					require.NoError(t, f.StopServer(name))
+				}
+				originalDisks := f.restartOnDisks(names, nil)
+				time.Sleep(time.Minute)
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				require.Error(t, f.table.DeleteRange(ctx, client.Range{End: []byte{1}}))
+				status := f.getStatus()
+				require.Equal(t, status.RegionCount, status.UnavailableRegionCount)
+				require.Contains(t, strings.Join(status.Blockers, "\n"), "check --data-dir and the mounts")
+				f.requireProposal(true, names...)
+
+				if acceptsDataLoss {
+					require.NoError(t, f.declareGone(true, names...))
+					f.writeRows("after the loss")
+				} else {
+					f.restartOnDisks(names, originalDisks)
+				}
+				f.waitUntilHealthy()
+				f.requireRows()
+			})
+		})
+	}
+}
+
+func TestStatusNamesTheLiveHoldersOfMissingFiles(t *testing.T) {
+	for name, requestAge := range map[string]time.Duration{"closed regions": 0, "open regions": 4 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+				names, oldDisks := slices.Sorted(maps.Keys(f.Servers)), map[string]*memfs.FS{}
+				f.writeRows("flushed")
+				for _, name := range names {
+					oldDisks[name] = f.Disks[name].Clone()
+				}
+				time.Sleep(requestAge)
+				require.NoError(t, f.table.Flush(t.Context()))
+				for _, name := range names {
+					require.NoError(t, f.StopServer(name))
+				}
+				f.restartOnDisks(names, oldDisks)
+				time.Sleep(time.Minute)
+				status := f.getStatus()
+				require.Equal(t, status.RegionCount, status.UnavailableRegionCount)
+				f.requireProposal(true, names...)
+				require.NoError(t, f.declareGone(true, names...))
+				f.waitUntilHealthy()
+			})
+		})
+	}
 }
 
 func TestAcceptedLossEndsTheWaitForReplacedDisks(t *testing.T) {

@@ -51,6 +51,9 @@ func (r *reassignment) reassignRegions(ctx context.Context, logRecovered chan<- 
 	r.progress.isLogRecovered = true
 	return r.repeatUntilDone(ctx, func(ctx context.Context) bool {
 		r.updatePlan()
+		unconfirmed := r.findUnconfirmedRegions(ctx)
+		isUnconfirmed := func(region metastore.Region) bool { return unconfirmed[region.Route.RegionId] }
+		r.plan.OldRegions, r.plan.NewRegions = slices.DeleteFunc(r.plan.OldRegions, isUnconfirmed), slices.DeleteFunc(r.plan.NewRegions, isUnconfirmed)
 		r.prepareOwners()
 		r.probes.startProbes(r.plan.NewRegions)
 		select {
@@ -164,6 +167,38 @@ func (r *reassignment) prepareOwners() {
 			}
 		})
 	}
+}
+
+// findUnconfirmedRegions returns the ids of the planned regions with a file that no holder confirms. It asks
+// only if all live holders have changed their data directories since the region's last route. These may be
+// the wrong ones, and the region would await its new owner's log after a return to the original ones.
+func (r *reassignment) findUnconfirmedRegions(ctx context.Context) map[uint64]bool {
+	var files []*pb.StoredFile
+	var regionIDs []uint64 // by the index in files
+	for index, region := range r.plan.NewRegions {
+		hasSameDisk := func(serverID uint64) bool {
+			holder := r.recovery.tracker.directory.GetServer(serverID)
+			return holder.GetLive() && holder.DiskIncarnation <= uint64(r.plan.OldRegions[index].Route.Version)
+		}
+		for _, reference := range region.Manifest.Files {
+			if !slices.ContainsFunc(reference.File.ReplicaServerIds, hasSameDisk) {
+				files, regionIDs = append(files, reference.File), append(regionIDs, region.Route.RegionId)
+			}
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	survey, _ := r.recovery.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive)
+	isUnconfirmed := map[uint64]bool{}
+	for index, file := range files {
+		if !slices.ContainsFunc(file.ReplicaServerIds, func(serverID uint64) bool {
+			return survey.defects[serverID] != nil && survey.defects[serverID][getFileID(file)] != copyAbsent
+		}) {
+			isUnconfirmed[regionIDs[index]] = true
+		}
+	}
+	return isUnconfirmed
 }
 
 // assignRegions commits the plan for the owners that have replied, unless one of them has been

@@ -97,11 +97,17 @@ func (r *statusReporter) buildStatus(ctx context.Context) (*pb.ClusterStatus, er
 				"writes need live servers with %d distinct machine ids, and there are %d", placement.ReplicaCount, machineCount)})
 		}
 		status.Settings, status.DamagedRegions, status.Compaction = c.Settings, c.listDamagedRegions(samples), describeCompactions(c, samples)
-		addUnavailableCounts(status, c, samples, r.transitions.inProgress.Clone(), canWrite)
+		addUnavailableCounts(status, c, samples, r.transitions.inProgress.Clone(), files.missing, canWrite)
 		addServerStatus(status, c, samples, canWrite)
 	})
 	if len(files.absentHolderIDs) > 0 {
 		blockers = append(blockers, r.tracker.newBlocker(files.absentHolderIDs, "files without a live copy await"))
+	}
+	if missing := files.missing; len(missing.lackingIDs) > 0 {
+		blockers = append(blockers, blocker{
+			description: fmt.Sprintf("files are not in the current data directories of %s: check --data-dir and the mounts", r.tracker.describeServers(missing.lackingIDs)),
+			serverIDs:   missing.holderIDs, lackingIDs: missing.lackingIDs,
+		})
 	}
 	status.UnderReplicatedCount, status.RackViolationCount = files.underReplicatedCount, files.rackViolationCount
 	status.Repair, status.RackWarnings = r.describeRepair(files.underReplicatedBytes, samples), listRackWarnings(status)

@@ -32,9 +32,15 @@ func (c clusterView) countClosedRegions(sample *serverSample, transitions map[ui
 }
 
 // addUnavailableCounts counts the regions that cannot be read or written.
-func addUnavailableCounts(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample, transitions map[uint64]transition, canWrite bool) {
+func addUnavailableCounts(status *pb.ClusterStatus, c clusterView, samples map[uint64]*serverSample, transitions map[uint64]transition, missing missingFiles, canWrite bool) {
 	incompleteCounts := map[uint64]int{}
-	for regionID := range c.findRegionsWithUnreadableFiles() {
+	hasUnreadableFile := c.findRegionsWithUnreadableFiles()
+	for _, regionID := range missing.regionIDs {
+		if c.Regions[regionID].Route != nil {
+			hasUnreadableFile[regionID] = true
+		}
+	}
+	for regionID := range hasUnreadableFile {
 		if route := c.Regions[regionID].Route; samples[route.Incarnation].getRegion(regionID, route.Epoch).RegionReport != nil {
 			incompleteCounts[route.Incarnation]++
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ type fileAssessment struct {
 	underReplicatedCount, underReplicatedBytes, rackViolationCount uint64
 	// absentHolderIDs are the holders of the files without a live copy.
 	absentHolderIDs []uint64
+	missing         missingFiles
 
 	// It is reused until expiryTime, unless a server record changes after serverRevision.
 	serverRevision int64
@@ -49,9 +51,50 @@ func (r *statusReporter) getFileAssessment(samples map[uint64]*serverSample, ser
 	files := listStoredFiles(manifests...)
 	survey, _ := r.caller.surveyCopies(r.termCtx, files, reportTimeout, func(server *pb.Server) bool { return samples[server.Incarnation] != nil })
 	result := assessFiles(files, placement.NewRing(servers), survey)
+	// The holders may have deleted a file that a compaction has replaced meanwhile.
+	if slices.ContainsFunc(files, func(file *pb.StoredFile) bool { return len(survey.listLackingHolders(file)) > 0 }) {
+		ctx, cancel := context.WithTimeout(r.termCtx, copyCheckTimeout)
+		defer cancel()
+		if r.tracker.mirror.Sync(ctx) == nil {
+			result.missing = queryCluster(r.tracker, survey.findMissingFiles)
+		}
+	}
 	result.serverRevision, result.expiryTime = serverRevision, time.Now().Add(time.Duration(len(files))*assessmentAgePerFile)
 	r.files.Store(result)
 	return result
+}
+
+// missingFiles describes the files of regions that each live holder reports absent.
+type missingFiles struct {
+	regionIDs []uint64
+	// holderIDs are all their holders, and lackingIDs the live ones.
+	holderIDs, lackingIDs []uint64
+}
+
+// listLackingHolders returns the live holders of file if each reports it absent, and otherwise nil.
+func (s copySurvey) listLackingHolders(file *pb.StoredFile) (serverIDs []uint64) {
+	for _, serverID := range file.ReplicaServerIds {
+		if s.defects[serverID][getFileID(file)] == copyAbsent {
+			serverIDs = append(serverIDs, serverID)
+		} else if s.servers[serverID].GetLive() {
+			return nil
+		}
+	}
+	return serverIDs
+}
+
+func (s copySurvey) findMissingFiles(c clusterView) (missing missingFiles) {
+	for regionID, region := range c.Regions {
+		for _, file := range listStoredFiles(region.Manifest) {
+			if lackingIDs := s.listLackingHolders(file); len(lackingIDs) > 0 {
+				missing.regionIDs = append(missing.regionIDs, regionID)
+				missing.holderIDs, missing.lackingIDs = append(missing.holderIDs, file.ReplicaServerIds...), append(missing.lackingIDs, lackingIDs...)
+			}
+		}
+	}
+	slices.Sort(missing.holderIDs)
+	slices.Sort(missing.lackingIDs)
+	return missingFiles{slices.Compact(missing.regionIDs), slices.Compact(missing.holderIDs), slices.Compact(missing.lackingIDs)}
 }
 
 // assessFiles counts a holder that has not answered as dead, and so its rack still counts.

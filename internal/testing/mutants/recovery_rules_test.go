@@ -44,6 +44,11 @@ var recoveryMutants = []mutant{
 		"replication/wal", "PlainDeclarationRecordsNoLoss",
 	},
 	{
+		"a region is assigned only if a replaced disk confirms its files",
+		"coordinator/reassignment.go", "isUnconfirmed[regionIDs[index]] = true", "isUnconfirmed[regionIDs[index]] = false",
+		"coordinator", "FilesAwaitTheirDisks",
+	},
+	{
 		"a gap below verified records needs an accepted loss",
 		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
 		"replication/wal", "GapInTheOnlyOriginalCopy",
