@@ -1,17 +1,15 @@
 # H96: change streams and `DropRowRange` needed a coordinator leader
 
-Status: open. Fixed, except that such a stream waits at a row deletion.
+Status: fixed.
 
 **Found by** an independent model tester, clients.
 
-**Symptom.** Without a coordinator majority, a stream could not start or resume, and `DropRowRange` gave `Unavailable`. Their native forms worked.
+**Symptom.** Without a coordinator majority, a stream could not start or resume, and `DropRowRange` gave `Unavailable`. Their native forms worked. After a first fix, such a stream still waited at its first row deletion.
 
-**Cause.** The gateway first read the table's current definition.
+**Cause.** The gateway first read the table's current definition. A row deletion must name every family, and the last known definition may lack one.
 
-**Fix.** Both use the last known one. The servers check the right and the deletion protection again.
+**Fix.** Both use the last known one. The servers check the right and the deletion protection again. Before its first row deletion, a stream reads the schema versions of its regions, and accepts any server's definition that is at least as new.
 
-**Tests.** `TestChangeStreamAndDropRowRangeNeedNoCoordinator`; `TestChangeStreamPassesARowDeletionWithoutCoordinators` is expected to fail.
+**Tests.** `TestChangeStreamAndDropRowRangeNeedNoCoordinator`, `TestChangeStreamPassesARowDeletionWithoutCoordinators`.
 
-**Cost.** Such a stream opens after 2 s.
-
-**Remains.** A stream that was opened without a leader waits for one at its first row deletion, which must name every family. The last known definition may lack one, whose cells would stay in the consumer's copy. A fix needs the families in the region's page.
+**Cost.** One more round of requests before a stream's first row deletion.

@@ -176,6 +176,14 @@ func (r *Reservation) CheckSize(subject string, byteCount int) error {
 	return r.pool.getClass(byteCount).process.CheckSize(subject, byteCount)
 }
 
+// GetChargedBytes returns the sum of the current attempt's charges, which is zero for a nil reservation.
+func (r *Reservation) GetChargedBytes() int {
+	if r == nil {
+		return 0
+	}
+	return r.chargedBytes
+}
+
 // Uncharge reverses a successful Charge, so that later charges reuse its memory.
 func (r *Reservation) Uncharge(byteCount int) {
 	if r != nil {

@@ -69,8 +69,8 @@ func hasCurrentTimestamp(operation *bigtablepb.Mutation) bool {
 
 // hashCall returns the sources and writes that a resend of an unmarked call would repeat, and their
 // hash with scope, which is compared across processes and releases.
-func hashCall(ctx context.Context, scope string, sources []rowWrite, writes []pending.Write) (repeatedSources []rowWrite, repeated []*pending.Write, hash uint64) {
-	encoded, omitsUnrepeatable := []byte(scope), mayLeaveReplyUnread(ctx)
+func hashCall(scope string, sources []rowWrite, writes []pending.Write, omitsUnrepeatable bool) (repeatedSources []rowWrite, repeated []*pending.Write, hash uint64) {
+	encoded := []byte(scope)
 	for index, source := range sources {
 		if hasToken(source) || omitsUnrepeatable && !isRepeatable(source) {
 			continue
@@ -88,7 +88,7 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 		return func() {}
 	}
 	host, isProxied := getCallerHost(ctx)
-	sources, repeated, hash := hashCall(ctx, host, sources, writes)
+	sources, repeated, hash := hashCall(host, sources, writes, mayLeaveReplyUnread(ctx))
 	if !slices.ContainsFunc(sources, func(source rowWrite) bool { return slices.ContainsFunc(source.GetMutations(), hasCurrentTimestamp) }) {
 		return func() {}
 	}

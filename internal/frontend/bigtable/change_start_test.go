@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -15,7 +16,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kobalt-grid/regiondb/client"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestDelayedChangeStreamStartsAtItsCall(t *testing.T) {
@@ -70,13 +70,12 @@ func TestChangeStreamAndDropRowRangeNeedNoCoordinator(t *testing.T) {
 }
 
 func TestChangeStreamPassesARowDeletionWithoutCoordinators(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		request := f.enableChangeStream()
 		require.NoError(t, f.mutateRow(t.Context(), "k1", deleteText))
 		f.killCoordinators()
-		err := f.readUntilNow(request)
-		openbug.RequireCorrect(t, err == nil, "the stream failed: %v", err)
+		require.NoError(t, f.readUntilNow(request))
+		require.Equal(t, []string{"k1 -a -b"}, listTexts(f.readChanges(request)))
 	})
 }
 
@@ -177,5 +176,21 @@ func TestTokenOfAnImmediateSplitBelongsToItsTable(t *testing.T) {
 		f.createTable(t)
 		f.enableChangeStream()
 		requireStatus(t, codes.DataLoss, "tableID", getError(f.readResponses(newResumeRequest(token.Partition, token.Token))))
+	})
+}
+
+func TestRowDeletionNamesAFamilyThatPrecedesAFutureStart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request := f.enableChangeStream()
+		request.StartFrom = &bigtablepb.ReadChangeStreamRequest_StartTime{StartTime: timestamppb.New(time.Now().Add(3 * time.Second))}
+		request.EndTime = timestamppb.New(time.Now().Add(10 * time.Second))
+		time.AfterFunc(time.Second, func() {
+			assert.NoError(t, f.native.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "c"}}}))
+			time.Sleep(3 * time.Second)
+			assert.NoError(t, f.mutateRow(t.Context(), "k1", deleteText))
+		})
+		responses, err := receiveAll(f.data.ReadChangeStream(t.Context(), request))
+		require.NoError(t, err)
+		require.Equal(t, []string{"k1 -a -b -c"}, listTexts(mergeChanges(t, responses)))
 	})
 }

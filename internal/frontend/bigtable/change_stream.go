@@ -17,6 +17,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
@@ -92,9 +93,9 @@ type changeReader struct {
 	// familyNames include every family in which a row can have cells: those at the start of
 	// the call, and those of each later change of families.
 	familyNames []string
-	// addDroppedFamilies adds those that were dropped between cursor and the start of the call.
-	addDroppedFamilies func() error
-	reservation        admission.Reservation
+	// completeFamilies precedes the first deletion of a row. It adds the current ones, and those that were dropped after cursor.
+	completeFamilies func() error
+	reservation      admission.Reservation
 }
 
 // ReadChangeStream streams the changes of a partition, which may be any key range.
@@ -123,21 +124,15 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 	}
 	r := &changeReader{stream: stream, queue: newSendQueue(stream), cursor: cursor, reservation: s.budget.Work.NewReservation()}
 	defer r.reservation.Release()
-	// The families must be no older than the cursor. Only the deletion of a row has to wait for them.
-	addCurrentFamilies := func(ctx context.Context) error {
-		current, err := table.Describe(ctx)
-		r.addFamilies(current.Families)
-		return err
-	}
-	schemaContext, cancel := context.WithTimeout(ctx, schemaTimeout)
-	defer cancel()
-	hasFamilies := addCurrentFamilies(schemaContext) == nil
-	r.addDroppedFamilies = sync.OnceValue(func() error {
-		if !hasFamilies {
-			if err := addCurrentFamilies(ctx); err != nil {
-				return err
-			}
+	r.addFamilies(info.Families)
+	// The families must be no older than the cursor, which may still be in the future.
+	r.completeFamilies = sync.OnceValue(func() error {
+		keys := client.Range{Start: r.cursor.Positions[0].Keys.Start, End: r.cursor.Positions[len(r.cursor.Positions)-1].Keys.End}
+		current, err := extension.DescribeForRange(ctx, table.Table, keys)
+		if err != nil {
+			return err
 		}
+		r.addFamilies(current.Families)
 		dropped, err := s.familyHistories.listDroppedFamilies(ctx, table.Table, info.ID, r.cursor.Positions[0])
 		r.addFamilies(dropped)
 		return err
@@ -249,7 +244,7 @@ func (r *changeReader) sendChange(source *client.Change, cursorAfter client.Chan
 	switch source.Kind {
 	case client.ChangePut, client.ChangeDelete:
 		if source.DeletesRow {
-			if err := r.addDroppedFamilies(); err != nil {
+			if err := r.completeFamilies(); err != nil {
 				return err
 			}
 		}

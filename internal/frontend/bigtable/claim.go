@@ -63,7 +63,12 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 	claim := &callClaim{table: table, predecessorID: s.pendingWrites.PredecessorID, isProxied: isProxied}
 	claim.GatewayID = s.pendingWrites.ProcessID
 	claim.AttemptID = max(claim.GatewayID&row.ClaimOriginMask|uint64(s.claimCount.Add(1)), 1)
-	sources, claim.writes, claim.CallHash = hashCall(ctx, target, sources, writes)
+	// Some releases of the Python client resend every write, and others only the repeatable ones.
+	repeatableSources, _, repeatableHash := hashCall(target, sources, writes, mayLeaveReplyUnread(ctx))
+	sources, claim.writes, claim.CallHash = hashCall(target, sources, writes, false)
+	if len(repeatableSources) > 0 {
+		sources, claim.CallHash = repeatableSources, repeatableHash
+	}
 	index := slices.IndexFunc(sources, func(source rowWrite) bool { return row.ValidateKey(source.GetRowKey()) == nil })
 	if index < 0 {
 		return nil, nil
@@ -88,7 +93,7 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 	claim.hasRecords = !slices.ContainsFunc(claim.writes, func(write *pending.Write) bool { return !write.IsMatched })
 	claim.isBlocked = claim.hasRecords || !isNew && !claim.waitForBlockers(ctx, call)
 	// A confirmed reply can still be lost by a proxy, or stay unread.
-	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && !claim.writes[0].MayBeUnread
+	claim.isDeliberate = !isNew && !claim.isBlocked && !isProxied && !slices.ContainsFunc(writes, func(write pending.Write) bool { return write.MayBeUnread })
 	claim.hasEqualCall = !isNew
 	for _, write := range claim.writes {
 		if claim.isBlocked && !write.IsMatched {

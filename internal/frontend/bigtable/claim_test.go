@@ -297,3 +297,20 @@ func TestEqualIncrementsOfALimitedClientAllApply(t *testing.T) {
 		require.Equal(t, []int64{gatewayCount * callerCount * writeCount}, f.readIntegers())
 	})
 }
+
+func TestPythonResendWithAServerTimestampUndoesNoLaterWrite(t *testing.T) {
+	entry := formatEntry("k1", "mutations "+formatSetCell("1"))
+	for _, entries := range []string{entry, entry + formatEntry("k2", deleteText)} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			_, address := f.startAdapter("first", nil)
+			caller, connection := f.dialFrom("caller", address, throughBalancer, asPythonClient)
+			f.Fabric.Block("first", "caller")
+			go func() { _, _ = caller.mutateRows(t.Context(), entries) }()
+			time.Sleep(time.Second)
+			connection.Close()
+			f.deleteWrittenRow("k1")
+			require.Equal(t, codes.Unknown, sendTimedBatch(t, f.dialAdapter(adapterHost+":3", throughBalancer, asPythonClient), time.Minute, entries))
+			require.Empty(t, f.readValues(t, ""))
+		})
+	}
+}

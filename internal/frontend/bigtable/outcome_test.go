@@ -9,13 +9,13 @@ import (
 
 	"cloud.google.com/go/bigtable/admin/apiv2/adminpb"
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
-	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestSuccessorOfAnUnknownEntryIsNotRetryable(t *testing.T) {
@@ -51,15 +51,42 @@ func TestDeadlineAfterAnAppliedAdminCallGivesUnknown(t *testing.T) {
 	})
 }
 
+// setWideRowCell writes 1 MiB of one letter to a column of k1, at a fixed timestamp.
+func (f *fixture) setWideRowCell(columnIndex int, letter string) error {
+	mutation := client.NewMutation([]byte("k1")).SetAt("b", fmt.Sprint(columnIndex), 1000, []byte(strings.Repeat(letter, 1<<20)))
+	return getError(f.native.Mutate(f.t.Context(), mutation))
+}
+
 func TestValuePredicateWorksOnAWideRow(t *testing.T) {
-	openbug.SkipUnlessSelected(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		pausedClock := &pausingClock{pauseDuration: time.Minute}
+		caller := f.dialGatewayWithClock("paused", t.TempDir(), pausedClock)
 		for index := range 60 {
-			require.NoError(t, getError(f.native.Mutate(t.Context(), client.NewMutation([]byte("k1")).Set("a", fmt.Sprint(index), make([]byte, 1<<20)))))
+			require.NoError(t, f.setWideRowCell(index, "a"))
 		}
-		_, err := f.data.CheckAndMutateRow(t.Context(), parseMessage[bigtablepb.CheckAndMutateRowRequest](
-			`table_name: %q row_key: "k1" predicate_filter { value_range_filter { start_value_closed: "x" } } false_%s`, tableName, putText))
-		openbug.RequireCorrect(t, err == nil, "the call failed: %v", err)
+		request := parseMessage[bigtablepb.CheckAndMutateRowRequest](`table_name: %q row_key: "k1"
+			predicate_filter { value_range_filter { start_value_closed: "x" } } true_mutations %s false_mutations %s`, tableName, formatSetCell("match"), formatSetCell("mismatch"))
+		response, err := caller.data.CheckAndMutateRow(t.Context(), request)
+		require.NoError(t, err)
+		require.False(t, response.PredicateMatched)
+
+		// A value changes between the evaluation of the predicate and the write.
+		pausedClock.remainingCount.Store(1)
+		time.AfterFunc(pausedClock.pauseDuration/2, func() { assert.NoError(t, f.setWideRowCell(9, "x")) })
+		response, err = caller.data.CheckAndMutateRow(t.Context(), request)
+		require.NoError(t, err)
+		require.True(t, response.PredicateMatched)
+		require.Equal(t, []string{"match", "mismatch"}, f.readValues(t, `filter { family_name_regex_filter: "a" }`))
+	})
+}
+
+func TestRefusedEntryWithAnAppliedSuccessorIsNotRetryable(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.setFreeBytes(0)
+		require.Eventually(t, func() bool { return f.setNatively("k2", "1") != nil }, time.Minute, 100*time.Millisecond)
+		entryCodes, err := f.mutateRows(t.Context(), formatEntry("k1", putText)+formatEntry("k1", deleteText)+formatEntry("k1", putText))
+		require.NoError(t, err)
+		require.Equal(t, []int32{int32(codes.FailedPrecondition), 0, int32(codes.ResourceExhausted)}, entryCodes)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/filter"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -79,6 +80,29 @@ func (r *rowReader) sendPinnedRow(ctx context.Context, key []byte) error {
 	return r.sendCells(stored, cells, 0)
 }
 
+// evaluateWidePredicate is evaluatePredicate without holding all values of the row. It runs within memory.Run.
+func (t openedTable) evaluateWidePredicate(ctx context.Context, plan *filter.Plan, key []byte, memory *admission.Reservation) (predicateResult, error) {
+	pinned, err := t.PinRow(ctx, key)
+	if err != nil {
+		return predicateResult{}, err
+	}
+	defer pinned.Unpin(context.WithoutCancel(ctx)) //nolint:errcheck // A pin expires by itself.
+	selection := plan.Selection
+	selection.OmitValues = true
+	stored, err := pinned.Get(ctx, &selection)
+	if err == nil {
+		err = memory.Charge(estimateRowBytes(stored))
+	}
+	if err != nil {
+		return predicateResult{}, err
+	}
+	values := valueReader{pinned: pinned, selection: &plan.Selection, cellCount: 1, conditions: []client.Condition{client.SelectionEquals(&selection, stored)}}
+	stored.Key = key
+	cells, err := new(filter.Evaluator).FilterWithoutValues(ctx, plan, stored,
+		func(cell client.Cell) ([]byte, error) { return values.loadValue(ctx, cell) }, func(client.Cell) ([]byte, error) { return nil, nil })
+	return predicateResult{len(cells) > 0, extension.JoinDigestConditions(values.conditions)}, err
+}
+
 // valueReader fetches the values of a pinned row in parts, each of consecutive cells.
 type valueReader struct {
 	pinned    *client.PinnedRow
@@ -86,6 +110,8 @@ type valueReader struct {
 	part      []client.Cell
 	// cellCount is the length of the next part.
 	cellCount uint32
+	// conditions, unless nil, gets one for each part, which holds while that part is unchanged.
+	conditions []client.Condition
 }
 
 func (v *valueReader) loadValue(ctx context.Context, cell client.Cell) ([]byte, error) {
@@ -123,7 +149,9 @@ func (v *valueReader) fetchPart(ctx context.Context, selection client.Selection)
 		if err != nil {
 			return err
 		}
-		v.part = part.Cells
+		if v.part = part.Cells; v.conditions != nil {
+			v.conditions = append(v.conditions, client.SelectionEquals(&selection, part))
+		}
 		if partBytes := estimateRowBytes(part) / copyCount; partBytes > 0 {
 			v.cellCount = uint32(min(max(valuePartBytes*len(v.part)/partBytes, 1), 8*int(v.cellCount)))
 		}

@@ -16,19 +16,24 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
-// fillDisks returns when the disks' reserve is exhausted, so that the owner of k1 refuses deletions and claims too.
-func (f *fixture) fillDisks() {
+// setFreeBytes changes the capacity of each disk, so that freeBytes are free.
+func (f *fixture) setFreeBytes(freeBytes int64) {
 	const capacityBytes = 1 << 30
-	mutation := client.NewMutation([]byte("k1-other"))
-	for index := range 1 << 10 {
-		mutation.DeleteColumn("a", fmt.Sprintf("%01000d", index))
-	}
 	for _, disk := range f.Disks {
 		disk.SetCapacity(capacityBytes)
 		space, err := disk.GetSpace("/")
 		require.NoError(f.t, err)
-		disk.SetCapacity(capacityBytes - space.FreeBytes)
+		disk.SetCapacity(capacityBytes - space.FreeBytes + freeBytes)
 	}
+}
+
+// fillDisks returns when the disks' reserve is exhausted, so that the owner of k1 refuses deletions and claims too.
+func (f *fixture) fillDisks() {
+	mutation := client.NewMutation([]byte("k1-other"))
+	for index := range 1 << 10 {
+		mutation.DeleteColumn("a", fmt.Sprintf("%01000d", index))
+	}
+	f.setFreeBytes(0)
 	require.Eventually(f.t, func() bool {
 		return classifyError(getError(f.native.Mutate(f.t.Context(), mutation))) == codes.ResourceExhausted
 	}, time.Minute, 100*time.Millisecond)

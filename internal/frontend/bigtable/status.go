@@ -42,7 +42,7 @@ func classifyError(err error) codes.Code {
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return codes.Unknown
-	case errors.Is(err, client.ErrUnresolvedRow): // A client must not retry it, because the earlier write may still apply.
+	case errors.Is(err, client.ErrUnresolvedRow), errors.Is(err, errOvertakenEntry): // A retry could change the order of the row's writes.
 		return codes.FailedPrecondition
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, admission.ErrTooLarge):
 		return codes.InvalidArgument

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	// again up to maxCheckAttemptCount times.
 	maxCheckAttemptCount = 100
 )
+
+var errOvertakenEntry = errors.New("a retry would follow a later entry of the same row")
 
 // MutateRow changes one row atomically.
 func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateRowRequest) (*bigtablepb.MutateRowResponse, error) {
@@ -101,7 +104,25 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 	for writeIndex, write := range writes {
 		setOutcome(indexes[writeIndex], write.Err)
 	}
+	for _, index := range listOvertakenIndexes(request.Entries, outcomes) {
+		setOutcome(index, parseAttempt(ctx).markRefusal(fmt.Errorf("%s: %w", outcomes[index].Status.Message, errOvertakenEntry)))
+	}
 	return stream.Send(&bigtablepb.MutateRowsResponse{Entries: outcomes})
+}
+
+// listOvertakenIndexes returns the entries that a client would retry after a later entry of their row may have applied.
+func listOvertakenIndexes(entries []*bigtablepb.MutateRowsRequest_Entry, outcomes []*bigtablepb.MutateRowsResponse_Entry) (indexes []int) {
+	retryableIndexes := map[string][]int{}
+	for index, entry := range entries {
+		switch codes.Code(outcomes[index].Status.Code) {
+		case codes.Unavailable, codes.ResourceExhausted, codes.Aborted:
+			retryableIndexes[string(entry.RowKey)] = append(retryableIndexes[string(entry.RowKey)], index)
+		case codes.OK, codes.Unknown:
+			indexes = append(indexes, retryableIndexes[string(entry.RowKey)]...)
+			delete(retryableIndexes, string(entry.RowKey))
+		}
+	}
+	return indexes
 }
 
 // findTableError returns an error if every mutation was refused because the table
@@ -173,17 +194,19 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 	return nil, status.Errorf(codes.Aborted, "row %.64q changed during each of %d evaluations of the predicate", request.RowKey, maxCheckAttemptCount)
 }
 
-// tryCheckAndMutate evaluates the predicate here, and writes on the condition
-// that the cells that it read have not changed since.
-func (t openedTable) tryCheckAndMutate(
-	ctx context.Context, plan *filter.Plan, request *bigtablepb.CheckAndMutateRowRequest, memory *admission.Reservation,
-) (isMatch, isDone bool, err error) {
+// predicateResult is valid as long as its condition holds.
+type predicateResult struct {
+	isMatch   bool
+	condition client.Condition
+}
+
+func (t openedTable) evaluatePredicate(ctx context.Context, plan *filter.Plan, key []byte, memory *admission.Reservation) (result predicateResult, _ error) {
 	var current client.Row
-	err = memory.Run(ctx, admissionTimeout, func() error {
-		stored, err := t.Get(ctx, request.RowKey, &plan.Selection)
+	err := memory.Run(ctx, admissionTimeout, func() error {
+		stored, err := t.Get(ctx, key, &plan.Selection)
 		if isUnknownFamily(err) {
 			plan.ClearSelection()
-			stored, err = t.Get(ctx, request.RowKey, nil)
+			stored, err = t.Get(ctx, key, nil)
 		}
 		if err := cmp.Or(err, memory.Charge(estimateRowBytes(stored))); err != nil {
 			return err
@@ -191,19 +214,38 @@ func (t openedTable) tryCheckAndMutate(
 		current = stored
 		return nil
 	})
+	if isRowTooLarge(err) && !plan.Selection.OmitValues {
+		err = memory.Run(ctx, admissionTimeout, func() (err error) {
+			result, err = t.evaluateWidePredicate(ctx, plan, key, memory)
+			return err
+		})
+		return result, err
+	}
 	if err != nil {
-		return false, false, err
+		return result, err
 	}
 	cells, err := new(filter.Evaluator).FilterRow(ctx, plan, current)
+	return predicateResult{len(cells) > 0, client.SelectionEquals(&plan.Selection, current)}, err
+}
+
+// tryCheckAndMutate evaluates the predicate here, and writes on the condition
+// that the cells that it read have not changed since.
+func (t openedTable) tryCheckAndMutate(
+	ctx context.Context, plan *filter.Plan, request *bigtablepb.CheckAndMutateRowRequest, memory *admission.Reservation,
+) (isMatch, isDone bool, err error) {
+	evaluated, err := t.evaluatePredicate(ctx, plan, request.RowKey, memory)
+	if errors.Is(err, client.ErrConflict) { // The pin of a wide row has ended.
+		return false, false, nil
+	}
 	operations := request.FalseMutations
-	isMatch = len(cells) > 0
+	isMatch = evaluated.isMatch
 	if isMatch {
 		operations = request.TrueMutations
 	}
 	if err != nil || len(operations) == 0 {
 		return isMatch, true, err
 	}
-	mutation := client.NewMutation(request.RowKey).If(client.SelectionEquals(&plan.Selection, current))
+	mutation := client.NewMutation(request.RowKey).If(evaluated.condition)
 	if err := t.addOperations(mutation, operations); err != nil {
 		return false, false, err
 	}

@@ -99,6 +99,8 @@ const (
 	ConditionSelectionAbsent
 	// ConditionClaim is a step of the Claim in Value, in a mutation without operations. Earlier releases refuse it.
 	ConditionClaim
+	// ConditionAllDigestsEqual holds if each ConditionDigestEquals in Value does. Earlier releases refuse it.
+	ConditionAllDigestsEqual
 )
 
 // Condition is a predicate on the current row.

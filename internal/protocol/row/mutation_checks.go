@@ -42,10 +42,16 @@ func (m *Mutation) validateCondition() error {
 		return validateSize("operation count of a claim", len(m.Operations)+len(m.ElseOperations), 0, 0)
 	case ConditionColumnExists, ConditionValueEquals:
 		return validateColumn(condition.Family, condition.Qualifier, condition.Value)
-	case ConditionDigestEquals, ConditionSelectionExists, ConditionSelectionAbsent:
-		selection, err := condition.GetSelection()
-		if err == nil && selection.KeysOnly && condition.Kind == ConditionDigestEquals {
-			return fmt.Errorf("a digest with KeysOnly does not tell a present row from an absent one; upgrade the client to release 0.5.0: %w", ErrInvalid)
+	case ConditionDigestEquals, ConditionSelectionExists, ConditionSelectionAbsent, ConditionAllDigestsEqual:
+		parts, err := condition.ListSelectionParts()
+		for _, part := range parts {
+			selection, err := part.GetSelection()
+			if err != nil {
+				return err
+			}
+			if selection.KeysOnly && part.Kind == ConditionDigestEquals {
+				return fmt.Errorf("a digest with KeysOnly does not tell a present row from an absent one; upgrade the client to release 0.5.0: %w", ErrInvalid)
+			}
 		}
 		return err
 	default:

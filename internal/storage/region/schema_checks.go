@@ -1,6 +1,7 @@
 package region
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -36,14 +37,14 @@ func checkMutatedFamilies(schema *pb.Schema, mutation *row.Mutation) error {
 	if kind := mutation.Condition.Kind; kind == row.ConditionColumnExists || kind == row.ConditionValueEquals {
 		return checkFamily(schema, mutation.Condition.Family)
 	}
-	if mutation.Condition.HasSelection() {
-		selection, err := mutation.Condition.GetSelection()
-		if err != nil {
+	parts, err := mutation.Condition.ListSelectionParts()
+	for _, part := range parts {
+		selection, err := part.GetSelection()
+		if err := cmp.Or(err, checkSelectedFamilies(schema, selection)); err != nil {
 			return err
 		}
-		return checkSelectedFamilies(schema, selection)
 	}
-	return nil
+	return err
 }
 
 func checkSelectedFamilies(schema *pb.Schema, selection *row.Selection) error {

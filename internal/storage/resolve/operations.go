@@ -35,7 +35,7 @@ func (r *resolver) isMatch(condition *row.Condition, isSelectionMatch bool) bool
 	if condition.Kind == row.ConditionNewFingerprint {
 		return true // The region checks it.
 	}
-	if condition.HasSelection() {
+	if condition.HasSelection() || condition.Kind == row.ConditionAllDigestsEqual {
 		return isSelectionMatch
 	}
 	newest, exists := r.columns.findColumn(row.Column{Family: condition.Family, Qualifier: condition.Qualifier}).versions.Max()

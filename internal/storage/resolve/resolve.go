@@ -60,7 +60,7 @@ type RowReader func(*row.Selection) (*row.Row, error)
 // EvaluateMutation reads the cells on which mutation depends, and charges their copies
 // to memory. The families of mutation must be in schema.
 func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memory *admission.Reservation, readRow RowReader) (Outcome, error) {
-	isSelectionMatch, err := matchSelection(&mutation.Condition, readRow)
+	isSelectionMatch, err := matchSelections(&mutation.Condition, memory, readRow)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -110,11 +110,20 @@ func EvaluateMutation(mutation *row.Mutation, schema *pb.Schema, now Times, memo
 	return Outcome{Operations: state.operations, Result: state.result}, nil
 }
 
-// matchSelection evaluates a condition that has a selection, and returns false for any other.
-func matchSelection(condition *row.Condition, readRow RowReader) (bool, error) {
-	if !condition.HasSelection() {
-		return false, nil
+// matchSelections reports whether each of the condition's ListSelectionParts holds. Their reads reuse one charge.
+func matchSelections(condition *row.Condition, memory *admission.Reservation, readRow RowReader) (bool, error) {
+	parts, err := condition.ListSelectionParts()
+	initialBytes := memory.GetChargedBytes()
+	for index := range parts {
+		memory.Uncharge(memory.GetChargedBytes() - initialBytes)
+		if isMatch, err := matchSelection(&parts[index], readRow); !isMatch || err != nil {
+			return false, err
+		}
 	}
+	return true, err
+}
+
+func matchSelection(condition *row.Condition, readRow RowReader) (bool, error) {
 	selection, err := condition.GetSelection()
 	if err != nil {
 		return false, err
