@@ -61,10 +61,12 @@ The Go and Python clients put no id or attempt number in a call. So every gatewa
 | In a proxy that is built on gRPC's Go or C library and adds no forwarding header | A direct caller's repetition |
 | Unread in a blocked Python program, whose batch has no current timestamp. The resend reaches another gateway, or follows a transparent proxy's close. | The same batch of a program that has read the reply and connected again |
 
-**Limits of memory.** The Go client resends until its context ends, so no bounded store covers every resend.
+**Fourth fix: claims at a new owner.** After the retry window, a move, split, merge or failover forgot an open claim. The manifest now has the newest 64, at 56 bytes each, and a standby keeps those of the ids that it forgets. The test is `TestClaimOutlastsTheRetryWindowAtANewOwner`.
+
+**Why the limits have no fix.** The Go client resends until its context ends, so no time makes a lost reply safe to forget. A store of n bits cannot distinguish all subsets of n + 1 calls. So two histories leave the same state, although a call W lost its reply in one and was confirmed in the other. An equal call then is a resend in the first and deliberate in the second, as in the two runs above. A filter with false positives, or refusing writes when the store is full, chooses to fail the deliberate ones, until every write fails. A larger store only moves these limits:
 
 - A gateway with over 131,072 records of lost replies can forget any that is 10 minutes old. A Python batch's unread reply is remembered for 10 minutes after its deadline, which is that client's default timeout.
-- Fingerprints and claims last for the retry window, 75 s or under memory pressure 10 s. Without such pressure, a region keeps the open claims of 1,024 calls until it changes its owner.
+- Fingerprints and claims last for the retry window, 75 s or under memory pressure 10 s. After that, a region keeps open claims while it has those of at most 1,024 calls, or 64 under that pressure. A new owner gets at least the newest 64.
 
 **Rejected, by calculation.**
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
 var throughBalancer = grpc.WithAuthority("balancer:3")
@@ -311,6 +312,30 @@ func TestPythonResendWithAServerTimestampUndoesNoLaterWrite(t *testing.T) {
 			f.deleteWrittenRow("k1")
 			require.Equal(t, codes.Unknown, sendTimedBatch(t, f.dialAdapter(adapterHost+":3", throughBalancer, asPythonClient), time.Minute, entries))
 			require.Empty(t, f.readValues(t, ""))
+		})
+	}
+}
+
+func TestClaimOutlastsTheRetryWindowAtANewOwner(t *testing.T) {
+	for name, changeOwner := range map[string]func(*fixture) error{
+		"split":    func(f *fixture) error { return f.native.SplitRegion(f.t.Context(), []byte("k10")) },
+		"merge":    func(f *fixture) error { return f.native.MergeRegion(f.t.Context(), nil) },
+		"failover": func(f *fixture) error { f.KillServer(f.findOwner("k1")); return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				require.NoError(t, f.native.SplitRegion(t.Context(), []byte("k1")))
+				f.loseBalancedReply(putText)
+				time.Sleep(dedup.Window + 20*time.Second)
+				require.NoError(t, changeOwner(f))
+				require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k1"), ""))
+				second := f.dialBalancedGateway("second")
+				requireStatus(t, codes.Unknown, "first attempt", second.mutateRow(t.Context(), "k1", putText))
+				require.Empty(t, f.readValues(t, ""))
+				time.Sleep(time.Second)
+				f.KillServer(f.findOwner("k1"))
+				require.NoError(t, second.mutateRow(t.Context(), "k1", putText), "the log has the release of the claim in the manifest")
+			})
 		})
 	}
 }

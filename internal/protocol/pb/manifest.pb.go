@@ -63,6 +63,8 @@ type Manifest struct {
 	UnusedRequestTimes []*IssueTimeRange `protobuf:"bytes,19,rep,name=unused_request_times,json=unusedRequestTimes,proto3" json:"unused_request_times,omitempty"`
 	// Unless it is set, the files need no id of those times.
 	HasRequestsBelowFloor bool `protobuf:"varint,21,opt,name=has_requests_below_floor,json=hasRequestsBelowFloor,proto3" json:"has_requests_below_floor,omitempty"`
+	// The last marks of the gateways' claims that are open and below request_floor. Releases up to 0.4.0 ignore them.
+	OpenClaims []byte `protobuf:"bytes,35,opt,name=open_claims,json=openClaims,proto3" json:"open_claims,omitempty"`
 	// In a snapshot part that was cut during a hold of expiry, the recorded start of that hold. The
 	// regions of a table with holds_expiry pass it on. Releases up to 0.4.0 ignore it.
 	HoldTime int64 `protobuf:"varint,30,opt,name=hold_time,json=holdTime,proto3" json:"hold_time,omitempty"`
@@ -226,6 +228,13 @@ func (x *Manifest) GetHasRequestsBelowFloor() bool {
 		return x.HasRequestsBelowFloor
 	}
 	return false
+}
+
+func (x *Manifest) GetOpenClaims() []byte {
+	if x != nil {
+		return x.OpenClaims
+	}
+	return nil
 }
 
 func (x *Manifest) GetHoldTime() int64 {
@@ -783,7 +792,7 @@ var File_regiondb_v1_manifest_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\xe2\a\n" +
+	"\x1aregiondb/v1/manifest.proto\x12\vregiondb.v1\x1a\x1aregiondb/v1/metadata.proto\"\x83\b\n" +
 	"\bManifest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x120\n" +
 	"\x05files\x18\x02 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12)\n" +
@@ -803,7 +812,9 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\x10restore_receipts\x18\x0f \x03(\v2\x1b.regiondb.v1.RestoreReceiptR\x0frestoreReceipts\x12*\n" +
 	"\x11clock_repair_mark\x18\x12 \x01(\x03R\x0fclockRepairMark\x12M\n" +
 	"\x14unused_request_times\x18\x13 \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\x12unusedRequestTimes\x127\n" +
-	"\x18has_requests_below_floor\x18\x15 \x01(\bR\x15hasRequestsBelowFloor\x12\x1b\n" +
+	"\x18has_requests_below_floor\x18\x15 \x01(\bR\x15hasRequestsBelowFloor\x12\x1f\n" +
+	"\vopen_claims\x18# \x01(\fR\n" +
+	"openClaims\x12\x1b\n" +
 	"\thold_time\x18\x1e \x01(\x03R\bholdTime\x125\n" +
 	"\n" +
 	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\"\xc4\x02\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -23,11 +24,14 @@ type claimMark struct {
 }
 
 const (
-	claimMarkedResultBytes = markedResultPrefix + 7*8
+	claimMarkBytes         = 7 * 8
+	claimMarkedResultBytes = markedResultPrefix + claimMarkBytes
 	// openClaimBytes estimates the memory of an entry of Table.openClaims.
 	openClaimBytes = 128
 	// Without memory pressure, an owner keeps the open claims of minKeptHashCount hashes beyond the window.
 	minKeptHashCount = 1024
+	// maxStoredClaimCount of those claims are in the manifest. As many hashes outlast memory pressure.
+	maxStoredClaimCount = 64
 )
 
 var errClaimTimeout = errors.New("this call or an equal one of another gateway has no confirmed reply")
@@ -45,8 +49,8 @@ func (m *claimMark) isIgnoredBy(claim row.Claim) bool {
 		(origin == claim.AttemptID&row.ClaimOriginMask || origin == claim.GatewayID&row.ClaimOriginMask)
 }
 
-func decodeClaimMark(result []byte) (mark claimMark) {
-	_, _ = binary.Decode(result[markedResultPrefix:], binary.BigEndian, &mark) // The caller has checked the size.
+func decodeClaimMark(encoded []byte) (mark claimMark) {
+	_, _ = binary.Decode(encoded[len(encoded)-claimMarkBytes:], binary.BigEndian, &mark) // The caller has checked the size.
 	return mark
 }
 
@@ -91,7 +95,7 @@ func (t *Table) deleteOpenClaims(callHash uint64, isDeleted func(openClaim) bool
 
 // buildOpenClaims sorts the marks, because files are loaded in any order.
 func (t *Table) buildOpenClaims() {
-	var steps []openClaim
+	steps := t.inheritedClaims
 	releasedIDs := map[uint64]bool{}
 	for _, bucket := range t.buckets {
 		for _, span := range bucket.resultSpans {
@@ -106,18 +110,68 @@ func (t *Table) buildOpenClaims() {
 	}
 	steps = slices.DeleteFunc(steps, func(step openClaim) bool { return releasedIDs[step.AttemptID] })
 	slices.SortFunc(steps, func(a, b openClaim) int { return cmp.Compare(a.StepTime, b.StepTime) })
-	t.openClaims = map[uint64][]openClaim{}
+	t.openClaims, t.inheritedClaims = map[uint64][]openClaim{}, nil
 	for _, step := range steps {
 		t.updateOpenClaims(step)
 	}
 }
 
+// listExpiredClaims returns the newest maxCount open claims whose bucket starts below floor.
+func (t *Table) listExpiredClaims(floor int64, maxCount int) (expired []openClaim) {
+	for _, claims := range t.openClaims {
+		for _, open := range claims {
+			if open.bucketNumber<<bucketTimeBits < floor {
+				expired = append(expired, open)
+			}
+		}
+	}
+	slices.SortFunc(expired, func(a, b openClaim) int {
+		return cmp.Or(cmp.Compare(b.StepTime, a.StepTime), cmp.Compare(a.AttemptID, b.AttemptID))
+	})
+	return expired[:min(len(expired), maxCount)]
+}
+
+// inheritClaims applies added and the marks of buckets to inheritedClaims.
+func (t *Table) inheritClaims(added []openClaim, buckets ...*timeBucket) {
+	replayed := Table{inheritedClaims: append(t.inheritedClaims, added...), buckets: buckets}
+	replayed.buildOpenClaims()
+	t.inheritedClaims = replayed.listExpiredClaims(math.MaxInt64, minKeptHashCount)
+}
+
+// EncodeExpiredClaims returns the OpenClaims of a manifest with the table's horizon.
+func (t *Table) EncodeExpiredClaims() (encoded []byte) {
+	if t.openClaims == nil && len(t.inheritedClaims) > 0 {
+		t.buildOpenClaims()
+	}
+	for _, open := range t.listExpiredClaims(t.Floor, maxStoredClaimCount) {
+		encoded, _ = binary.Append(encoded, binary.BigEndian, open.claimMark) // Every field has a fixed size.
+	}
+	return encoded
+}
+
+// AddExpiredClaims adds the OpenClaims of a manifest. It must precede EvaluateClaim and EncodeExpiredClaims.
+func (t *Table) AddExpiredClaims(encoded []byte) {
+	var added []openClaim
+	for ; len(encoded) >= claimMarkBytes; encoded = encoded[claimMarkBytes:] {
+		added = append(added, openClaim{claimMark: decodeClaimMark(encoded[:claimMarkBytes])})
+	}
+	t.inheritClaims(added)
+}
+
 // expireOpenClaims deletes the excess among those whose bucket is forgotten, and returns the memory of the rest.
 func (t *Table) expireOpenClaims(window time.Duration) (sizeBytes int64) {
+	keptCount := minKeptHashCount
+	if window < Window {
+		keptCount = maxStoredClaimCount
+	}
+	if len(t.inheritedClaims) > keptCount {
+		t.inheritedClaims = slices.Clone(t.inheritedClaims[:keptCount])
+	}
+	sizeBytes = int64(len(t.inheritedClaims) * openClaimBytes)
 	for callHash := range t.openClaims {
 		t.deleteOpenClaims(callHash, func(open openClaim) bool {
 			_, exists := t.findBucket(idGroup{issueTime: open.bucketNumber << bucketTimeBits})
-			return !exists && (window < Window || len(t.openClaims) > minKeptHashCount)
+			return !exists && len(t.openClaims) > keptCount
 		})
 		sizeBytes += int64(len(t.openClaims[callHash]) * openClaimBytes)
 	}

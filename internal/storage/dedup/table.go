@@ -65,6 +65,8 @@ type Table struct {
 	buckets []*timeBucket
 	// openClaims is by row.Claim.CallHash. It is nil until EvaluateClaim needs it.
 	openClaims map[uint64][]openClaim
+	// inheritedClaims are the open claims of the manifest and of forgotten buckets, newest first, while openClaims is nil.
+	inheritedClaims []openClaim
 }
 
 type timeBucket struct {
@@ -198,7 +200,11 @@ func (t *Table) ExpireEntries(elapsed, window time.Duration, now int64) (sizeByt
 	t.FollowTime(now)
 	t.buckets = slices.DeleteFunc(t.buckets, func(bucket *timeBucket) bool {
 		bucket.idleTime += elapsed
-		return now != 0 && t.forgetBucket(bucket, now, window)
+		isForgotten := now != 0 && t.forgetBucket(bucket, now, window)
+		if isForgotten && t.openClaims == nil && len(bucket.claimGateways) > 0 {
+			t.inheritClaims(nil, bucket)
+		}
+		return isForgotten
 	})
 	for len(t.Unused) > 0 && t.Unused[0].End < now-maxRetainedLead.Microseconds() {
 		t.Unused = t.Unused[1:]

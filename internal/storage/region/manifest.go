@@ -43,6 +43,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 	defer r.commitLock.releaseLock()
 	r.mutex.Lock()
 	horizon, expiryLimit := r.requestIDs.Horizon, r.durableExpiryLimit.Load()
+	openClaims := r.requestIDs.EncodeExpiredClaims()
 	manifest, err := r.manifest, errors.Join(r.state.checkCommittable(), ctx.Err())
 	r.mutex.Unlock()
 	if err != nil {
@@ -53,6 +54,7 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 		horizon.Unused = nil // That release would keep the field, and drop the ids.
 	}
 	horizon.StoreInManifest(manifest)
+	manifest.OpenClaims = openClaims
 	manifest.ExpiryLimit = expiryLimit
 	committed.update(manifest)
 	if holdDuration := r.updateChangeLog(manifest, &committed); holdDuration > 0 {

@@ -44,6 +44,11 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "RecordOfAnotherCall",
 	},
 	{
+		"gateway: the manifest has the open claims of forgotten request ids",
+		"storage/region/manifest.go", "manifest.OpenClaims = openClaims", "_ = openClaims",
+		"frontend/bigtable", "ClaimOutlastsTheRetryWindow",
+	},
+	{
 		"gateway: each resend changes the resend version",
 		"storage/dedup/resend.go", "findLastResendTime(t.buckets, id, key)+1", "0",
 		"frontend/bigtable", "PauseBeforeTheRepetition",
