@@ -1,9 +1,10 @@
 # H7: One slow reader of a large value blocked all large reads
 
-Status: open. The reported case is fixed. Slow replies beyond the reserve, and a slow upload of many megabytes, still delay other requests of their size class.
+Status: open. The reported cases are fixed. Slow transfers still delay other requests of their size class if the disk is full, or beyond 512 MiB (1/32 of a smaller disk). Some bound must remain, because a server keeps each reply until it is received.
 
 - **Found by:** independent model tester, stress.
 - **Symptom:** While one client received 16 MB at 200 KiB/s, another's scan of a 5 MB row failed after 40 s.
-- **Cause:** A reply kept its reservation in its size class until it was written.
-- **Fix:** After 1 s of backlog, a connection's replies move to a reserve of a third of the requests' share, which the block cache gives up. The script's longest wait is 84 ms. An upload's frame has no such move: it is reserved whole so that admitted frames cannot deadlock.
-- **Test:** `TestSlowReplyLeavesItsSizeClass`. `TestSeveralSlowRepliesDelayNoOtherRead` is expected to fail: four slow readers of 20 MiB delay a fifth.
+- **Cause:** A reply kept its reservation in its size class until it was written, and an upload had its own from its first bytes.
+- **Fix:** After 1 s of backlog, a connection's replies move to a reserve of a third of the requests' share, which the block cache gives up. If that is full, they move to an unlinked file with checksums. So does an upload after 1 s, once another request waits for its memory; it is admitted again when it is complete. Beside 12 slow readers the longest scan took 7.8 s, and beside 12 slow writers the longest put 0.7 s. Both timed out at 40 s with only the reserve.
+- **Tests:** `TestSlowReplyLeavesItsSizeClass`, `TestSeveralSlowRepliesDelayNoOtherRead`, `TestSlowUploadDelaysNoOtherRequest`, `TestDamagedSpilledReplyEndsItsConnection`. `TestSlowRepliesDelayNoOtherReadOnAFullDisk` is expected to fail.
+- **Cost:** That disk space, and a descriptor for each such transfer. Each slow transfer still holds its size class for its first second or more. A complete upload that finds no memory in 2.5 s is sent again. An I/O error in a spilled frame closes its connection.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"path/filepath"
+	"sync"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
@@ -21,10 +23,32 @@ func (s *Server) openClientPort(listener net.Listener) {
 	s.clientServer = rpc.NewFairServer(s.logger, s.config.Budget)
 	s.addCleanup(s.clientServer.Close)
 	s.clientServer.SetStarting(true)
+	s.enableSpilling()
 	s.identifyPort(s.clientServer, s.config.Record.ClientAddress)
 	s.clientServer.RequireAuthorization(func(call *rpc.Call) error { return access.Authorize(call.GetIdentity(), pb.Right_RIGHT_NONE, nil) })
 	clientrpc.Admin.Handle(s.clientServer, s.handleAdmin)
 	s.clientServer.Serve(listener)
+}
+
+// enableSpilling gives slow connections twice the space of a log, which scales with a small disk.
+func (s *Server) enableSpilling() {
+	var mutex sync.Mutex
+	disk, path := s.config.FS, filepath.Join(s.config.DataDirectory, "spill.tmp")
+	s.clientServer.EnableSpilling(func() (rpc.SpillFile, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if s.current.Load() == nil || s.files.GetDiskState() == pb.DiskState_DISK_STATE_FULL || s.diskProbe.GetImpairment() != "" {
+			return nil, errors.New("the server is starting, or its disk is full or impaired")
+		}
+		file, err := disk.CreateFile(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := disk.RemoveFile(path); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		return file, nil
+	}, 2*int64(s.config.MaxLogBytes))
 }
 
 // serveClients registers every method of the client port.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"net"
 	"time"
 
@@ -40,10 +41,12 @@ type frameReader struct {
 	fair *serverConn
 	// setDeadline is nil, or sets the read deadline that enforces stallTimeout.
 	setDeadline func(time.Time) error
+	// upload is nil unless the server spills.
+	upload *slowUpload
 
 	partial      *buffer // an incomplete frame, or nil
 	missingBytes int     // a lower bound of what partial lacks
-	skippedBytes int     // the unread part of a refused frame
+	skippedBytes int     // the unread part of a refused or spilled frame
 	// dueBytes are expected before the read deadline. Zero means that there is none.
 	dueBytes int
 	// hasWaited is the result of a waitForQuantum that no read has followed yet.
@@ -113,6 +116,9 @@ func (r *frameReader) readBatch(read func([]byte) (int, error), capacityBytes in
 			r.handler.finishBatch() // What follows may block.
 		}
 		r.growForFrame(b)
+		if r.upload != nil && r.upload.trySpill(b, r.missingBytes) {
+			r.skippedBytes, r.missingBytes = r.missingBytes, 0
+		}
 		r.updateDeadline(byteCount, hasHandledFrame, len(b.data)+r.skippedBytes > 0)
 	}
 	r.partial = b
@@ -134,13 +140,20 @@ func (r *frameReader) growForFrame(b *buffer) {
 	}
 }
 
-// skipBatch is readBatch inside a refused frame.
+// skipBatch is readBatch inside a refused or spilled frame.
 func (r *frameReader) skipBatch(read func([]byte) (int, error)) (hasMore bool, err error) {
 	b := acquireBuffer(readBytes)
 	defer b.returnToPool()
 	byteCount, err := read(b.data[:min(r.skippedBytes, readBytes)])
 	r.skippedBytes -= byteCount
 	r.updateDeadline(byteCount, false, r.skippedBytes > 0)
+	if r.hasWaited {
+		r.hasWaited = false
+		r.handler.finishBatch()
+	}
+	if r.upload != nil && r.upload.missingBytes > 0 && byteCount > 0 {
+		err = cmp.Or(r.upload.appendBytes(b.data[:byteCount]), err)
+	}
 	return byteCount > 0, err
 }
 

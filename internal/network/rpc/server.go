@@ -36,6 +36,7 @@ type Server struct {
 	isStarting      atomic.Bool
 	versionSource   VersionSource
 	getNode         func() Node
+	spillSpace      *spillSpace       // set by EnableSpilling
 	scheduler       *fairScheduler    // nil unless the server is fair
 	authorize       func(*Call) error // set by RequireAuthorization
 

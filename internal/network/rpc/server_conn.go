@@ -63,7 +63,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 	defer s.budget.ChargeConnection(-connectionBytes)
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	c := &serverConn{server: s, cancel: cancel, writer: frameWriter{hasStallTimeout: true}, memory: s.budget.Requests.NewReservation()}
+	c := &serverConn{server: s, cancel: cancel, writer: frameWriter{hasStallTimeout: true, spillSpace: s.spillSpace}, memory: s.budget.Requests.NewReservation()}
 	defer c.memory.Release()
 	defer c.writer.dropQueue()
 	endConnection := func() {
@@ -88,6 +88,10 @@ func (c *serverConn) readRequests(conn net.Conn) error {
 	c.reader = frameReader{handler: c, setDeadline: conn.SetReadDeadline}
 	if c.server.scheduler != nil {
 		c.reader.fair = c
+	}
+	if space := c.server.spillSpace; space != nil {
+		c.reader.upload = &slowUpload{conn: c, spill: spillQueue{space: space}}
+		defer c.reader.upload.spill.releaseFile()
 	}
 	return c.reader.readFrames(conn)
 }
@@ -129,7 +133,15 @@ func (c *serverConn) handleFrame(h header, payload []byte) error {
 }
 
 func (c *serverConn) admitFrame(h header) bool {
-	err := c.reserveFrame(Method(h.kind), int(h.payloadBytes))
+	isAdmitted := c.admitFrameWithin(h, admissionTimeout)
+	if upload := c.reader.upload; upload != nil {
+		upload.spillTime = time.Now().Add(slowBacklogDuration)
+	}
+	return isAdmitted
+}
+
+func (c *serverConn) admitFrameWithin(h header, timeout time.Duration) bool {
+	err := c.reserveFrame(Method(h.kind), int(h.payloadBytes), timeout)
 	if err != nil {
 		c.call.id = h.callID
 		c.call.ReplyError(err)
@@ -138,7 +150,7 @@ func (c *serverConn) admitFrame(h header) bool {
 	return err == nil
 }
 
-func (c *serverConn) reserveFrame(method Method, payloadBytes int) error {
+func (c *serverConn) reserveFrame(method Method, payloadBytes int, timeout time.Duration) error {
 	if err := c.memory.CheckSize("the request", payloadBytes); err != nil {
 		return Errorf(CodeInvalid, "%w", err)
 	}
@@ -147,7 +159,7 @@ func (c *serverConn) reserveFrame(method Method, payloadBytes int) error {
 		(c.memory.TryResize(byteCount) || c.memory.TryMoveToReserve(admission.ReadReserve, byteCount)) {
 		return nil
 	}
-	if err := c.memory.Acquire(c.ctx, byteCount, admissionTimeout); err != nil {
+	if err := c.memory.Acquire(c.ctx, byteCount, timeout); err != nil {
 		return Errorf(CodeOverloaded, "receive a request of %d bytes: %w", payloadBytes, err)
 	}
 	return nil

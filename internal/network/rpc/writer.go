@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,8 @@ type frameWriter struct {
 	onError     func(error)
 	// hasStallTimeout fails the connection if the peer stops reading.
 	hasStallTimeout bool
+	// spillSpace is nil, or takes the slow replies that their reserve cannot.
+	spillSpace *spillSpace
 	// slowWriteCount is nil, or that of Progress.
 	slowWriteCount *atomic.Uint64
 
@@ -193,9 +197,27 @@ func (w *frameWriter) flushQueue() {
 	}
 }
 
+// backlog is the state of writeBacklog. The chunks of spill follow the current batch, and precede the writer's queue.
+type backlog struct {
+	startTime, spillRetryTime time.Time
+	spill                     spillQueue
+}
+
 func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
-	for backlogStart := time.Now(); batch != nil; batch, writtenBytes = w.finishWrite(batch), 0 {
-		if err := w.writeBytes(batch, writtenBytes, backlogStart); err != nil {
+	state := backlog{startTime: time.Now(), spill: spillQueue{space: w.spillSpace}}
+	for ; batch != nil; batch, writtenBytes = w.finishWrite(batch), 0 {
+		err := w.writeBytes(batch, writtenBytes, &state)
+		for err == nil && len(state.spill.chunks) > 0 {
+			w.mutex.Lock()
+			w.releaseWrittenLocked(batch)
+			w.mutex.Unlock()
+			batch = acquireBuffer(minProgressBytes)
+			if err = state.spill.popChunk(batch); err == nil {
+				err = w.writeBytes(batch, 0, &state)
+			}
+		}
+		state.spill.releaseFile()
+		if err != nil {
 			batch.returnToPool()
 			w.onError(err)
 			return
@@ -203,13 +225,50 @@ func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 	}
 }
 
+// spillReplies moves the queue to the file, after the end of batch from offset on if the file has no
+// chunk. It truncates batch accordingly. After an error, all frames are still in memory.
+func (w *frameWriter) spillReplies(batch *buffer, offset int, spill *spillQueue) error {
+	if len(spill.chunks) > 0 {
+		offset = len(batch.data)
+	}
+	w.mutex.Lock()
+	first, last := w.first, w.last
+	w.first, w.last = nil, nil
+	w.mutex.Unlock()
+	chunks, byteCount := slices.Collect(slices.Chunk(batch.data[offset:], minProgressBytes)), len(batch.data)-offset
+	for queued := first; queued != nil; queued = queued.next {
+		chunks, byteCount = slices.AppendSeq(chunks, slices.Chunk(queued.data, minProgressBytes)), byteCount+len(queued.data)
+	}
+	err := spill.reserveBytes(byteCount)
+	if err == nil {
+		err = spill.pushChunks(chunks...)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case err == nil:
+		w.unwrittenBytes.Add(int64(byteCount - (len(batch.data) - offset))) // The loop below subtracts these.
+		batch.data = batch.data[:offset]
+	case first != nil && !w.isClosed:
+		last.next, w.first, w.last = w.first, first, cmp.Or(w.last, last)
+		return err
+	}
+	for first != nil {
+		released := first
+		first = first.next
+		w.releaseBuffer(released)
+	}
+	return err
+}
+
 // moveSlowReplies frees the size classes that the replies in batch and in the queue occupy, as
 // far as the reserve permits, so that other connections' reads do not wait for this link.
-func (w *frameWriter) moveSlowReplies(batch *buffer) {
+func (w *frameWriter) moveSlowReplies(batch *buffer) (hasMovedAll bool) {
+	hasMovedAll = true
 	moveReplies := func(frames *buffer) {
 		for index := range frames.reservations {
 			memory := &frames.reservations[index]
-			memory.TryMoveToReserve(admission.SlowReplyReserve, memory.GetSize())
+			hasMovedAll = memory.TryMoveToReserve(admission.SlowReplyReserve, memory.GetSize()) && hasMovedAll
 		}
 	}
 	moveReplies(batch)
@@ -218,11 +277,12 @@ func (w *frameWriter) moveSlowReplies(batch *buffer) {
 	for queued := w.first; queued != nil; queued = queued.next {
 		moveReplies(queued)
 	}
+	return hasMovedAll
 }
 
 // writeBytes writes batch from offset on. It calls Write even for empty data, as
 // transport.NonBlockingWriter requires.
-func (w *frameWriter) writeBytes(batch *buffer, offset int, backlogStart time.Time) error {
+func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) error {
 	data := batch.data[offset:]
 	if w.hasStallTimeout {
 		defer func() { _ = w.conn.SetWriteDeadline(time.Time{}) }() // The next Write reports a failure.
@@ -230,10 +290,14 @@ func (w *frameWriter) writeBytes(batch *buffer, offset int, backlogStart time.Ti
 	for {
 		start := time.Now()
 		if w.hasStallTimeout {
-			_ = w.conn.SetWriteDeadline(start.Add(stallTimeout)) // Write reports a failure
-			if start.Sub(backlogStart) > slowBacklogDuration {
-				w.moveSlowReplies(batch)
+			if start.Sub(state.startTime) > slowBacklogDuration && !w.moveSlowReplies(batch) && w.spillSpace != nil && start.After(state.spillRetryTime) {
+				offset = len(batch.data) - len(data)
+				if w.spillReplies(batch, offset, &state.spill) != nil {
+					state.spillRetryTime = time.Now().Add(stallTimeout)
+				}
+				data = batch.data[offset:]
 			}
+			_ = w.conn.SetWriteDeadline(time.Now().Add(stallTimeout)) // Write reports a failure
 		}
 		writtenBytes, err := w.conn.Write(data[:min(len(data), minProgressBytes)])
 		if err == nil && w.slowWriteCount != nil && writtenBytes == minProgressBytes && time.Since(start) > slowWriteDuration {
@@ -250,13 +314,17 @@ func (w *frameWriter) writeBytes(batch *buffer, offset int, backlogStart time.Ti
 func (w *frameWriter) finishWrite(batch *buffer) *buffer {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.releaseWrittenLocked(batch)
+	w.busy = w.first != nil
+	return w.takeFirstLocked()
+}
+
+func (w *frameWriter) releaseWrittenLocked(batch *buffer) {
 	w.releaseBuffer(batch)
 	if w.progress != nil {
 		close(w.progress)
 		w.progress = nil
 	}
-	w.busy = w.first != nil
-	return w.takeFirstLocked()
 }
 
 // waitForBacklog blocks until backlogBytes, one of the writer's counters, is at most

@@ -34,5 +34,6 @@ func TestScansOfThousandsOfClientsStayWithinTheMemoryLimit(t *testing.T) {
 		return err
 	})
 	peakMiB := f.getPeakBytes() >> 20
+	t.Logf("peakMiB=%d", peakMiB)
 	openbug.RequireCorrect(t, peakMiB <= limitMiB, "a server with a budget of %d MiB took %d MiB, expected at most %d", memoryMiB, peakMiB, limitMiB)
 }
