@@ -1,15 +1,19 @@
 # K26: concurrent scans exceed 1.25 times the memory budget
 
-Status: open.
+Status: open. 4,000 clients now just fit a budget of 128 MiB; 4,800 take 185 MiB. TLS adds memory to each connection, and was not measured.
 
 **Found by** independent model testers, stress and review of fixes.
 
-**Symptom.** Four servers with 128 MiB shared four cores with 4,000 concurrent scans of 1 MB. The peak was 99 MiB with 4 clients, and 164 to 181 MiB with 1,000. Since [H86](bug-H86-scans-discard-their-pages.md) it was 165 to 170 MiB. Since [B55](bug-B55-long-scans-bypass-the-limiter.md), two runs gave 147 and 155 MiB; the test has 4,000 clients. Another client's gets and puts waited for up to 5 s.
+**Symptom.** Four servers with 128 MiB shared four cores with 4,000 scanning clients. The peak was 209 to 236 MiB, against a limit of 160.
 
-**Cause.** A connection's own memory, its poll and its first 256 KiB of unread replies are uncharged. With 1,000 clients, stacks took 16 MiB and connections 8 MiB. Growing page buffers add garbage.
+**Cause.** The stacks and state of connections and polls, about 50 MiB, were uncharged. Any number of short pages passed the scan limiter at once, each with uncharged buffers.
 
-**Attempt.** Limiting the pages that pass a full scan gate to 32 KiB was not enough.
+**Fix.** The block cache gives up 12 KiB for each connection and 8 KiB for each poll. One short page per 4 MiB of the requests' share is built at a time, in a pooled buffer. Four runs peaked at 148 to 160 MiB, and took 31 to 40 s instead of 62 to 76 s.
 
-**Not tried.** Taking each connection's memory from the block cache.
+**Attempts.** Charging the connections alone raised the peak to 277 MiB, because more pages then read files at once. Without the pooled buffer it was 175 MiB.
 
-**Test.** `TestScansOfThousandsOfClientsStayWithinTheMemoryLimit` is expected to fail.
+**Remains.** The cache has no more to give. 8,192 connections, which every budget permits, take 96 MiB by themselves. A fix needs a lower limit, or connections without a goroutine each.
+
+**Tests.** `TestConnectionsAreChargedUntilTheyEnd`, `TestPageThatBypassesTheLimiterNeedsASlot`. `TestScansOfThousandsOfClientsStayWithinTheMemoryLimit`, with 4,800 clients, is expected to fail.
+
+**Cost.** 4,000 clients take 47 MiB or more of each server's block cache. Beside long scans, a short one can wait for other short ones, or get `Overloaded`.

@@ -9,7 +9,7 @@ import (
 
 func TestScansOfThousandsOfClientsStayWithinTheMemoryLimit(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
-	const memoryMiB, limitMiB, clientCount, rowCount, batchRowCount = 128, 160, 4000, 40_000, 500
+	const memoryMiB, limitMiB, clientCount, rowCount, batchRowCount = 128, 160, 4800, 40_000, 500
 	f := newCostlyFixture(t, memoryMiB)
 	f.runCalls(rowCount/batchRowCount, 2, func(batchIndex int) error {
 		mutations := make([]*client.Mutation, batchRowCount)
@@ -34,6 +34,5 @@ func TestScansOfThousandsOfClientsStayWithinTheMemoryLimit(t *testing.T) {
 		return err
 	})
 	peakMiB := f.getPeakBytes() >> 20
-	t.Logf("peakMiB=%d", peakMiB)
 	openbug.RequireCorrect(t, peakMiB <= limitMiB, "a server with a budget of %d MiB took %d MiB, expected at most %d", memoryMiB, peakMiB, limitMiB)
 }
