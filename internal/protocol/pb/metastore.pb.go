@@ -611,8 +611,10 @@ type GateRequest struct {
 	DepartedMemberId uint64 `protobuf:"fixed64,9,opt,name=departed_member_id,json=departedMemberId,proto3" json:"departed_member_id,omitempty"`
 	// Report: the revision whose checksum the caller needs, or zero.
 	ChecksumRevision int64 `protobuf:"varint,10,opt,name=checksum_revision,json=checksumRevision,proto3" json:"checksum_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Report: bytes that make a probe exceed the link's MTU.
+	Padding       []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateRequest) Reset() {
@@ -715,6 +717,13 @@ func (x *GateRequest) GetChecksumRevision() int64 {
 	return 0
 }
 
+func (x *GateRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // GateReport is one coordinator's state in the start gate.
 type GateReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -758,8 +767,10 @@ type GateReport struct {
 	Damage string `protobuf:"bytes,23,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The member votes, and can open connections to a majority of the slots.
 	ReachesMajority bool `protobuf:"varint,24,opt,name=reaches_majority,json=reachesMajority,proto3" json:"reaches_majority,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The request's padding. Releases up to 0.4.0 omit it.
+	Padding       []byte `protobuf:"bytes,25,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateReport) Reset() {
@@ -951,6 +962,13 @@ func (x *GateReport) GetReachesMajority() bool {
 		return x.ReachesMajority
 	}
 	return false
+}
+
+func (x *GateReport) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // MetastoreCheckpoint describes a verified state of one member directory's database.
@@ -1327,7 +1345,7 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x04 \x01(\tR\tmachineId\"O\n" +
 	"\x0fCoordinatorList\x12<\n" +
-	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\xe0\x02\n" +
+	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\"\xfa\x02\n" +
 	"\vGateRequest\x12<\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x18.regiondb.v1.CoordinatorR\fcoordinators\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
@@ -1339,7 +1357,8 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\rR\aversion\x12,\n" +
 	"\x12departed_member_id\x18\t \x01(\x06R\x10departedMemberId\x12+\n" +
 	"\x11checksum_revision\x18\n" +
-	" \x01(\x03R\x10checksumRevision\"\xa5\x06\n" +
+	" \x01(\x03R\x10checksumRevision\x12\x18\n" +
+	"\apadding\x18\v \x01(\fR\apadding\"\xbf\x06\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x17\n" +
@@ -1371,7 +1390,8 @@ const file_regiondb_v1_metastore_proto_rawDesc = "" +
 	"\x0ftracks_checksum\x18\x15 \x01(\bR\x0etracksChecksum\x12\x1f\n" +
 	"\bchecksum\x18\x16 \x01(\x06H\x01R\bchecksum\x88\x01\x01\x12\x16\n" +
 	"\x06damage\x18\x17 \x01(\tR\x06damage\x12)\n" +
-	"\x10reaches_majority\x18\x18 \x01(\bR\x0freachesMajorityB\r\n" +
+	"\x10reaches_majority\x18\x18 \x01(\bR\x0freachesMajority\x12\x18\n" +
+	"\apadding\x18\x19 \x01(\fR\apaddingB\r\n" +
 	"\v_cluster_idB\v\n" +
 	"\t_checksumJ\x04\b\b\x10\t\"\xc7\x01\n" +
 	"\x13MetastoreCheckpoint\x12)\n" +

@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, metastoreMutants...) }
 
 var metastoreMutants = []mutant{
 	{
+		"metastore: a link probe has a large reply",
+		"cluster/metastore/etcd/poll.go", "report.Padding = request.Padding", "",
+		"cluster/metastore/etcd", "LinkDropsLargePackets",
+	},
+	{
 		"metastore: a log without the cluster id is not intact",
 		"cluster/metastore/etcd/operator.go", " && !p.countsAsEmpty(report)", "",
 		"cluster/metastore/etcd", "WithoutTheClusterIDProveNothing",

@@ -103,7 +103,9 @@ func (c *testCluster) startNode(slot int, options ...func(*Config)) {
 	}
 	address := config.Coordinators[slot].PeerAddress
 	host, _, _ := net.SplitHostPort(address)
-	config.Network = c.fabric.GetHost(host)
+	if config.Network == nil {
+		config.Network = c.fabric.GetHost(host)
+	}
 	member, err := NewMember(config)
 	require.NoError(c, err)
 	listener, err := config.Network.Listen(address)

@@ -19,6 +19,8 @@ const (
 	minFailedProbeCount = 2
 	// minHandoverProbeCount is the number of rounds after which a leader that reaches no majority hands over.
 	minHandoverProbeCount = 3
+	// probePaddingBytes exceeds a jumbo frame, so a probe fails on a link that drops large packets.
+	probePaddingBytes = 10 << 10
 )
 
 // linkState is the result of a voter's recent probes of the other slots.
@@ -64,7 +66,9 @@ func (m *Member) probeLinks(ctx context.Context, voter *instance, previous *link
 	hasAnswered, errs := syncutil.CallEach(coordinators, syncutil.Unlimited, func(coordinator *pb.Coordinator) (bool, error) {
 		client := rpc.NewClient(m.config.Network, coordinator.PeerAddress)
 		defer client.Close()
-		if _, err := reportProcedure.Call(ctx, client, m.newRequest()); err != nil {
+		request := m.newRequest()
+		request.Padding = make([]byte, probePaddingBytes)
+		if _, err := reportProcedure.Call(ctx, client, request); err != nil {
 			return false, err
 		}
 		conn, err := transport.TCP{}.Dial(ctx, coordinator.RaftAddress)

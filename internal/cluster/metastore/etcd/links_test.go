@@ -1,6 +1,8 @@
 package etcd
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -16,6 +18,7 @@ import (
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
+	"github.com/kobalt-grid/regiondb/internal/network/transport"
 )
 
 // faultyFS is the real file system, whose files do not open while fault is set.
@@ -100,6 +103,65 @@ func TestLeaderWithOnlyRaftLinksHandsOver(t *testing.T) {
 	leader := c.findLeader()
 	c.fabric.Isolate(c.coordinators[leader].Name)
 	c.waitUntil("another slot leads", func() bool { return c.nodes[(leader+1)%3].IsLeader() || c.nodes[(leader+2)%3].IsLeader() })
+}
+
+// lowMTUNetwork drops a dialed connection's data from its first transfer above 1,400 bytes in an affected direction.
+type lowMTUNetwork struct {
+	transport.Network
+	dropsWrites, dropsReads atomic.Bool
+}
+
+type lowMTUConn struct {
+	net.Conn
+	network   *lowMTUNetwork
+	isStalled atomic.Bool
+}
+
+func (n *lowMTUNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return &lowMTUConn{Conn: conn, network: n}, nil
+}
+
+func (c *lowMTUConn) dropsTransfer(isAffected bool, sizeBytes int) bool {
+	if isAffected && sizeBytes > 1400 {
+		c.isStalled.Store(true)
+	}
+	return c.isStalled.Load()
+}
+
+func (c *lowMTUConn) Write(data []byte) (int, error) {
+	if c.dropsTransfer(c.network.dropsWrites.Load(), len(data)) {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *lowMTUConn) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.dropsTransfer(c.network.dropsReads.Load(), count) {
+			return count, err
+		}
+	}
+}
+
+func TestLeaderWhoseLinkDropsLargePacketsHandsOver(t *testing.T) {
+	for name, isOutbound := range map[string]bool{"outbound": true, "inbound": false} {
+		t.Run(name, func(t *testing.T) {
+			c, networks := newCluster(t, 3), make([]lowMTUNetwork, 3)
+			for slot := range networks {
+				networks[slot].Network = c.fabric.GetHost(c.coordinators[slot].Name)
+				c.startNode(slot, allowBootstrap, func(config *Config) { config.Network = &networks[slot] })
+			}
+			c.waitUntilReady(c.listSlots()...)
+			leader := c.findLeader()
+			networks[leader].dropsWrites.Store(isOutbound)
+			networks[leader].dropsReads.Store(!isOutbound)
+			c.waitUntil("another slot leads", func() bool { return c.nodes[(leader+1)%3].IsLeader() || c.nodes[(leader+2)%3].IsLeader() })
+		})
+	}
 }
 
 func TestFailedRejoinKeepsAMemberIntact(t *testing.T) {

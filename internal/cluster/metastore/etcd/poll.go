@@ -62,6 +62,7 @@ func (m *Member) handleReport(ctx context.Context, request *pb.GateRequest) (*pb
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "%s", impairment)
 	}
 	report := m.getReport()
+	report.Padding = request.Padding
 	if voter := m.voter.Load(); voter != nil && request.ChecksumRevision != 0 && report.TracksChecksum && voter.isSameGroup(report) {
 		var checksum uint64
 		err := voter.callLocal(ctx, reportTimeout/2, func(ctx context.Context) (err error) {
