@@ -115,3 +115,20 @@ func TestWriteOfAWaitingCallerAppliesAfterAPause(t *testing.T) {
 		f.deleteWrittenRow("k1")
 	})
 }
+
+func TestPauseBeforeTheRepetitionReachesItsRegionUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const requestDelay = 100 * time.Millisecond
+		ctx, delayed := t.Context(), f.dialBalancedGateway("delayed")
+		second := f.dialGatewayWithClock("second", t.TempDir(), &pausingClock{offset: -time.Second})
+		f.Fabric.SetLinkDelay("delayed", f.findOwner("k1"), requestDelay, requestDelay)
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 1), "k1", putText), "the resend of an earlier equal call")
+		go func() { _ = delayed.mutateRow(withAttempt(ctx, 0), "k1", putText) }()
+		time.Sleep(requestDelay * 3 / 2) // The caller has answered the ping, and the repetition is in flight.
+		f.Fabric.Isolate("delayed-caller")
+		require.NoError(t, second.mutateRow(withAttempt(ctx, 1), "k1", putText))
+		f.deleteWrittenRow("k1")
+		time.Sleep(20 * time.Second)
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
