@@ -23,10 +23,12 @@ const (
 const maxYearStep = 10
 
 var (
-	missingFieldPattern = regexp.MustCompile(`(?i)^(|-+|\?|#?n/?a|nan|null|none|\\N)$`)
+	missingFieldPattern = regexp.MustCompile(`(?i)^([-–—.…:?]*|#?n[/.]?a\.?|<na>|na[nt]|-?inf|null|none|\\N|#[a-z/0]+[!?])$`)
 	dateFieldPattern    = regexp.MustCompile(`^\d+([-/:]\d|\.\d\d?\.\d\d)`)
 	yearFieldPattern    = regexp.MustCompile(`^(19|20)\d\d$`)
 	numberFieldPattern  = regexp.MustCompile(`^[-+(\p{Sc}]*[\d.,'\p{Zs}]*\d([eE][-+]?\d+)?[.)%\p{Sc}\p{Zs}]*$`)
+	// numberPrefixPattern also matches postal codes and telephone numbers.
+	numberPrefixPattern = regexp.MustCompile(`^[-+(\p{Sc}]*\d`)
 )
 
 // sampledLine is a record with the kind of each field, up to the last nonempty one.
@@ -89,6 +91,8 @@ func (h *csvHeader) findLaterHeaderLine(sample []byte, options *ImportOptions) i
 		// An unnamed first column is common as an index, so it needs more evidence.
 		fillsUnnamedColumn := fillsMoreFields && (h.names[0] != "" || len(later.names) > len(h.names))
 		switch {
+		case len(rows) > 0 && later.getKind(0) == kindDate && rows[0].getKind(0) == kindDate: // Its key is a date.
+		case len(rows) > 0 && index > 0 && later.isRowBetween(&lines[index-1], &rows[0]):
 		case fillsUnnamedColumn && maxNameCount == countNames(h.names) && !later.hasNumber(),
 			(fillsMoreFields || hasKey || hasTitleForm) && later.namesColumnOf(rows, fillsUnnamedColumn),
 			hasKey && len(rows) > 0 && later.namesColumnOf(rows[:1], false):
@@ -97,6 +101,22 @@ func (h *csvHeader) findLaterHeaderLine(sample []byte, options *ImportOptions) i
 		maxNameCount = max(maxNameCount, countNames(later.names))
 	}
 	return 0
+}
+
+// isRowBetween reports whether l continues a column of numbers or dates of the adjacent lines. If l is
+// wider than those, it needs their kind. Two fields are no evidence, as a title has pairs of label and value.
+func (l *sampledLine) isRowBetween(previous, next *sampledLine) bool {
+	if len(l.names) <= 2 || countNames(previous.names) != countNames(next.names) {
+		return false
+	}
+	for index, name := range l.names {
+		kind := next.getKind(index)
+		if kind != kindMissing && kind != kindText && kind == previous.getKind(index) &&
+			(l.kinds[index] == kind || countNames(l.names) <= countNames(next.names) && numberPrefixPattern.MatchString(name)) {
+			return true
+		}
+	}
+	return false
 }
 
 // namesColumnOf reports whether l has no number except years, and differs in kind from a column of

@@ -52,6 +52,10 @@ func TestTitleAboveNamesOfNumericColumnsIsNoHeader(t *testing.T) {
 		{",Report,March\nname,2024-01,2024-02\nA,1,2", 2, "A m:2024-01=1 m:2024-02=2"},
 		{",Report,March\n\nname,day,x\nA,2024-03-15,b", 3, "A m:day=2024-03-15 m:x=b"},
 		{",Report,March\nmeter,x,y\n7,a,b", 2, "7 m:x=a m:y=b"},
+		{"Report,March,\nCount,1,\nname,2024,note\nA,1,", 3, "A m:2024=1"},
+		{"Report,March,\nCount,1,\nname,10%,20%\nA,1,2", 3, "A m:10%=1 m:20%=2"},
+		{"Site,North\nCount,1\nid,2024-01\nA,1", 3, "A m:2024-01=1"},
+		{",Report,March\n,10,20\nname,2023,2024\nA,1,2", 3, "A m:2023=1 m:2024=2"},
 		{"Report,Report\nname,kwh\nA,1", 2, "A m:kwh=1"},
 		{"Exported:,2024-03-01\nname,kwh\nA,1", 2, "A m:kwh=1"},
 		{"Site:,North\nUnit:,kWh\nCount:,1\nname,kwh\nA,1", 4, "A m:kwh=1"},
@@ -59,6 +63,26 @@ func TestTitleAboveNamesOfNumericColumnsIsNoHeader(t *testing.T) {
 		t.Run(testCase.input, func(t *testing.T) {
 			requireOutcome(t, testCase.input, ImportOptions{}, "error: the header may be line 1 or line "+strconv.Itoa(testCase.headerLine))
 			requireOutcome(t, testCase.input, ImportOptions{HeaderLine: testCase.headerLine}, testCase.expected)
+		})
+	}
+}
+
+func TestRowThatContinuesColumnNeedsNoFlag(t *testing.T) {
+	inputs := []string{
+		"name,state,zip\nAl,NY,10001\nBo,ID,83702-1234\nCy,NV,89501",
+		"name,state,phone\nAl,NY,212-555-0100\nBo,ID,(208) 555-0100\nCy,NV,775-555-0100",
+		"item,cost,\nrent,$900,\nfood,$200,estimate\ngas,$50,",
+		"name,born,\nA,2001-02-03,\nB,2002-03-04,check\nC,2003-01-01,",
+		",open,close\n2024-01-02,2063,2059\n2024-01-03,2041.5,2042.1\n2024-01-04,2043.5,2044.1",
+	}
+	for _, missingText := range []string{"inf", "-inf", "NaT", "<NA>", "#DIV/0!", "#NAME?", "–", ".", "..", ":", "n.a."} {
+		inputs = append(inputs, ",site,change\nA,x,"+missingText+"\nB,y,2\nC,z,3")
+	}
+	for _, input := range inputs {
+		t.Run(input, func(t *testing.T) {
+			rows, _, err := parseInput(input, ImportOptions{})
+			require.NoError(t, err)
+			require.Len(t, rows, 3)
 		})
 	}
 }
