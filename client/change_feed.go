@@ -33,8 +33,13 @@ const (
 type ChangeOptions struct {
 	// Follow makes it go on until the context ends.
 	Follow bool
-	// Until, unless zero, makes it end at that change time, for which it waits.
+	// Until, unless zero, makes it end at that change time, for which it waits. If by then only
+	// some regions have changed their families, and another has a later write under the former ones,
+	// it fails with [ErrInvalid] before the first report. Resume with a later Until.
 	Until int64
+	// IgnoresFamilyOrder yields the reports up to such an Until instead. A feed that resumes from
+	// there begins with changes under the former families.
+	IgnoresFamilyOrder bool
 	// IgnoresRetention accepts a cursor that is older than the retention while its changes are
 	// still stored, which is about half as long again.
 	IgnoresRetention bool
@@ -84,8 +89,13 @@ func (t *Table) ReadChanges(ctx context.Context, cursor ChangeCursor, options Ch
 			if batch, err = feed.readRound(ctx); err != nil {
 				break
 			}
-			feed.releaseFamilies()
-			if !yield(batch, nil) || !slices.ContainsFunc(feed.ranges, feed.isUnfinished) {
+			if !yield(batch, nil) {
+				return
+			}
+			if err = feed.releaseFamilies(ctx); err != nil {
+				break
+			}
+			if !slices.ContainsFunc(feed.ranges, feed.isUnfinished) {
 				return
 			}
 			hasBacklog := slices.ContainsFunc(feed.ranges, func(r feedRange) bool { return r.status == change.StatusPartial && feed.isUnfinished(r) })
@@ -191,7 +201,7 @@ func (f *changeFeed) isUnfinished(r feedRange) bool {
 }
 
 // releaseFamilies lets the ranges pass a change of families once none has an earlier change left.
-func (f *changeFeed) releaseFamilies() {
+func (f *changeFeed) releaseFamilies(ctx context.Context) error {
 	version := f.awaitedSchemaVersion
 	for _, r := range f.ranges {
 		if r.status == change.StatusAtFamilies {
@@ -202,7 +212,14 @@ func (f *changeFeed) releaseFamilies() {
 		return f.isUnfinished(r) && r.status != change.StatusAtFamilies && (r.status != change.StatusCurrent || r.schemaVersion < version)
 	}
 	if version <= f.maxSchemaVersion || slices.ContainsFunc(f.ranges, isBehind) {
-		return
+		return nil
+	}
+	for _, r := range f.ranges {
+		if f.options.Until != 0 && !f.options.IgnoresFamilyOrder && !f.isUnfinished(r) {
+			if err := f.checkNoChangeBeforeReport(ctx, r, version); err != nil {
+				return err
+			}
+		}
 	}
 	f.maxSchemaVersion = version
 	for index, r := range f.ranges {
@@ -210,6 +227,39 @@ func (f *changeFeed) releaseFamilies() {
 			f.ranges[index].status = change.StatusPartial
 		}
 	}
+	return nil
+}
+
+// checkNoChangeBeforeReport reads ahead in a range that has reached Until, and fails if a change
+// precedes its report of schemaVersion. That change would follow the report of another range.
+func (f *changeFeed) checkNoChangeBeforeReport(ctx context.Context, finished feedRange, schemaVersion uint64) error {
+	lookahead := *f
+	lookahead.ranges, lookahead.options = []feedRange{finished}, ChangeOptions{}
+	if err := lookahead.findBounds(ctx); err != nil {
+		return err
+	}
+	for hasChanges := false; len(lookahead.ranges) > 0; {
+		batch, err := lookahead.readRound(ctx)
+		if err != nil {
+			return err
+		}
+		hasChanges = hasChanges || len(batch.Changes) > 0
+		for _, r := range lookahead.ranges {
+			if hasChanges && r.status == change.StatusAtFamilies && r.schemaVersion <= schemaVersion {
+				return fmt.Errorf("option Until=%d is during a change of families, which the keys from %.64q report at time %d; pass a later Until: %w",
+					f.options.Until, r.Keys.Start, r.Time+1, ErrInvalid)
+			}
+		}
+		// A range that ends without a report had passed it before the feed began.
+		lookahead.ranges = slices.DeleteFunc(lookahead.ranges, func(r feedRange) bool {
+			return r.status == change.StatusAtFamilies || !lookahead.isUnfinished(r)
+		})
+		isWaiting := func(r feedRange) bool { return r.status == change.StatusCurrent || r.status == change.StatusHeld }
+		if slices.ContainsFunc(lookahead.ranges, isWaiting) && !clock.Sleep(ctx, endPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // readRound requests a page for each range, those that are furthest behind first.

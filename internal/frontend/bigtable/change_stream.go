@@ -140,7 +140,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 	if len(cursor.Positions) > maxPositionCount {
 		return r.splitPartition()
 	}
-	options := client.ChangeOptions{Follow: true, Until: endTime, BeforeRound: r.admitRound}
+	options := client.ChangeOptions{Follow: true, Until: endTime, IgnoresFamilyOrder: true, BeforeRound: r.admitRound}
 	for {
 		if err := r.followChanges(ctx, table.Table, options, heartbeatInterval); errors.Is(err, errStreamClosed) {
 			return nil

@@ -143,7 +143,7 @@ func readChanges(
 			return
 		}
 		familyReports := consumer.FamilyReports{}
-		for batch, err := range source.ReadChanges(ctx, cursor, client.ChangeOptions{Until: instant, IgnoresRetention: true}) {
+		for batch, err := range source.ReadChanges(ctx, cursor, client.ChangeOptions{Until: instant, IgnoresFamilyOrder: true, IgnoresRetention: true}) {
 			if err == nil {
 				familyReports.AddChanges(batch.Changes)
 				err = CheckClockSteps(batch.ClockSteps, instant)

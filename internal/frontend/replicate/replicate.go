@@ -227,6 +227,7 @@ func (r *replicator) applyBacklog(ctx context.Context, writer *copyWriter, passe
 
 // applyRoundsToBarrier returns zero at the end of the feed.
 func (r *replicator) applyRoundsToBarrier(ctx context.Context, writer *copyWriter, options client.ChangeOptions, passedBarrier int64) (barrier int64, _ error) {
+	options.IgnoresFamilyOrder = true // dividesFamilyChange rejects such a round below.
 	readChanges := func(ctx context.Context) iter.Seq2[*client.ChangeBatch, error] {
 		return writer.source.ReadChanges(ctx, writer.progress.Applied, options)
 	}

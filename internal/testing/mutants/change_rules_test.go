@@ -64,6 +64,11 @@ var changeMutants = []mutant{
 		"server", "ChangeOfFamiliesSeparates",
 	},
 	{
+		"a feed with Until yields no report that a change under the former families would follow",
+		"../client/change_feed.go", "if hasChanges && r.status", "if false && r.status",
+		"server", "UntilDuringChangeOfFamilies",
+	},
+	{
 		"discarding a change file ends the cursors before it",
 		"storage/changelog/files.go", "log.StartTime = max(log.StartTime, file.LastChangeTime)", "",
 		"server", "CursorOutsideTheRetention",
