@@ -23,7 +23,7 @@ func (k *Keeper) learnTime(ctx context.Context) {
 			}
 			// The read may have waited for a coordinator that replies lacks.
 			readTime = cmp.Or(readTime, time.Now())
-			if !isWithin(walls.lower, walls.upper, agreementTolerance) && time.Since(readTime) < tieBreakTimeout {
+			if k.needsTieBreak(replies, walls) && time.Since(readTime) < tieBreakTimeout {
 				continue
 			}
 			if learned = k.resumeFromCheckpoint(replies, walls); learned == nil {
@@ -41,6 +41,17 @@ func (k *Keeper) learnTime(ctx context.Context) {
 		k.steps.lastPollTime = addUptime(learned.offset)
 		return
 	}
+}
+
+// needsTieBreak reports whether another poll may find another median. If a coordinator is absent,
+// any two clocks that differ by over wallTolerance beyond their round trips suffice.
+func (k *Keeper) needsTieBreak(replies pollResult, walls offsetBounds) bool {
+	overlap := replies[0].wall
+	for _, reply := range replies {
+		overlap = offsetBounds{max(overlap.lower, reply.wall.lower), min(overlap.upper, reply.wall.upper)}
+	}
+	isIncomplete := len(replies) < len(k.config.CoordinatorDirectory.GetCoordinators())
+	return !isWithin(walls.lower, walls.upper, agreementTolerance) || isIncomplete && overlap.lower-overlap.upper > wallTolerance.Microseconds()
 }
 
 func (k *Keeper) tryReadCheckpoint(ctx context.Context) bool {

@@ -58,6 +58,12 @@ func (g gatedKV) Txn(ctx context.Context, txn *metastore.Txn) (*metastore.TxnRes
 }
 
 func TestStartCountsTheClockForWhichTheMetastoreWaited(t *testing.T) {
+	for _, minorityError := range []time.Duration{-24 * time.Hour, -1500 * time.Millisecond, -50 * time.Millisecond} {
+		t.Run(minorityError.String(), func(t *testing.T) { checkStartWithLateCoordinator(t, minorityError) })
+	}
+}
+
+func checkStartWithLateCoordinator(t *testing.T, minorityError time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		fabric, logger := memnet.New(1), slog.New(slog.DiscardHandler)
 		serveClock := func(host string, wallError time.Duration) {
@@ -69,7 +75,7 @@ func TestStartCountsTheClockForWhichTheMetastoreWaited(t *testing.T) {
 			server.Serve(listener)
 			t.Cleanup(server.Close)
 		}
-		serveClock("c1", -24*time.Hour)
+		serveClock("c1", minorityError)
 		pool := rpc.NewPool(fabric.GetHost("c0"))
 		defer pool.Close()
 		keeper := NewKeeper(KeeperConfig{
@@ -81,6 +87,6 @@ func TestStartCountsTheClockForWhichTheMetastoreWaited(t *testing.T) {
 		})
 		fabric.SetDelay(time.Millisecond, time.Millisecond)
 		keeper.learnTime(t.Context())
-		require.WithinDuration(t, time.Now(), time.UnixMicro(keeper.ReadClock().ClusterMicroseconds), time.Second)
+		require.WithinDuration(t, time.Now(), time.UnixMicro(keeper.ReadClock().ClusterMicroseconds), wallTolerance)
 	})
 }

@@ -102,6 +102,11 @@ var mutants = []mutant{
 		"server", "MajorityStep",
 	},
 	{
+		"a start waits for an absent coordinator if two clocks disagree",
+		"cluster/clustertime/start.go", "|| isIncomplete &&", "|| false && isIncomplete &&",
+		"cluster/clustertime", "StartCountsTheClock",
+	},
+	{
 		"a far step across a restart holds expiry",
 		"cluster/clustertime/start.go", "k.checkpointTime != 0 &&", "false &&",
 		"server", "FarStepAcrossFullRestart",
