@@ -423,6 +423,15 @@ func TestRepeatedTitleAfterEmptyCellsIsNoRow(t *testing.T) {
 	requireOutcome(t, firstFile+",B,2\n3,Report,3", options, "A m:x=1 m:y=1|B m:y=2|Report m:x=3 m:y=3")
 }
 
+func TestColumnConvertedToUTCNeedsNoTimeZone(t *testing.T) {
+	for name, expected := range map[string]string{
+		"cet_to_utc": "1710513000 m:x=1", "time (CEST->UTC)": "1710513000 m:x=1",
+		"cet_to_utc-4": "error: pass --time-zone", "local time (not in UTC)": "error: pass --time-zone", "cet_not_to_utc": "error: pass --time-zone",
+	} {
+		requireOutcome(t, name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}"}, expected)
+	}
+}
+
 func TestColumnNameWithConversionToUTC(t *testing.T) {
 	for _, name := range []string{"cet_to_utc", "LocalToUtc", "CEST->UTC", "local_2_gmt", "time_cet_as_utc", "local time in UTC", "berlin_to_utc"} {
 		input, options := name+",x\n2024-03-15 14:30,1", ImportOptions{KeyTemplate: "{" + name + ":unix}", TimeZone: "UTC"}

@@ -20,6 +20,8 @@ var (
 	easternNamePattern    = regexp.MustCompile(`(?i)(utc|gmt) to est$`)
 	// sourceZonePattern matches the words before UTC in a name whose values were converted to it, as in cet_to_utc.
 	sourceZonePattern = regexp.MustCompile(`(?i)^.*(?:\b(?:to|as|in)\b|2|>|→)\W*(utc|gmt)`)
+	// utcSuffixPattern matches a final conversion from a zone's abbreviation, which is certain enough to need no flag.
+	utcSuffixPattern = regexp.MustCompile(`(?i)\b[a-z]{2,3}[tz]\W+(to|2|>|→)\W*(utc|gmt)\W*$`)
 	// offsetNamePattern captures a number that may be the hours of an offset, as in utc8.
 	offsetNamePattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:plus|minus|[−–])? ?0?([1-9]|1[0-4])(?:00|30|45)?\b`)
 )
@@ -148,7 +150,7 @@ func (p *Parser) CheckOptionZone(columnName string, instant time.Time) error {
 // CheckAssumedZone refuses UTC for text if the name of its column contradicts that.
 func (p *Parser) CheckAssumedZone(columnName, text string) error {
 	switch words := separateWords(columnName); {
-	case isLocalName(words):
+	case isLocalName(utcSuffixPattern.ReplaceAllString(words, "$2")):
 		return ContradictionError{errors.New("has no UTC offset, and the column's name says that it is a local time; pass --time-zone")}
 	case offsetNamePattern.MatchString(words):
 		return ContradictionError{errors.New("has no UTC offset, and the number in the column's name may be one; pass --time-zone")}
