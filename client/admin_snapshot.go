@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
@@ -53,6 +54,21 @@ type RestoreOptions struct {
 	ShouldRemoveTTL bool
 }
 
+type restoredAccess struct {
+	protection []byte
+	grants     map[string]pb.Right
+}
+
+func (extensions) WithRestoredAccess(t *Table, protection []byte, grants map[string]Right) *Table {
+	access := &restoredAccess{protection, map[string]pb.Right{}}
+	for name, right := range grants {
+		if level := slices.Index(listRights(), right); level > 0 {
+			access.grants[name] = pb.Right(level)
+		}
+	}
+	return &Table{client: t.client, name: t.name, restoredAccess: access}
+}
+
 // RestoreResult is zero unless cells may have expired since the snapshot was taken.
 type RestoreResult struct {
 	// Snapshot still has those cells.
@@ -65,6 +81,9 @@ type RestoreResult struct {
 // Restore is [Table.RestoreSnapshot], [Table.RestoreRange] or [Table.Undrop] with options.
 func (t *Table) Restore(ctx context.Context, options RestoreOptions) (RestoreResult, error) {
 	request, restore := &pb.AdminRequest{Table: t.name}, &pb.RestoreSnapshot{Name: options.Snapshot}
+	if access := t.restoredAccess; access != nil {
+		restore.Protection, restore.Grants = access.protection, access.grants
+	}
 	if keys := options.Keys; keys != nil {
 		restore.ReplacesRange, restore.StartKey, restore.EndKey = true, keys.Start, keys.End
 	}

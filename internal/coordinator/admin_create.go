@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
 func (a *admin) createTable(ctx context.Context, request *pb.AdminRequest, create *pb.CreateTable) error {
@@ -41,6 +42,10 @@ func (a *admin) buildTable(ctx context.Context, request *pb.AdminRequest, defini
 		_, err = a.getRequestStore(request).UpdateTable(ctx, table.Id, func(table *pb.Table) error {
 			if isDropped(table) {
 				return fmt.Errorf("the creation of table %q expired", table.Name)
+			}
+			// An earlier protection would refuse the writes of addRegions.
+			if protection := cmp.Or(request.GetRestoreSnapshot(), request.GetRestoreSnapshotWithoutTtl()).GetProtection(); len(protection) > 0 {
+				table.Attributes = setEntry(table.Attributes, row.ProtectionAttribute, protection, true)
 			}
 			table.State = pb.Table_STATE_READY
 			return nil

@@ -52,7 +52,7 @@ func (a *admin) restoreSnapshot(ctx context.Context, request *pb.AdminRequest, r
 			return a.restoreRange(ctx, request.RequestId, resolved, keys)
 		}
 		return a.restoreTable(ctx, request, resolved, func(definition *pb.Table) {
-			definition.Grants, definition.FormerIds, definition.Schema.ChangeRetentionMicroseconds = nil, nil, 0
+			definition.Grants, definition.FormerIds, definition.Schema.ChangeRetentionMicroseconds = restore.Grants, nil, 0
 			delete(definition.Attributes, row.ProtectionAttribute)
 			definition.Follower = restore.Follower
 			definition.IsTemporary = restore.IsTemporary && a.tracker.getClusterVersion() >= clusterversion.V2 // Release 0.3.0 knows no renewal.

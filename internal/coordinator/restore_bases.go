@@ -80,8 +80,8 @@ func hasDefinition(base *pb.Snapshot, table *pb.Table) bool {
 // selectUnneededBases returns those of a table's bases that precede no instant that lacks a later
 // base, and are beyond the lifetime of its changes or maxBaseCount. If there are none, but over
 // maxBaseCount bases, it returns the one whose neighbors are closest to each other. It prefers
-// one with its predecessor's attributes, because no change records those, unless the changes
-// since that predecessor would be discarded before the successor covers the retention.
+// one with its predecessor's hold of expiry, and then attributes, because no change records those, unless
+// the changes since that predecessor would be discarded before the successor covers the retention.
 func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryHeld bool) []*pb.Snapshot {
 	slices.SortFunc(bases, compareSnapshotIDs)
 	isOlder := func(base *pb.Snapshot, age time.Duration) bool {
@@ -100,12 +100,20 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 	}
 	getGap := func(index int) int64 { return bases[index+1].UnixMicroseconds - bases[index-1].UnixMicroseconds }
 	maxGap := (schema.GetChangeLifetime() - schema.GetChangeRetention()).Microseconds()
-	isRedundant := func(index int) bool {
-		return getGap(index) <= maxGap && hasDefinition(bases[index], bases[index-1].Table)
+	getDeletionCost := func(index int) int {
+		switch base, previous := bases[index], bases[index-1]; {
+		case getGap(index) > maxGap:
+			return 3
+		case base.HoldTime != 0 && base.HoldTime != previous.HoldTime:
+			return 2
+		case !hasDefinition(base, previous.Table):
+			return 1
+		}
+		return 0
 	}
 	closest := 1
 	for index := 2; index < len(bases)-1; index++ {
-		if isRedundant(index) && !isRedundant(closest) || isRedundant(index) == isRedundant(closest) && getGap(index) < getGap(closest) {
+		if cmp.Or(cmp.Compare(getDeletionCost(index), getDeletionCost(closest)), cmp.Compare(getGap(index), getGap(closest))) < 0 {
 			closest = index
 		}
 	}

@@ -22,6 +22,9 @@ var (
 	// RecordRangeDeletion adds a completed DeleteRange to the cluster's events. It is a
 	// separate call because, unlike a write, it needs a coordinator leader.
 	RecordRangeDeletion = functions.RecordRangeDeletion
+	// WithRestoredAccess returns a handle whose Restore creates the table with a value of
+	// row.ProtectionAttribute and with grants. A leader of a release up to 0.4.0 ignores both.
+	WithRestoredAccess = functions.WithRestoredAccess
 )
 
 // The functions of the consumers of the change feed.

@@ -187,3 +187,18 @@ func TestPruneDeletesTheSegmentsOfASourceWithoutABackup(t *testing.T) {
 		require.Empty(f, f.listObjects(segmentDirectory))
 	})
 }
+
+func TestPruneDeletesTheSegmentsOfATableBesideTheBackupOfAnEarlierOne(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		f.createBackup()
+		require.NoError(f, f.table.Drop(f.Context()))
+		require.NoError(f, f.table.Undrop(f.Context()))
+		removed := f.createBackup()
+		f.coverPastInstants()
+		require.NotEmpty(f, f.listObjects(segmentDirectory))
+		require.NoError(f, f.store.DeleteObject(f.Context(), completeDirectory+removed.ID))
+		_, err := Prune(f.Context(), f.store, 1, false)
+		require.NoError(f, err)
+		require.Empty(f, f.listObjects(segmentDirectory))
+	})
+}

@@ -43,7 +43,7 @@ func Prune(ctx context.Context, store objectstore.Store, keptCount int, isDryRun
 	if err != nil {
 		return Pruned{}, err
 	} else if len(manifests) == 0 {
-		return Pruned{}, fmt.Errorf("%v has no complete backup of release 0.3.0 or later", store)
+		return Pruned{}, fmt.Errorf("%v has no complete backup of release 0.3.0 or later, so nothing was deleted; if you have removed its last backup, delete the whole location", store)
 	}
 	p := &pruner{store: store, listName: fmt.Sprintf("%s%016x", deletionListPrefix, rand.Uint64()), oldestKept: map[backupGroup]storedManifest{}, groups: map[string]backupGroup{}}
 	if err := p.selectBackups(ctx, manifests, keptCount); err != nil {

@@ -9,7 +9,7 @@ import (
 
 // findUnneededSegments returns those that end before the oldest kept backup of their table, or of
 // their source if that table has none. Later backups, running ones included, have later cursors,
-// so no claim or deletion list is needed. A source without any backup needs no segment.
+// so no claim or deletion list is needed. A table without any backup needs no segment.
 func (p *pruner) findUnneededSegments(ctx context.Context) (unneeded []objectstore.Object, _ error) {
 	type tableKey struct{ sourceHash, tableID uint64 }
 	tableTimes, sourceTimes := map[tableKey]int64{}, map[uint64]int64{}
@@ -26,33 +26,33 @@ func (p *pruner) findUnneededSegments(ctx context.Context) (unneeded []objectsto
 	if err != nil {
 		return nil, err
 	}
-	hasManifest, err := p.listBackedUpSources(ctx)
+	hasNewBackup, err := p.listSourcesWithNewBackups(ctx)
 	for _, object := range objects {
 		parsed, isValid := parseSegment(object)
 		oldestTime, hasBackup := tableTimes[tableKey{parsed.sourceHash, parsed.tableID}]
 		if !hasBackup {
 			oldestTime = sourceTimes[parsed.sourceHash]
 		}
-		if _, isKept := sourceTimes[parsed.sourceHash]; isValid && (parsed.endTime <= oldestTime || !isKept && !hasManifest[parsed.sourceHash]) {
+		if isValid && (parsed.endTime <= oldestTime || !hasBackup && !hasNewBackup[parsed.sourceHash]) {
 			unneeded = append(unneeded, object)
 		}
 	}
 	return unneeded, err
 }
 
-// listBackedUpSources returns the hashes of the sources with a running or complete backup.
-func (p *pruner) listBackedUpSources(ctx context.Context) (map[uint64]bool, error) {
-	hasManifest := map[uint64]bool{}
+// listSourcesWithNewBackups returns the hashes of the sources with a backup that runs, or has completed since selectBackups.
+func (p *pruner) listSourcesWithNewBackups(ctx context.Context) (map[uint64]bool, error) {
+	hasNewBackup := map[uint64]bool{}
 	for _, directory := range []string{runningDirectory, completeDirectory} {
 		manifests, err := listManifests(ctx, p.store, directory)
 		if err != nil {
 			return nil, err
 		}
 		for _, stored := range manifests {
-			if directory == completeDirectory || time.Since(stored.ModificationTime) < claimTimeout {
-				hasManifest[hashSource(stored.id)] = true
+			if _, isCounted := p.groups[stored.id]; !isCounted && (directory == completeDirectory || time.Since(stored.ModificationTime) < claimTimeout) {
+				hasNewBackup[hashSource(stored.id)] = true
 			}
 		}
 	}
-	return hasManifest, nil
+	return hasNewBackup, nil
 }

@@ -39,6 +39,8 @@ type RestoreOptions struct {
 	MayReplaceRows bool
 	// ShouldRemoveTTL restores every family without its TTL.
 	ShouldRemoveTTL bool
+	// ShouldGrant gives a created table the grants of the backup, except under a leader of a release up to 0.4.0.
+	ShouldGrant bool
 	// BeforeReplace, if set, is called just before rows of an existing table are replaced.
 	BeforeReplace func(backupTime time.Time)
 	// IsDryRun verifies the checksums in this process, and needs no cluster.
@@ -57,7 +59,6 @@ type Restored struct {
 }
 
 // Restore verifies a backup, and then creates tableName from it or replaces rows of it.
-// It does not apply the backup's grants.
 func Restore(ctx context.Context, cluster *client.Client, tableName string, store objectstore.Store, options RestoreOptions) (Restored, error) {
 	options.Progress = cmp.Or(options.Progress, &Progress{})
 	if old, err := openVersion1(store); err != nil {
@@ -101,6 +102,9 @@ func Restore(ctx context.Context, cluster *client.Client, tableName string, stor
 	}
 	job := restoreJob{session: newSession(cluster, store, "restore", options.Options), manifest: manifest, copies: copies, keys: options.Keys}
 	job.openObject, job.replay, job.restoredTime = store.OpenObject, planned, restored.Time
+	if options.ShouldGrant {
+		job.grants = restored.Grants
+	}
 	err = job.restoreTable(ctx, tableName, options)
 	restored.RowCount, restored.ExpiredCellCount, restored.ChangeCount = job.rowCount.Load(), job.expiredCellCount.Load(), job.changeCount
 	restored.IsExpiredCountPartial = job.isExpiredCountPartial
@@ -162,6 +166,8 @@ type restoreJob struct {
 	copies     *inventory
 	keys       client.Range
 	openObject func(ctx context.Context, name string) (io.ReadCloser, error)
+	// grants are those of a created table.
+	grants map[string]client.Right
 	// replay is nil if no change follows the backup.
 	replay                     *replay
 	restoredTime               time.Time
@@ -190,6 +196,8 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 	var restoreOptions client.RestoreOptions
 	if exists {
 		restoreOptions.Keys = &j.keys
+	} else {
+		table = extension.WithRestoredAccess(table, definition.Attributes[row.ProtectionAttribute], j.grants)
 	}
 	return j.holdImport(ctx, importedName, func(ctx context.Context, snapshot *pb.Snapshot) error {
 		if err := checkClockLead(j.getTimestampMark(), snapshot.UnixMicroseconds); exists && err != nil {
@@ -258,6 +266,7 @@ func (j *restoreJob) restoreSnapshot(ctx context.Context, table *client.Table, t
 	if err := restoreRows(); err != nil || protection == nil {
 		return err
 	}
+	// This waits for every server, and a leader of a release up to 0.4.0 has created the table without it.
 	return table.Alter(ctx, client.TableChange{SetAttributes: map[string][]byte{row.ProtectionAttribute: protection}})
 }
 

@@ -132,7 +132,7 @@ func checkWideRows(f fixture) {
 	setCell("e", "m", "q", 1, "after")
 
 	digest := sha256.New()
-	scanner := tableScanner{table: source, families: []client.Family{{Name: "m", MaxVersions: 1}, {Name: "v"}}}
+	scanner := tableScanner{table: source}
 	scanner.visitRow = func(next client.Row) error {
 		for _, cell := range next.Cells {
 			fmt.Fprintf(digest, cellFormat, next.Key, cell.Family, cell.Qualifier, cell.Timestamp, cell.Value)

@@ -65,7 +65,7 @@ func (e *exporter) exportCSV(output io.Writer) error {
 	}
 	indexes, header := map[string]int{}, []string{keyColumnName}
 	aggregators := map[string]client.Aggregator{}
-	for _, family := range e.scanner.families {
+	for _, family := range e.families {
 		aggregators[family.Name] = family.Aggregator
 	}
 	families, isAggregate := slices.Sorted(maps.Keys(aggregators)), []bool{false}

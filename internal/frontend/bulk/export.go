@@ -36,7 +36,7 @@ func Export(ctx context.Context, table *client.Table, destination io.Writer, opt
 	if err != nil {
 		return err
 	}
-	e := exporter{ExportOptions: options, ctx: ctx, scanner: tableScanner{table: table, families: info.Families, selection: options.Selection}}
+	e := exporter{ExportOptions: options, ctx: ctx, families: info.Families, scanner: tableScanner{table: table, selection: options.Selection}}
 	var compressor io.WriteCloser
 	switch options.Compression {
 	case CompressionZstd:

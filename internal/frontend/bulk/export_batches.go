@@ -26,8 +26,9 @@ type batchEncoder interface {
 // exporter scans on one goroutine, which is ten times as fast as encoding.
 type exporter struct {
 	ExportOptions
-	ctx     context.Context
-	scanner tableScanner
+	ctx      context.Context
+	scanner  tableScanner
+	families []client.Family
 }
 
 type exportBatch struct {

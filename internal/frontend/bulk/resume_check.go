@@ -147,7 +147,7 @@ type uploadState struct {
 
 // readUploadState compares the rows of upload with table, up to the first cell that has the upload's timestamp.
 func (s *stager) readUploadState(ctx context.Context, table *client.Table, upload committedUpload) (state uploadState, _ error) {
-	cursor := openTableCursor(ctx, tableScanner{table: table, families: s.info.Families}, upload.Keys)
+	cursor := openTableCursor(ctx, tableScanner{table: table}, upload.Keys)
 	defer cursor.stopScan()
 	err := s.visitMergedRows(ctx, upload.Keys, func(staged client.Row) error {
 		stored, err := cursor.readColumns(staged)

@@ -18,7 +18,6 @@ const maxSingleRowPageCount = 50_000
 // same key, in cell order, which together are one state of the row.
 type tableScanner struct {
 	table     *client.Table
-	families  []client.Family
 	selection client.Selection
 	// visitRow must not retain the row.
 	visitRow func(client.Row) error

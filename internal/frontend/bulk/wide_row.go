@@ -43,8 +43,9 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 	}
 	reader := wideRowReader{pinned: pinned, selection: s.selection}
 	defer reader.parts.ReleaseFile()
-	for index := 0; index < len(s.families) && err == nil; index++ {
-		err = reader.readFamily(ctx, s.families[index])
+	info, err := s.table.Describe(ctx) // An earlier schema could lack families or versions of the pinned state.
+	for index := 0; index < len(info.Families) && err == nil; index++ {
+		err = reader.readFamily(ctx, info.Families[index])
 	}
 	_ = pinned.Unpin(ctx)
 	if err != nil {
@@ -61,6 +62,9 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 
 // readFamily pages through the newest versions of family, which tell its columns.
 func (r *wideRowReader) readFamily(ctx context.Context, family client.Family) error {
+	if len(r.selection.Columns) == 0 && !r.selection.HasColumn(client.Column{Family: []byte(family.Name), Qualifier: r.selection.Qualifiers.Start}) {
+		return nil
+	}
 	selection := client.Selection{
 		Families: [][]byte{[]byte(family.Name)}, Qualifiers: r.selection.Qualifiers, TimeRange: r.selection.TimeRange, MaxVersions: 1, MaxCells: maxPageCellCount,
 	}
@@ -69,6 +73,9 @@ func (r *wideRowReader) readFamily(ctx context.Context, family client.Family) er
 		if errors.Is(err, client.ErrInvalid) && selection.MaxCells > 1 {
 			selection.MaxCells = max(selection.MaxCells/8, 1)
 			continue
+		}
+		if errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrTableNotFound) {
+			return nil // The region got the family after the pin.
 		}
 		if err != nil || len(newest.Cells) == 0 {
 			return err

@@ -40,7 +40,7 @@ func TestWideRowWithCommonPrefixTakesFewReads(t *testing.T) {
 		}
 		cluster.Fabric.SetDelay(delay, delay)
 		visitedCount, startTime := 0, time.Now()
-		scanner := tableScanner{table: table, families: []client.Family{{Name: "m", MaxVersions: 1}}, visitRow: func(part client.Row) error {
+		scanner := tableScanner{table: table, visitRow: func(part client.Row) error {
 			visitedCount += len(part.Cells)
 			return nil
 		}}

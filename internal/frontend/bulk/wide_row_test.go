@@ -39,7 +39,7 @@ func checkWideRowIsAtomic(f fixture) {
 	})
 	group.Go(func() error { return table.MoveRegion(f.Context(), key, "") })
 	var counters []string
-	scanner := tableScanner{table: table, families: []client.Family{{Name: "m", MaxVersions: 1}, {Name: "v"}}}
+	scanner := tableScanner{table: table}
 	scanner.visitRow = func(next client.Row) error {
 		for _, cell := range next.Cells {
 			if qualifier := string(cell.Qualifier); qualifier == "a" || qualifier == "z" {
@@ -77,5 +77,34 @@ func TestPinnedRowKeepsOneStateUntilThePinEnds(t *testing.T) {
 			_, err = pinned.Get(ctx, nil)
 			require.ErrorIs(t, err, client.ErrConflict, name)
 		}
+	})
+}
+
+func TestWideRowHasTheFamiliesAndVersionsOfItsPin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture{T: t, client: memcluster.Start(t, memcluster.Options{ServerCount: 3}).OpenClient()}
+		table := f.createTable("altered")
+		f.setCell(table, "first", "m", "q", 1, "")
+		for _, qualifier := range []string{"a", "b", "c", "d"} {
+			f.setCell(table, "wide", "m", qualifier, 1, strings.Repeat(qualifier, 15<<20))
+		}
+		var values []string
+		scanner := tableScanner{table: table}
+		scanner.visitRow = func(next client.Row) error {
+			if string(next.Key) == "first" {
+				require.NoError(t, table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "m", MaxVersions: 2}, {Name: "n"}}}))
+				mutation := client.NewMutation([]byte("wide")).SetAt("m", "z", 2, []byte("newer")).SetAt("m", "z", 1, []byte("older"))
+				_, err := table.Mutate(t.Context(), mutation.Set("n", "z", []byte("added")))
+				return err
+			}
+			for _, cell := range next.Cells {
+				if string(cell.Qualifier) == "z" {
+					values = append(values, string(cell.Value))
+				}
+			}
+			return nil
+		}
+		require.NoError(t, scanner.scanRange(t.Context(), client.Range{}))
+		require.Equal(t, []string{"newer", "older", "added"}, values)
 	})
 }

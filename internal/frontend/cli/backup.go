@@ -177,7 +177,7 @@ func newRestoreCommand() *cobra.Command {
 	timeText := command.Flags().String("at", "", "restore the table as it was at `TIME` (RFC 3339), which backup --follow has covered")
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "verify the backup and write nothing")
 	command.Flags().BoolVar(&options.ShouldRemoveTTL, "no-ttl", false, "restore the families without their TTLs, so that no cell of the backup is expired")
-	shouldGrant := command.Flags().Bool("grants", false, "also give clients the rights that they had on the original table")
+	command.Flags().BoolVar(&options.ShouldGrant, "grants", false, "also give clients the rights that they had on the original table")
 	return newClientCommand(command, tableChangeTimeout, func(run *invocation, arguments []string) (err error) {
 		options.Keys, options.MayReplaceRows, err = keys.parseRestoredRange()
 		if err == nil && *timeText != "" {
@@ -215,7 +215,7 @@ func newRestoreCommand() *cobra.Command {
 		expired := client.RestoreResult{ExpiredCellCount: uint64(restored.ExpiredCellCount), IsCountPartial: restored.IsExpiredCountPartial}
 		printExpiryWarning(command, expired, "backup", "restore with --no-ttl to keep them")
 		for _, name := range slices.Sorted(maps.Keys(restored.Grants)) {
-			if right := restored.Grants[name]; !*shouldGrant {
+			if right := restored.Grants[name]; !options.ShouldGrant {
 				fmt.Fprintln(command.ErrOrStderr(), "not granted without --grants:", formatGrantCommand(arguments[0], name, right))
 			} else if err := run.client.Table(arguments[0]).Grant(run.ctx, name, right); err != nil {
 				return err

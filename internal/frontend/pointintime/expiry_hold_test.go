@@ -89,3 +89,16 @@ func TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused(t *testing.T) {
 		require.Empty(t, actual)
 	})
 }
+
+func TestInstantDuringAHoldOutlastsLaterAlterations(t *testing.T) {
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 20 * time.Minute}}}))
+		f.putRow("row1", "v")
+		f.holdExpiry(func() {})
+		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		f.setOwnerAttributes([]string{"a", "b", "c", "d", "e", "f", "g", "h"})
+		actual, err := f.restoreRows(instant, client.RestoreOptions{})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}

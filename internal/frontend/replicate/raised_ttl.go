@@ -120,7 +120,7 @@ func (w *copyWriter) recopyCells(ctx context.Context, family client.Family, endT
 	var rows []client.Row
 	sizeBytes := 0
 	selection := client.Selection{Families: [][]byte{[]byte(family.Name)}, TimeRange: client.TimeRange{End: endTime}}
-	err := bulk.ScanRows(ctx, w.source, client.Range{}, []client.Family{family}, selection, func(scanned client.Row) error {
+	err := bulk.ScanRows(ctx, w.source, client.Range{}, selection, func(scanned client.Row) error {
 		if last := len(rows) - 1; last >= 0 && bytes.Equal(rows[last].Key, scanned.Key) {
 			rows[last].Cells, sizeBytes = append(rows[last].Cells, scanned.Clone().Cells...), recopyBatchBytes
 			return nil

@@ -74,12 +74,8 @@ func (w *copyWriter) writeWideRow(ctx context.Context, change client.Change) err
 
 // listResultingCells returns the cells that change leaves in its row of the copy, which has no other writer.
 func (w *copyWriter) listResultingCells(ctx context.Context, change client.Change) ([]client.Cell, error) {
-	info, err := w.table.Describe(ctx)
-	if err != nil {
-		return nil, err
-	}
 	current := client.Change{Key: change.Key}
-	err = bulk.ScanRows(ctx, w.table, newKeyRange(change.Key, change.Key), info.Families, client.Selection{}, func(part client.Row) error {
+	err := bulk.ScanRows(ctx, w.table, newKeyRange(change.Key, change.Key), client.Selection{}, func(part client.Row) error {
 		current.Cells = append(current.Cells, part.Clone().Cells...)
 		return nil
 	})

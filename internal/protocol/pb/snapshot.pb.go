@@ -150,6 +150,9 @@ type Snapshot struct {
 	FirstPartId uint64 `protobuf:"varint,21,opt,name=first_part_id,json=firstPartId,proto3" json:"first_part_id,omitempty"`
 	// The cluster took it as the base of restores to an instant, and deletes it by itself.
 	IsRestoreBase bool `protobuf:"varint,30,opt,name=is_restore_base,json=isRestoreBase,proto3" json:"is_restore_base,omitempty"`
+	// The recorded start of the hold of expiry during which it was cut, or zero. Releases up to
+	// 0.4.0 neither set nor read it.
+	HoldTime      int64 `protobuf:"varint,31,opt,name=hold_time,json=holdTime,proto3" json:"hold_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +255,13 @@ func (x *Snapshot) GetIsRestoreBase() bool {
 		return x.IsRestoreBase
 	}
 	return false
+}
+
+func (x *Snapshot) GetHoldTime() int64 {
+	if x != nil {
+		return x.HoldTime
+	}
+	return 0
 }
 
 // SnapshotCursor says where a snapshot ends in its table's change log.
@@ -1003,6 +1013,10 @@ type RestoreSnapshot struct {
 	// Unless zero, the created table gets the attributes that the snapshot's table had at this
 	// later cluster time. Releases up to 0.4.0 ignore it.
 	AttributeTime int64 `protobuf:"varint,8,opt,name=attribute_time,json=attributeTime,proto3" json:"attribute_time,omitempty"`
+	// The created table's attribute of deletion protection, and its grants. Releases up to 0.4.0
+	// ignore both.
+	Protection    []byte           `protobuf:"bytes,9,opt,name=protection,proto3" json:"protection,omitempty"`
+	Grants        map[string]Right `protobuf:"bytes,10,rep,name=grants,proto3" json:"grants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=regiondb.v1.Right"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1105,20 @@ func (x *RestoreSnapshot) GetAttributeTime() int64 {
 		return x.AttributeTime
 	}
 	return 0
+}
+
+func (x *RestoreSnapshot) GetProtection() []byte {
+	if x != nil {
+		return x.Protection
+	}
+	return nil
+}
+
+func (x *RestoreSnapshot) GetGrants() map[string]Right {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
 }
 
 type SetSnapshotExpiry struct {
@@ -1323,7 +1351,7 @@ var File_regiondb_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\xce\x03\n" +
+	"\x1aregiondb/v1/snapshot.proto\x12\vregiondb.v1\x1a\x19regiondb/v1/control.proto\x1a\x1aregiondb/v1/manifest.proto\x1a\x1aregiondb/v1/metadata.proto\"\xeb\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -1335,7 +1363,8 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\x13expiry_microseconds\x18\a \x01(\x03R\x12expiryMicroseconds\x12!\n" +
 	"\fis_temporary\x18\x14 \x01(\bR\visTemporary\x12\"\n" +
 	"\rfirst_part_id\x18\x15 \x01(\x04R\vfirstPartId\x12&\n" +
-	"\x0fis_restore_base\x18\x1e \x01(\bR\risRestoreBase\"U\n" +
+	"\x0fis_restore_base\x18\x1e \x01(\bR\risRestoreBase\x12\x1b\n" +
+	"\thold_time\x18\x1f \x01(\x03R\bholdTime\"U\n" +
 	"\x05State\x12\x12\n" +
 	"\x0eSTATE_CREATING\x10\x00\x12\x0f\n" +
 	"\vSTATE_READY\x10\x01\x12\x12\n" +
@@ -1407,7 +1436,7 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12+\n" +
 	"\x11unix_microseconds\x18\x03 \x01(\x03R\x10unixMicroseconds\x12#\n" +
 	"\ruses_receipts\x18\x04 \x01(\bR\fusesReceipts\x12%\n" +
-	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xa2\x02\n" +
+	"\x0edeletion_check\x18\x05 \x01(\fR\rdeletionCheck\"\xd3\x03\n" +
 	"\x0fRestoreSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ereplaces_range\x18\x02 \x01(\bR\rreplacesRange\x12\x1b\n" +
@@ -1416,7 +1445,15 @@ const file_regiondb_v1_snapshot_proto_rawDesc = "" +
 	"\bfollower\x18\x05 \x01(\v2\x15.regiondb.v1.FollowerR\bfollower\x12!\n" +
 	"\fis_temporary\x18\x06 \x01(\bR\visTemporary\x12!\n" +
 	"\fholds_expiry\x18\a \x01(\bR\vholdsExpiry\x12%\n" +
-	"\x0eattribute_time\x18\b \x01(\x03R\rattributeTime\"X\n" +
+	"\x0eattribute_time\x18\b \x01(\x03R\rattributeTime\x12\x1e\n" +
+	"\n" +
+	"protection\x18\t \x01(\fR\n" +
+	"protection\x12@\n" +
+	"\x06grants\x18\n" +
+	" \x03(\v2(.regiondb.v1.RestoreSnapshot.GrantsEntryR\x06grants\x1aM\n" +
+	"\vGrantsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x12.regiondb.v1.RightR\x05value:\x028\x01\"X\n" +
 	"\x11SetSnapshotExpiry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x13expiry_microseconds\x18\x02 \x01(\x03R\x12expiryMicroseconds\"\xa6\x02\n" +
@@ -1450,7 +1487,7 @@ func file_regiondb_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_regiondb_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_regiondb_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(Snapshot_State)(0),               // 0: regiondb.v1.Snapshot.State
 	(CutRegionsRequest_Step)(0),       // 1: regiondb.v1.CutRegionsRequest.Step
@@ -1471,28 +1508,32 @@ var file_regiondb_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotStatus)(nil),            // 16: regiondb.v1.SnapshotStatus
 	(*RetentionStatus)(nil),           // 17: regiondb.v1.RetentionStatus
 	nil,                               // 18: regiondb.v1.ListRepairPartsResponse.RevisionsEntry
-	(*Table)(nil),                     // 19: regiondb.v1.Table
-	(*Manifest)(nil),                  // 20: regiondb.v1.Manifest
-	(*RegionTarget)(nil),              // 21: regiondb.v1.RegionTarget
-	(*Schema)(nil),                    // 22: regiondb.v1.Schema
-	(*Follower)(nil),                  // 23: regiondb.v1.Follower
+	nil,                               // 19: regiondb.v1.RestoreSnapshot.GrantsEntry
+	(*Table)(nil),                     // 20: regiondb.v1.Table
+	(*Manifest)(nil),                  // 21: regiondb.v1.Manifest
+	(*RegionTarget)(nil),              // 22: regiondb.v1.RegionTarget
+	(*Schema)(nil),                    // 23: regiondb.v1.Schema
+	(*Follower)(nil),                  // 24: regiondb.v1.Follower
+	(Right)(0),                        // 25: regiondb.v1.Right
 }
 var file_regiondb_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: regiondb.v1.Snapshot.state:type_name -> regiondb.v1.Snapshot.State
-	19, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
-	20, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
+	20, // 1: regiondb.v1.Snapshot.table:type_name -> regiondb.v1.Table
+	21, // 2: regiondb.v1.SnapshotPart.manifest:type_name -> regiondb.v1.Manifest
 	1,  // 3: regiondb.v1.CutRegionsRequest.step:type_name -> regiondb.v1.CutRegionsRequest.Step
-	21, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
-	21, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
-	22, // 6: regiondb.v1.CountExpiredCellsRequest.schema:type_name -> regiondb.v1.Schema
+	22, // 4: regiondb.v1.CutRegionsRequest.regions:type_name -> regiondb.v1.RegionTarget
+	22, // 5: regiondb.v1.RestoreRangeRequest.region:type_name -> regiondb.v1.RegionTarget
+	23, // 6: regiondb.v1.CountExpiredCellsRequest.schema:type_name -> regiondb.v1.Schema
 	18, // 7: regiondb.v1.ListRepairPartsResponse.revisions:type_name -> regiondb.v1.ListRepairPartsResponse.RevisionsEntry
-	23, // 8: regiondb.v1.RestoreSnapshot.follower:type_name -> regiondb.v1.Follower
-	2,  // 9: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	24, // 8: regiondb.v1.RestoreSnapshot.follower:type_name -> regiondb.v1.Follower
+	19, // 9: regiondb.v1.RestoreSnapshot.grants:type_name -> regiondb.v1.RestoreSnapshot.GrantsEntry
+	2,  // 10: regiondb.v1.SnapshotStatus.snapshot:type_name -> regiondb.v1.Snapshot
+	25, // 11: regiondb.v1.RestoreSnapshot.GrantsEntry.value:type_name -> regiondb.v1.Right
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_snapshot_proto_init() }
@@ -1509,7 +1550,7 @@ func file_regiondb_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_regiondb_v1_snapshot_proto_rawDesc), len(file_regiondb_v1_snapshot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,8 @@ const (
 	maxSampledKeyCount = 128
 	// A deletion with more than maxSampledTombstoneBytes counts as that of its whole row.
 	maxSampledTombstoneBytes = 1 << 10
+	// So do the deletions of one row that together have more than maxRowTombstoneBytes.
+	maxRowTombstoneBytes = maxSampledKeyCount * maxSampledTombstoneBytes
 )
 
 // sampledDeletion deletes its whole row if it has no tombstones.
@@ -95,11 +97,16 @@ func estimateDeletedBytes(snapshot *memtable.Snapshot, older []*file) (sizeBytes
 	}
 	for _, olderFile := range older {
 		keys, _ := olderFile.reader.SampleRowsBySize(strideBytes)
+		sampleCounts := map[string]uint64{} // A large row is sampled many times.
 		for _, key := range keys {
+			sampleCounts[string(key)]++
+		}
+		for keyText, sampleCount := range sampleCounts {
+			key := []byte(keyText)
 			if tombstoneLists := listTombstones(snapshot, key); len(tombstoneLists) > 0 {
 				deletedBytes, _ := olderFile.reader.EstimateRowSize(key, selectDeletedColumns(tombstoneLists))
 				rowBytes, _ := olderFile.reader.EstimateRowSize(key, &row.Selection{})
-				sizeBytes += strideBytes * deletedBytes / max(rowBytes, deletedBytes, 1)
+				sizeBytes += sampleCount * (strideBytes * deletedBytes / max(rowBytes, deletedBytes, 1))
 			}
 		}
 	}
@@ -111,8 +118,9 @@ func listTombstones(snapshot *memtable.Snapshot, key []byte) (tombstoneLists [][
 	request := &merge.Request{Selection: &row.Selection{}, MayBlock: true}
 	request.SetKey(key)
 	deltas, _ := snapshot.Get(request, nil)
+	tombstoneBytes := 0
 	for _, delta := range deltas {
-		if delta.Flags&row.Complete != 0 {
+		if tombstoneBytes += len(delta.Tombstones); delta.Flags&row.Complete != 0 || tombstoneBytes > maxRowTombstoneBytes {
 			return [][]byte{nil}
 		} else if len(delta.Tombstones) > 0 {
 			tombstoneLists = append(tombstoneLists, delta.Tombstones)

@@ -1,6 +1,8 @@
 package region_test
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -160,6 +162,32 @@ func TestLargeRowThatIsDeletedBeforeAWritePauseLeavesAtOnce(t *testing.T) {
 			require.NoError(h.t, flushRegion(h))
 			h.runScheduler(10 * time.Second)
 			require.Less(h.t, h.getFileBytes(), initialBytes-largeValueBytes/2, name)
+		})
+	}
+}
+
+func TestFlushOfManyColumnDeletionsAllocatesLittle(t *testing.T) {
+	// The tombstones of the second case exceed what a measurement decodes.
+	for _, operationCount := range []int{50, 1000} {
+		runWithRegion(t, region.Config{}, &pb.Family{}, func(h *harness) {
+			applyToColumns := func(operation row.Operation) {
+				for mutationIndex := range 200 {
+					operations := make([]row.Operation, operationCount)
+					for index := range operations {
+						operation.Qualifier = fmt.Appendf(nil, "%03d%03d", index, mutationIndex)
+						operations[index] = operation
+					}
+					h.applyOperations("wide", operations...)
+				}
+			}
+			applyToColumns(setCell("", "v"))
+			h.flushRegion()
+			applyToColumns(row.Operation{Kind: row.DeleteColumn, Family: []byte("f")})
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			h.flushRegion()
+			runtime.ReadMemStats(&after)
+			require.Less(h.t, after.TotalAlloc-before.TotalAlloc, uint64(64<<20), "operationCount=%d", operationCount)
 		})
 	}
 }
