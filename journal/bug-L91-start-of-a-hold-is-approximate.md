@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The recorded start is the last checkpoint of cluster time plus its interval. Each region's TTL clock stops at a time of its own, before or after that.
 
-**Fix.** The leader takes a base, and `backup --follow` a backup, when a hold begins. Their parts have each region's TTL clock, which a replay to an instant of that hold leaves as it is. So does every restore during the hold in which its part was cut (`Manifest.hold_time`). From an earlier base, a restore is refused if its target would retain a cell whose TTL had ended at the instant.
+**Fix.** The leader takes a base, and `backup --follow` a backup, when a hold begins. Their parts have each region's TTL clock, which a replay to an instant of that hold leaves as it is. So does every restore during the hold in which its part was cut (`Manifest.hold_time`). From an earlier base, a restore is refused if its target would retain a cell whose TTL had ended at the instant. [B93](bug-B93-latest-state-in-a-hold-is-refused.md) has the exception.
 
 **Tests.** `TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire`, `TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused`, `TestRestoresDuringAHoldHaveTheCellsThatWereAboutToExpire`.
 

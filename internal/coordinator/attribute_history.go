@@ -64,7 +64,7 @@ func (a *admin) replayAttributeChanges(ctx context.Context, definition *pb.Table
 		}
 		if followsGap || len(change.SetAttributes) == 0 {
 			return rpc.Errorf(rpc.CodeInvalid,
-				"the attributes of table %q at that time are unknown, because their history is limited to %d changes and %d bytes; choose a time from a snapshot after %s on, which `regiondb snapshot list` shows",
+				"the attributes of table %q at that time are unknown, because their history is limited to %d changes and %d bytes; restore into an existing table with --all, or choose a time from a snapshot after %s on, which `regiondb snapshot list --bases` shows",
 				table.Name, maxAttributeChangeCount, maxAttributeHistoryBytes, time.UnixMicro(change.UnixMicroseconds).UTC().Format(time.RFC3339Nano))
 		}
 		for name, value := range change.SetAttributes {

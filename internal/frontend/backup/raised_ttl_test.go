@@ -105,3 +105,27 @@ func TestRestoresDuringAHoldHaveTheCellsThatWereAboutToExpire(t *testing.T) {
 		assert.Equal(f, expected, f.restoreRows(sourceName, RestoreOptions{MayReplaceRows: true}))
 	})
 }
+
+func TestLatestStateWithoutTTLNeedsNoBackupOfItsHold(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setSourceTTL(10 * time.Minute)
+		f.coverPastInstants()
+		first := f.listObjects(completeDirectory)[0]
+		f.cluster.KillCoordinator("coordinator-1")
+		f.cluster.GetClock("coordinator-1").SetOffset(time.Hour)
+		f.cluster.StartCoordinator("coordinator-1")
+		time.Sleep(20 * time.Second)
+		f.writeRows(0, 1, 10)
+		f.coverPastInstants()
+		for _, stored := range f.listObjects(completeDirectory) {
+			if stored.Name != first.Name {
+				require.NoError(f, f.store.DeleteObject(f.Context(), stored.Name))
+			}
+		}
+		restored, err := Restore(f.Context(), f.client, "latest", f.store, RestoreOptions{ShouldRemoveTTL: true})
+		require.NoError(f, err)
+		require.True(f, restored.MayHaveExpiredCells)
+		require.Len(f, f.scanRows("latest"), rowCount)
+		require.Equal(f, f.scanRows(sourceName), f.scanRows("latest"))
+	})
+}

@@ -56,6 +56,8 @@ type Restored struct {
 	IsExpiredCountPartial      bool
 	// ChangeCount changes were applied to those rows, up to the Time of Info.
 	ChangeCount int
+	// MayHaveExpiredCells is set if the table may have cells that expired between the backup and a hold of expiry.
+	MayHaveExpiredCells bool
 }
 
 // Restore verifies a backup, and then creates tableName from it or replaces rows of it.
@@ -107,7 +109,7 @@ func Restore(ctx context.Context, cluster *client.Client, tableName string, stor
 	}
 	err = job.restoreTable(ctx, tableName, options)
 	restored.RowCount, restored.ExpiredCellCount, restored.ChangeCount = job.rowCount.Load(), job.expiredCellCount.Load(), job.changeCount
-	restored.IsExpiredCountPartial = job.isExpiredCountPartial
+	restored.IsExpiredCountPartial, restored.MayHaveExpiredCells = job.isExpiredCountPartial, job.mayHaveExpiredCells
 	return restored, err
 }
 
@@ -174,6 +176,7 @@ type restoreJob struct {
 	rowCount, expiredCellCount atomic.Int64
 	changeCount                int
 	isExpiredCountPartial      bool
+	mayHaveExpiredCells        bool
 }
 
 // restoreTable imports the backup as a temporary snapshot, and restores that.
@@ -230,6 +233,9 @@ func (j *restoreJob) restoreStaging(ctx context.Context, table *client.Table, st
 		if err := cmp.Or(err, checkClockLead(staging.TimestampMark, now.UnixMicroseconds)); err != nil {
 			return err
 		}
+	}
+	if options.ShouldRemoveTTL && j.replay.requestedKeys == nil { // No other restore has every stored write.
+		staging.OnUnknownExpiry = func() { j.mayHaveExpiredCells = true }
 	}
 	result, err := staging.RestoreTable(ctx, table, options)
 	j.expiredCellCount.Add(int64(result.ExpiredCellCount))

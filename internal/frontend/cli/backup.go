@@ -214,6 +214,9 @@ func newRestoreCommand() *cobra.Command {
 		}
 		expired := client.RestoreResult{ExpiredCellCount: uint64(restored.ExpiredCellCount), IsCountPartial: restored.IsExpiredCountPartial}
 		printExpiryWarning(command, expired, "backup", "restore with --no-ttl to keep them")
+		if restored.MayHaveExpiredCells {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: expiry became held after the backup, so the table also has any cells that expired between the backup and that hold")
+		}
 		for _, name := range slices.Sorted(maps.Keys(restored.Grants)) {
 			if right := restored.Grants[name]; !options.ShouldGrant {
 				fmt.Fprintln(command.ErrOrStderr(), "not granted without --grants:", formatGrantCommand(arguments[0], name, right))

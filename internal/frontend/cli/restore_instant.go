@@ -60,7 +60,11 @@ func (r instantRestore) restoreTable(run *invocation, source, targetName string,
 	} else if err != nil && (replacesRows || !errors.Is(err, client.ErrTableNotFound)) {
 		return err
 	}
-	staging, err := pointintime.Stage(run.ctx, run.client, source, keys, instant)
+	stageInstant := pointintime.Stage
+	if replacesRows {
+		stageInstant = pointintime.StageRows
+	}
+	staging, err := stageInstant(run.ctx, run.client, source, keys, instant)
 	if err != nil {
 		return err
 	}

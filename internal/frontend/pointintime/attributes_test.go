@@ -1,6 +1,7 @@
 package pointintime_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -79,6 +80,26 @@ func TestInstantBeyondTheAttributeHistoryIsExactOrRefused(t *testing.T) {
 			}
 		}
 		require.Equal(t, 6, refusalCount, "7 of 13 bases remain")
+	})
+}
+
+func TestRowsOfAnInstantBeyondTheAttributeHistoryAreRestored(t *testing.T) {
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		var instants []time.Time
+		var states [][]string
+		for index := range 12 {
+			f.setOwnerAttribute(fmt.Sprint(index, strings.Repeat("x", 20<<10)))
+			f.putRow("row1", fmt.Sprint(index))
+			instants, states = append(instants, getInstant()), append(states, f.scanRows(tableName, client.Range{}))
+		}
+		time.Sleep(30 * time.Second)
+		for index, instant := range instants {
+			staging, err := pointintime.StageRows(t.Context(), f.client, tableName, client.Range{}, instant)
+			require.NoError(t, err)
+			_, err = staging.RestoreTable(t.Context(), f.table, client.RestoreOptions{Keys: &client.Range{}})
+			require.NoError(t, errors.Join(err, staging.Discard(t.Context())))
+			require.Equal(t, states[index], f.scanRows(tableName, client.Range{}))
+		}
 	})
 }
 

@@ -43,6 +43,8 @@ type Staging struct {
 	TimestampMark int64
 	// ChangeCount changes were applied to the snapshot before the instant.
 	ChangeCount int
+	// OnUnknownExpiry, if set, is called instead of the refusal of cells that may have expired before the instant.
+	OnUnknownExpiry func()
 	// baseResult.HoldsExpiry is unset before cluster version 3. The clone then expires cells by
 	// the current time, and baseResult counts those of the base.
 	baseResult *pb.RestoreResult
@@ -55,7 +57,16 @@ type Staging struct {
 
 // Stage waits until the changes of source are complete up to instant.
 func Stage(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant time.Time) (*Staging, error) {
-	staging, err := replayFromAnyBase(ctx, cluster, source, keys, instant.UnixMicro())
+	return stageInstant(ctx, cluster, source, keys, instant, instant.UnixMicro())
+}
+
+// StageRows is Stage for a restore into an existing table, which needs no attributes. The result has those of its base.
+func StageRows(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant time.Time) (*Staging, error) {
+	return stageInstant(ctx, cluster, source, keys, instant, 0)
+}
+
+func stageInstant(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant time.Time, attributeTime int64) (*Staging, error) {
+	staging, err := replayFromAnyBase(ctx, cluster, source, keys, instant.UnixMicro(), attributeTime)
 	if consumer.IsGap(err) {
 		err = fmt.Errorf("%w: %w", ErrNotCovered, err)
 	}
@@ -66,7 +77,7 @@ func Stage(ctx context.Context, cluster *client.Client, source string, keys clie
 }
 
 // replayFromAnyBase selects another base if one is dropped before it is cloned.
-func replayFromAnyBase(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant int64) (*Staging, error) {
+func replayFromAnyBase(ctx context.Context, cluster *client.Client, source string, keys client.Range, instant, attributeTime int64) (*Staging, error) {
 	if err := checkInstant(ctx, cluster, source, instant); err != nil {
 		return nil, err
 	}
@@ -79,7 +90,7 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 		if err != nil {
 			return nil, err
 		}
-		times := ReplayTimes{BaseTime: base.Time.UnixMicro(), Instant: instant, AttributeTime: instant, ExpiryHolds: now.ExpiryHolds}
+		times := ReplayTimes{BaseTime: base.Time.UnixMicro(), Instant: instant, AttributeTime: attributeTime, ExpiryHolds: now.ExpiryHolds}
 		staging, err := Replay(ctx, cluster, base.Name, keys, times, readChanges(ctx, cluster, source, base.Name, keys, cursor, instant))
 		if !errors.Is(err, client.ErrNotFound) {
 			return staging, err
