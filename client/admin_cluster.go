@@ -290,7 +290,7 @@ func (c *Client) UndrainServer(ctx context.Context, name string) error {
 }
 
 // RemoveServer moves a server's regions and copies to other servers, and then
-// removes it from the cluster.
+// removes it from the cluster. It fails with [ErrInvalid] if writes need that server.
 func (c *Client) RemoveServer(ctx context.Context, name string) error {
 	return c.setServerState(ctx, "remove", name, pb.Server_STATE_REMOVING)
 }

@@ -101,7 +101,7 @@ func (t *Table) Compact(ctx context.Context) error {
 
 // PurgeDeleted returns when the cells that were deleted in keys, or have expired, have left the
 // table's files and every server's log. Snapshots, backups and the table's retained changes keep
-// them. It flushes every table, and fails with [ErrConflict] if a server is down.
+// them. It flushes every table, and fails with [ErrConflict] if a server is down or its disk has failed.
 func (t *Table) PurgeDeleted(ctx context.Context, keys Range) error {
 	purge := &pb.AdminRequest_PurgeDeleted{PurgeDeleted: &pb.PurgeDeleted{StartKey: keys.Start, EndKey: keys.End}}
 	return t.applyChange(ctx, "purge the deleted data of", &pb.AdminRequest{Operation: purge})

@@ -22,6 +22,9 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 	if err != nil {
 		return err
 	}
+	if err := checkDisksForErasure(a.tracker.getCatalog().ListServers()); err != nil {
+		return err
+	}
 	keys := row.Range{Start: purge.GetStartKey(), End: purge.GetEndKey()}
 	err = a.compactRegions(ctx, request, table.Id, true, func(snapshot *catalog.Snapshot) []*pb.Route {
 		return queryCluster(a.tracker, func(c clusterView) []*pb.Route {
@@ -39,6 +42,9 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 	var absentNames []string
 	err = retryOperation(ctx, func() error {
 		servers := a.tracker.getCatalog().ListServers()
+		if err := checkDisksForErasure(servers); err != nil {
+			return err
+		}
 		absentNames = nil
 		for _, server := range servers {
 			if !server.Live {
@@ -61,6 +67,17 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 			strings.Join(absentNames, ", "))
 	}
 	return err
+}
+
+// checkDisksForErasure refuses a purge while a live server cannot start the journal file that replaces its others.
+func checkDisksForErasure(servers []*pb.Server) error {
+	for _, server := range servers {
+		if server.Live && server.HasFailedDisk {
+			return refusalError{rpc.Errorf(rpc.CodeConflict,
+				"%s cannot write to its disk, so the data may remain: repair the disk or remove the server, and repeat this", server.Name)}
+		}
+	}
+	return nil
 }
 
 // mayHoldOtherRows reports whether the file can have data of rows outside its region.

@@ -3,6 +3,9 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -101,6 +104,29 @@ func validateServerState(servers []*pb.Server, server *pb.Server, state pb.Serve
 	case state == pb.Server_STATE_REMOVING && remainingCount < placement.ReplicaCount:
 		return rpc.Errorf(rpc.CodeInvalid, "removing %q would leave %d live machines, and every write needs %d",
 			server.Name, remainingCount, placement.ReplicaCount)
+	case state == pb.Server_STATE_REMOVING:
+		return checkDisksAfterRemoval(servers, server)
+	}
+	return nil
+}
+
+// checkDisksAfterRemoval refuses the removal of a server that writes need because another disk is full or has failed.
+func checkDisksAfterRemoval(servers []*pb.Server, removed *pb.Server) error {
+	before := slices.DeleteFunc(slices.Clone(servers), func(server *pb.Server) bool { return server.State == pb.Server_STATE_REMOVING })
+	after := slices.DeleteFunc(slices.Clone(before), func(server *pb.Server) bool { return server.Id == removed.Id })
+	unwritableNames := map[uint64]string{}
+	for _, server := range before {
+		if server.Live && (server.HasFailedDisk || server.DiskState == pb.DiskState_DISK_STATE_FULL) {
+			unwritableNames[server.Id] = server.Name
+		}
+	}
+	canWrite := func(members []*pb.Server) bool {
+		best := placement.NewRing(members).PlaceReplicas(placement.Request{IsExcluded: func(serverID uint64) bool { return unwritableNames[serverID] != "" }})
+		return best.IsComplete() && !best.IsConfinedToOneRack
+	}
+	if canWrite(before) && !canWrite(after) {
+		return rpc.Errorf(rpc.CodeInvalid, "removing %q would leave too few live machines or racks that can write: the disk is full or has failed on %s",
+			removed.Name, strings.Join(slices.Sorted(maps.Values(unwritableNames)), ", "))
 	}
 	return nil
 }

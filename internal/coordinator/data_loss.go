@@ -47,6 +47,9 @@ func (a *admin) acceptDataLoss(ctx context.Context, request *pb.AdminRequest, na
 // applyDeclaration records that recovery need not wait for the servers that are down. It
 // applies an accepted loss before it returns, because a server's next start ends the record.
 func (a *admin) applyDeclaration(ctx context.Context, request *pb.AdminRequest, declaration *pb.DeclareGone) (consequence string, err error) {
+	if err := a.awaitReportsOrFences(ctx, declaration.Names); err != nil {
+		return "", err
+	}
 	stored, err := a.storeDeclaration(ctx, request, declaration)
 	if err != nil {
 		return "", err
@@ -68,6 +71,24 @@ func (a *admin) applyDeclaration(ctx context.Context, request *pb.AdminRequest, 
 		err = a.abandonMissingData(ctx, stored)
 	}
 	return stored.consequence, a.finalizeOutcome(ctx, last, err)
+}
+
+// awaitReportsOrFences returns when each live server of names has answered, is fenced, or is marked
+// unreachable. A crashed server is live until its fence, and a live one needs an accepted loss.
+func (a *admin) awaitReportsOrFences(ctx context.Context, names []string) error {
+	return retryOperation(ctx, func() error {
+		for _, server := range a.tracker.directory.ListServers() {
+			if server.Live && !server.IsUnreachable && slices.Contains(names, server.Name) {
+				callCtx, cancel := context.WithTimeout(ctx, unreachableTimeout)
+				_, err := a.caller.fetchReport(callCtx, server.Incarnation, &pb.ServerReportRequest{})
+				cancel()
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // storeDeclaration runs for one request at a time, so that concurrent requests cannot

@@ -66,11 +66,12 @@ func (p *ownerProbes) startProbes(planned []metastore.Region) {
 func (p *ownerProbes) callOwner(incarnation uint64, probe *ownerProbe) {
 	ctx, cancel := context.WithTimeout(p.tasks.ctx, unreachableTimeout)
 	defer cancel()
-	// Every release answers this, also while it starts.
-	_, err := callServer(ctx, p.caller, incarnation, rpc.Procedure[*pb.Empty, *pb.ProcessIdentity]{Method: rpc.MethodProbeProcess}.Call, &pb.Empty{})
+	// Every release answers this, also while it starts, and so before it has fenced its predecessor.
+	identity, err := callServer(ctx, p.caller, incarnation, rpc.Procedure[*pb.Empty, *pb.ProcessIdentity]{Method: rpc.MethodProbeProcess}.Call, &pb.Empty{})
+	owner, _ := p.caller.tracker.getLiveServer(incarnation)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if probe.isCalling = false; err == nil {
+	if probe.isCalling = false; err == nil && identity.ProcessId == owner.GetProcessId() {
 		probe.waitStart, probe.replyTime = time.Time{}, time.Now()
 		p.replied.NotifyAll()
 	}

@@ -49,6 +49,11 @@ var recoveryMutants = []mutant{
 		"coordinator", "FilesAwaitTheirDisks",
 	},
 	{
+		"only the process of a planned owner answers its probe",
+		"coordinator/owner_probes.go", "identity.ProcessId == owner.GetProcessId()", "(identity != nil || owner != nil)",
+		"coordinator", "NoRegionIsAssignedToThePredecessor",
+	},
+	{
 		"a gap below verified records needs an accepted loss",
 		"replication/wal/tail.go", "return span.Start > gap", "return span.Start > gap && false",
 		"replication/wal", "GapInTheOnlyOriginalCopy",
