@@ -11,7 +11,7 @@ type Mutation struct {
 	fingerprint   uint32
 	idSuffix      uint64
 	observeID     func(row.RequestID) error
-	observeResend func()
+	resendCheck   *resendCheck
 	mutation      row.Mutation
 	isInElse      bool
 	allowsExpired bool

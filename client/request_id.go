@@ -76,9 +76,10 @@ type writeState struct {
 	// observeID, unless nil, gets each such id before it is sent. idErr is its last result.
 	observeID func(row.RequestID) error
 	idErr     error
-	// observeResend is nil without row.SkipsAfterResend, whose operand is resendVersion.
-	observeResend func()
-	resendVersion uint64
+	// resendCheck is nil without row.SkipsAfterResend.
+	resendCheck *resendCheck
+	// reportedVersion is its version at the last call of observeID.
+	reportedVersion uint64
 	// isCallerID is set if the caller chose id, and may have used it before.
 	isCallerID bool
 	// mayHaveApplied is set once an attempt has ended without a definite refusal.
@@ -112,6 +113,14 @@ func (w *writeState) getID(ids *requestIDSource) row.RequestID {
 
 func (w *writeState) setID(issued row.RequestID) {
 	w.id = issued.WithFingerprint(w.fingerprint).WithSuffix(w.idSuffix)
+	if check := w.resendCheck; check != nil {
+		check.callIssueTime = w.id.GetIssueTime() - time.Since(check.callTime).Microseconds()
+	}
+	w.reportID()
+}
+
+func (w *writeState) reportID() {
+	w.reportedVersion = w.resendCheck.getVersion()
 	if w.observeID != nil {
 		w.idErr = w.observeID(w.id)
 	}
@@ -121,6 +130,9 @@ func (w *writeState) setID(issued row.RequestID) {
 func (w *writeState) checkID() error {
 	if w == nil {
 		return nil
+	}
+	if w.reportedVersion != w.resendCheck.getVersion() {
+		w.reportID() // observeID must follow observeResend for a retained id too.
 	}
 	return w.idErr
 }
@@ -149,12 +161,14 @@ func (w *writeState) recordFailure(target clientrpc.Target, err error, ids *requ
 		w.id = row.RequestID{}
 		return true
 	}
-	if version, found := clientrpc.ParseResendVersionError(err); found && w.observeResend != nil {
-		w.resendVersion = version
-		w.observeResend()
-		if w.discardUnusedID(); !w.id.IsZero() {
-			w.setID(w.id) // observeID must follow observeResend for a retained id too.
+	if version, found := clientrpc.ParseResendVersionError(err); found && w.resendCheck != nil {
+		if w.resendCheck.isAfterCall(version) { // A ping would show nothing, because a proxy can answer it.
+			w.mayHaveApplied = true
+			return false
 		}
+		w.resendCheck.version = version
+		w.resendCheck.observeResend()
+		w.discardUnusedID()
 	}
 	switch rpc.GetCode(err) {
 	case rpc.CodeOutcomeUnknown, rpc.CodeFenced, rpc.CodeInternal:

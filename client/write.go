@@ -34,14 +34,14 @@ func (t *Table) Mutate(ctx context.Context, mutation *Mutation) (Result, error) 
 	write := mutation.newWriteState()
 	reply, _, err := t.sendRouted(ctx, rpc.MethodMutate, request.Target, &write, nil,
 		func(payload []byte, target clientrpc.Target) []byte {
-			request.Target, request.ID, request.Mutation.ResendVersion = target, write.getID(&t.client.requestIDs), write.resendVersion
+			request.Target, request.ID, request.Mutation.ResendVersion = target, write.getID(&t.client.requestIDs), write.resendCheck.getVersion()
 			return request.Append(payload)
 		})
 	return t.decodeResult(mutation.key, reply, err)
 }
 
 func (m *Mutation) newWriteState() writeState {
-	state := writeState{id: m.id, fingerprint: m.fingerprint, idSuffix: m.idSuffix, observeID: m.observeID, observeResend: m.observeResend, isCallerID: !m.id.IsZero()}
+	state := writeState{id: m.id, fingerprint: m.fingerprint, idSuffix: m.idSuffix, observeID: m.observeID, resendCheck: m.resendCheck, isCallerID: !m.id.IsZero()}
 	if state.isCallerID && m.id.GetIssueTime() == 0 {
 		state.retryDeadline = time.Now().Add(minRetryWindow)
 	}
@@ -88,7 +88,7 @@ func (t *Table) MutateBatch(ctx context.Context, mutations []*Mutation) ([]Batch
 	})
 	t.sendBatch(ctx, rpc.MethodMutateBatch, entries, math.MaxInt, func(payload []byte, index int, target clientrpc.Target) []byte {
 		request := clientrpc.MutateRequest{Target: target, ID: writes[index].id, Mutation: mutations[index].mutation, WriterToken: t.writerToken}
-		request.Mutation.ResendVersion = writes[index].resendVersion
+		request.Mutation.ResendVersion = writes[index].resendCheck.getVersion()
 		return request.Append(payload)
 	})
 	results := make([]BatchResult, len(mutations))

@@ -57,6 +57,7 @@ The Go and Python clients put no id or attempt number in a call. So every gatewa
 | The reply is lost | The deliberate write that equals the resend |
 | --- | --- |
 | In an HTTP/2 proxy, and W has no current timestamp | The next equal deletion or increment |
+| Not at all, but a first attempt without a current timestamp [passes such a proxy after its resend](bug-L106-late-marked-attempt-behind-proxy.md), even a marked one | The same |
 | In an HTTP/2 proxy, and it was an `Unknown` | The repetition that `Unknown` asks for |
 | In a proxy that is built on gRPC's Go or C library and adds no forwarding header | A direct caller's repetition |
 | Unread in a blocked Python program, whose batch has no current timestamp. The resend reaches another gateway, or follows a transparent proxy's close. | The same batch of a program that has read the reply and connected again |

@@ -92,7 +92,7 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 	if !slices.ContainsFunc(sources, func(source rowWrite) bool { return slices.ContainsFunc(source.GetMutations(), hasCurrentTimestamp) }) {
 		return func() {}
 	}
-	isNew, hasApplied := s.recentCalls.addCall(hash)
+	isNew, hasApplied := s.recentCalls.addCall(hash, !isProxied)
 	isNew = isNew && (claim == nil || !claim.isDeliberate)
 	// The ids of equal calls that two gateways issue in one microsecond may have the same random byte.
 	randomBits, nonce := rand.Uint64()&^row.CallFingerprintMask, 1+rand.Uint64N(row.MaxCallNonce)
@@ -118,13 +118,16 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 		if isNew && hasStatus(codes.Unavailable) || isProxied && !hasStatus(codes.Unknown) {
 			hasSuccess := slices.ContainsFunc(repeated, func(write *pending.Write) bool { return write.Err == nil })
 			s.recentCalls.removeCall(hash, hasApplied || isProxied && hasSuccess)
+		} else if isProxied {
+			s.recentCalls.addCall(hash, true)
 		}
 	}
 }
 
 // recentCalls has the hashes of the calls whose repetition at this gateway gets no fingerprint, so
 // that it applies if it is deliberate. Package pending recognizes one that may be a resend.
-// A hash with the value false is removed, but its call has applied, and a proxy may have lost the reply.
+// A hash with the value false is removed, but its call is running or has applied, and a proxy may have lost its caller.
+// It also has the digests that setResendChecks exempts after an unknown outcome.
 type recentCalls struct {
 	mutex             sync.Mutex
 	current, previous map[uint64]bool
@@ -132,8 +135,8 @@ type recentCalls struct {
 	startTime time.Time
 }
 
-// addCall reports whether hash was absent or removed, and the hasApplied of its removeCall.
-func (r *recentCalls) addCall(hash uint64) (isNew, hasApplied bool) {
+// addCall reports whether hash was absent or removed, and the hasApplied of its removeCall. Without isExempt, hash counts as removed.
+func (r *recentCalls) addCall(hash uint64, isExempt bool) (isNew, hasApplied bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.startTime) > generationDuration || len(r.current) >= maxGenerationCallCount {
@@ -143,8 +146,14 @@ func (r *recentCalls) addCall(hash uint64) (isNew, hasApplied bool) {
 	if !isKnown {
 		isPresent, isKnown = r.previous[hash]
 	}
-	r.current[hash] = true
+	r.current[hash] = isExempt
 	return !isPresent, isKnown && !isPresent
+}
+
+func (r *recentCalls) isExempt(hash uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.current[hash] || r.previous[hash]
 }
 
 func (r *recentCalls) removeCall(hash uint64, hasApplied bool) {

@@ -118,15 +118,16 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	}
 	endFingerprint := s.fingerprintCall(ctx, sources, writes, claim)
 	defer endFingerprint()
+	if current.isMarked {
+		recordOutcomes := s.setResendChecks(ctx, current, call, sources, writes)
+		defer recordOutcomes()
+	}
 	mutations, isConditional := make([]*client.Mutation, 0, len(writes)), make([]bool, len(writes))
 	for index, write := range writes {
 		if isConditional[index] = current.isResend && write.Digest != 0; isConditional[index] {
 			write.Mutation.If(extension.FingerprintIsNew)
 		}
 		if !write.IsWithheld {
-			if current.isMarked && !current.isResend && write.Digest != 0 && !write.IsMatched {
-				extension.SetSkipAfterResend(write.Mutation, call.RequireProbe)
-			}
 			mutations = append(mutations, write.Mutation)
 		}
 	}
@@ -178,6 +179,38 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 		claim.verifySuccesses(ctx)
 	}
 	return call, nil
+}
+
+// setResendChecks keeps the writes of a marked first attempt from applying after their resend.
+// The caller runs recordOutcomes once each write has its outcome.
+func (s *Server) setResendChecks(ctx context.Context, current attempt, call *pending.Call, sources []rowWrite, writes []pending.Write) (recordOutcomes func()) {
+	// A proxy hides the delay of a first attempt. But a resend with the same clock reading is of the same call.
+	_, isProxied := getCallerHost(ctx)
+	matchesAnyResend := func(index int) bool {
+		return isProxied && !current.hasNewTimestamps && slices.ContainsFunc(sources[index].GetMutations(), hasCurrentTimestamp)
+	}
+	equalMutations := map[pending.Digest][]*client.Mutation{}
+	for _, write := range writes {
+		if !current.isResend && write.Digest != 0 && !write.IsMatched {
+			equalMutations[write.Digest] = append(equalMutations[write.Digest], write.Mutation)
+		}
+	}
+	for index, write := range writes {
+		if equal := equalMutations[write.Digest]; len(equal) > 0 && equal[0] == write.Mutation {
+			callTime := getCallTime(ctx)
+			if matchesAnyResend(index) && !s.recentCalls.isExempt(uint64(write.Digest)) {
+				callTime = callTime.Add(-maxTimestampDistance)
+			}
+			extension.SetSkipAfterResend(equal, callTime, call.RequireProbe)
+		}
+	}
+	return func() {
+		for index, write := range writes {
+			if errors.Is(write.Err, client.ErrOutcomeUnknown) && matchesAnyResend(index) {
+				s.recentCalls.addCall(uint64(write.Digest), true)
+			}
+		}
+	}
 }
 
 // storeResendMarks fails each matched write of a marked resend unless its region has recorded the resend. The

@@ -213,13 +213,18 @@ func convertUnaryHandler(handler grpc.MethodHandler) grpc.StreamHandler {
 	}
 }
 
+type callTimeKey struct{}
+
+// getCallTime returns when the headers of the call with ctx arrived.
+func getCallTime(ctx context.Context) time.Time { return ctx.Value(callTimeKey{}).(time.Time) }
+
 func (s *Server) admitCall(handler grpc.StreamHandler, service any, stream grpc.ServerStream) error {
 	callCount := s.callCount.Add(1)
 	defer s.callCount.Add(-1)
 	if callCount > maxCallCount {
 		return status.Errorf(codes.Unavailable, "server is overloaded: %d calls are in progress", maxCallCount)
 	}
-	ctx, cancel := watchRevocation(stream.Context())
+	ctx, cancel := watchRevocation(context.WithValue(stream.Context(), callTimeKey{}, time.Now()))
 	defer cancel()
 	admitted := &admittedStream{stream, ctx, s.budget.Requests.NewReservation()}
 	defer admitted.memory.Release()

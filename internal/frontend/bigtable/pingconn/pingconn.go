@@ -216,7 +216,8 @@ func (c *Conn) insertFrame(frame []byte) {
 	defer c.writeMutex.Unlock()
 	c.dueFrames, c.isAckDelayed = append(c.dueFrames, frame...), c.isAckDelayed && !isPingAck(frame)
 	if _, err := c.writeWithDueFrames(nil); err != nil {
-		c.Close()
+		// Read ends the connection, after the acknowledgments that the socket has received.
+		c.state.CompareAndSwap(int32(StateOpen), int32(StateBroken))
 	}
 }
 

@@ -2,9 +2,11 @@ package pingconn
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,5 +91,37 @@ func TestPingsAndDelayedAcksWaitForTheEndOfAFrame(t *testing.T) {
 		time.Sleep(ackDelay)
 		synctest.Wait()
 		require.Equal(t, ack.Bytes(), base.takeWritten())
+	})
+}
+
+// resetConn has unread bytes, and fails each write, like a socket after a reset.
+type resetConn struct {
+	net.Conn
+	unread bytes.Buffer
+}
+
+func (r *resetConn) Read(buffer []byte) (int, error) { return r.unread.Read(buffer) }
+func (*resetConn) Write([]byte) (int, error)         { return 0, syscall.ECONNRESET }
+func (*resetConn) Close() error                      { return nil }
+
+func TestUnreadAckConfirmsAReplyAfterAFailedPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var trailers bytes.Buffer
+		require.NoError(t, http2.NewFramer(&trailers, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true, EndHeaders: true}))
+		conn, reset, isConfirmed := newConn(&recordingConn{}), &resetConn{}, false
+		conn.WatchReply(1, func(isReceived bool) { isConfirmed = isReceived })
+		_, err := conn.Write(trailers.Bytes())
+		require.NoError(t, err)
+
+		reset.unread.WriteString(http2.ClientPreface)
+		require.NoError(t, http2.NewFramer(&reset.unread, nil).WritePing(true, [8]byte{7: 1}))
+		conn.Conn = reset
+		probed := conn.SendProbe()
+		synctest.Wait()
+		_, err = io.ReadAll(conn)
+		require.NoError(t, err)
+		<-probed
+		require.True(t, isConfirmed)
+		require.Equal(t, StateBroken, conn.GetState(), "the write has consumed the socket's error, so the read gives io.EOF")
 	})
 }

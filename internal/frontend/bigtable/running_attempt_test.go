@@ -1,0 +1,83 @@
+package bigtable
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+)
+
+// In these tests, the connection of a first attempt answers pings after the resend, as an HTTP/2 proxy does.
+
+func TestProxiedResendAppliesOnceWhileItsFirstAttemptRuns(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createAggregateFamilies()
+		f.readValues(t, "")
+		ctx, write, results := withProxyHeader(t.Context()), formatSetNow("1")+formatAddToCell("sum", 0, 1), make(chan codes.Code)
+		f.Fabric.Block(adapterHost, f.findOwner("k1"))
+		for range 2 {
+			go func() { results <- convertError(f.mutateRow(ctx, "k1", write)).Code() }()
+			time.Sleep(20 * time.Millisecond)
+		}
+		f.Fabric.Heal()
+		require.ElementsMatch(t, []codes.Code{codes.OK, codes.Unknown}, []codes.Code{<-results, <-results})
+		require.NoError(t, f.modifyFamilies(t.Context(), `modifications { id: "a" drop: true }`))
+		require.Equal(t, []int64{1}, f.readIntegers())
+	})
+}
+
+func TestRunningBatchRepeatsNoEntryOfItsMarkedResend(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const entryCount = clientrpc.MaxBatchSize + 10 // The last entries get their ids after the resend.
+		f.createAggregateFamilies()
+		var entries strings.Builder
+		for index := range entryCount {
+			entries.WriteString(formatEntry(fmt.Sprint("k1-", index), formatAddToCell("sum", 0, 1)))
+		}
+		delayed, result := f.dialNewAdapter("delayed"), make(chan error)
+		delayed.readValues(t, "")
+		f.Fabric.Block("delayed", f.findOwner("k1"))
+		go func() { result <- getError(delayed.mutateRows(withAttempt(t.Context(), 0), entries.String())) }()
+		time.Sleep(50 * time.Millisecond)
+		require.NoError(t, getError(f.mutateRows(withAttempt(t.Context(), 1), entries.String())))
+		f.Fabric.Heal()
+		require.NoError(t, <-result)
+		require.Equal(t, slices.Repeat([]int64{1}, entryCount), f.readIntegers())
+	})
+}
+
+func TestEqualEntriesShareOnePingAfterAResend(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const entryCount, linkDelay = 100, 50 * time.Millisecond
+		f.createAggregateFamilies()
+		increment := formatAddToCell("sum", 0, 1)
+		require.NoError(t, f.mutateRow(withAttempt(t.Context(), 1), "k1", increment))
+		caller, _ := f.dialFrom("caller", adapterHost+":3")
+		f.Fabric.SetLinkDelay("caller", adapterHost, linkDelay, linkDelay)
+		startTime := time.Now()
+		entryCodes, err := caller.mutateRows(withAttempt(t.Context(), 0), strings.Repeat(formatEntry("k1", increment), entryCount))
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 10*linkDelay)
+		require.Equal(t, make([]int32, entryCount), entryCodes)
+		require.Equal(t, []int64{1 + entryCount}, f.readIntegers())
+	})
+}
+
+func TestProxiedFirstAttemptThatFollowsItsMarkedResendUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, write := withProxyHeader(t.Context()), formatSetNow("1")
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 1), "k1", write))
+		f.deleteWrittenRow("k1")
+		time.Sleep(20 * time.Second)
+		requireStatus(t, codes.Unknown, "resend", f.mutateRow(withAttempt(ctx, 0), "k1", write))
+		require.Empty(t, f.readValues(t, ""))
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", write), "a deliberate repetition")
+		f.deleteWrittenRow("k1")
+	})
+}

@@ -1,0 +1,17 @@
+# L106: a Java first attempt that reached a proxy after its resend applied again
+
+Status: fixed. Without a timestamp from the caller's clock or a forwarding header, it is a case of [L39](bug-L39-resend-to-other-gateway.md).
+
+**Found by** an independent model tester, review of the gateway's fixes.
+
+**Symptom.** With the fault of [L94](bug-L94-late-first-attempt-at-one-gateway.md) in front of nginx or HAProxy, a deleted row reappeared in four of four runs.
+
+**Cause.** The proxy answered the ping, so the gateway took the resend for that of another call.
+
+**Fix.** A proxied marked write that sets a cell with a current timestamp gets `Unknown` if its region remembers any equal resend. After an `Unknown`, that gateway lets a repetition apply.
+
+**Tests.** `TestProxiedFirstAttemptThatFollowsItsMarkedResendUndoesNoLaterWrite`.
+
+**Cost.** For the retry window after such a resend, a repetition with the same timestamps gets one `Unknown` at each gateway.
+
+**Rejected.** The same rule for every write would fail all equal increments and deletions for the retry window after each resend. With the exemption, the first of them would end the protection.
