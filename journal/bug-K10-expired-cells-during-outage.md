@@ -16,6 +16,6 @@ Status: fixed.
 
 - the coordinators have no majority;
 - an increment, append or conditional write of its row is pending, and a cell that it read has expired ([H99](bug-H99-unfinished-write-blocks-expiry.md)); or
-- the last record held expiry or was in the future.
+- the last record held expiry or was in the future, before `upgrade finalize` ([H116](bug-H116-limited-clock-blocks-reads.md)).
 
 **Attempt.** Reads used cluster time less a second, if that was later. A cell that a read had omitted then returned after a restart under a hold of expiry; a backward step would do the same. `TestCellThatAReadOmittedWhileTheLogStalledDoesNotReturnUnderAHold` shows that, so the change was dropped.

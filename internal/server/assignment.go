@@ -158,9 +158,9 @@ func (n *incarnation) openRegion(stored metastore.Region, slots replaySlots) err
 func (o *ownedRegion) commitUndecidedClock(stored *metastore.Region) error {
 	o.owner.clockCommitSlots <- struct{}{}
 	defer func() { <-o.owner.clockCommitSlots }()
-	return o.CommitUndecidedClock(func(timestampMark int64) error {
+	return o.CommitUndecidedClock(func(expiryTime int64) error {
 		manifest := proto.CloneOf(stored.Manifest)
-		manifest.TimestampMark, manifest.ExpiryLimit = timestampMark, 0
+		manifest.RaiseExpiryTime(expiryTime)
 		err := o.commitManifest(o.owner.ctx, manifest)
 		if err == nil {
 			stored.Manifest, stored.ManifestRevision = manifest, o.manifestRevision.Load()

@@ -44,6 +44,15 @@ func (x *Manifest) RaiseTimestampMark(timestamp int64) {
 	}
 }
 
+// RaiseExpiryTime raises the TTL clock to expiryTime, and TimestampMark only if that is lower.
+func (x *Manifest) RaiseExpiryTime(expiryTime int64) {
+	if expiryTime >= x.TimestampMark {
+		x.TimestampMark, x.ExpiryLimit = expiryTime, 0
+	} else if x.ExpiryLimit != 0 {
+		x.ExpiryLimit = max(x.ExpiryLimit, expiryTime)
+	}
+}
+
 func (x *Manifest) holdExpiry() {
 	if x.ExpiryLimit == 0 || x.ExpiryLimit > x.TimestampMark {
 		x.ExpiryLimit = max(x.TimestampMark, 1)

@@ -184,7 +184,7 @@ func (r *Region) advanceClock() (lag int64) {
 	if !r.canCommitClock(now) {
 		return 0
 	}
-	return now.timestamp - r.timestamp
+	return now.getExpiryTime() - limitExpiry(r.timestamp, r.expiryLimit)
 }
 
 // updateClockError dates each following change at the latest possible cluster time, and holds it until the

@@ -1,6 +1,7 @@
 package region_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,7 +28,8 @@ var interruptions = []func(*harness){
 }
 
 func TestHeldExpiryStandsStillWhileTimestampsAdvance(t *testing.T) {
-	runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second}, func(h *harness) {
+	var mayMoveToEarlierRelease atomic.Bool
+	runWithRegion(t, region.Config{NeedsUnboundRequestIDs: mayMoveToEarlierRelease.Load}, &pb.Family{TtlMicroseconds: 60 * second}, func(h *harness) {
 		h.applyOperations("expired", setCell("q", "v"))
 		h.advanceTime(2 * time.Minute)
 		h.applyOperations("r", setCell("q", "a"))
@@ -43,6 +45,7 @@ func TestHeldExpiryStandsStillWhileTimestampsAdvance(t *testing.T) {
 		require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{TtlMicroseconds: 50 * second})))
 		require.Equal(h.t, "ab a", h.getValues("r"))
 
+		mayMoveToEarlierRelease.Store(true) // That release would ignore the end of the hold in a manifest.
 		h.Log.Suspend()
 		h.clusterClock.IsExpiryHeld.Store(false)
 		h.advanceTime(time.Second)

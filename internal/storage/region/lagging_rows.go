@@ -19,13 +19,14 @@ type laggingRows struct {
 	lastTimestamp int64
 }
 
-// findLaggingRows returns the rows that cannot take the TTL clock expiryTime, or nil. No reply may have an expiryLimit.
+// findLaggingRows returns the rows that cannot take the TTL clock expiryTime, or nil.
 func (q *pendingQueue) findLaggingRows(expiryTime int64) *laggingRows {
 	lagging := &laggingRows{expiryTime: expiryTime}
 	for offset := range q.count {
 		if reply := q.getReply(offset); reply.readKey != nil && expiryTime > reply.readExpiryTime {
 			lagging.ranges = append(lagging.ranges, row.Range{Start: reply.readKey, End: row.AppendSuccessor(nil, reply.readKey)})
-			lagging.expiryTime, lagging.lastTimestamp = min(lagging.expiryTime, max(reply.readExpiryTime, reply.recordTimestamp)), reply.recordTimestamp
+			lagging.expiryTime = min(lagging.expiryTime, max(reply.readExpiryTime, limitExpiry(reply.recordTimestamp, reply.expiryLimit)))
+			lagging.lastTimestamp = reply.recordTimestamp
 		}
 	}
 	if len(lagging.ranges) == 0 {

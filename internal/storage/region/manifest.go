@@ -50,12 +50,12 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 		return err
 	}
 	manifest = proto.CloneOf(manifest)
-	if mayMoveToEarlierRelease := r.engine.config.NeedsUnboundRequestIDs; mayMoveToEarlierRelease != nil && mayMoveToEarlierRelease() {
+	if r.engine.mayMoveToEarlierRelease() {
 		horizon.Unused = nil // That release would keep the field, and drop the ids.
 	}
 	horizon.StoreInManifest(manifest)
 	manifest.OpenClaims = openClaims
-	manifest.ExpiryLimit = expiryLimit
+	manifest.ExpiryLimit = raiseExpiryLimit(expiryLimit, manifest)
 	committed.update(manifest)
 	if holdDuration := r.updateChangeLog(manifest, &committed); holdDuration > 0 {
 		clock.Sleep(r.lifetime, holdDuration)
@@ -100,6 +100,18 @@ func (r *Region) commitChange(ctx context.Context, committed manifestUpdate) err
 
 func getFlushedExpiryTime(manifest *pb.Manifest) int64 {
 	return limitExpiry(manifest.TimestampMark, manifest.ExpiryLimit)
+}
+
+// raiseExpiryLimit returns the expiryLimit of a record after which commitClock may have stored manifest.
+func raiseExpiryLimit(expiryLimit int64, manifest *pb.Manifest) int64 {
+	if expiryLimit == 0 {
+		return 0
+	}
+	return max(expiryLimit, getFlushedExpiryTime(manifest))
+}
+
+func (e *Engine) mayMoveToEarlierRelease() bool {
+	return e.config.NeedsUnboundRequestIDs != nil && e.config.NeedsUnboundRequestIDs()
 }
 
 func clearFinishedSchemaChange(manifest *pb.Manifest) {

@@ -102,6 +102,7 @@ func (r *Region) finishOpening(ctx context.Context, logs LogReader) error {
 			return fmt.Errorf("replay log of incarnation=%d, epoch=%d: %w", source.Incarnation, source.Epoch, err)
 		}
 	}
+	r.expiryLimit = raiseExpiryLimit(r.expiryLimit, r.manifest)
 	r.publishReadPoint(r.timestamp, r.expiryLimit)
 	if undecided := r.undecided.clock; undecided.getExpiryTime() > limitExpiry(r.timestamp, r.expiryLimit) {
 		r.publishReadPoint(max(r.timestamp, undecided.timestamp), undecided.expiryLimit)

@@ -65,22 +65,27 @@ func (r *Region) ingestManifest(ctx context.Context, id row.RequestID, keys row.
 	// Only the oldest files of a manifest can be read under other limits, or at a later TTL clock.
 	hasOtherLimits := source.SchemaChange != nil || !isExtension(source.Schema, ingestion.schema)
 	hasLaterExpiry := source.Schema.HasTTL() && getFlushedExpiryTime(source) > ingestion.beginTime.getExpiryTime()
-	// A region that was empty or absent when expiry was held has an older TTL clock than the hold.
+	rewriteFiles := func(manifest *pb.Manifest) error {
+		rewritten, err := ingestion.job.rewriteFiles(manifest)
+		linked.references = clipManifest(&pb.Manifest{Files: rewritten}, keys).Files
+		return err
+	}
+	if hasOtherLimits || hasLaterExpiry || hasTooManyFiles {
+		if err := rewriteFiles(source); err != nil {
+			return nil, err
+		}
+	}
+	// A region that was empty or absent when expiry was held has an older TTL clock than the hold. Its other rows keep that.
 	if now := readClock(r.engine.config.Clock); ingestion.schema.HasTTL() && ingestion.beginTime.getExpiryTime() < now.CheckpointMicroseconds {
 		expiryTime := now.GetHoldTime()
 		if source.HoldTime == expiryTime {
 			expiryTime = min(expiryTime, getFlushedExpiryTime(source))
 		}
-		if err := r.AdvanceClocks(ctx, &pb.ClockAdvance{MinExpiryTime: expiryTime}); err != nil {
-			return nil, err
+		if expiryTime > ingestion.beginTime.getExpiryTime() {
+			if err := rewriteFiles(&pb.Manifest{Schema: ingestion.schema, Files: linked.references, TimestampMark: expiryTime}); err != nil {
+				return nil, err
+			}
 		}
-	}
-	if hasOtherLimits || hasLaterExpiry || hasTooManyFiles {
-		rewritten, err := ingestion.job.rewriteFiles(source)
-		if err != nil {
-			return nil, err
-		}
-		linked.references = clipManifest(&pb.Manifest{Files: rewritten}, keys).Files
 	}
 	return ingestion.commitFiles(id, encodeRangeEnd(keys), []row.Range{keys}, linked)
 }

@@ -51,3 +51,25 @@ func TestRestoreUnderHeldExpiryReturnsNoExpiredCell(t *testing.T) {
 		require.Equal(h.t, []string{"restored", "unaffected"}, listKeys(h.t, target))
 	})
 }
+
+func TestRestoreUnderHeldExpiryExpiresNoCellOutsideItsRange(t *testing.T) {
+	for ttl, expectedKeys := range map[int64][]string{60 * second: {"live", "unaffected"}, 200 * second: {"live", "middle", "unaffected"}} {
+		runWithRegion(t, region.Config{}, &pb.Family{MaxVersions: 1, TtlMicroseconds: 60 * second}, func(h *harness) {
+			for key, offset := range map[string]int64{"expired": 0, "middle": 200 * second, "live": 400 * second, "unaffected": 0} {
+				h.applyOperations(key, setVersion("q", startTime+offset, "v"))
+			}
+			h.flushRegion()
+			snapshot := h.region.GetManifest()
+			h.clusterClock.IsExpiryHeld.Store(true)
+			h.clusterClock.CheckpointTime.Store(startTime + 300*second)
+			h.clock.SetMicroseconds(startTime + day)
+			require.NoError(h.t, h.region.SetSchema(h.t.Context(), newSchema(2, &pb.Family{MaxVersions: 1, TtlMicroseconds: ttl})))
+			_, err := h.region.RestoreRange(h.t.Context(), newRequestID(startTime+day, 1), row.Range{End: []byte("s")}, snapshot, nil)
+			require.NoError(h.t, err)
+			for _, interrupt := range interruptions[:3] {
+				interrupt(h)
+				require.Equal(h.t, expectedKeys, listKeys(h.t, h.region))
+			}
+		})
+	}
+}

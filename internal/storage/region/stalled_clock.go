@@ -72,12 +72,21 @@ func (r *Region) canAdvanceClock() bool {
 
 // canCommitClock reports whether the manifest may take the TTL clock of now. The caller holds the mutex.
 func (r *Region) canCommitClock(now writeTime) bool {
+	return r.canAdvanceClock() && len(r.deferred) == 0 && r.canBindNextOwner(now)
+}
+
+// canBindNextOwner reports whether every later owner would obey a manifest with the TTL clock of now.
+// Earlier releases prefer the expiryLimit of the last record. The caller holds the mutex.
+func (r *Region) canBindNextOwner(now writeTime) bool {
+	if !r.engine.mayMoveToEarlierRelease() {
+		return true
+	}
 	for offset := range r.pending.count {
 		if r.pending.getReply(offset).expiryLimit != 0 {
 			return false
 		}
 	}
-	return r.canAdvanceClock() && len(r.deferred) == 0 && now.expiryLimit == 0 && r.durableExpiryLimit.Load() == 0
+	return cmp.Or(now.expiryLimit, r.undecided.clock.expiryLimit, r.durableExpiryLimit.Load()) == 0
 }
 
 // commitClock raises the clock of the next record before that of the reads, so no write has to pause.
@@ -90,25 +99,28 @@ func (r *Region) commitClock() error {
 		defer r.mutex.Unlock()
 		if now := r.getWriteTime(); r.canCommitClock(now) {
 			r.trackCellTime(now.timestamp, now.clusterTime)
-			r.timestamp, manifest.TimestampMark = now.timestamp, now.timestamp
-			r.lagging = r.pending.findLaggingRows(now.timestamp)
+			r.timestamp, r.expiryLimit = now.timestamp, now.expiryLimit
+			manifest.RaiseExpiryTime(now.getExpiryTime())
+			r.lagging = r.pending.findLaggingRows(now.getExpiryTime())
 		}
 	}})
 }
 
 // CommitUndecidedClock is commitClock for a region with undecided records, after it has refused a read. Their rows
-// are unreadable, so they restore no cell that a read omitted. commit stores a TimestampMark without an ExpiryLimit.
-func (r *Region) CommitUndecidedClock(commit func(timestampMark int64) error) error {
+// are unreadable, so they restore no cell that a read omitted. commit stores the result of pb.Manifest.RaiseExpiryTime.
+func (r *Region) CommitUndecidedClock(commit func(expiryTime int64) error) error {
 	r.mutex.Lock()
 	now := r.getWriteTime()
+	canCommit, clocks := r.canBindNextOwner(now), &pb.Manifest{TimestampMark: r.readPoint.Load(), ExpiryLimit: r.durableExpiryLimit.Load()}
 	r.mutex.Unlock()
-	if !r.hasRefusedRead.Swap(false) || now.timestamp <= r.readPoint.Load() || cmp.Or(now.expiryLimit, r.undecided.clock.expiryLimit, r.durableExpiryLimit.Load()) != 0 {
+	if !r.hasRefusedRead.Swap(false) || now.getExpiryTime() <= getFlushedExpiryTime(clocks) || !canCommit {
 		return nil
 	}
-	err := commit(now.timestamp)
+	err := commit(now.getExpiryTime())
 	if err == nil {
+		clocks.RaiseExpiryTime(now.getExpiryTime())
 		r.mutex.Lock()
-		r.publishReadPoint(now.timestamp, 0)
+		r.publishReadPoint(clocks.TimestampMark, clocks.ExpiryLimit)
 		r.mutex.Unlock()
 	}
 	return err

@@ -176,3 +176,47 @@ func TestCellsExpireWhileASchemaChangeWaitsForTheLog(t *testing.T) {
 		require.Equal(h.t, "vw", h.getValues("appended"))
 	})
 }
+
+// expiryLimitCauses give the next record an expiry limit. Each returns the function that lets cells expire again.
+var expiryLimitCauses = map[string]func(*harness) func(){
+	"hold": func(h *harness) func() {
+		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clock.SetMicroseconds(startTime + day)
+		return func() { h.clusterClock.IsExpiryHeld.Store(false) }
+	},
+	"future clock": func(h *harness) func() {
+		require.NoError(h.t, h.region.AdvanceClocks(h.t.Context(), &pb.ClockAdvance{MinTimestamp: startTime + day}))
+		return func() { h.clock.SetMicroseconds(startTime + 70*second) }
+	},
+}
+
+func TestCellsExpireWhileTheLogStallsAfterARecordWithAnExpiryLimit(t *testing.T) {
+	for name, limitExpiry := range expiryLimitCauses {
+		for index, interrupt := range interruptions[:3] {
+			runWithRegion(t, region.Config{}, &pb.Family{TtlMicroseconds: 60 * second, MaxVersions: 1}, func(h *harness) {
+				h.applyOperations("expired", setCell("q", "v"))
+				h.applyOperations("appended", setCell("q", "v"))
+				h.flushRegion()
+				resumeExpiry := limitExpiry(h)
+				h.applyOperations("live", setCell("q", "v"))
+				h.Log.Suspend()
+				h.submitMutation(row.RequestID{}, "appended", appendValue("w"))
+				resumeExpiry()
+				h.advanceTime(time.Second)
+				require.Empty(h.t, h.getValues("expired"), name)
+				require.Equal(h.t, "v", h.getValues("live"), name)
+				require.ErrorIs(h.t, h.getReadError("appended", nil), region.ErrOverdueCell, name)
+
+				h.clusterClock.IsExpiryHeld.Store(true)
+				h.Log.Resume()
+				require.NoError(h.t, h.region.UpdateManifest(h.t.Context(), func(*pb.Manifest) {}))
+				interrupt(h)
+				require.Empty(h.t, h.getValues("expired"), "%s, index=%d", name, index)
+				h.applyOperations("expired", appendValue("w"))
+				for key, expected := range map[string]string{"expired": "w", "appended": "vw", "live": "v"} {
+					require.Equal(h.t, expected, h.getValues(key), "%s, index=%d", name, index)
+				}
+			})
+		}
+	}
+}

@@ -31,13 +31,38 @@ func TestCellThatAnUndecidedRecordExpiredDoesNotReturn(t *testing.T) {
 		h.applyOperations("undecided", setCell("q", "2"))
 		require.Empty(h.t, h.getCells("expired"))
 
-		logs, manifest, route := undecidedLogs{regiontest.Logs{h.region.Route.Incarnation: h.Log}}, h.region.GetManifest(), proto.CloneOf(h.region.Route)
-		route.Epoch++
-		successor, _ := h.GetSuccessor()
-		opened, err := successor.Open(h.t.Context(), route, manifest, logs)
-		require.NoError(h.t, err)
-		defer opened.Close()
-		require.NotZero(h.t, opened.GetUndecidedLog())
-		require.Empty(h.t, getCells(h.t, &regiontest.Region{Region: opened}, "expired"))
+		require.Empty(h.t, getCells(h.t, h.openUndecidedRegion(), "expired"))
+	})
+}
+
+func (h *harness) openUndecidedRegion() *regiontest.Region {
+	logs, manifest, route := undecidedLogs{regiontest.Logs{h.region.Route.Incarnation: h.Log}}, h.region.GetManifest(), proto.CloneOf(h.region.Route)
+	route.Epoch++
+	successor, _ := h.GetSuccessor()
+	opened, err := successor.Open(h.t.Context(), route, manifest, logs)
+	require.NoError(h.t, err)
+	h.t.Cleanup(opened.Close)
+	require.NotZero(h.t, opened.GetUndecidedLog())
+	return &regiontest.Region{Region: opened}
+}
+
+func TestCellsExpireAfterAnUndecidedRecordThatHeldExpiry(t *testing.T) {
+	runWithRegion(t, region.Config{}, &pb.Family{MaxVersions: 1, TtlMicroseconds: 10 * second}, func(h *harness) {
+		h.applyOperations("expired", setCell("q", "1"))
+		h.clusterClock.IsExpiryHeld.Store(true)
+		h.clock.SetMicroseconds(startTime + day)
+		h.applyOperations("undecided", setCell("q", "2"))
+		h.Log.SetAppendError(region.ErrUnavailable)
+		successor := &harness{t: h.t, region: h.openUndecidedRegion()}
+
+		h.clusterClock.IsExpiryHeld.Store(false)
+		require.ErrorIs(h.t, successor.getReadError("expired", nil), region.ErrOverdueCell)
+		var committedTime int64
+		require.NoError(h.t, successor.region.CommitUndecidedClock(func(expiryTime int64) error {
+			committedTime = expiryTime
+			return nil
+		}))
+		require.GreaterOrEqual(h.t, committedTime, startTime+day)
+		require.Empty(h.t, getCells(h.t, successor.region, "expired"))
 	})
 }

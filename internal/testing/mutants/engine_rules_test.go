@@ -14,6 +14,21 @@ var engineMutants = []mutant{
 		"storage/region", "PendingAppendRestoresNoCell|CellsExpireUntilTheExpiry",
 	},
 	{
+		"engine: a commit keeps a committed TTL clock",
+		"storage/region/manifest.go", "= raiseExpiryLimit(expiryLimit, manifest)", "= expiryLimit",
+		"storage/region", "StallsAfterARecordWithAnExpiryLimit",
+	},
+	{
+		"engine: a new owner writes at a committed TTL clock",
+		"storage/region/open.go", "r.expiryLimit = raiseExpiryLimit(r.expiryLimit, r.manifest)", "",
+		"storage/region", "StallsAfterARecordWithAnExpiryLimit",
+	},
+	{
+		"engine: the row of a pending write keeps its held TTL clock",
+		"storage/region/lagging_rows.go", "limitExpiry(reply.recordTimestamp, reply.expiryLimit)", "reply.recordTimestamp",
+		"storage/region", "StallsAfterARecordWithAnExpiryLimit",
+	},
+	{
 		"engine: a scan omits no cell that a pending write has read",
 		"storage/region/lagging_rows.go", "l.applyClock(query)", "_ = query",
 		"storage/region", "ScanStopsAtTheExpiredCellOfAPendingAppend",

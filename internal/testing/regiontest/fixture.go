@@ -61,13 +61,15 @@ type Clock struct {
 	IsExpiryHeld atomic.Bool
 	// MaxLag is a time.Duration.
 	MaxLag atomic.Int64
+	// CheckpointTime is zero if the start of a hold is unknown.
+	CheckpointTime atomic.Int64
 }
 
 // ReadTime implements region.Clock.
 func (c *Clock) ReadTime() (int64, bool) { return c.GetMicroseconds(), c.IsExpiryHeld.Load() }
 
-// GetCheckpointTime implements region.Clock. The start of a hold is unknown.
-func (c *Clock) GetCheckpointTime() int64 { return 0 }
+// GetCheckpointTime implements region.Clock.
+func (c *Clock) GetCheckpointTime() int64 { return c.CheckpointTime.Load() }
 
 // GetErrorBounds implements region.Clock.
 func (c *Clock) GetErrorBounds() (maxLag, maxLead time.Duration) {
