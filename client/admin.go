@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -44,6 +45,7 @@ func (c *Client) requestChange(ctx context.Context, request *pb.AdminRequest) (r
 	defer cancel()
 	request.RequestId, request.StartRevision = rand.Uint64()|1, new(int64)
 	var write writeState
+	var shortageErr error
 	err = c.router.callAnyServer(ctx, 0, func(ctx context.Context, connection *rpc.Client) error {
 		if err := runAttempt(ctx, 2*adminProbeTimeout, connection, c.router.checkServerCluster); err != nil {
 			return err
@@ -57,10 +59,17 @@ func (c *Client) requestChange(ctx context.Context, request *pb.AdminRequest) (r
 		}, func(ctx context.Context) bool {
 			return rpc.GetFailure(probeServer(ctx, connection, adminProbeTimeout)) == rpc.FailureNone
 		})
+		if clientrpc.IsLogFullError(err) { // The request is repeated, because it may be what frees the space.
+			shortageErr = rpc.Errorf(rpc.CodeOutcomeUnknown, "%s", err.Error())
+			err = shortageErr
+		}
 		// A server that answers Unavailable may have forwarded the request before.
 		isRefused := convertPermanentError(err) != nil || (rpc.GetFailure(err) != rpc.FailureNone && rpc.GetCode(err) == rpc.CodeUnavailable)
 		write.mayHaveApplied = write.mayHaveApplied || !isRefused
 		return err
 	})
+	if err != nil && shortageErr != nil && !errors.Is(err, shortageErr) {
+		err = fmt.Errorf("%w; earlier attempt: %s", err, shortageErr.Error())
+	}
 	return response, write.markOutcome(err)
 }

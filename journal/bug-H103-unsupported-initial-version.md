@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix:** It asks the coordinators first, and stores the latest version that all answers support.
 - **Test:** `TestNewClusterGetsAVersionThatItsCoordinatorsSupport`.
 - **Cost:** Such a cluster needs `upgrade finalize` later.
-- **Limit:** A coordinator that does not answer within 400 ms is not considered.
+- **Limit:** A coordinator that does not answer within 400 ms is not considered. If its release is older than the others', it then exits and names the version, as one does that joins a finalized cluster. Waiting for it would let a minority block a new cluster.

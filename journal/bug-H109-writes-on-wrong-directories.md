@@ -9,4 +9,4 @@ Status: fixed.
 - **Tests:** `TestFilesAwaitTheirDisksAfterACleanStop`, and a mutant.
 - **Cost:** Such a failover takes another round trip, or 2 s if a live holder is silent. A leader of an earlier release behaves as before.
 - **Failed attempt:** The same check in the new owner. The manifest already named its log, so the region still waited if the servers were killed on the wrong directories.
-- **Limit:** A region without files still opens, and its writes are then only in those directories.
+- **Remainder:** [H119](bug-H119-empty-region-on-wrong-directories.md) covers regions without files.

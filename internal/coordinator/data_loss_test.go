@@ -116,6 +116,35 @@ func TestFilesAwaitTheirDisksAfterACleanStop(t *testing.T) {
 	}
 }
 
+func TestRegionWithoutFilesAwaitsTheOriginalDisks(t *testing.T) {
+	for name, acceptsDataLoss := range map[string]bool{"original disks": false, "accepted loss": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 3}, 3, func(t *testing.T, f *fixture) {
+				emptyKeys := client.Range{Start: []byte{0xff, 0xff, 0xff}}
+				require.NoError(t, f.table.SplitRegion(t.Context(), emptyKeys.Start))
+				f.writeRows("flushed")
+				require.NoError(t, f.table.Flush(t.Context()))
+				names := slices.Sorted(maps.Keys(f.Servers))
+				for _, name := range names {
+					require.NoError(t, f.StopServer(name))
+				}
+				originalDisks := f.restartOnDisks(names, nil)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.Error(t, f.table.DeleteRange(ctx, emptyKeys))
+
+				if acceptsDataLoss {
+					require.NoError(t, f.declareGone(true, names...))
+				} else {
+					f.restartOnDisks(names, originalDisks)
+					f.requireRows()
+				}
+				require.NoError(t, f.table.DeleteRange(t.Context(), emptyKeys))
+			})
+		})
+	}
+}
+
 func TestStatusNamesTheLiveHoldersOfMissingFiles(t *testing.T) {
 	for name, requestAge := range map[string]time.Duration{"closed regions": 0, "open regions": 4 * time.Minute} {
 		t.Run(name, func(t *testing.T) {

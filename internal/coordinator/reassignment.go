@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -172,9 +173,12 @@ func (r *reassignment) prepareOwners() {
 // findUnconfirmedRegions returns the ids of the planned regions with a file that no holder confirms. It asks
 // only if all live holders have changed their data directories since the region's last route. These may be
 // the wrong ones, and the region would await its new owner's log after a return to the original ones.
+// A region without files depends on those of the other regions, if all live servers have changed theirs.
 func (r *reassignment) findUnconfirmedRegions(ctx context.Context) map[uint64]bool {
 	var files []*pb.StoredFile
-	var regionIDs []uint64 // by the index in files
+	var dependentIDs [][]uint64 // region ids, by the index in files
+	var emptyRegionIDs []uint64
+	servers := r.recovery.tracker.directory.ListServers()
 	for index, region := range r.plan.NewRegions {
 		hasSameDisk := func(serverID uint64) bool {
 			holder := r.recovery.tracker.directory.GetServer(serverID)
@@ -182,8 +186,16 @@ func (r *reassignment) findUnconfirmedRegions(ctx context.Context) map[uint64]bo
 		}
 		for _, reference := range region.Manifest.Files {
 			if !slices.ContainsFunc(reference.File.ReplicaServerIds, hasSameDisk) {
-				files, regionIDs = append(files, reference.File), append(regionIDs, region.Route.RegionId)
+				files, dependentIDs = append(files, reference.File), append(dependentIDs, []uint64{region.Route.RegionId})
 			}
+		}
+		if len(region.Manifest.Files) == 0 && !slices.ContainsFunc(servers, func(server *pb.Server) bool { return hasSameDisk(server.Id) }) {
+			emptyRegionIDs = append(emptyRegionIDs, region.Route.RegionId)
+		}
+	}
+	if len(emptyRegionIDs) > 0 {
+		for _, file := range queryCluster(r.recovery.tracker, clusterView.listFilesOfUnownedRegions) {
+			files, dependentIDs = append(files, file), append(dependentIDs, emptyRegionIDs)
 		}
 	}
 	if len(files) == 0 {
@@ -194,11 +206,24 @@ func (r *reassignment) findUnconfirmedRegions(ctx context.Context) map[uint64]bo
 	for index, file := range files {
 		if !slices.ContainsFunc(file.ReplicaServerIds, func(serverID uint64) bool {
 			return survey.defects[serverID] != nil && survey.defects[serverID][getFileID(file)] != copyAbsent
-		}) {
-			isUnconfirmed[regionIDs[index]] = true
+		}) && !isUnconfirmed[dependentIDs[index][0]] {
+			for _, regionID := range dependentIDs[index] {
+				isUnconfirmed[regionID] = true
+			}
 		}
 	}
 	return isUnconfirmed
+}
+
+func (c clusterView) listFilesOfUnownedRegions() (files []*pb.StoredFile) {
+	for _, regionID := range slices.Sorted(maps.Keys(c.Regions)) {
+		if region := c.Regions[regionID]; region.Route != nil && c.liveIncarnations[region.Route.Incarnation] == nil {
+			for _, reference := range region.Manifest.GetFiles() {
+				files = append(files, reference.File)
+			}
+		}
+	}
+	return files
 }
 
 // assignRegions commits the plan for the owners that have replied, unless one of them has been

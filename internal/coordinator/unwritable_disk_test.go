@@ -75,3 +75,22 @@ func TestPurgeNamesAServerWithAFailedDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestAlterationNamesTheFullDiskAtItsDeadline(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4, Racks: []string{"b", "a", "a", "a"}}, 4, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		disk, retention := f.Disks["server-1"], time.Hour
+		disk.SetCapacity(1 << 30)
+		disk.SetForeignBytes(1 << 30)
+		time.Sleep(20 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		err := f.table.Alter(ctx, client.TableChange{ChangeRetention: &retention})
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.ErrorContains(t, err, "the disk is full on server-1")
+
+		time.AfterFunc(10*time.Second, func() { disk.SetForeignBytes(0) })
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: "added"}}}))
+		f.requireRows()
+	})
+}

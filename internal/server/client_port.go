@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
@@ -122,7 +123,30 @@ func (s *Server) handleAdmin(ctx context.Context, request *pb.AdminRequest) (*pb
 		return nil, err
 	}
 	s.setCaller(request, rpc.GetIdentity(ctx))
+	if request.GetAlterTable() != nil {
+		return s.forwardAlteration(ctx, request)
+	}
 	return s.CallAdmin(ctx, request)
+}
+
+// forwardAlteration ends a slow attempt while disks are full, since an alteration waits for flushes.
+// The client repeats the request, and names the shortage at its deadline.
+func (s *Server) forwardAlteration(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	const shortageCheckInterval = 3 * time.Second
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for clock.Sleep(ctx, shortageCheckInterval) {
+			if shortage := describeSpaceShortage(s.directory.ListServers()); shortage != "" {
+				cancel(clientrpc.NewLogFullError(errors.New(shortage)))
+			}
+		}
+	}()
+	response, err := s.CallAdmin(ctx, request)
+	if cause := context.Cause(ctx); err != nil && clientrpc.IsLogFullError(cause) {
+		return nil, cause
+	}
+	return response, err
 }
 
 // CallAdmin passes an authorized request to the coordinator leader, and returns

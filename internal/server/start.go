@@ -165,7 +165,7 @@ func (s *Server) joinCluster(ctx context.Context) (*pb.Server, error) {
 		return nil, err
 	}
 	s.clusterIdentity.recordJoin(clusterID)
-	if err := s.openLogStore(disk); err != nil {
+	if err := s.openLogStore(ctx, disk); err != nil {
 		return nil, err
 	}
 	record := proto.CloneOf(s.config.Record)
@@ -195,11 +195,12 @@ func (s *Server) waitForClusterID(ctx context.Context) (uint64, error) {
 
 // openLogStore reads the whole journal, which can take seconds. It precedes the registration,
 // because peers then send writes, and avoid a server that refuses them.
-func (s *Server) openLogStore(disk logstore.DiskIdentity) (err error) {
+func (s *Server) openLogStore(ctx context.Context, disk logstore.DiskIdentity) (err error) {
 	s.segments, err = logstore.Open(logstore.Config{
 		FS: s.config.FS, WakeupMode: s.config.WakeupMode, Directory: filepath.Join(s.config.DataDirectory, logDirectoryName),
 		SealLease: s.leases.SealLease, Disk: disk,
-		ProcessID: s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes, CacheBytes: s.config.EngineBytes / 2,
+		ListClosedPositions: func() (map[uint64]uint64, error) { return wal.ListClosedPositions(ctx, s.metastore.GetKV()) },
+		ProcessID:           s.processID, Logger: s.logger, FileBytes: s.config.JournalFileBytes, CacheBytes: s.config.EngineBytes / 2,
 	})
 	if err != nil {
 		return err

@@ -95,7 +95,9 @@ func (s *Store) scanJournal() error {
 			orphans = append(orphans, listOrphanRecords(file, buffers[index], results[index])...)
 		}
 	}
-	s.attributeOrphans(orphans)
+	if err := s.attributeFirstEntries(s.attributeOrphans(orphans)); err != nil {
+		return err
+	}
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 

@@ -31,6 +31,9 @@ type Config struct {
 	// SealLease, unless nil, precedes the reply to a seal. It returns nil when the log's
 	// writer holds no lease from this server, and can get none.
 	SealLease func(ctx context.Context, incarnation uint64, hasSurrendered bool) error
+	// ListClosedPositions, unless nil, returns the start of each log's open segments, by incarnation.
+	// Open calls it only for a record that the journal alone cannot attribute to a log.
+	ListClosedPositions func() (map[uint64]uint64, error)
 }
 
 // DiskIdentity tells the data directories of one server apart. A zero field means unknown.

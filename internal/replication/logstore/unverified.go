@@ -77,12 +77,11 @@ func listOrphanRecords(file *journalFile, data []byte, entries []scannedEntry) (
 
 // attributeOrphans raises the unverified end of each log in which one of orphans is valid: after
 // an extent, or at an incarnation and position that differ from its header's in at most one byte.
-func (s *Store) attributeOrphans(orphans []orphanRecord) {
+func (s *Store) attributeOrphans(orphans []orphanRecord) (remaining []orphanRecord) {
 	for _, orphan := range orphans {
+		isAttributed := false
 		tryPosition := func(incarnation, position uint64) {
-			if computeSalt(incarnation, position) == orphan.salt {
-				s.raiseUnverifiedEnd(incarnation, position+orphan.sizeBytes, orphan.file)
-			}
+			isAttributed = s.tryAttribution(orphan, incarnation, position) || isAttributed
 		}
 		for incarnation, log := range s.logs {
 			for _, member := range log {
@@ -95,5 +94,32 @@ func (s *Store) attributeOrphans(orphans []orphanRecord) {
 				tryPosition(orphan.incarnation, orphan.position^mask<<shift)
 			}
 		}
+		if !isAttributed && orphan.sizeBytes > RecordHeaderBytes { // Padding decodes as a record without a payload.
+			remaining = append(remaining, orphan)
+		}
 	}
+	return remaining
+}
+
+// attributeFirstEntries tries the start of each log's open segments, which follows no extent on a new replica.
+func (s *Store) attributeFirstEntries(orphans []orphanRecord) error {
+	if len(orphans) == 0 || s.config.ListClosedPositions == nil {
+		return nil
+	}
+	positions, err := s.config.ListClosedPositions()
+	for incarnation, position := range positions {
+		for _, orphan := range orphans {
+			s.tryAttribution(orphan, incarnation, position)
+		}
+	}
+	return err
+}
+
+// tryAttribution reports whether orphan is valid at position, and then raises the log's unverified end.
+func (s *Store) tryAttribution(orphan orphanRecord, incarnation, position uint64) bool {
+	isValid := computeSalt(incarnation, position) == orphan.salt
+	if isValid {
+		s.raiseUnverifiedEnd(incarnation, position+orphan.sizeBytes, orphan.file)
+	}
+	return isValid
 }

@@ -122,6 +122,7 @@ func (c *testCluster) startNode(node *testNode) {
 	environment := c.newEnvironment(node.name, c.serverKV)
 	store, err := logstore.Open(logstore.Config{
 		FS: node.disk, Directory: testDirectory, ServerID: node.record.Id, ProcessID: node.record.ProcessId, Logger: environment.Logger, Disk: disk,
+		ListClosedPositions: func() (map[uint64]uint64, error) { return ListClosedPositions(c.Context(), c.metadata.GetKV()) },
 	})
 	require.NoError(c, err)
 	listener, err := c.fabric.GetHost(node.name).Listen(node.record.PeerAddress)

@@ -113,9 +113,11 @@ func TestGoneServerIsNotAwaitedBesideAnOriginalDisk(t *testing.T) {
 const testEntryBytes = 28 + logstore.RecordHeaderBytes + 100
 
 // crashAfterTenRecords stops all nodes after the returned log has acknowledged 10 entries.
-func (c *testCluster) crashAfterTenRecords() *testLog {
+func (c *testCluster) crashAfterTenRecords() *testLog { return c.crashAfterRecords(10) }
+
+func (c *testCluster) crashAfterRecords(recordCount int) *testLog {
 	log := c.startLog(c.nodes[0])
-	for range 10 {
+	for range recordCount {
 		log.writeRecords(1, 100)
 	}
 	for _, node := range c.nodes {
@@ -197,6 +199,20 @@ func TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss(t *testing.T) {
 			require.Len(c, log.requireRecovery(), 10)
 		})
 	}
+}
+
+func TestFirstEntryWithoutItsHeaderNeedsAnAcceptedLoss(t *testing.T) {
+	runCluster(t, 3, 1, func(c *testCluster) {
+		log := c.crashAfterRecords(1)
+		for entryOffset := range int64(28) {
+			c.corruptJournal(c.nodes[0], entryOffset)
+		}
+		c.startNode(c.nodes[0])
+		c.declareGone(c.nodes[1:]...)
+		c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+		c.startNode(c.nodes[1])
+		require.Len(c, log.requireRecovery(), 1)
+	})
 }
 
 func TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss(t *testing.T) {

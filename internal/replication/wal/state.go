@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -173,4 +174,22 @@ func IsServerReferenced(ctx context.Context, environment Environment, serverID u
 		}
 	}
 	return false, nil
+}
+
+// ListClosedPositions implements logstore.Config.ListClosedPositions.
+func ListClosedPositions(ctx context.Context, kv metastore.KV) (map[uint64]uint64, error) {
+	entries, _, err := metastore.ListEntries(ctx, kv, statePrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the log states: %w", err)
+	}
+	positions := map[uint64]uint64{}
+	for _, entry := range entries {
+		incarnation, keyErr := strconv.ParseUint(entry.Key[len(statePrefix):], 16, 64)
+		state, err := decodeState(entry)
+		if err := errors.Join(keyErr, err); err != nil {
+			return nil, err
+		}
+		positions[incarnation] = state.ClosedPosition
+	}
+	return positions, nil
 }

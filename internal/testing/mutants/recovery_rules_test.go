@@ -45,8 +45,18 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"a region is assigned only if a replaced disk confirms its files",
-		"coordinator/reassignment.go", "isUnconfirmed[regionIDs[index]] = true", "isUnconfirmed[regionIDs[index]] = false",
+		"coordinator/reassignment.go", "isUnconfirmed[regionID] = true", "isUnconfirmed[regionID] = false",
 		"coordinator", "FilesAwaitTheirDisks",
+	},
+	{
+		"a region without files awaits the disks of the other regions",
+		"coordinator/reassignment.go", "len(emptyRegionIDs) > 0", "false",
+		"coordinator", "RegionWithoutFilesAwaits",
+	},
+	{
+		"a record at the start of an open segment is an unverified end",
+		"replication/logstore/unverified.go", "len(orphans) == 0 ||", "true ||",
+		"replication/wal", "FirstEntryWithoutItsHeader",
 	},
 	{
 		"only the process of a planned owner answers its probe",
