@@ -14,7 +14,7 @@ const (
 	MaxSmallBytes  = 256 << 10
 	maxMediumBytes = 8 << 20
 	classCount     = 3
-	reserveCount   = 3 + classCount
+	reserveCount   = 4 + classCount
 	// bytesPerWaiter of a class's capacity permit one waiter.
 	bytesPerWaiter = 64 << 10
 	// bytesPerConnection of a budget permit one connection.
@@ -26,11 +26,12 @@ const (
 type Reserve int
 
 // The reserves of Budget.Requests are for small requests that cannot wait, while their size class
-// is full of others. That of Budget.Work is for replies that a slow connection is receiving.
+// is full of others, and for slow uploads. That of Budget.Work is for replies that a slow connection is receiving.
 const (
 	ReadReserve Reserve = iota
 	CallReserve
 	SlowReplyReserve
+	SlowUploadReserve
 	// firstStalledReserve is followed by one reserve for each further size class; see WriteReservation.
 	firstStalledReserve
 )
@@ -74,6 +75,7 @@ func (p *Process) NewBudget(capacityBytes int64) *Budget {
 		*pool.getReserve(ReadReserve) = sizeClass{process: p, capacityBytes: classBytes / 4, budgetedBytes: classBytes / 4}
 		*pool.getReserve(CallReserve) = sizeClass{process: p, capacityBytes: classBytes / 4, budgetedBytes: classBytes / 4}
 		*pool.getReserve(SlowReplyReserve) = sizeClass{process: p, capacityBytes: 2 * classBytes} // The block cache gives that up.
+		*pool.getReserve(SlowUploadReserve) = sizeClass{process: p, capacityBytes: classBytes}
 	}
 	return b
 }

@@ -123,6 +123,7 @@ func (s *dataService) ReadChangeStream(request *bigtablepb.ReadChangeStreamReque
 		}
 	}
 	r := &changeReader{stream: stream, queue: newSendQueue(stream), cursor: cursor, reservation: s.budget.Work.NewReservation()}
+	r.queue.callMemory = &r.reservation
 	defer r.reservation.Release()
 	r.addFamilies(info.Families)
 	// The families must be no older than the cursor, which may still be in the future.

@@ -225,5 +225,6 @@ func (w *chunkWriter) sendAlone(response *bigtablepb.ReadRowsResponse) error {
 	if err := w.flushChunks(); err != nil {
 		return err
 	}
+	defer w.beginWait()()
 	return w.stream.SendMsg(response)
 }

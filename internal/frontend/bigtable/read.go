@@ -68,7 +68,7 @@ func (s *dataService) ReadRows(request *bigtablepb.ReadRowsRequest, stream bigta
 		}
 	}
 	r.batchSize, r.reservation, r.writer.sendQueue = multiGetSize, s.budget.Work.NewReservation(), newSendQueue(stream)
-	r.progress = newReadProgress(ctx, ranges)
+	r.progress, r.writer.callMemory = newReadProgress(ctx, ranges), &r.reservation
 	defer r.releaseMemory(ctx)
 	// The rows before an error are sent too, so that a retry continues after them.
 	err = cmp.Or(r.readRanges(ctx, ranges), r.writer.flushChunks())

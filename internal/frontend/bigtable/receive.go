@@ -75,7 +75,7 @@ func (s *admittedStream) RecvMsg(request any) error {
 	if err := s.memory.Acquire(ctx, assumedBytes, admissionTimeout); err != nil {
 		return err
 	}
-	frames, err := readBody(source, length)
+	frames, err := s.readBody(source, length)
 	if err != nil {
 		return newReceiveError(err)
 	}
@@ -127,7 +127,8 @@ func newReceiveError(err error) error {
 }
 
 // readBody gives up on a large body that stalls. The end of the call ends its read.
-func readBody(source transportStream, length int) (mem.BufferSlice, error) {
+// A slow body leaves its size class until it is complete, so that other calls do not wait for it.
+func (s *admittedStream) readBody(source transportStream, length int) (mem.BufferSlice, error) {
 	if length <= maxSmallRequestBytes {
 		return source.Read(length)
 	}
@@ -138,11 +139,23 @@ func readBody(source transportStream, length int) (mem.BufferSlice, error) {
 		frames, err = source.Read(length)
 		result <- err
 	}()
-	select {
-	case err := <-result:
-		return frames, err
-	case <-time.After(receiveTimeout + time.Duration(length/minReceiveRate)*time.Second):
-		return nil, fmt.Errorf("read %d bytes: %w", length, context.DeadlineExceeded)
+	admittedBytes, timeout := s.memory.GetSize(), time.After(receiveTimeout+time.Duration(length/minReceiveRate)*time.Second)
+	var bodyMemory admission.Reservation
+	defer bodyMemory.Release()
+	for {
+		select {
+		case err := <-result:
+			if err == nil && bodyMemory.GetSize() > 0 {
+				err = s.memory.Acquire(s.ctx, admittedBytes, admissionTimeout)
+			}
+			return frames, err
+		case <-time.After(slowCallerDuration):
+			if s.memory.GetSize() > admission.MaxSmallBytes && s.memory.TryMoveToReserve(admission.SlowUploadReserve, callOverheadBytes+length) {
+				bodyMemory = s.memory.Transfer()
+			}
+		case <-timeout:
+			return nil, fmt.Errorf("read %d bytes: %w", length, context.DeadlineExceeded)
+		}
 	}
 }
 

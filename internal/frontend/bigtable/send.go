@@ -5,16 +5,26 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 )
 
 // sendQuotaBytes is how much gRPC queues for a stream before SendMsg blocks. It is
 // also the least that a peer accepts without reading.
 const sendQuotaBytes = 1<<16 - 1
+
+const (
+	// A call that has waited slowCallerDuration for its caller moves its memory to a reserve.
+	slowCallerDuration = 250 * time.Millisecond
+	// A read with at most maxOrdinaryReadBytes does not, because hundreds fit their size class.
+	maxOrdinaryReadBytes = 2 * pageBytes
+)
 
 // messageBuffers holds, at each index, buffers with a capacity of messageBytes<<index.
 var messageBuffers [4]sync.Pool
@@ -50,6 +60,10 @@ type sendQueue struct {
 	totalBytes  int
 	queuedBytes atomic.Int64
 	written     chan struct{}
+	// callMemory is nil, or the reservation of the goroutine that sends.
+	callMemory *admission.Reservation
+	// waitDuration is the time that the call has waited with a large callMemory.
+	waitDuration time.Duration
 }
 
 func newSendQueue(stream grpc.ServerStream) *sendQueue {
@@ -69,8 +83,34 @@ func (q *sendQueue) sendMessage(message proto.Message) error {
 // sendEncoded takes ownership of message, whose capacity is above gRPC's pooling threshold.
 func (q *sendQueue) sendEncoded(message []byte) error {
 	q.totalBytes += len(message)
+	if q.queuedBytes.Load() >= sendQuotaBytes {
+		defer q.beginWait()()
+	}
 	q.queuedBytes.Add(int64(cap(message)))
 	return q.stream.SendMsg(mem.NewBuffer(&message, q))
+}
+
+// beginWait precedes a wait for the caller. If that is slow, callMemory leaves its size class,
+// as soon as the reserve has room. callMemory must not be used until endWait has returned.
+func (q *sendQueue) beginWait() (endWait func()) {
+	if q.callMemory == nil || q.callMemory.GetSize() <= maxOrdinaryReadBytes {
+		return func() {}
+	}
+	startTime, ended := time.Now(), make(chan struct{})
+	go func(delay time.Duration) {
+		for ; ; delay = slowCallerDuration {
+			select {
+			case <-ended:
+				return
+			case <-time.After(delay):
+				q.callMemory.TryMoveToReserve(admission.SlowReplyReserve, q.callMemory.GetSize())
+			}
+		}
+	}(slowCallerDuration - q.waitDuration)
+	return func() {
+		ended <- struct{}{}
+		q.waitDuration += time.Since(startTime)
+	}
 }
 
 // Put implements mem.BufferPool.
@@ -87,6 +127,9 @@ func (q *sendQueue) Put(message *[]byte) {
 
 // waitForQueuedBytes returns nil when at most maxBytes are queued.
 func (q *sendQueue) waitForQueuedBytes(ctx context.Context, maxBytes int64) error {
+	if q.queuedBytes.Load() > maxBytes {
+		defer q.beginWait()()
+	}
 	for q.queuedBytes.Load() > maxBytes {
 		select {
 		case <-q.written:

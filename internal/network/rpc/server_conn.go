@@ -29,6 +29,9 @@ const (
 	minProgressBytes = 128 << 10
 	// A connection is slow once it has had unwritten replies for slowBacklogDuration.
 	slowBacklogDuration = time.Second
+	// If other requests wait for a reply's memory, contendedBacklogDuration replaces that. For
+	// slowConnectionDuration after a connection was slow, zero does.
+	contendedBacklogDuration, slowConnectionDuration = 100 * time.Millisecond, time.Minute
 )
 
 // serverConn is the server's side of a connection.

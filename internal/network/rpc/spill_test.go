@@ -9,12 +9,14 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
@@ -182,4 +184,49 @@ func TestSlowUploadDelaysNoOtherRequest(t *testing.T) {
 			require.Equal(t, corruptsRead, err != nil, "error=%v", err)
 		})
 	}
+}
+
+func TestRepeatedSlowRepliesDelayNoOtherRead(t *testing.T) {
+	runWithSpilling(t, func(t *testing.T, f *spillFixture) {
+		const readerCount, replyCount, chunkInterval = 24, 3, 400 * time.Millisecond
+		acquireMemory := func(timeout time.Duration) (admission.Reservation, error) {
+			memory := f.server.budget.Work.NewReservation()
+			err := memory.Acquire(t.Context(), len(f.payload), timeout)
+			return memory, err
+		}
+		f.server.Handle(MethodScan, func(call *Call) {
+			responder := call.Detach()
+			go func() {
+				memory, err := acquireMemory(time.Hour)
+				assert.NoError(t, err)
+				responder.ReplyReserved(f.payload, memory)
+			}()
+		})
+		var readers, firstReplies sync.WaitGroup
+		defer readers.Wait()
+		reply := appendFrame(nil, header{}, f.payload)
+		for range readerCount {
+			reader := &slowReader{conn: dialRaw(t, f.client)}
+			firstReplies.Add(1)
+			readers.Go(func() {
+				for replyIndex := range replyCount {
+					_, err := reader.conn.Write(appendFrame(nil, header{kind: uint8(MethodScan)}, nil))
+					for reader.expected = reply; err == nil && len(reader.expected) > 0; err = reader.receiveBytes(minProgressBytes) {
+						time.Sleep(chunkInterval)
+					}
+					assert.NoError(t, err)
+					if replyIndex == 0 {
+						firstReplies.Done()
+					}
+				}
+			})
+		}
+		firstReplies.Wait()
+		for range 10 {
+			memory, err := acquireMemory(2 * time.Second)
+			require.NoError(t, err)
+			memory.Release()
+			time.Sleep(time.Second)
+		}
+	})
 }

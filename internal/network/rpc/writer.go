@@ -35,6 +35,8 @@ type frameWriter struct {
 	spillSpace *spillSpace
 	// slowWriteCount is nil, or that of Progress.
 	slowWriteCount *atomic.Uint64
+	// lastSlowTime is when the connection was last slow. It belongs to the write in progress.
+	lastSlowTime time.Time
 
 	// unwrittenBytes are queued or being written. unreservedBytes is the part that no
 	// reservation covers.
@@ -263,12 +265,20 @@ func (w *frameWriter) spillReplies(batch *buffer, offset int, spill *spillQueue)
 
 // moveSlowReplies frees the size classes that the replies in batch and in the queue occupy, as
 // far as the reserve permits, so that other connections' reads do not wait for this link.
-func (w *frameWriter) moveSlowReplies(batch *buffer) (hasMovedAll bool) {
+func (w *frameWriter) moveSlowReplies(batch *buffer, backlogDuration time.Duration) (hasMovedAll bool) {
+	isSlow := backlogDuration > slowBacklogDuration
+	if isSlow {
+		w.lastSlowTime = time.Now()
+	} else if backlogDuration < contendedBacklogDuration && time.Since(w.lastSlowTime) > slowConnectionDuration {
+		return true
+	}
 	hasMovedAll = true
 	moveReplies := func(frames *buffer) {
 		for index := range frames.reservations {
 			memory := &frames.reservations[index]
-			hasMovedAll = memory.TryMoveToReserve(admission.SlowReplyReserve, memory.GetSize()) && hasMovedAll
+			if isSlow || memory.HasWaiters() {
+				hasMovedAll = memory.TryMoveToReserve(admission.SlowReplyReserve, memory.GetSize()) && hasMovedAll
+			}
 		}
 	}
 	moveReplies(batch)
@@ -290,7 +300,7 @@ func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) erro
 	for {
 		start := time.Now()
 		if w.hasStallTimeout {
-			if start.Sub(state.startTime) > slowBacklogDuration && !w.moveSlowReplies(batch) && w.spillSpace != nil && start.After(state.spillRetryTime) {
+			if !w.moveSlowReplies(batch, start.Sub(state.startTime)) && w.spillSpace != nil && start.After(state.spillRetryTime) {
 				offset = len(batch.data) - len(data)
 				if w.spillReplies(batch, offset, &state.spill) != nil {
 					state.spillRetryTime = time.Now().Add(stallTimeout)
