@@ -163,6 +163,11 @@ func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegion
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: the clock of one is in the future; run `regiondb clock repair` first",
 				left.RegionId, right.RegionId)
 		}
+		// The merged region would take the later TTL clock.
+		if _, isExpiryHeld := s.clusterTime.ReadTime(); isExpiryHeld && regions[0].GetManifest().Schema.HasTTL() {
+			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: they have a TTL, and expiry is held; check the time in `regiondb status`, and run `regiondb clock confirm` first",
+				left.RegionId, right.RegionId)
+		}
 		coalescedID, err := s.metastore.AllocateRegionIDs(ctx, 1)
 		if err != nil {
 			return err

@@ -1,0 +1,38 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+)
+
+func TestRegionsWithATTLMergeOnlyAfterAHoldOfExpiry(t *testing.T) {
+	runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
+		ctx, key, timestamp := t.Context(), []byte("backdated"), time.Now().UnixMicro()
+		require.NoError(t, f.table.SplitRegion(ctx, []byte("m")))
+		require.NoError(t, f.table.Alter(ctx, client.TableChange{SetFamilies: []client.Family{{Name: family, MaxVersions: 1, TTL: 10 * time.Second}}}))
+		require.NoError(t, f.client.CreateTable(ctx, client.TableSpec{Name: "permanent", Families: []client.Family{{Name: family}}, SplitKeys: [][]byte{[]byte("m")}}))
+		f.mutateRow(newPut("x", "v")) // The TTL clock of the empty region stays behind.
+		time.Sleep(20 * time.Second)
+		f.KillCoordinator("coordinator-1")
+		f.GetClock("coordinator-1").SetOffset(time.Hour)
+		f.StartCoordinator("coordinator-1")
+		time.Sleep(10 * time.Second)
+		f.mutateRow(client.NewMutation(key).SetAt(family, qualifier, timestamp, []byte("v")))
+
+		mergeErr := f.table.MergeRegion(ctx, key)
+		stored, err := f.table.Get(ctx, key, nil)
+		require.NoError(t, err)
+		require.Len(t, stored.Cells, 1)
+		require.ErrorContains(t, mergeErr, "clock confirm")
+		require.NoError(t, f.client.Table("permanent").MergeRegion(ctx, key))
+
+		require.NoError(t, f.client.ConfirmTime(ctx))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.table.MergeRegion(ctx, key))
+	})
+}
