@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -19,7 +20,7 @@ func getHistoryBytes(changes []*pb.AttributeChange) int {
 	return proto.Size(&pb.Table{AttributeChanges: changes})
 }
 
-// recordAttributeChange precedes the application of setAttributes to table, in the same update.
+// recordAttributeChange precedes applyAlteration, which trims the history, in the same update.
 func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string][]byte) error {
 	added := &pb.AttributeChange{Sequence: getAttributeSequence(table) + 1, SetAttributes: maps.Clone(setAttributes)}
 	maps.DeleteFunc(added.SetAttributes, func(name string, value []byte) bool { return bytes.Equal(value, table.Attributes[name]) })
@@ -32,8 +33,14 @@ func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string]
 	}
 	added.UnixMicroseconds = now.ClusterMicroseconds
 	table.AttributeChanges = append(table.AttributeChanges, added)
+	return nil
+}
+
+// trimAttributeChanges drops the oldest values, and then the oldest changes but the last, until the
+// history is within its limits and table within maxTableBytes, towards which release 0.4.0 counts it too.
+func trimAttributeChanges(table *pb.Table) {
 	table.AttributeChanges = table.AttributeChanges[max(len(table.AttributeChanges)-maxAttributeChangeCount, 0):]
-	excessBytes := getHistoryBytes(table.AttributeChanges) - maxAttributeHistoryBytes
+	excessBytes := max(getHistoryBytes(table.AttributeChanges)-maxAttributeHistoryBytes, proto.Size(table)-maxTableBytes)
 	for _, change := range table.AttributeChanges {
 		if excessBytes <= 0 {
 			break
@@ -41,7 +48,9 @@ func (a *admin) recordAttributeChange(table *pb.Table, setAttributes map[string]
 		excessBytes -= proto.Size(&pb.AttributeChange{SetAttributes: change.SetAttributes})
 		change.SetAttributes = nil
 	}
-	return nil
+	for ; excessBytes > 0 && len(table.AttributeChanges) > 1; table.AttributeChanges = table.AttributeChanges[1:] {
+		excessBytes -= getHistoryBytes(table.AttributeChanges[:1])
+	}
 }
 
 func getAttributeSequence(table *pb.Table) uint64 {
@@ -56,7 +65,19 @@ func (a *admin) replayAttributeChanges(ctx context.Context, definition *pb.Table
 	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return err
 	}
-	table, appliedSequence := a.tracker.getCatalog().GetTable(definition.Id), getAttributeSequence(definition)
+	return applyAttributeChanges(definition, a.tracker.getCatalog().GetTable(definition.Id), instant)
+}
+
+// hasUnrecordedChange reports whether the history of later leads from earlier to other attributes than
+// its own. A leader of release 0.4.0 has then changed them.
+func hasUnrecordedChange(earlier, later *pb.Table) bool {
+	replayed := &pb.Table{Attributes: maps.Clone(earlier.Attributes), AttributeChanges: earlier.AttributeChanges}
+	return applyAttributeChanges(replayed, later, math.MaxInt64) == nil && !maps.EqualFunc(replayed.Attributes, later.Attributes, bytes.Equal)
+}
+
+// applyAttributeChanges applies the changes of table that follow definition, up to instant.
+func applyAttributeChanges(definition, table *pb.Table, instant int64) error {
+	appliedSequence := getAttributeSequence(definition)
 	for index, change := range table.GetAttributeChanges() {
 		followsGap := index == 0 && change.Sequence > appliedSequence+1
 		if !followsGap && (change.Sequence <= appliedSequence || change.UnixMicroseconds > instant) {

@@ -82,6 +82,7 @@ func hasDefinition(base *pb.Snapshot, table *pb.Table) bool {
 // maxBaseCount bases, it returns the one whose neighbors are closest to each other. It prefers
 // one with its predecessor's hold of expiry, and then attributes, because no change records those, unless
 // the changes since that predecessor would be discarded before the successor covers the retention.
+// The first base after a change that the history lacks is neither counted nor selected then.
 func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime int64, isExpiryHeld bool) []*pb.Snapshot {
 	slices.SortFunc(bases, compareSnapshotIDs)
 	isOlder := func(base *pb.Snapshot, age time.Duration) bool {
@@ -98,6 +99,15 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 	if len(unneeded) > 0 || len(bases) <= maxBaseCount {
 		return unneeded
 	}
+	var candidates []int
+	for index := 1; index < len(bases)-1; index++ {
+		if !hasUnrecordedChange(bases[index-1].Table, bases[index].Table) {
+			candidates = append(candidates, index)
+		}
+	}
+	if len(candidates)+2 <= maxBaseCount {
+		return nil
+	}
 	getGap := func(index int) int64 { return bases[index+1].UnixMicroseconds - bases[index-1].UnixMicroseconds }
 	maxGap := (schema.GetChangeLifetime() - schema.GetChangeRetention()).Microseconds()
 	getDeletionCost := func(index int) int {
@@ -111,8 +121,8 @@ func selectUnneededBases(bases []*pb.Snapshot, schema *pb.Schema, clusterTime in
 		}
 		return 0
 	}
-	closest := 1
-	for index := 2; index < len(bases)-1; index++ {
+	closest := candidates[0]
+	for _, index := range candidates[1:] {
 		if cmp.Or(cmp.Compare(getDeletionCost(index), getDeletionCost(closest)), cmp.Compare(getGap(index), getGap(closest))) < 0 {
 			closest = index
 		}

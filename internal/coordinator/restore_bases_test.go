@@ -1,9 +1,13 @@
 package coordinator
 
 import (
+	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -29,4 +33,48 @@ func TestOnlyBasesUseUpTheRoomForBases(t *testing.T) {
 	addRetentionStatus(status, &retentionReport{tablesWithoutBases: view.listTablesWithoutBases()}, nil)
 	require.Len(t, status.Retention.Warnings, 1)
 	require.Contains(t, status.Retention.Warnings[0], "table readings")
+}
+
+func setRecordedAttribute(t *testing.T, table *pb.Table, clusterTime int64, value []byte) {
+	attributes := map[string][]byte{"recorded": value}
+	table.AttributeChanges = append(table.AttributeChanges, &pb.AttributeChange{Sequence: getAttributeSequence(table) + 1, UnixMicroseconds: clusterTime, SetAttributes: attributes})
+	require.NoError(t, applyAlteration(table, &pb.AlterTable{SetAttributes: attributes}))
+}
+
+func TestBaseWithAnUnrecordedAttributeChangeIsKept(t *testing.T) {
+	table := &pb.Table{Schema: &pb.Schema{ChangeRetentionMicroseconds: time.Hour.Microseconds()}}
+	bases := []*pb.Snapshot{{Table: proto.CloneOf(table)}}
+	table.Attributes = map[string][]byte{"unrecorded": []byte("set by a leader of release 0.4.0")}
+	var created []*pb.Snapshot
+	for index := range int64(2 * maxBaseCount) {
+		if index > 0 {
+			setRecordedAttribute(t, table, 1<<index, []byte{byte(index)})
+		}
+		created = append(created, &pb.Snapshot{Id: uint64(index + 1), UnixMicroseconds: 1 << index, Table: proto.CloneOf(table)})
+		bases = append(bases, created[index])
+		unneeded := slices.Clone(selectUnneededBases(bases, table.Schema, 1<<index, false))
+		bases = slices.DeleteFunc(bases, func(base *pb.Snapshot) bool { return slices.Contains(unneeded, base) })
+	}
+	selected := bases[0]
+	for _, expected := range created {
+		if slices.Contains(bases, expected) {
+			selected = expected
+		}
+		restored := proto.CloneOf(selected.Table)
+		require.NoError(t, applyAttributeChanges(restored, table, expected.UnixMicroseconds))
+		require.Equal(t, expected.Table.Attributes, restored.Attributes)
+	}
+	require.Len(t, bases, maxBaseCount+1)
+}
+
+func TestAttributeHistoryStaysWithinTheTableLimit(t *testing.T) {
+	table := &pb.Table{Schema: &pb.Schema{}}
+	for _, freeBytes := range []int{100_000, 20_000, 200} {
+		require.NoError(t, applyAlteration(table, &pb.AlterTable{SetAttributes: map[string][]byte{"large": make([]byte, maxTableBytes-freeBytes)}}))
+		for index := range 400 {
+			require.LessOrEqual(t, proto.Size(table), maxTableBytes, "release 0.4.0 refuses to alter a larger record")
+			setRecordedAttribute(t, table, 1, bytes.Repeat([]byte{byte(index)}, 100))
+		}
+	}
+	require.EqualValues(t, 3*400, getAttributeSequence(table))
 }

@@ -19,7 +19,7 @@ import (
 const (
 	maxInitialRegionCount = 200_000
 	maxFamilyCount        = 256
-	// maxTableBytes bounds a table's record, which every server holds, without its attribute changes.
+	// maxTableBytes bounds a table's record, which every server holds.
 	maxTableBytes     = 256 << 10
 	systemTablePrefix = "system."
 )
@@ -180,8 +180,10 @@ func validateFamily(family *pb.Family) error {
 	return nil
 }
 
+// checkTableSize first shortens the history of attributes, which yields to the definition.
 func checkTableSize(table *pb.Table) error {
-	if size := proto.Size(table) - getHistoryBytes(table.AttributeChanges); size > maxTableBytes {
+	trimAttributeChanges(table)
+	if size := proto.Size(table); size > maxTableBytes {
 		return rpc.Errorf(rpc.CodeInvalid, "the definition of table %q would have %d bytes, the limit is %d", table.Name, size, maxTableBytes)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -139,11 +140,21 @@ func (t *Table) inheritClaims(added []openClaim, buckets ...*timeBucket) {
 }
 
 // EncodeExpiredClaims returns the OpenClaims of a manifest with the table's horizon.
-func (t *Table) EncodeExpiredClaims() (encoded []byte) {
-	if t.openClaims == nil && len(t.inheritedClaims) > 0 {
+func (t *Table) EncodeExpiredClaims() []byte { return t.encodeClaimsBelow(t.Floor) }
+
+// EncodeClaimsForMerge is EncodeExpiredClaims for the highest floor that a neighbor can have at the cluster time now.
+func (t *Table) EncodeClaimsForMerge(now int64) []byte {
+	return t.encodeClaimsBelow(max(t.Floor, now-MinWindow.Microseconds()))
+}
+
+func (t *Table) encodeClaimsBelow(floor int64) (encoded []byte) {
+	hasMarks := func(bucket *timeBucket) bool {
+		return bucket.number<<bucketTimeBits < floor && len(bucket.claimGateways) > 0
+	}
+	if t.openClaims == nil && (len(t.inheritedClaims) > 0 || slices.ContainsFunc(t.buckets, hasMarks)) {
 		t.buildOpenClaims()
 	}
-	for _, open := range t.listExpiredClaims(t.Floor, maxStoredClaimCount) {
+	for _, open := range t.listExpiredClaims(floor, maxStoredClaimCount) {
 		encoded, _ = binary.Append(encoded, binary.BigEndian, open.claimMark) // Every field has a fixed size.
 	}
 	return encoded
@@ -151,6 +162,11 @@ func (t *Table) EncodeExpiredClaims() (encoded []byte) {
 
 // AddExpiredClaims adds the OpenClaims of a manifest. It must precede EvaluateClaim and EncodeExpiredClaims.
 func (t *Table) AddExpiredClaims(encoded []byte) {
+	// A standby adds its manifest again at a takeover, and may have forgotten a claim's release by then.
+	if bytes.Equal(encoded, t.manifestClaims) {
+		return
+	}
+	t.manifestClaims = encoded
 	var added []openClaim
 	for ; len(encoded) >= claimMarkBytes; encoded = encoded[claimMarkBytes:] {
 		added = append(added, openClaim{claimMark: decodeClaimMark(encoded[:claimMarkBytes])})

@@ -67,6 +67,8 @@ type Table struct {
 	openClaims map[uint64][]openClaim
 	// inheritedClaims are the open claims of the manifest and of forgotten buckets, newest first, while openClaims is nil.
 	inheritedClaims []openClaim
+	// manifestClaims is the last argument of AddExpiredClaims.
+	manifestClaims []byte
 }
 
 type timeBucket struct {

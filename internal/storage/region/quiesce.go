@@ -31,6 +31,7 @@ func (r *Region) Quiesce(ctx context.Context) (*pb.Manifest, error) {
 	}
 	manifest := proto.CloneOf(r.manifest)
 	manifest.Logs = nil
+	manifest.OpenClaims = r.requestIDs.EncodeClaimsForMerge(readClock(r.engine.config.Clock).ClusterMicroseconds)
 	return manifest, nil
 }
 
