@@ -1,6 +1,6 @@
 # L88: declare-gone without the flag drops a damaged last entry
 
-Status: open. Fixed if the entry's header or first record identifies its log.
+Status: open. Fixed unless the disk reads as it did before that entry.
 
 **Found by** an independent model tester, core, as the remainder of [L69](bug-L69-declaration-truncates-damaged-log.md).
 
@@ -10,13 +10,14 @@ Status: open. Fixed if the entry's header or first record identifies its log.
 
 **Fix.** A store reports the end of each entry that failed verification at a start. If every remaining original copy has one above the gap, recovery and `declare-gone` need the accepted loss.
 
-- A record's checksum depends on its log and position, so it identifies an entry with a damaged header. The store tries the end of each extent, and each change of one byte of the header. For the first entry of a run, it then reads each log's closed position from the metastore.
+- A record's checksum depends on its log and position, so it identifies an entry with a damaged header. The store tries the end of each extent, and each change of one byte of the header.
+- Each write ends with the next entry's marker, so a zeroed sector no longer looks unwritten. Damage before that end mark, or its absence, counts for every log with an open segment on the disk.
 - Before it releases the damaged file, the store appends a placeholder with the same end. Keeping the file instead would have blocked erasure.
 
-**Cost.** A write that is torn on every remaining original copy needs the flag too. `InspectLogResponse` has a new field, which earlier releases ignore and do not send. They skip placeholders. A disk that cannot append keeps the damaged file.
+**Cost.** If every remaining original disk has a torn write or other damage anywhere in its journal, the flag is needed too. Such a start reads all log states. About one write in 150 takes another block. `InspectLogResponse` has a new field, which earlier releases ignore and do not send. They skip placeholders. A disk that cannot append keeps the damaged file.
 
-**What remains.** An entry that has lost both its header and its first record, as in a zeroed sector. Likewise the first entry after a change of replicas, with several wrong header bytes, if the writer had not yet stored that change.
+**What remains.** A disk that has dropped its last write or a whole file, or reads zeros from exactly the end of an entry's marker to the end of that block. In a file of release 0.4.0 or earlier, any entry that names no log.
 
-**Proof that no check of the disk is complete.** Take one history that ends before the last append, and one in which it is acknowledged and its bytes then read as zeros. The remaining disk and the metastore are equal in both, so recovery decides both alike. It can keep the record only by also waiting in the first, which is every plain declaration beside restarted servers. Other bytes than zeros have no such proof, but name no log, and recycled files and torn writes leave such bytes too.
+**Proof that no check of the disk is complete.** Take one history that ends before the last append, and one in which it is acknowledged and the disk then drops it. The remaining disk and the metastore are equal in both, so recovery decides both alike. It can keep the record only by also waiting in the first, which is every plain declaration beside restarted servers.
 
-**Tests.** `TestDamagedLastEntryOfTheOnlyOriginalCopyNeedsAnAcceptedLoss`, `TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss`, `TestFirstEntryWithoutItsHeaderNeedsAnAcceptedLoss`, `TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss`, `TestDamagedHeaderHidesNoLastEntry`, `TestUnverifiedEndOutlastsItsFileUntilTheTruncation`, and five mutants. `TestZeroedLastEntryNeedsAnAcceptedLoss` is expected to fail.
+**Tests.** `TestDamagedLastEntryOfTheOnlyOriginalCopyNeedsAnAcceptedLoss`, `TestLastEntryWithoutItsHeaderNeedsAnAcceptedLoss`, `TestFirstEntryWithoutItsHeaderNeedsAnAcceptedLoss`, `TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss`, `TestDamagedHeaderHidesNoLastEntry`, `TestUnverifiedEndOutlastsItsFileUntilTheTruncation`, `TestZeroedLastEntryNeedsAnAcceptedLoss`, `TestEndMarkIsFoundAtEveryOffsetOfABlock`, and five mutants. `TestRevertedLastEntryNeedsAnAcceptedLoss` is expected to fail.

@@ -9,6 +9,9 @@ import (
 const (
 	markerBytes      = 8
 	entryHeaderBytes = 28
+	// endMarkTag is the low 16 bits of the marker of a file with an end mark: each write ends with
+	// the marker of the next entry, and zeros.
+	endMarkTag = 0xe9d5
 )
 
 // entry is consecutive records of one log inside a journal file. It starts

@@ -70,6 +70,7 @@ func (s *Store) scanJournal() error {
 	}
 	var buffers [scanConcurrency][]byte
 	var orphans []orphanRecord
+	var damage journalDamage
 	for files := range slices.Chunk(s.files, scanConcurrency) {
 		var scans errgroup.Group
 		var results [scanConcurrency][]scannedEntry
@@ -93,9 +94,11 @@ func (s *Store) scanJournal() error {
 				}
 			}
 			orphans = append(orphans, listOrphanRecords(file, buffers[index], results[index])...)
+			damage.addFile(file, buffers[index], results[index])
 		}
 	}
-	if err := s.attributeFirstEntries(s.attributeOrphans(orphans)); err != nil {
+	s.attributeOrphans(orphans)
+	if err := s.attributeDamage(damage); err != nil {
 		return err
 	}
 	return s.config.FS.SyncDirectory(s.config.Directory)
@@ -180,7 +183,7 @@ func (s *Store) startFile() (*journalFile, vfs.File, error) {
 		}
 		s.unwrittenFiles = s.unwrittenFiles[1:]
 	}
-	file := &journalFile{version: formatVersion, marker: rand.Uint64(), creationTime: time.Now()}
+	file := &journalFile{version: formatVersion, marker: rand.Uint64()<<16 | endMarkTag, creationTime: time.Now()}
 	var spare *journalFile
 	s.mutex.Lock()
 	if len(s.spareFiles) > 0 {

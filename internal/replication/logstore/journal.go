@@ -218,12 +218,16 @@ func (w *journalWriter) writeGroup() (offset int64, err error) {
 	}
 	offset = w.offset
 	w.offset += int64(len(data))
-	paddedEnd := w.offset
-	if w.offset > w.sizeBytes && len(data) < largeGroupBytes {
+	paddedEnd := w.offset + entryHeaderBytes
+	if paddedEnd > w.sizeBytes && len(data) < largeGroupBytes {
 		paddedEnd = roundUp(paddedEnd, min(zeroedStepBytes, w.store.config.FileBytes))
 	}
 	paddedEnd = roundUp(paddedEnd, vfs.BlockBytes)
 	w.sizeBytes = max(w.sizeBytes, paddedEnd)
+	w.group.data = binary.LittleEndian.AppendUint64(data, w.file.marker)
+	if data = w.group.data; offset > 0 {
+		data = data[markerBytes:] // The previous group has written it as its end mark.
+	}
 	return offset, w.appender.AppendDurably(data, paddedEnd)
 }
 

@@ -31,8 +31,8 @@ type Config struct {
 	// SealLease, unless nil, precedes the reply to a seal. It returns nil when the log's
 	// writer holds no lease from this server, and can get none.
 	SealLease func(ctx context.Context, incarnation uint64, hasSurrendered bool) error
-	// ListClosedPositions, unless nil, returns the start of each log's open segments, by incarnation.
-	// Open calls it only for a record that the journal alone cannot attribute to a log.
+	// ListClosedPositions, unless nil, returns by incarnation the closed position of each log with an
+	// open segment that may be on Disk. Open calls it only if the journal is damaged or torn.
 	ListClosedPositions func() (map[uint64]uint64, error)
 }
 

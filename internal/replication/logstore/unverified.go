@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
 
 // placeholderBytes is the length of the records of a placeholder: an entry that never passes
@@ -77,11 +79,12 @@ func listOrphanRecords(file *journalFile, data []byte, entries []scannedEntry) (
 
 // attributeOrphans raises the unverified end of each log in which one of orphans is valid: after
 // an extent, or at an incarnation and position that differ from its header's in at most one byte.
-func (s *Store) attributeOrphans(orphans []orphanRecord) (remaining []orphanRecord) {
+func (s *Store) attributeOrphans(orphans []orphanRecord) {
 	for _, orphan := range orphans {
-		isAttributed := false
 		tryPosition := func(incarnation, position uint64) {
-			isAttributed = s.tryAttribution(orphan, incarnation, position) || isAttributed
+			if computeSalt(incarnation, position) == orphan.salt {
+				s.raiseUnverifiedEnd(incarnation, position+orphan.sizeBytes, orphan.file)
+			}
 		}
 		for incarnation, log := range s.logs {
 			for _, member := range log {
@@ -94,32 +97,48 @@ func (s *Store) attributeOrphans(orphans []orphanRecord) (remaining []orphanReco
 				tryPosition(orphan.incarnation, orphan.position^mask<<shift)
 			}
 		}
-		if !isAttributed && orphan.sizeBytes > RecordHeaderBytes { // Padding decodes as a record without a payload.
-			remaining = append(remaining, orphan)
-		}
 	}
-	return remaining
 }
 
-// attributeFirstEntries tries the start of each log's open segments, which follows no extent on a new replica.
-func (s *Store) attributeFirstEntries(orphans []orphanRecord) error {
-	if len(orphans) == 0 || s.config.ListClosedPositions == nil {
+// journalDamage is the bytes before the files' end marks that are no verified entries. file is one with such bytes.
+type journalDamage struct {
+	sizeBytes int64
+	file      *journalFile
+}
+
+// addFile adds the damage in data, whose scan is entries. If the end mark is missing, all of data may have had entries.
+func (d *journalDamage) addFile(file *journalFile, data []byte, entries []scannedEntry) {
+	if uint16(file.marker) != endMarkTag {
+		return
+	}
+	damagedBytes := int64(len(data))
+	for index, found := range entries {
+		padding := data[found.offset+markerBytes : min(roundUp(found.offset+entryHeaderBytes, vfs.BlockBytes), int64(len(data)))]
+		switch {
+		case found.span.GetSize() > 0:
+			damagedBytes -= entryHeaderBytes + int64(found.span.GetSize())
+		case found.declaredEnd == found.span.Start+placeholderBytes:
+			damagedBytes -= entryHeaderBytes + placeholderBytes
+		case index == len(entries)-1 && slices.Max(padding) == 0:
+			damagedBytes -= int64(len(data)) - found.offset
+		}
+	}
+	if damagedBytes > 0 {
+		d.sizeBytes, d.file = d.sizeBytes+damagedBytes, file
+	}
+}
+
+// attributeDamage raises the unverified end of every log whose last entries damage may hide.
+func (s *Store) attributeDamage(damage journalDamage) error {
+	if damage.file == nil || s.config.ListClosedPositions == nil {
 		return nil
 	}
-	positions, err := s.config.ListClosedPositions()
-	for incarnation, position := range positions {
-		for _, orphan := range orphans {
-			s.tryAttribution(orphan, incarnation, position)
+	closedPositions, err := s.config.ListClosedPositions()
+	for incarnation, position := range closedPositions {
+		for _, member := range s.logs[incarnation] {
+			position = max(position, member.span.End)
 		}
+		s.raiseUnverifiedEnd(incarnation, position+uint64(damage.sizeBytes), damage.file)
 	}
 	return err
-}
-
-// tryAttribution reports whether orphan is valid at position, and then raises the log's unverified end.
-func (s *Store) tryAttribution(orphan orphanRecord, incarnation, position uint64) bool {
-	isValid := computeSalt(incarnation, position) == orphan.salt
-	if isValid {
-		s.raiseUnverifiedEnd(incarnation, position+orphan.sizeBytes, orphan.file)
-	}
-	return isValid
 }

@@ -78,3 +78,15 @@ func TestUnverifiedEndOutlastsItsFileUntilTheTruncation(t *testing.T) {
 	require.NoError(t, s.ReclaimSpace(t.Context()))
 	require.Empty(t, s.files)
 }
+
+func TestEndMarkIsFoundAtEveryOffsetOfABlock(t *testing.T) {
+	for payloadBytes := 3980; payloadBytes < 4050; payloadBytes++ {
+		s := newTestStore(t)
+		s.appendRecords(1, 1, payloadBytes)
+		data, err := s.syncAndReadFile(s.activeFile, nil)
+		require.NoError(t, err)
+		var damage journalDamage
+		damage.addFile(s.activeFile, data, listVerifiedEntries(data, s.activeFile.marker))
+		require.Zero(t, damage.sizeBytes, "payloadBytes=%d", payloadBytes)
+	}
+}

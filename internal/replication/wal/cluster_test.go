@@ -44,9 +44,11 @@ type testCluster struct {
 	coordinator Environment
 	// serverKV is the servers' view of the metastore.
 	serverKV metastore.KV
-	nodes    []*testNode
-	disks    []logstore.DiskIdentity
-	closers  []func()
+	// ignoresUnattributedDamage makes starting nodes treat their journals like those without end marks.
+	ignoresUnattributedDamage bool
+	nodes                     []*testNode
+	disks                     []logstore.DiskIdentity
+	closers                   []func()
 }
 
 type testNode struct {
@@ -122,7 +124,12 @@ func (c *testCluster) startNode(node *testNode) {
 	environment := c.newEnvironment(node.name, c.serverKV)
 	store, err := logstore.Open(logstore.Config{
 		FS: node.disk, Directory: testDirectory, ServerID: node.record.Id, ProcessID: node.record.ProcessId, Logger: environment.Logger, Disk: disk,
-		ListClosedPositions: func() (map[uint64]uint64, error) { return ListClosedPositions(c.Context(), c.metadata.GetKV()) },
+		ListClosedPositions: func() (map[uint64]uint64, error) {
+			if c.ignoresUnattributedDamage {
+				return map[uint64]uint64{}, nil
+			}
+			return ListClosedPositions(c.Context(), c.metadata.GetKV(), disk.ID)
+		},
 	})
 	require.NoError(c, err)
 	listener, err := c.fabric.GetHost(node.name).Listen(node.record.PeerAddress)

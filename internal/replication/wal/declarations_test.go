@@ -140,7 +140,7 @@ func (c *testCluster) crashWithDamagedRecord(recordIndex int, entryOffset int64)
 // crashWithZeroedEntry is crashWithDamagedRecord for an entry that reads as zeros.
 func (c *testCluster) crashWithZeroedEntry(recordIndex int64) *testLog {
 	log := c.crashAfterTenRecords()
-	c.zeroEntry(c.nodes[0], recordIndex)
+	c.zeroJournal(c.nodes[0], recordIndex*testEntryBytes, testEntryBytes)
 	c.startNode(c.nodes[0])
 	return log
 }
@@ -149,6 +149,7 @@ func (c *testCluster) crashWithZeroedEntry(recordIndex int64) *testLog {
 func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	t.Run("gone servers", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
+			c.ignoresUnattributedDamage = true
 			log := c.crashWithZeroedEntry(3)
 			c.declareGone(c.nodes[1:]...)
 			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
@@ -161,6 +162,7 @@ func TestGapInTheOnlyOriginalCopyNeedsAnAcceptedLoss(t *testing.T) {
 	})
 	t.Run("replaced disks", func(t *testing.T) {
 		runCluster(t, 3, 1, func(c *testCluster) {
+			c.ignoresUnattributedDamage = true
 			log := c.crashWithZeroedEntry(3)
 			accepted := Acceptance{MaxIncarnation: math.MaxUint64}
 			for _, node := range c.nodes[1:] {
@@ -227,20 +229,25 @@ func TestLastEntryThatIsDamagedOnTwoDisksNeedsAnAcceptedLoss(t *testing.T) {
 	})
 }
 
-func (c *testCluster) zeroEntry(node *testNode, recordIndex int64) {
+// revertTenthEntry restores the journal's contents before that append, which end with an 8-byte marker.
+func (c *testCluster) revertTenthEntry(node *testNode) {
+	c.zeroJournal(node, 9*testEntryBytes+8, testEntryBytes)
+}
+
+func (c *testCluster) zeroJournal(node *testNode, offset, sizeBytes int64) {
 	names, err := node.disk.ListDirectory(testDirectory)
 	require.NoError(c, err)
 	require.Len(c, names, 1)
 	file, err := node.disk.OpenFile(testDirectory + "/" + names[0])
 	require.NoError(c, err)
-	_, err = file.WriteAt(make([]byte, testEntryBytes), recordIndex*testEntryBytes)
+	_, err = file.WriteAt(make([]byte, sizeBytes), offset)
 	require.NoError(c, err)
 }
 
 func TestTornLastEntryBesideAnIntactCopyNeedsNoAcceptedLoss(t *testing.T) {
 	runCluster(t, 3, 1, func(c *testCluster) {
 		log := c.crashWithDamagedRecord(9, 80)
-		c.zeroEntry(c.nodes[1], 9)
+		c.revertTenthEntry(c.nodes[1])
 		c.startNode(c.nodes[1])
 		c.declareGone(c.nodes[2])
 		require.NoError(c, log.recoverLog())
@@ -248,9 +255,25 @@ func TestTornLastEntryBesideAnIntactCopyNeedsNoAcceptedLoss(t *testing.T) {
 }
 
 func TestZeroedLastEntryNeedsAnAcceptedLoss(t *testing.T) {
+	for _, zeroed := range []struct{ offset, sizeBytes int64 }{{9 * testEntryBytes, testEntryBytes}, {9 * testEntryBytes, 512}, {9*testEntryBytes + 8, 60}, {0, 4096}} {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			log := c.crashAfterTenRecords()
+			c.zeroJournal(c.nodes[0], zeroed.offset, zeroed.sizeBytes)
+			c.startNode(c.nodes[0])
+			c.declareGone(c.nodes[1:]...)
+			c.requireAwaited(log.recoverLog(), c.nodes[1:]...)
+			c.startNode(c.nodes[1])
+			require.Len(c, log.requireRecovery(), 10)
+		})
+	}
+}
+
+func TestRevertedLastEntryNeedsAnAcceptedLoss(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runCluster(t, 3, 1, func(c *testCluster) {
-		log := c.crashWithZeroedEntry(9)
+		log := c.crashAfterTenRecords()
+		c.revertTenthEntry(c.nodes[0])
+		c.startNode(c.nodes[0])
 		c.declareGone(c.nodes[1:]...)
 		openbug.RequireCorrect(c, log.recoverLog() != nil, "the log was recovered without its last acknowledged record")
 	})

@@ -177,7 +177,7 @@ func IsServerReferenced(ctx context.Context, environment Environment, serverID u
 }
 
 // ListClosedPositions implements logstore.Config.ListClosedPositions.
-func ListClosedPositions(ctx context.Context, kv metastore.KV) (map[uint64]uint64, error) {
+func ListClosedPositions(ctx context.Context, kv metastore.KV, diskID uint64) (map[uint64]uint64, error) {
 	entries, _, err := metastore.ListEntries(ctx, kv, statePrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list the log states: %w", err)
@@ -189,7 +189,11 @@ func ListClosedPositions(ctx context.Context, kv metastore.KV) (map[uint64]uint6
 		if err := errors.Join(keyErr, err); err != nil {
 			return nil, err
 		}
-		positions[incarnation] = state.ClosedPosition
+		for _, segment := range state.OpenSegments {
+			if slices.ContainsFunc(segment.Replicas, func(member *pb.SegmentReplica) bool { return member.DiskId == 0 || member.DiskId == diskID }) {
+				positions[incarnation] = state.ClosedPosition
+			}
+		}
 	}
 	return positions, nil
 }

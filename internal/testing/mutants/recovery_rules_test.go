@@ -54,9 +54,9 @@ var recoveryMutants = []mutant{
 		"coordinator", "RegionWithoutFilesAwaits",
 	},
 	{
-		"a record at the start of an open segment is an unverified end",
-		"replication/logstore/unverified.go", "len(orphans) == 0 ||", "true ||",
-		"replication/wal", "FirstEntryWithoutItsHeader",
+		"damage that names no log is an unverified end of each open one",
+		"replication/logstore/unverified.go", "damage.file == nil ||", "true ||",
+		"replication/wal", "ZeroedLastEntry",
 	},
 	{
 		"only the process of a planned owner answers its probe",
