@@ -1,6 +1,6 @@
 # L106: a Java first attempt that reached a proxy after its resend applied again
 
-Status: fixed. Without a timestamp from the caller's clock or a forwarding header, it is a case of [L39](bug-L39-resend-to-other-gateway.md).
+Status: fixed. Without a timestamp from the caller's clock, it is a case of [L39](bug-L39-resend-to-other-gateway.md).
 
 **Found by** an independent model tester, review of the gateway's fixes.
 
@@ -10,8 +10,10 @@ Status: fixed. Without a timestamp from the caller's clock or a forwarding heade
 
 **Fix.** A proxied marked write that sets a cell with a current timestamp gets `Unknown` if its region remembers any equal resend. After an `Unknown`, that gateway lets a repetition apply.
 
-**Tests.** `TestProxiedFirstAttemptThatFollowsItsMarkedResendUndoesNoLaterWrite`.
+Another tester showed two more cases with both proxies. A proxy without a forwarding header is now recognized by its `SETTINGS` for Java and Node too. Node reads its clock for each attempt, so its write gets `Unknown` only if the resend follows its earliest current timestamp. That misses an attempt whose clock leads the gateway's by more than the time until its resend.
 
-**Cost.** For the retry window after such a resend, a repetition with the same timestamps gets one `Unknown` at each gateway.
+**Tests.** `TestProxiedFirstAttemptThatFollowsItsMarkedResendUndoesNoLaterWrite`, `TestLateFirstAttemptWithoutForwardingHeaderUndoesNoLaterWrite`. `TestLateProxiedFirstAttemptWithoutCurrentTimestampUndoesNoLaterWrite` is expected to fail.
+
+**Cost.** For the retry window after such a resend, a repetition with the same timestamps gets one `Unknown` at each gateway. So does an equal Node write whose timestamp precedes the resend.
 
 **Rejected.** The same rule for every write would fail all equal increments and deletions for the retry window after each resend. With the exemption, the first of them would end the protection.

@@ -16,3 +16,5 @@ Status: fixed.
 **Tests.** `TestFirstAttemptThatReachesItsGatewayAfterItsResendUndoesNoLaterWrite`, `TestDelayedAttemptIsNotAdmittedAfterItsResendIsForgotten`, and `paused_gateway_test.go`.
 
 **Cost.** For the retry window after a resend, an equal write takes a ping and a second write. Servers of earlier releases ignore the flag. A write on a connection that was idle for 5 s takes one more round trip to its caller.
+
+**Cost for a blocked Node program.** Node drops its connection when its event loop leaves a keepalive acknowledgment unread for 10 s. Release 0.4.0 has replied by then, but the ping delays the reply, so the client resends. With four blocks of 6 s, 9 of 12 inserts got `Unknown`, against 0 of 12.

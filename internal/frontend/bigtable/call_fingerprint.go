@@ -48,7 +48,9 @@ func getCallerHost(ctx context.Context) (host string, isProxied bool) {
 			return host, true
 		}
 	}
-	if (hasUserAgent(ctx, goUserAgent) || hasUserAgent(ctx, cUserAgent)) && !pingconn.GetConn(ctx).IsGoOrCLibraryPeer() {
+	connection := pingconn.GetConn(ctx)
+	if (hasUserAgent(ctx, goUserAgent) || hasUserAgent(ctx, cUserAgent) || hasUserAgent(ctx, nodeUserAgent)) && !connection.IsGoOrCLibraryPeer() ||
+		hasUserAgent(ctx, javaUserAgent) && !connection.IsJavaLibraryPeer() {
 		return "", true
 	}
 	caller, _ := peer.FromContext(ctx)

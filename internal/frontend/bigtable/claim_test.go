@@ -178,22 +178,27 @@ func TestEqualCallsOfOneAddressThroughBalancedGatewaysAllApply(t *testing.T) {
 	})
 }
 
+// dialHTTP2Proxy connects through a proxy that adds no forwarding header. The gateway receives only userAgent.
+func (f *fixture) dialHTTP2Proxy(userAgent string) stubs {
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	host := f.Fabric.GetHost("proxy")
+	upstream := &http.Transport{Protocols: &protocols, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) }}
+	f.t.Cleanup(upstream.CloseIdleConnections)
+	proxy := &http.Server{Protocols: &protocols, Handler: &httputil.ReverseProxy{Transport: upstream, Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host = "http", adapterHost+":3"
+		request.Out.Header.Set("User-Agent", userAgent)
+	}}}
+	f.t.Cleanup(func() { proxy.Close() })
+	listener, err := host.Listen("proxy:3")
+	require.NoError(f.t, err)
+	go func() { _ = proxy.Serve(listener) }()
+	return f.dialAdapter("proxy:3")
+}
+
 func TestResendThroughProxyWithoutForwardingHeaderUndoesNoLaterWrite(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		var protocols http.Protocols
-		protocols.SetUnencryptedHTTP2(true)
-		host := f.Fabric.GetHost("proxy")
-		upstream := &http.Transport{Protocols: &protocols, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) }}
-		defer upstream.CloseIdleConnections()
-		proxy := &http.Server{Protocols: &protocols, Handler: &httputil.ReverseProxy{Transport: upstream, Rewrite: func(request *httputil.ProxyRequest) {
-			request.Out.URL.Scheme, request.Out.URL.Host = "http", adapterHost+":3"
-		}}}
-		defer proxy.Close()
-		listener, err := host.Listen("proxy:3")
-		require.NoError(t, err)
-		go func() { _ = proxy.Serve(listener) }()
-
-		caller, entry := f.dialAdapter("proxy:3"), formatEntry("k1", formatSetNow("1"))
+		caller, entry := f.dialHTTP2Proxy(goUserAgent), formatEntry("k1", formatSetNow("1"))
 		require.Equal(t, codes.OK, sendTimedBatch(t, caller, time.Minute, entry))
 		f.deleteWrittenRow("k1")
 		require.Equal(t, codes.Unknown, sendTimedBatch(t, caller, time.Minute, entry))

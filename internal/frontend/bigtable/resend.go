@@ -22,6 +22,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
+	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -184,10 +185,14 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 // setResendChecks keeps the writes of a marked first attempt from applying after their resend.
 // The caller runs recordOutcomes once each write has its outcome.
 func (s *Server) setResendChecks(ctx context.Context, current attempt, call *pending.Call, sources []rowWrite, writes []pending.Write) (recordOutcomes func()) {
-	// A proxy hides the delay of a first attempt. But a resend with the same clock reading is of the same call.
+	// A proxy hides the delay of a first attempt, but a reading of the caller's clock shows it.
 	_, isProxied := getCallerHost(ctx)
-	matchesAnyResend := func(index int) bool {
-		return isProxied && !current.hasNewTimestamps && slices.ContainsFunc(sources[index].GetMutations(), hasCurrentTimestamp)
+	usesCallerClock := func(index int) bool {
+		return isProxied && slices.ContainsFunc(sources[index].GetMutations(), hasCurrentTimestamp)
+	}
+	arrivalTime := getCallTime(ctx)
+	if isProxied { // The call may have waited in a socket, as during a pause of the gateway.
+		arrivalTime = pingconn.GetConn(ctx).GetEarliestForwardTime(pingconn.GetStreamID(ctx))
 	}
 	equalMutations := map[pending.Digest][]*client.Mutation{}
 	for _, write := range writes {
@@ -197,20 +202,34 @@ func (s *Server) setResendChecks(ctx context.Context, current attempt, call *pen
 	}
 	for index, write := range writes {
 		if equal := equalMutations[write.Digest]; len(equal) > 0 && equal[0] == write.Mutation {
-			callTime := getCallTime(ctx)
-			if matchesAnyResend(index) && !s.recentCalls.isExempt(uint64(write.Digest)) {
-				callTime = callTime.Add(-maxTimestampDistance)
+			callTime := arrivalTime
+			if usesCallerClock(index) && !s.recentCalls.isExempt(uint64(write.Digest)) {
+				callTime = current.getEarliestCallTime(sources[index], arrivalTime)
 			}
 			extension.SetSkipAfterResend(equal, callTime, call.RequireProbe)
 		}
 	}
 	return func() {
 		for index, write := range writes {
-			if errors.Is(write.Err, client.ErrOutcomeUnknown) && matchesAnyResend(index) {
+			if errors.Is(write.Err, client.ErrOutcomeUnknown) && usesCallerClock(index) {
 				s.recentCalls.addCall(uint64(write.Digest), true)
 			}
 		}
 	}
+}
+
+// getEarliestCallTime returns a time that precedes the resends of source, which has a current timestamp.
+func (a attempt) getEarliestCallTime(source rowWrite, arrivalTime time.Time) time.Time {
+	if !a.hasNewTimestamps { // Any resend with the same clock reading is of the same call.
+		return arrivalTime.Add(-maxTimestampDistance)
+	}
+	callTime := arrivalTime
+	for _, operation := range source.GetMutations() {
+		if cellTime := time.UnixMicro(operation.GetSetCell().GetTimestampMicros()); hasCurrentTimestamp(operation) && cellTime.Before(callTime) {
+			callTime = cellTime
+		}
+	}
+	return callTime
 }
 
 // storeResendMarks fails each matched write of a marked resend unless its region has recorded the resend. The

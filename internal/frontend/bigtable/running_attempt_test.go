@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // In these tests, the connection of a first attempt answers pings after the resend, as an HTTP/2 proxy does.
@@ -79,5 +80,55 @@ func TestProxiedFirstAttemptThatFollowsItsMarkedResendUndoesNoLaterWrite(t *test
 		require.Empty(t, f.readValues(t, ""))
 		require.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", write), "a deliberate repetition")
 		f.deleteWrittenRow("k1")
+	})
+}
+
+func TestFirstAttemptThatIsDelayedBehindAProxyUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, delayed, result := withProxyHeader(t.Context()), f.dialBalancedGateway("delayed"), make(chan error)
+		f.Fabric.SetLinkDelay("delayed-caller", "delayed", 2*time.Second, 2*time.Second)
+		go func() { result <- delayed.mutateRow(withAttempt(ctx, 0), "k1", putText) }()
+		time.Sleep(time.Second)
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 1), "k1", putText))
+		f.deleteWrittenRow("k1")
+		requireStatus(t, codes.Unknown, "resend", <-result)
+		require.Empty(t, f.readValues(t, ""))
+		time.Sleep(time.Second)
+		require.NoError(t, delayed.mutateRow(withAttempt(ctx, 0), "k1", putText), "a deliberate repetition")
+		f.deleteWrittenRow("k1")
+	})
+}
+
+func TestLateFirstAttemptWithoutForwardingHeaderUndoesNoLaterWrite(t *testing.T) {
+	for _, userAgent := range []string{javaUserAgent, nodeUserAgent} {
+		t.Run(userAgent, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				ctx, caller, first := t.Context(), f.dialHTTP2Proxy(userAgent), formatSetNow("1")
+				time.Sleep(time.Second)
+				resend := first
+				if userAgent == nodeUserAgent {
+					resend = formatSetNow("1")
+				}
+				require.NoError(t, caller.mutateRow(withAttempt(ctx, 1), "k1", resend))
+				time.Sleep(time.Second)
+				require.NoError(t, caller.mutateRow(withAttempt(ctx, 0), "k1", formatSetNow("1")), "a new call with an equal value")
+				require.NoError(t, f.mutateRow(ctx, "k1", deleteText))
+				requireStatus(t, codes.Unknown, "resend", caller.mutateRow(withAttempt(ctx, 0), "k1", first))
+				require.Empty(t, f.readValues(t, ""))
+				require.NoError(t, caller.mutateRow(withAttempt(ctx, 0), "k1", first), "a deliberate repetition")
+				f.deleteWrittenRow("k1")
+			})
+		})
+	}
+}
+
+func TestLateProxiedFirstAttemptWithoutCurrentTimestampUndoesNoLaterWrite(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.mutateRow(withAttempt(t.Context(), 1), "k1", putText))
+		f.deleteWrittenRow("k1")
+		time.Sleep(time.Second)
+		err := f.dialHTTP2Proxy(javaUserAgent).mutateRow(withAttempt(t.Context(), 0), "k1", putText)
+		openbug.RequireCorrect(t, len(f.readValues(t, "")) == 0, "the first attempt (err=%v) restored the deleted row", err)
 	})
 }

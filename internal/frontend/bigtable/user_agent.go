@@ -14,6 +14,7 @@ const (
 	// cUserAgent is the library of Python, Ruby, PHP and C++.
 	cUserAgent    = "grpc-c/"
 	nodeUserAgent = "grpc-node"
+	javaUserAgent = "grpc-java-netty"
 )
 
 // hbaseUserAgent identifies Google's HBase adapter, whose callers see timestamps rounded down to milliseconds.

@@ -35,11 +35,14 @@ type wrappedCredentials struct {
 }
 
 func (w wrappedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connectTime := getConnectTime(raw)
 	secured, info, err := w.TransportCredentials.ServerHandshake(raw)
 	if err != nil {
 		return nil, nil, err
 	}
-	return newConn(secured), info, nil
+	conn := newConn(secured)
+	conn.connectTime = connectTime
+	return conn, info, nil
 }
 
 // Conn is the server's end of an HTTP/2 connection.
@@ -48,7 +51,8 @@ type Conn struct {
 	replyWatcher
 	peerSettings
 	received frameScanner
-	openTime time.Time
+	// connectTime is that of the TCP handshake, which the kernel completes even while the process is paused.
+	connectTime, openTime time.Time
 
 	sendTimes sendTimes
 	// probeTimer is nil before StartProbing.

@@ -19,6 +19,7 @@ type peerSettings struct {
 	preface            []byte
 	isParsed           bool
 	isGoOrCLibraryPeer atomic.Bool
+	isJavaLibraryPeer  atomic.Bool
 }
 
 // scanPreface consumes the next received bytes.
@@ -34,10 +35,15 @@ func (s *peerSettings) scanPreface(data []byte) {
 		_, hasPushSetting := settings.Value(http2.SettingEnablePush)
 		_, isCLibrary := settings.Value(cLibrarySetting)
 		s.isGoOrCLibraryPeer.Store(isCLibrary || !hasPushSetting)
+		maxStreamCount, hasStreamLimit := settings.Value(http2.SettingMaxConcurrentStreams)
+		s.isJavaLibraryPeer.Store(hasStreamLimit && maxStreamCount == 0)
 		s.preface, s.isParsed = nil, true
 	}
 }
 
-// IsGoOrCLibraryPeer reports whether the peer is gRPC's Go or C library. A proxy forwards their user
-// agent, but sends its own settings. Those disable server push, which the Go library leaves at its default.
+// IsGoOrCLibraryPeer reports whether the peer is gRPC's Go, C or Node library. A proxy forwards their user
+// agent, but sends its own settings. Those disable server push, which the Go and Node libraries leave at its default.
 func (s *peerSettings) IsGoOrCLibraryPeer() bool { return s.isGoOrCLibraryPeer.Load() }
+
+// IsJavaLibraryPeer reports whether the peer is gRPC's Netty transport, whose settings let the server open no stream.
+func (s *peerSettings) IsJavaLibraryPeer() bool { return s.isJavaLibraryPeer.Load() }
