@@ -396,7 +396,7 @@ func checkPageStatus(page *change.Page, cursorTime int64) error {
 	case change.StatusExpired:
 		return fmt.Errorf("the cursor is at %s, expected %s or later: %w", formatTime(cursorTime), formatTime(page.Next.Time-1), ErrChangesExpired)
 	case change.StatusLost:
-		return fmt.Errorf("the cursor is at %s, before the data loss that was accepted at %s: %w", formatTime(cursorTime), formatTime(page.Next.Time-1), ErrDiscontinuity)
+		return fmt.Errorf("the cursor is at %s, and changes may be missing before the recovery without a server or file at %s: %w", formatTime(cursorTime), formatTime(page.Next.Time-1), ErrDiscontinuity)
 	default:
 		return nil
 	}

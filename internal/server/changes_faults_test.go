@@ -181,5 +181,6 @@ func TestAcceptedLossOfOpenSegmentsIsADiscontinuity(t *testing.T) {
 			require.NoError(t, administrator.AcceptDataLoss(t.Context(), name))
 		}
 		f.requireDiscontinuity(reader)
+		f.newConsumer(client.NewChangeCursor(client.Range{}, 1)).requireError(client.ErrDiscontinuity)
 	})
 }

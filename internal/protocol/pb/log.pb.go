@@ -42,10 +42,13 @@ type LogState struct {
 	// closed_position on, which may be unacknowledged. The log is sealed, and will
 	// end within this range. server_ids names the servers that hold all of it.
 	UndecidedTail *ClosedSegment `protobuf:"bytes,6,opt,name=undecided_tail,json=undecidedTail,proto3" json:"undecided_tail,omitempty"`
-	// Set by a recovery that relied on an accepted loss: acknowledged records may be missing.
+	// Set by a recovery that relied on a declaration: acknowledged records may be missing.
 	MayHaveLostRecords bool `protobuf:"varint,10,opt,name=may_have_lost_records,json=mayHaveLostRecords,proto3" json:"may_have_lost_records,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Narrows that flag: no loss was accepted, so records are missing only at the end, and only
+	// if all remaining disks are older copies. Releases up to 0.4.0 ignore it.
+	HasUnconfirmedEnd bool `protobuf:"varint,11,opt,name=has_unconfirmed_end,json=hasUnconfirmedEnd,proto3" json:"has_unconfirmed_end,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogState) Reset() {
@@ -123,6 +126,13 @@ func (x *LogState) GetUndecidedTail() *ClosedSegment {
 func (x *LogState) GetMayHaveLostRecords() bool {
 	if x != nil {
 		return x.MayHaveLostRecords
+	}
+	return false
+}
+
+func (x *LogState) GetHasUnconfirmedEnd() bool {
+	if x != nil {
+		return x.HasUnconfirmedEnd
 	}
 	return false
 }
@@ -704,7 +714,7 @@ var File_regiondb_v1_log_proto protoreflect.FileDescriptor
 
 const file_regiondb_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x15regiondb/v1/log.proto\x12\vregiondb.v1\"\xef\x02\n" +
+	"\x15regiondb/v1/log.proto\x12\vregiondb.v1\"\x9f\x03\n" +
 	"\bLogState\x12%\n" +
 	"\x0estart_position\x18\x01 \x01(\x04R\rstartPosition\x12'\n" +
 	"\x0fclosed_position\x18\x02 \x01(\x04R\x0eclosedPosition\x12C\n" +
@@ -713,7 +723,8 @@ const file_regiondb_v1_log_proto_rawDesc = "" +
 	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12A\n" +
 	"\x0eundecided_tail\x18\x06 \x01(\v2\x1a.regiondb.v1.ClosedSegmentR\rundecidedTail\x121\n" +
 	"\x15may_have_lost_records\x18\n" +
-	" \x01(\bR\x12mayHaveLostRecords\"x\n" +
+	" \x01(\bR\x12mayHaveLostRecords\x12.\n" +
+	"\x13has_unconfirmed_end\x18\v \x01(\bR\x11hasUnconfirmedEnd\"x\n" +
 	"\rClosedSegment\x12%\n" +
 	"\x0estart_position\x18\x01 \x01(\x04R\rstartPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12\x1d\n" +

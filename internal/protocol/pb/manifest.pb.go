@@ -268,6 +268,9 @@ type ChangeLog struct {
 	// After the retention was shortened: until retained_until, no change after retained_from is discarded.
 	RetainedFrom  int64 `protobuf:"varint,7,opt,name=retained_from,json=retainedFrom,proto3" json:"retained_from,omitempty"`
 	RetainedUntil int64 `protobuf:"varint,8,opt,name=retained_until,json=retainedUntil,proto3" json:"retained_until,omitempty"`
+	// If the last of these sorted ranges contains loss_time, only positions in them are refused.
+	// Releases up to 0.4.0 ignore them.
+	LostTimes     []*IssueTimeRange `protobuf:"bytes,9,rep,name=lost_times,json=lostTimes,proto3" json:"lost_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +359,13 @@ func (x *ChangeLog) GetRetainedUntil() int64 {
 		return x.RetainedUntil
 	}
 	return 0
+}
+
+func (x *ChangeLog) GetLostTimes() []*IssueTimeRange {
+	if x != nil {
+		return x.LostTimes
+	}
+	return nil
 }
 
 // UploadReceipt records that an ingested file was committed.
@@ -817,7 +827,7 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"openClaims\x12\x1b\n" +
 	"\thold_time\x18\x1e \x01(\x03R\bholdTime\x125\n" +
 	"\n" +
-	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\"\xc4\x02\n" +
+	"change_log\x18\x14 \x01(\v2\x16.regiondb.v1.ChangeLogR\tchangeLog\"\x80\x03\n" +
 	"\tChangeLog\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.regiondb.v1.FileReferenceR\x05files\x12\x1d\n" +
 	"\n" +
@@ -828,7 +838,9 @@ const file_regiondb_v1_manifest_proto_rawDesc = "" +
 	"\vclock_steps\x18\x06 \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\n" +
 	"clockSteps\x12#\n" +
 	"\rretained_from\x18\a \x01(\x03R\fretainedFrom\x12%\n" +
-	"\x0eretained_until\x18\b \x01(\x03R\rretainedUntil\"J\n" +
+	"\x0eretained_until\x18\b \x01(\x03R\rretainedUntil\x12:\n" +
+	"\n" +
+	"lost_times\x18\t \x03(\v2\x1b.regiondb.v1.IssueTimeRangeR\tlostTimes\"J\n" +
 	"\rUploadReceipt\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x88\x01\n" +
@@ -904,13 +916,14 @@ var file_regiondb_v1_manifest_proto_depIdxs = []int32{
 	1,  // 8: regiondb.v1.Manifest.change_log:type_name -> regiondb.v1.ChangeLog
 	6,  // 9: regiondb.v1.ChangeLog.files:type_name -> regiondb.v1.FileReference
 	4,  // 10: regiondb.v1.ChangeLog.clock_steps:type_name -> regiondb.v1.IssueTimeRange
-	8,  // 11: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
-	9,  // 12: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 11: regiondb.v1.ChangeLog.lost_times:type_name -> regiondb.v1.IssueTimeRange
+	8,  // 12: regiondb.v1.SchemaChange.previous_schema:type_name -> regiondb.v1.Schema
+	9,  // 13: regiondb.v1.FileReference.file:type_name -> regiondb.v1.StoredFile
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_regiondb_v1_manifest_proto_init() }

@@ -288,7 +288,8 @@ func TestPlainDeclarationRecordsNoLoss(t *testing.T) {
 			}
 			c.declareGone(c.nodes[:goneCount]...)
 			require.Len(c, log.requireRecovery(), 10)
-			require.False(c, log.getStoredState().MayHaveLostRecords)
+			require.False(c, hasAcceptedLoss(log.getStoredState()))
+			require.True(c, log.getStoredState().HasUnconfirmedEnd)
 		})
 	}
 }

@@ -153,7 +153,15 @@ func (r *Reader) HasLostRecords(ctx context.Context, source *pb.LogSource) (bool
 	// Release 0.3.0 sets no flag, and leaves only the gap.
 	endPosition := state.getContiguousEnd()
 	followsGap := func(segment *pb.ClosedSegment) bool { return segment.StartPosition > endPosition }
-	return state.MayHaveLostRecords || slices.ContainsFunc(state.ClosedSegments, followsGap), nil
+	// Release 0.4.0 drops records without clearing HasUnconfirmedEnd.
+	hasDroppedEnd := state.HasUnconfirmedEnd && endPosition < state.ClosedPosition
+	return hasAcceptedLoss(state.LogState) || hasDroppedEnd || slices.ContainsFunc(state.ClosedSegments, followsGap), nil
+}
+
+// HasUnconfirmedEnd reports whether the source's log was recovered without a server that may have had later records.
+func (r *Reader) HasUnconfirmedEnd(ctx context.Context, source *pb.LogSource) (bool, error) {
+	state, err := r.getRecoveredState(ctx, source.Incarnation)
+	return state.GetHasUnconfirmedEnd(), err
 }
 
 func (r *Reader) fetchSegment(ctx context.Context, incarnation uint64, segment *pb.ClosedSegment, filter *pb.RecordFilter) (fetched segmentRecords) {

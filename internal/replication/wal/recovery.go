@@ -114,7 +114,7 @@ func (e Environment) recoverLog(ctx context.Context, incarnation uint64, accepte
 			copySet: newCopySet(e, incarnation), state: state.LogState, stateRevision: state.revision, declared: declared,
 			isExpired: record.State == pb.Incarnation_STATE_EXPIRED || record.LeaseRule == pb.LeaseRule_LEASE_RULE_LOG_REPLICAS,
 		}).recoverTail(ctx)
-		if err == nil && recovered.MayHaveLostRecords && !state.MayHaveLostRecords {
+		if err == nil && hasAcceptedLoss(recovered) && !hasAcceptedLoss(state.LogState) {
 			hasDropped, err = true, accepted.prepareLoss(ctx)
 		}
 		if err == nil && !proto.Equal(recovered, state.LogState) {
@@ -161,6 +161,7 @@ func (e Environment) dropLostRecords(ctx context.Context, incarnation uint64, st
 	}
 	e.Logger.Warn("dropping lost log records", "log", incarnation, "bytes", lostBytes)
 	state.ClosedSegments, state.MayHaveLostRecords = kept, true
+	state.HasUnconfirmedEnd = false
 	_, isCommitted, err := e.swapState(ctx, incarnation, state)
 	if err == nil && !isCommitted {
 		return 0, fmt.Errorf("drop lost records of log %d: %w", incarnation, metastore.ErrConflict)

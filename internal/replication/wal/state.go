@@ -71,6 +71,10 @@ func (s storedState) listServers() []uint64 {
 	return listServerIDs(append(slices.Clip(s.ClosedSegments), s.UndecidedTail), s.OpenSegments)
 }
 
+func hasAcceptedLoss(state *pb.LogState) bool {
+	return state.MayHaveLostRecords && !state.HasUnconfirmedEnd
+}
+
 func formatStateKey(incarnation uint64) string {
 	return metastore.FormatKey(statePrefix, incarnation)
 }

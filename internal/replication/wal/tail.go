@@ -194,7 +194,7 @@ func (r *tailRecovery) findReplicatedPosition() uint64 {
 func (r *tailRecovery) buildState(replicated []*pb.ClosedSegment, tail logstore.Range, holders []uint64) *pb.LogState {
 	state := proto.CloneOf(r.state)
 	state.ClosedSegments, state.ClosedPosition = append(state.ClosedSegments, replicated...), tail.End
-	state.MayHaveLostRecords = state.MayHaveLostRecords || r.findEnd() != r.endLimit && slices.ContainsFunc(state.OpenSegments, r.lacksCompleteCopy)
+	r.markLoss(state)
 	mayReturn := func(serverID uint64) bool { return !r.declared.isGone[serverID] }
 	isComplete := len(holders) == placement.ReplicaCount && !r.lacksSecondRack(holders)
 	if !isComplete && slices.ContainsFunc(listOtherReplicas(state.OpenSegments, holders), mayReturn) {
@@ -211,6 +211,21 @@ func (r *tailRecovery) buildState(replicated []*pb.ClosedSegment, tail logstore.
 		state.UndecidedTail = &pb.ClosedSegment{StartPosition: state.ClosedPosition, EndPosition: tail.End, ServerIds: holders}
 	}
 	return state
+}
+
+// markLoss records in state whether a declaration has replaced an answer.
+func (r *tailRecovery) markLoss(state *pb.LogState) {
+	isUnconfirmed := func(segment *pb.OpenSegment) bool {
+		isSilent := func(member *pb.SegmentReplica) bool { return !r.hasAnswered(member.ServerId) }
+		return !slices.ContainsFunc(segment.Replicas, r.isAuthoritative) && slices.ContainsFunc(segment.Replicas, isSilent)
+	}
+	switch {
+	case r.findEnd() == r.endLimit:
+	case slices.ContainsFunc(state.OpenSegments, r.lacksCompleteCopy):
+		state.MayHaveLostRecords, state.HasUnconfirmedEnd = true, false
+	case !state.MayHaveLostRecords && slices.ContainsFunc(state.OpenSegments, isUnconfirmed):
+		state.MayHaveLostRecords, state.HasUnconfirmedEnd = true, true
+	}
 }
 
 // listTailServers returns the servers that may hold records above the closed position.
@@ -327,8 +342,7 @@ func (r *tailRecovery) listLackingServers() (serverIDs []uint64) {
 	return serverIDs
 }
 
-// lacksCompleteCopy reports whether an accepted loss has decided segment. A plain declaration
-// asserts that the remaining original disks are complete.
+// lacksCompleteCopy reports whether an accepted loss has decided segment.
 func (r *tailRecovery) lacksCompleteCopy(segment *pb.OpenSegment) bool {
 	isLost := func(member *pb.SegmentReplica) bool {
 		return !r.hasAnswered(member.ServerId) && r.declared.isLost[member.ServerId]

@@ -24,10 +24,13 @@ type Clock struct {
 	// MaxLag is by how much each clusterTime argument may be behind. A stamp is later by as
 	// much, so that it never precedes the call of its write.
 	MaxLag time.Duration
+	// IsEndUnconfirmed is set during a replay if writes may be missing between the last stamp and the next.
+	IsEndUnconfirmed bool
 
 	// time is that of the last write, durable or not.
 	time, watermark, lossTime int64
-	steps                     []*pb.IssueTimeRange
+	// lostTimes is pb.ChangeLog.LostTimes.
+	steps, lostTimes []*pb.IssueTimeRange
 }
 
 // GetTime returns the time of the last write.
@@ -45,6 +48,9 @@ func (c *Clock) GetNextStamp(clusterTime int64) Stamp {
 
 // RecordStamp follows a write or its replay.
 func (c *Clock) RecordStamp(stamp Stamp) {
+	if c.IsEndUnconfirmed {
+		c.addLostTimes(c.getUnconfirmedStart(), stamp.Time-1)
+	}
 	c.time = max(c.time, stamp.Time)
 	if c.IsStepUnrecorded(stamp) {
 		// The margin lets one range cover the writes that follow, each a microsecond later.
@@ -62,9 +68,48 @@ func (c *Clock) IsStepUnrecorded(stamp Stamp) bool {
 func (c *Clock) MarkDurable(time int64) { c.watermark = max(c.watermark, time) }
 
 // RecordLoss makes every existing cursor fail, from now on.
-func (c *Clock) RecordLoss(clusterTime int64) {
+func (c *Clock) RecordLoss(clusterTime int64) { c.recordLossSince(0, clusterTime) }
+
+// EndUnconfirmedTimes makes the existing cursors fail that are beyond the last write.
+func (c *Clock) EndUnconfirmedTimes(clusterTime int64) {
+	c.recordLossSince(c.getUnconfirmedStart(), clusterTime)
+}
+
+// getUnconfirmedStart returns the first position time that no page or snapshot up to the last write has given.
+func (c *Clock) getUnconfirmedStart() int64 { return max(c.time, 1) + 2 }
+
+func (c *Clock) recordLossSince(startTime, clusterTime int64) {
 	c.RecordStamp(c.GetNextStamp(clusterTime))
-	c.lossTime = c.time
+	c.addLostTimes(startTime, c.time)
+}
+
+func (c *Clock) addLostTimes(firstTime, lastTime int64) {
+	c.IsEndUnconfirmed = false
+	if firstTime <= lastTime {
+		c.lostTimes = dedup.UniteIssueTimeRanges(c.lostTimes, []*pb.IssueTimeRange{{Start: firstTime, End: lastTime + 1}})
+		c.lossTime = max(c.lossTime, lastTime)
+	}
+}
+
+// skipLostTimes returns the first time from positionTime on at which a query may start.
+func (c *Clock) skipLostTimes(positionTime int64) int64 {
+	for _, lost := range c.lostTimes {
+		if lost.Start <= positionTime && positionTime < lost.End {
+			return lost.End
+		}
+	}
+	return positionTime
+}
+
+// listLostTimes returns all times up to the loss time of a log in which an earlier release has set it.
+func listLostTimes(log *pb.ChangeLog) []*pb.IssueTimeRange {
+	if log.LossTime == 0 {
+		return nil
+	}
+	if count := len(log.LostTimes); count > 0 && log.LostTimes[count-1].End > log.LossTime {
+		return log.LostTimes
+	}
+	return []*pb.IssueTimeRange{{End: log.LossTime + 1}}
 }
 
 // AdoptLog follows the commit or the loading of log, which may be nil.
@@ -73,13 +118,14 @@ func (c *Clock) AdoptLog(log *pb.ChangeLog) {
 		return
 	}
 	c.lossTime, c.watermark = max(c.lossTime, log.LossTime), max(c.watermark, log.TimeMark)
-	c.time = max(c.time, c.lossTime, c.watermark)
+	c.time, c.lostTimes = max(c.time, c.lossTime, c.watermark), dedup.UniteIssueTimeRanges(c.lostTimes, listLostTimes(log))
 	c.steps = removeStepsBefore(dedup.UniteIssueTimeRanges(c.steps, log.ClockSteps), log.StartTime)
 }
 
 // StoreInLog precedes each commit of log, which may end the replay that has found a loss or a step.
 func (c *Clock) StoreInLog(log *pb.ChangeLog) {
 	log.LossTime, log.HasLostFile, log.ClockSteps = c.lossTime, false, removeStepsBefore(c.steps, log.StartTime)
+	log.LostTimes = c.lostTimes
 }
 
 // AddCommittedFile gives file, which has untimed entries or is nil, the next time, and adds it

@@ -107,6 +107,7 @@ func CoalesceLogs(left, right *pb.ChangeLog) *pb.ChangeLog {
 	return &pb.ChangeLog{
 		Files: slices.Concat(left.Files, right.Files), StartTime: max(left.StartTime, right.StartTime), TimeMark: max(left.TimeMark, right.TimeMark),
 		LossTime: max(left.LossTime, right.LossTime), HasLostFile: left.HasLostFile || right.HasLostFile,
+		LostTimes:    dedup.UniteIssueTimeRanges(listLostTimes(left), listLostTimes(right)),
 		ClockSteps:   dedup.UniteIssueTimeRanges(left.ClockSteps, right.ClockSteps),
 		RetainedFrom: min(left.RetainedFrom, right.RetainedFrom), RetainedUntil: max(left.RetainedUntil, right.RetainedUntil),
 	}

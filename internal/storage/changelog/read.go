@@ -60,9 +60,11 @@ func (v *View) checkStart(query *change.Query, clusterTime int64) (change.Status
 	case retention == 0:
 		return change.StatusDisabled, query.From
 	case query.From.Time == 0:
-		return change.StatusPartial, change.Position{Time: max(startTime, v.Clock.lossTime) + 1}
-	case query.From.Time <= v.Clock.lossTime:
-		return change.StatusLost, change.Position{Time: v.Clock.lossTime + 1}
+		return change.StatusPartial, change.Position{Time: v.Clock.skipLostTimes(startTime + 1)}
+	case v.Clock.skipLostTimes(query.From.Time) > query.From.Time:
+		return change.StatusLost, change.Position{Time: v.Clock.skipLostTimes(query.From.Time)}
+	case query.Until >= query.From.Time && v.Clock.skipLostTimes(query.Until+1) > query.Until+1:
+		return change.StatusLost, change.Position{Time: v.Clock.skipLostTimes(query.Until + 1)}
 	case query.From.Time <= startTime:
 		return change.StatusExpired, change.Position{Time: startTime + 1}
 	default:

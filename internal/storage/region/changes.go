@@ -74,6 +74,16 @@ func (b *writeBuffer) addChange(applied *record) {
 	}
 }
 
+// detectUnconfirmedEnd follows the replay of source.
+func (r *Region) detectUnconfirmedEnd(ctx context.Context, logs LogReader, source *pb.LogSource) error {
+	if !hasChangeLog(r.manifest) {
+		return nil
+	}
+	isUnconfirmed, err := logs.HasUnconfirmedEnd(ctx, source)
+	r.changeClock.IsEndUnconfirmed = r.changeClock.IsEndUnconfirmed || isUnconfirmed
+	return err
+}
+
 // detectLostChanges follows the replay. It ends the cursors if an operator has accepted the loss
 // of a file, or of a part of a log that may have had records of the region.
 func (r *Region) detectLostChanges(ctx context.Context, logs LogReader) (err error) {
@@ -83,14 +93,18 @@ func (r *Region) detectLostChanges(ctx context.Context, logs LogReader) (err err
 			hasLoss, err = logs.HasLostRecords(ctx, source)
 		}
 	}
-	if !hasLoss || err != nil {
+	if !hasLoss && !r.changeClock.IsEndUnconfirmed || err != nil {
 		return err
 	}
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	if clusterTime == 0 {
 		return errNoClusterTime
 	}
-	r.changeClock.RecordLoss(clusterTime)
+	if hasLoss {
+		r.changeClock.RecordLoss(clusterTime)
+	} else {
+		r.changeClock.EndUnconfirmedTimes(clusterTime)
+	}
 	return nil
 }
 

@@ -23,6 +23,8 @@ type LogReader interface {
 	Replay(ctx context.Context, source *pb.LogSource, regionID, afterSequence uint64, apply, withhold func(sequence uint64, payload []byte) error) error
 	// HasLostRecords reports whether an operator accepted the loss of a part of the log.
 	HasLostRecords(ctx context.Context, source *pb.LogSource) (bool, error)
+	// HasUnconfirmedEnd reports whether a server that was declared gone may have had later records.
+	HasUnconfirmedEnd(ctx context.Context, source *pb.LogSource) (bool, error)
 }
 
 // Open loads the region of route and replays the logs of manifest, except that
@@ -98,7 +100,11 @@ func (r *Region) loadRequests(files []*file) error {
 // finishOpening replays the inherited logs, and adds the region to the engine.
 func (r *Region) finishOpening(ctx context.Context, logs LogReader) error {
 	for _, source := range r.manifest.Logs {
-		if err := r.replayLog(ctx, logs, source); err != nil {
+		err := r.replayLog(ctx, logs, source)
+		if err == nil {
+			err = r.detectUnconfirmedEnd(ctx, logs, source)
+		}
+		if err != nil {
 			return fmt.Errorf("replay log of incarnation=%d, epoch=%d: %w", source.Incarnation, source.Epoch, err)
 		}
 	}

@@ -242,6 +242,8 @@ func (f replayFunc) Replay(_ context.Context, _ *pb.LogSource, _, _ uint64, appl
 	return f(apply)
 }
 
+func (replayFunc) HasUnconfirmedEnd(context.Context, *pb.LogSource) (bool, error) { return false, nil }
+
 func (replayFunc) HasLostRecords(context.Context, *pb.LogSource) (bool, error) { return false, nil }
 
 // logWithLoss is a log whose loss of records an operator accepted.

@@ -109,6 +109,16 @@ var changeMutants = []mutant{
 		"server", "AcceptedLossOfOpenSegments",
 	},
 	{
+		"a cursor beyond the end of a log that a declaration has decided is a discontinuity",
+		"replication/wal/tail.go", "state.HasUnconfirmedEnd = true, true", "state.HasUnconfirmedEnd = false, false",
+		"server", "PlainDeclarationEndsOnly",
+	},
+	{
+		"a cursor before that end stays valid after a flush",
+		"storage/changelog/clock.go", "log.LostTimes = c.lostTimes", "",
+		"server", "PlainDeclarationEndsOnly",
+	},
+	{
 		"a cursor belongs to one table",
 		"../client/change_feed.go", "f.clusterID != target.ClusterID || f.tableID != target.TableID", "false",
 		"server", "CursorOfAnotherTable",

@@ -148,3 +148,6 @@ func (l Logs) Replay(_ context.Context, source *pb.LogSource, regionID, afterSeq
 
 // HasLostRecords implements region.LogReader.
 func (Logs) HasLostRecords(context.Context, *pb.LogSource) (bool, error) { return false, nil }
+
+// HasUnconfirmedEnd implements region.LogReader.
+func (Logs) HasUnconfirmedEnd(context.Context, *pb.LogSource) (bool, error) { return false, nil }

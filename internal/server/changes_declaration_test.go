@@ -1,0 +1,79 @@
+package server_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+)
+
+// recoverWithoutFirstServer kills all servers, restarts all but the first on replacementDisks or
+// their own, and declares the first gone. It returns a time between the last record and the crash.
+func (f *fixture) recoverWithoutFirstServer(replacementDisks map[string]*memfs.FS) (instant int64) {
+	time.Sleep(time.Second)
+	instant = time.Now().UnixMicro()
+	time.Sleep(time.Second)
+	names := slices.Sorted(maps.Keys(f.Servers))
+	for _, name := range names {
+		f.KillServer(name)
+	}
+	maps.Copy(f.Disks, replacementDisks)
+	for _, name := range append(names[1:], "added") {
+		f.StartServer(name)
+	}
+	time.Sleep(failoverTimeout)
+	_, err := f.client.DeclareGone(f.t.Context(), client.Declaration{Names: names[:1]})
+	require.NoError(f.t, err)
+	return instant
+}
+
+func TestPlainDeclarationEndsOnlyCursorsBeyondTheRecoveredLog(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
+		reader, oldDisks := f.startConsumer(), map[string]*memfs.FS{}
+		require.Equal(t, f.putRows(2, "kept"), reader.listChanges())
+		intactCursor := reader.getCursor()
+		for name, disk := range f.Disks {
+			oldDisks[name] = disk.Clone()
+		}
+		require.Equal(t, f.putRows(5, "lost"), reader.listChanges())
+		instant := f.recoverWithoutFirstServer(oldDisks)
+		reader.requireError(client.ErrDiscontinuity)
+		expected := f.putRows(2, "later")
+		checkCursors := func() {
+			t.Helper()
+			reader.requireError(client.ErrDiscontinuity)
+			_, err := f.newConsumer(intactCursor).readChanges(t.Context(), client.ChangeOptions{Until: instant}, nil)
+			require.ErrorIs(t, err, client.ErrDiscontinuity)
+			require.ElementsMatch(t, expected, f.newConsumer(intactCursor).listChanges())
+		}
+		checkCursors()
+
+		follower, owner := f.newConsumer(intactCursor), f.findOwner("row000")
+		require.Equal(t, expected, follower.listChanges())
+		f.KillServer(owner)
+		f.StartServer(owner)
+		require.Empty(t, follower.listChanges())
+		checkCursors()
+		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("row001")))
+		checkCursors()
+		require.NoError(t, f.table.MergeRegion(t.Context(), []byte("row000")))
+		checkCursors()
+	})
+}
+
+func TestInstantBeforeAPlainDeclarationStaysReadable(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
+		reader := f.startConsumer()
+		f.putRows(2, "kept")
+		_, err := reader.readChanges(t.Context(), client.ChangeOptions{Until: f.recoverWithoutFirstServer(nil)}, nil)
+		openbug.RequireCorrect(t, err == nil, "a feed up to an instant before the crash fails, although no write was lost: %v", err)
+	})
+}
