@@ -110,6 +110,19 @@ func (h *healthMonitor) lacksCopies(c clusterView, server *pb.Server) bool {
 	return sample != nil && sample.underReplicatedFileCount > 0
 }
 
+// refreshRepairSamples refetches the samples with under-replicated files, until one still has some.
+// A stale one would prevent a demotion, which then needs another comparison.
+func (h *healthMonitor) refreshRepairSamples() {
+	for _, server := range h.tracker.directory.ListServers() {
+		if sample := h.sampler.latestSamples.Get(server.Incarnation); !server.Live || sample == nil || sample.underReplicatedFileCount == 0 {
+			continue
+		}
+		if sample, err := h.sampler.fetchSample(h.tasks.ctx, server.Incarnation); err != nil || sample.underReplicatedFileCount > 0 {
+			return
+		}
+	}
+}
+
 func (h *healthMonitor) startAction(decision serverhealth.Decision) {
 	server := decision.Server
 	switch decision.Action {

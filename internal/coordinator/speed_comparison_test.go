@@ -72,3 +72,11 @@ func TestServerInAColdStartIsBusyAmongEquallyLoadedPeers(t *testing.T) {
 		require.Equal(t, isBusy, own.isBusy(own), "acceptedCount=%d", acceptedCount)
 	}
 }
+
+func TestHalfOfASlowResponseStartsAComparison(t *testing.T) {
+	for _, peerLatency := range []time.Duration{0, time.Millisecond, 60 * time.Millisecond} {
+		var monitor speedMonitor
+		monitor.peerLatencies.Set(slowResponses, peerLatency, time.Hour)
+		require.Equal(t, slowResponses.getThreshold(peerLatency, slowFactor)/2, monitor.getProbeThreshold(slowResponses))
+	}
+}

@@ -100,6 +100,7 @@ func (m *speedMonitor) monitorLatency(ctx context.Context, server *pb.Server) {
 func (m *speedMonitor) recordHighLatency(server *pb.Server, cause string) {
 	m.health.updateEvidence(server, func(e *serverhealth.Evidence) { e.HighLatency = e.HighLatency.Observe(cause, time.Now()) })
 	if cause != "" {
+		m.health.refreshRepairSamples()
 		m.health.changed.NotifyAll()
 	}
 }
@@ -114,6 +115,9 @@ func (m *speedMonitor) connectForRecovery(ctx context.Context, server *pb.Server
 // getProbeThreshold rises with the peers' latency, so that a cluster that is slow
 // everywhere leaves the comparison slots to the servers that are slower still.
 func (m *speedMonitor) getProbeThreshold(metric *latencyMetric) time.Duration {
+	if metric == slowResponses { // A probe waits for only the rest of a throttled server's pause.
+		return metric.getThreshold(m.peerLatencies.Get(metric), slowFactor/2)
+	}
 	return metric.getThreshold(m.peerLatencies.Get(metric)/2, slowFactor)
 }
 

@@ -120,6 +120,21 @@ func TestSlowServerLosesItsDutiesUntilItIsHealthy(t *testing.T) {
 	})
 }
 
+// Until an owner's first inventory, its reports count the files of a new region as under-replicated.
+func TestStaleReportDelaysNoEviction(t *testing.T) {
+	for runIndex := range 5 { // The time of the next report is random.
+		t.Run(fmt.Sprint(runIndex), func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 6}, 12, func(t *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				f.getStatus() // It fetches the reports.
+				f.DelayLinks("server-2", slices.Collect(maps.Keys(f.Coordinators)), 10*time.Millisecond)
+				time.Sleep(2 * time.Second) // Two comparisons take longer.
+				require.Equal(t, []string{"server-2"}, f.listSlowServers())
+			})
+		})
+	}
+}
+
 func (f *fixture) requireNoEviction(fault latencyFault, names ...string) {
 	defer f.injectLatency(fault, names...)()
 	time.Sleep(30 * time.Second)
