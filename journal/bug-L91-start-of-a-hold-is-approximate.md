@@ -12,6 +12,6 @@ Status: fixed.
 
 **Tests.** `TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire`, `TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused`, `TestRestoresDuringAHoldHaveTheCellsThatWereAboutToExpire`.
 
-**Cost.** One more snapshot and backup for each hold, the refusal, and a scan of the restored keys that decides it. `TestRestoreRepeatsAHoldOfExpiry` now needs a backup during its hold, and expects the refusal before it.
+**Cost.** One more snapshot and backup for each hold, the refusal ([B97](bug-B97-start-of-a-hold-is-refused.md)), and a scan of the restored keys that decides it. `TestRestoreRepeatsAHoldOfExpiry` now needs a backup during its hold, and expects the refusal before it.
 
 **Rejected.** A change with the TTL clock would need a kind that earlier consumers cannot decode.

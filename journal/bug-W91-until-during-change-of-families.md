@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `TestUntilDuringChangeOfFamiliesKeepsTheOrder`.
 
-**Cost.** That error. If a feed begins or ends during a change of families, it reads ahead in each range without a report, one at a time.
+**Cost.** That error ([B99](bug-B99-until-is-refused.md)). If a feed begins or ends during a change of families, it reads ahead in each range without a report, one at a time.

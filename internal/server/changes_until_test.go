@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // alterWithDelayedRegion adds a family, and returns a time at which only the keys below m have it.
@@ -37,9 +38,7 @@ func TestUntilDuringChangeOfFamiliesKeepsTheOrder(t *testing.T) {
 	for _, writesBeforeReport := range []bool{false, true} {
 		t.Run(fmt.Sprint("writesBeforeReport=", writesBeforeReport), func(t *testing.T) {
 			runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
-				require.NoError(t, f.table.SplitRegion(t.Context(), []byte("m")))
-				require.NoError(t, f.table.MoveRegion(t.Context(), []byte("a"), "server-1"))
-				require.NoError(t, f.table.MoveRegion(t.Context(), []byte("z"), "server-2"))
+				f.splitAcrossTwoServers()
 				reader := f.startConsumer()
 				unorderedReader := f.newConsumer(reader.getCursor())
 				options := client.ChangeOptions{Until: f.alterWithDelayedRegion(writesBeforeReport)}
@@ -67,4 +66,20 @@ func TestUntilDuringChangeOfFamiliesKeepsTheOrder(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (f *fixture) splitAcrossTwoServers() {
+	require.NoError(f.t, f.table.SplitRegion(f.t.Context(), []byte("m")))
+	require.NoError(f.t, f.table.MoveRegion(f.t.Context(), []byte("a"), "server-1"))
+	require.NoError(f.t, f.table.MoveRegion(f.t.Context(), []byte("z"), "server-2"))
+}
+
+func TestFeedEndsAtAnUntilDuringAChangeOfFamilies(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, memcluster.Options{CoordinatorCount: 1}, func(t *testing.T, f *fixture) {
+		f.splitAcrossTwoServers()
+		reader := f.startConsumer()
+		_, err := reader.readChanges(t.Context(), client.ChangeOptions{Until: f.alterWithDelayedRegion(true)}, nil)
+		openbug.RequireCorrect(t, err == nil, "the feed failed: %v", err)
+	})
 }

@@ -58,6 +58,11 @@ func TestRestoreAroundATTLRaiseThatOneServerDelays(t *testing.T) {
 }
 
 func TestRestoreRepeatsAHoldOfExpiry(t *testing.T) {
+	t.Run("with a backup of the hold", func(t *testing.T) { checkRestoresOfHold(t, true) })
+	t.Run("without a backup of the hold", func(t *testing.T) { checkRestoresOfHold(t, false) })
+}
+
+func checkRestoresOfHold(t *testing.T, hasBackupOfHold bool) {
 	runWithRetention(t, 24*time.Hour, func(f fixture) {
 		f.setSourceTTL(10 * time.Minute)
 		f.coverPastInstants()
@@ -67,7 +72,9 @@ func TestRestoreRepeatsAHoldOfExpiry(t *testing.T) {
 		f.cluster.StartCoordinator("coordinator-1")
 		time.Sleep(20 * time.Second)
 		beforeBackup := f.recordState()
-		f.coverPastInstants()
+		if hasBackupOfHold {
+			f.coverPastInstants()
+		}
 		held := f.recordState()
 		require.Len(f, held.rows, rowCount)
 		f.setSourceTTL(24 * time.Hour)
@@ -76,7 +83,9 @@ func TestRestoreRepeatsAHoldOfExpiry(t *testing.T) {
 		confirmed := f.recordState()
 		f.coverPastInstants()
 		assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: confirmed.instant.Add(outageDuration)}))
-		assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: held.instant.Add(outageDuration), ShouldRemoveTTL: true}))
+		if hasBackupOfHold {
+			assert.Equal(f, held.rows, f.restoreAndPurge(RestoreOptions{At: held.instant.Add(outageDuration), ShouldRemoveTTL: true}))
+		}
 		_, err := Restore(f.Context(), f.client, "refused", f.store, RestoreOptions{At: beforeBackup.instant.Add(outageDuration), ShouldRemoveTTL: true})
 		assert.ErrorIs(f, err, pointintime.ErrNotCovered)
 		staging, err := pointintime.Stage(f.Context(), f.client, sourceName, client.Range{}, held.instant.Add(outageDuration))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 func TestInstantAfterAnAttributeChangeHasTheNewAttributes(t *testing.T) {
@@ -63,13 +64,28 @@ func TestInstantAmongManyAttributeChangesHasItsAttributes(t *testing.T) {
 	})
 }
 
+// listLargeOwners returns attribute values of which any two exceed the history.
+func listLargeOwners() (owners []string) {
+	for index := range 12 {
+		owners = append(owners, fmt.Sprint(index, strings.Repeat("x", 20<<10)))
+	}
+	return owners
+}
+
+func TestInstantBeyondTheAttributeHistoryIsRestored(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		for index, instant := range f.setOwnerAttributes(listLargeOwners()) {
+			staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant)
+			openbug.RequireCorrect(t, err == nil, "the instant at index=%d was refused: %v", index, err)
+			require.NoError(t, staging.Discard(t.Context()))
+		}
+	})
+}
+
 func TestInstantBeyondTheAttributeHistoryIsExactOrRefused(t *testing.T) {
 	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
-		var owners []string
-		for index := range 12 {
-			owners = append(owners, fmt.Sprint(index, strings.Repeat("x", 20<<10)))
-		}
-		refusalCount := 0
+		owners, refusalCount := listLargeOwners(), 0
 		for index, instant := range f.setOwnerAttributes(owners) {
 			if staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant); err != nil {
 				require.ErrorContains(t, err, "their history is limited")

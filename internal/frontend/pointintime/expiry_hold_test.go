@@ -9,6 +9,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
 // holdClockOffset is the lead of cluster time after holdExpiry.
@@ -100,5 +101,17 @@ func TestInstantDuringAHoldOutlastsLaterAlterations(t *testing.T) {
 		actual, err := f.restoreRows(instant, client.RestoreOptions{})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
+	})
+}
+
+func TestInstantBeforeTheFirstBaseOfAHoldIsRestored(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: 80 * time.Second}}}))
+		f.putRow("row1", "v")
+		instant := time.Now().Add(90 * time.Second)
+		f.holdExpiry(func() { time.Sleep(100 * time.Second) })
+		_, err := f.restoreRows(instant, client.RestoreOptions{})
+		openbug.RequireCorrect(t, err == nil, "the restore was refused: %v", err)
 	})
 }

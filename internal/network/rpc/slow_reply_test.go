@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"io"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,38 @@ func TestSlowReplyLeavesItsSizeClass(t *testing.T) {
 		synctest.Wait()
 		require.Zero(t, server.budget.Work.GetCounters().ReservedBytes)
 		require.Zero(t, server.budget.GetOverdrawnBytes())
+	})
+}
+
+func TestNoSuccessiveSlowReaderDelaysTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, server, client := startMemoryPair(t)
+		const replyBytes, readerCount = 20 << 20, 16
+		directory := t.TempDir()
+		server.EnableSpilling(func() (SpillFile, error) { return os.CreateTemp(directory, "spill") }, spillLimitBytes)
+		server.Handle(methodCustom, func(call *Call) {
+			memory := server.budget.Work.NewReservation()
+			memory.Resize(replyBytes)
+			call.Detach().ReplyReserved(make([]byte, replyBytes), memory)
+		})
+		var readers []io.Reader
+		for range readerCount {
+			other := server.budget.Work.NewReservation()
+			require.True(t, other.TryResize(replyBytes), "a read waits for %d slow readers", len(readers))
+			other.Release()
+			conn := dialRaw(t, client)
+			_, err := conn.Write(appendFrame(nil, header{kind: uint8(methodCustom)}, nil))
+			require.NoError(t, err)
+			readers = append(readers, conn)
+			for range 4 {
+				time.Sleep(slowBacklogDuration / 2)
+				for _, reader := range readers {
+					_, err := io.CopyN(io.Discard, reader, minProgressBytes)
+					require.NoError(t, err)
+				}
+			}
+			synctest.Wait()
+		}
 	})
 }
 
