@@ -93,6 +93,9 @@ func validateServerState(servers []*pb.Server, server *pb.Server, state pb.Serve
 	activeCount := placement.CountMachines(servers, func(other *pb.Server) bool {
 		return other.Id != server.Id && other.State == pb.Server_STATE_ACTIVE
 	})
+	writableActiveCount := placement.CountMachines(servers, func(other *pb.Server) bool {
+		return other.Id != server.Id && other.State == pb.Server_STATE_ACTIVE && !hasUnwritableDisk(other)
+	})
 	remainingCount := placement.CountMachines(servers, func(other *pb.Server) bool {
 		return other.Id != server.Id && other.State != pb.Server_STATE_REMOVING
 	})
@@ -101,6 +104,8 @@ func validateServerState(servers []*pb.Server, server *pb.Server, state pb.Serve
 		return rpc.Errorf(rpc.CodeInvalid, "unknown server state %d", state)
 	case state != pb.Server_STATE_ACTIVE && activeCount == 0:
 		return rpc.Errorf(rpc.CodeInvalid, "no other active server can take the regions of %q", server.Name)
+	case state != pb.Server_STATE_ACTIVE && writableActiveCount == 0 && server.Live && !hasUnwritableDisk(server):
+		return rpc.Errorf(rpc.CodeInvalid, "no other active server can take the regions of %q: each has a full or failed disk", server.Name)
 	case state == pb.Server_STATE_REMOVING && remainingCount < placement.ReplicaCount:
 		return rpc.Errorf(rpc.CodeInvalid, "removing %q would leave %d live machines, and every write needs %d",
 			server.Name, remainingCount, placement.ReplicaCount)
@@ -110,13 +115,17 @@ func validateServerState(servers []*pb.Server, server *pb.Server, state pb.Serve
 	return nil
 }
 
+func hasUnwritableDisk(server *pb.Server) bool {
+	return server.HasFailedDisk || server.DiskState == pb.DiskState_DISK_STATE_FULL
+}
+
 // checkDisksAfterRemoval refuses the removal of a server that writes need because another disk is full or has failed.
 func checkDisksAfterRemoval(servers []*pb.Server, removed *pb.Server) error {
 	before := slices.DeleteFunc(slices.Clone(servers), func(server *pb.Server) bool { return server.State == pb.Server_STATE_REMOVING })
 	after := slices.DeleteFunc(slices.Clone(before), func(server *pb.Server) bool { return server.Id == removed.Id })
 	unwritableNames := map[uint64]string{}
 	for _, server := range before {
-		if server.Live && (server.HasFailedDisk || server.DiskState == pb.DiskState_DISK_STATE_FULL) {
+		if server.Live && hasUnwritableDisk(server) {
 			unwritableNames[server.Id] = server.Name
 		}
 	}

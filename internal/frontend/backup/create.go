@@ -50,7 +50,7 @@ func Create(ctx context.Context, cluster *client.Client, tableName string, store
 	}
 	s := newSession(cluster, store, "backup", options)
 	err = s.holdManifest(ctx, tableName, func(ctx context.Context, manifest *pb.BackupManifest) (err error) {
-		if err := checkOrder(earlierBackups, formatID(manifest)); err != nil {
+		if err := assignBackupTime(earlierBackups, manifest); err != nil {
 			return err
 		}
 		created, err = s.writeBackup(ctx, manifest)
@@ -68,6 +68,22 @@ func checkDestination(ctx context.Context, store objectstore.Store) error {
 		return err
 	}
 	return fmt.Errorf("%v contains %q; a backup needs a new or empty directory, or one with backups of release 0.3.0 or later", store, objects[0].Name)
+}
+
+// assignBackupTime dates manifest by its cursor if cluster time has stepped back before one of
+// earlierBackups. Change time never decreases, and a backup covers no instant before its cursor.
+func assignBackupTime(earlierBackups []storedManifest, manifest *pb.BackupManifest) error {
+	err := checkOrder(earlierBackups, formatID(manifest))
+	cursor, hasCursor := getCursor(manifest)
+	if err == nil || !hasCursor {
+		return err
+	}
+	manifest.UnixMicroseconds = cursor.GetLastTime()
+	id := formatID(manifest)
+	if slices.ContainsFunc(earlierBackups, func(earlier storedManifest) bool { return earlier.id == id }) {
+		return err
+	}
+	return checkOrder(earlierBackups, id)
 }
 
 // checkOrder refuses an id that sorts before an earlier backup of its table and cluster. A

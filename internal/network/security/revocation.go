@@ -129,6 +129,8 @@ var (
 	pemBlockPattern = regexp.MustCompile(`(?s)-----BEGIN.*?-----END`)
 	// base64DERPattern matches the start of an ASN.1 sequence of 256 bytes or more, such as a certificate.
 	base64DERPattern = regexp.MustCompile(`MII[A-Za-z0-9+/]{40}`)
+	// base64PEMPattern matches the base64 encoding of "-----BEGIN " at each offset modulo 3.
+	base64PEMPattern = regexp.MustCompile(`LS0tLS1CRUdJTi|0tLS0tQkVHSU4g|tLS0tLUJFR0lOI`)
 )
 
 // readCertificates returns the certificates in path; with an error, those that precede it. It skips keys.
@@ -153,7 +155,8 @@ func readCertificates(path string) (certificates []*x509.Certificate, _ error) {
 	}
 	// pem.Decode skips a damaged block, and a certificate in UTF-16 or DER, which has a zero byte.
 	markerCount := max(bytes.Count(content, []byte(blockStart)), bytes.Count(content, []byte("-----END")))
-	hasUnmarkedBlock := base64DERPattern.Match(pemBlockPattern.ReplaceAll(content, nil))
+	outsideBlocks := pemBlockPattern.ReplaceAll(content, nil)
+	hasUnmarkedBlock := base64DERPattern.Match(outsideBlocks) || base64PEMPattern.Match(bytes.Join(bytes.Fields(outsideBlocks), nil))
 	if len(content) > 0 && len(certificates) == 0 || blockCount < markerCount || hasUnmarkedBlock || bytes.IndexByte(content, 0) >= 0 {
 		return certificates, fmt.Errorf("load %s: expected only intact PEM certificates in UTF-8", path)
 	}

@@ -1,0 +1,34 @@
+package coordinator_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
+	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
+)
+
+func TestDrainOfTheLastWritableActiveServerIsRefused(t *testing.T) {
+	for name, injectFault := range map[string]func(*memfs.FS){"full": fillDiskToItsReserve, "read-only": makeDiskReadOnly} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, memcluster.Options{ServerCount: 4}, 4, func(t *testing.T, f *fixture) {
+				f.writeFilesAndLog()
+				injectFault(f.Disks["server-1"])
+				time.Sleep(20 * time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.NoError(t, f.client.DrainServer(ctx, "server-2"))
+				require.NoError(t, f.client.DrainServer(ctx, "server-3"))
+				err := f.client.DrainServer(ctx, "server-4")
+				require.ErrorIs(t, err, client.ErrInvalid)
+				require.ErrorContains(t, err, "full or failed disk")
+				require.NoError(t, f.client.DrainServer(ctx, "server-1"))
+				f.requireRows()
+			})
+		})
+	}
+}
