@@ -8,4 +8,4 @@ Status: open. The reported cases are fixed. Slow transfers beyond the reserves s
 - **Fix:** After 250 ms of waiting, a read or change stream with over 2 MiB moves to a reserve of two size classes. An upload moves to a reserve of one, and is admitted again when it is complete. Beside five slow readers the longest read took 0.7 s, and beside three slow uploads the longest write 0.2 s.
 - **Remains:** gRPC sends and receives whole messages in memory, and Go's client needs a row in one message, so the files that a server uses cannot hold such a reply. Ending slow calls instead would make large rows unreadable over a slow link. Neither was tried.
 - **Tests:** `TestUnreadLargeRowDelaysNoOtherRead`, `TestSlowUploadDelaysNoOtherWrite`. `TestManyUnreadLargeRowsDelayNoOtherRead` is expected to fail.
-- **Cost:** The reserves add up to half of the calls' share. With 30 readers of 16 MB at 20 MB/s each, a gateway with 512 MiB peaked at 390 MiB instead of 270. A complete upload that finds no memory in 10 s gets `Unavailable`.
+- **Cost:** With that of [H121](bug-H121-slow-uploads-livelock.md), the reserves add up to two thirds of the calls' share. With 30 readers of 16 MB at 20 MB/s each, a gateway with 512 MiB peaked at 390 MiB instead of 270. A complete upload that finds no memory in 10 s gets `Unavailable`.

@@ -42,7 +42,16 @@ func (r *Reservation) TryResize(byteCount int) bool {
 		r.Resize(byteCount)
 		return true
 	}
-	class, heldInClass := r.pool.getClass(byteCount), 0
+	return r.tryGrowInClass(r.pool.getClass(byteCount), byteCount)
+}
+
+// TryGrowInReserve raises the size to byteCount if the reservation is in reserve, and that has room.
+func (r *Reservation) TryGrowInReserve(reserve Reserve, byteCount int) bool {
+	return r.pool != nil && r.class == r.pool.getReserve(reserve) && byteCount > r.heldBytes && r.tryGrowInClass(r.class, byteCount)
+}
+
+func (r *Reservation) tryGrowInClass(class *sizeClass, byteCount int) bool {
+	heldInClass := 0
 	if class == r.class {
 		heldInClass = r.heldBytes
 	}
@@ -112,9 +121,21 @@ func (r *Reservation) Acquire(ctx context.Context, byteCount int, timeout time.D
 	if r.TryResize(byteCount) {
 		return nil
 	}
+	return r.waitForClass(ctx, r.pool.getClass(byteCount), byteCount, timeout)
+}
+
+// AcquireWithReserve is Acquire, but waits for reserve if the size class has no room.
+func (r *Reservation) AcquireWithReserve(ctx context.Context, reserve Reserve, byteCount int, timeout time.Duration) error {
+	r.Release()
+	if r.TryResize(byteCount) {
+		return nil
+	}
+	return r.waitForClass(ctx, r.pool.getReserve(reserve), byteCount, timeout)
+}
+
+func (r *Reservation) waitForClass(ctx context.Context, class *sizeClass, byteCount int, timeout time.Duration) error {
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	class := r.pool.getClass(byteCount)
 	if !class.waitForBytes(waitContext, byteCount) {
 		return cmp.Or(ctx.Err(), r.pool.refuseBytes(byteCount))
 	}

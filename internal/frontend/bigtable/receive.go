@@ -105,7 +105,7 @@ func (s *admittedStream) RecvMsg(request any) error {
 
 // resizeMemory does not wait, because a waiter's body would be outside the budget.
 func (s *admittedStream) resizeMemory(byteCount int) error {
-	if !s.memory.TryResize(byteCount) {
+	if !s.memory.TryGrowInReserve(admission.CompleteUploadReserve, byteCount) && !s.memory.TryResize(byteCount) {
 		return fmt.Errorf("decode a request into %d bytes: %w", byteCount, admission.ErrExhausted)
 	}
 	return nil
@@ -146,7 +146,8 @@ func (s *admittedStream) readBody(source transportStream, length int) (mem.Buffe
 		select {
 		case err := <-result:
 			if err == nil && bodyMemory.GetSize() > 0 {
-				err = s.memory.Acquire(s.ctx, admittedBytes, admissionTimeout)
+				// A slow upload may keep the size class until bodyMemory is released.
+				err = s.memory.AcquireWithReserve(s.ctx, admission.CompleteUploadReserve, admittedBytes, admissionTimeout)
 			}
 			return frames, err
 		case <-time.After(slowCallerDuration):
@@ -179,7 +180,7 @@ func (s *admittedStream) decompressBody(frames mem.BufferSlice, compressorName s
 		if err := s.checkRequestLength(length); err != nil {
 			return nil, err
 		}
-		if err := s.resizeMemory(estimateRequestBytes(length, 0)); err != nil {
+		if err := s.resizeMemory(max(s.memory.GetSize(), estimateRequestBytes(length, 0))); err != nil {
 			return nil, err
 		}
 	}

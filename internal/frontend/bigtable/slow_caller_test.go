@@ -2,6 +2,8 @@ package bigtable
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"net"
 	"slices"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
@@ -57,12 +60,16 @@ func (c slowWriteConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (f *fixture) dialSlowUploader(t *testing.T) bigtablepb.BigtableClient {
+	return dialStubs(t, adapterHost+":3", grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := f.Fabric.GetHost("client").Dial(ctx, address)
+		return slowWriteConn{conn}, err
+	})).data
+}
+
 func TestSlowUploadDelaysNoOtherWrite(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		caller := dialStubs(t, adapterHost+":3", grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := f.Fabric.GetHost("client").Dial(ctx, address)
-			return slowWriteConn{conn}, err
-		}))
+		caller := f.dialSlowUploader(t)
 		putValue := func(data bigtablepb.BigtableClient, key string, valueBytes int) error {
 			request := parseMessage[bigtablepb.MutateRowRequest](`table_name: %q row_key: %q mutations %s`, tableName, key, formatSetCell(""))
 			request.Mutations[0].GetSetCell().Value = make([]byte, valueBytes)
@@ -70,7 +77,7 @@ func TestSlowUploadDelaysNoOtherWrite(t *testing.T) {
 			return err
 		}
 		outcome := make(chan error, 1)
-		go func() { outcome <- putValue(caller.data, "k1", slowValueBytes) }()
+		go func() { outcome <- putValue(caller, "k1", slowValueBytes) }()
 		time.Sleep(500 * time.Millisecond)
 		require.NoError(t, putValue(f.data, "k2", largeValueBytes))
 		require.Empty(t, outcome)
@@ -94,4 +101,36 @@ func TestManyUnreadLargeRowsDelayNoOtherRead(t *testing.T) {
 		_, err := receiveAll(f.data.ReadRows(t.Context(), request, largeMessageOption))
 		openbug.RequireCorrect(t, err == nil, "a read waits for slow callers: %v", err)
 	})
+}
+
+func TestCompleteUploadWaitsForNoSlowUpload(t *testing.T) {
+	for _, compressorName := range []string{"identity", "gzip"} {
+		t.Run(compressorName, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				// The reserve has room for the first upload only, so the second stays in its size class.
+				const valueBytes = 10 << 20
+				occupied := f.adapter.budget.Requests.NewReservation()
+				defer occupied.Release()
+				require.True(t, occupied.TryMoveToReserve(admission.SlowUploadReserve, int(f.adapter.budget.CapacityBytes)/6-3*valueBytes/2))
+				request := parseMessage[bigtablepb.MutateRowRequest](`table_name: %q row_key: "k" mutations %s`, tableName, formatSetCell(""))
+				value := make([]byte, valueBytes)
+				_, _ = rand.Read(value) // It never fails.
+				request.Mutations[0].GetSetCell().Value = value
+				outcomes := make(chan error, 2)
+				for range cap(outcomes) {
+					caller := f.dialSlowUploader(t)
+					go func() {
+						_, err := caller.MutateRow(t.Context(), request, grpc.UseCompressor(compressorName))
+						outcomes <- err
+					}()
+					time.Sleep(15 * time.Second)
+				}
+				require.NoError(t, errors.Join(<-outcomes, <-outcomes))
+				require.Equal(t, valueBytes, f.readFirstValueLength(t))
+				occupied.Release()
+				time.Sleep(time.Second)
+				require.Zero(t, f.adapter.sumReservedBytes())
+			})
+		})
+	}
 }
