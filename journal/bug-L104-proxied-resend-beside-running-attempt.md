@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A call that equaled a running one got no [call fingerprint](bug-L39-resend-to-other-gateway.md), because a ping was to show whether that one had lost its caller. The proxy answered the ping.
 
-**Fix.** A proxied call gets no fingerprint only after an equal one has got `Unknown`.
+**Fix.** A proxied call gets no fingerprint only after an equal one has got `Unknown` [for a match](bug-L111-timeout-exempts-proxied-resend.md).
 
 **Tests.** `TestProxiedResendAppliesOnceWhileItsFirstAttemptRuns`.
 

@@ -3,6 +3,7 @@ package bigtable
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -116,10 +117,12 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 				write.Err = markOutcomeUnknown(write.Err)
 			}
 		}
-		// A client resends after Unavailable. A proxy confirms replies that it may still lose.
-		if isNew && hasStatus(codes.Unavailable) || isProxied && !hasStatus(codes.Unknown) {
+		// A client resends after Unavailable. A proxy confirms replies that it may still lose. So only errEqualWrite
+		// exempts the next proxied call, and not the unknown outcome of a timeout or a cancellation.
+		exemptsRepetition := ctx.Err() == nil && slices.ContainsFunc(repeated, func(write *pending.Write) bool { return errors.Is(write.Err, errEqualWrite) })
+		if isNew && hasStatus(codes.Unavailable) || isProxied && !exemptsRepetition {
 			hasSuccess := slices.ContainsFunc(repeated, func(write *pending.Write) bool { return write.Err == nil })
-			s.recentCalls.removeCall(hash, hasApplied || isProxied && hasSuccess)
+			s.recentCalls.removeCall(hash, hasApplied || isProxied && (hasSuccess || hasStatus(codes.Unknown)))
 		} else if isProxied {
 			s.recentCalls.addCall(hash, true)
 		}

@@ -211,7 +211,8 @@ func (s *Server) setResendChecks(ctx context.Context, current attempt, call *pen
 	}
 	return func() {
 		for index, write := range writes {
-			if errors.Is(write.Err, client.ErrOutcomeUnknown) && usesCallerClock(index) {
+			// A client may resend after a timeout or a cancellation, so those exempt no repetition.
+			if ctx.Err() == nil && errors.Is(write.Err, client.ErrOutcomeUnknown) && usesCallerClock(index) {
 				s.recentCalls.addCall(uint64(write.Digest), true)
 			}
 		}

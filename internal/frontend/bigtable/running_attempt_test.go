@@ -1,6 +1,7 @@
 package bigtable
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -130,5 +131,50 @@ func TestLateProxiedFirstAttemptWithoutCurrentTimestampUndoesNoLaterWrite(t *tes
 		time.Sleep(time.Second)
 		err := f.dialHTTP2Proxy(javaUserAgent).mutateRow(withAttempt(t.Context(), 0), "k1", putText)
 		openbug.RequireCorrect(t, len(f.readValues(t, "")) == 0, "the first attempt (err=%v) restored the deleted row", err)
+	})
+}
+
+func TestProxiedResendAfterATimeoutUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.native.SplitRegion(t.Context(), []byte("k2")))
+		if f.findOwner("k1") == f.findOwner("k2") {
+			require.NoError(t, f.native.MoveRegion(t.Context(), []byte("k2"), ""))
+		}
+		caller, ctx := f.dialBalancedGateway("first"), withProxyHeader(t.Context())
+		// The claim is in the region of k1, which stays reachable.
+		entries := formatEntry("k1", deleteText) + formatEntry("k2", formatSetNow("1"))
+		requireCodes := func(expectedCode codes.Code) {
+			ctx, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+			defer cancel()
+			entryCodes, err := caller.mutateRows(ctx, entries)
+			require.NoError(t, err)
+			require.Equal(t, []int32{0, int32(expectedCode)}, entryCodes)
+			f.Fabric.Heal()
+			time.Sleep(time.Second)
+		}
+		f.Fabric.Block(f.findOwner("k2"), "first")
+		requireCodes(codes.Unknown) // The proxy confirms this reply, and then loses it.
+		f.deleteWrittenRow("k2")
+		requireCodes(codes.Unknown)
+		require.Empty(t, f.readValues(t, ""))
+		requireCodes(codes.OK) // A deliberate repetition applies.
+		f.deleteWrittenRow("k2")
+	})
+}
+
+func TestLateFirstAttemptAfterATimedOutResendUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		caller, ctx, write := f.dialBalancedGateway("first"), withProxyHeader(t.Context()), formatSetNow("1")
+		f.Fabric.Block(f.findOwner("k1"), "first")
+		resendContext, cancel := context.WithTimeout(withAttempt(ctx, 1), 20*time.Millisecond)
+		defer cancel()
+		requireStatus(t, codes.Unknown, "", caller.mutateRow(resendContext, "k1", write))
+		f.Fabric.Heal()
+		time.Sleep(time.Second)
+		require.NoError(t, caller.mutateRow(withAttempt(ctx, 2), "k1", write))
+		f.deleteWrittenRow("k1")
+		time.Sleep(time.Second)
+		requireStatus(t, codes.Unknown, "resend", caller.mutateRow(withAttempt(ctx, 0), "k1", write))
+		require.Empty(t, f.readValues(t, ""))
 	})
 }
