@@ -224,12 +224,11 @@ func (r *changeReader) sendBatch(ctx context.Context, batch *client.ChangeBatch)
 	defer cancel()
 	defer r.reservation.Release()
 	slices.SortFunc(batch.Changes, func(left, right client.Change) int { return compareChanges(&left, &right) })
-	previous := r.cursor
 	for index := range batch.Changes {
 		if r.queue.waitForQueuedBytes(ctx, sendQuotaBytes) != nil {
 			return errPaused
 		}
-		cursorAfter := findCursorAfter(previous, batch, index)
+		cursorAfter := findCursorAfter(r.cursor, batch, index)
 		if err := r.sendChange(&batch.Changes[index], cursorAfter); err != nil {
 			return err
 		}

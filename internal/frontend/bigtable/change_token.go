@@ -134,17 +134,25 @@ func compareChanges(left, right *client.Change) int {
 }
 
 // findCursorAfter returns the cursor that resumes after batch.Changes[index]. The changes are
-// sorted by compareChanges, and were read from previous. So each key has reached the position
-// that follows that change, but no less than in previous, and no more than in batch.Cursor.
+// sorted by compareChanges, and previous resumes at that change. Its ranges reach the position
+// that follows it, but no less than in previous, and no more than in batch.Cursor. Other ranges
+// keep theirs, because their regions may refuse that time after a declare-gone.
 func findCursorAfter(previous client.ChangeCursor, batch *client.ChangeBatch, index int) client.ChangeCursor {
 	if index == len(batch.Changes)-1 {
 		return batch.Cursor
 	}
 	cursor := client.ChangeCursor{ClusterID: batch.Cursor.ClusterID, TableID: batch.Cursor.TableID}
+	changedKeys := batch.Changes[index].Keys
+	if key := batch.Changes[index].Key; len(key) > 0 {
+		changedKeys = filter.NewPointRange(key)
+	}
 	addKeys := func(keys client.Range, reached change.Position) {
 		for before, after := previous.Positions, batch.Cursor.Positions; len(before) > 0 && len(after) > 0; {
 			next := slices.MaxFunc([]change.Position{reached, getNextPosition(before[0])}, change.Position.Compare)
 			next = slices.MinFunc([]change.Position{next, getNextPosition(after[0])}, change.Position.Compare)
+			if row.Range(after[0].Keys.Intersect(changedKeys)).IsEmpty() {
+				next = getNextPosition(before[0])
+			}
 			common := before[0].Keys.Intersect(after[0].Keys)
 			cursor.Positions = appendPosition(cursor.Positions, client.ChangePosition{Keys: common.Intersect(keys), Time: next.Time - 1, Index: next.Index})
 			if bytes.Equal(common.End, before[0].Keys.End) {

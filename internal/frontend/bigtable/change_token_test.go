@@ -17,3 +17,14 @@ func TestContinuationTokenOfVersion1IsReadable(t *testing.T) {
 		{Keys: client.Range{Start: []byte("m"), End: []byte("z")}, Time: 1799421231915661},
 	}}, cursor)
 }
+
+// After a plain declare-gone, a region refuses the times between its last record and its recovery.
+func TestTokenAdvancesOnlyTheRangesOfSentChanges(t *testing.T) {
+	newCursor := func(leftTime int64, leftIndex uint64, rightTime int64) client.ChangeCursor {
+		return client.ChangeCursor{Positions: []client.ChangePosition{
+			{Keys: client.Range{End: []byte("m")}, Time: leftTime, Index: leftIndex}, {Keys: client.Range{Start: []byte("m")}, Time: rightTime},
+		}}
+	}
+	batch := &client.ChangeBatch{Cursor: newCursor(90, 0, 91), Changes: []client.Change{{Key: []byte("a"), Time: 20}, {Key: []byte("x"), Time: 80}}}
+	require.Equal(t, encodeToken(newCursor(19, 1, 11)), encodeToken(findCursorAfter(newCursor(10, 0, 11), batch, 0)))
+}
