@@ -108,10 +108,11 @@ type journalDamage struct {
 
 // addFile adds the damage in data, whose scan is entries. If the end mark is missing, all of data may have had entries.
 func (d *journalDamage) addFile(file *journalFile, data []byte, entries []scannedEntry) {
-	if uint16(file.marker) != endMarkTag {
+	if uint16(file.marker) != endMarkTag || len(data) == 0 {
 		return
 	}
-	damagedBytes := int64(len(data))
+	endOffset := int64(len(data)) + markerBytes // A file that is truncated after an entry lacks at least its end mark.
+	damagedBytes := endOffset
 	for index, found := range entries {
 		padding := data[found.offset+markerBytes : min(roundUp(found.offset+entryHeaderBytes, vfs.BlockBytes), int64(len(data)))]
 		switch {
@@ -120,7 +121,7 @@ func (d *journalDamage) addFile(file *journalFile, data []byte, entries []scanne
 		case found.declaredEnd == found.span.Start+placeholderBytes:
 			damagedBytes -= entryHeaderBytes + placeholderBytes
 		case index == len(entries)-1 && slices.Max(padding) == 0:
-			damagedBytes -= int64(len(data)) - found.offset
+			damagedBytes -= endOffset - found.offset
 		}
 	}
 	if damagedBytes > 0 {

@@ -313,7 +313,7 @@ func (r *tailRecovery) listOriginalServers(segment *pb.OpenSegment) []uint64 {
 
 // mayLackDamagedRecord reports whether the answers have records or unverified entries above a gap that an absent
 // disk of segment may fill. A restarted store omits a damaged record from its inventory, as it does a torn write.
-// The gap counts as a torn write if two original copies lack the record and one of them has nothing above it.
+// The gap counts as a torn write if two original copies lack the record and one of them has nothing above its last record.
 func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
 	gap := r.findGap(r.state.ClosedPosition)
 	hasLaterRecords := func(serverID uint64) bool {
@@ -324,7 +324,9 @@ func (r *tailRecovery) mayLackDamagedRecord(segment *pb.OpenSegment) bool {
 		return false
 	}
 	isIntact := func(serverID uint64) bool {
-		hasUnverifiedEntry := r.inventories[serverID].UnverifiedEndPosition > gap
+		// An unverified end is a lower bound: a truncated journal may have had records beyond the other copies.
+		verifiedEnd := min(gap, r.inventories[serverID].Synced.FindGap(r.state.ClosedPosition))
+		hasUnverifiedEntry := r.inventories[serverID].UnverifiedEndPosition > verifiedEnd
 		return !hasLaterRecords(serverID) && !hasUnverifiedEntry && !slices.Contains(r.corruptIDs, serverID)
 	}
 	return len(originalIDs) == 1 && slices.ContainsFunc(r.listAnswered(), hasLaterRecords) || !slices.ContainsFunc(originalIDs, isIntact)

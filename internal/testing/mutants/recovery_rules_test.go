@@ -15,13 +15,23 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"an unverified last entry of the sole copy needs an accepted loss",
-		"replication/wal/tail.go", "UnverifiedEndPosition > gap", "UnverifiedEndPosition > gap && false",
+		"replication/wal/tail.go", "UnverifiedEndPosition > verifiedEnd", "UnverifiedEndPosition > verifiedEnd && false",
 		"replication/wal", "DamagedLastEntry",
 	},
 	{
 		"an unverified last entry of both remaining copies needs an accepted loss",
-		"replication/wal/tail.go", "UnverifiedEndPosition > gap", "UnverifiedEndPosition > gap && len(originalIDs) == 1",
+		"replication/wal/tail.go", "UnverifiedEndPosition > verifiedEnd", "UnverifiedEndPosition > verifiedEnd && len(originalIDs) == 1",
 		"replication/wal", "DamagedOnTwoDisks",
+	},
+	{
+		"a damaged copy that is shorter than another is not intact",
+		"replication/wal/tail.go", "UnverifiedEndPosition > verifiedEnd", "UnverifiedEndPosition > max(gap, verifiedEnd)",
+		"replication/wal", "TruncatedJournals",
+	},
+	{
+		"a journal file that ends with an entry is damaged",
+		"replication/logstore/unverified.go", "int64(len(data)) + markerBytes", "int64(len(data))",
+		"replication/wal", "TruncatedJournals",
 	},
 	{
 		"a record after a damaged entry header is an unverified end",
