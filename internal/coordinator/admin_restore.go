@@ -136,7 +136,7 @@ func (a *admin) restoreTable(ctx context.Context, request *pb.AdminRequest, reso
 	}
 	source := proto.CloneOf(snapshot.Table)
 	if instant := request.GetRestoreSnapshot().GetAttributeTime(); instant != 0 {
-		if err := a.replayAttributeChanges(ctx, source, instant); err != nil {
+		if err := a.replayAttributeChanges(ctx, snapshot.Snapshot, source, instant); err != nil {
 			return err
 		}
 	}

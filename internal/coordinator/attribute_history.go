@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -60,12 +61,30 @@ func getAttributeSequence(table *pb.Table) uint64 {
 	return 0
 }
 
-// replayAttributeChanges gives definition, a copy of a snapshot's, the attributes of its table at instant.
-func (a *admin) replayAttributeChanges(ctx context.Context, definition *pb.Table, instant int64) error {
+// replayAttributeChanges gives definition, a copy of base's, the attributes of its table at instant.
+func (a *admin) replayAttributeChanges(ctx context.Context, base *pb.Snapshot, definition *pb.Table, instant int64) error {
 	if err := a.tracker.mirror.Sync(ctx); err != nil {
 		return err
 	}
-	return applyAttributeChanges(definition, a.tracker.getCatalog().GetTable(definition.Id), instant)
+	table := a.tracker.getCatalog().GetTable(definition.Id)
+	next := queryCluster(a.tracker, func(c clusterView) *pb.Snapshot { return c.findNextSnapshot(base, instant) })
+	if later := cmp.Or(next.GetTable(), table); later != nil && hasUnrecordedChange(base.Table, later) {
+		return rpc.Errorf(rpc.CodeInvalid,
+			"the attributes of table %q at that time are unknown, because a leader of release 0.4.0 changed them after snapshot %q without recording the time; restore into an existing table with --all, or choose a time from the next snapshot on, which `regiondb snapshot list --bases` shows",
+			later.Name, base.Name)
+	}
+	return applyAttributeChanges(definition, table, instant)
+}
+
+// findNextSnapshot returns the first ready snapshot of base's table that precedes neither base nor instant, or nil.
+func (c clusterView) findNextSnapshot(base *pb.Snapshot, instant int64) (next *pb.Snapshot) {
+	for id, snapshot := range c.Snapshots {
+		isCandidate := snapshot.Table.Id == base.Table.Id && snapshot.State == pb.Snapshot_STATE_READY && id >= base.Id && snapshot.UnixMicroseconds >= instant
+		if isCandidate && (next == nil || id < next.Id) {
+			next = snapshot.Snapshot
+		}
+	}
+	return next
 }
 
 // hasUnrecordedChange reports whether the history of later leads from earlier to other attributes than

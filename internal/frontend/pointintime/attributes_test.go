@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
@@ -117,6 +119,59 @@ func TestRowsOfAnInstantBeyondTheAttributeHistoryAreRestored(t *testing.T) {
 			require.Equal(t, states[index], f.scanRows(tableName, client.Range{}))
 		}
 	})
+}
+
+func TestInstantAfterAnUnrecordedAttributeChangeIsRefused(t *testing.T) {
+	for name, hasNextBase := range map[string]bool{"before the next base": false, "after the next base": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+				earlierInstant := f.setOwnerAttributes([]string{"support", "billing"})[0]
+				instant := f.setUnrecordedOwner("sales")
+				f.rejectsNewBases.Store(!hasNextBase)
+				time.Sleep(10 * time.Second)
+				_, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant)
+				require.ErrorIs(t, err, client.ErrInvalid)
+				require.ErrorContains(t, err, "without recording the time")
+
+				staging, err := pointintime.StageRows(t.Context(), f.client, tableName, client.Range{}, instant)
+				require.NoError(t, err)
+				require.NoError(t, staging.Discard(t.Context()))
+				f.rejectsNewBases.Store(false)
+				time.Sleep(10 * time.Second)
+				f.requireOwnerAttribute(earlierInstant, "support")
+				f.requireOwnerAttribute(getInstant(), "sales")
+			})
+		})
+	}
+}
+
+func TestInstantBeforeTheRevertOfAnUnrecordedChangeHasItsAttributes(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, time.Hour, func(t *testing.T, f *fixture) {
+		f.setOwnerAttribute("billing")
+		instant := f.setUnrecordedOwner("sales")
+		f.setUnrecordedOwner("billing")
+		staging, err := pointintime.Stage(t.Context(), f.client, tableName, client.Range{}, instant)
+		require.NoError(t, err)
+		info, err := f.client.Table(staging.Name).Describe(t.Context())
+		require.NoError(t, errors.Join(err, staging.Discard(t.Context())))
+		owner := string(info.Attributes["owner"])
+		openbug.RequireCorrect(t, owner == "sales", "the restored table has owner=%q, expected %q", owner, "sales")
+	})
+}
+
+// setUnrecordedOwner updates the table's record as a leader of release 0.4.0 does, without an
+// entry in AttributeChanges or a new base: it sets rejectsNewBases. It returns an instant after the update.
+func (f *fixture) setUnrecordedOwner(owner string) time.Time {
+	f.rejectsNewBases.Store(true)
+	info, err := f.table.Describe(f.t.Context())
+	require.NoError(f.t, err)
+	_, err = metastore.NewStore(f.Metastore).UpdateTable(f.t.Context(), info.ID, func(table *pb.Table) error {
+		table.Attributes = map[string][]byte{"owner": []byte(owner)}
+		return nil
+	})
+	require.NoError(f.t, err)
+	return getInstant()
 }
 
 // setOwnerAttributes returns an instant after each alteration, once the leader has deleted the excess bases.

@@ -29,9 +29,16 @@ type fixture struct {
 	table  *client.Table
 	// beforeClone, if set, runs once before a restore clones its base.
 	beforeClone atomic.Pointer[func()]
+	// rejectsNewBases fails each transaction that creates a restore base.
+	rejectsNewBases atomic.Bool
 }
 
 func (f *fixture) interceptTxn(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
+	for _, put := range txn.Puts {
+		if f.rejectsNewBases.Load() && bytes.Contains([]byte(put.Key), []byte("@base-")) {
+			return nil, metastore.ErrConflict
+		}
+	}
 	if len(txn.Puts) > 0 && bytes.Contains(txn.Puts[0].Value, []byte("restoring-")) { // The first is the audit record.
 		if action := f.beforeClone.Swap(nil); action != nil {
 			(*action)()
