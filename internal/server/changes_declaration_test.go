@@ -77,3 +77,22 @@ func TestInstantBeforeAPlainDeclarationStaysReadable(t *testing.T) {
 		openbug.RequireCorrect(t, err == nil, "a feed up to an instant before the crash fails, although no write was lost: %v", err)
 	})
 }
+
+func TestFeedFromTimeZeroSkipsNoChangeOfAMergedRegion(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
+		const retention = 2 * time.Minute
+		f.setChangeRetention(retention)
+		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("row001")))
+		time.Sleep(5 * time.Second)
+		writeTime := time.Now()
+		expected := f.putRows(1, "kept")
+		f.recoverWithoutFirstServer(nil)
+		time.Sleep(time.Until(writeTime.Add(retention - 2*time.Second)))
+		start := client.NewChangeCursor(client.Range{}, 0)
+		require.Equal(t, expected, f.newConsumer(start).listChanges())
+		require.NoError(t, f.table.MergeRegion(t.Context(), []byte("row000")))
+		f.newConsumer(start).requireError(client.ErrDiscontinuity)
+		time.Sleep(3 * time.Second)
+		require.Empty(t, f.newConsumer(start).listChanges())
+	})
+}

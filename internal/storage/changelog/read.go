@@ -32,6 +32,12 @@ func (v *View) ReadPage(query change.Query, clusterTime int64) (change.Page, err
 	if page.Status != change.StatusPartial {
 		return page, nil
 	}
+	if query.From.Time == 0 {
+		if isSkipped, err := v.skipsRetainedChange(query.Keys, page.Next, clusterTime); isSkipped || err != nil {
+			page.Status = change.StatusLost
+			return page, err
+		}
+	}
 	if query.From.Time == change.ProbeTime {
 		if !v.HasUndecidedTail {
 			page.Next = change.Position{Time: v.Clock.time + 1}
@@ -70,6 +76,24 @@ func (v *View) checkStart(query *change.Query, clusterTime int64) (change.Status
 	default:
 		return change.StatusPartial, query.From
 	}
+}
+
+// skipsRetainedChange reports whether a retained change of keys precedes start, the first position of a feed
+// from time 0. A merge extends the unconfirmed times of one region to the changes of the other.
+func (v *View) skipsRetainedChange(keys row.Range, start change.Position, clusterTime int64) (isSkipped bool, err error) {
+	retainedTime := max(v.Manifest.ChangeLog.GetStartTime(), clusterTime-v.Manifest.Schema.ChangeRetentionMicroseconds) + 1
+	from := change.Position{Time: max(retainedTime, v.Clock.skipLostTimes(0))}
+	if from.Time >= start.Time {
+		return false, nil
+	}
+	err = v.visitEntries(keys.Intersect(v.Keys), from, func(entry *change.Entry, entryKeys row.Range) (_ bool, err error) {
+		if entry.Time >= start.Time {
+			return false, nil
+		}
+		isSkipped, err = entry.Clip(entryKeys)
+		return !isSkipped, err
+	})
+	return isSkipped, err
 }
 
 // pageRead is one attempt to fill a page.
