@@ -60,6 +60,9 @@ public final class CatchUp {
   private static final String ENABLE_TIME_PROPERTY = "catchup.accepted.enable.time";
   private static final int BATCH_ROW_COUNT = 500;
 
+  /** The seqnumDuringOpen in hbase:meta of a region that opened for the first time, empty. */
+  private static final long NEW_REGION_SEQUENCE_NUMBER = 2;
+
   /** Half of the adapter's limit for one mutation. */
   static final int PUT_CELL_COUNT = 50_000;
 
@@ -220,17 +223,55 @@ public final class CatchUp {
     }
   }
 
-  /** A restore of a snapshot and a truncation log no row, but both need a disabled table. */
+  static boolean isTargetEmpty(Configuration settings, TableName name) throws IOException {
+    Scan scan = new Scan().setFilter(new FirstKeyOnlyFilter()).setOneRowLimit();
+    try (Connection connection = openTargetConnection(settings);
+        Table target = connection.getTable(name);
+        var rows = target.getScanner(scan)) {
+      return rows.next() == null;
+    }
+  }
+
+  /** Reports whether every region of the table opened only once, empty, and not before since. */
+  private static boolean hasOnlyNewRegions(Table meta, TableName name, Instant since)
+      throws IOException {
+    // hbase:meta compares the three comma-separated fields of a key, so a prefix scan omits rows.
+    Scan scan = new Scan().withStartRow(Bytes.toBytes(name + ",,"));
+    scan.withStopRow(Bytes.toBytes(name + " ,,"));
+    int regionCount = 0;
+    try (var regions = meta.getScanner(scan.addFamily(HConstants.CATALOG_FAMILY))) {
+      for (Result region : regions) {
+        Cell sequenceNumber =
+            region.getColumnLatestCell(HConstants.CATALOG_FAMILY, HConstants.SEQNUM_QUALIFIER);
+        if (sequenceNumber == null
+            || sequenceNumber.getTimestamp() < since.toEpochMilli()
+            || Bytes.toLong(CellUtil.cloneValue(sequenceNumber)) != NEW_REGION_SEQUENCE_NUMBER) {
+          return false;
+        }
+        regionCount++;
+      }
+    }
+    return regionCount > 0;
+  }
+
+  /**
+   * A restore of a snapshot and a truncation log no row, but both need a disabled table. A source
+   * with only new regions has every row in the logs, so the run is exact if the target is empty.
+   */
   private static void checkEnableTime(Configuration settings, Instant since) throws IOException {
     TableName name = getTableName(settings, SOURCE_PROPERTY);
     try (Connection connection = ConnectionFactory.createConnection(settings);
+        Admin admin = connection.getAdmin();
         Table meta = connection.getTable(TableName.META_TABLE_NAME)) {
       Cell state =
           meta.get(new Get(name.getName()))
               .getColumnLatestCell(HConstants.TABLE_FAMILY, HConstants.TABLE_STATE_QUALIFIER);
       Instant enableTime = Instant.ofEpochMilli(state.getTimestamp());
       if (!enableTime.isBefore(since)
-          && !enableTime.toString().equals(settings.get(ENABLE_TIME_PROPERTY))) {
+          && !enableTime.toString().equals(settings.get(ENABLE_TIME_PROPERTY))
+          && !(admin.isTableEnabled(name)
+              && hasOnlyNewRegions(meta, name, since)
+              && isTargetEmpty(settings, getTableName(settings, TARGET_PROPERTY)))) {
         throw new IllegalArgumentException(
             ("SOURCE=%s was enabled at %s, after SINCE; if it was restored, truncated, altered or"
                     + " created again, drop the target table and repeat the copy; otherwise pass"

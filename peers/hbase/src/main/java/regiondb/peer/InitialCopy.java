@@ -4,13 +4,8 @@ import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.TableName;
-import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
-import org.apache.hadoop.hbase.client.ResultScanner;
-import org.apache.hadoop.hbase.client.Scan;
-import org.apache.hadoop.hbase.client.Table;
-import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.io.ImmutableBytesWritable;
 import org.apache.hadoop.hbase.mapreduce.CopyTable;
 import org.apache.hadoop.hbase.mapreduce.TableMapper;
@@ -33,15 +28,10 @@ public final class InitialCopy {
   }
 
   private static void checkTargetIsEmpty(Configuration settings, String name) throws IOException {
-    Scan scan = new Scan().setFilter(new FirstKeyOnlyFilter()).setOneRowLimit();
-    try (Connection connection = CatchUp.openTargetConnection(settings);
-        Table target = connection.getTable(TableName.valueOf(name));
-        ResultScanner rows = target.getScanner(scan)) {
-      if (rows.next() != null) {
-        throw new IllegalArgumentException(
-            "TARGET=%s is not empty, and would keep rows that SOURCE no longer has;".formatted(name)
-                + " drop it and create it again");
-      }
+    if (!CatchUp.isTargetEmpty(settings, TableName.valueOf(name))) {
+      throw new IllegalArgumentException(
+          "TARGET=%s is not empty, and would keep rows that SOURCE no longer has;".formatted(name)
+              + " drop it and create it again");
     }
   }
 

@@ -65,6 +65,15 @@ public final class SampleApplication {
             connection.getAdmin().restoreSnapshot(SNAPSHOT_NAME);
             connection.getAdmin().enableTable(TABLE);
           }
+          case "clone-snapshot" -> connection.getAdmin().cloneSnapshot(SNAPSHOT_NAME, TABLE);
+          case "truncate-table" -> {
+            connection.getAdmin().disableTable(TABLE);
+            connection.getAdmin().truncateTable(TABLE, true);
+          }
+          case "drop-table" -> {
+            connection.getAdmin().disableTable(TABLE);
+            connection.getAdmin().deleteTable(TABLE);
+          }
           case "recreate-family" -> {
             connection.getAdmin().deleteColumnFamily(TABLE, STATUS);
             connection.getAdmin().addColumnFamily(TABLE, ColumnFamilyDescriptorBuilder.of(STATUS));
