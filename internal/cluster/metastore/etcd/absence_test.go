@@ -73,7 +73,7 @@ func TestKilledMemberRejoinsWhileAMinorityIsAbsent(t *testing.T) {
 			t.Run(fmt.Sprint(slotCount, " slots, ", absence), func(t *testing.T) {
 				c := startProcessCluster(t, slotCount, defaultExclusionLease)
 				absent, present := c.listSlots()[:slotCount/2], c.listSlots()[slotCount/2:]
-				oldDirectory := c.copyDisk(present[0])
+				oldDirectory := c.copyRunningDisk(present[0])
 				c.requireNoLostWrite(func() {
 					for _, slot := range absent {
 						c.signalProcess(slot, absence)
@@ -144,7 +144,7 @@ func TestExcludedSlotReplacesOneThatStoppedCleanly(t *testing.T) {
 
 func TestFourOfFiveRestartAfterAPowerLoss(t *testing.T) {
 	c := startCluster(t, 5)
-	oldDirectory := c.copyDisk(1)
+	oldDirectory := c.copyRunningDisk(1)
 	c.stopNodes(3, 4)
 	c.writeKeys(0, 20)
 	c.stopNodes(0, 1, 2)
@@ -183,7 +183,7 @@ func TestNewGroupKeepsTheExclusionThatItInherited(t *testing.T) {
 // without slot 0, whose proof must have lapsed by then.
 func TestIntactMajorityRestartsAfterTheLeaseOfASilentWitness(t *testing.T) {
 	c := startProcessCluster(t, 3, shortExclusionLease)
-	oldDirectory := c.copyDisk(1)
+	oldDirectory := c.copyRunningDisk(1)
 	c.requireNoLostWrite(func() {
 		c.signalProcess(2, syscall.SIGSTOP)
 		c.waitForExclusion(0, 1)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.uber.org/zap"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -217,12 +218,32 @@ func (c *testCluster) requireAllKeys(slots ...int) {
 	}
 }
 
-// copyDisk returns a copy of slot's directory. The copy of an idle, running
-// member is what a kill leaves.
+// copyDisk returns a copy of the directory of slot, which must be stopped.
 func (c *testCluster) copyDisk(slot int) string {
 	directory := filepath.Join(c.TempDir(), "metastore")
 	require.NoError(c, os.CopyFS(directory, os.DirFS(c.nodes[slot].directory)))
 	return directory
+}
+
+// copyRunningDisk returns an intact copy of the directory of slot. A copy that overlaps
+// a checkpoint, a commit or a rename is inconsistent, so it is repeated.
+func (c *testCluster) copyRunningDisk(slot int) string {
+	c.Helper()
+	copied := disk{
+		directory: filepath.Join(c.TempDir(), "metastore"), coordinatorName: c.coordinators[slot].Name,
+		logger: slog.New(slog.DiscardHandler), zapLogger: zap.NewNop(),
+	}
+	c.waitUntil("the copy of the disk is intact", func() bool {
+		if os.RemoveAll(copied.directory) != nil || os.CopyFS(copied.directory, os.DirFS(c.nodes[slot].directory)) != nil {
+			return false
+		}
+		log, err := copied.readBestLog()
+		if err == nil {
+			_, err = copied.verifyLog(log)
+		}
+		return err == nil && log.lastIndex != 0
+	})
+	return copied.directory
 }
 
 func (c *testCluster) emptyDisk(slot int) {

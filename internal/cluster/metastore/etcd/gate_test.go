@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
@@ -72,7 +74,7 @@ func TestMemberRejoinsWithAnyDisk(t *testing.T) {
 	for _, disk := range []string{"intact", "old", "empty"} {
 		for _, offset := range []int{0, 1} {
 			slot := (c.findLeader() + offset) % 3
-			oldDirectory := c.copyDisk(slot)
+			oldDirectory := c.copyRunningDisk(slot)
 			c.writeKeys(slot, 5)
 			c.stopNodes(slot)
 			c.writeKeys((slot+1)%3, 5)
@@ -94,7 +96,7 @@ func prepareOldDisk(t *testing.T) *testCluster {
 	c := startCluster(t, 3)
 	c.writeKeys(0, 1)
 	c.requireAllKeys(0, 1, 2)
-	oldDirectory, oldTerm := c.copyDisk(1), c.nodes[0].serving.Load().server.Term()
+	oldDirectory, oldTerm := c.copyRunningDisk(1), c.nodes[0].serving.Load().server.Term()
 	c.stopNodes(2)
 	c.waitUntil("the term is above any that the other disks know", func() bool {
 		leader := c.nodes[c.findLeader()].serving.Load().server
@@ -106,21 +108,29 @@ func prepareOldDisk(t *testing.T) *testCluster {
 	return c
 }
 
+// The test runs plain etcd. An instance requires a new member directory: its applyVerifier
+// reports damage if etcd replays an entry that the database already has.
 func TestOldDiskLosesWritesWithoutTheGate(t *testing.T) {
 	c := prepareOldDisk(t)
-	var instances []*instance
+	var servers []*etcdserver.EtcdServer
 	for _, node := range c.nodes[1:] {
 		node.disk.directory = node.directory
 		log, err := node.disk.readBestLog()
 		require.NoError(t, err)
-		started, err := node.startInstance(log.directory)
+		config, err := node.buildEtcdConfig(log.directory)
 		require.NoError(t, err)
-		defer started.stopServer()
-		instances = append(instances, started)
+		config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(node.disk.zapLogger)
+		started, err := embed.StartEtcd(config)
+		require.NoError(t, err)
+		defer started.Close()
+		defer started.Server.HardStop()
+		servers = append(servers, started.Server)
 	}
-	entries, _, err := metastore.ListEntries(c.getContext(), instances[0], "test/")
+	ctx := c.getContext()
+	c.waitUntil("a linearizable read succeeds", func() bool { return servers[0].Lead() != 0 && servers[0].LinearizableReadNotify(ctx) == nil })
+	page, err := readPage(ctx, servers[0].KV(), &metastore.PageRequest{Prefix: "test/"})
 	require.NoError(t, err)
-	require.Len(t, entries, 1)
+	require.Len(t, page.Entries, 1)
 }
 
 func TestOldDiskWaitsForTheMissingCoordinator(t *testing.T) {
