@@ -30,6 +30,15 @@ func combineBounds(measurements []offsetBounds, quorum int) offsetBounds {
 
 func (b offsetBounds) clampOffset(offset int64) int64 { return min(max(offset, b.lower), b.upper) }
 
+// selectOffset returns the offset that is nearest to wallOffset, the local wall clock's, if that is within
+// wallTolerance. Otherwise it returns the lower bound, which is late by the delay of the reply.
+func (b offsetBounds) selectOffset(wallOffset int64) int64 {
+	if nearest := b.clampOffset(wallOffset); isWithin(nearest, wallOffset, wallTolerance) {
+		return nearest
+	}
+	return b.lower
+}
+
 // narrowTo returns the intersection with earlier, or b if a step or drift has left that empty.
 func (b offsetBounds) narrowTo(earlier offsetBounds) offsetBounds {
 	if narrowed := (offsetBounds{max(b.lower, earlier.lower), min(b.upper, earlier.upper)}); narrowed.lower <= narrowed.upper {

@@ -73,12 +73,10 @@ func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime 
 	c.readings[slot] = slotReading{measureOffset(reading.ClusterMicroseconds, sendUptime), reading, sendUptime}
 	var measurements []offsetBounds
 	bounds, wallOffset := c.readings[slot].bounds, c.wall.GetMicroseconds()-clock.GetUptime().Microseconds()
-	next := &boundedEstimate{estimate: estimate{offset: bounds.lower}, uptime: clock.GetUptime()}
+	next := &boundedEstimate{estimate: estimate{offset: bounds.selectOffset(wallOffset)}, uptime: clock.GetUptime()}
 	previous := c.current.Load()
 	if previous != nil {
 		next.offset = previous.offset
-	} else if bounds.clampOffset(wallOffset) == wallOffset {
-		next.offset = wallOffset // The lower bound is late by the reply's delay, for as long as that lasts.
 	}
 	for _, recorded := range c.readings {
 		if sendUptime-recorded.sendUptime < readingLifetime {

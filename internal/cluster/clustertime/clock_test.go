@@ -14,7 +14,7 @@ import (
 
 func TestDelayedFirstReadingKeepsACorrectWallClock(t *testing.T) {
 	const replyDelay = 200 * time.Millisecond
-	for wallError, expectedError := range map[time.Duration]time.Duration{0: 0, time.Hour: -replyDelay, -time.Hour: -replyDelay} {
+	for wallError, expectedError := range map[time.Duration]time.Duration{0: 0, 5 * time.Millisecond: 5 * time.Millisecond, time.Hour: -replyDelay, -time.Hour: -replyDelay} {
 		synctest.Test(t, func(t *testing.T) {
 			wall := &clock.Offset{}
 			wall.SetOffset(wallError)

@@ -13,7 +13,7 @@ import (
 func (k *Keeper) learnTime(ctx context.Context) {
 	// readTime is zero until the checkpoint has been read after a poll of a majority.
 	for readTime := (time.Time{}); ctx.Err() == nil; clock.Sleep(ctx, startInterval) {
-		replies := k.pollClocks(ctx)
+		replies := k.raiseLowerBounds(k.pollClocks(ctx))
 		walls, hasMajority := k.combineWallClocks(replies)
 		learned := adoptRunningTime(replies, walls, hasMajority)
 		if learned == nil {
@@ -41,6 +41,17 @@ func (k *Keeper) learnTime(ctx context.Context) {
 		k.steps.lastPollTime = addUptime(learned.offset)
 		return
 	}
+}
+
+// raiseLowerBounds returns a copy of replies in which each clock that agrees with the local wall clock
+// has its time as the lower bound. A start takes a lower bound, and the servers regard that time as exact.
+func (k *Keeper) raiseLowerBounds(replies pollResult) pollResult {
+	replies, wallOffset := slices.Clone(replies), k.config.Wall.GetMicroseconds()-addUptime(0)
+	for index := range replies {
+		reply := &replies[index]
+		reply.wall.lower, reply.cluster.lower = reply.wall.selectOffset(wallOffset), reply.cluster.selectOffset(wallOffset)
+	}
+	return replies
 }
 
 // needsTieBreak reports whether another poll may find another median. If a coordinator is absent,

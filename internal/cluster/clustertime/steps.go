@@ -14,7 +14,7 @@ const (
 	stepLogKey = "cluster/time-steps"
 	// maxStepCount bounds the log, which drops its oldest steps.
 	maxStepCount = 1000
-	// Smaller corrections are no steps. A keeper starts up to callTimeout late, and corrects that forwards.
+	// Smaller corrections are no steps. A keeper with a wrong wall clock starts up to callTimeout late, and corrects that forwards.
 	minBackwardStep, minForwardStep = 100 * time.Millisecond, callTimeout
 )
 

@@ -107,6 +107,11 @@ var mutants = []mutant{
 		"cluster/clustertime", "StartCountsTheClock",
 	},
 	{
+		"a delayed reply does not set a start back",
+		"cluster/clustertime/start.go", "k.raiseLowerBounds(k.pollClocks(ctx))", "k.pollClocks(ctx)",
+		"cluster/clustertime", "DelayedRepliesDoNotSetAStartBack",
+	},
+	{
 		"a far step across a restart holds expiry",
 		"cluster/clustertime/start.go", "k.checkpointTime != 0 &&", "false &&",
 		"server", "FarStepAcrossFullRestart",
