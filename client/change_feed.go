@@ -160,6 +160,8 @@ type feedRange struct {
 	// isAccepted is set by the first page. A feed that then falls behind reads whatever is stored.
 	isAccepted bool
 	end        feedEnd
+	// raisedUntil, unless zero, replaces Until in the requests. It is the end of the unconfirmed times that contain Until.
+	raisedUntil int64
 }
 
 // findBounds precedes the first batch. A zero time in its cursor would select other changes at
@@ -313,7 +315,7 @@ func (f *changeFeed) getCursor() ChangeCursor {
 
 func (f *changeFeed) newQuery(position *feedRange) change.Query {
 	query := change.Query{
-		Keys: row.Range(position.Keys), Until: f.options.Until, MaxSchemaVersion: f.maxSchemaVersion,
+		Keys: row.Range(position.Keys), Until: max(f.options.Until, position.raisedUntil), MaxSchemaVersion: f.maxSchemaVersion,
 		IgnoresRetention: f.options.IgnoresRetention || position.isAccepted || position.IsResolvedStart,
 	}
 	switch {
@@ -337,6 +339,11 @@ func (f *changeFeed) acceptPage(requested feedRange, entry *batchEntry, batch *C
 	f.clusterID, f.tableID = cmp.Or(f.clusterID, target.ClusterID), cmp.Or(f.tableID, target.TableID)
 	if f.clusterID != target.ClusterID || f.tableID != target.TableID {
 		return fmt.Errorf("the cursor is of tableID=%d in clusterID=%d, expected %d in %d: %w", f.tableID, f.clusterID, target.TableID, target.ClusterID, ErrDiscontinuity)
+	}
+	if page.Status == change.StatusLost && f.table.raisesUnconfirmedUntil && f.phase == phaseReading && f.options.Until != 0 && requested.raisedUntil == 0 {
+		// If the region has refused the cursor instead of Until, it refuses the next request too.
+		requested.raisedUntil = page.Next.Time - 1
+		page.Status, page.Next = change.StatusPartial, change.Position{Time: requested.Time + 1, Index: requested.Index}
 	}
 	if err := cmp.Or(checkPageStatus(&page, requested.Time), batch.addPage(&page)); err != nil {
 		return err

@@ -110,6 +110,8 @@ type Table struct {
 	writerToken uint64
 	// hasUnboundedUploadWait exempts the beginning of an upload from the default timeout.
 	hasUnboundedUploadWait bool
+	// raisesUnconfirmedUntil makes ReadChanges pass the unconfirmed times of a region that contain Until.
+	raisesUnconfirmedUntil bool
 	// restoredAccess is nil, or has the deletion protection and the grants of a table that Restore creates.
 	restoredAccess *restoredAccess
 }

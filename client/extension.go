@@ -49,6 +49,10 @@ func (extensions) WithWriterToken(t *Table, token uint64) *Table {
 	return &Table{client: t.client, name: t.name, writerToken: token}
 }
 
+func (extensions) WithRaisedUntil(t *Table) *Table {
+	return &Table{client: t.client, name: t.name, raisesUnconfirmedUntil: true}
+}
+
 func (extensions) GetEncodedChanges(batch *ChangeBatch) [][]byte { return batch.entries }
 
 func (extensions) DecodeChanges(entries []byte) ([]Change, error) {

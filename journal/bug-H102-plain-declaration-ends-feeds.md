@@ -7,6 +7,6 @@ Status: open. Fixed for consumers, and for instants up to each region's last rec
 - **Cause:** Recovery recorded a possible loss for any silent member of an open segment, also without an accepted loss.
 - **Fix:** A silent member ends all cursors only if its loss was accepted.
 - **Tests:** `TestPlainDeclarationRecordsNoLoss`, and a mutant. `TestInstantBeforeAPlainDeclarationStaysReadable` is expected to fail.
-- **What remains:** A restore, or a feed's start or end, between a region's last record and its reopening is refused. A merge extends that interval to the other region's keys.
+- **What remains:** A restore, or a feed's start or end, between a region's last record and its reopening is refused.
 - **Failed attempt:** Accepting those times caused [W94](bug-W94-feeds-after-old-disks.md).
 - **Proof that no fix exists:** In one history the region is idle in that interval. In another it acknowledges a write, and the remaining disks are then replaced by copies from before it. Those disks and the metastore are equal in both, so an answer for the first is wrong for the second.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
@@ -68,6 +69,24 @@ func TestPlainDeclarationEndsOnlyCursorsBeyondTheRecoveredLog(t *testing.T) {
 	})
 }
 
+func TestRaisedUntilPassesUnconfirmedTimesButNoCursorInThem(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
+		reader := f.startConsumer()
+		expected := f.putRows(2, "kept")
+		instant := f.recoverWithoutFirstServer(nil)
+		later := f.putRows(2, "later")
+		f.table = extension.WithRaisedUntil(f.table)
+		changes, err := reader.readChanges(t.Context(), client.ChangeOptions{Until: instant}, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, formatChanges(changes))
+		require.Equal(t, later, reader.listChanges())
+		for _, until := range []int64{instant + 1, time.Now().UnixMicro()} {
+			_, err = f.newConsumer(client.NewChangeCursor(client.Range{}, instant)).readChanges(t.Context(), client.ChangeOptions{Until: until}, nil)
+			require.ErrorIs(t, err, client.ErrDiscontinuity)
+		}
+	})
+}
+
 func TestInstantBeforeAPlainDeclarationStaysReadable(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
@@ -78,7 +97,7 @@ func TestInstantBeforeAPlainDeclarationStaysReadable(t *testing.T) {
 	})
 }
 
-func TestFeedFromTimeZeroSkipsNoChangeOfAMergedRegion(t *testing.T) {
+func TestFeedFromTimeZeroSkipsNoChangeAfterAnAttemptedMerge(t *testing.T) {
 	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
 		const retention = 2 * time.Minute
 		f.setChangeRetention(retention)
@@ -90,9 +109,29 @@ func TestFeedFromTimeZeroSkipsNoChangeOfAMergedRegion(t *testing.T) {
 		time.Sleep(time.Until(writeTime.Add(retention - 2*time.Second)))
 		start := client.NewChangeCursor(client.Range{}, 0)
 		require.Equal(t, expected, f.newConsumer(start).listChanges())
-		require.NoError(t, f.table.MergeRegion(t.Context(), []byte("row000")))
-		f.newConsumer(start).requireError(client.ErrDiscontinuity)
+		require.ErrorIs(t, f.table.MergeRegion(t.Context(), []byte("row000")), client.ErrInvalid)
+		require.Equal(t, expected, f.newConsumer(start).listChanges())
 		time.Sleep(3 * time.Second)
 		require.Empty(t, f.newConsumer(start).listChanges())
+	})
+}
+
+func TestMergeEndsNoCursorInTheUnconfirmedTimesOfTheOtherRegion(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 3}, func(t *testing.T, f *fixture) {
+		const retention = 2 * time.Minute
+		require.NoError(t, f.table.SplitRegion(t.Context(), []byte("row001")))
+		f.setChangeRetention(retention)
+		writtenKeys := client.Range{End: []byte("row001")}
+		time.Sleep(5 * time.Second)
+		reader := f.newConsumer(client.NewChangeCursor(writtenKeys, 0))
+		require.Equal(t, f.putRows(1, "read"), reader.listChanges())
+		expected := f.putRows(1, "unread")
+		f.recoverWithoutFirstServer(nil)
+		mergeErr := f.table.MergeRegion(t.Context(), []byte("row000"))
+		require.Equal(t, expected, reader.listChanges())
+		require.ErrorIs(t, mergeErr, client.ErrInvalid)
+		require.ErrorContains(t, mergeErr, "declare-gone")
+		time.Sleep(2 * retention)
+		require.NoError(t, f.table.MergeRegion(t.Context(), []byte("row000")))
 	})
 }

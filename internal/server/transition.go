@@ -168,6 +168,11 @@ func (s *Server) coalesceRegions(ctx context.Context, request *pb.CoalesceRegion
 			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: they have a TTL, and expiry is held; check the time in `regiondb status`, and run `regiondb clock confirm` first",
 				left.RegionId, right.RegionId)
 		}
+		// The merged region would refuse the valid cursors of one region in the unconfirmed times of the other.
+		if !slices.Equal(regions[0].ListUnconfirmedTimes(), regions[1].ListUnconfirmedTimes()) {
+			return rpc.Errorf(rpc.CodeInvalid, "merge regions %d and %d: one was recovered after a `declare-gone`, so the merge could end change feeds; "+
+				"repeat it 1.5 times the change retention after that recovery", left.RegionId, right.RegionId)
+		}
 		coalescedID, err := s.metastore.AllocateRegionIDs(ctx, 1)
 		if err != nil {
 			return err

@@ -119,7 +119,7 @@ func (r *replicator) acquireCopy(ctx context.Context) (*copyWriter, error) {
 		return nil, err
 	}
 	writer := &copyWriter{
-		source: r.source.Table(r.tableName), table: extension.WithWriterToken(table, newToken),
+		source: extension.WithRaisedUntil(r.source.Table(r.tableName)), table: extension.WithWriterToken(table, newToken),
 		tableName: r.tableName, sourceCluster: r.source, store: store, logger: r.Monitor.Logger, sourceClock: sourceClock{writerToken: newToken},
 	}
 	writer.progress, err = writer.store.loadProgress(ctx)

@@ -121,3 +121,18 @@ func FuzzPage(f *testing.F) {
 		}
 	})
 }
+
+// Regions merge once their unconfirmed times precede the lifetime of the changes. A longer retention can start there again.
+func TestFeedFromTimeZeroSkipsNoChangeOfAMergedRegion(t *testing.T) {
+	const retention, changeTime = 1000, 150
+	log := changelog.CoalesceLogs(&pb.ChangeLog{TimeMark: 300}, &pb.ChangeLog{LossTime: 199, LostTimes: []*pb.IssueTimeRange{{Start: 100, End: 200}}})
+	view := changelog.View{Manifest: &pb.Manifest{Schema: &pb.Schema{ChangeRetentionMicroseconds: retention}, ChangeLog: log}}
+	view.Clock.AdoptLog(log)
+	view.Buffers[0].AddEntry(newEntry("left", changeTime, 1))
+	for retentionStart, expected := range map[int64]change.Status{changeTime - 1: change.StatusLost, changeTime: change.StatusCurrent} {
+		page, err := view.ReadPage(change.Query{}, retentionStart+retention)
+		require.NoError(t, err)
+		require.Equal(t, expected, page.Status, "retentionStart=%d", retentionStart)
+		require.Empty(t, page.Entries)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 )
 
@@ -99,6 +100,16 @@ func (c *Clock) skipLostTimes(positionTime int64) int64 {
 		}
 	}
 	return positionTime
+}
+
+// ListUnconfirmedTimes returns the times of EndUnconfirmedTimes that end after discardTime, in order.
+func (c *Clock) ListUnconfirmedTimes(discardTime int64) (times []row.TimeRange) {
+	for _, lost := range c.lostTimes {
+		if lost.Start != 0 && lost.End > discardTime {
+			times = append(times, row.TimeRange{Start: lost.Start, End: lost.End})
+		}
+	}
+	return times
 }
 
 // listLostTimes returns all times up to the loss time of a log in which an earlier release has set it.

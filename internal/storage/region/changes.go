@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/change"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
+	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/changelog"
 )
 
@@ -106,6 +107,18 @@ func (r *Region) detectLostChanges(ctx context.Context, logs LogReader) (err err
 		r.changeClock.EndUnconfirmedTimes(clusterTime)
 	}
 	return nil
+}
+
+// ListUnconfirmedTimes returns the times between a last recovered record and the recovery, at which the region
+// refuses a cursor. It omits those that precede the lifetime of the changes.
+func (r *Region) ListUnconfirmedTimes() []row.TimeRange {
+	clusterTime, _ := r.engine.config.Clock.ReadTime()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !hasChangeLog(r.manifest) {
+		return nil
+	}
+	return r.changeClock.ListUnconfirmedTimes(changelog.GetDiscardTime(r.manifest, clusterTime))
 }
 
 // updateChangeLog completes manifest, which committed has derived from r.manifest. It returns

@@ -119,6 +119,16 @@ var changeMutants = []mutant{
 		"server", "PlainDeclarationEndsOnly",
 	},
 	{
+		"regions with different unconfirmed times do not merge",
+		"server/transition.go", "regions[1].ListUnconfirmedTimes()", "regions[0].ListUnconfirmedTimes()",
+		"server", "MergeEndsNoCursor",
+	},
+	{
+		"a feed from time 0 skips no change in unconfirmed times",
+		"storage/changelog/read.go", "isSkipped || err != nil", "false && isSkipped || err != nil",
+		"storage/changelog", "FeedFromTimeZeroSkipsNoChange",
+	},
+	{
 		"a cursor belongs to one table",
 		"../client/change_feed.go", "f.clusterID != target.ClusterID || f.tableID != target.TableID", "false",
 		"server", "CursorOfAnotherTable",
