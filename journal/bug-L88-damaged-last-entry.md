@@ -10,13 +10,13 @@ Status: open. Fixed unless the disk reads as it did before that entry.
 
 **Fix.** A store reports the end of each entry that failed verification at a start. If every remaining original copy has one above the gap, recovery and `declare-gone` need the accepted loss.
 
-- A record's checksum depends on its log and position, so it identifies an entry with a damaged header. The store tries the end of each extent, and each change of one byte of the header.
-- Each write ends with the next entry's marker, so a zeroed sector no longer looks unwritten. Damage before that end mark, or its absence, counts for every log with an open segment on the disk.
-- Before it releases the damaged file, the store appends a placeholder with the same end. Keeping the file instead would have blocked erasure.
+- A record's checksum depends on its log and position, so it identifies an entry with a damaged header. The store tries the end of each extent, the start of each open segment, and each change of one byte of the header.
+- Each write ends with the next entry's marker, so a zeroed sector no longer looks unwritten. Damage before that end mark, or its absence, counts for every log with an open segment on the disk. [H123](bug-H123-earlier-damage-blocks-later-log.md) narrows that.
+- Before it releases the damaged file, the store appends a damage record with the same end. Keeping the file instead would have blocked erasure.
 
-**Cost.** If every remaining original disk has a torn write or other damage anywhere in its journal, the flag is needed too. Such a start reads all log states. About one write in 150 takes another block. `InspectLogResponse` has a new field, which earlier releases ignore and do not send. They skip placeholders. A disk that cannot append keeps the damaged file.
+**Cost.** If every remaining original disk has a [torn write](bug-H131-torn-write-beside-replaced-disks.md) or other new damage in its journal, the flag is needed too. Such a start reads all log states. About one write in 150 takes another block. `InspectLogResponse` has a new field, which earlier releases ignore and do not send. They drop damage records. A disk that cannot append keeps the damaged file.
 
-**What remains.** A disk that has dropped its last write or a whole file, or reads zeros from exactly the end of an entry's marker to the end of that block. In a file of release 0.4.0 or earlier, any entry that names no log.
+**What remains.** A disk that has dropped its last write or a whole file, or reads zeros from exactly the end of an entry's marker to the end of that block. In a file of release 0.4.0 or earlier, an entry that is zeroed, or damaged in both its header and its first record.
 
 **Proof that no check of the disk is complete.** Take one history that ends before the last append, and one in which it is acknowledged and the disk then drops it. The remaining disk and the metastore are equal in both, so recovery decides both alike. It can keep the record only by also waiting in the first, which is every plain declaration beside restarted servers.
 

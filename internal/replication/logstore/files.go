@@ -69,8 +69,7 @@ func (s *Store) scanJournal() error {
 		s.files = append(s.files, file)
 	}
 	var buffers [scanConcurrency][]byte
-	var orphans []orphanRecord
-	var damage journalDamage
+	var damages []fileDamage
 	for files := range slices.Chunk(s.files, scanConcurrency) {
 		var scans errgroup.Group
 		var results [scanConcurrency][]scannedEntry
@@ -89,16 +88,14 @@ func (s *Store) scanJournal() error {
 				if found.span.GetSize() > 0 {
 					s.logs[found.incarnation] = s.logs[found.incarnation].addEntry(found.incarnation, found.span, file, found.offset)
 				}
-				if found.declaredEnd > found.span.End {
-					s.raiseUnverifiedEnd(found.incarnation, found.declaredEnd, file)
-				}
 			}
-			orphans = append(orphans, listOrphanRecords(file, buffers[index], results[index])...)
-			damage.addFile(file, buffers[index], results[index])
+			s.damage.addStoredItems(file, buffers[index], results[index])
+			if damage, isDamaged := findDamage(file, buffers[index], results[index]); isDamaged {
+				damages = append(damages, damage)
+			}
 		}
 	}
-	s.attributeOrphans(orphans)
-	if err := s.attributeDamage(damage); err != nil {
+	if err := s.attributeDamage(damages); err != nil {
 		return err
 	}
 	return s.config.FS.SyncDirectory(s.config.Directory)

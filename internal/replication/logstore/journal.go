@@ -68,7 +68,7 @@ type appendGroup struct {
 // an error, onSynced runs once, on the journal goroutine; it must not block.
 // CodeFenced means that the log is sealed.
 func (s *Store) Append(request AppendRequest, onSynced func(error)) error {
-	if request.Mode != AppendCopy || request.Incarnation == probeIncarnation || len(request.Records) == placeholderBytes {
+	if request.Mode != AppendCopy || request.Incarnation == probeIncarnation {
 		return s.queueAppend(request, onSynced)
 	}
 	return s.queueAppend(request, func(err error) {
@@ -248,9 +248,7 @@ func (w *journalWriter) finishGroup(offset int64, err error) {
 			continue
 		}
 		appends[index].err = s.checkSeal(pending.mode, pending.incarnation)
-		if pending.span.GetSize() == placeholderBytes {
-			s.raiseUnverifiedEnd(pending.incarnation, pending.span.End, w.file)
-		} else if pending.span.GetSize() > 0 {
+		if pending.span.GetSize() > 0 {
 			s.logs[pending.incarnation] = s.logs[pending.incarnation].addEntry(pending.incarnation, pending.span, w.file, offset+int64(pending.offset))
 			s.counters.AppendCount++
 		}

@@ -21,7 +21,7 @@ const slackFileCount = 4
 func (s *Store) ListIncarnations() []uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	incarnations := slices.AppendSeq(slices.Collect(maps.Keys(s.logs)), maps.Keys(s.unverifiedEnds))
+	incarnations := slices.AppendSeq(s.damage.listIncarnations(), maps.Keys(s.logs))
 	slices.Sort(incarnations)
 	return slices.Compact(incarnations)
 }
@@ -34,9 +34,9 @@ func (s *Store) WatchGrowth() <-chan struct{} { return s.grown }
 func (s *Store) TruncateLog(incarnation, position uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unverifiedEnds[incarnation].position <= position {
-		delete(s.unverifiedEnds, incarnation)
-	}
+	s.damage.items = slices.DeleteFunc(s.damage.items, func(item damageItem) bool {
+		return item.incarnation == incarnation && incarnation != probeIncarnation && item.value <= position
+	})
 	intact := s.logs[incarnation].listRanges(false)
 	s.removeExtents(incarnation, func(candidate *extent) bool {
 		return candidate.span.End <= position || candidate.isDamaged && intact.ContainsRange(candidate.span)
@@ -65,7 +65,7 @@ func (s *Store) ReclaimSpace(ctx context.Context) error {
 			return errors.Join(err, s.releaseEmptyFiles())
 		}
 	}
-	return errors.Join(s.appendPlaceholders(ctx), s.releaseEmptyFiles())
+	return errors.Join(s.writeDamageRecord(ctx), s.releaseEmptyFiles())
 }
 
 // ExpireFiles returns when no current file receives further records, or will be recycled.
@@ -191,8 +191,8 @@ func (s *Store) releaseEmptyFiles() (err error) {
 	s.mutex.Lock()
 	removed := s.removingFiles
 	liveBytes, _ := s.countLiveBytes()
-	for _, end := range s.unverifiedEnds {
-		liveBytes[end.file] += placeholderBytes
+	for _, file := range s.damage.listRequiredFiles() {
+		liveBytes[file] += damageItemBytes
 	}
 	s.files, s.spareFiles = slices.Concat(s.spareFiles, s.files), nil
 	s.files = slices.DeleteFunc(s.files, func(file *journalFile) bool {

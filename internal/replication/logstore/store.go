@@ -31,9 +31,9 @@ type Config struct {
 	// SealLease, unless nil, precedes the reply to a seal. It returns nil when the log's
 	// writer holds no lease from this server, and can get none.
 	SealLease func(ctx context.Context, incarnation uint64, hasSurrendered bool) error
-	// ListClosedPositions, unless nil, returns by incarnation the closed position of each log with an
-	// open segment that may be on Disk. Open calls it only if the journal is damaged or torn.
-	ListClosedPositions func() (map[uint64]uint64, error)
+	// ListOpenReplicas returns the members of open segments that may be on Disk. Open calls it only
+	// if the journal is or was damaged or torn. If it is nil, no log has an unverified end.
+	ListOpenReplicas func() ([]OpenReplica, error)
 }
 
 // DiskIdentity tells the data directories of one server apart. A zero field means unknown.
@@ -67,8 +67,7 @@ type Store struct {
 	activeFile *journalFile        // the only one that can gain extents, or nil
 	// acknowledgedPositions holds, by incarnation, the highest one of any append.
 	acknowledgedPositions map[uint64]uint64
-	// unverifiedEnds is keyed by incarnation. Its files are not released.
-	unverifiedEnds map[uint64]unverifiedEnd
+	damage                damageRecord
 	// removingFiles are in neither list, and still on the disk.
 	removingFiles []*journalFile
 	// hasCopied is the result of HasCopiedSinceExpiry. It needs no lock.
@@ -96,13 +95,13 @@ func Open(config Config) (*Store, error) {
 		logs:                  map[uint64]logIndex{},
 		sealed:                map[uint64]bool{},
 		acknowledgedPositions: map[uint64]uint64{},
-		unverifiedEnds:        map[uint64]unverifiedEnd{},
 	}
 	if err := s.scanJournal(); err != nil {
 		return nil, fmt.Errorf("open replica store %s: %w", config.Directory, err)
 	}
 	s.queueChanged = config.WakeupMode.NewSignal()
 	go s.runJournal()
+	_ = s.writeDamageRecord(context.Background()) // A store on a full disk still serves reads, and ReclaimSpace retries.
 	return s, nil
 }
 
@@ -143,7 +142,7 @@ type Inventory struct {
 	// AcknowledgedPosition is the highest one that this process received. It is not stored.
 	AcknowledgedPosition uint64
 	Disk                 DiskIdentity
-	// UnverifiedEndPosition is the highest end of an entry that was torn or damaged at any Open and is not truncated, or zero.
+	// UnverifiedEndPosition is the end of the records of open segments that torn or damaged entries may hide, or zero.
 	UnverifiedEndPosition uint64
 }
 
@@ -156,6 +155,6 @@ func (s *Store) inspectLog(incarnation uint64, seal bool) Inventory {
 	log := s.logs[incarnation]
 	return Inventory{
 		ProcessID: s.config.ProcessID, Synced: log.listRanges(true), Intact: log.listRanges(false),
-		AcknowledgedPosition: s.acknowledgedPositions[incarnation], Disk: s.config.Disk, UnverifiedEndPosition: s.unverifiedEnds[incarnation].position,
+		AcknowledgedPosition: s.acknowledgedPositions[incarnation], Disk: s.config.Disk, UnverifiedEndPosition: s.damage.findUnverifiedEnd(incarnation),
 	}
 }

@@ -24,6 +24,8 @@ type testStore struct {
 	t    *testing.T
 	disk *memfs.FS
 	logs map[uint64][]byte
+	// openReplicas is the result of Config.ListOpenReplicas.
+	openReplicas []OpenReplica
 }
 
 func newTestStore(t *testing.T) *testStore {
@@ -37,7 +39,9 @@ func newTestConfig(disk vfs.FS) Config {
 }
 
 func (s *testStore) reopenStore(disk *memfs.FS) {
-	store, err := Open(newTestConfig(disk))
+	config := newTestConfig(disk)
+	config.ListOpenReplicas = func() ([]OpenReplica, error) { return s.openReplicas, nil }
+	store, err := Open(config)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { require.NoError(s.t, store.Close()) })
 	s.Store, s.disk = store, disk
@@ -77,7 +81,11 @@ func (s *testStore) requireReadable(incarnation uint64, span Range) {
 }
 
 func (s *testStore) overwriteActiveFile(offset int64, data []byte) {
-	file, err := s.disk.OpenFile(s.getPath(s.activeFile))
+	s.overwriteFile(s.getPath(s.activeFile), offset, data)
+}
+
+func (s *testStore) overwriteFile(path string, offset int64, data []byte) {
+	file, err := s.disk.OpenFile(path)
 	require.NoError(s.t, err)
 	_, err = file.WriteAt(data, offset)
 	require.NoError(s.t, err)

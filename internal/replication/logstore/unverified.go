@@ -1,50 +1,98 @@
 package logstore
 
 import (
-	"context"
-	"maps"
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/base/vfs"
 )
 
-// placeholderBytes is the length of the records of a placeholder: an entry that never passes
-// verification, and so preserves an unverified end without the damaged entry's contents.
-const placeholderBytes = 1
+// OpenReplica is a member of an open segment of a log.
+type OpenReplica struct {
+	Incarnation    uint64
+	ProcessID      uint64
+	ClosedPosition uint64
+}
 
-// unverifiedEnd is a log's Inventory.UnverifiedEndPosition, and a file from which Open derives it.
-type unverifiedEnd struct {
-	position uint64
+// fileDamage is the torn or damaged contents of one file.
+type fileDamage struct {
 	file     *journalFile
+	checksum uint32
+	// sizeBytes counts the bytes before the end mark that are no verified entries. It is zero for a file of release 0.4.0 or earlier.
+	sizeBytes int64
+	// entries are those with an invalid record.
+	entries []damagedEntry
+	orphans []orphanRecord
 }
 
-func (s *Store) raiseUnverifiedEnd(incarnation, position uint64, file *journalFile) {
-	if position >= s.unverifiedEnds[incarnation].position {
-		s.unverifiedEnds[incarnation] = unverifiedEnd{position, file}
+type damagedEntry struct {
+	scannedEntry
+	// enclosedBytes is the entry's share of fileDamage.sizeBytes if its length leads to the next marker, and otherwise zero.
+	enclosedBytes int64
+}
+
+// findDamage returns the damage in data, whose scan is entries, and whether there is any.
+func findDamage(file *journalFile, data []byte, entries []scannedEntry) (_ fileDamage, isDamaged bool) {
+	damage := fileDamage{file: file, orphans: listOrphanRecords(data, entries)}
+	markerPattern := binary.LittleEndian.AppendUint64(nil, file.marker)
+	for _, found := range entries {
+		if found.declaredEnd <= found.span.End {
+			continue
+		}
+		damaged := damagedEntry{scannedEntry: found}
+		if bytes.Index(data[found.offset+entryHeaderBytes:], markerPattern) == int(found.declaredEnd-found.span.Start) {
+			if damaged.enclosedBytes = int64(found.declaredEnd - found.span.End); found.span.GetSize() == 0 {
+				damaged.enclosedBytes += entryHeaderBytes
+			}
+		}
+		damage.entries = append(damage.entries, damaged)
 	}
+	if isDamaged = len(damage.entries)+len(damage.orphans) > 0; uint16(file.marker) == endMarkTag {
+		damage.sizeBytes = countDamagedBytes(data, entries)
+		isDamaged = damage.sizeBytes > 0 || len(damage.entries) > 0
+	}
+	if isDamaged {
+		damage.checksum = crc32.ChecksumIEEE(data)
+	}
+	return damage, isDamaged
 }
 
-// appendPlaceholders moves to the active file each unverified end whose file has no extents.
-func (s *Store) appendPlaceholders(ctx context.Context) error {
-	s.mutex.Lock()
-	liveBytes, _ := s.countLiveBytes()
-	ends := maps.Clone(s.unverifiedEnds)
-	maps.DeleteFunc(ends, func(_ uint64, end unverifiedEnd) bool { return liveBytes[end.file] > 0 || end.file == s.activeFile })
-	s.mutex.Unlock()
-	for _, incarnation := range slices.Sorted(maps.Keys(ends)) {
-		if err := s.AppendAndWait(ctx, AppendRequest{
-			Mode: AppendCopy, ProcessID: s.config.ProcessID, Incarnation: incarnation,
-			Position: ends[incarnation].position - placeholderBytes, Records: make([]byte, placeholderBytes),
-		}); err != nil {
-			return err
+// countDamagedBytes returns fileDamage.sizeBytes. If the end mark is missing, all of data may have had entries.
+func countDamagedBytes(data []byte, entries []scannedEntry) int64 {
+	if len(entries) == 0 && isUnwritten(data) {
+		return 0
+	}
+	endOffset := int64(len(data)) + markerBytes // A file that is truncated after an entry lacks at least its end mark.
+	damagedBytes := endOffset
+	for index, found := range entries {
+		padding := data[found.offset+markerBytes : min(roundUp(found.offset+entryHeaderBytes, vfs.BlockBytes), int64(len(data)))]
+		switch {
+		case found.span.GetSize() > 0:
+			damagedBytes -= entryHeaderBytes + int64(found.span.GetSize())
+		case index == len(entries)-1 && slices.Max(padding) == 0:
+			damagedBytes -= endOffset - found.offset
 		}
 	}
-	return nil
+	return max(damagedBytes, 0)
 }
 
-// orphanRecord is bytes of file that may be an intact record after a damaged entry header.
+// isUnwritten reports whether data, which lacks its file's marker, is empty or still begins with an
+// entry from before the file was recycled: a valid one whose marker follows it again.
+func isUnwritten(data []byte) bool {
+	if len(data) < markerBytes {
+		return len(data) == 0
+	}
+	for _, first := range iterateEntries(data, binary.LittleEndian.Uint64(data)) {
+		verifiedBytes := len(verifyRecords(first.records, first.incarnation, first.position))
+		return verifiedBytes > 0 && bytes.HasPrefix(data[entryHeaderBytes+verifiedBytes:], data[:markerBytes])
+	}
+	return false
+}
+
+// orphanRecord is bytes that may be an intact record after a damaged entry header.
 type orphanRecord struct {
-	file *journalFile
 	// incarnation and position are the fields of that header.
 	incarnation, position uint64
 	sizeBytes             uint64
@@ -53,15 +101,15 @@ type orphanRecord struct {
 }
 
 // listOrphanRecords examines the offsets of data at which entries, its scan, would continue without damage.
-func listOrphanRecords(file *journalFile, data []byte, entries []scannedEntry) (orphans []orphanRecord) {
+func listOrphanRecords(data []byte, entries []scannedEntry) (orphans []orphanRecord) {
 	addOrphan := func(headerOffset int64) {
 		if headerOffset+entryHeaderBytes > int64(len(data)) {
 			return
 		}
 		found := decodeEntry(data[headerOffset:])
-		if record, ok := DecodeRecord(found.records); ok {
+		if record, ok := DecodeRecord(found.records); ok && len(record.Payload) > 0 { // Padding decodes as a record without a payload.
 			encoded := found.records[:record.GetSize()]
-			orphans = append(orphans, orphanRecord{file, found.incarnation, found.position, uint64(len(encoded)), recoverSalt(encoded)})
+			orphans = append(orphans, orphanRecord{found.incarnation, found.position, uint64(len(encoded)), recoverSalt(encoded)})
 		}
 	}
 	if len(entries) == 0 || entries[0].offset > 0 {
@@ -77,69 +125,90 @@ func listOrphanRecords(file *journalFile, data []byte, entries []scannedEntry) (
 	return orphans
 }
 
-// attributeOrphans raises the unverified end of each log in which one of orphans is valid: after
-// an extent, or at an incarnation and position that differ from its header's in at most one byte.
-func (s *Store) attributeOrphans(orphans []orphanRecord) {
-	for _, orphan := range orphans {
-		tryPosition := func(incarnation, position uint64) {
-			if computeSalt(incarnation, position) == orphan.salt {
-				s.raiseUnverifiedEnd(incarnation, position+orphan.sizeBytes, orphan.file)
-			}
-		}
-		for incarnation, log := range s.logs {
-			for _, member := range log {
-				tryPosition(incarnation, member.span.End)
-			}
-		}
-		for shift := 0; shift < 64; shift += 8 {
-			for mask := range uint64(256) {
-				tryPosition(orphan.incarnation^mask<<shift, orphan.position)
-				tryPosition(orphan.incarnation, orphan.position^mask<<shift)
-			}
-		}
-	}
-}
-
-// journalDamage is the bytes before the files' end marks that are no verified entries. file is one with such bytes.
-type journalDamage struct {
-	sizeBytes int64
-	file      *journalFile
-}
-
-// addFile adds the damage in data, whose scan is entries. If the end mark is missing, all of data may have had entries.
-func (d *journalDamage) addFile(file *journalFile, data []byte, entries []scannedEntry) {
-	if uint16(file.marker) != endMarkTag || len(data) == 0 {
-		return
-	}
-	endOffset := int64(len(data)) + markerBytes // A file that is truncated after an entry lacks at least its end mark.
-	damagedBytes := endOffset
-	for index, found := range entries {
-		padding := data[found.offset+markerBytes : min(roundUp(found.offset+entryHeaderBytes, vfs.BlockBytes), int64(len(data)))]
-		switch {
-		case found.span.GetSize() > 0:
-			damagedBytes -= entryHeaderBytes + int64(found.span.GetSize())
-		case found.declaredEnd == found.span.Start+placeholderBytes:
-			damagedBytes -= entryHeaderBytes + placeholderBytes
-		case index == len(entries)-1 && slices.Max(padding) == 0:
-			damagedBytes -= endOffset - found.offset
-		}
-	}
-	if damagedBytes > 0 {
-		d.sizeBytes, d.file = d.sizeBytes+damagedBytes, file
-	}
-}
-
-// attributeDamage raises the unverified end of every log whose last entries damage may hide.
-func (s *Store) attributeDamage(damage journalDamage) error {
-	if damage.file == nil || s.config.ListClosedPositions == nil {
+// attributeDamage replaces s.damage, which has the stored items, by the items that concern damages
+// and the open segments. Only damage that no earlier start has attributed gives new unverified ends.
+func (s *Store) attributeDamage(damages []fileDamage) error {
+	stored := s.damage.items
+	s.damage.items = nil
+	if len(stored)+len(damages) == 0 || s.config.ListOpenReplicas == nil {
 		return nil
 	}
-	closedPositions, err := s.config.ListClosedPositions()
-	for incarnation, position := range closedPositions {
-		for _, member := range s.logs[incarnation] {
-			position = max(position, member.span.End)
-		}
-		s.raiseUnverifiedEnd(incarnation, position+uint64(damage.sizeBytes), damage.file)
+	replicas, err := s.config.ListOpenReplicas()
+	if err != nil {
+		return err
 	}
-	return err
+	var newDamages []fileDamage
+	for _, damage := range damages {
+		item := damageItem{probeIncarnation, damage.file.marker, uint64(damage.checksum)}
+		if s.damage.items = append(s.damage.items, item); !slices.Contains(stored, item) {
+			newDamages, s.damage.sourceFiles = append(newDamages, damage), append(s.damage.sourceFiles, damage.file)
+		}
+	}
+	newEnds := s.findUnverifiedEnds(newDamages, replicas)
+	for _, replica := range replicas {
+		end := damageItem{replica.Incarnation, replica.ProcessID, newEnds[replica.Incarnation]}
+		for _, item := range stored {
+			if item.incarnation == end.incarnation && item.id == end.id {
+				end.value = max(end.value, item.value)
+			}
+		}
+		if end.value > 0 && !slices.Contains(s.damage.items, end) {
+			s.damage.items = append(s.damage.items, end)
+		}
+	}
+	return nil
+}
+
+// logPosition is a position of an incarnation's log.
+type logPosition struct{ incarnation, position uint64 }
+
+// findUnverifiedEnds returns by incarnation the end of the records that damages may hide. Damage
+// within an entry whose header is confirmed concerns that log, and any other every log of replicas.
+func (s *Store) findUnverifiedEnds(damages []fileDamage, replicas []OpenReplica) map[uint64]uint64 {
+	// expectedStarts holds the positions at which a lost entry would continue its log.
+	var expectedStarts []logPosition
+	for _, replica := range replicas {
+		expectedStarts = append(expectedStarts, logPosition{replica.Incarnation, replica.ClosedPosition})
+	}
+	for incarnation, log := range s.logs {
+		for _, member := range log {
+			expectedStarts = append(expectedStarts, logPosition{incarnation, member.span.End})
+		}
+	}
+	ends := map[uint64]uint64{}
+	raiseEnd := func(incarnation, position uint64) { ends[incarnation] = max(ends[incarnation], position) }
+	var unattributedBytes int64
+	for _, damage := range damages {
+		for _, damaged := range damage.entries {
+			raiseEnd(damaged.incarnation, damaged.declaredEnd)
+			// A damaged damage record never matches, because all entries of its log start at position 0.
+			if slices.Contains(expectedStarts, logPosition{damaged.incarnation, damaged.span.End}) {
+				damage.sizeBytes -= damaged.enclosedBytes
+			}
+		}
+		unattributedBytes += max(damage.sizeBytes, 0)
+		for _, orphan := range damage.orphans {
+			for _, start := range slices.Concat(expectedStarts, orphan.listSimilarPositions()) {
+				if computeSalt(start.incarnation, start.position) == orphan.salt {
+					raiseEnd(start.incarnation, start.position+orphan.sizeBytes)
+				}
+			}
+		}
+	}
+	if unattributedBytes > 0 {
+		for _, start := range expectedStarts {
+			raiseEnd(start.incarnation, start.position+uint64(unattributedBytes))
+		}
+	}
+	return ends
+}
+
+// listSimilarPositions returns the positions that differ from that in the orphan's header in at most one byte.
+func (o orphanRecord) listSimilarPositions() (positions []logPosition) {
+	for shift := 0; shift < 64; shift += 8 {
+		for mask := range uint64(256) {
+			positions = append(positions, logPosition{o.incarnation ^ mask<<shift, o.position}, logPosition{o.incarnation, o.position ^ mask<<shift})
+		}
+	}
+	return positions
 }

@@ -44,7 +44,7 @@ type testCluster struct {
 	coordinator Environment
 	// serverKV is the servers' view of the metastore.
 	serverKV metastore.KV
-	// ignoresUnattributedDamage makes starting nodes treat their journals like those without end marks.
+	// ignoresUnattributedDamage makes starting nodes report no unverified end.
 	ignoresUnattributedDamage bool
 	nodes                     []*testNode
 	disks                     []logstore.DiskIdentity
@@ -54,6 +54,9 @@ type testCluster struct {
 type testNode struct {
 	name string
 	disk *memfs.FS
+	// processIDs holds all processes in order. The first tornProcessCount precede a start on a newly torn journal.
+	processIDs       []uint64
+	tornProcessCount int
 
 	// The fields of the current or last process.
 	record      *pb.Server
@@ -121,14 +124,18 @@ func (c *testCluster) startNode(node *testNode) {
 		Name: node.name, MachineId: node.name, PeerAddress: node.name + ":1", ProcessId: c.random.Uint64(), DiskId: disk.ID,
 	})
 	require.NoError(c, err)
+	if node.disk.TakeTornWrites(testDirectory) {
+		node.tornProcessCount = len(node.processIDs)
+	}
+	node.processIDs = append(node.processIDs, node.record.ProcessId)
 	environment := c.newEnvironment(node.name, c.serverKV)
 	store, err := logstore.Open(logstore.Config{
 		FS: node.disk, Directory: testDirectory, ServerID: node.record.Id, ProcessID: node.record.ProcessId, Logger: environment.Logger, Disk: disk,
-		ListClosedPositions: func() (map[uint64]uint64, error) {
+		ListOpenReplicas: func() ([]logstore.OpenReplica, error) {
 			if c.ignoresUnattributedDamage {
-				return map[uint64]uint64{}, nil
+				return nil, nil
 			}
-			return ListClosedPositions(c.Context(), c.metadata.GetKV(), disk.ID)
+			return ListOpenReplicas(c.Context(), c.metadata.GetKV(), disk.ID)
 		},
 	})
 	require.NoError(c, err)

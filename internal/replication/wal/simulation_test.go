@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,6 +47,7 @@ type simulation struct {
 	// Only these two disks lose synced data, so a record with three copies keeps one.
 	unreliableNodes []*testNode
 	oldDisks        [2]*memfs.FS
+	corruptNodes    []*testNode
 }
 
 func (s *simulation) runSimulation() {
@@ -92,12 +94,40 @@ func (s *simulation) runSimulation() {
 
 func (s *simulation) checkLog(log *testLog) {
 	time.Sleep(time.Millisecond)
-	require.NoError(s, FinalizeLog(s.Context(), s.coordinator, log.incarnation))
+	err := FinalizeLog(s.Context(), s.coordinator, log.incarnation)
+	if awaited, isAwaiting := errors.AsType[*AwaitError](err); isAwaiting {
+		require.Subset(s, s.listAwaitableServers(log), awaited.ServerIDs, "%v: %v", err, log.getStoredState())
+		_, err = DropMissingRecords(s.Context(), s.coordinator, log.incarnation, Acceptance{ServerIDs: awaited.ServerIDs, MaxIncarnation: math.MaxUint64})
+		require.NoError(s, err)
+		err = FinalizeLog(s.Context(), s.coordinator, log.incarnation)
+	}
+	require.NoError(s, err)
 	sequences := log.requireRecovery()
 	underReplicatedCount, err := RepairLog(s.Context(), s.coordinator, log.incarnation)
 	require.NoError(s, err)
 	require.Zero(s, underReplicatedCount)
 	require.Equal(s, sequences, log.requireRecovery())
+}
+
+// listAwaitableServers returns the servers with a new disk in each open segment of log that has no
+// undamaged disk. A torn write cannot be told from a damaged acknowledged one, so recovery must await
+// these servers. It must still find every acknowledged record once their loss is accepted.
+func (s *simulation) listAwaitableServers(log *testLog) (serverIDs []uint64) {
+	for _, segment := range log.getStoredState().OpenSegments {
+		var replacedIDs []uint64
+		hasUndamagedDisk := false
+		for _, member := range segment.Replicas {
+			if node := s.findNodes([]uint64{member.ServerId})[0]; node.record.DiskId != member.DiskId {
+				replacedIDs = append(replacedIDs, member.ServerId)
+			} else if !slices.Contains(s.corruptNodes, node) && !slices.Contains(node.processIDs[:node.tornProcessCount], member.ProcessId) {
+				hasUndamagedDisk = true
+			}
+		}
+		if !hasUndamagedDisk {
+			serverIDs = append(serverIDs, replacedIDs...)
+		}
+	}
+	return serverIDs
 }
 
 func (s *simulation) drawDuration(limit time.Duration) time.Duration {
@@ -168,6 +198,7 @@ func (s *simulation) injectFault(node *testNode) {
 	case fault == 9 && unreliableIndex >= 0:
 		s.oldDisks[unreliableIndex] = node.disk.Clone()
 		node.disk.SetFault(nil)
+		s.corruptNodes = append(s.corruptNodes, node)
 		s.corruptJournal(node, s.random.Int64N(100_000))
 	case fault == 10:
 		if log := s.currentLogs[node]; log.getAcknowledgedCount() > 0 {

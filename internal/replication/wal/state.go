@@ -180,13 +180,12 @@ func IsServerReferenced(ctx context.Context, environment Environment, serverID u
 	return false, nil
 }
 
-// ListClosedPositions implements logstore.Config.ListClosedPositions.
-func ListClosedPositions(ctx context.Context, kv metastore.KV, diskID uint64) (map[uint64]uint64, error) {
+// ListOpenReplicas implements logstore.Config.ListOpenReplicas.
+func ListOpenReplicas(ctx context.Context, kv metastore.KV, diskID uint64) (replicas []logstore.OpenReplica, err error) {
 	entries, _, err := metastore.ListEntries(ctx, kv, statePrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list the log states: %w", err)
 	}
-	positions := map[uint64]uint64{}
 	for _, entry := range entries {
 		incarnation, keyErr := strconv.ParseUint(entry.Key[len(statePrefix):], 16, 64)
 		state, err := decodeState(entry)
@@ -194,10 +193,12 @@ func ListClosedPositions(ctx context.Context, kv metastore.KV, diskID uint64) (m
 			return nil, err
 		}
 		for _, segment := range state.OpenSegments {
-			if slices.ContainsFunc(segment.Replicas, func(member *pb.SegmentReplica) bool { return member.DiskId == 0 || member.DiskId == diskID }) {
-				positions[incarnation] = state.ClosedPosition
+			for _, member := range segment.Replicas {
+				if member.DiskId == 0 || member.DiskId == diskID {
+					replicas = append(replicas, logstore.OpenReplica{Incarnation: incarnation, ProcessID: member.ProcessId, ClosedPosition: state.ClosedPosition})
+				}
 			}
 		}
 	}
-	return positions, nil
+	return replicas, nil
 }

@@ -57,8 +57,9 @@ func (n *inode) markSynced() {
 	n.syncedSize, n.syncedSectors = len(n.data), nil
 }
 
-// failSync marks the changed sectors clean without making them durable.
-func (n *inode) failSync() {
+// failSync marks the changed sectors clean without making them durable, and reports whether the file has grown.
+func (n *inode) failSync() (hasGrown bool) {
+	hasGrown = len(n.data) > n.syncedSize
 	durable := n.cloneContents()
 	durable.discardUnsynced(func() bool { return false })
 	durable.setSize(len(n.data))
@@ -69,6 +70,7 @@ func (n *inode) failSync() {
 		}
 	}
 	n.markSynced()
+	return hasGrown
 }
 
 // evictFailedSectors replaces the cached contents of the failed sectors by the durable ones.
@@ -80,21 +82,34 @@ func (n *inode) evictFailedSectors() {
 }
 
 // discardUnsynced reverts the size and each changed sector unless survives
-// returns true for it.
-func (n *inode) discardUnsynced(survives func() bool) {
+// returns true for it. It reports whether it kept some changes and reverted others.
+func (n *inode) discardUnsynced(survives func() bool) (isTorn bool) {
 	n.evictFailedSectors()
-	if !survives() {
+	var hasKept, hasReverted bool
+	if survives() {
+		hasKept = len(n.data) != n.syncedSize
+	} else {
+		hasReverted = len(n.data) != n.syncedSize
 		n.setSize(n.syncedSize)
 	}
 	for offset := 0; offset < len(n.data); offset += sectorBytes {
 		sector := n.data[offset:min(offset+sectorBytes, len(n.data))]
 		saved := n.syncedSectors[offset]
-		if (saved != nil || offset >= n.syncedSize) && !survives() {
-			clear(sector)
-			copy(sector, saved)
+		if saved == nil && offset < n.syncedSize {
+			continue
+		}
+		var previous [sectorBytes]byte
+		copy(previous[:], saved)
+		isChanged := !bytes.Equal(sector, previous[:len(sector)])
+		if survives() {
+			hasKept = hasKept || isChanged
+		} else {
+			hasReverted = hasReverted || isChanged
+			copy(sector, previous[:])
 		}
 	}
 	n.markSynced()
+	return hasKept && hasReverted
 }
 
 type memoryFile struct {
@@ -153,7 +168,9 @@ func (f *memoryFile) Sync() error {
 	if err != nil && !errors.Is(err, ErrCrashed) && !errors.Is(err, fs.ErrClosed) {
 		f.disk.mutex.Lock()
 		defer f.disk.mutex.Unlock()
-		f.node.failSync()
+		if f.node.failSync() {
+			f.disk.tornPaths = append(f.disk.tornPaths, f.path)
+		}
 	}
 	return err
 }

@@ -46,6 +46,7 @@ type FS struct {
 	foreignBytes  int64
 	fault         Fault
 	crashed       bool
+	tornPaths     []string
 }
 
 // New returns an empty disk of 1 TiB.
@@ -89,6 +90,7 @@ func (m *FS) Clone() *FS {
 	clone := New()
 	clone.directories = maps.Clone(m.directories)
 	clone.capacityBytes = m.capacityBytes
+	clone.tornPaths = slices.Clone(m.tornPaths)
 	inodes := map[*inode]*inode{}
 	cloneEntries := func(target, source map[string]*inode) {
 		for path, node := range source {
@@ -118,6 +120,16 @@ func (m *FS) Crash(random *rand.Rand) *FS {
 	return m.Kill().discardUnsynced(random)
 }
 
+// TakeTornWrites reports whether a power loss or a failed sync has left only a part of a write to a
+// file of directory since the last call. The growth of a file counts as a part.
+func (m *FS) TakeTornWrites(directory string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isTorn := slices.ContainsFunc(m.tornPaths, func(path string) bool { return filepath.Dir(path) == directory })
+	m.tornPaths = nil
+	return isTorn
+}
+
 // CloneSynced returns what a power loss would leave at least. m stays usable.
 func (m *FS) CloneSynced() *FS { return m.Clone().discardUnsynced(nil) }
 
@@ -140,7 +152,9 @@ func (m *FS) discardUnsynced(random *rand.Rand) *FS {
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		files[path].discardUnsynced(survives)
+		if files[path].discardUnsynced(survives) {
+			m.tornPaths = append(m.tornPaths, path)
+		}
 	}
 	m.files, m.syncedFiles = files, maps.Clone(files)
 	return m

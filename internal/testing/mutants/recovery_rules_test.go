@@ -35,12 +35,12 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"a record after a damaged entry header is an unverified end",
-		"replication/logstore/files.go", "s.attributeOrphans(orphans)", "s.attributeOrphans(orphans[:0])",
+		"replication/logstore/unverified.go", "range damage.orphans {", "range damage.orphans[:0] {",
 		"replication/logstore", "DamagedHeaderHidesNoLastEntry",
 	},
 	{
-		"the file of an unverified end stays until its placeholder is synced",
-		"replication/logstore/maintenance.go", "liveBytes[end.file] += placeholderBytes", "liveBytes[end.file] += 0",
+		"the file of an unverified end stays until the damage record is synced",
+		"replication/logstore/maintenance.go", "liveBytes[file] += damageItemBytes", "liveBytes[file] += 0",
 		"replication/logstore", "UnverifiedEndOutlastsItsFile",
 	},
 	{
@@ -65,8 +65,43 @@ var recoveryMutants = []mutant{
 	},
 	{
 		"damage that names no log is an unverified end of each open one",
-		"replication/logstore/unverified.go", "damage.file == nil ||", "true ||",
+		"replication/logstore/unverified.go", "if unattributedBytes > 0 {", "if false {",
 		"replication/wal", "ZeroedLastEntry",
+	},
+	{
+		"a record at the start of an open segment is an unverified end",
+		"replication/logstore/unverified.go", "logPosition{replica.Incarnation, replica.ClosedPosition}", "logPosition{replica.Incarnation, replica.ClosedPosition + 1}",
+		"replication/logstore", "DamagedHeaderHidesNoLastEntry",
+	},
+	{
+		"attributed damage concerns no later process",
+		"replication/logstore/unverified.go", "!slices.Contains(stored, item)", "true",
+		"replication/logstore", "OnlyTheSegmentsOfEarlierProcesses",
+	},
+	{
+		"further damage of an attributed file is attributed again",
+		"replication/logstore/unverified.go", "crc32.ChecksumIEEE(data)", "crc32.ChecksumIEEE(nil)",
+		"replication/logstore", "OnlyTheSegmentsOfEarlierProcesses",
+	},
+	{
+		"a stored unverified end outlasts a restart",
+		"replication/logstore/unverified.go", "max(end.value, item.value)", "max(end.value, 0)",
+		"replication/logstore", "UnverifiedEndOutlastsItsFile",
+	},
+	{
+		"only an entry that continues a log confines its damage",
+		"replication/logstore/unverified.go", "slices.Contains(expectedStarts, logPosition{damaged.incarnation, damaged.span.End})", "true",
+		"replication/logstore", "DamagedDamageRecord",
+	},
+	{
+		"only an entry that ends at the next marker confines its damage",
+		"replication/logstore/unverified.go", "markerPattern) == int(found.declaredEnd-found.span.Start)", "markerPattern) >= 0",
+		"replication/logstore", "DamageWithinAnEntry",
+	},
+	{
+		"a file without its marker is unwritten only if it begins with a former entry",
+		"replication/logstore/unverified.go", "len(entries) == 0 && isUnwritten(data)", "len(entries) == 0",
+		"replication/logstore", "RecycledFileIsUndamaged",
 	},
 	{
 		"only the process of a planned owner answers its probe",
