@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 // PinnedRow is one state of a row, which its server holds so that a row above the
@@ -14,21 +17,34 @@ type PinnedRow struct {
 	table *Table
 	key   []byte
 	id    clientrpc.PinID
+	// schema is that of the pinned state. It is empty if the server is of release 0.4.0 or earlier.
+	schema *pb.Schema
 }
 
 // PinRow pins the row with key as a Get would see it now. The pin ends with
 // [PinnedRow.Unpin], after 10 seconds without a read, after 10 minutes, or when
 // the region moves, splits, merges or fails over.
 func (t *Table) PinRow(ctx context.Context, key []byte) (*PinnedRow, error) {
-	pinned := &PinnedRow{table: t, key: bytes.Clone(key)}
+	pinned := &PinnedRow{table: t, key: bytes.Clone(key), schema: &pb.Schema{}}
 	reply, err := pinned.sendRequest(ctx, rpc.MethodPinRow, nil, nil)
 	if err == nil {
-		pinned.id, _, err = clientrpc.CutPinID(reply)
+		pinned.id, reply, err = clientrpc.CutPinID(reply)
+	}
+	if err == nil {
+		err = proto.Unmarshal(reply, pinned.schema)
 	}
 	if err != nil {
 		return nil, t.wrapError("pin row", key, err)
 	}
 	return pinned, nil
+}
+
+func (extensions) ListPinnedFamilies(ctx context.Context, p *PinnedRow) ([]Family, error) {
+	if len(p.schema.Families) > 0 {
+		return decodeFamilies(p.schema), nil
+	}
+	info, err := p.table.Describe(ctx)
+	return info.Families, err
 }
 
 // Get returns the selected cells of the pinned state. After the pin has ended, it

@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** Such a row is read family by family, under the schema from the start of the export. A raised version limit was missed too.
 - **Fix:** The schema is read after the row is pinned, also by `replicate` and a resumed import.
 - **Test:** `TestWideRowHasTheFamiliesAndVersionsOfItsPin`.
-- **Cost:** Each such row needs a request to the coordinator leader.
+- **Cost:** Each such row needed a request to the coordinator leader, until [H126](bug-H126-wide-row-export-needs-leader.md).

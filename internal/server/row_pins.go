@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
@@ -75,6 +77,11 @@ func (p *rowPins) appendNewPin(r *reader, reply, payload []byte) ([]byte, error)
 		view.Release()
 		return reply, translateError(err)
 	}
+	schema, err := proto.Marshal(view.GetSchema())
+	if err != nil {
+		view.Release()
+		return reply, err
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.pins) == maxPinCount {
@@ -87,7 +94,7 @@ func (p *rowPins) appendNewPin(r *reader, reply, payload []byte) ([]byte, error)
 		p.releasePins(func(other clientrpc.PinID) bool { return other == id })
 	})}
 	r.from.account.Charge(1)
-	return append(reply, id[:]...), nil
+	return append(append(reply, id[:]...), schema...), nil
 }
 
 func (p *rowPins) appendPinnedGet(r *reader, reply, payload []byte) ([]byte, error) {

@@ -19,6 +19,9 @@ var (
 	// GetClusterID returns the random id of the table's cluster. Together with the
 	// table's id, it distinguishes the table from every other one of the same name.
 	GetClusterID = functions.GetClusterID
+	// ListPinnedFamilies returns families that include those of the pinned state, with at least their
+	// versions. It needs a coordinator leader only if the row's server is of release 0.4.0 or earlier.
+	ListPinnedFamilies = functions.ListPinnedFamilies
 	// RecordRangeDeletion adds a completed DeleteRange to the cluster's events. It is a
 	// separate call because, unlike a write, it needs a coordinator leader.
 	RecordRangeDeletion = functions.RecordRangeDeletion

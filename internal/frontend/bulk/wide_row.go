@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bulk/spool"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
@@ -43,9 +44,9 @@ func (s *tableScanner) readPinnedRow(ctx context.Context, key []byte) error {
 	}
 	reader := wideRowReader{pinned: pinned, selection: s.selection}
 	defer reader.parts.ReleaseFile()
-	info, err := s.table.Describe(ctx) // An earlier schema could lack families or versions of the pinned state.
-	for index := 0; index < len(info.Families) && err == nil; index++ {
-		err = reader.readFamily(ctx, info.Families[index])
+	families, err := extension.ListPinnedFamilies(ctx, pinned)
+	for index := 0; index < len(families) && err == nil; index++ {
+		err = reader.readFamily(ctx, families[index])
 	}
 	_ = pinned.Unpin(ctx)
 	if err != nil {

@@ -108,3 +108,25 @@ func TestWideRowHasTheFamiliesAndVersionsOfItsPin(t *testing.T) {
 		require.Equal(t, []string{"newer", "older", "added"}, values)
 	})
 }
+
+func TestWideRowIsReadWithoutACoordinator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := memcluster.Start(t, memcluster.Options{ServerCount: 3})
+		f := fixture{T: t, client: cluster.OpenClient()}
+		table, expectedQualifiers := f.createTable("wide"), []string{"a", "b", "c", "d"}
+		for _, qualifier := range expectedQualifiers {
+			f.setCell(table, "wide", "m", qualifier, 1, strings.Repeat(qualifier, 15<<20))
+		}
+		for _, name := range []string{"coordinator-1", "coordinator-2", "coordinator-3"} {
+			cluster.KillCoordinator(name)
+		}
+		var qualifiers []string
+		require.NoError(t, ScanRows(t.Context(), table, client.Range{}, client.Selection{}, func(part client.Row) error {
+			for _, cell := range part.Cells {
+				qualifiers = append(qualifiers, string(cell.Qualifier))
+			}
+			return nil
+		}))
+		require.Equal(t, expectedQualifiers, qualifiers)
+	})
+}

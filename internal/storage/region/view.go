@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/base/invariants"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/memtable"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -52,6 +53,14 @@ func (r *Region) AcquireView() View {
 	}
 	expiryTime := r.getDurableExpiryTime(sources, readPoint)
 	return View{region: r, sources: sources, readPoint: readPoint, expiryTime: expiryTime, overdueTime: r.getOverdueTime(sources.schema, expiryTime)}
+}
+
+// GetSchema returns the schema under which the view reads, or nil for a closed region. It must not be modified.
+func (v *View) GetSchema() *pb.Schema {
+	if v.sources == nil {
+		return nil
+	}
+	return v.sources.schema
 }
 
 // Release unpins the view.
