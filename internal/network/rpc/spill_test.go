@@ -230,3 +230,28 @@ func TestRepeatedSlowRepliesDelayNoOtherRead(t *testing.T) {
 		}
 	})
 }
+
+func TestDeliveredRepliesLeaveTheSpillSpace(t *testing.T) {
+	runWithSpilling(t, func(t *testing.T, f *spillFixture) {
+		const roundCount, unreadReplyCount = 10, 3
+		readers := f.startSlowReaders(t)
+		for range roundCount {
+			for _, reader := range readers {
+				_, err := reader.conn.Write(appendFrame(nil, header{kind: uint8(methodCustom)}, nil))
+				require.NoError(t, err)
+				reader.expected = appendFrame(reader.expected, header{}, f.payload)
+			}
+			for range spilledPayloadBytes / minProgressBytes {
+				time.Sleep(100 * time.Millisecond)
+				for _, reader := range readers {
+					require.NoError(t, reader.receiveBytes(minProgressBytes))
+				}
+			}
+			usedBytes := int(spillLimitBytes - f.server.spillSpace.freeBytes.Load())
+			require.LessOrEqual(t, usedBytes, 2*unreadReplyCount*len(readers)*spilledPayloadBytes)
+		}
+		for _, reader := range readers {
+			require.NoError(t, reader.receiveBytes(len(reader.expected)))
+		}
+	})
+}

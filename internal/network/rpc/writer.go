@@ -199,17 +199,27 @@ func (w *frameWriter) flushQueue() {
 	}
 }
 
-// backlog is the state of writeBacklog. The chunks of spill follow the current batch, and precede the writer's queue.
+// backlog is the state of writeBacklog. The current batch precedes the chunks of spill, then those of
+// nextSpill, and then the writer's queue. Only nextSpill grows, so spill ends and frees its space.
 type backlog struct {
 	startTime, spillRetryTime time.Time
-	spill                     spillQueue
+	spill, nextSpill          spillQueue
+}
+
+// advanceSpill replaces an exhausted spill by nextSpill, and reports whether spill then has a chunk.
+func (b *backlog) advanceSpill() bool {
+	if len(b.spill.chunks) == 0 {
+		b.spill.releaseFile()
+		b.spill, b.nextSpill = b.nextSpill, b.spill
+	}
+	return len(b.spill.chunks) > 0
 }
 
 func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
-	state := backlog{startTime: time.Now(), spill: spillQueue{space: w.spillSpace}}
+	state := backlog{startTime: time.Now(), spill: spillQueue{space: w.spillSpace}, nextSpill: spillQueue{space: w.spillSpace}}
 	for ; batch != nil; batch, writtenBytes = w.finishWrite(batch), 0 {
 		err := w.writeBytes(batch, writtenBytes, &state)
-		for err == nil && len(state.spill.chunks) > 0 {
+		for err == nil && state.advanceSpill() {
 			w.mutex.Lock()
 			w.releaseWrittenLocked(batch)
 			w.mutex.Unlock()
@@ -219,6 +229,7 @@ func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 			}
 		}
 		state.spill.releaseFile()
+		state.nextSpill.releaseFile()
 		if err != nil {
 			batch.returnToPool()
 			w.onError(err)
@@ -227,10 +238,11 @@ func (w *frameWriter) writeBacklog(batch *buffer, writtenBytes int) {
 	}
 }
 
-// spillReplies moves the queue to the file, after the end of batch from offset on if the file has no
-// chunk. It truncates batch accordingly. After an error, all frames are still in memory.
-func (w *frameWriter) spillReplies(batch *buffer, offset int, spill *spillQueue) error {
-	if len(spill.chunks) > 0 {
+// spillReplies moves the queue to nextSpill, after the end of batch from offset on if no chunk is
+// spilled. It truncates batch accordingly. After an error, all frames are still in memory.
+func (w *frameWriter) spillReplies(batch *buffer, offset int, state *backlog) error {
+	spill := &state.nextSpill
+	if len(state.spill.chunks)+len(spill.chunks) > 0 {
 		offset = len(batch.data)
 	}
 	w.mutex.Lock()
@@ -302,7 +314,7 @@ func (w *frameWriter) writeBytes(batch *buffer, offset int, state *backlog) erro
 		if w.hasStallTimeout {
 			if !w.moveSlowReplies(batch, start.Sub(state.startTime)) && w.spillSpace != nil && start.After(state.spillRetryTime) {
 				offset = len(batch.data) - len(data)
-				if w.spillReplies(batch, offset, &state.spill) != nil {
+				if w.spillReplies(batch, offset, state) != nil {
 					state.spillRetryTime = time.Now().Add(stallTimeout)
 				}
 				data = batch.data[offset:]
