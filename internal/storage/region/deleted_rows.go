@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -47,14 +48,18 @@ func (s *deletionSample) addDeletion(delta *row.Delta) {
 }
 
 // estimateRowBytes returns what the deleted cells occupy in older. The result only guides
-// compaction, and writes may wait for it, so a file is not read again after a failure.
-func (s deletionSample) estimateRowBytes(older []*file) (sizeBytes uint64) {
+// compaction, and writes may wait for it, so a file is not read again after a failure. The result is
+// partial once ctx has ended.
+func (s deletionSample) estimateRowBytes(ctx context.Context, older []*file) (sizeBytes uint64) {
 	tombstonesByKey := map[string][][]byte{}
 	for _, deletion := range s.deletions {
 		tombstonesByKey[string(deletion.key)] = append(tombstonesByKey[string(deletion.key)], deletion.tombstones)
 	}
 	for _, olderFile := range older {
 		for key, tombstoneLists := range tombstonesByKey {
+			if ctx.Err() != nil {
+				return sizeBytes
+			}
 			rowBytes, err := olderFile.reader.EstimateRowSize([]byte(key), selectDeletedColumns(tombstoneLists))
 			if err != nil {
 				break
@@ -88,20 +93,23 @@ func selectDeletedColumns(tombstoneLists [][]byte) *row.Selection {
 }
 
 // estimateDeletedBytes returns what the deletions of snapshot hide of older. It samples the stored
-// bytes, and so finds the few large rows that a sample of many deletions omits.
-func estimateDeletedBytes(snapshot *memtable.Snapshot, older []*file) (sizeBytes uint64) {
+// bytes, and so finds the few large rows that a sample of many deletions omits. The result is partial once ctx has ended.
+func estimateDeletedBytes(ctx context.Context, snapshot *memtable.Snapshot, older []*file) (sizeBytes uint64) {
 	strideBytes := uint64(1)
 	for _, olderFile := range older {
 		fileBytes, _ := olderFile.reader.EstimateSize(row.Range{})
 		strideBytes += fileBytes / maxSampledKeyCount
 	}
 	for _, olderFile := range older {
-		keys, _ := olderFile.reader.SampleRowsBySize(strideBytes)
+		keys, _ := olderFile.reader.SampleRowsBySize(ctx, strideBytes)
 		sampleCounts := map[string]uint64{} // A large row is sampled many times.
 		for _, key := range keys {
 			sampleCounts[string(key)]++
 		}
 		for keyText, sampleCount := range sampleCounts {
+			if ctx.Err() != nil {
+				return sizeBytes
+			}
 			key := []byte(keyText)
 			if tombstoneLists := listTombstones(snapshot, key); len(tombstoneLists) > 0 {
 				deletedBytes, _ := olderFile.reader.EstimateRowSize(key, selectDeletedColumns(tombstoneLists))

@@ -68,14 +68,17 @@ func (r *Region) measureDeletions(ctx context.Context) error {
 	r.mutex.Lock()
 	snapshot.Reset(&set.active.table, set.active.lastTimestamp)
 	active := set.active
-	deletedKeys, rowBytes := active.deletedKeys, active.measuredRowBytes
+	canceledKeys, deletedKeys, rowBytes := active.measuringKeys, active.deletedKeys, active.measuredRowBytes
 	if r.isActiveBuffer(active) {
 		active.measuringKeys, active.deletedKeys = deletedKeys, deletionSample{}
 	}
 	r.mutex.Unlock()
-	rowBytes += deletedKeys.estimateRowBytes(set.files)
-	if deletedKeys.shift > 0 {
-		rowBytes = max(rowBytes, estimateDeletedBytes(&snapshot, set.files))
+	rowBytes += canceledKeys.estimateRowBytes(ctx, set.files) + deletedKeys.estimateRowBytes(ctx, set.files)
+	if canceledKeys.shift+deletedKeys.shift > 0 {
+		rowBytes = max(rowBytes, estimateDeletedBytes(ctx, &snapshot, set.files))
+	}
+	if err := ctx.Err(); err != nil {
+		return err // measuringKeys remains for the next measurement or flush.
 	}
 	r.mutex.Lock()
 	if r.isActiveBuffer(active) {

@@ -1,6 +1,7 @@
 package region_test
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"testing"
@@ -190,4 +191,47 @@ func TestFlushOfManyColumnDeletionsAllocatesLittle(t *testing.T) {
 			require.Less(h.t, after.TotalAlloc-before.TotalAlloc, uint64(64<<20), "operationCount=%d", operationCount)
 		})
 	}
+}
+
+func TestMeasurementOfDeletionsEndsWithItsContext(t *testing.T) {
+	const readDuration = 100 * time.Millisecond
+	for name, runOperation := range map[string]func(context.Context, *harness) error{
+		"quiesce": func(ctx context.Context, h *harness) error { _, err := h.region.Quiesce(ctx); return err },
+		"flush":   func(ctx context.Context, h *harness) error { return h.region.Flush(ctx) },
+	} {
+		// The first timeout ends the reads of the sampled deletions, and the second those of the sampled stored bytes.
+		for _, timeout := range []time.Duration{time.Second, 15 * time.Second} {
+			runWithRegion(t, region.Config{}, &pb.Family{}, func(h *harness) {
+				for index := range 1000 {
+					h.applyOperations(formatKey(index), setCell("q", generateValue(5000)))
+				}
+				h.flushRegion()
+				for index := range 1000 {
+					h.applyOperations(formatKey(index), deleteRow())
+				}
+				h.Files.SetReadHook(func() error { time.Sleep(readDuration); return nil })
+				ctx, cancel := context.WithTimeout(h.t.Context(), timeout)
+				defer cancel()
+				operationStartTime := time.Now()
+				require.ErrorIs(h.t, runOperation(ctx, h), context.DeadlineExceeded, "%s, timeout=%v", name, timeout)
+				require.LessOrEqual(h.t, time.Since(operationStartTime), timeout+4*readDuration, name)
+			})
+		}
+	}
+}
+
+func TestLargeRowLeavesAtOnceAfterACanceledMeasurement(t *testing.T) {
+	runWithRegion(t, region.Config{}, &pb.Family{}, func(h *harness) {
+		initialBytes := h.putLargeAndSmallRows(largeValueBytes)
+		h.applyOperations(formatKey(1), deleteRow())
+		h.applyOperations(formatKey(1000), deleteRow())
+		ctx, cancel := context.WithCancel(h.t.Context())
+		defer cancel()
+		h.Files.SetReadHook(func() error { cancel(); return ctx.Err() })
+		_, err := h.region.Quiesce(ctx)
+		require.ErrorIs(h.t, err, context.Canceled)
+		h.Files.SetReadHook(nil)
+		h.runScheduler(11 * time.Second)
+		require.Less(h.t, h.getFileBytes(), initialBytes-largeValueBytes/2)
+	})
 }

@@ -38,8 +38,8 @@ type writeBuffer struct {
 	measuredCount uint64
 	// hiddenBytes is what the deletions hid of the files at the last measurement.
 	hiddenBytes atomic.Uint64
-	// deletedKeys samples the deletions since the last measurement began, and measuringKeys those of one in
-	// progress. measuredRowBytes is the result of the finished ones. None changes once the buffer is frozen.
+	// deletedKeys samples the deletions since the last measurement began, and measuringKeys those of one that is in
+	// progress or was canceled. measuredRowBytes is the result of the finished ones. None changes once the buffer is frozen.
 	deletedKeys, measuringKeys deletionSample
 	measuredRowBytes           uint64
 }

@@ -2,6 +2,7 @@ package sstable
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
@@ -9,13 +10,16 @@ import (
 
 // SampleRowsBySize returns the key of the row at every strideBytes-th stored byte, so a large row recurs.
 // A block's largest row stands for that block.
-func (r *Reader) SampleRowsBySize(strideBytes uint64) (keys [][]byte, _ error) {
+func (r *Reader) SampleRowsBySize(ctx context.Context, strideBytes uint64) (keys [][]byte, _ error) {
 	file, start, end, err := r.locateRange(r.bounds)
 	if err != nil {
 		return nil, err
 	}
 	request := &merge.Request{Selection: &row.Selection{}, MayBlock: true, Access: merge.AccessScan}
 	for offset := start + strideBytes/2; offset < end; offset += strideBytes {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		var blocks partition
 		_, position, err := r.locateOffset(file, offset, &blocks)
 		if err != nil {
