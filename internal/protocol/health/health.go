@@ -143,10 +143,20 @@ func listWaits(status *pb.ClusterStatus) []Problem {
 			"start or reconnect " + JoinNames(names), english.PluralWord(len(names), "it is down", "they are down"),
 			joinSentences("Down: "+joinBounded(descriptions, ", "), cmp.Or(detail, "Run `regiondb node remove NAME` for a server that will not return")),
 		}}
-	case detail != "":
+	case detail != "" && countMachines(status) < writeMachineCount:
 		return []Problem{{"start more servers", "the cluster waits for them", detail}}
+	case detail != "":
+		return []Problem{{"check the awaited servers' --data-dir, mounts and network", "they are live but deliver no data", detail}}
 	}
 	return nil
+}
+
+func countMachines(status *pb.ClusterStatus) int {
+	machineIDs := map[string]bool{}
+	for _, server := range status.Servers {
+		machineIDs[server.Server.GetMachineId()] = true
+	}
+	return len(machineIDs)
 }
 
 func listNodeProblems(status *pb.ClusterStatus) (problems []Problem) {

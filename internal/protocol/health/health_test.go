@@ -46,6 +46,13 @@ func TestSummaryNamesStateCauseAndAction(t *testing.T) {
 			s.UnavailableRegionCount, s.ReadOnlyRegionCount = 8, 8
 			s.Servers[0].Server.Live, s.Blockers = false, []string{"writes need 3 machines"}
 		}, `^unavailable: start or reconnect s0, because 8 of 8 regions cannot be written\.\nDown: s0 .* writes need 3 machines`},
+		{"too few machines", func(s *pb.ClusterStatus) {
+			s.Servers, s.Blockers = s.Servers[:3], []string{"writes need 3 machines"}
+			s.Servers[2].Server.MachineId = "m0"
+		}, `^degraded: start more servers, because`},
+		{"wrong data directories", func(s *pb.ClusterStatus) {
+			s.Servers, s.UnavailableRegionCount, s.Blockers = s.Servers[:3], 8, []string{"the log of s0 awaits s1"}
+		}, `^unavailable: check the awaited servers' --data-dir.* 8 of 8 regions cannot be read\.\nthe log of s0 awaits s1`},
 		{"no coordinator", func(s *pb.ClusterStatus) { s.Leader, s.Coordinators[0].Reachable = "", false }, `^unknown`},
 		{"no majority", func(s *pb.ClusterStatus) {
 			s.Coordinators = append(s.Coordinators, &pb.CoordinatorStatus{Name: "c2", Reachable: true})
