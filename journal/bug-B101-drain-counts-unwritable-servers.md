@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix:** The drain or removal of the last active server with a writable disk is refused.
 - **Test:** `TestDrainOfTheLastWritableActiveServerIsRefused`.
 - **Cost:** Repeat the command after the repair, or after a `node undrain`.
-- **Limit:** The check does not cover a disk that fails after the drain was accepted.
+- **Limit:** The check does not cover a disk that fails after the drain was accepted; see [H125](bug-H125-create-waits-beside-drained-servers.md).

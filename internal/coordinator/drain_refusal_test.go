@@ -32,3 +32,25 @@ func TestDrainOfTheLastWritableActiveServerIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainedServersReplaceTheLastActiveServerWhileItsDiskFails(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 4}, 4, func(t *testing.T, f *fixture) {
+		f.writeFilesAndLog()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		for _, name := range []string{"server-2", "server-3", "server-4"} {
+			require.NoError(t, f.client.DrainServer(ctx, name))
+		}
+		makeDiskReadOnly(f.Disks["server-1"])
+		time.Sleep(30 * time.Second)
+		require.NoError(t, f.client.CreateTable(ctx, client.TableSpec{Name: "added", Families: []client.Family{{Name: "m"}}}))
+		_, err := f.client.Table("added").Mutate(ctx, client.NewMutation([]byte("key")).Set("m", "q", nil))
+		require.NoError(t, err)
+		require.NotEqual(t, "server-1", f.FindOwner("added", nil))
+		f.requireRows()
+
+		require.NoError(t, f.client.UndrainServer(ctx, "server-4"))
+		time.Sleep(30 * time.Second)
+		require.Equal(t, "server-4", f.FindOwner("added", nil))
+	})
+}

@@ -60,10 +60,12 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 }
 
 // newCreationPlanner is newPlanner for the regions of a new table. If no server is
-// eligible, the active ones whose impairment has ended become so.
+// eligible, the active ones whose impairment has ended become so, or else the draining ones.
 func (m *loadModel) newCreationPlanner() *planning.Planner {
 	planner := m.newPlanner()
-	m.admitRecoveredServers(planner, func(*planning.Candidate) bool { return true })
+	for _, state := range []pb.Server_State{pb.Server_STATE_ACTIVE, pb.Server_STATE_DRAINING} {
+		m.admitRecoveredServers(planner, state, func(*planning.Candidate) bool { return true })
+	}
 	return planner
 }
 
@@ -71,21 +73,21 @@ func (m *loadModel) newCreationPlanner() *planning.Planner {
 // accepts. The request does not wait out impairmentExclusion if that covers them all.
 func (m *loadModel) newRequestPlanner(isTarget func(serverID uint64) bool) *planning.Planner {
 	planner := m.newPlanner()
-	m.admitRecoveredServers(planner, func(candidate *planning.Candidate) bool {
+	m.admitRecoveredServers(planner, pb.Server_STATE_ACTIVE, func(candidate *planning.Candidate) bool {
 		return isTarget(candidate.Id) && !candidate.IsDemoted() && m.sampler.getRecentSample(candidate.Incarnation) != nil
 	})
 	return planner
 }
 
-// admitRecoveredServers makes the active targets whose impairment has ended eligible, unless a target already is.
-func (m *loadModel) admitRecoveredServers(planner *planning.Planner, isTarget func(*planning.Candidate) bool) {
+// admitRecoveredServers makes the targets in state that report no impairment eligible, unless a target already is.
+func (m *loadModel) admitRecoveredServers(planner *planning.Planner, state pb.Server_State, isTarget func(*planning.Candidate) bool) {
 	if slices.ContainsFunc(planner.Eligible, isTarget) {
 		return
 	}
 	for _, serverID := range slices.Sorted(maps.Keys(planner.Candidates)) {
 		candidate := planner.Candidates[serverID]
 		sample := m.sampler.latestSamples.Get(candidate.Incarnation)
-		if isTarget(candidate) && candidate.State == pb.Server_STATE_ACTIVE && sample != nil && sample.report.Impairment == "" {
+		if isTarget(candidate) && candidate.State == state && sample != nil && sample.report.Impairment == "" {
 			candidate.IsEligible, planner.Eligible = true, append(planner.Eligible, candidate)
 		}
 	}

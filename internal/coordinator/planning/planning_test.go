@@ -94,6 +94,15 @@ func TestRecoveryUsesDrainingServerOnlyWithoutAlternative(t *testing.T) {
 	require.Equal(t, uint64(2), getOwner())
 }
 
+func TestRecoveryPrefersADrainingServerToOneWithAFailedDisk(t *testing.T) {
+	servers := planningtest.MakeServers(3)
+	regions := planningtest.MakeRegions(servers, 1)
+	servers[0].Live, servers[1].HasFailedDisk = false, true
+	servers[1].State, servers[2].State = pb.Server_STATE_DRAINING, pb.Server_STATE_DRAINING
+	plan := planningtest.MakePlanner(servers, regions).PlanRecovery(regions, planning.RecoveryPlan{})
+	require.Equal(t, uint64(3), plan.NewRegions[0].Route.ServerId)
+}
+
 // runBalancePasses applies moves until a pass plans none, and returns their count.
 func runBalancePasses(t require.TestingT, servers []*pb.Server, regions []planning.RatedRegion) (moveCount int) {
 	var plan planning.BalancePlan

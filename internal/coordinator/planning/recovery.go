@@ -66,7 +66,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 //  2. The region's own server, if it has restarted and is eligible.
 //  3. The server with the standby, if it also has most of the files.
 //  4. The choice of SelectOwner.
-//  5. The least loaded candidate that is not eligible.
+//  5. The least loaded candidate that is not eligible, if possible one without a failed disk.
 func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *Candidate {
 	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
@@ -86,7 +86,11 @@ func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, pl
 	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {
 		return owner
 	}
-	return slices.MinFunc(slices.Collect(maps.Values(p.Candidates)), func(a, b *Candidate) int { return cmp.Or(p.compareLoads(a, b), cmp.Compare(a.Id, b.Id)) })
+	choices := slices.DeleteFunc(slices.Collect(maps.Values(p.Candidates)), (*Candidate).GetHasFailedDisk)
+	if len(choices) == 0 {
+		choices = slices.Collect(maps.Values(p.Candidates))
+	}
+	return slices.MinFunc(choices, func(a, b *Candidate) int { return cmp.Or(p.compareLoads(a, b), cmp.Compare(a.Id, b.Id)) })
 }
 
 // removeLostFiles returns a copy of manifest without the files whose loss an

@@ -4,6 +4,11 @@ func init() { mutants = append(mutants, placementMutants...) }
 
 var placementMutants = []mutant{
 	{
+		"a recovery without an eligible server avoids a failed disk",
+		"coordinator/planning/recovery.go", "(*Candidate).GetHasFailedDisk)", "func(*Candidate) bool { return false })",
+		"coordinator/planning", "PrefersADrainingServerToOneWithAFailedDisk",
+	},
+	{
 		"a copy that shares a rack is replaced",
 		"replication/placement/placement.go", "addPenalty(isSameRack(member, server), penaltySharedRack)",
 		"addPenalty(isSameRack(member, server) && !hasCopy, penaltySharedRack)",
