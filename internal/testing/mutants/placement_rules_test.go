@@ -49,4 +49,14 @@ var placementMutants = []mutant{
 		"server/prepare.go", "listed.GetEpoch() < route.Epoch", "true",
 		"server", "IgnoresTheAnnouncementOfACompletedMove",
 	},
+	{
+		"a stale report of under-replicated files is fetched again before an eviction",
+		"coordinator/speed_monitor.go", "m.health.refreshRepairSamples()", "",
+		"coordinator", "StaleReportDelaysNoEviction",
+	},
+	{
+		"half of a slow response starts a comparison",
+		"coordinator/speed_monitor.go", "if metric == slowResponses { // A probe", "if false { // A probe",
+		"coordinator", "HalfOfASlowResponseStartsAComparison",
+	},
 }
