@@ -13,4 +13,4 @@ Status: open. `TestTornWriteBesideReplacedDisksNeedsNoAcceptedLoss` is expected 
 - A second synced write before each acknowledgment doubles the latency of the log.
 - A synced pattern in all unwritten space, so that a torn sector differs from a zeroed one, writes the journal twice.
 
-**The simulations** had required recovery in this case. They now take from the simulated disk which writes it tore, and expect the wait only if every disk of an open segment is replaced, corrupt, or torn since the segment's process began. The log's simulation then accepts the loss, and still requires every acknowledged record.
+**The simulations** had required recovery in this case. They now take from the simulated disk which writes it tore, and expect the wait only if every disk of an open segment is replaced, corrupt, or torn since the segment's process began. The log's simulation then accepts the loss, and still requires every acknowledged record. The cluster's brings back the original disks after 5 s, and keeps all its checks. With only power losses and empty disks as faults, 3 of 250 seeds needed that.

@@ -36,6 +36,10 @@ type cluster struct {
 	diskSyncs        chan string
 	diskFaultCancels map[string]context.CancelFunc
 	savedDisks       map[string]*memfs.FS
+	// formerDisks holds the replaced disks of all servers, oldest first.
+	formerDisks []*memfs.FS
+	// tornProcessIDs selects the processes that precede a start on a newly torn journal.
+	tornProcessIDs map[uint64]bool
 }
 
 var _ interface {
@@ -53,7 +57,7 @@ func startCluster(t *testing.T, random fault.Random, metastore *metastoreModel, 
 	options.HasSupervisors = true
 	c := &cluster{
 		Cluster: memcluster.Start(t, options), t: t, random: random, metastore: metastore,
-		cuts: map[fault.Cut]bool{}, paused: map[string]bool{},
+		cuts: map[fault.Cut]bool{}, paused: map[string]bool{}, tornProcessIDs: map[uint64]bool{},
 		diskSyncs: make(chan string), diskFaultCancels: map[string]context.CancelFunc{}, savedDisks: map[string]*memfs.FS{},
 	}
 	c.serverNames, c.coordinatorNames = slices.Sorted(maps.Keys(c.Servers)), slices.Sorted(maps.Keys(c.Coordinators))
@@ -109,6 +113,7 @@ func (c *cluster) SpawnNode(_ context.Context, names ...string) error {
 	for _, name := range names {
 		if c.isServer(name) {
 			c.SetDiskFault(name, fault.DiskFault{})
+			c.recordTornWrites(name)
 			c.SpawnServer(name)
 		} else {
 			c.StartCoordinator(name)

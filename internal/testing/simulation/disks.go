@@ -71,7 +71,7 @@ func (c *cluster) OpenDisk(name string) (vfs.FS, string) {
 }
 
 func (c *cluster) WipeNode(name string) error {
-	c.Disks[name] = memfs.New()
+	c.replaceDisk(name, memfs.New())
 	return nil
 }
 
@@ -81,7 +81,7 @@ func (c *cluster) SaveDisk(name string) error {
 }
 
 func (c *cluster) RestoreSavedDisk(name string) error {
-	c.Disks[name] = c.savedDisks[name]
+	c.replaceDisk(name, c.savedDisks[name])
 	delete(c.savedDisks, name)
 	return nil
 }

@@ -39,6 +39,7 @@ func (s *simulation) runRound() {
 		s.endFaults()
 	}
 	s.restartFailedServers()
+	s.returnAwaitedDisks()
 	s.reportUnavailability(fault.CheckAvailable(s.t.Context(), s.load, "after the faults ended"))
 	s.checkServers()
 	if s.t.Failed() {
