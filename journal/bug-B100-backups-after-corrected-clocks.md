@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix:** A backup that would count as older is dated by its cursor, whose change time never decreases.
 - **Test:** `TestBackupsContinueAfterTheClocksOfAHoldAreCorrected`.
 - **Cost:** Until cluster time has caught up, those backups show a future time, as their covered times already did.
-- **Limit:** A table without a change retention has no cursor, so its backup is still refused after a future-dated one.
+- **Limit:** A table without a change retention has no cursor, so its backup is still refused after a future-dated one, as in release 0.4.0. The hold itself causes no backup of such a table.

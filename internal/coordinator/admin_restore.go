@@ -109,8 +109,9 @@ func (a *admin) loadRestoredParts(ctx context.Context, snapshotID uint64, keys r
 	}
 	parts = slices.DeleteFunc(parts, func(part metastore.SnapshotPart) bool { return part.GetKeys().Intersect(keys).IsEmpty() })
 	var files []*pb.StoredFile
-	for _, part := range parts {
-		files = append(files, listStoredFiles(part.Manifest)...)
+	holdTime := a.timeKeeper.ReadClock().GetHoldTime()
+	for index, part := range parts {
+		parts[index], files = part.InferHoldTime(snapshot, holdTime), append(files, listStoredFiles(part.Manifest)...)
 	}
 	survey, _ := a.caller.surveyCopies(ctx, files, copyCheckTimeout, (*pb.Server).GetLive) // A silent server counts as having its copies.
 	lostIndex := slices.IndexFunc(parts, func(part metastore.SnapshotPart) bool {

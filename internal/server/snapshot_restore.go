@@ -78,5 +78,13 @@ func (s *Server) loadPart(ctx context.Context, partID uint64) (metastore.Snapsho
 	if len(parts) == 0 {
 		return metastore.SnapshotPart{}, rpc.Errorf(rpc.CodeInvalid, "the snapshot with part %d was dropped", partID)
 	}
-	return parts[0], nil
+	holdTime := s.engine.GetHoldTime()
+	if holdTime == 0 {
+		return parts[0], nil
+	}
+	snapshot, err := s.metastore.GetSnapshot(ctx, parts[0].SnapshotId)
+	if err != nil {
+		return metastore.SnapshotPart{}, translateError(err)
+	}
+	return parts[0].InferHoldTime(snapshot, holdTime), nil
 }

@@ -40,6 +40,17 @@ func (p SnapshotPart) GetID() uint64 { return p.Manifest.RegionId }
 // GetKeys returns the part's key range.
 func (p SnapshotPart) GetKeys() row.Range { return row.Range{Start: p.StartKey, End: p.EndKey} }
 
+// InferHoldTime returns a copy of the part with holdTime, the start of the current hold of expiry or zero, if
+// snapshot was cut during that hold without recording it. Release 0.4.0 does so. Otherwise it returns the part.
+func (p SnapshotPart) InferHoldTime(snapshot Snapshot, holdTime int64) SnapshotPart {
+	// The TTL clocks of an import, which is temporary, and of a replay are not those of their snapshot's time.
+	if holdTime != 0 && p.Manifest.HoldTime == 0 && snapshot.UnixMicroseconds > holdTime && !snapshot.IsTemporary && !snapshot.Table.HoldsExpiry {
+		p.SnapshotPart = proto.CloneOf(p.SnapshotPart)
+		p.Manifest.HoldTime = holdTime
+	}
+	return p
+}
+
 // RequireSnapshot requires that snapshot has not changed since it was read.
 func RequireSnapshot(snapshot Snapshot) *Condition {
 	return RequireRevision(FormatKey(snapshotPrefix, snapshot.Id), snapshot.Revision)

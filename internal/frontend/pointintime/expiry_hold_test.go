@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
@@ -41,19 +43,25 @@ func (f *fixture) restoreRows(instant time.Time, options client.RestoreOptions) 
 	return f.scanRows(targetName, client.Range{}), nil
 }
 
+// putExpiringRows writes rows that expire 5 s apart, and returns their count once the first have expired.
+func (f *fixture) putExpiringRows() int {
+	const ttl, rowCount = 5 * time.Minute, 50
+	require.NoError(f.t, f.table.Alter(f.t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: ttl}}}))
+	for index := range rowCount {
+		timestamp := time.Now().Add(time.Duration(index+1)*5*time.Second - ttl).UnixMicro()
+		_, err := f.table.Mutate(f.t.Context(), client.NewMutation(fmt.Append(nil, "row", index)).SetAt(family, "q", timestamp, nil))
+		require.NoError(f.t, err)
+	}
+	time.Sleep(12 * time.Second)
+	return rowCount
+}
+
 func TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
 	// The servers' TTL clocks stop before the recorded start of the hold, or after it.
 	for _, outageDuration := range []time.Duration{0, 2 * time.Minute} {
 		t.Run(outageDuration.String(), func(t *testing.T) {
 			runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
-				const ttl, rowCount = 5 * time.Minute, 50
-				require.NoError(t, f.table.Alter(t.Context(), client.TableChange{SetFamilies: []client.Family{{Name: family, TTL: ttl}}}))
-				for index := range rowCount {
-					timestamp := time.Now().Add(time.Duration(index+1)*5*time.Second - ttl).UnixMicro()
-					_, err := f.table.Mutate(t.Context(), client.NewMutation(fmt.Append(nil, "row", index)).SetAt(family, "q", timestamp, nil))
-					require.NoError(t, err)
-				}
-				time.Sleep(12 * time.Second)
+				rowCount := f.putExpiringRows()
 				f.holdExpiry(func() { time.Sleep(outageDuration) })
 				instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
 				require.NotEmpty(t, expected)
@@ -66,6 +74,44 @@ func TestInstantDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSnapshotOfAnEarlierReleaseDuringAHoldHasTheCellsThatWereAboutToExpire(t *testing.T) {
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		f.putExpiringRows()
+		f.omitsHoldTime.Store(true)
+		f.holdExpiry(func() {})
+		require.NoError(t, f.table.CreateSnapshot(t.Context(), "held"))
+		f.omitsHoldTime.Store(false)
+		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		actual, err := f.restoreRows(instant, client.RestoreOptions{})
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual, "the instant")
+
+		result, err := f.client.Table("new").Restore(t.Context(), client.RestoreOptions{Snapshot: "held"})
+		require.NoError(t, err)
+		assert.Equal(t, expected, f.scanRows("new", client.Range{}), "a new table")
+		assert.Zero(t, result.ExpiredCellCount)
+
+		require.NoError(t, f.table.RestoreRange(t.Context(), "held", client.Range{}))
+		assert.Equal(t, expected, f.scanRows(tableName, client.Range{}), "a key range")
+	})
+}
+
+func TestInstantInAHoldThatAnEarlierReleaseEndedHasItsCells(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runCluster(t, 24*time.Hour, func(t *testing.T, f *fixture) {
+		f.putExpiringRows()
+		f.holdExpiry(func() {})
+		instant, expected := getInstant().Add(holdClockOffset), f.scanRows(tableName, client.Range{})
+		require.NoError(t, f.client.ConfirmTime(t.Context()))
+		// A leader of release 0.4.0 does not store this record.
+		_, err := f.Metastore.Txn(t.Context(), &metastore.Txn{Deletes: []string{"cluster/expiry-holds"}})
+		require.NoError(t, err)
+		actual, err := f.restoreRows(instant, client.RestoreOptions{ShouldRemoveTTL: true})
+		require.NoError(t, err)
+		openbug.RequireCorrect(t, len(actual) == len(expected), "the restore has %d rows, expected %d", len(actual), len(expected))
+	})
 }
 
 func TestInstantBeforeTheFirstBaseOfAHoldIsExactOrRefused(t *testing.T) {

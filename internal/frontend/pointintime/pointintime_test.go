@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 )
@@ -31,12 +32,22 @@ type fixture struct {
 	beforeClone atomic.Pointer[func()]
 	// rejectsNewBases fails each transaction that creates a restore base.
 	rejectsNewBases atomic.Bool
+	// omitsHoldTime stores each snapshot part without its HoldTime, as a server of release 0.4.0 does.
+	omitsHoldTime atomic.Bool
 }
 
 func (f *fixture) interceptTxn(_ context.Context, txn *metastore.Txn, next func() (*metastore.TxnResult, error)) (*metastore.TxnResult, error) {
 	for _, put := range txn.Puts {
 		if f.rejectsNewBases.Load() && bytes.Contains([]byte(put.Key), []byte("@base-")) {
 			return nil, metastore.ErrConflict
+		}
+		if f.omitsHoldTime.Load() && bytes.HasPrefix([]byte(put.Key), []byte("snapshot-part/")) {
+			part := &pb.SnapshotPart{}
+			if err := metastore.DecodeValue(&metastore.Entry{Key: put.Key, Value: put.Value, Revision: 1}, part); err != nil {
+				return nil, err
+			}
+			part.Manifest.HoldTime = 0
+			put.Value = metastore.EncodeValue(part)
 		}
 	}
 	if len(txn.Puts) > 0 && bytes.Contains(txn.Puts[0].Value, []byte("restoring-")) { // The first is the audit record.
