@@ -164,7 +164,11 @@ func (i *ingestion) openUpload(startKey []byte) (err error) {
 	if !aborted.EndsAfter(startKey) {
 		aborted, i.abortedEnd, i.abortedTimestamp = Range{}, nil, 0
 	}
-	i.open, err = i.table.beginUpload(i.ctx, startKey, i.abortedTimestamp, i.abortedBeginTime, i.abortedRepairMark)
+	var remainingDeletion []Range
+	if len(i.run.DeletedRanges) == 1 {
+		remainingDeletion = i.clipDeletedRanges(Range{Start: startKey})
+	}
+	i.open, err = i.table.beginUpload(i.ctx, startKey, remainingDeletion, i.abortedTimestamp, i.abortedBeginTime, i.abortedRepairMark)
 	if err == nil {
 		i.open.keys = i.open.keys.Intersect(aborted)
 	}

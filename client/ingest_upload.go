@@ -72,10 +72,15 @@ type upload struct {
 
 // beginUpload waits for its turn at a server that other uploads fill.
 // maxTimestamp is zero, or that of an aborted upload from abortedBeginTime, and bounds the upload's timestamp.
-func (t *Table) beginUpload(ctx context.Context, startKey []byte, maxTimestamp int64, abortedBeginTime time.Time, abortedRepairMark []byte) (*upload, error) {
+// remainingDeletion is the DeletedRanges of the request.
+func (t *Table) beginUpload(
+	ctx context.Context, startKey []byte, remainingDeletion []Range, maxTimestamp int64, abortedBeginTime time.Time, abortedRepairMark []byte,
+) (*upload, error) {
 	for {
 		begun := &upload{table: t, ctx: ctx, id: t.writerToken, timestamp: maxTimestamp, beginTime: abortedBeginTime, keys: Range{Start: bytes.Clone(startKey)}}
-		err := begun.sendStep(clientrpc.IngestRequest{Step: clientrpc.IngestBegin, ID: row.NewRequestID(time.UnixMicro(maxTimestamp)), Rows: abortedRepairMark}, nil)
+		err := begun.sendStep(clientrpc.IngestRequest{
+			Step: clientrpc.IngestBegin, ID: row.NewRequestID(time.UnixMicro(maxTimestamp)), DeletedRanges: castSlice[row.Range](remainingDeletion), Rows: abortedRepairMark,
+		}, nil)
 		if err == nil {
 			begun.id, begun.timestamp, begun.keys.End = begun.reply.UploadID, begun.reply.Timestamp, begun.reply.EndKey
 			begun.beginTime, begun.clockRepairMark = time.Now(), []byte(begun.reply.Reason)

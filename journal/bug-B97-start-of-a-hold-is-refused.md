@@ -10,4 +10,6 @@ Status: open. `TestInstantBeforeTheFirstBaseOfAHoldIsRestored` is expected to fa
 
 **Failed attempt.** The estimate from the last checkpoint of cluster time omitted or revived cells, which was L91.
 
-**Remains.** A snapshot or backup from later in the same hold has those clocks; reading them from there was not tried. Without one, a fix needs a new kind of change, which earlier consumers cannot decode.
+**Rejected, by reading the code.** A snapshot or backup from later in the same hold has those clocks, but a replay cannot apply them. While the cluster holds expiry, the leader limits an advance of the clone's clock to the recorded start of the hold, and the final restore raises an earlier clock to that start. A clock that stopped at any other time is then wrong again. Lifting both needs a new field that owners obey, a reply with each part's clock, and the splits since the base.
+
+**Remains.** That design. Without a later snapshot or backup, a fix needs a new kind of change, which earlier consumers cannot decode.

@@ -10,4 +10,6 @@ Status: open. `TestInstantBeyondTheAttributeHistoryIsRestored` is expected to fa
 
 **Failed attempt.** Using the attributes of an earlier base gave a wrong result, which was W78.
 
+**Rejected, by reading the code.** Keeping each base whose change the history has dropped is exact. But each holds a part for every region, and all tables share 200,000 parts, so one table's alterations would end the restores of the others. A report in the change log would pause the writes of every region at each change of an attribute.
+
 **Remains.** A metastore record for each change would remove the bound, but alterations could then fill the metastore. It was not tried.

@@ -10,4 +10,6 @@ Status: open. `TestFeedEndsAtAnUntilDuringAChangeOfFamilies` is expected to fail
 
 **Why no reader can fix it.** The feed must yield the report, which is due by `Until`. It must yield the write first, by the promised order. And it must not yield the write, which is after `Until`.
 
+**Rejected, by reading the code.** If the change only adds a family, the order of the write and the report has no effect, and the feed could end. But a report has only the new families, so a reader cannot tell that case. A dropped family or a changed limit would remain.
+
 **Remains.** All regions would have to change their families at one time. One unavailable region would then pause the writes of the whole table, or prevent the change. It was not tried.

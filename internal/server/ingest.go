@@ -103,18 +103,27 @@ func (s *ingestService) runUpload(owned *ownedRegion, begin *uploadStep, disconn
 	closeSession := s.uploads.openSession(sessionKey{owned, ingestion.UploadID}, &started.session)
 	reply := clientrpc.IngestReply{State: clientrpc.UploadOpen, UploadID: ingestion.UploadID, Timestamp: ingestion.GetTimestamp(), EndKey: owned.route.EndKey}
 	reply.Reason = string(binary.AppendVarint(nil, ingestion.ClockRepairMark))
+	var remainingDeletion *row.Range
+	if len(begin.request.DeletedRanges) == 1 {
+		remainingDeletion = new(begin.request.DeletedRanges[0].Clone()) // The reply releases the payload.
+	}
 	begin.responder.Reply(reply.Append(nil))
+	unregister := func() {}
 	err = ingestion.AddRows(started)
 	if err == nil && len(started.current.request.DeletedRanges) > 0 {
 		// A run commits one region at a time, so no commit shows whether it covers every row.
-		table := s.server.GetCatalog().GetTable(owned.route.TableId)
-		if refusal := protection.CheckOperation(table, "an ingestion that deletes key ranges"); refusal != nil {
+		snapshot := s.server.GetCatalog()
+		if refusal := protection.CheckOperation(snapshot.GetTable(owned.route.TableId), "an ingestion that deletes key ranges"); refusal != nil {
 			err = fmt.Errorf("%w: %w", refusal, row.ErrInvalid)
+		} else if remainingDeletion != nil {
+			unregister = s.server.pendingDeletions.RegisterDeletion(owned.route.TableId, *remainingDeletion)
+			ingestion.SetDeletionCheck(protection.SimulateCheck(s.lifetime, s.server.controlPool, snapshot, owned.route.TableId, *remainingDeletion))
 		}
 	}
 	if err == nil {
 		err = ingestion.Commit(started.current.request.ID, started.current.request.DeletedRanges)
 	}
+	unregister()
 	ingestion.Release()
 	closeSession()
 	if started.current != nil {

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"fmt"
+	"iter"
 	"reflect"
 	"sync"
 	"testing"
@@ -238,6 +239,50 @@ func TestProtectedCopyReadsLaterChangesOnceForSeveralRounds(t *testing.T) {
 			// A further read of the feed fails.
 			require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Duration)}))
 		}
+	})
+}
+
+// replaceRange ingests keys with a deletion of [start, end), and waits for interval after each file.
+func (f *fixture) replaceRange(start, end string, interval time.Duration, keys ...string) {
+	require.NoError(f, f.source.table.Ingest(f.Context(), client.SortedRun{
+		DeletedRanges: []client.Range{{Start: []byte(start), End: []byte(end)}},
+		Rows: func([]byte) iter.Seq2[*client.Mutation, error] {
+			return func(yield func(*client.Mutation, error) bool) {
+				for _, key := range keys {
+					if !yield(newPut(key, "ingested"), nil) {
+						return
+					}
+				}
+			}
+		},
+		OnCommit: func([]byte, int) { time.Sleep(interval) },
+	}))
+}
+
+func TestProtectedCopyRefusesASlowIngestionThatDeletesEveryRow(t *testing.T) {
+	for _, keys := range [][]string{nil, {"1", "5", "8"}} {
+		for _, bounds := range [][2]string{{"", ""}, {"0", "9"}} {
+			t.Run(fmt.Sprintf("keys=%q bounds=%q", keys, bounds), func(t *testing.T) {
+				runSites(t, func(f *fixture) {
+					require.NoError(f, f.source.table.Alter(f.Context(), client.TableChange{ChangeRetention: new(time.Hour)}))
+					expected := f.fillProtectedCopy()
+					f.replaceRange(bounds[0], bounds[1], 2*maxPartInterval, keys...)
+					f.requireRefusal(expected)
+				})
+			})
+		}
+	}
+}
+
+func TestProtectedCopyFollowsIngestionsThatEachLeftARow(t *testing.T) {
+	runSites(t, func(f *fixture) {
+		f.fillProtectedCopy()
+		f.replaceRange("", "6", 0, "1", "5")
+		f.replaceRange("6", "", 0, "8")
+		f.replaceRange("3", "", 0)
+		f.replaceRange("2", "", 0, "2", "9")
+		require.NoError(f, f.runOnce())
+		f.requireEqualTables()
 	})
 }
 

@@ -8,8 +8,8 @@ type CheckResult uint8
 
 // The results.
 const (
-	// CheckAbsent is that of a write before cluster version 3, of an ingestion, or of an unprotected
-	// copy, unless its source's check has failed.
+	// CheckAbsent is that of a write before cluster version 3, of an ingestion with several ranges or
+	// from an earlier client, or of an unprotected copy, unless its source's check has failed.
 	CheckAbsent CheckResult = iota
 	CheckPassed
 	// CheckIncomplete means that the protection would have waited for a region or a concurrent write.
@@ -20,8 +20,8 @@ const (
 // DeletionCheck is the optional end of the body of a KindDeleteRange. Releases up to 0.4.0 ignore it.
 type DeletionCheck struct {
 	Result CheckResult
-	// Keys is the checked range: that of a whole restore, or of one request of a DeleteRange. The first
-	// request has the whole call's range, and the others, with later keys, follow its acknowledgment.
+	// Keys is the checked range: that of a whole restore, or of one request of a DeleteRange or an ingestion.
+	// The first request has the whole call's range, and the others, with later keys, follow its acknowledgment.
 	Keys row.Range
 }
 

@@ -176,6 +176,9 @@ func (i *Ingestion) Release() {
 	i.cancel()
 }
 
+// SetDeletionCheck precedes Commit, whose range deletions then have check in the change log.
+func (i *Ingestion) SetDeletionCheck(check change.DeletionCheck) { i.job.deletionCheck = check }
+
 // Commit syncs the file on three machines and applies it atomically, as the write
 // with id that first deletes the region's rows in deletedRanges. Other writes pause for
 // one small flush and one manifest commit.
