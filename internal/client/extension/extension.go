@@ -36,6 +36,10 @@ var (
 	GetFollower = functions.GetFollower
 	// WithWriterToken returns a handle whose MutateBatch, DeleteRange, Ingest and Alter send the token.
 	WithWriterToken = functions.WithWriterToken
+	// WithRaisedUntil returns a handle whose ReadChanges accepts an Until between a region's last recovered record and
+	// its recovery. That region's cursor ends at the recovery, and no change lies in between. The changes up to Until
+	// may lack writes that the table has lost, so they are no state of the table at that time.
+	WithRaisedUntil = functions.WithRaisedUntil
 	// GetEncodedChanges returns the changes of a batch as entries of package change, in pieces.
 	GetEncodedChanges = functions.GetEncodedChanges
 	// DecodeChanges is its inverse. The result aliases entries.
