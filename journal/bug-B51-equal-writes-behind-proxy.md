@@ -18,7 +18,7 @@ Status: open. Fixed unless a confirmed reply can still be lost: behind an HTTP/2
 
 **Cost.** A call with a displaced cell reads the table's schema once. An application that itself repeats a call at another address is taken to write twice, as in 0.4.0.
 
-**Remains.** Behind an HTTP/2 proxy, the second call still fails if it has an aggregate input, or if it would undo a write or deletion between the two. Through nginx, that was 1 to 2% of such calls. Without `X-Forwarded-For`, all machines count as one. A Python batch that would undo a write also fails at a second gateway.
+**Remains.** Behind an HTTP/2 proxy, the second call still fails if it has an aggregate input, or if it would undo a write or deletion between the two. Through nginx, that was 1 to 2% of such calls. Since the fix of [L113](bug-L113-proxied-batch-applied-twice.md), so does its repetition with the same timestamps. Without `X-Forwarded-For`, all machines count as one. A Python batch that would undo a write also fails at a second gateway.
 
 **Why that has no fix.** The proxy, or Python's gRPC library, confirms a reply that it may still lose. The equal call then brings the same bytes as a resend, as in the two runs of L39. `TestEqualWriteOfAnotherProxiedCallerApplies` and `TestResendThroughProxyUndoesNoLaterWrite` demand opposite outcomes for such a call. The gateway chooses the one that loses no data.
 

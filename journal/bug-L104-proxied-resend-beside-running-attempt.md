@@ -13,3 +13,5 @@ Status: fixed.
 **Tests.** `TestProxiedResendAppliesOnceWhileItsFirstAttemptRuns`.
 
 **Cost.** [B51](bug-B51-equal-writes-behind-proxy.md) now includes equal calls that overlap at one gateway.
+
+The fix of [L113](bug-L113-proxied-batch-applied-twice.md) removed the exemption after an `Unknown`.

@@ -17,3 +17,5 @@ Another tester showed two more cases with both proxies. A proxy without a forwar
 **Cost.** For the retry window after such a resend, a repetition with the same timestamps gets one `Unknown` at each gateway. So does an equal Node write whose timestamp precedes the resend.
 
 **Rejected.** The same rule for every write would fail all equal increments and deletions for the retry window after each resend. With the exemption, the first of them would end the protection.
+
+The fix of [L113](bug-L113-proxied-batch-applied-twice.md) removed the exemption after an `Unknown`.

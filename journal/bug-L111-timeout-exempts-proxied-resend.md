@@ -13,3 +13,5 @@ Status: fixed.
 **Tests.** `TestProxiedResendAfterATimeoutUndoesNoLaterWrite`, `TestLateFirstAttemptAfterATimedOutResendUndoesNoLaterWrite`.
 
 **Cost.** After such a call, a repetition with the same timestamps can get one more `Unknown`.
+
+The fix of [L113](bug-L113-proxied-batch-applied-twice.md) removed the exemption after an `Unknown`.

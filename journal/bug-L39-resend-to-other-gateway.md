@@ -12,13 +12,13 @@ Status: open. Fixed for a reply that the gateway can see being lost. A reply tha
 
 - The ids of a batch stay consecutive, so they share bitmaps. They are logged and flushed as before, and survive a failover.
 - Every attempt is checked, so their order and the age of the connection do not matter.
-- A gateway gives no fingerprint to a call that it has recently seen itself, because its own records decide that case. So a deliberate repetition applies. Behind an HTTP/2 proxy, it applies after one `Unknown`.
+- A gateway gives no fingerprint to a call that it has recently seen itself, because its own records decide that case. So a deliberate repetition applies. Behind an HTTP/2 proxy, [every call has one](bug-L113-proxied-batch-applied-twice.md).
 
 The same gateway also forgot a lost reply after 10 minutes, although the Go client resends until its context ends. It now keeps 131,072 such records without a time limit, and expires only the excess.
 
 **Tests.** `TestResendAfterALongOutageUndoesNoLaterWrite`, `TestResendWithCurrentTimestampUndoesNoLaterWrite`, `TestResentBatchWithCurrentTimestampAppliesEachEntryOnce`, `TestUnmarkedFirstAttemptThatFollowsItsResendUndoesNoLaterWrite`, `TestResendThroughProxyUndoesNoLaterWrite`; `TestEqualCallFromAnotherMachineIsNoResend` guards the other direction.
 
-**Cost.** A machine that deliberately repeats such a call within the retry window, through another gateway, a restarted one or a proxy, gets one `Unknown` unless the row shows the effect. So does the next write that equals one whose reply was lost, however much later. A gateway keeps up to two million hashes. A region with such callers indexes its ids, at about 32 bytes for each single write or 64 entries of a batch. Servers of earlier releases ignore the flag.
+**Cost.** A machine that deliberately repeats such a call within the retry window, through another gateway or a restarted one, gets one `Unknown` unless the row shows the effect, and through a proxy one each time. So does the next write that equals one whose reply was lost, however much later. A gateway keeps up to two million hashes. A region with such callers indexes its ids, at about 32 bytes for each single write or 64 entries of a batch. Servers of earlier releases ignore the flag.
 
 **Second fix: claims.** An unmarked or Node call has a *claim* in the region of its first row: the hash of the call and its target, with ids of the gateway and the attempt. Each step of a claim is a logged write without operations, whose result holds the claim's state. So it needs only the caller's rights, and survives a failover, move, split or merge. A caller that dialed the gateway's own loopback address can reach no other gateway, and needs none.
 
@@ -58,7 +58,6 @@ The Go and Python clients put no id or attempt number in a call. So every gatewa
 | --- | --- |
 | In an HTTP/2 proxy, and W has no current timestamp | The next equal deletion or increment |
 | Not at all, but a first attempt without a current timestamp [passes such a proxy after its resend](bug-L106-late-marked-attempt-behind-proxy.md), even a marked one | The same |
-| In an HTTP/2 proxy, and it was an `Unknown` | The repetition that `Unknown` asks for |
 | In a proxy that is built on gRPC's Go or C library and adds no forwarding header | A direct caller's repetition |
 | Unread in a blocked Python program, whose batch has no current timestamp. The resend reaches another gateway, or follows a transparent proxy's close. | The same batch of a program that has read the reply and connected again |
 

@@ -3,7 +3,6 @@ package bigtable
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -112,19 +111,17 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 	return func() {
 		// A client resends only the unavailable writes, and a part of a call has other fingerprints.
 		isPartlyFinal := slices.ContainsFunc(repeated, func(write *pending.Write) bool { return classifyError(write.Err) != codes.Unavailable })
-		if isNew && isPartlyFinal && (hasApplied || claim != nil && claim.hasEqualCall) {
-			for _, write := range repeated {
+		hasEqualCall := hasApplied || claim != nil && claim.hasEqualCall
+		for _, write := range repeated {
+			// A proxy may forward an earlier attempt of the whole call after that part.
+			if isNew && isPartlyFinal && (hasEqualCall || isProxied && classifyError(write.Err) == codes.Unavailable) {
 				write.Err = markOutcomeUnknown(write.Err)
 			}
 		}
-		// A client resends after Unavailable. A proxy confirms replies that it may still lose. So only errEqualWrite
-		// exempts the next proxied call, and not the unknown outcome of a timeout or a cancellation.
-		exemptsRepetition := ctx.Err() == nil && slices.ContainsFunc(repeated, func(write *pending.Write) bool { return errors.Is(write.Err, errEqualWrite) })
-		if isNew && hasStatus(codes.Unavailable) || isProxied && !exemptsRepetition {
+		// A client resends after Unavailable. A proxy confirms replies that it may still lose, even an Unknown.
+		if isNew && hasStatus(codes.Unavailable) || isProxied {
 			hasSuccess := slices.ContainsFunc(repeated, func(write *pending.Write) bool { return write.Err == nil })
 			s.recentCalls.removeCall(hash, hasApplied || isProxied && (hasSuccess || hasStatus(codes.Unknown)))
-		} else if isProxied {
-			s.recentCalls.addCall(hash, true)
 		}
 	}
 }
@@ -132,7 +129,7 @@ func (s *Server) fingerprintCall(ctx context.Context, sources []rowWrite, writes
 // recentCalls has the hashes of the calls whose repetition at this gateway gets no fingerprint, so
 // that it applies if it is deliberate. Package pending recognizes one that may be a resend.
 // A hash with the value false is removed, but its call is running or has applied, and a proxy may have lost its caller.
-// It also has the digests that setResendChecks exempts after an unknown outcome.
+// The hash of a proxied call never has the value true.
 type recentCalls struct {
 	mutex             sync.Mutex
 	current, previous map[uint64]bool
@@ -153,12 +150,6 @@ func (r *recentCalls) addCall(hash uint64, isExempt bool) (isNew, hasApplied boo
 	}
 	r.current[hash] = isExempt
 	return !isPresent, isKnown && !isPresent
-}
-
-func (r *recentCalls) isExempt(hash uint64) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.current[hash] || r.previous[hash]
 }
 
 func (r *recentCalls) removeCall(hash uint64, hasApplied bool) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
@@ -85,8 +86,14 @@ func TestResendThroughProxyUndoesNoLaterWrite(t *testing.T) {
 		for range 2 {
 			require.NoError(t, f.mutateRow(ctx, "k1", write))
 			f.deleteWrittenRow("k1")
-			requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(ctx, "k1", write))
-			require.Empty(t, f.readValues(t, ""))
+			for range 3 { // The proxy may lose each Unknown.
+				requireStatus(t, codes.Unknown, "first attempt", f.mutateRow(ctx, "k1", write))
+				require.Empty(t, f.readValues(t, ""))
+			}
+			time.Sleep(time.Second)
+			require.NoError(t, f.mutateRow(ctx, "k1", formatSetNow("1")), "a repetition with a new timestamp")
+			f.deleteWrittenRow("k1")
+			time.Sleep(2 * dedup.Window)
 		}
 	})
 }

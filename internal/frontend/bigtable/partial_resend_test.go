@@ -3,6 +3,7 @@ package bigtable
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +12,9 @@ import (
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -61,4 +64,46 @@ func TestUnavailableEntryOfAProxiedResendIsNotRetryable(t *testing.T) {
 			require.EqualValues(t, codes.Unknown, entryCodes[1], "a call with only this entry would have another fingerprint")
 		})
 	}
+}
+
+// dialRefusedGateway starts a gateway to which the owner of key refuses every request for 100 s.
+func (f *fixture) dialRefusedGateway(hostName, key string) stubs {
+	caller := f.dialBalancedGateway(hostName)
+	require.NoError(f.t, f.OpenClient().SetClientLimit(f.t.Context(), hostName, 10))
+	time.Sleep(time.Second)
+	require.NoError(f.t, getError(caller.mutateRows(withAttempt(f.t.Context(), 0), strings.Repeat(formatEntry(key, deleteText), 1000))))
+	return caller
+}
+
+func TestUnavailableEntryBeforeALateProxiedAttemptIsNotRetryable(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.separateOwners()
+		caller := f.dialRefusedGateway("first", "k8")
+		ctx, cancel := context.WithTimeout(withProxyHeader(t.Context()), 2*time.Second)
+		defer cancel()
+		entryCodes, err := caller.mutateRows(ctx, formatEntry("k1", formatSetNow("1"))+formatEntry("k7", formatSetNow("1")))
+		require.NoError(t, err)
+		require.Equal(t, []int32{0, int32(codes.Unknown)}, entryCodes, "a call with only the second entry would not stop a late first attempt")
+	})
+}
+
+func TestUnavailableBatchWithAServerTimestampFailsAsAWhole(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		caller := f.dialRefusedGateway("first", "k2")
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := caller.mutateRows(ctx, formatEntry("k1", putText)+formatEntry("k2", "mutations "+formatSetCell("1")))
+		require.Equal(t, codes.Unavailable, status.Code(err), "after errors of its entries, the Go client resends only the first")
+	})
+}
+
+func TestFailedGranularityLookupAppliesNoPartOfABatch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		caller := f.dialBalancedGateway("first")
+		f.Fabric.Partition([]string{"first"}, slices.Concat(slices.Collect(maps.Keys(f.Servers)), slices.Collect(maps.Keys(f.Coordinators))))
+		time.AfterFunc(client.DefaultTimeout+time.Second, f.Fabric.Heal)
+		_, err := caller.mutateRows(t.Context(), formatEntry("k1", putText)+formatEntry("k2", `mutations { set_cell { family_name: "a" timestamp_micros: 1 } }`))
+		require.Empty(t, f.readValues(t, ""), "the claim of the first entry alone would not match a resend of both")
+		require.Equal(t, codes.Unavailable, status.Code(err))
+	})
 }

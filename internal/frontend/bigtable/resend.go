@@ -120,8 +120,7 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	endFingerprint := s.fingerprintCall(ctx, sources, writes, claim)
 	defer endFingerprint()
 	if current.isMarked {
-		recordOutcomes := s.setResendChecks(ctx, current, call, sources, writes)
-		defer recordOutcomes()
+		setResendChecks(ctx, current, call, sources, writes)
 	}
 	mutations, isConditional := make([]*client.Mutation, 0, len(writes)), make([]bool, len(writes))
 	for index, write := range writes {
@@ -183,13 +182,8 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 }
 
 // setResendChecks keeps the writes of a marked first attempt from applying after their resend.
-// The caller runs recordOutcomes once each write has its outcome.
-func (s *Server) setResendChecks(ctx context.Context, current attempt, call *pending.Call, sources []rowWrite, writes []pending.Write) (recordOutcomes func()) {
-	// A proxy hides the delay of a first attempt, but a reading of the caller's clock shows it.
+func setResendChecks(ctx context.Context, current attempt, call *pending.Call, sources []rowWrite, writes []pending.Write) {
 	_, isProxied := getCallerHost(ctx)
-	usesCallerClock := func(index int) bool {
-		return isProxied && slices.ContainsFunc(sources[index].GetMutations(), hasCurrentTimestamp)
-	}
 	arrivalTime := getCallTime(ctx)
 	if isProxied { // The call may have waited in a socket, as during a pause of the gateway.
 		arrivalTime = pingconn.GetConn(ctx).GetEarliestForwardTime(pingconn.GetStreamID(ctx))
@@ -203,18 +197,11 @@ func (s *Server) setResendChecks(ctx context.Context, current attempt, call *pen
 	for index, write := range writes {
 		if equal := equalMutations[write.Digest]; len(equal) > 0 && equal[0] == write.Mutation {
 			callTime := arrivalTime
-			if usesCallerClock(index) && !s.recentCalls.isExempt(uint64(write.Digest)) {
+			// A proxy hides the delay of a first attempt, but a reading of the caller's clock shows it.
+			if isProxied && slices.ContainsFunc(sources[index].GetMutations(), hasCurrentTimestamp) {
 				callTime = current.getEarliestCallTime(sources[index], arrivalTime)
 			}
 			extension.SetSkipAfterResend(equal, callTime, call.RequireProbe)
-		}
-	}
-	return func() {
-		for index, write := range writes {
-			// A client may resend after a timeout or a cancellation, so those exempt no repetition.
-			if ctx.Err() == nil && errors.Is(write.Err, client.ErrOutcomeUnknown) && usesCallerClock(index) {
-				s.recentCalls.addCall(uint64(write.Digest), true)
-			}
 		}
 	}
 }

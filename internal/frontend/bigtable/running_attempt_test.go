@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
+	"github.com/kobalt-grid/regiondb/internal/storage/dedup"
 	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 )
 
@@ -79,7 +80,10 @@ func TestProxiedFirstAttemptThatFollowsItsMarkedResendUndoesNoLaterWrite(t *test
 		time.Sleep(20 * time.Second)
 		requireStatus(t, codes.Unknown, "resend", f.mutateRow(withAttempt(ctx, 0), "k1", write))
 		require.Empty(t, f.readValues(t, ""))
-		require.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", write), "a deliberate repetition")
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", formatSetNow("1")), "a repetition with a new timestamp")
+		f.deleteWrittenRow("k1")
+		time.Sleep(2 * dedup.Window)
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 0), "k1", write), "a repetition after the retry window")
 		f.deleteWrittenRow("k1")
 	})
 }
@@ -116,7 +120,7 @@ func TestLateFirstAttemptWithoutForwardingHeaderUndoesNoLaterWrite(t *testing.T)
 				require.NoError(t, f.mutateRow(ctx, "k1", deleteText))
 				requireStatus(t, codes.Unknown, "resend", caller.mutateRow(withAttempt(ctx, 0), "k1", first))
 				require.Empty(t, f.readValues(t, ""))
-				require.NoError(t, caller.mutateRow(withAttempt(ctx, 0), "k1", first), "a deliberate repetition")
+				require.NoError(t, caller.mutateRow(withAttempt(ctx, 0), "k1", formatSetNow("1")), "a repetition with a new timestamp")
 				f.deleteWrittenRow("k1")
 			})
 		})
@@ -157,7 +161,8 @@ func TestProxiedResendAfterATimeoutUndoesNoLaterWrite(t *testing.T) {
 		f.deleteWrittenRow("k2")
 		requireCodes(codes.Unknown)
 		require.Empty(t, f.readValues(t, ""))
-		requireCodes(codes.OK) // A deliberate repetition applies.
+		entries = formatEntry("k1", deleteText) + formatEntry("k2", formatSetNow("1"))
+		requireCodes(codes.OK) // A repetition with a new timestamp applies.
 		f.deleteWrittenRow("k2")
 	})
 }
@@ -175,6 +180,44 @@ func TestLateFirstAttemptAfterATimedOutResendUndoesNoLaterWrite(t *testing.T) {
 		f.deleteWrittenRow("k1")
 		time.Sleep(time.Second)
 		requireStatus(t, codes.Unknown, "resend", caller.mutateRow(withAttempt(ctx, 0), "k1", write))
+		require.Empty(t, f.readValues(t, ""))
+	})
+}
+
+func TestLateFirstAttemptAfterTheUnknownOfAMarkedResendUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, write := withProxyHeader(t.Context()), formatSetNow("1")
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 1), "k1", write))
+		f.deleteWrittenRow("k1")
+		for _, attemptIndex := range []int{2, 0} {
+			time.Sleep(time.Second)
+			requireStatus(t, codes.Unknown, "", f.mutateRow(withAttempt(ctx, attemptIndex), "k1", write))
+			require.Empty(t, f.readValues(t, ""))
+		}
+	})
+}
+
+func TestProxiedResendsThatWaitForOneClaimUndoNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, entry, results := withProxyHeader(t.Context()), formatEntry("k1", formatSetNow("1")), make(chan []int32)
+		first, second := f.dialBalancedGateway("first"), f.dialBalancedGateway("second")
+		f.Fabric.Block("first", "first-caller")
+		go func() { _, _ = first.mutateRows(ctx, entry) }()
+		time.Sleep(50 * time.Millisecond)
+		f.Fabric.Isolate("first")
+		f.deleteWrittenRow("k1")
+		for _, timeout := range []time.Duration{2 * time.Second, time.Minute, time.Minute} {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				entryCodes, _ := second.mutateRows(ctx, entry)
+				results <- entryCodes
+			}()
+			time.Sleep(time.Second)
+		}
+		for range 3 {
+			require.Equal(t, []int32{int32(codes.Unknown)}, <-results)
+		}
 		require.Empty(t, f.readValues(t, ""))
 	})
 }

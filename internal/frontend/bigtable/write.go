@@ -86,6 +86,9 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 	mayBeUnread := mayLeaveReplyUnread(ctx)
 	for index, entry := range request.Entries {
 		mutation, err := table.convertWrite(entry)
+		if classifyError(err) == codes.Unavailable { // Without this entry, the call would have another hash than its other attempts.
+			return err
+		}
 		if err != nil {
 			setOutcome(index, parseAttempt(ctx).markRefusal(err))
 			continue
@@ -98,7 +101,7 @@ func (s *dataService) MutateRows(request *bigtablepb.MutateRowsRequest, stream b
 		return err
 	}
 	defer call.Finish()
-	if err := findTableError(writes); err != nil {
+	if err := cmp.Or(findTableError(writes), findUnavailableError(sources, writes)); err != nil {
 		return err
 	}
 	for writeIndex, write := range writes {
@@ -135,6 +138,16 @@ func findTableError(writes []pending.Write) (err error) {
 		}
 	}
 	return err
+}
+
+// findUnavailableError returns an error if every write is unavailable, and one of sources is not repeatable.
+// After errors of the entries, the Go client would resend only the others, which no claim identifies.
+func findUnavailableError(sources []rowWrite, writes []pending.Write) error {
+	if slices.ContainsFunc(writes, func(write pending.Write) bool { return classifyError(write.Err) != codes.Unavailable }) ||
+		!slices.ContainsFunc(sources, func(source rowWrite) bool { return !isRepeatable(source) }) {
+		return nil
+	}
+	return writes[0].Err
 }
 
 // countOperations counts an entry without mutations as one operation.

@@ -24,6 +24,16 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "GetDifferentNonces",
 	},
 	{
+		"gateway: every proxied call with a current timestamp has a fingerprint",
+		"frontend/bigtable/call_fingerprint.go", "s.recentCalls.addCall(hash, !isProxied)", "s.recentCalls.addCall(hash, true)",
+		"frontend/bigtable", "AppliesOnceWhileItsFirstAttemptRuns",
+	},
+	{
+		"gateway: a proxied caller resends no part of a fingerprinted call",
+		"frontend/bigtable/call_fingerprint.go", "hasEqualCall || isProxied && classifyError(write.Err) == codes.Unavailable", "hasEqualCall",
+		"frontend/bigtable", "BeforeALateProxiedAttempt",
+	},
+	{
 		"gateway: a request id is in the file before it is sent",
 		"frontend/bigtable/pending/call.go", "write.record.storeID(id)", "",
 		"frontend/bigtable", "ResendAfterCrash",
