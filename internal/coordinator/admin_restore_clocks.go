@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-grid/regiondb/internal/cluster/catalog"
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
 	"github.com/kobalt-grid/regiondb/internal/network/rpc"
@@ -36,14 +34,6 @@ func (a *admin) canHoldExpiry() bool { return a.tracker.getClusterVersion() >= c
 func (a *admin) advanceClocks(ctx context.Context, table *pb.Table, advance *pb.ClockAdvance) error {
 	if advance.MinExpiryTime != 0 && !table.IsTemporary && table.Follower == nil {
 		return rpc.Errorf(rpc.CodeInvalid, "min_expiry_time=%d needs a copy or a temporary table, but table %q is neither", advance.MinExpiryTime, table.Name)
-	}
-	now, err := readClusterTime(a.timeKeeper)
-	if err != nil {
-		return err
-	}
-	if now.IsExpiryHeld && table.Follower == nil { // The replayed instant is by this cluster's unconfirmed time.
-		advance = proto.CloneOf(advance)
-		advance.MinExpiryTime = min(advance.MinExpiryTime, now.GetHoldTime())
 	}
 	keys := row.Range{Start: advance.StartKey, End: advance.EndKey}
 	listRoutes := func(snapshot *catalog.Snapshot) []*pb.Route {

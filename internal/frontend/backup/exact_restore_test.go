@@ -170,3 +170,59 @@ func TestRestoresUnderHeldExpiryShowNoCellThatExpiredBeforeTheHold(t *testing.T)
 		require.Len(f, f.scanRows("without-ttl")[2].Cells, 2)
 	})
 }
+
+// holdExpiry restarts the coordinator with its clock at offset.
+func (f fixture) holdExpiry(offset time.Duration) {
+	f.cluster.KillCoordinator("coordinator-1")
+	f.cluster.GetClock("coordinator-1").SetOffset(offset)
+	f.cluster.StartCoordinator("coordinator-1")
+	time.Sleep(20 * time.Second)
+	status, err := f.client.GetStatus(f.Context())
+	require.NoError(f, err)
+	require.True(f, status.ExpiryHeld)
+}
+
+func TestReplayInAnotherClusterThatHoldsExpiryRevivesNoCell(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		standby := startCluster(f.T, f.store)
+		time.Sleep(5 * time.Second) // The leader stores a checkpoint of cluster time.
+		standby.holdExpiry(time.Hour)
+		f.setFamily(client.Family{Name: "short", TTL: 2 * time.Minute})
+		f.putCell(f.table, 1, "short", "expires after the start of the other cluster's hold")
+		f.coverPastInstants()
+		time.Sleep(125 * time.Second)
+		expired := f.recordState()
+		require.Len(f, expired.rows[1].Cells, 1)
+		f.setFamily(client.Family{Name: "short", TTL: 24 * time.Hour})
+		raised := f.recordState()
+		f.coverPastInstants()
+
+		require.Equal(f, expired.rows, standby.restoreAndPurge(RestoreOptions{At: expired.instant}))
+		require.Equal(f, expired.rows, standby.restoreAndPurge(RestoreOptions{At: expired.instant, ShouldRemoveTTL: true}))
+		require.Equal(f, raised.rows, standby.restoreAndPurge(RestoreOptions{At: raised.instant}))
+	})
+}
+
+func TestReplayKeepsTheCellsOfALocalHoldThatItsSegmentsLack(t *testing.T) {
+	runWithRetention(t, 24*time.Hour, func(f fixture) {
+		f.setSourceTTL(10 * time.Minute)
+		f.coverPastInstants()
+		f.holdExpiry(time.Hour)
+		stopFollower := f.startFollower(f.store, 24*time.Hour)
+		state := f.recordState()
+		require.Len(f, state.rows, rowCount)
+		time.Sleep(coverageDelay)
+		require.ErrorIs(f, stopFollower(), context.Canceled)
+		segments, err := listSegments(f.Context(), f.store)
+		require.NoError(f, err)
+		for _, stored := range segments {
+			header, entries, err := readSegment(f.Context(), f.store, stored)
+			require.NoError(f, err)
+			header.ExpiryHolds = nil
+			content, err := encodeSegment(header, entries)
+			require.NoError(f, err)
+			require.NoError(f, putChecksummed(f.Context(), f.store, stored.Name, content))
+		}
+		require.Equal(f, state.rows, f.restoreAndPurge(RestoreOptions{}))
+	})
+}

@@ -216,7 +216,9 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 				return err
 			})
 		}
-		times := pointintime.ReplayTimes{BaseTime: j.manifest.UnixMicroseconds, Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds}
+		times := pointintime.ReplayTimes{
+			BaseTime: j.manifest.UnixMicroseconds, Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds, IsLocal: j.manifest.ClusterId == j.clusterID,
+		}
 		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, times, j.replay.readChanges(ctx, j.options.Progress))
 		if err != nil {
 			return fmt.Errorf("%w; no table was changed", err)

@@ -1,6 +1,7 @@
 package pointintime
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +12,23 @@ import (
 
 // In a hold of expiry, each region's TTL clock stops at a time of its own. Only a base that was
 // cut during the hold has those times.
+
+// loadLocalHold sets localHoldTime. Another cluster's TTL clocks have not stopped with those of this one.
+func (s *Staging) loadLocalHold(ctx context.Context) error {
+	if !s.times.IsLocal {
+		return nil
+	}
+	now, err := consumer.GetClusterTime(ctx, s.cluster, "")
+	hold, _ := consumer.FindExpiryHold(now.ExpiryHolds, now.UnixMicroseconds)
+	s.localHoldTime = hold.Start
+	return err
+}
+
+// estimateExpiryTime returns the source's TTL clock at a changeTime for which nothing records it. The
+// changes and segments of releases up to 0.4.0 show no hold, and neither do segments that were written without a leader.
+func (s *Staging) estimateExpiryTime(changeTime int64) int64 {
+	return min(changeTime, cmp.Or(s.localHoldTime, changeTime))
+}
 
 // findHoldAfterBase returns the hold that contains the instant but not the base, if a family has a TTL.
 func (s *Staging) findHoldAfterBase() (_ client.TimeRange, isFound bool) {

@@ -49,6 +49,8 @@ type Staging struct {
 	// the current time, and baseResult counts those of the base.
 	baseResult *pb.RestoreResult
 	times      ReplayTimes
+	// localHoldTime is the start of the restoring cluster's current hold of expiry if that is the source, and otherwise zero.
+	localHoldTime int64
 	// families are the clone's.
 	families     []client.Family
 	cluster      *client.Client
@@ -90,7 +92,7 @@ func replayFromAnyBase(ctx context.Context, cluster *client.Client, source strin
 		if err != nil {
 			return nil, err
 		}
-		times := ReplayTimes{BaseTime: base.Time.UnixMicro(), Instant: instant, AttributeTime: attributeTime, ExpiryHolds: now.ExpiryHolds}
+		times := ReplayTimes{BaseTime: base.Time.UnixMicro(), Instant: instant, AttributeTime: attributeTime, ExpiryHolds: now.ExpiryHolds, IsLocal: true}
 		staging, err := Replay(ctx, cluster, base.Name, keys, times, readChanges(ctx, cluster, source, base.Name, keys, cursor, instant))
 		if !errors.Is(err, client.ErrNotFound) {
 			return staging, err

@@ -92,6 +92,9 @@ func (s *Staging) expireRanges(ctx context.Context, reports []consumer.FamilyRep
 		}
 	}
 	return syncutil.RunEach(ctx, slices.All(reports), clockAdvanceConcurrency, func(ctx context.Context, _ int, report consumer.FamilyReport) error {
+		if report.ExpiryTime == report.Time {
+			report.ExpiryTime = s.estimateExpiryTime(report.Time)
+		}
 		return consumer.AdvanceClocks(ctx, s.cluster, s.Name, &pb.ClockAdvance{MinExpiryTime: report.ExpiryTime, StartKey: report.Keys.Start, EndKey: report.Keys.End})
 	})
 }

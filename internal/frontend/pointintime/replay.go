@@ -26,6 +26,8 @@ type ReplayTimes struct {
 	AttributeTime int64
 	// ExpiryHolds are those of consumer.ClusterTime.
 	ExpiryHolds []client.TimeRange
+	// IsLocal is set if the source is the restoring cluster.
+	IsLocal bool
 }
 
 // Replay stages a snapshot with the changes of keys that follow it. batches may be iterated a
@@ -54,8 +56,11 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 		return err
 	}
 	s.baseResult, s.families = response.RestoreResult, info.Families
-	expiryTime := s.times.Instant
-	if _, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, expiryTime); isHeld {
+	if err := s.loadLocalHold(ctx); err != nil {
+		return err
+	}
+	expiryTime := s.estimateExpiryTime(s.times.Instant)
+	if _, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant); isHeld {
 		expiryTime = 0 // Each region keeps the TTL clock of its base.
 	}
 	reports := &reportReader{batches: batches, keys: s.Keys, finalExpiryTime: expiryTime}
