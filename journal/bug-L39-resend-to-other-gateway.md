@@ -58,6 +58,7 @@ The Go and Python clients put no id or attempt number in a call. So every gatewa
 | --- | --- |
 | In an HTTP/2 proxy, and W has no current timestamp | The next equal deletion or increment |
 | Not at all, but a first attempt without a current timestamp [passes such a proxy after its resend](bug-L106-late-marked-attempt-behind-proxy.md), even a marked one | The same |
+| In an HTTP/2 proxy, and a concurrent call [resets the header](bug-L34-node-attempt-header.md) of a Node resend, which has new timestamps. Under random faults, 664 writes applied twice beside 9,725 acknowledged ones; with an options object for each call, none of 7,785. | The next write of the same value |
 | In a proxy that is built on gRPC's Go or C library and adds no forwarding header | A direct caller's repetition |
 | Unread in a blocked Python program, whose batch has no current timestamp. The resend reaches another gateway, or follows a transparent proxy's close. | The same batch of a program that has read the reply and connected again |
 

@@ -4,8 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
@@ -44,14 +49,59 @@ type callClaim struct {
 	hasEqualCall, isProxied bool
 }
 
-// needsClaim reports whether the caller may resend to another gateway without marking the resend.
+// needsClaim reports whether the caller may resend to another gateway without marking the resend. When a proxy
+// loses its gateway it may refuse the stream, and the caller's gRPC library then repeats any call with the same headers.
 func needsClaim(ctx context.Context, isProxied bool) bool {
-	return (!parseAttempt(ctx).isMarked || hasUserAgent(ctx, nodeUserAgent)) && (isProxied || !pingconn.GetConn(ctx).IsLocalTarget(getAuthority(ctx)))
+	current, isNode := parseAttempt(ctx), hasUserAgent(ctx, nodeUserAgent)
+	if isProxied {
+		return !current.isResend || isNode
+	}
+	return (!current.isMarked || isNode) && !pingconn.GetConn(ctx).IsLocalTarget(getAuthority(ctx))
+}
+
+// applyWithClaim runs apply, which answers a request that only a proxy can cause to be resent, unless it may be such a resend.
+func (s *Server) applyWithClaim(ctx context.Context, table *client.Table, request keyedRequest, apply func() error) error {
+	if _, isProxied := getCallerHost(ctx); !isProxied {
+		return apply()
+	}
+	writes := make([]pending.Write, 1) // Without a digest, it gets no record.
+	call, err := s.pendingWrites.BeginCall(ctx, writes, pending.Options{})
+	if err != nil {
+		return err
+	}
+	defer call.Finish()
+	encoded := fmt.Appendf(nil, "%s/%s/", getIdentity(ctx).Name, proto.MessageName(request))
+	encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, request) // It was decoded, so it is valid.
+	write := &writes[0]
+	write.Digest = pending.Digest(xxhash.Sum64(encoded))
+	claim, err := s.claimCall(ctx, table, call, []rowWrite{&bigtablepb.MutateRowRequest{RowKey: request.GetRowKey()}}, writes, false)
+	if claim != nil {
+		defer s.scheduleRelease(ctx, claim, call)
+	}
+	switch {
+	case err != nil:
+		write.Err = err
+	case write.IsWithheld:
+		write.Err = fmt.Errorf("row %.64q: %w", request.GetRowKey(), errEqualWrite)
+	default:
+		write.Err = apply()
+	}
+	sendHeaderBeforeUnknown(ctx, write.Err)
+	return write.Err
+}
+
+// keyedRequest is a CheckAndMutateRowRequest or a ReadModifyWriteRowRequest.
+type keyedRequest interface {
+	proto.Message
+	GetRowKey() []byte
 }
 
 // claimCall withholds the writes of call if it may be the resend of another gateway's. If it fails, no
-// write may be sent. The result is nil if the call needs no claim.
-func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pending.Call, sources []rowWrite, writes []pending.Write) (*callClaim, error) {
+// write may be sent. The result is nil if the call needs no claim. Unless package pending
+// tracks the writes, as isTracked says, this gateway's calls count as another gateway's.
+func (s *Server) claimCall(
+	ctx context.Context, table *client.Table, call *pending.Call, sources []rowWrite, writes []pending.Write, isTracked bool,
+) (*callClaim, error) {
 	_, isProxied := getCallerHost(ctx)
 	if !needsClaim(ctx, isProxied) {
 		return nil, nil
@@ -74,7 +124,7 @@ func (s *Server) claimCall(ctx context.Context, table *client.Table, call *pendi
 		return nil, nil
 	}
 	claim.key = slices.Clone(sources[index].GetRowKey())
-	if s.abandoningCount.Load() > 0 { // Such a claim must block this gateway's calls already.
+	if !isTracked || s.abandoningCount.Load() > 0 { // An abandoned claim must block this gateway's calls already.
 		claim.GatewayID = claim.AttemptID
 	}
 	isNew, err := claim.sendStep(ctx, row.ClaimOpen)

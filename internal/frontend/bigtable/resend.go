@@ -107,11 +107,12 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	}
 	// A write with MayBeUnread leaves an unread record instead.
 	mayIgnoreLateReply := len(writes) == 1 && !writes[0].MayBeUnread && mayLeaveReplyUnread(ctx) && isRepeatable(sources[0])
-	call, err := s.pendingWrites.BeginCall(ctx, writes, pending.Options{MayBeResend: !current.isFirst, MayIgnoreLateReply: mayIgnoreLateReply})
+	_, isProxied := getCallerHost(ctx) // A proxy can cause a repetition of a first attempt; see needsClaim.
+	call, err := s.pendingWrites.BeginCall(ctx, writes, pending.Options{MayBeResend: !current.isFirst || isProxied, MayIgnoreLateReply: mayIgnoreLateReply})
 	if err != nil {
 		return nil, err
 	}
-	claim, claimErr := s.claimCall(ctx, table.Table, call, sources, writes)
+	claim, claimErr := s.claimCall(ctx, table.Table, call, sources, writes, true)
 	if claim != nil {
 		defer s.scheduleRelease(ctx, claim, call)
 		stopRenewals := claim.startRenewals(ctx, call)

@@ -51,11 +51,16 @@ func (s *dataService) MutateRow(ctx context.Context, request *bigtablepb.MutateR
 		return nil, err
 	}
 	defer call.Finish()
-	if errors.Is(writes[0].Err, client.ErrOutcomeUnknown) {
-		// After a reply of only trailers, nginx closes its connection without answering the ping that confirms it.
+	sendHeaderBeforeUnknown(ctx, writes[0].Err)
+	return &bigtablepb.MutateRowResponse{}, writes[0].Err
+}
+
+// sendHeaderBeforeUnknown lets a proxy confirm the unknown outcome err of a unary call. After
+// a reply of only trailers, nginx closes its connection without answering the ping.
+func sendHeaderBeforeUnknown(ctx context.Context, err error) {
+	if errors.Is(err, client.ErrOutcomeUnknown) {
 		_ = grpc.SendHeader(ctx, nil) // A failure loses the reply.
 	}
-	return &bigtablepb.MutateRowResponse{}, writes[0].Err
 }
 
 // MutateRows applies each entry atomically, and those of one row in order. Once
@@ -165,6 +170,15 @@ func (s *dataService) CheckAndMutateRow(ctx context.Context, request *bigtablepb
 	if err != nil {
 		return nil, err
 	}
+	var response *bigtablepb.CheckAndMutateRowResponse
+	err = s.applyWithClaim(ctx, table.Table, request, func() (err error) {
+		response, err = s.checkAndMutate(ctx, table, request)
+		return err
+	})
+	return response, err
+}
+
+func (s *Server) checkAndMutate(ctx context.Context, table openedTable, request *bigtablepb.CheckAndMutateRowRequest) (*bigtablepb.CheckAndMutateRowResponse, error) {
 	if len(request.TrueMutations)+len(request.FalseMutations) == 0 {
 		return nil, newInvalidError("true_mutations and false_mutations are both empty")
 	}
@@ -287,7 +301,11 @@ func (s *dataService) ReadModifyWriteRow(ctx context.Context, request *bigtablep
 			return nil, newInvalidError("rule %d has neither append_value nor increment_amount", index)
 		}
 	}
-	result, err := table.Mutate(ctx, extension.RoundToMilliseconds(mutation)) // as Google's clients round their clocks
+	var result client.Result
+	err = s.applyWithClaim(ctx, table.Table, request, func() (err error) {
+		result, err = table.Mutate(ctx, extension.RoundToMilliseconds(mutation)) // as Google's clients round their clocks
+		return err
+	})
 	return &bigtablepb.ReadModifyWriteRowResponse{Row: convertWrittenCells(request.RowKey, result.Cells)}, err
 }
 

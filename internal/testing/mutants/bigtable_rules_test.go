@@ -34,6 +34,11 @@ var bigtableMutants = []mutant{
 		"frontend/bigtable", "BeforeALateProxiedAttempt",
 	},
 	{
+		"gateway: a claim without a record blocks the calls of its own gateway",
+		"frontend/bigtable/claim.go", "!isTracked || s.abandoningCount.Load() > 0", "s.abandoningCount.Load() > 0",
+		"frontend/bigtable", "AProxyRefusesAfterItApplied",
+	},
+	{
 		"gateway: a request id is in the file before it is sent",
 		"frontend/bigtable/pending/call.go", "write.record.storeID(id)", "",
 		"frontend/bigtable", "ResendAfterCrash",

@@ -1,0 +1,97 @@
+package bigtable
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
+)
+
+// A proxy may refuse the stream of a call whose gateway has received it. gRPC then repeats the call with the same headers.
+
+type writeFunc func(ctx context.Context, caller stubs) error
+
+func appendToRow(ctx context.Context, caller stubs) error {
+	return getError(caller.data.ReadModifyWriteRow(ctx, parseMessage[bigtablepb.ReadModifyWriteRowRequest](
+		`table_name: %q row_key: "k1" rules { family_name: "a" column_qualifier: "q" append_value: "1" }`, tableName)))
+}
+
+// firstAttempts give the empty row k1 the value "1".
+var firstAttempts = map[string]writeFunc{
+	"ReadModifyWriteRow": appendToRow,
+	"CheckAndMutateRow": func(ctx context.Context, caller stubs) error {
+		return getError(caller.data.CheckAndMutateRow(ctx, parseMessage[bigtablepb.CheckAndMutateRowRequest](
+			`table_name: %q row_key: "k1" false_mutations %s`, tableName, formatSetCell("1"))))
+	},
+	"marked MutateRow": func(ctx context.Context, caller stubs) error {
+		return caller.mutateRow(withAttempt(ctx, 0), "k1", putText)
+	},
+}
+
+func TestCallThatAProxyRefusesAfterItAppliedUndoesNoLaterWrite(t *testing.T) {
+	for methodName, write := range firstAttempts {
+		// Each function follows the lost reply, and returns the gateway of the repeated call.
+		for faultName, injectFault := range map[string]func(f *fixture) stubs{
+			"crash": func(f *fixture) stubs {
+				f.Fabric.CrashHost("first")
+				return f.dialBalancedGateway("second")
+			},
+			"reset that the gateway misses": func(f *fixture) stubs {
+				f.Fabric.Isolate("first-caller")
+				return f.dialAdapter("first:3", throughBalancer)
+			},
+		} {
+			t.Run(methodName+"/"+faultName, func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					ctx, first := withProxyHeader(t.Context()), f.dialBalancedGateway("first")
+					f.Fabric.Block("first", "first-caller")
+					go func() { _ = write(ctx, first) }()
+					time.Sleep(50 * time.Millisecond)
+					f.deleteWrittenRow("k1")
+					next := injectFault(f)
+					requireStatus(t, codes.Unknown, "first attempt", write(ctx, next))
+					require.Empty(t, f.readValues(t, ""))
+					time.Sleep(time.Second)
+					require.NoError(t, write(ctx, next), "a deliberate repetition")
+					f.deleteWrittenRow("k1")
+				})
+			})
+		}
+	}
+}
+
+func TestEqualProxiedAppendsAllApply(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const callerCount, callCount = 16, 10
+		gateways := []stubs{f.dialBalancedGateway("first"), f.dialBalancedGateway("second")}
+		var callers sync.WaitGroup
+		for index := range callerCount {
+			callers.Go(func() {
+				for range callCount {
+					assert.NoError(t, appendToRow(withProxyHeader(t.Context()), gateways[index%len(gateways)]))
+				}
+			})
+		}
+		callers.Wait()
+		require.Len(t, f.readNewestValue("k1"), callerCount*callCount)
+	})
+}
+
+func TestProxiedNodeResendWithAResetHeaderUndoesNoLaterWrite(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, caller := withAttempt(t.Context(), 0), f.dialHTTP2Proxy(nodeUserAgent)
+		require.NoError(t, caller.mutateRow(ctx, "k1", formatSetNow("1")))
+		f.deleteWrittenRow("k1")
+		time.Sleep(time.Second)
+		err := caller.mutateRow(ctx, "k1", formatSetNow("1"))
+		openbug.RequireCorrect(t, len(f.readValues(t, "")) == 0, "the resend (err=%v) restored the deleted row", err)
+	})
+}

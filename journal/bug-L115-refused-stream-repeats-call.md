@@ -1,0 +1,15 @@
+# L115: behind HAProxy, a gateway's crash applied Java's writes twice
+
+Status: fixed.
+
+**Found by** a model developer, load of Google's Java client while fixing [L113](bug-L113-proxied-batch-applied-twice.md).
+
+**Symptom.** After kills of a gateway behind HAProxy 2.6, acknowledged writes applied twice, 10 ms apart: 14 of 18,724 appends and conditional writes, and `MutateRow` and `MutateRows` too. Both attempts had `bigtable-attempt: 0`. Neither nginx nor the Python client showed it.
+
+**Cause.** HAProxy can refuse the caller's stream when it loses its gateway before the reply. gRPC takes that to mean that no server has seen the call, and repeats it with the same headers. The gateway matched no marked first attempt, and no `CheckAndMutateRow` or `ReadModifyWriteRow`, which Google's clients do not retry.
+
+**Fix.** Behind an HTTP/2 proxy, these calls have a [claim](bug-L39-resend-to-other-gateway.md). The proxy has not confirmed the reply, so the claim is still open, and the repetition is withheld. The two conditional methods have no record in the gateway, so their claims block its own calls too. The same load then applied none of 53,774 writes twice, with 100 kills.
+
+**Tests.** `TestCallThatAProxyRefusesAfterItAppliedUndoesNoLaterWrite`; `TestEqualProxiedAppendsAllApply` guards the other direction.
+
+**Cost.** Those of claims, only behind such a proxy: two more writes for each call, and a ping and a third for a repeated conditional one. A Python load of such writes fell from 930 to 650 calls a second, on four shared cores, in one run each. No call failed without a fault. After a lost reply, the next equal call can get `Unknown`, even if a marked resend has succeeded.
