@@ -1,6 +1,6 @@
 # W85: a resend gets `PermissionDenied` although its first attempt applied
 
-Status: open.
+Status: open. Fixed for a caller that keeps the read right, if the reply was not confirmed.
 
 **Found by** a model developer, while fixing [W84](bug-W84-applied-resend-is-refused.md), in a simulated cluster.
 
@@ -8,8 +8,14 @@ Status: open.
 
 **Cause.** Only the claim in the region identifies the resend, and the caller may no longer open a claim.
 
-**Tests.** `TestResendToAnotherGatewayAfterARevokedRightGetsUnknown` is expected to fail.
+**Fix for readers.** An owner that refuses a claim for the write right looks for an equal open claim of another gateway, if the caller may read the table. It logs nothing, and reports a match in the error's detail, which earlier releases ignore. The gateway then answers `Unknown`.
+
+**Cost.** Such a caller cannot use up that claim, so each equal call at another gateway gets `Unknown`, with the missing right in its text, while the region keeps the claim.
+
+**Tests.** `TestResendToAnotherGatewayWithOnlyTheReadRightGetsUnknown`. `TestResendToAnotherGatewayAfterARevokedRightGetsUnknown`, without any right, is expected to fail.
 
 **Failed attempt.** `Unknown` for every claim that is refused for its right. Then no Go, Python or Node caller of a remote gateway ever gets `PermissionDenied` for a write, and `TestEveryMethodChecksItsRight` fails.
 
-**Why there is no other fix.** A refused first attempt and this resend have the same bytes. So a different answer must depend on what the table or the gateway remembers of earlier writes. That lets a caller without a right, or the holder of a revoked certificate, test guesses of those writes' content.
+**Rejected.** The same lookup without the read right, for the callers of a TLS gateway. A claim's hash includes its caller's name, but is not cryptographic, so a caller could construct the hash of another's write.
+
+**Why the rest has no fix.** A refused first attempt and this resend have the same bytes. So a different answer must depend on what the table or the gateway remembers of earlier writes. That lets a caller without a right, or the holder of a revoked certificate, test guesses of those writes' content.

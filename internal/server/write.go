@@ -78,11 +78,35 @@ func (s *Server) submitMutation(from caller, payload []byte, detachCall func() r
 	}
 	owned, err := s.admitUnchargedWrite(&from, &request.Target, 0)
 	if err != nil {
+		err = s.checkDeniedClaim(&from, request, err)
 		from.observeLatency(s.metrics.writeLatency, time.Now(), err)
 		return err
 	}
 	owned.Mutate(request.ID, request.Target.Key, &request.Mutation, newPendingWrite(owned, &from, detachCall()).onDone)
 	return nil
+}
+
+// checkDeniedClaim returns the error for a request that admission has refused with refusal. A caller that has lost
+// the write right learns whether its row.ClaimOpen may be a resend. That reveals a write, so it needs the read right.
+func (s *Server) checkDeniedClaim(from *caller, request *clientrpc.MutateRequest, refusal error) error {
+	condition := &request.Mutation.Condition
+	if rpc.GetCode(refusal) != rpc.CodePermissionDenied || condition.Kind != row.ConditionClaim {
+		return refusal
+	}
+	claim, err := condition.GetClaim()
+	if err != nil || claim.Step != row.ClaimOpen {
+		return refusal
+	}
+	owned, err := s.admitRequest(from, &request.Target, pb.Right_RIGHT_READ, func(owned *ownedRegion) bool { return owned.isServing(from) })
+	if rpc.GetCode(err) == rpc.CodePermissionDenied {
+		return refusal
+	} else if err != nil {
+		return err
+	}
+	if isOpen, err := owned.HasOpenClaim(claim); !isOpen {
+		return cmp.Or(translateError(err), refusal)
+	}
+	return clientrpc.NewOpenClaimError(refusal, claim.CallHash)
 }
 
 // decodeMutation reserves memory if the mutation has many operations. The caller releases it.

@@ -17,6 +17,7 @@ import (
 	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pending"
 	"github.com/kobalt-grid/regiondb/internal/frontend/bigtable/pingconn"
+	"github.com/kobalt-grid/regiondb/internal/protocol/clientrpc"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -134,7 +135,7 @@ func (s *Server) claimCall(
 		return nil, err
 	case errors.Is(err, client.ErrInvalid): // The server is of an earlier release, or the table takes no writes.
 		return nil, nil
-	case errors.Is(err, client.ErrNoSpace): // The region has not looked for the claim of a first attempt.
+	case errors.Is(err, client.ErrNoSpace) || clientrpc.IsOpenClaimError(err): // The region has not excluded the claim of a first attempt.
 		return nil, markOutcomeUnknown(err)
 	case err != nil:
 		return nil, err

@@ -116,17 +116,34 @@ func TestResendAfterARevokedRightGetsUnknown(t *testing.T) {
 	})
 }
 
+// dialSecondGateway connects as the client "meter" to a new gateway, under the target of g.
+func (g secureGateway) dialSecondGateway() stubs {
+	_, address := g.startAdapter("second", g.loadCredentials("node").NewListenConfig())
+	dialSecond := func(ctx context.Context, _ string) (net.Conn, error) {
+		return g.Fabric.GetHost("client").Dial(ctx, address)
+	}
+	return dialStubs(g.t, g.address, withTLS(g.loadCredentials("clients/meter").NewDialConfig()), grpc.WithContextDialer(dialSecond))
+}
+
+func TestResendToAnotherGatewayWithOnlyTheReadRightGetsUnknown(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		g := f.startSecureGateway()
+		g.revokeRightAfterLostReply()
+		meter := g.dialSecondGateway()
+		requireStatus(t, codes.Unknown, "lacks the write right", meter.mutateRow(t.Context(), "k1", putText))
+		f.KillServer(f.findOwner("k1"))
+		requireStatus(t, codes.Unknown, "lacks the write right", meter.mutateRow(t.Context(), "k1", putText))
+		requireStatus(t, codes.PermissionDenied, "lacks the write right", meter.mutateRow(t.Context(), "k1", deleteText))
+	})
+}
+
 func TestResendToAnotherGatewayAfterARevokedRightGetsUnknown(t *testing.T) {
 	openbug.SkipUnlessSelected(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		g := f.startSecureGateway()
 		g.revokeRightAfterLostReply()
-		_, address := f.startAdapter("second", g.loadCredentials("node").NewListenConfig())
-		dialSecond := func(ctx context.Context, _ string) (net.Conn, error) {
-			return f.Fabric.GetHost("client").Dial(ctx, address)
-		}
-		meter := dialStubs(t, g.address, withTLS(g.loadCredentials("clients/meter").NewDialConfig()), grpc.WithContextDialer(dialSecond))
-		err := meter.mutateRow(t.Context(), "k1", putText)
+		require.NoError(t, f.native.Grant(t.Context(), "meter", client.RightNone))
+		err := g.dialSecondGateway().mutateRow(t.Context(), "k1", putText)
 		openbug.RequireCorrect(t, status.Code(err) == codes.Unknown, "the resend of an applied write got: %v", err)
 	})
 }

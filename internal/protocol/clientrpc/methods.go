@@ -69,6 +69,19 @@ func ParseResendVersionError(err error) (version uint64, found bool) {
 	return parseIntegerDetail(err, rpc.CodeUnavailable)
 }
 
+// NewOpenClaimError is denial for a row.ClaimOpen whose region has an open claim with the same callHash.
+func NewOpenClaimError(denial error, callHash uint64) error {
+	err := rpc.Errorf(rpc.CodePermissionDenied, "%w", denial)
+	err.Detail = binary.BigEndian.AppendUint64(nil, callHash)
+	return err
+}
+
+// IsOpenClaimError reports whether err is a result of NewOpenClaimError.
+func IsOpenClaimError(err error) bool {
+	_, found := parseIntegerDetail(err, rpc.CodePermissionDenied)
+	return found
+}
+
 func parseIntegerDetail(err error, code rpc.Code) (detail uint64, found bool) {
 	refusal, found := errors.AsType[*rpc.Error](err)
 	if !found || refusal.Code != code || len(refusal.Detail) != 8 {

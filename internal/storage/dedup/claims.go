@@ -194,6 +194,16 @@ func (t *Table) expireOpenClaims(window time.Duration) (sizeBytes int64) {
 	return sizeBytes
 }
 
+// HasOpenClaim reports whether another gateway process has not released a claim with the CallHash of claim.
+func (t *Table) HasOpenClaim(claim row.Claim) bool {
+	if t.openClaims == nil {
+		t.buildOpenClaims()
+	}
+	return slices.ContainsFunc(t.openClaims[claim.CallHash], func(open openClaim) bool {
+		return (open.AttemptID^claim.AttemptID)&row.ClaimOriginMask != 0
+	})
+}
+
 // EvaluateClaim returns the result of a step at the region's timestamp, or its rejection. The step takes effect by AddEntry.
 func (t *Table) EvaluateClaim(claim row.Claim, timestamp int64) (result []byte, rejection error) {
 	if t.openClaims == nil {

@@ -36,6 +36,16 @@ func (r *Region) checkResend(executed *write, now writeTime) (result encodedResu
 	}
 }
 
+// HasOpenClaim is dedup.Table.HasOpenClaim. It logs nothing.
+func (r *Region) HasOpenClaim(claim row.Claim) (bool, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.checkWritable(); err != nil {
+		return false, err
+	}
+	return r.requestIDs.HasOpenClaim(claim), nil
+}
+
 // ResendVersionError refuses a mutation with row.SkipsAfterResend.
 type ResendVersionError struct {
 	// Version is the current row.Mutation.ResendVersion.
