@@ -16,4 +16,4 @@ Status: open. 4,000 clients now just fit a budget of 128 MiB; 4,800 take 185 MiB
 
 **Tests.** `TestConnectionsAreChargedUntilTheyEnd`, `TestPageThatBypassesTheLimiterNeedsASlot`. `TestScansOfThousandsOfClientsStayWithinTheMemoryLimit`, with 4,800 clients, is expected to fail.
 
-**Cost.** 4,000 clients take 47 MiB or more of each server's block cache. Beside long scans, a short one can wait for other short ones, or get `Overloaded`.
+**Cost.** 4,000 clients take 47 MiB or more of each server's block cache. Beside long scans, a short one can wait for other short ones, or get `Overloaded`. If hung disk reads hold every slot, short scans of that server's other regions wait until it is drained: 16 s in a simulated cluster.
