@@ -101,7 +101,7 @@ func (a *admin) executeOnce(ctx context.Context, request *pb.AdminRequest, respo
 	case *pb.AdminRequest_MergeRegion:
 		err = a.executeUntilFinal(ctx, request, func() error { return a.removeBoundary(ctx, request, operation.MergeRegion.GetKey()) })
 	case *pb.AdminRequest_PurgeDeleted:
-		err = a.executeUntilFinal(ctx, request, func() error { return a.purgeDeleted(ctx, request, operation.PurgeDeleted) })
+		err = a.executeUntilFinal(ctx, request, func() error { return a.purgeDeleted(ctx, request, operation.PurgeDeleted, response) })
 	case *pb.AdminRequest_MaintainRegions:
 		err = a.executeUntilFinal(ctx, request, func() error { return a.maintainRegions(ctx, request, operation.MaintainRegions) })
 	case *pb.AdminRequest_ForgetConsumer:

@@ -14,7 +14,7 @@ import (
 )
 
 // purgeDeleted compacts a key range, and then has every server delete its obsolete files and log records.
-func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purge *pb.PurgeDeleted) error {
+func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purge *pb.PurgeDeleted, response *pb.AdminResponse) error {
 	if err := a.requireV2("purging deleted data"); err != nil {
 		return err
 	}
@@ -36,6 +36,11 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 			})
 		})
 	})
+	if err != nil {
+		return err
+	}
+	// A change file that is discarded after this call may outlast the deletion of the obsolete files.
+	firstChangeTime, err := a.findFirstChangeTime(ctx, table.Id, estimateTime(a.timeKeeper))
 	if err != nil {
 		return err
 	}
@@ -66,7 +71,30 @@ func (a *admin) purgeDeleted(ctx context.Context, request *pb.AdminRequest, purg
 		return rpc.Errorf(rpc.CodeConflict, "the data may remain on servers that are down (%s): start them and repeat this, or destroy their disks",
 			strings.Join(absentNames, ", "))
 	}
+	if err == nil { // Every region has flushed its changes meanwhile.
+		response.FirstChangeTime, err = a.findFirstChangeTime(ctx, table.Id, firstChangeTime)
+	}
 	return err
+}
+
+// findFirstChangeTime returns the least of maxTime and the cluster times of a table's flushed changes.
+// It reads every region, because the children of a split share whole files.
+func (a *admin) findFirstChangeTime(ctx context.Context, tableID uint64, maxTime int64) (int64, error) {
+	err := a.tracker.mirror.Sync(ctx)
+	a.tracker.viewCluster(func(c clusterView) {
+		for regionID := range c.regionsByTable[tableID] {
+			log := c.Regions[regionID].Manifest.GetChangeLog()
+			for _, file := range log.GetFiles() {
+				maxTime = min(maxTime, file.FirstChangeTime)
+				for _, step := range log.ClockSteps { // Change times are ahead of cluster time after a backward step.
+					if file.FirstChangeTime < step.End {
+						maxTime = min(maxTime, step.Start)
+					}
+				}
+			}
+		}
+	})
+	return maxTime, err
 }
 
 // checkDisksForErasure refuses a purge while a live server cannot start the journal file that replaces its others.

@@ -16,6 +16,8 @@ import (
 
 	"github.com/kobalt-grid/regiondb/client"
 	"github.com/kobalt-grid/regiondb/internal/base/clock"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/testing/memcluster"
 )
 
@@ -92,5 +94,36 @@ func TestPurgeNamesAServerThatIsDown(t *testing.T) {
 		err := f.table.PurgeDeleted(t.Context(), client.Range{})
 		require.ErrorIs(t, err, client.ErrConflict)
 		require.ErrorContains(t, err, "down ("+owner+")")
+	})
+}
+
+func TestPurgeReportsTheFirstStoredChange(t *testing.T) {
+	runCluster(t, memcluster.Options{}, func(t *testing.T, f *fixture) {
+		retention, value := time.Minute, newRandomValue(5000)
+		require.NoError(t, f.table.Alter(t.Context(), client.TableChange{ChangeRetention: &retention}))
+		f.mutateRow(newPut("name", value))
+		f.mutateRow(client.NewMutation([]byte("name")).DeleteRow())
+		deletionTime := time.Now()
+		purgeTable := func() (firstChangeTime time.Time) {
+			snapshots, err := f.client.ListSnapshots(t.Context())
+			require.NoError(t, err)
+			for _, snapshot := range snapshots {
+				require.NoError(t, f.client.DropSnapshot(t.Context(), snapshot.Name))
+			}
+			info, err := f.table.Describe(t.Context())
+			require.NoError(t, err)
+			purge := &pb.AdminRequest_PurgeDeleted{PurgeDeleted: &pb.PurgeDeleted{}}
+			response, err := extension.CallAdmin(f.client, t.Context(), &pb.AdminRequest{Table: info.Name, Operation: purge})
+			require.NoError(t, err)
+			return time.UnixMicro(response.FirstChangeTime)
+		}
+		for _, delay := range []time.Duration{0, retention + time.Second} {
+			time.Sleep(delay)
+			require.WithinRange(t, purgeTable(), deletionTime.Add(-time.Second), deletionTime)
+			require.NotEmpty(t, f.listFilesWith(value[2000:2100]))
+		}
+		time.Sleep(retention)
+		require.WithinRange(t, purgeTable(), deletionTime.Add(retention), time.Now())
+		require.Empty(t, f.listFilesWith(value[2000:2100]))
 	})
 }

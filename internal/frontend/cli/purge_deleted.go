@@ -10,7 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/client/extension"
 	"github.com/kobalt-grid/regiondb/internal/frontend/backup"
+	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 )
 
 func newPurgeDeletedCommand() *cobra.Command {
@@ -51,10 +53,16 @@ func newPurgeDeletedCommand() *cobra.Command {
 			}
 		}
 		table := run.client.Table(tableName)
-		if err := reportCompaction(run.ctx, command.ErrOrStderr(), table, func() error { return table.PurgeDeleted(run.ctx, keys) }); err != nil {
+		var response *pb.AdminResponse
+		err = reportCompaction(run.ctx, command.ErrOrStderr(), table, func() (err error) {
+			purge := &pb.AdminRequest_PurgeDeleted{PurgeDeleted: &pb.PurgeDeleted{StartKey: keys.Start, EndKey: keys.End}}
+			response, err = extension.CallAdmin(run.client, run.ctx, &pb.AdminRequest{Table: tableName, Operation: purge})
 			return err
+		})
+		if err != nil {
+			return fmt.Errorf("purge the deleted data of table %q: %w", tableName, err)
 		}
-		holders, err := listClusterHolders(run, table, tableName, otherTableNames)
+		holders, err := listClusterHolders(run, table, tableName, response.FirstChangeTime, otherTableNames)
 		if err != nil {
 			return err
 		}
@@ -77,14 +85,19 @@ func newPurgeDeletedCommand() *cobra.Command {
 }
 
 // listClusterHolders adds the other tables that have a snapshot to otherTableNames.
-func listClusterHolders(run *invocation, table *client.Table, tableName string, otherTableNames map[string]bool) (holders [][]any, err error) {
+func listClusterHolders(run *invocation, table *client.Table, tableName string, firstChangeTime int64, otherTableNames map[string]bool) (holders [][]any, err error) {
 	info, err := table.Describe(run.ctx)
 	if err != nil {
 		return nil, err
 	}
-	if retention := info.ChangeRetention; retention > 0 {
+	if info.ChangeRetention > 0 {
+		startTime := "an unknown time"
+		if firstChangeTime != 0 {
+			startTime = time.UnixMicro(firstChangeTime).UTC().Format(time.RFC3339)
+		}
 		holders = append(holders, []any{
-			"retained changes", "the last " + retention.String(), fmt.Sprintf("`regiondb table alter %s --change-retention 0`, then repeat this", tableName),
+			"retained changes", "since " + startTime,
+			fmt.Sprintf("repeat this until that time follows the deletion, in about two retentions; or first `regiondb table alter %s --change-retention 0`", tableName),
 		})
 	}
 	snapshots, err := run.client.ListSnapshots(run.ctx)

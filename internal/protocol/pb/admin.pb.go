@@ -792,8 +792,10 @@ type AdminResponse struct {
 	// Unless zero, nothing was changed, and the request must be sent again with this start_revision.
 	StartRevision int64        `protobuf:"varint,31,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	ClusterTime   *ClusterTime `protobuf:"bytes,32,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Of purge_deleted: no disk has a change of the table from before this cluster time. Zero if unknown.
+	FirstChangeTime int64 `protobuf:"varint,33,opt,name=first_change_time,json=firstChangeTime,proto3" json:"first_change_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -901,6 +903,13 @@ func (x *AdminResponse) GetClusterTime() *ClusterTime {
 		return x.ClusterTime
 	}
 	return nil
+}
+
+func (x *AdminResponse) GetFirstChangeTime() int64 {
+	if x != nil {
+		return x.FirstChangeTime
+	}
+	return 0
 }
 
 // ClusterTime has the current time, and its steps since the creation of the request's table, if it names one.
@@ -3088,7 +3097,7 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x11get_quorum_status\x18\x11 \x01(\v2\x12.regiondb.v1.EmptyH\x00R\x0fgetQuorumStatus\x12=\n" +
 	"\fdeclare_gone\x18\x12 \x01(\v2\x18.regiondb.v1.DeclareGoneH\x00R\vdeclareGoneB\v\n" +
 	"\toperationB\x11\n" +
-	"\x0f_start_revision\"\xf9\x04\n" +
+	"\x0f_start_revision\"\xa5\x05\n" +
 	"\rAdminResponse\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x03R\x0ecatalogVersion\x123\n" +
 	"\aregions\x18\x02 \x03(\v2\x19.regiondb.v1.RegionStatusR\aregions\x122\n" +
@@ -3101,7 +3110,8 @@ const file_regiondb_v1_admin_proto_rawDesc = "" +
 	"\x0erestore_result\x18\x15 \x01(\v2\x1a.regiondb.v1.RestoreResultR\rrestoreResult\x12D\n" +
 	"\x0fsnapshot_cursor\x18\x1e \x01(\v2\x1b.regiondb.v1.SnapshotCursorR\x0esnapshotCursor\x12%\n" +
 	"\x0estart_revision\x18\x1f \x01(\x03R\rstartRevision\x12;\n" +
-	"\fcluster_time\x18  \x01(\v2\x18.regiondb.v1.ClusterTimeR\vclusterTime\"\xa1\x01\n" +
+	"\fcluster_time\x18  \x01(\v2\x18.regiondb.v1.ClusterTimeR\vclusterTime\x12*\n" +
+	"\x11first_change_time\x18! \x01(\x03R\x0ffirstChangeTime\"\xa1\x01\n" +
 	"\vClusterTime\x12+\n" +
 	"\x11unix_microseconds\x18\x01 \x01(\x03R\x10unixMicroseconds\x12+\n" +
 	"\x05steps\x18\x02 \x03(\v2\x15.regiondb.v1.TimeStepR\x05steps\x128\n" +
