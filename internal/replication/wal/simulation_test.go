@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/internal/cluster/metastore"
+	"github.com/kobalt-grid/regiondb/internal/replication/logstore"
 	"github.com/kobalt-grid/regiondb/internal/testing/memfs"
 	"github.com/kobalt-grid/regiondb/internal/testing/memkv"
 )
@@ -110,24 +111,42 @@ func (s *simulation) checkLog(log *testLog) {
 }
 
 // listAwaitableServers returns the servers with a new disk in each open segment of log that has no
-// undamaged disk. A torn write cannot be told from a damaged acknowledged one, so recovery must await
-// these servers. It must still find every acknowledged record once their loss is accepted.
+// undamaged disk. A torn or failed write cannot be told from a damaged acknowledged one, so recovery
+// must await these servers. It must still find every acknowledged record once their loss is accepted.
 func (s *simulation) listAwaitableServers(log *testLog) (serverIDs []uint64) {
-	for _, segment := range log.getStoredState().OpenSegments {
+	state := log.getStoredState()
+	gapNodes := s.listNodesWithRecordsAboveTheGap(log.incarnation, state.ClosedPosition)
+	for _, segment := range state.OpenSegments {
 		var replacedIDs []uint64
 		hasUndamagedDisk := false
 		for _, member := range segment.Replicas {
 			if node := s.findNodes([]uint64{member.ServerId})[0]; node.record.DiskId != member.DiskId {
 				replacedIDs = append(replacedIDs, member.ServerId)
-			} else if !slices.Contains(s.corruptNodes, node) && !slices.Contains(node.processIDs[:node.tornProcessCount], member.ProcessId) {
+			} else if !slices.Contains(s.corruptNodes, node) && !slices.Contains(gapNodes, node) &&
+				!slices.Contains(node.processIDs[:node.tornProcessCount], member.ProcessId) {
 				hasUndamagedDisk = true
 			}
 		}
-		if !hasUndamagedDisk {
+		if !hasUndamagedDisk || len(replacedIDs) == 2 && len(gapNodes) > 0 { // A sole copy may have lost the gap.
 			serverIDs = append(serverIDs, replacedIDs...)
 		}
 	}
 	return serverIDs
+}
+
+// listNodesWithRecordsAboveTheGap returns the nodes with a record above the first position from closedPosition on that no disk has.
+func (s *simulation) listNodesWithRecordsAboveTheGap(incarnation, closedPosition uint64) []*testNode {
+	var allRanges []logstore.Range
+	rangesByNode := map[*testNode]logstore.RangeSet{}
+	for _, node := range s.nodes {
+		ranges, err := logstore.ScanDirectory(node.disk, testDirectory)
+		require.NoError(s, err)
+		rangesByNode[node], allRanges = ranges[incarnation], append(allRanges, ranges[incarnation]...)
+	}
+	gap := logstore.UniteRanges(allRanges).FindGap(closedPosition)
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *testNode) bool {
+		return !slices.ContainsFunc(rangesByNode[node], func(span logstore.Range) bool { return span.Start > gap })
+	})
 }
 
 func (s *simulation) drawDuration(limit time.Duration) time.Duration {
