@@ -1,6 +1,8 @@
 package bigtable
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,5 +40,28 @@ func TestRoundOfEightRegionsWaitsInTheClassOfItsDecodedSize(t *testing.T) {
 		request := f.enableChangeStream()
 		defer exhaustLargeClass(&f.adapter.budget.Work).Release()
 		requireStatus(t, codes.Unavailable, "memory budget", getError(f.readResponses(request)))
+	})
+}
+
+func TestSlowConsumerAdvancesItsWatermarkBesideIdleRegions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const valueBytes, changeCount = 16 << 10, 100
+		request := f.enableChangeStream()
+		for index := range changeCount {
+			f.putValue(fmt.Sprint("k1-", index), strings.Repeat("v", valueBytes))
+		}
+		slow := f.dialAdapter(adapterHost+":3", grpc.WithStaticStreamWindowSize(sendQuotaBytes+1))
+		stream, err := slow.data.ReadChangeStream(t.Context(), request)
+		require.NoError(t, err)
+		var last *dataChange
+		for index := 0; index < changeCount/2; time.Sleep(batchTimeout) {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			if message := response.GetDataChange(); message != nil {
+				require.Equal(t, fmt.Sprint("k1-", index), string(message.RowKey))
+				last, index = message, index+1
+			}
+		}
+		require.WithinDuration(t, last.CommitTimestamp.AsTime(), last.EstimatedLowWatermark.AsTime(), time.Microsecond)
 	})
 }

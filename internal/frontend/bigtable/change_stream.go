@@ -224,6 +224,7 @@ func (r *changeReader) sendBatch(ctx context.Context, batch *client.ChangeBatch)
 	defer cancel()
 	defer r.reservation.Release()
 	slices.SortFunc(batch.Changes, func(left, right client.Change) int { return compareChanges(&left, &right) })
+	r.cursor = findCursorBefore(r.cursor, batch)
 	for index := range batch.Changes {
 		if r.queue.waitForQueuedBytes(ctx, sendQuotaBytes) != nil {
 			return errPaused

@@ -133,35 +133,63 @@ func compareChanges(left, right *client.Change) int {
 	return bytes.Compare(getFirstKey(left), getFirstKey(right))
 }
 
+func hasKeyIn(source *client.Change, keys client.Range) bool {
+	if len(source.Key) > 0 {
+		return keys.Contains(source.Key)
+	}
+	return !keys.Intersect(source.Keys).IsEmpty()
+}
+
+// appendAdvancedPositions appends the positions of keys. Each range of batch.Cursor reaches
+// getTarget of it, but no less than in previous, and no more than in batch.Cursor.
+func appendAdvancedPositions(
+	positions []client.ChangePosition, previous client.ChangeCursor, batch *client.ChangeBatch, keys client.Range, getTarget func(client.ChangePosition) change.Position,
+) []client.ChangePosition {
+	for before, after := previous.Positions, batch.Cursor.Positions; len(before) > 0 && len(after) > 0; {
+		next := slices.MaxFunc([]change.Position{getTarget(after[0]), getNextPosition(before[0])}, change.Position.Compare)
+		next = slices.MinFunc([]change.Position{next, getNextPosition(after[0])}, change.Position.Compare)
+		common := before[0].Keys.Intersect(after[0].Keys)
+		positions = appendPosition(positions, client.ChangePosition{Keys: common.Intersect(keys), Time: next.Time - 1, Index: next.Index})
+		if bytes.Equal(common.End, before[0].Keys.End) {
+			before = before[1:]
+		}
+		if bytes.Equal(common.End, after[0].Keys.End) {
+			after = after[1:]
+		}
+	}
+	return positions
+}
+
+// findCursorBefore returns the latest cursor that resumes at all of batch.Changes, which are sorted by
+// compareChanges and were read from previous. A slow caller completes no batch, so only this advances its idle ranges.
+func findCursorBefore(previous client.ChangeCursor, batch *client.ChangeBatch) client.ChangeCursor {
+	cursor := client.ChangeCursor{ClusterID: batch.Cursor.ClusterID, TableID: batch.Cursor.TableID}
+	cursor.Positions = appendAdvancedPositions(nil, previous, batch, client.Range{}, func(end client.ChangePosition) change.Position {
+		for index := range batch.Changes {
+			if source := &batch.Changes[index]; hasKeyIn(source, end.Keys) {
+				return getChangePosition(source)
+			}
+		}
+		return getNextPosition(end)
+	})
+	return cursor
+}
+
 // findCursorAfter returns the cursor that resumes after batch.Changes[index]. The changes are
-// sorted by compareChanges, and previous resumes at that change. Its ranges reach the position
-// that follows it, but no less than in previous, and no more than in batch.Cursor. Other ranges
-// keep theirs, because their regions may refuse that time after a declare-gone.
+// sorted by compareChanges, and previous resumes at that change. Its ranges reach the position that
+// follows it. Other ranges keep theirs, because their regions may refuse that time after a declare-gone.
 func findCursorAfter(previous client.ChangeCursor, batch *client.ChangeBatch, index int) client.ChangeCursor {
 	if index == len(batch.Changes)-1 {
 		return batch.Cursor
 	}
 	cursor := client.ChangeCursor{ClusterID: batch.Cursor.ClusterID, TableID: batch.Cursor.TableID}
-	changedKeys := batch.Changes[index].Keys
-	if key := batch.Changes[index].Key; len(key) > 0 {
-		changedKeys = filter.NewPointRange(key)
-	}
 	addKeys := func(keys client.Range, reached change.Position) {
-		for before, after := previous.Positions, batch.Cursor.Positions; len(before) > 0 && len(after) > 0; {
-			next := slices.MaxFunc([]change.Position{reached, getNextPosition(before[0])}, change.Position.Compare)
-			next = slices.MinFunc([]change.Position{next, getNextPosition(after[0])}, change.Position.Compare)
-			if row.Range(after[0].Keys.Intersect(changedKeys)).IsEmpty() {
-				next = getNextPosition(before[0])
+		cursor.Positions = appendAdvancedPositions(cursor.Positions, previous, batch, keys, func(end client.ChangePosition) change.Position {
+			if hasKeyIn(&batch.Changes[index], end.Keys) {
+				return reached
 			}
-			common := before[0].Keys.Intersect(after[0].Keys)
-			cursor.Positions = appendPosition(cursor.Positions, client.ChangePosition{Keys: common.Intersect(keys), Time: next.Time - 1, Index: next.Index})
-			if bytes.Equal(common.End, before[0].Keys.End) {
-				before = before[1:]
-			}
-			if bytes.Equal(common.End, after[0].Keys.End) {
-				after = after[1:]
-			}
-		}
+			return change.Position{}
+		})
 	}
 	sent, unsent := getChangePosition(&batch.Changes[index]), &batch.Changes[index+1]
 	following := change.Position{Time: sent.Time, Index: sent.Index + 1}

@@ -28,3 +28,19 @@ func TestTokenAdvancesOnlyTheRangesOfSentChanges(t *testing.T) {
 	batch := &client.ChangeBatch{Cursor: newCursor(90, 0, 91), Changes: []client.Change{{Key: []byte("a"), Time: 20}, {Key: []byte("x"), Time: 80}}}
 	require.Equal(t, encodeToken(newCursor(19, 1, 11)), encodeToken(findCursorAfter(newCursor(10, 0, 11), batch, 0)))
 }
+
+func TestCursorBeforeABatchSkipsOnlyTimesWithoutChanges(t *testing.T) {
+	newPosition := func(start, end string, time int64) client.ChangePosition {
+		return client.ChangePosition{Keys: client.Range{Start: []byte(start), End: []byte(end)}, Time: time}
+	}
+	// The regions on both sides of "c" have merged, and the change of "d" at time 30 was already sent.
+	previous := client.ChangeCursor{Positions: []client.ChangePosition{newPosition("", "c", 10), newPosition("c", "m", 30), newPosition("m", "", 11)}}
+	batch := &client.ChangeBatch{
+		Cursor:  client.ChangeCursor{Positions: []client.ChangePosition{newPosition("", "m", 90), newPosition("m", "t", 91), newPosition("t", "", 92)}},
+		Changes: []client.Change{{Key: []byte("a"), Time: 20}, {Key: []byte("d"), Time: 40}, {Keys: client.Range{Start: []byte("t")}, Time: 80}},
+	}
+	expected := client.ChangeCursor{Positions: []client.ChangePosition{
+		newPosition("", "c", 19), newPosition("c", "m", 30), newPosition("m", "t", 91), newPosition("t", "", 79),
+	}}
+	require.Equal(t, encodeToken(expected), encodeToken(findCursorBefore(previous, batch)))
+}
