@@ -18,6 +18,9 @@ import (
 // valuePartBytes is the size at which the parts of a wide row stop growing.
 const valuePartBytes = 4 << 20
 
+// maxPinAttemptCount bounds the reads of a row whose pin keeps ending.
+const maxPinAttemptCount = 10
+
 // isRowTooLarge also holds for a server's other refusals, which a read without values repeats.
 func isRowTooLarge(err error) bool {
 	return err != nil && (rpc.GetCode(err) == rpc.CodeInvalid || errors.Is(err, admission.ErrTooLarge))
@@ -33,7 +36,7 @@ func (r *rowReader) readWideRow(ctx context.Context, keys *client.Range, cause e
 	selection.KeysOnly = true
 	for first, err := range r.table.Scan(ctx, *keys, client.ScanOptions{Selection: &selection, Reverse: r.isReversed, Limit: 1}) {
 		if err == nil {
-			err = r.sendPinnedRow(ctx, bytes.Clone(first.Key))
+			err = r.sendWideRow(ctx, bytes.Clone(first.Key))
 			*keys = r.removeReadKeys(*keys)
 		}
 		return 0, err
@@ -41,7 +44,17 @@ func (r *rowReader) readWideRow(ctx context.Context, keys *client.Range, cause e
 	return 1, nil
 }
 
-// sendPinnedRow filters one state of a row without holding all its values.
+// sendWideRow pins the row again if its region has moved, split, merged or failed over.
+func (r *rowReader) sendWideRow(ctx context.Context, key []byte) (err error) {
+	for range maxPinAttemptCount {
+		if err = r.sendPinnedRow(ctx, key); !errors.Is(err, client.ErrConflict) {
+			break
+		}
+	}
+	return err
+}
+
+// sendPinnedRow filters one state of a row without holding all its values. With ErrConflict it has sent nothing.
 func (r *rowReader) sendPinnedRow(ctx context.Context, key []byte) error {
 	if err := r.checkCallerReads(ctx); err != nil {
 		return err

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"cloud.google.com/go/bigtable/apiv2/bigtablepb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -68,6 +70,18 @@ func TestFiltersWithSmallResultsReadRowOverLimit(t *testing.T) {
 			require.NoError(t, err, request)
 			require.Equal(t, expected, prefixes, request)
 		}
+	})
+}
+
+func TestFilteredWideRowIsReadThroughASplit(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeWideRow()
+		f.stubs = f.dialAdapter(adapterHost+":3", grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(row.MaxRowBytes)))
+		f.Fabric.SetLinkDelay(adapterHost, f.findOwner("k1"), 100*time.Millisecond, 100*time.Millisecond)
+		time.AfterFunc(2*time.Second, func() { assert.NoError(t, f.native.SplitRegion(t.Context(), []byte("k21"))) })
+		prefixes, err := f.readValuePrefixes(`filter { value_range_filter { start_value_closed: "S" } }`)
+		require.NoError(t, err)
+		require.Equal(t, "[k0][k1][S][T][k21][k22]", prefixes)
 	})
 }
 
