@@ -181,8 +181,13 @@ func (r *Reader) resolveRow(deltas []row.Delta) (*row.Row, error) {
 	default:
 		result, err = r.combiner.finishWideRow(key, r.request.Memory)
 	}
-	if err != nil || len(result.Data) == 0 {
+	if err != nil {
 		return nil, err
+	}
+	r.request.Memory.Uncharge(r.request.rowChargeBytes)
+	r.request.rowChargeBytes = 0
+	if len(result.Data) == 0 {
+		return nil, nil
 	}
 	if r.combiner.hasOverdueCell {
 		return nil, ErrOverdueCell

@@ -55,6 +55,14 @@ type Request struct {
 	// The first lentCount of buffers hold bytes that Get has returned for Key.
 	buffers   []*[]byte
 	lentCount int
+	// rowChargeBytes is the sum of the current row's calls of ChargeForRow.
+	rowChargeBytes int
+}
+
+// ChargeForRow charges Memory until the current row is resolved.
+func (r *Request) ChargeForRow(byteCount int) error {
+	r.rowChargeBytes += byteCount
+	return r.Memory.Charge(byteCount)
 }
 
 // LendBuffer returns memory for the result of a Get. The next SetKey reclaims it.

@@ -1,6 +1,7 @@
 package sstable_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kobalt-grid/regiondb/internal/base/admission"
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 	"github.com/kobalt-grid/regiondb/internal/storage/sstable"
+	"github.com/kobalt-grid/regiondb/internal/testing/openbug"
 	"github.com/kobalt-grid/regiondb/internal/testing/sstabletest"
 )
 
@@ -104,6 +107,38 @@ func TestUncachedScanReadsAhead(t *testing.T) {
 		require.Len(t, keys, 50_000)
 		require.Less(t, file.ReadCount, 25)
 	}
+}
+
+const overlappingFileCount = 30
+
+// readOverwrittenRow returns the error and the remaining charge of a get whose row is in each
+// of overlappingFileCount files, and whose memory has room for the values of allowedCount.
+func readOverwrittenRow(t *testing.T, valueBytes, allowedCount int, selection row.Selection) (chargedBytes int, _ error) {
+	query, blocks, memory := newQuery(), blockcache.New(1<<20), admission.NewAllowance(allowedCount*valueBytes)
+	for range overlappingFileCount {
+		file := writeFile(t, 0, 0, func(writer *sstable.Writer) { require.NoError(t, writer.Add(newDelta(0, valueBytes))) })
+		query.Sources = append(query.Sources, file.Open(row.Range{}, blocks))
+	}
+	query.Memory, query.Selection = &memory, &selection
+	_, err := new(merge.Reader).GetRow(query, formatKey(0))
+	return memory.GetChargedBytes(), err
+}
+
+func TestReadIsChargedForTheCachedFragmentOfEachFile(t *testing.T) {
+	const valueBytes = blockcache.MaxBlockBytes / 2
+	for _, selection := range []row.Selection{{}, {KeysOnly: true}} {
+		_, err := readOverwrittenRow(t, valueBytes, overlappingFileCount/2, selection)
+		require.ErrorIs(t, err, admission.ErrExhausted)
+		chargedBytes, err := readOverwrittenRow(t, valueBytes, 2*overlappingFileCount, selection)
+		require.NoError(t, err)
+		require.Less(t, chargedBytes, overlappingFileCount*valueBytes/2, "the charges of the fragments end with the row")
+	}
+}
+
+func TestReadIsChargedForTheDataBlockOfEachFile(t *testing.T) {
+	openbug.SkipUnlessSelected(t)
+	_, err := readOverwrittenRow(t, 12<<10, overlappingFileCount/2, row.Selection{})
+	openbug.RequireCorrect(t, errors.Is(err, admission.ErrExhausted), "the get held %d blocks with memory for half of them: error=%v", overlappingFileCount, err)
 }
 
 func TestEveryCorruptByteIsDetected(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-grid/regiondb/internal/base/bytesutil"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
+	"github.com/kobalt-grid/regiondb/internal/storage/blockcache"
 	"github.com/kobalt-grid/regiondb/internal/storage/merge"
 )
 
@@ -20,6 +21,8 @@ type fragmentReader struct {
 	fragment      row.Row
 	fragmentBlock handle
 	fragmentCount int
+	// chargedBytes covers a fragment in the block cache, whose eviction frees nothing while it is read.
+	chargedBytes int
 }
 
 // fragmentReaderPool holds the readers that have reached their end.
@@ -34,7 +37,7 @@ type openDirectory struct {
 // can be read while request is valid.
 func (r *Reader) expandWideRow(request *merge.Request, entry row.Delta, deltas []row.Delta) ([]row.Delta, error) {
 	fragments := fragmentReaderPool.Get().(*fragmentReader)
-	fragments.file, fragments.request, fragments.fragmentCount = r, request, 0
+	fragments.file, fragments.request, fragments.fragmentCount, fragments.chargedBytes = r, request, 0, 0
 	tombstones, err := fragments.enterDirectory(decodeHandle(entry.Data), false)
 	return append(deltas, row.Delta{
 		Row: row.Row{Key: entry.Key}, Flags: entry.Flags & row.Complete, Tombstones: tombstones, Fragments: fragments,
@@ -98,6 +101,9 @@ func (r *fragmentReader) loadFragment(location handle) error {
 		return err
 	}
 	payload, err := r.file.loadWideBlock(r.request, location)
+	if growth := len(payload) - r.chargedBytes; growth > 0 && len(payload) <= blockcache.MaxBlockBytes && r.request.MayBlock {
+		r.chargedBytes, err = len(payload), r.request.ChargeForRow(growth)
+	}
 	if err != nil {
 		return err
 	}
