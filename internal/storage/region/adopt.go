@@ -134,8 +134,7 @@ type rowChecker struct {
 	// expiryTime is zero if no family has a TTL.
 	expiryTime int64
 	lastKey    []byte
-	cells      row.CellReader
-	newerCount int
+	cells      versionReader
 }
 
 func (c *rowChecker) SetRangeTombstones([]row.Range) {}
@@ -149,6 +148,7 @@ func (c *rowChecker) Add(delta *row.Delta) error {
 	}
 	c.lastKey = append(c.lastKey[:0], delta.Key...)
 	c.counts.RowCount++
+	c.cells.startRow()
 	if delta.Fragments == nil {
 		return c.checkCells(&delta.Row)
 	}
@@ -169,13 +169,9 @@ func (c *rowChecker) checkCells(cells *row.Row) error {
 		// one for milliseconds. time.Sleep would last a millisecond. See journal/backups.md.
 		_, _ = unix.Select(0, nil, nil, nil, &unix.Timeval{Usec: 1})
 	}
-	for c.cells.Reset(cells); c.cells.Next(); {
-		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(c.schema.FindFamily(cell.Family), cell.Timestamp, c.newerCount) < c.expiryTime {
+	for c.cells.Reset(cells); c.cells.readCell(); {
+		if cell := &c.cells.Cell; c.expiryTime != 0 && getCellExpiry(c.schema.FindFamily(cell.Family), cell.Timestamp, c.cells.newerCount) < c.expiryTime {
 			c.counts.ExpiredCellCount++
-		}
-		c.newerCount++
-		if !c.cells.HasOlderVersion {
-			c.newerCount = 0
 		}
 	}
 	if err := c.cells.Err(); err != nil {

@@ -38,7 +38,8 @@ func (c *compactor) selectPlan(manifest *pb.Manifest) compaction.Plan {
 func (c *compactor) planOverdueRewrite(manifest *pb.Manifest, now int64) compaction.Plan {
 	r := c.region
 	// A version that MinVersions keeps in its own file expires once another source has a newer one.
-	if interval := getVersionMergeInterval(manifest.Schema); interval > 0 {
+	interval := getVersionMergeInterval(manifest.Schema)
+	if interval > 0 {
 		r.mutex.Lock()
 		set := r.sources.Load()
 		hasUnflushedCells := set != nil && set.active.hasCells
@@ -50,8 +51,8 @@ func (c *compactor) planOverdueRewrite(manifest *pb.Manifest, now int64) compact
 	}
 	clusterTime, _ := r.engine.config.Clock.ReadTime()
 	if index := slices.IndexFunc(manifest.Files, func(reference *pb.FileReference) bool {
-		// The ExpiryTimestamp of release 0.3.0 is when a third of the file has expired.
-		return reference.WriteTimestamp == 0 && reference.ExpiryTimestamp != 0 || hasOverdueResults(reference, clusterTime)
+		// The ExpiryTimestamp of release 0.3.0 is when a third of the file has expired. With MinVersions, that of 0.4.0 omits versions of wide rows.
+		return reference.WriteTimestamp == 0 && (reference.ExpiryTimestamp != 0 || interval > 0) || hasOverdueResults(reference, clusterTime)
 	}); index >= 0 {
 		return compaction.Plan{Inputs: compaction.Interval{Start: index, End: index + 1}, Priority: 0.5}
 	}

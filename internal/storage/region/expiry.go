@@ -21,6 +21,31 @@ type expiryTracker struct {
 	schema *pb.Schema
 	// deadline is when the first cell has been expired for too long. lastExpiry is zero if no cell expires.
 	deadline, lastExpiry int64
+	versions             versionReader
+}
+
+// versionReader is a row.CellReader that counts versions across the fragments of a row.
+type versionReader struct {
+	row.CellReader
+	// newerCount is the number of newer versions in the current cell's column.
+	newerCount int
+	// lastColumn is that of the previous fragment's last cell. Its family is empty at the start of a row.
+	lastColumn row.Column
+}
+
+func (v *versionReader) startRow() { v.lastColumn.Family = v.lastColumn.Family[:0] }
+
+// readCell replaces Next.
+func (v *versionReader) readCell() bool {
+	continuesColumn := v.HasOlderVersion
+	if !v.Next() {
+		v.lastColumn.Family, v.lastColumn.Qualifier = append(v.lastColumn.Family[:0], v.Cell.Family...), append(v.lastColumn.Qualifier[:0], v.Cell.Qualifier...)
+		return false
+	}
+	if v.newerCount++; !continuesColumn && (len(v.lastColumn.Family) == 0 || v.Cell.GetColumn().Compare(v.lastColumn) != 0) {
+		v.newerCount = 0
+	}
+	return true
 }
 
 // newExpiryTracker returns nil, which ignores all cells, if schema has no TTL.
@@ -29,6 +54,13 @@ func newExpiryTracker(schema *pb.Schema) *expiryTracker {
 		return nil
 	}
 	return &expiryTracker{schema: schema, deadline: noExpiry}
+}
+
+// startRow precedes the addCells of each row.
+func (s *expiryTracker) startRow() {
+	if s != nil {
+		s.versions.startRow()
+	}
 }
 
 // addCells takes a row or a fragment of one.
@@ -41,18 +73,12 @@ func (s *expiryTracker) addCells(cells *row.Row, hasOneTimestamp bool) {
 		s.addCell(family, cells.MinTimestamp, 0)
 		return
 	}
-	var reader row.CellReader
-	newerCount := 0
-	for reader.Reset(cells); reader.Next(); {
-		cell := &reader.Cell
+	for s.versions.Reset(cells); s.versions.readCell(); {
+		cell := &s.versions.Cell
 		if family.GetName() != string(cell.Family) {
 			family = s.schema.FindFamily(cell.Family)
 		}
-		s.addCell(family, cell.Timestamp, newerCount)
-		newerCount++
-		if !reader.HasOlderVersion {
-			newerCount = 0
-		}
+		s.addCell(family, cell.Timestamp, s.versions.newerCount)
 	}
 }
 

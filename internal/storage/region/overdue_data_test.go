@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-grid/regiondb/internal/protocol/pb"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
@@ -28,6 +29,34 @@ func TestVersionThatALaterWriteExpiresLeavesTheFiles(t *testing.T) {
 			h.runScheduler(92 * time.Second)
 			require.Less(h.t, h.getFileBytes(), uint64(largeValueBytes))
 			require.Equal(h.t, "newer", h.getValues("r"))
+			compactionCount := h.Engine.GetCounters().CompactionCount
+			h.runScheduler(2 * time.Minute)
+			require.Equal(h.t, compactionCount, h.Engine.GetCounters().CompactionCount)
+		})
+	}
+}
+
+func TestExpiredVersionOfAWideRowIsCountedAndLeavesTheFiles(t *testing.T) {
+	for _, isOfEarlierRelease := range []bool{false, true} {
+		runWithRegion(t, region.Config{}, &pb.Family{MinVersions: 1, TtlMicroseconds: 60 * second}, func(h *harness) {
+			h.applyOperations("r", setVersion("q", startTime-1, generateValue(largeValueBytes)), setVersion("q", startTime, generateValue(largeValueBytes)))
+			h.applyOperations("s", setVersion("q", startTime, generateValue(largeValueBytes))) // Its column continues no other row.
+			h.flushRegion()
+			if isOfEarlierRelease {
+				require.NoError(h.t, h.region.UpdateManifest(h.t.Context(), func(manifest *pb.Manifest) {
+					manifest.Files[0].WriteTimestamp, manifest.Files[0].ExpiryTimestamp = 0, 0
+				}))
+			}
+			manifest := h.region.GetManifest()
+			shorter := proto.CloneOf(manifest.Schema)
+			shorter.Families[0].TtlMicroseconds = 1
+			h.advanceTime(time.Second)
+			expiredCount, err := h.Engine.CountExpiredCells(h.t.Context(), manifest, row.Range{}, shorter)
+			require.NoError(h.t, err)
+			require.EqualValues(h.t, 1, expiredCount)
+
+			h.runScheduler(92 * time.Second)
+			require.InDelta(h.t, 2*largeValueBytes, h.getFileBytes(), largeValueBytes/2)
 			compactionCount := h.Engine.GetCounters().CompactionCount
 			h.runScheduler(2 * time.Minute)
 			require.Equal(h.t, compactionCount, h.Engine.GetCounters().CompactionCount)

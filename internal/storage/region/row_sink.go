@@ -104,6 +104,7 @@ func (s *rowSink) Add(delta *row.Delta) error {
 		delta = rewritten
 	}
 	s.hasRows, s.largestTombstoneBytes = true, max(s.largestTombstoneBytes, len(delta.Tombstones))
+	s.expiries.startRow()
 	if err := s.admitCells(&delta.Row, delta.Flags&row.MultiTimestamp == 0); err != nil {
 		return err
 	}
