@@ -72,6 +72,7 @@ func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime 
 	defer c.mutex.Unlock()
 	c.readings[slot] = slotReading{measureOffset(reading.ClusterMicroseconds, sendUptime), reading, sendUptime}
 	var measurements []offsetBounds
+	var maxRoundTrip int64
 	bounds, wallOffset := c.readings[slot].bounds, c.wall.GetMicroseconds()-clock.GetUptime().Microseconds()
 	next := &boundedEstimate{estimate: estimate{offset: bounds.selectOffset(wallOffset)}, uptime: clock.GetUptime()}
 	previous := c.current.Load()
@@ -81,6 +82,7 @@ func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime 
 	for _, recorded := range c.readings {
 		if sendUptime-recorded.sendUptime < readingLifetime {
 			measurements = append(measurements, recorded.bounds)
+			maxRoundTrip = max(maxRoundTrip, recorded.bounds.upper-recorded.bounds.lower)
 			next.addHold(recorded.reading)
 		}
 	}
@@ -90,6 +92,10 @@ func (c *Clock) RecordReading(slot uint32, reading *pb.ClockReading, sendUptime 
 		next.bounds = next.bounds.narrowTo(offsetBounds{previous.bounds.lower - drift, previous.bounds.upper + drift})
 	}
 	next.offset = next.bounds.clampOffset(next.offset)
+	// Coordinators that disagree are in a step. Its size is no error, for which writes would wait.
+	if next.bounds.upper-next.bounds.lower > maxRoundTrip+agreementTolerance.Microseconds() {
+		next.bounds = next.bounds.narrowTo(offsetBounds{next.offset - maxRoundTrip, next.offset + maxRoundTrip})
+	}
 	c.current.Store(next)
 }
 

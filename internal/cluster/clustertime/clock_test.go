@@ -78,3 +78,22 @@ func TestErrorBoundsEncloseADriftingClusterTime(t *testing.T) {
 		}
 	})
 }
+
+func TestStepBetweenTwoCoordinatorsIsNoClockError(t *testing.T) {
+	const roundTrip = 2 * time.Millisecond
+	for _, sign := range []time.Duration{-1, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			copied := clustertime.NewClock(&clock.Offset{})
+			firstStep, secondStep := sign*10*time.Second, sign*20*time.Minute
+			// Slot 1 skips the first step, so two readings differ from each other and from the estimate.
+			for index, offset := range []time.Duration{0, 0, firstStep, secondStep, secondStep} {
+				sendUptime := clock.GetUptime()
+				time.Sleep(roundTrip)
+				copied.RecordReading(uint32(index%2), &pb.ClockReading{ClusterMicroseconds: time.Now().Add(offset).UnixMicro()}, sendUptime)
+				maxLag, maxLead := copied.GetErrorBounds()
+				require.LessOrEqual(t, maxLag+maxLead, 2*roundTrip, "sign=%d index=%d", sign, index)
+			}
+			requireEnclosedTime(t, copied, time.Now().Add(secondStep))
+		})
+	}
+}

@@ -92,6 +92,11 @@ var mutants = []mutant{
 		"server", "OneMachinesClock",
 	},
 	{
+		"a step between two coordinators is no clock error",
+		"cluster/clustertime/clock.go", "next.bounds.upper-next.bounds.lower > maxRoundTrip+agreementTolerance.Microseconds()", "false",
+		"cluster/clustertime", "StepBetweenTwoCoordinators",
+	},
+	{
 		"cluster time follows only a majority",
 		"cluster/clustertime/keeper.go", "combineBounds(measurements, majority)", "combineBounds(measurements, 1)",
 		"server", "OneMachinesClock",
