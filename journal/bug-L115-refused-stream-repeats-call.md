@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** Behind an HTTP/2 proxy, these calls have a [claim](bug-L39-resend-to-other-gateway.md). The proxy has not confirmed the reply, so the claim is still open, and the repetition is withheld. The two conditional methods have no record in the gateway, so their claims block its own calls too. The same load then applied none of 53,774 writes twice, with 100 kills.
 
-**Tests.** `TestCallThatAProxyRefusesAfterItAppliedUndoesNoLaterWrite`; `TestEqualProxiedAppendsAllApply` guards the other direction.
+The first form of this fix let a late first attempt match the record of a resend that had not applied, and send its id without the resend's condition. Two of 48 seeds of the random orderings showed that. A matched marked write now always has the condition.
+
+**Tests.** `TestCallThatAProxyRefusesAfterItAppliedUndoesNoLaterWrite`, `TestLateFirstAttemptThatMatchesAnUnappliedResendUndoesNoLaterWrite`; `TestEqualProxiedAppendsAllApply` guards the other direction.
 
 **Cost.** Those of claims, only behind such a proxy: two more writes for each call, and a ping and a third for a repeated conditional one. A Python load of such writes fell from 930 to 650 calls a second, on four shared cores, in one run each. No call failed without a fault. After a lost reply, the next equal call can get `Unknown`, even if a marked resend has succeeded.

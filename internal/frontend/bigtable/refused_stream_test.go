@@ -95,3 +95,21 @@ func TestProxiedNodeResendWithAResetHeaderUndoesNoLaterWrite(t *testing.T) {
 		openbug.RequireCorrect(t, len(f.readValues(t, "")) == 0, "the resend (err=%v) restored the deleted row", err)
 	})
 }
+
+func TestLateFirstAttemptThatMatchesAnUnappliedResendUndoesNoLaterWrite(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, write, caller := withProxyHeader(t.Context()), formatSetNow("1"), f.dialBalancedGateway("second")
+		require.NoError(t, f.mutateRow(withAttempt(ctx, 1), "k1", write))
+		f.deleteWrittenRow("k1")
+		owner := f.findOwner("k1")
+		f.Fabric.Block("second", owner)
+		resendContext, cancel := context.WithCancel(withAttempt(ctx, 2))
+		time.AfterFunc(20*time.Millisecond, cancel)
+		require.Error(t, caller.mutateRow(resendContext, "k1", write))
+		f.Fabric.ResetConnections("second", owner)
+		f.Fabric.Heal()
+		time.Sleep(time.Second)
+		requireStatus(t, codes.Unknown, "first attempt", caller.mutateRow(withAttempt(ctx, 0), "k1", write))
+		require.Empty(t, f.readValues(t, ""))
+	})
+}

@@ -125,7 +125,8 @@ func (s *Server) applyWrites(ctx context.Context, table openedTable, sources []r
 	}
 	mutations, isConditional := make([]*client.Mutation, 0, len(writes)), make([]bool, len(writes))
 	for index, write := range writes {
-		if isConditional[index] = current.isResend && write.Digest != 0; isConditional[index] {
+		// A late first attempt can match the record of a resend, whose id must not apply without the condition.
+		if isConditional[index] = (current.isResend || current.isMarked && write.IsMatched) && write.Digest != 0; isConditional[index] {
 			write.Mutation.If(extension.FingerprintIsNew)
 		}
 		if !write.IsWithheld {
