@@ -8,4 +8,3 @@ Status: fixed.
 - **Fix:** The command applies that limit, and only to times of its own cluster for which no change or segment records the TTL clock.
 - **Tests:** `TestReplayInAnotherClusterThatHoldsExpiryRevivesNoCell`. `TestReplayKeepsTheCellsOfALocalHoldThatItsSegmentsLack` covers the remaining limit.
 - **Cost:** One more request to the leader for each replay of the cluster's own changes.
-- **Limit:** A replay advances no TTL clock beyond the restoring cluster's time.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kobalt-grid/regiondb/client"
+	"github.com/kobalt-grid/regiondb/internal/frontend/pointintime"
 	"github.com/kobalt-grid/regiondb/internal/protocol/row"
 )
 
@@ -224,5 +225,30 @@ func TestReplayKeepsTheCellsOfALocalHoldThatItsSegmentsLack(t *testing.T) {
 			require.NoError(f, putChecksummed(f.Context(), f.store, stored.Name, content))
 		}
 		require.Equal(f, state.rows, f.restoreAndPurge(RestoreOptions{}))
+	})
+}
+
+func TestReplayInAClusterWithAnEarlierTimeRevivesNoCell(t *testing.T) {
+	runWithRetention(t, time.Hour, func(f fixture) {
+		standby := startCluster(f.T, f.store)
+		standby.stepClusterTime(-5 * time.Minute)
+		f.setFamily(client.Family{Name: "short", TTL: time.Minute})
+		f.coverPastInstants()
+		f.putCell(f.table, 1, "short", "expires before the raise")
+		unexpired := f.recordState()
+		time.Sleep(62 * time.Second)
+		expired := f.recordState()
+		f.setFamily(client.Family{Name: "short", TTL: 24 * time.Hour})
+		raised := f.recordState()
+		f.coverPastInstants()
+
+		require.Equal(f, unexpired.rows, standby.restoreAndPurge(RestoreOptions{At: unexpired.instant, ShouldRemoveTTL: true}))
+		for _, options := range []RestoreOptions{{At: expired.instant, ShouldRemoveTTL: true}, {At: raised.instant}} {
+			_, err := Restore(f.Context(), standby.client, "refused", f.store, options)
+			require.ErrorIs(f, err, pointintime.ErrNotCovered)
+		}
+		time.Sleep(time.Until(expired.instant.Add(5*time.Minute - 8*time.Second)))
+		require.Equal(f, raised.rows, standby.restoreAndPurge(RestoreOptions{At: raised.instant}))
+		require.Equal(f, expired.rows, standby.restoreAndPurge(RestoreOptions{At: expired.instant, ShouldRemoveTTL: true}))
 	})
 }

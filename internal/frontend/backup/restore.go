@@ -56,7 +56,8 @@ type Restored struct {
 	IsExpiredCountPartial      bool
 	// ChangeCount changes were applied to those rows, up to the Time of Info.
 	ChangeCount int
-	// MayHaveExpiredCells is set if the table may have cells that expired between the backup and a hold of expiry.
+	// MayHaveExpiredCells is set if the table may have cells that expired between the backup and a hold of expiry,
+	// or before a raise of a TTL that is ahead of cluster time.
 	MayHaveExpiredCells bool
 }
 
@@ -217,7 +218,8 @@ func (j *restoreJob) restoreTable(ctx context.Context, tableName string, options
 			})
 		}
 		times := pointintime.ReplayTimes{
-			BaseTime: j.manifest.UnixMicroseconds, Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds, IsLocal: j.manifest.ClusterId == j.clusterID,
+			BaseTime: j.manifest.UnixMicroseconds, Instant: j.replay.instant, ExpiryHolds: j.replay.expiryHolds,
+			IsLocal: j.manifest.ClusterId == j.clusterID, IsLatest: j.replay.requestedKeys == nil,
 		}
 		staging, err := pointintime.Replay(ctx, j.cluster, snapshot.Name, j.keys, times, j.replay.readChanges(ctx, j.options.Progress))
 		if err != nil {

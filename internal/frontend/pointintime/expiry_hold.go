@@ -33,7 +33,7 @@ func (s *Staging) estimateExpiryTime(changeTime int64) int64 {
 // findHoldAfterBase returns the hold that contains the instant but not the base, if a family has a TTL.
 func (s *Staging) findHoldAfterBase() (_ client.TimeRange, isFound bool) {
 	hold, isHeld := consumer.FindExpiryHold(s.times.ExpiryHolds, s.times.Instant)
-	return hold, isHeld && !hold.Contains(s.times.BaseTime) && slices.ContainsFunc(s.families, func(family client.Family) bool { return family.TTL > 0 })
+	return hold, isHeld && !hold.Contains(s.times.BaseTime) && s.hasTTL()
 }
 
 // checkUnknownExpiry refuses a restore whose rows depend on a TTL clock that the base lacks.

@@ -51,6 +51,10 @@ type Staging struct {
 	times      ReplayTimes
 	// localHoldTime is the start of the restoring cluster's current hold of expiry if that is the source, and otherwise zero.
 	localHoldTime int64
+	// No region advances its TTL clock beyond cluster time. isInstantAhead is set if that has stopped it before
+	// the instant, and unreachedRaiseTime, unless zero, is the last raise of a TTL before which it has.
+	isInstantAhead     bool
+	unreachedRaiseTime int64
 	// families are the clone's.
 	families     []client.Family
 	cluster      *client.Client

@@ -71,9 +71,14 @@ func (s *Staging) expireRanges(ctx context.Context, reports []consumer.FamilyRep
 	for _, region := range regions {
 		isBoundary[string(region.StartKey)] = true
 	}
+	var raiseTime int64
 	for index := range reports {
-		// The rows outside s.Keys are not restored, so its bounds need no split.
 		report := &reports[index]
+		if report.ExpiryTime == report.Time {
+			report.ExpiryTime = s.estimateExpiryTime(report.Time)
+		}
+		raiseTime = max(raiseTime, report.ExpiryTime)
+		// The rows outside s.Keys are not restored, so its bounds need no split.
 		if bytes.Equal(report.Keys.Start, s.Keys.Start) {
 			report.Keys.Start = nil
 		}
@@ -91,10 +96,12 @@ func (s *Staging) expireRanges(ctx context.Context, reports []consumer.FamilyRep
 			isBoundary[string(key)] = true
 		}
 	}
+	if isAhead, err := s.waitForClusterTime(ctx, raiseTime); err != nil {
+		return err
+	} else if isAhead {
+		s.unreachedRaiseTime = raiseTime
+	}
 	return syncutil.RunEach(ctx, slices.All(reports), clockAdvanceConcurrency, func(ctx context.Context, _ int, report consumer.FamilyReport) error {
-		if report.ExpiryTime == report.Time {
-			report.ExpiryTime = s.estimateExpiryTime(report.Time)
-		}
 		return consumer.AdvanceClocks(ctx, s.cluster, s.Name, &pb.ClockAdvance{MinExpiryTime: report.ExpiryTime, StartKey: report.Keys.Start, EndKey: report.Keys.End})
 	})
 }

@@ -28,6 +28,8 @@ type ReplayTimes struct {
 	ExpiryHolds []client.TimeRange
 	// IsLocal is set if the source is the restoring cluster.
 	IsLocal bool
+	// IsLatest is set if Instant is a watermark, which stays ahead of the source's time after a backward step.
+	IsLatest bool
 }
 
 // Replay stages a snapshot with the changes of keys that follow it. batches may be iterated a
@@ -73,8 +75,14 @@ func (s *Staging) buildRows(ctx context.Context, baseName string, batches iter.S
 		}
 		s.ChangeCount, s.TimestampMark = s.ChangeCount+len(changes), consumer.RaiseTimestampMark(s.TimestampMark, changes)
 	}
-	if err := s.waitForTimestampMark(ctx); err != nil {
+	// The TTL clock of a restored region would follow a mark with a small lead, and expire cells early.
+	if _, err := s.waitForClusterTime(ctx, s.TimestampMark); err != nil {
 		return err
+	}
+	if s.hasTTL() {
+		if s.isInstantAhead, err = s.waitForClusterTime(ctx, expiryTime); err != nil {
+			return err
+		}
 	}
 	if err := s.advanceClocks(ctx, s.TimestampMark, expiryTime); err != nil {
 		return err
@@ -117,14 +125,37 @@ func (s *Staging) applyChanges(ctx context.Context, changes []client.Change, rep
 	return clone.ApplyChanges(ctx, changes[start:])
 }
 
-// waitForTimestampMark waits until cluster time has reached a mark that is up to pb.MaxClockLead
-// ahead. The TTL clock of a restored region would follow such a mark, and expire cells early.
-func (s *Staging) waitForTimestampMark(ctx context.Context) error {
+// waitForClusterTime waits until cluster time has reached sourceTime, unless that is over pb.MaxClockLead ahead.
+func (s *Staging) waitForClusterTime(ctx context.Context, sourceTime int64) (isAhead bool, _ error) {
 	now, err := consumer.GetClusterTime(ctx, s.cluster, "")
-	if lead := time.UnixMicro(s.TimestampMark).Sub(time.UnixMicro(now.UnixMicroseconds)); err == nil && lead > 0 && lead <= pb.MaxClockLead && !clock.Sleep(ctx, lead) {
-		return ctx.Err()
+	lead := time.UnixMicro(sourceTime).Sub(time.UnixMicro(now.UnixMicroseconds))
+	if err == nil && lead > 0 && lead <= pb.MaxClockLead && !clock.Sleep(ctx, lead) {
+		err = ctx.Err()
 	}
-	return err
+	return lead > pb.MaxClockLead, err
+}
+
+func (s *Staging) hasTTL() bool {
+	return slices.ContainsFunc(s.families, func(family client.Family) bool { return family.TTL > 0 })
+}
+
+// checkLateClock refuses a restore that would retain cells which had expired by a time of the source that cluster time has not reached.
+func (s *Staging) checkLateClock(ctx context.Context, isTTLRaised bool) error {
+	sourceTime := s.unreachedRaiseTime
+	if sourceTime == 0 && s.isInstantAhead && isTTLRaised && !s.times.IsLatest {
+		if key, err := s.findOverdueRow(ctx); key == nil {
+			return err
+		}
+		sourceTime = s.times.Instant
+	}
+	if sourceTime == 0 {
+		return nil
+	} else if s.OnUnknownExpiry != nil {
+		s.OnUnknownExpiry()
+		return nil
+	}
+	return fmt.Errorf("%w: cluster time has not reached %s, so the table could have cells that had expired by then; "+
+		"correct the clocks, repeat this after that time, or restore a backup's latest state with --no-ttl", ErrNotCovered, consumer.FormatTime(sourceTime))
 }
 
 func (s *Staging) advanceClocks(ctx context.Context, timestamp, expiryTime int64) error {
@@ -162,6 +193,9 @@ func (s *Staging) CheckTarget(ctx context.Context, target *client.Table, options
 			return err
 		}
 	}
+	if err := s.checkLateClock(ctx, isRaised); err != nil {
+		return err
+	}
 	return s.checkUnknownExpiry(ctx, isRaised)
 }
 
@@ -172,7 +206,7 @@ func (s *Staging) RestoreTable(ctx context.Context, target *client.Table, option
 	}
 	options.Snapshot = s.Name
 	result, err := target.Restore(ctx, options)
-	if !s.baseResult.GetHoldsExpiry() && slices.ContainsFunc(s.families, func(family client.Family) bool { return family.TTL > 0 }) {
+	if !s.baseResult.GetHoldsExpiry() && s.hasTTL() {
 		result.ExpiredCellCount, result.IsCountPartial = result.ExpiredCellCount+s.baseResult.GetExpiredCellCount(), true
 	}
 	if _, isUnknown := s.findHoldAfterBase(); isUnknown && result.ExpiredCellCount > 0 { // Some may have expired before the instant.
