@@ -2,6 +2,8 @@ package coordinator_test
 
 import (
 	"context"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,5 +54,31 @@ func TestDrainedServersReplaceTheLastActiveServerWhileItsDiskFails(t *testing.T)
 		require.NoError(t, f.client.UndrainServer(ctx, "server-4"))
 		time.Sleep(30 * time.Second)
 		require.Equal(t, "server-4", f.FindOwner("added", nil))
+	})
+}
+
+func TestImpairedServersPassNoRegionsToEachOther(t *testing.T) {
+	runCluster(t, memcluster.Options{ServerCount: 5}, 10, func(t *testing.T, f *fixture) {
+		for _, name := range []string{"server-3", "server-4", "server-5"} {
+			require.NoError(t, f.client.DrainServer(t.Context(), name))
+		}
+		for _, name := range []string{"server-1", "server-2"} {
+			// The disk probe still succeeds, so the server's record shows no failed disk.
+			f.Disks[name].SetFault(func(operation memfs.Operation, path string) error {
+				if operation != memfs.OperationRead && strings.Contains(path, "/files/") {
+					return syscall.EPERM
+				}
+				return nil
+			})
+			f.writeFilesAndLog()
+			time.Sleep(15 * time.Second)
+		}
+		for range 10 {
+			f.writeFilesAndLog()
+			time.Sleep(3 * time.Second)
+			regionCounts := f.countRegionsByServer()
+			require.Zero(t, regionCounts["server-1"]+regionCounts["server-2"], "regionCounts=%v", regionCounts)
+		}
+		f.requireRows()
 	})
 }

@@ -47,7 +47,8 @@ func (m *loadModel) newPlanner(silentIncarnations ...uint64) *planning.Planner {
 		addedLoads[transition.targetID] = append(addedLoads[transition.targetID], planning.Load{RegionCount: 1})
 	}
 	for _, candidate := range candidates {
-		candidate.IsEligible = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsDemoted() && !m.wasImpaired.Get(candidate.Id)
+		candidate.IsImpaired = candidate.IsDemoted() || m.wasImpaired.Get(candidate.Id)
+		candidate.IsEligible = candidate.State == pb.Server_STATE_ACTIVE && !candidate.IsImpaired
 		for _, added := range addedLoads[candidate.Id] {
 			candidate.AddRegions(added.RegionCount, added.RequestRate)
 		}

@@ -36,6 +36,8 @@ type Candidate struct {
 	// impaired. Such a server receives a region only in a recovery or a table's
 	// creation that has no alternative.
 	IsEligible bool
+	// IsImpaired is true for a server that is demoted or was recently impaired.
+	IsImpaired bool
 }
 
 // Planner chooses owners and replica sets from a snapshot of the servers. Each

@@ -66,7 +66,7 @@ func (p *Planner) PlanRecovery(regions []RatedRegion, previous RecoveryPlan) Rec
 //  2. The region's own server, if it has restarted and is eligible.
 //  3. The server with the standby, if it also has most of the files.
 //  4. The choice of SelectOwner.
-//  5. The least loaded candidate that is not eligible, if possible one without a failed disk.
+//  5. The least loaded candidate that is not eligible, if possible one without a failed disk, and then one that is not impaired.
 func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, planned *pb.Route) *Candidate {
 	if owner := p.Candidates[planned.GetServerId()]; owner != nil && owner.Incarnation == planned.Incarnation {
 		return owner
@@ -86,9 +86,11 @@ func (p *Planner) selectRecoveryOwner(route *pb.Route, manifest *pb.Manifest, pl
 	if owner := p.SelectOwner(manifest, 0); owner != nil || len(p.Candidates) == 0 {
 		return owner
 	}
-	choices := slices.DeleteFunc(slices.Collect(maps.Values(p.Candidates)), (*Candidate).GetHasFailedDisk)
-	if len(choices) == 0 {
-		choices = slices.Collect(maps.Values(p.Candidates))
+	choices := slices.Collect(maps.Values(p.Candidates))
+	for _, isAvoided := range []func(*Candidate) bool{(*Candidate).GetHasFailedDisk, func(c *Candidate) bool { return c.IsImpaired }} {
+		if remaining := slices.DeleteFunc(slices.Clone(choices), isAvoided); len(remaining) > 0 {
+			choices = remaining
+		}
 	}
 	return slices.MinFunc(choices, func(a, b *Candidate) int { return cmp.Or(p.compareLoads(a, b), cmp.Compare(a.Id, b.Id)) })
 }

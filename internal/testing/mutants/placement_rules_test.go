@@ -5,8 +5,13 @@ func init() { mutants = append(mutants, placementMutants...) }
 var placementMutants = []mutant{
 	{
 		"a recovery without an eligible server avoids a failed disk",
-		"coordinator/planning/recovery.go", "(*Candidate).GetHasFailedDisk)", "func(*Candidate) bool { return false })",
+		"coordinator/planning/recovery.go", "(*Candidate).GetHasFailedDisk, ", "",
 		"coordinator/planning", "PrefersADrainingServerToOneWithAFailedDisk",
+	},
+	{
+		"a recovery without an eligible server avoids an impaired one",
+		"coordinator/planning/recovery.go", "return c.IsImpaired", "return false",
+		"coordinator", "ImpairedServersPassNoRegionsToEachOther",
 	},
 	{
 		"a copy that shares a rack is replaced",
