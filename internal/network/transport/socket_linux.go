@@ -11,6 +11,8 @@ const (
 
 	maxRetransmissionIntervalMilliseconds = 1000
 	unacknowledgedTimeoutMilliseconds     = 3000
+
+	maxUnsentBytes = 128 << 10
 )
 
 // limitRetransmission bounds the time for which a connection stays stalled
@@ -20,6 +22,11 @@ const (
 func limitRetransmission(descriptor uintptr) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, maxRetransmissionIntervalMilliseconds)
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unacknowledgedTimeoutMilliseconds)
+}
+
+// limitUnsentBytes does not limit the bytes in flight.
+func limitUnsentBytes(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 }
 
 // readSocket cannot block, so it bypasses the scheduler, which would wake its

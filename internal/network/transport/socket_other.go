@@ -10,6 +10,9 @@ import (
 // limitRetransmission keeps the defaults: the options exist only on Linux.
 func limitRetransmission(uintptr) {}
 
+// limitUnsentBytes keeps the default.
+func limitUnsentBytes(uintptr) {}
+
 func readSocket(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	byteCount, err := syscall.Read(int(descriptor), buffer)
 	errno, _ := errors.AsType[syscall.Errno](err)

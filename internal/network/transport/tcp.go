@@ -12,12 +12,19 @@ import (
 	"time"
 )
 
-const keepAliveIdle = 10 * time.Second
+const (
+	keepAliveIdle = 10 * time.Second
+	// writeRetryInterval is the longest time for which a blocked Write leaves free space in the send buffer unused.
+	writeRetryInterval = 50 * time.Millisecond
+)
 
 // TCP is the plaintext network of the operating system.
 type TCP struct {
 	// Resolver is nil for the default one.
 	Resolver *net.Resolver
+	// LimitsUnsentBytes keeps few unsent bytes in the kernel for a dialed connection, so that the end
+	// of a write is close to the peer's receipt of it.
+	LimitsUnsentBytes bool
 }
 
 // Listen implements Network.
@@ -38,7 +45,7 @@ func (l tcpListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTCPConn(conn.(*net.TCPConn))
+	return newTCPConn(conn.(*net.TCPConn), false)
 }
 
 // tcpConn makes its non-blocking system calls itself. The path through RawConn has four more
@@ -49,11 +56,12 @@ type tcpConn struct {
 	// descriptor is valid until isClosed is set, and during WatchReadable, which keeps it open.
 	descriptor uintptr
 
-	mutex    sync.Mutex
-	isClosed bool
+	mutex         sync.Mutex
+	isClosed      bool
+	writeDeadline time.Time
 }
 
-func newTCPConn(conn *net.TCPConn) (_ net.Conn, err error) {
+func newTCPConn(conn *net.TCPConn, limitsUnsentBytes bool) (_ net.Conn, err error) {
 	c := &tcpConn{TCPConn: conn}
 	if c.raw, err = conn.SyscallConn(); err == nil {
 		err = c.raw.Control(func(descriptor uintptr) { c.descriptor = descriptor })
@@ -62,6 +70,9 @@ func newTCPConn(conn *net.TCPConn) (_ net.Conn, err error) {
 		return nil, errors.Join(err, conn.Close())
 	}
 	limitRetransmission(c.descriptor)
+	if limitsUnsentBytes {
+		limitUnsentBytes(c.descriptor)
+	}
 	return c, nil
 }
 
@@ -71,6 +82,44 @@ func (c *tcpConn) Close() error {
 	c.isClosed = true
 	c.mutex.Unlock()
 	return c.TCPConn.Close()
+}
+
+// Write implements net.Conn. The kernel resumes a blocked write only when a third of a send buffer of
+// up to 4 MiB is free. Timeouts infer the peer's progress from writes, so Write retries earlier.
+func (c *tcpConn) Write(data []byte) (writtenBytes int, _ error) {
+	defer c.applyWriteDeadline(time.Time{})
+	for {
+		isRetryDeadline := c.applyWriteDeadline(time.Now().Add(writeRetryInterval))
+		byteCount, err := c.TCPConn.Write(data[writtenBytes:])
+		if writtenBytes += byteCount; !isRetryDeadline || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return writtenBytes, err
+		}
+	}
+}
+
+// applyWriteDeadline gives the socket the earlier of retryTime and writeDeadline. Either may be zero for none.
+func (c *tcpConn) applyWriteDeadline(retryTime time.Time) (isRetryDeadline bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	deadline := c.writeDeadline
+	if isRetryDeadline = !retryTime.IsZero() && (deadline.IsZero() || retryTime.Before(deadline)); isRetryDeadline {
+		deadline = retryTime
+	}
+	_ = c.TCPConn.SetWriteDeadline(deadline) // The next write reports a closed connection.
+	return isRetryDeadline
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *tcpConn) SetWriteDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.writeDeadline = deadline
+	return c.TCPConn.SetWriteDeadline(deadline)
+}
+
+// SetDeadline implements net.Conn.
+func (c *tcpConn) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
 }
 
 // WatchReadable implements NonBlockingReader. It stays inside one RawConn.Read,

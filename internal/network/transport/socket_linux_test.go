@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// openConnection returns both ends of a connection that stays open however long a reader pauses.
+func openConnection(t *testing.T, network TCP) (dialed, accepted *tcpConn) {
+	listener, err := network.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	configureEnd := func(conn io.Closer, err error) *tcpConn {
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		end := conn.(*tcpConn)
+		require.NoError(t, unix.SetsockoptInt(int(end.descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0))
+		require.NoError(t, end.SetReadBuffer(64<<10))
+		return end
+	}
+	return configureEnd(network.Dial(t.Context(), listener.Addr().String())), configureEnd(listener.Accept())
+}
+
+func TestBlockedWriteResumesAfterAShortRead(t *testing.T) {
+	receiver, sender := openConnection(t, TCP{})
+	var writeCount atomic.Int64
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer sender.Close()
+	writer.Go(func() {
+		for data := make([]byte, 64<<10); ; writeCount.Add(1) {
+			if _, err := sender.Write(data); err != nil {
+				return
+			}
+		}
+	})
+	time.Sleep(4 * writeRetryInterval)
+	blockedCount := writeCount.Load()
+	_, err := io.CopyN(io.Discard, receiver, 512<<10)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return writeCount.Load() > blockedCount }, 20*time.Second, time.Millisecond)
+}
+
+func TestRetriedWriteKeepsItsBytesAndDeadline(t *testing.T) {
+	receiver, sender := openConnection(t, TCP{})
+	data := make([]byte, 32<<20)
+	for index := range data {
+		data[index] = byte(index % 251)
+	}
+	deadline := time.Now().Add(3 * writeRetryInterval)
+	require.NoError(t, sender.SetDeadline(deadline))
+	writtenBytes, err := sender.Write(data)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.False(t, time.Now().Before(deadline))
+
+	require.NoError(t, sender.SetWriteDeadline(time.Time{}))
+	go func() {
+		defer sender.Close()
+		_, _ = sender.Write(data[writtenBytes:]) // The comparison below reports a failure.
+	}()
+	time.Sleep(3 * writeRetryInterval)
+	received, err := io.ReadAll(receiver)
+	require.NoError(t, err)
+	require.True(t, string(data) == string(received), "received %d bytes, which differ from the %d written ones", len(received), len(data))
+}
+
+func TestBlockedConnectionHoldsFewUnsentBytes(t *testing.T) {
+	sender, _ := openConnection(t, TCP{LimitsUnsentBytes: true})
+	for data, isDone := make([]byte, 64<<10), true; isDone; {
+		_, isDone = sender.TryWrite(data)
+	}
+	unsentBytes, err := unix.IoctlGetInt(int(sender.descriptor), unix.SIOCOUTQNSD)
+	if err != nil {
+		t.Skipf("the kernel does not report unsent bytes: %v", err)
+	}
+	require.LessOrEqual(t, unsentBytes, 256<<10)
+}
