@@ -8,9 +8,13 @@ Status: open. `TestTornWriteBesideReplacedDisksNeedsNoAcceptedLoss` is expected 
 
 **Proof that no recovery can decide this case.** Take two histories that are equal until the last write is issued to all three disks. In the first, the power fails, and one sector of that write keeps its zeros. In the second, the write is synced and acknowledged, the power fails, and damage then zeroes that sector. Both lose the other disks. Nothing is written between a sync and its acknowledgment, so the remaining disk and the metastore are equal in both. Going on in the first therefore drops an acknowledged record in the second, which only `--accept-data-loss` may do.
 
+The same holds for damage that only release 0.4.0 or earlier has seen, which stores no damage record: the first start of this release cannot date it.
+
+**The proof does not cover every wait.** Two cases could be decided, and wait too. A process that survives a failed write knows that it acknowledged none of it, but does not store that. And of two remaining disks, one may be torn only within entries that the other has intact, while its end mark shows that it has no later one.
+
 **Rejected.** Each of these makes the histories differ.
 
 - A second synced write before each acknowledgment doubles the latency of the log.
 - A synced pattern in all unwritten space, so that a torn sector differs from a zeroed one, writes the journal twice.
 
-**The simulations** had required recovery in this case. They now take from the simulated disk which writes it tore, and expect the wait only if every disk of an open segment is replaced, corrupt, or torn since the segment's process began. The log's simulation also expects it for records above a gap, which its seed 3030 has. It then accepts the loss, and still requires every acknowledged record. The cluster's simulation brings back the original disks after 5 s, and keeps all its checks. With only power losses and empty disks as faults, 3 of 250 seeds needed that.
+**The simulations** had required recovery in this case. They now take from the simulated disk which writes it tore, and expect the wait only if every disk of an open segment is replaced, or has a journal file that was torn or corrupted since the segment's process began and still existed at the next start. The log's simulation also expects it for records above a gap, which its seed 3030 has. It then accepts the loss, and still requires every acknowledged record. The cluster's simulation brings back the original disks after 5 s, and keeps all its checks. With only power losses and empty disks as faults, 3 of 250 seeds needed that.

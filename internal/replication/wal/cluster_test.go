@@ -54,7 +54,7 @@ type testCluster struct {
 type testNode struct {
 	name string
 	disk *memfs.FS
-	// processIDs holds all processes in order. The first tornProcessCount precede a start on a newly torn journal.
+	// processIDs holds all processes in order. The first tornProcessCount precede a start on a newly torn or corrupt journal.
 	processIDs       []uint64
 	tornProcessCount int
 
@@ -208,6 +208,7 @@ func (c *testCluster) corruptJournal(node *testNode, offset int64) {
 		if count, _ := file.ReadAt(value, offset); count == 1 {
 			_, err = file.WriteAt([]byte{^value[0]}, offset)
 			require.NoError(c, err)
+			node.disk.MarkTorn(testDirectory + "/" + name)
 		}
 	}
 }

@@ -48,7 +48,6 @@ type simulation struct {
 	// Only these two disks lose synced data, so a record with three copies keeps one.
 	unreliableNodes []*testNode
 	oldDisks        [2]*memfs.FS
-	corruptNodes    []*testNode
 }
 
 func (s *simulation) runSimulation() {
@@ -122,8 +121,7 @@ func (s *simulation) listAwaitableServers(log *testLog) (serverIDs []uint64) {
 		for _, member := range segment.Replicas {
 			if node := s.findNodes([]uint64{member.ServerId})[0]; node.record.DiskId != member.DiskId {
 				replacedIDs = append(replacedIDs, member.ServerId)
-			} else if !slices.Contains(s.corruptNodes, node) && !slices.Contains(gapNodes, node) &&
-				!slices.Contains(node.processIDs[:node.tornProcessCount], member.ProcessId) {
+			} else if !slices.Contains(gapNodes, node) && !slices.Contains(node.processIDs[:node.tornProcessCount], member.ProcessId) {
 				hasUndamagedDisk = true
 			}
 		}
@@ -217,7 +215,6 @@ func (s *simulation) injectFault(node *testNode) {
 	case fault == 9 && unreliableIndex >= 0:
 		s.oldDisks[unreliableIndex] = node.disk.Clone()
 		node.disk.SetFault(nil)
-		s.corruptNodes = append(s.corruptNodes, node)
 		s.corruptJournal(node, s.random.Int64N(100_000))
 	case fault == 10:
 		if log := s.currentLogs[node]; log.getAcknowledgedCount() > 0 {

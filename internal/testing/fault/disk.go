@@ -165,6 +165,9 @@ func corruptFile(disk vfs.FS, path string, random Random) error {
 	if err != nil || len(content) == 0 {
 		return err
 	}
+	if simulated, isSimulated := disk.(interface{ MarkTorn(path string) }); isSimulated {
+		simulated.MarkTorn(path)
+	}
 	offset := random.IntN(len(content))
 	_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
 	return err

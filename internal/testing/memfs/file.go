@@ -23,10 +23,12 @@ type inode struct {
 	// failedSectors is syncedSectors for the sectors whose sync failed. As on Linux,
 	// they stay cached and count as clean, so a later sync does not write them.
 	failedSectors map[int][]byte
+	// isTorn is the state of FS.HasTornWrites.
+	isTorn bool
 }
 
 func (n *inode) cloneContents() *inode {
-	return &inode{slices.Clone(n.data), n.syncedSize, maps.Clone(n.syncedSectors), maps.Clone(n.failedSectors)}
+	return &inode{slices.Clone(n.data), n.syncedSize, maps.Clone(n.syncedSectors), maps.Clone(n.failedSectors), n.isTorn}
 }
 
 // saveSectors must precede every change to the bytes in [start, end).
@@ -169,7 +171,7 @@ func (f *memoryFile) Sync() error {
 		f.disk.mutex.Lock()
 		defer f.disk.mutex.Unlock()
 		if f.node.failSync() {
-			f.disk.tornPaths = append(f.disk.tornPaths, f.path)
+			f.node.isTorn = true
 		}
 	}
 	return err

@@ -46,7 +46,6 @@ type FS struct {
 	foreignBytes  int64
 	fault         Fault
 	crashed       bool
-	tornPaths     []string
 }
 
 // New returns an empty disk of 1 TiB.
@@ -90,7 +89,6 @@ func (m *FS) Clone() *FS {
 	clone := New()
 	clone.directories = maps.Clone(m.directories)
 	clone.capacityBytes = m.capacityBytes
-	clone.tornPaths = slices.Clone(m.tornPaths)
 	inodes := map[*inode]*inode{}
 	cloneEntries := func(target, source map[string]*inode) {
 		for path, node := range source {
@@ -120,14 +118,29 @@ func (m *FS) Crash(random *rand.Rand) *FS {
 	return m.Kill().discardUnsynced(random)
 }
 
-// TakeTornWrites reports whether a power loss or a failed sync has left only a part of a write to a
-// file of directory since the last call. The growth of a file counts as a part.
-func (m *FS) TakeTornWrites(directory string) bool {
+// HasTornWrites reports whether a power loss or a failed sync has left only a part of a write to an
+// existing file of directory since the last TakeTornWrites. The growth of a file counts as a part.
+func (m *FS) HasTornWrites(directory string) bool { return m.Clone().TakeTornWrites(directory) }
+
+// TakeTornWrites returns and resets HasTornWrites.
+func (m *FS) TakeTornWrites(directory string) (isTorn bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isTorn := slices.ContainsFunc(m.tornPaths, func(path string) bool { return filepath.Dir(path) == directory })
-	m.tornPaths = nil
+	for path, node := range m.files {
+		if filepath.Dir(path) == directory {
+			isTorn, node.isTorn = isTorn || node.isTorn, false
+		}
+	}
 	return isTorn
+}
+
+// MarkTorn makes the corruption of the file at path count as a torn write.
+func (m *FS) MarkTorn(path string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if node := m.files[path]; node != nil {
+		node.isTorn = true
+	}
 }
 
 // CloneSynced returns what a power loss would leave at least. m stays usable.
@@ -153,7 +166,7 @@ func (m *FS) discardUnsynced(random *rand.Rand) *FS {
 	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		if files[path].discardUnsynced(survives) {
-			m.tornPaths = append(m.tornPaths, path)
+			files[path].isTorn = true
 		}
 	}
 	m.files, m.syncedFiles = files, maps.Clone(files)

@@ -22,6 +22,8 @@ import (
 // diskReturnDelay is how long a log may take to recover before the disks that it may await return.
 const diskReturnDelay = 5 * time.Second
 
+const journalDirectory = memcluster.DataDirectory + "/log"
+
 // listOpenSegments returns the open segments of all logs, and the servers by id.
 func (c *cluster) listOpenSegments() (segments []*pb.OpenSegment, servers map[uint64]*pb.Server) {
 	entries, _, err := metastore.ListEntries(c.t.Context(), c.Metastore, "log/")
@@ -42,7 +44,7 @@ func (c *cluster) listOpenSegments() (segments []*pb.OpenSegment, servers map[ui
 
 // recordTornWrites adds the processes of a stopped server to tornProcessIDs if its journal has a new torn write.
 func (c *cluster) recordTornWrites(name string) {
-	if !c.Disks[name].TakeTornWrites(memcluster.DataDirectory + "/log") {
+	if !c.Disks[name].TakeTornWrites(journalDirectory) {
 		return
 	}
 	segments, servers := c.listOpenSegments()
@@ -79,7 +81,8 @@ func (c *cluster) readDiskID(disk *memfs.FS) uint64 {
 }
 
 // listAwaitableDisks returns by server the replaced disks of each open segment whose other disks are
-// all torn or corrupt. A torn write cannot be told from a damaged acknowledged one, so recovery may await them.
+// all torn or corrupt since the segment's processes began. A torn write cannot be told from a damaged
+// acknowledged one, so recovery may await them.
 func (s *simulation) listAwaitableDisks() map[string]*memfs.FS {
 	if len(s.tornProcessIDs) == 0 || len(s.formerDisks) == 0 {
 		return nil
@@ -88,7 +91,7 @@ func (s *simulation) listAwaitableDisks() map[string]*memfs.FS {
 	segments, servers := s.listOpenSegments()
 	for _, segment := range segments {
 		replaced := map[string]*memfs.FS{}
-		var tornCount, corruptCount int
+		tornCount := 0
 		for _, member := range segment.Replicas {
 			switch name := servers[member.ServerId].GetName(); {
 			case !s.isServer(name):
@@ -98,13 +101,11 @@ func (s *simulation) listAwaitableDisks() map[string]*memfs.FS {
 						replaced[name] = disk
 					}
 				}
-			case s.tornProcessIDs[member.ProcessId]:
+			case s.tornProcessIDs[member.ProcessId] || s.Disks[name].HasTornWrites(journalDirectory):
 				tornCount++
-			case s.injector.IsCorrupt(name):
-				corruptCount++
 			}
 		}
-		if tornCount > 0 && len(replaced)+tornCount+corruptCount == len(segment.Replicas) {
+		if tornCount > 0 && len(replaced)+tornCount == len(segment.Replicas) {
 			maps.Copy(disks, replaced)
 		}
 	}
